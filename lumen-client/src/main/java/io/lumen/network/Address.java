@@ -1,0 +1,43 @@
+package io.lumen.network;
+
+import io.lumen.protocol.ByteSink;
+import io.lumen.protocol.ByteSource;
+
+/** A node's host and peer port. RESP listens on the next port, and HTTP on the one after. */
+public record Address(String host, int port) {
+  private static final int MAX_PORT = 65_535;
+
+  /** Parses {@code HOST:PORT}; an IPv6 host is written in brackets. */
+  public static Address parse(String text) {
+    int colon = text.lastIndexOf(':');
+    String portText = text.substring(colon + 1);
+    if (colon < 1 || !portText.matches("[1-9][0-9]{0,4}") || Integer.parseInt(portText) > MAX_PORT) {
+      throw new IllegalArgumentException(
+          "address must be HOST:PORT with a port from 1 to %d, but is '%s'"
+              .formatted(MAX_PORT, text));
+    }
+    String host = text.substring(0, colon).replaceAll("^\\[(.*)]$", "$1");
+    return new Address(host, Integer.parseInt(portText));
+  }
+
+  public static Address decode(ByteSource source) {
+    return new Address(source.getString(), source.getUnsignedShort());
+  }
+
+  public void encode(ByteSink sink) {
+    sink.putString(host).putShort(port);
+  }
+
+  public int getRespPort() {
+    return port + 1;
+  }
+
+  public int getHttpPort() {
+    return port + 2;
+  }
+
+  @Override
+  public String toString() {
+    return (host.contains(":") ? "[" + host + "]" : host) + ":" + port;
+  }
+}

@@ -1,0 +1,18 @@
+package io.lumen.network;
+
+import io.lumen.protocol.Frame;
+
+/** An ordered, reliable stream of frames. All methods run on the owner's event loop. */
+public interface Connection {
+  /** Copies the frame to the output queue, which is flushed by itself. Ignored once closed. */
+  void send(Frame frame);
+
+  /** Returns the bytes that were sent but that the kernel has not accepted yet. */
+  long getQueuedBytes();
+
+  /**
+   * Closes the connection after an attempt to flush it. No frame is delivered after this call;
+   * {@link ConnectionHandler#onClosed} follows in a later task.
+   */
+  void close();
+}

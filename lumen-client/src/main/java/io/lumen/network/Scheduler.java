@@ -1,0 +1,23 @@
+package io.lumen.network;
+
+/** One thread's monotonic clock and task queue: an event loop, or its simulation. */
+public interface Scheduler {
+  /** Returns monotonic nanoseconds from an arbitrary origin. Callable from any thread. */
+  long getNanos();
+
+  /** Runs the task on this scheduler's thread, after the current task. Callable from any thread. */
+  void execute(Runnable task);
+
+  /** Runs the task on this scheduler's thread, no earlier than {@code delayNanos} from now. */
+  void schedule(long delayNanos, Runnable task);
+
+  /** Runs the task repeatedly, with {@code delayNanos} before each run. */
+  default void repeat(long delayNanos, Runnable task) {
+    schedule(
+        delayNanos,
+        () -> {
+          task.run();
+          repeat(delayNanos, task);
+        });
+  }
+}

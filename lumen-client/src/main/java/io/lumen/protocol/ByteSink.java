@@ -1,0 +1,104 @@
+package io.lumen.protocol;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+
+/** A growable little-endian output buffer. {@link ByteSource} reads its variable-length fields. */
+public final class ByteSink {
+  private ByteBuffer buffer;
+  private int size;
+
+  public ByteSink() {
+    this(64);
+  }
+
+  public ByteSink(int initialCapacity) {
+    buffer = ByteBuffer.allocate(initialCapacity).order(ByteOrder.LITTLE_ENDIAN);
+  }
+
+  public int getSize() {
+    return size;
+  }
+
+  /** Returns the backing buffer for absolute access. It is replaced when the sink grows. */
+  public ByteBuffer getBuffer() {
+    return buffer;
+  }
+
+  /** Returns a view of the content that is valid until the sink is cleared. */
+  public ByteBuffer toBuffer() {
+    return buffer.slice(0, size).order(ByteOrder.LITTLE_ENDIAN);
+  }
+
+  public byte[] toArray() {
+    byte[] bytes = new byte[size];
+    buffer.get(0, bytes);
+    return bytes;
+  }
+
+  public ByteSink clear() {
+    size = 0;
+    return this;
+  }
+
+  public ByteSink putByte(int value) {
+    int offset = reserve(Byte.BYTES);
+    buffer.put(offset, (byte) value);
+    return this;
+  }
+
+  public ByteSink putBoolean(boolean value) {
+    return putByte(value ? 1 : 0);
+  }
+
+  public ByteSink putShort(int value) {
+    int offset = reserve(Short.BYTES);
+    buffer.putShort(offset, (short) value);
+    return this;
+  }
+
+  public ByteSink putInt(int value) {
+    int offset = reserve(Integer.BYTES);
+    buffer.putInt(offset, value);
+    return this;
+  }
+
+  public ByteSink putLong(long value) {
+    int offset = reserve(Long.BYTES);
+    buffer.putLong(offset, value);
+    return this;
+  }
+
+  public ByteSink put(ByteBuffer source, int sourceOffset, int length) {
+    int offset = reserve(length);
+    buffer.put(offset, source, sourceOffset, length);
+    return this;
+  }
+
+  /** Appends the remaining bytes of {@code source} without changing its position. */
+  public ByteSink put(ByteBuffer source) {
+    return put(source, source.position(), source.remaining());
+  }
+
+  /** Appends an int32 length and the bytes. */
+  public ByteSink putBytes(byte[] bytes) {
+    return putInt(bytes.length).put(ByteBuffer.wrap(bytes));
+  }
+
+  /** Appends an int32 length and the UTF-8 bytes. */
+  public ByteSink putString(String text) {
+    return putBytes(text.getBytes(UTF_8));
+  }
+
+  private int reserve(int length) {
+    int offset = size;
+    size = Math.addExact(offset, length);
+    if (size > buffer.capacity()) {
+      ByteBuffer larger = ByteBuffer.allocate(Math.max(size, 2 * buffer.capacity()));
+      buffer = larger.order(ByteOrder.LITTLE_ENDIAN).put(0, buffer, 0, offset);
+    }
+    return offset;
+  }
+}

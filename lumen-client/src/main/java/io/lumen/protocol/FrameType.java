@@ -1,0 +1,58 @@
+package io.lumen.protocol;
+
+/** The kinds of frames, with the role that may send each. Ordinals are wire codes: append only. */
+public enum FrameType {
+  /** The first frame of a connection; both bodies are a {@link Hello}. */
+  HELLO(Role.NONE),
+  /** Answers the request with the same ID. */
+  REPLY(Role.NONE),
+  /**
+   * Answers a {@link #REPLICATE} request, and also every earlier one of the connection that has no
+   * answer yet: those are durable, with no exceptions.
+   */
+  ACKNOWLEDGE(Role.NONE),
+  /** Asks for the ring and the members' addresses. */
+  GET_TOPOLOGY(Role.READ),
+  /** Records of one replica set, to a coordinator; the reply lists those that were not SAVED. */
+  WRITE(Role.WRITE),
+  /** Keys of one replica set, to a coordinator; the reply has one record for each key. */
+  READ(Role.READ),
+  /** An interval and a count; the reply has the end of the part covered, and version entries. */
+  LIST_VERSIONS(Role.READ),
+  /** One key; the reply is this node's version entry, with no quorum. */
+  INSPECT(Role.READ),
+  /** Asks for this node's view of the cluster, as JSON. */
+  GET_STATUS(Role.READ),
+  /** Intervals with digests; the reply tells which differ. */
+  COMPARE_DIGESTS(Role.READ),
+  /** An int32 node count; creates the first ring. */
+  INITIALIZE(Role.ADMIN),
+  /** A node name; asks for its removal. */
+  REMOVE(Role.ADMIN),
+  /** Asks for a ring change that gives up lost disks. */
+  RECOVER(Role.ADMIN),
+  /** Records, from a coordinator to another home. */
+  REPLICATE(Role.PEER),
+  /** Version entries, from a coordinator; the reply lists those that differ at the replica. */
+  COMPARE_VERSIONS(Role.PEER),
+  /** A partition; the status of the reply tells whether the replica votes on it. */
+  PROBE(Role.PEER),
+  /** Intervals with version entries; the reply has the records that are newer or not listed. */
+  FETCH_RECORDS(Role.PEER),
+  /** A chosen ring, which the receiver adopts if it is newer. */
+  ANNOUNCE_RING(Role.PEER),
+  /** Paxos phase 1 for the epoch after the sender's. */
+  PREPARE(Role.PEER),
+  /** Paxos phase 2 for the epoch after the sender's. */
+  ACCEPT(Role.PEER);
+
+  private final Role requiredRole;
+
+  FrameType(Role requiredRole) {
+    this.requiredRole = requiredRole;
+  }
+
+  public Role getRequiredRole() {
+    return requiredRole;
+  }
+}

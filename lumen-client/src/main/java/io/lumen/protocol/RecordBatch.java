@@ -1,0 +1,84 @@
+package io.lumen.protocol;
+
+import java.nio.ByteBuffer;
+
+/**
+ * A reusable, validated index over consecutive encoded records in a buffer that it does not own. It
+ * holds each record's offset, partition and key hash, so that a node computes them once.
+ */
+public final class RecordBatch {
+  /** The most records in one frame. */
+  public static final int MAX_RECORDS = 1024;
+
+  /** Record {@code i} spans {@code [offsets[i], offsets[i + 1])}. */
+  private final int[] offsets = new int[MAX_RECORDS + 1];
+
+  private final int[] partitions = new int[MAX_RECORDS];
+  private final long[] keyHashes = new long[MAX_RECORDS];
+  private ByteBuffer buffer = Frame.EMPTY_BODY;
+  private int count;
+
+  /** Indexes all remaining bytes as records with real sequences. */
+  public RecordBatch wrapRecords(ByteBuffer records) {
+    return wrapAll(records, 0);
+  }
+
+  /** Indexes all remaining bytes as version entries, which may be {@link Records#ABSENT}. */
+  public RecordBatch wrapVersions(ByteBuffer versions) {
+    return wrapAll(versions, Records.ABSENT);
+  }
+
+  /**
+   * Indexes up to {@link #MAX_RECORDS} records from {@code [start, limit)} of a little-endian
+   * buffer, and returns the offset after the last one.
+   *
+   * @throws ProtocolException if a record is malformed
+   */
+  public int wrapPrefix(ByteBuffer source, int start, int limit, long minSequence) {
+    buffer = source;
+    int offset = start;
+    int index = 0;
+    for (; offset < limit && index < MAX_RECORDS; index++) {
+      int size = Records.checkRecord(source, offset, limit, minSequence);
+      offsets[index] = offset;
+      partitions[index] = Records.computePartition(source, offset);
+      keyHashes[index] = Records.hashKey(source, offset);
+      offset += size;
+    }
+    offsets[index] = offset;
+    count = index;
+    return offset;
+  }
+
+  private RecordBatch wrapAll(ByteBuffer source, long minSequence) {
+    if (wrapPrefix(source, source.position(), source.limit(), minSequence) != source.limit()) {
+      throw new ProtocolException("Too many records in a frame: limit=" + MAX_RECORDS);
+    }
+    return this;
+  }
+
+  public ByteBuffer getBuffer() {
+    return buffer;
+  }
+
+  public int getCount() {
+    return count;
+  }
+
+  public int getByteCount() {
+    return offsets[count] - offsets[0];
+  }
+
+  /** Returns the offset of a record; {@code index == getCount()} gives the end of the batch. */
+  public int getOffset(int index) {
+    return offsets[index];
+  }
+
+  public int getPartition(int index) {
+    return partitions[index];
+  }
+
+  public long getKeyHash(int index) {
+    return keyHashes[index];
+  }
+}

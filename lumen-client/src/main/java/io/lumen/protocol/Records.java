@@ -1,0 +1,171 @@
+package io.lumen.protocol;
+
+import com.dynatrace.hash4j.hashing.ByteAccess;
+import com.dynatrace.hash4j.hashing.Hasher64;
+import com.dynatrace.hash4j.hashing.Hashing;
+import java.nio.ByteBuffer;
+
+/**
+ * The one record encoding, shared by the client, the wire, the table and the log.
+ *
+ * <pre>
+ *  0  int32  key length (low 9 bits) and value length (the bits above)
+ *  4  int64  sequence, or ABSENT
+ * 12  int64  value hash, computed once by the encoder
+ * 20  key bytes, then value bytes
+ * </pre>
+ *
+ * <p>A <em>version entry</em> is a record without its value bytes: it keeps the sequence and the
+ * value hash. A key to look up is a version entry with the sequence {@link #ABSENT}. Every buffer
+ * is little-endian, and no method changes the position of a buffer that it reads.
+ */
+public final class Records {
+  public static final int HEADER_BYTES = 20;
+  public static final int MAX_BYTES = HEADER_BYTES + Limits.MAX_KEY_BYTES + Limits.MAX_VALUE_BYTES;
+
+  /** The sequence of a key that was never written; lower than every real sequence. */
+  public static final long ABSENT = -1;
+
+  private static final int SEQUENCE_OFFSET = 4;
+  private static final int VALUE_HASH_OFFSET = 12;
+  private static final int KEY_LENGTH_BITS = 9;
+  private static final int KEY_LENGTH_MASK = (1 << KEY_LENGTH_BITS) - 1;
+
+  /** Part of the stored format: it orders conflicting versions and scan cursors. */
+  private static final Hasher64 HASHER = Hashing.xxh3_64();
+
+  private static final ByteAccess<ByteBuffer> BUFFER_ACCESS =
+      new ByteAccess<>() {
+        @Override
+        public byte getByte(ByteBuffer buffer, long index) {
+          return buffer.get((int) index);
+        }
+
+        @Override
+        public int getInt(ByteBuffer buffer, long index) {
+          return buffer.getInt((int) index);
+        }
+
+        @Override
+        public long getLong(ByteBuffer buffer, long index) {
+          return buffer.getLong((int) index);
+        }
+      };
+
+  private Records() {}
+
+  public static int getKeyLength(ByteBuffer buffer, int offset) {
+    return buffer.getInt(offset) & KEY_LENGTH_MASK;
+  }
+
+  public static int getValueLength(ByteBuffer buffer, int offset) {
+    return buffer.getInt(offset) >>> KEY_LENGTH_BITS;
+  }
+
+  /** Returns the encoded size, header included. */
+  public static int getSize(ByteBuffer buffer, int offset) {
+    int lengths = buffer.getInt(offset);
+    return HEADER_BYTES + (lengths & KEY_LENGTH_MASK) + (lengths >>> KEY_LENGTH_BITS);
+  }
+
+  public static long getSequence(ByteBuffer buffer, int offset) {
+    return buffer.getLong(offset + SEQUENCE_OFFSET);
+  }
+
+  public static long getValueHash(ByteBuffer buffer, int offset) {
+    return buffer.getLong(offset + VALUE_HASH_OFFSET);
+  }
+
+  public static byte[] copyKey(ByteBuffer buffer, int offset) {
+    byte[] key = new byte[getKeyLength(buffer, offset)];
+    buffer.get(offset + HEADER_BYTES, key);
+    return key;
+  }
+
+  public static byte[] copyValue(ByteBuffer buffer, int offset) {
+    byte[] value = new byte[getValueLength(buffer, offset)];
+    buffer.get(offset + HEADER_BYTES + getKeyLength(buffer, offset), value);
+    return value;
+  }
+
+  /** Returns the 64-bit hash of the record's key, which is the same on every node. */
+  public static long hashKey(ByteBuffer buffer, int offset) {
+    return HASHER.hashBytesToLong(
+        buffer, offset + HEADER_BYTES, getKeyLength(buffer, offset), BUFFER_ACCESS);
+  }
+
+  /** Returns the partition of the record's key. */
+  public static int computePartition(ByteBuffer buffer, int offset) {
+    return Partitions.compute(buffer, offset + HEADER_BYTES, getKeyLength(buffer, offset));
+  }
+
+  /** Orders two versions of one key by sequence, then by value hash. */
+  public static int compareVersions(
+      ByteBuffer left, int leftOffset, ByteBuffer right, int rightOffset) {
+    int order = Long.compare(getSequence(left, leftOffset), getSequence(right, rightOffset));
+    return order != 0
+        ? order
+        : Long.compare(getValueHash(left, leftOffset), getValueHash(right, rightOffset));
+  }
+
+  /** Encodes a record from ranges of little-endian buffers. The caller has checked the limits. */
+  public static void append(
+      ByteSink sink,
+      ByteBuffer key,
+      int keyOffset,
+      int keyLength,
+      long sequence,
+      ByteBuffer value,
+      int valueOffset,
+      int valueLength) {
+    long valueHash =
+        sequence == ABSENT
+            ? 0
+            : HASHER.hashBytesToLong(value, valueOffset, valueLength, BUFFER_ACCESS);
+    sink.putInt(keyLength | valueLength << KEY_LENGTH_BITS).putLong(sequence).putLong(valueHash);
+    sink.put(key, keyOffset, keyLength).put(value, valueOffset, valueLength);
+  }
+
+  /** Appends a copy of the record. */
+  public static void appendCopy(ByteSink sink, ByteBuffer buffer, int offset) {
+    sink.put(buffer, offset, getSize(buffer, offset));
+  }
+
+  /** Appends the record's version entry. */
+  public static void appendVersion(ByteSink sink, ByteBuffer buffer, int offset) {
+    int keyLength = getKeyLength(buffer, offset);
+    sink.putInt(keyLength);
+    sink.put(buffer, offset + SEQUENCE_OFFSET, HEADER_BYTES - SEQUENCE_OFFSET + keyLength);
+  }
+
+  /** Appends the version entry that stands for "no version of this record's key". */
+  public static void appendAbsent(ByteSink sink, ByteBuffer buffer, int offset) {
+    append(sink, buffer, offset + HEADER_BYTES, getKeyLength(buffer, offset), ABSENT, buffer, 0, 0);
+  }
+
+  /**
+   * Returns the size of the record at {@code offset}.
+   *
+   * @throws ProtocolException if it is malformed, has a sequence below {@code minSequence}, or
+   *     extends past {@code limit}
+   */
+  public static int checkRecord(ByteBuffer buffer, int offset, int limit, long minSequence) {
+    if (limit - offset < HEADER_BYTES) {
+      throw new ProtocolException("Truncated record header: remainingBytes=" + (limit - offset));
+    }
+    int keyLength = getKeyLength(buffer, offset);
+    int valueLength = getValueLength(buffer, offset);
+    long sequence = getSequence(buffer, offset);
+    int size = HEADER_BYTES + keyLength + valueLength;
+    if (keyLength < 1
+        || keyLength > Limits.MAX_KEY_BYTES
+        || valueLength > Limits.MAX_VALUE_BYTES
+        || sequence < minSequence
+        || size > limit - offset) {
+      throw new ProtocolException(
+          "Malformed record: keyLength=%d, valueLength=%d, sequence=%d, remainingBytes=%d"
+              .formatted(keyLength, valueLength, sequence, limit - offset));
+    }
+    return size;
+  }
+}

@@ -1,0 +1,14 @@
+package io.lumen.protocol;
+
+/** What a connection may do. Each role includes the ones before it. */
+public enum Role {
+  NONE,
+  READ,
+  WRITE,
+  ADMIN,
+  PEER;
+
+  public boolean includes(Role other) {
+    return compareTo(other) >= 0;
+  }
+}

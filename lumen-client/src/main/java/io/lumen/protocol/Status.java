@@ -1,0 +1,22 @@
+package io.lumen.protocol;
+
+/** The status of a reply. Ordinals are wire codes: append only. */
+public enum Status {
+  OK,
+  /** The request is older than the last change of its partitions. Nothing was applied. */
+  STALE_EPOCH,
+  /** The receiver lacks the ring that the request requires. Nothing was applied. */
+  UNKNOWN_EPOCH,
+  /** The receiver does not vote on these partitions. A coordinator has applied nothing. */
+  NOT_VOTING,
+  /** The coordinator reaches no quorum. Nothing was applied or sent. */
+  UNAVAILABLE,
+  /** The receiver is over capacity. Nothing was applied or sent. */
+  OVERLOADED,
+  /** The operation was started but reached no quorum. It may have been applied. */
+  INDETERMINATE,
+  /** The answer would not fit in a frame; ask for fewer keys. */
+  TOO_LARGE,
+  /** The request is refused; the body is the reason, as UTF-8 text. */
+  REFUSED
+}

@@ -1,0 +1,204 @@
+package io.lumen.ring;
+
+import io.lumen.protocol.Partitions;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One immutable epoch of the ring: the members, and the home of every partition in each rack.
+ *
+ * <p>A stable ring names one home per rack and partition. A joint ring names the old and the new
+ * homes of a change in progress. {@link RingChanges} derives one epoch from another.
+ */
+public final class Ring {
+  public static final int RACK_COUNT = 3;
+
+  /** Ordinals are stored: append only. */
+  public enum Kind {
+    STABLE,
+    JOINT,
+    /** A joint epoch that gives up lost disks; every remaining home merges from all the others. */
+    RECOVERY
+  }
+
+  /**
+   * Consecutive partitions with the same homes and history. Its end is a token of those homes.
+   *
+   * @param oldHomes indexes of members, in rack order
+   * @param newHomes the same after the change in progress
+   */
+  record Arc(PartitionRange range, List<Integer> oldHomes, List<Integer> newHomes, int changeEpoch) {}
+
+  private final long clusterId;
+  private final int epoch;
+  private final Kind kind;
+  private final List<Member> members;
+  private final List<Member> formerMembers;
+  private final List<Arc> arcs;
+  private final Map<Long, Member> membersByDiskId = new HashMap<>();
+  private final List<ReplicaSet> replicaSets = new ArrayList<>();
+  private final short[] replicaSetIndexes = new short[Partitions.COUNT];
+  private final byte[] preferredHomes = new byte[Partitions.COUNT];
+
+  Ring(
+      long clusterId,
+      int epoch,
+      Kind kind,
+      List<Member> members,
+      List<Member> formerMembers,
+      List<Arc> arcs) {
+    this.clusterId = clusterId;
+    this.epoch = epoch;
+    this.kind = kind;
+    this.members = List.copyOf(members);
+    this.formerMembers = List.copyOf(formerMembers);
+    this.arcs = List.copyOf(arcs);
+    members.forEach(member -> membersByDiskId.put(member.diskId(), member));
+    Map<List<List<Integer>>, List<Arc>> arcsByHomes = new LinkedHashMap<>();
+    for (Arc arc : arcs) {
+      arcsByHomes
+          .computeIfAbsent(List.of(arc.oldHomes(), arc.newHomes()), homes -> new ArrayList<>())
+          .add(arc);
+    }
+    arcsByHomes.values().forEach(this::addReplicaSet);
+  }
+
+  private void addReplicaSet(List<Arc> setArcs) {
+    List<Integer> homeIndexes = new ArrayList<>(setArcs.getFirst().oldHomes());
+    int newHomeMask = 0;
+    for (Integer newHome : setArcs.getFirst().newHomes()) {
+      if (!homeIndexes.contains(newHome)) {
+        homeIndexes.add(newHome);
+      }
+      newHomeMask |= 1 << homeIndexes.indexOf(newHome);
+    }
+    List<PartitionRange> ranges = new ArrayList<>();
+    int changeEpoch = 0;
+    for (Arc arc : setArcs) {
+      changeEpoch = Math.max(changeEpoch, arc.changeEpoch());
+      boolean isAdjacent = !ranges.isEmpty() && ranges.getLast().last() + 1 == arc.range().first();
+      int first = isAdjacent ? ranges.removeLast().first() : arc.range().first();
+      ranges.add(new PartitionRange(first, arc.range().last()));
+    }
+    int setIndex = replicaSets.size();
+    int partitionCount = ranges.stream().mapToInt(PartitionRange::getSize).sum();
+    int rank = 0;
+    for (PartitionRange range : ranges) {
+      Arrays.fill(replicaSetIndexes, range.first(), range.last() + 1, (short) setIndex);
+      for (int partition = range.first(); partition <= range.last(); partition++) {
+        // Each home coordinates a third; the rotation spreads the rounding error over the racks.
+        preferredHomes[partition] =
+            (byte) ((RACK_COUNT * rank++ / partitionCount + setIndex) % RACK_COUNT);
+      }
+    }
+    List<Member> homes = homeIndexes.stream().map(members::get).toList();
+    replicaSets.add(new ReplicaSet(setIndex, homes, newHomeMask, changeEpoch, List.copyOf(ranges)));
+  }
+
+  public long getClusterId() {
+    return clusterId;
+  }
+
+  /** Returns the epoch; the first ring has epoch 1. */
+  public int getEpoch() {
+    return epoch;
+  }
+
+  public Kind getKind() {
+    return kind;
+  }
+
+  public boolean isStable() {
+    return kind == Kind.STABLE;
+  }
+
+  /** Returns the members, including those that are joining or leaving. */
+  public List<Member> getMembers() {
+    return members;
+  }
+
+  /** Returns the removed and the evicted members, each with the transition that took it out. */
+  public List<Member> getFormerMembers() {
+    return formerMembers;
+  }
+
+  public @Nullable Member findMember(long diskId) {
+    return membersByDiskId.get(diskId);
+  }
+
+  /** Returns the rack names, in the order of every replica set's old homes. */
+  public List<String> getRacks() {
+    return arcs.getFirst().oldHomes().stream().map(index -> members.get(index).rack()).toList();
+  }
+
+  public List<ReplicaSet> getReplicaSets() {
+    return replicaSets;
+  }
+
+  public int getReplicaSetIndex(int partition) {
+    return replicaSetIndexes[partition];
+  }
+
+  public ReplicaSet getReplicaSet(int partition) {
+    return replicaSets.get(replicaSetIndexes[partition]);
+  }
+
+  /** Returns the index, among the old homes, of the partition's preferred coordinator. */
+  public int getPreferredHome(int partition) {
+    return preferredHomes[partition];
+  }
+
+  /** Returns the replica sets of which this disk is an old or a new home. */
+  public List<ReplicaSet> findReplicaSets(long diskId) {
+    return replicaSets.stream().filter(set -> set.findHome(diskId) >= 0).toList();
+  }
+
+  /** Returns the other members that share a partition with this disk. */
+  public Set<Member> findCoReplicas(long diskId) {
+    Set<Member> coReplicas = new LinkedHashSet<>();
+    findReplicaSets(diskId).forEach(set -> coReplicas.addAll(set.homes()));
+    coReplicas.removeIf(member -> member.diskId() == diskId);
+    return coReplicas;
+  }
+
+  /** Returns whether any partition of the range changed homes after {@code sinceEpoch}. */
+  public boolean hasChanged(PartitionRange range, int sinceEpoch) {
+    return arcs.stream()
+        .anyMatch(
+            arc ->
+                arc.changeEpoch() > sinceEpoch
+                    && arc.range().first() <= range.last()
+                    && arc.range().last() >= range.first());
+  }
+
+  /** Returns the members among which Paxos chooses the next epoch. */
+  public List<Member> getAcceptors() {
+    Member.Transition excluded =
+        kind == Kind.RECOVERY ? Member.Transition.LOST : Member.Transition.JOINING;
+    return members.stream().filter(member -> member.transition() != excluded).toList();
+  }
+
+  List<Arc> getArcs() {
+    return arcs;
+  }
+
+  /** Returns the arc of each partition. */
+  List<Arc> expandArcs() {
+    return arcs.stream()
+        .flatMap(arc -> IntStream.range(0, arc.range().getSize()).mapToObj(index -> arc))
+        .toList();
+  }
+
+  @Override
+  public String toString() {
+    return "Ring[epoch=%d, kind=%s, memberCount=%d]".formatted(epoch, kind, members.size());
+  }
+}

@@ -1,0 +1,10 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+  <parent><groupId>io.lumen</groupId><artifactId>lumen-parent</artifactId><version>0.1.0</version></parent>
+  <artifactId>lumen-experiments</artifactId>
+
+  <dependencies>
+    <dependency><groupId>io.lumen</groupId><artifactId>lumen-tests</artifactId><version>${project.version}</version></dependency>
+  </dependencies>
+</project>

@@ -1,0 +1,11 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+  <parent><groupId>io.lumen</groupId><artifactId>lumen-parent</artifactId><version>0.1.0</version></parent>
+  <artifactId>lumen-tests</artifactId>
+
+  <dependencies>
+    <dependency><groupId>io.lumen</groupId><artifactId>lumen-cli</artifactId><version>${project.version}</version></dependency>
+    <dependency><groupId>org.awaitility</groupId><artifactId>awaitility</artifactId><version>4.4.0</version><scope>test</scope></dependency>
+  </dependencies>
+</project>
