@@ -1,0 +1,86 @@
+package io.lumen.membership;
+
+import io.lumen.membership.Message.Origin;
+import io.lumen.membership.Message.SyncRequest;
+import io.lumen.network.Address;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.random.RandomGenerator;
+
+/**
+ * Pulls the records that rumors missed, and the whole table after a start.
+ *
+ * <p>Every heartbeat carries a digest of the sender's table. While digests agree and the seeds are
+ * live, this class sends nothing.
+ */
+final class AntiEntropy {
+  /** Bounds an answer to about 500 records, a third of the default UDP receive buffer. */
+  private static final int MAX_DATAGRAMS_PER_ANSWER = 32;
+
+  /** How many nodes of a cluster, of any size, try the missing seeds in one tick on average. */
+  private static final int SEED_CALLER_COUNT = 4;
+
+  private static final int MAX_SEEDS_PER_TICK = 3;
+
+  private final NodeTable table;
+  private final Outbox outbox;
+  private final RandomGenerator random;
+  private final Set<Address> seeds = new LinkedHashSet<>();
+  private final Set<Address> divergentAddresses = new LinkedHashSet<>();
+
+  AntiEntropy(NodeTable table, Outbox outbox, RandomGenerator random) {
+    this.table = table;
+    this.outbox = outbox;
+    this.random = random;
+  }
+
+  void addSeeds(Collection<Address> addresses) {
+    seeds.addAll(addresses);
+  }
+
+  void onViewDigest(Address sender, long viewDigest) {
+    if (viewDigest != table.getViewDigest()) {
+      divergentAddresses.add(sender);
+    }
+  }
+
+  void onTick() {
+    List<Address> targets =
+        new ArrayList<>(RandomSample.select(List.copyOf(divergentAddresses), 1, random));
+    divergentAddresses.clear();
+    List<Peer> livePeers = table.getLivePeers();
+    if (random.nextInt(livePeers.size() + 1) < SEED_CALLER_COUNT) {
+      // A seed that is not a live node may be the only way to another part of the cluster.
+      Set<Address> missingSeeds = new LinkedHashSet<>(seeds);
+      livePeers.forEach(peer -> missingSeeds.remove(peer.record.address()));
+      targets.addAll(RandomSample.select(List.copyOf(missingSeeds), MAX_SEEDS_PER_TICK, random));
+    }
+    if (!targets.isEmpty()) {
+      outbox.send(targets, new SyncRequest(table.getBucketDigests()));
+    }
+  }
+
+  void onSyncRequest(Address sender, SyncRequest request) {
+    List<Integer> ownDigests = table.getBucketDigests();
+    // Buckets are sent whole, from a random one, so that a truncated answer still makes progress.
+    int rotation = random.nextInt(NodeTable.BUCKET_COUNT);
+    List<NodeRecord> records =
+        table.getPeers().values().stream()
+            .map(peer -> peer.record)
+            .filter(record -> record.isDown() || !record.isPlaceholder())
+            .filter(
+                record -> {
+                  int bucket = NodeTable.getBucket(record.diskId());
+                  return !ownDigests.get(bucket).equals(request.bucketDigests().get(bucket));
+                })
+            .sorted(Comparator.comparingInt(record -> NodeTable.getBucket(record.diskId() + rotation)))
+            .toList();
+    if (!records.isEmpty()) {
+      outbox.sendRecords(List.of(sender), Origin.SYNC, records, MAX_DATAGRAMS_PER_ANSWER);
+    }
+  }
+}

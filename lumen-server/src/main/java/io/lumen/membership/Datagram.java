@@ -1,0 +1,120 @@
+package io.lumen.membership;
+
+import io.lumen.membership.Message.Heartbeat;
+import io.lumen.membership.Message.Origin;
+import io.lumen.membership.Message.ProbeReport;
+import io.lumen.membership.Message.ProbeRequest;
+import io.lumen.membership.Message.SyncRequest;
+import io.lumen.membership.Message.Update;
+import io.lumen.membership.Message.WrongCluster;
+import io.lumen.protocol.ByteSink;
+import io.lumen.protocol.ByteSource;
+import io.lumen.protocol.ProtocolException;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+
+/**
+ * One membership datagram and its encoding. Each carries the sender's whole record, so any datagram
+ * introduces its sender, and shows the receiver whether the sender has something to refute.
+ *
+ * @param clusterId 0 until the sender has a ring or has heard from a node of a cluster
+ * @param epoch the epoch of the sender's ring, or 0
+ */
+record Datagram(long clusterId, int epoch, long durableCommit, NodeRecord sender, Message message) {
+  /** A 1,400-byte MTU, less 48 bytes of IPv6 and UDP headers and 48 for authentication. */
+  static final int MAX_BYTES = 1_304;
+
+  private static final int FORMAT_VERSION = 1;
+  private static final int HEARTBEAT = 0;
+  private static final int UPDATE = 1;
+  private static final int SYNC_REQUEST = 2;
+  private static final int PROBE_REQUEST = 3;
+  private static final int PROBE_REPORT = 4;
+  private static final int WRONG_CLUSTER = 5;
+
+  /** Decodes a whole datagram, or throws {@link ProtocolException}. */
+  static Datagram decode(ByteBuffer buffer) {
+    ByteSource source = new ByteSource(buffer);
+    int version = source.getUnsignedByte();
+    if (version != FORMAT_VERSION || buffer.remaining() > MAX_BYTES) {
+      throw new ProtocolException(
+          "Unsupported datagram: formatVersion=%d, byteCount=%d"
+              .formatted(version, buffer.remaining()));
+    }
+    Datagram datagram;
+    try {
+      datagram =
+          new Datagram(
+              source.getLong(),
+              source.getInt(),
+              source.getLong(),
+              NodeRecord.decode(source),
+              decodeMessage(source));
+    } catch (IllegalArgumentException e) {
+      throw new ProtocolException("Invalid node record: " + e.getMessage());
+    }
+    if (source.hasRemaining()) {
+      throw new ProtocolException("Datagram has trailing bytes: byteCount=" + buffer.remaining());
+    }
+    if (datagram.sender.isPlaceholder()) {
+      throw new ProtocolException("Sender's incarnation must be positive, but is 0");
+    }
+    return datagram;
+  }
+
+  private static Message decodeMessage(ByteSource source) {
+    int type = source.getUnsignedByte();
+    return switch (type) {
+      case HEARTBEAT ->
+          new Heartbeat(
+              source.getBoolean(),
+              source.getBoolean(),
+              new LoadReport(source.getLong(), source.getLong(), source.getLong()),
+              source.getLong());
+      case UPDATE -> {
+        Origin origin = source.getEnum(Origin.values());
+        List<NodeRecord> records = new ArrayList<>();
+        for (int remaining = source.getUnsignedByte(); remaining > 0; remaining--) {
+          records.add(NodeRecord.decode(source));
+        }
+        yield new Update(origin, records);
+      }
+      case SYNC_REQUEST ->
+          new SyncRequest(Stream.generate(source::getInt).limit(NodeTable.BUCKET_COUNT).toList());
+      case PROBE_REQUEST -> new ProbeRequest(source.getLong());
+      case PROBE_REPORT -> new ProbeReport(source.getLong(), source.getEnum(Evidence.values()));
+      case WRONG_CLUSTER -> new WrongCluster();
+      default -> throw new ProtocolException("Unknown message: type=" + type);
+    };
+  }
+
+  void encode(ByteSink sink) {
+    sink.putByte(FORMAT_VERSION).putLong(clusterId).putInt(epoch).putLong(durableCommit);
+    sender.encode(sink);
+    switch (message) {
+      case Heartbeat heartbeat -> {
+        LoadReport load = heartbeat.load();
+        sink.putByte(HEARTBEAT).putBoolean(heartbeat.isPeriodic());
+        sink.putBoolean(heartbeat.isSubscribing()).putLong(load.eventLoopLagNanos());
+        sink.putLong(load.pendingCommitAgeNanos()).putLong(load.queuedBytes());
+        sink.putLong(heartbeat.viewDigest());
+      }
+      case Update update -> {
+        sink.putByte(UPDATE).putByte(update.origin().ordinal()).putByte(update.records().size());
+        update.records().forEach(record -> record.encode(sink));
+      }
+      case SyncRequest request -> {
+        sink.putByte(SYNC_REQUEST);
+        request.bucketDigests().forEach(sink::putInt);
+      }
+      case ProbeRequest request -> sink.putByte(PROBE_REQUEST).putLong(request.subjectDiskId());
+      case ProbeReport report ->
+          sink.putByte(PROBE_REPORT)
+              .putLong(report.subjectDiskId())
+              .putByte(report.evidence().ordinal());
+      case WrongCluster _ -> sink.putByte(WRONG_CLUSTER);
+    }
+  }
+}

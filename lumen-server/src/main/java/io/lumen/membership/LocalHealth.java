@@ -1,0 +1,15 @@
+package io.lumen.membership;
+
+/** This node's progress, read by the heartbeat thread. Implementations are thread-safe. */
+public interface LocalHealth {
+  /** Returns how long the event loop is overdue. It keeps growing while the loop is stuck. */
+  long getEventLoopLagNanos();
+
+  /** Returns the age of the commit that is waiting for fsync, or 0 if there is none. */
+  long getPendingCommitAgeNanos();
+
+  long getQueuedBytes();
+
+  /** Returns the last fsynced value of the commit counter. */
+  long getDurableCommit();
+}

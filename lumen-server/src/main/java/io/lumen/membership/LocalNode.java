@@ -1,0 +1,130 @@
+package io.lumen.membership;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.lumen.membership.NodeRecord.Status;
+import io.lumen.network.Address;
+import io.lumen.ring.Ring;
+
+/** This node's own record: its incarnation, its cluster, and what it concludes from its health. */
+final class LocalNode {
+  /** How long lag must last, or be absent, before the whole cluster is told. */
+  private static final long SUSTAINED_NANOS = SECONDS.toNanos(5);
+
+  private final MembershipConfig config;
+  private final LocalHealth health;
+  private final String name;
+  private final String rack;
+  private final Address address;
+  private volatile LocalState requestedState;
+  private LocalState state;
+  private NodeRecord record;
+  private long clusterId;
+  private boolean isLagging;
+  private long lagStartNanos;
+  private long lastLagNanos;
+
+  LocalNode(
+      MembershipConfig config,
+      LocalHealth health,
+      String name,
+      String rack,
+      Address address,
+      LocalState state) {
+    this.config = config;
+    this.health = health;
+    this.name = name;
+    this.rack = rack;
+    this.address = address;
+    this.requestedState = state;
+    this.state = state;
+    this.record = createRecord(1, Status.ALIVE);
+  }
+
+  LocalState getState() {
+    return state;
+  }
+
+  NodeRecord getRecord() {
+    return record;
+  }
+
+  long getClusterId() {
+    return clusterId;
+  }
+
+  void setClusterId(long clusterId) {
+    this.clusterId = clusterId;
+  }
+
+  boolean isRingMember(long diskId) {
+    Ring ring = state.ring();
+    return ring != null && ring.findMember(diskId) != null;
+  }
+
+  /** Records the state that {@link #applyRequestedState} will apply. Thread-safe. */
+  void requestState(LocalState newState) {
+    requestedState = newState;
+  }
+
+  void applyRequestedState() {
+    state = requestedState;
+    if (!createRecord(record.incarnation(), record.status()).equals(record)) {
+      setStatus(record.status());
+    }
+  }
+
+  /** Returns the durable commit, or 0 if it may belong to a disk ID that is not applied yet. */
+  long readDurableCommit() {
+    long commit = health.getDurableCommit();
+    return requestedState.isSameRun(state) ? commit : 0;
+  }
+
+  LoadReport readLoad() {
+    return new LoadReport(
+        health.getEventLoopLagNanos(), health.getPendingCommitAgeNanos(), health.getQueuedBytes());
+  }
+
+  /** Takes an incarnation that supersedes {@code other}, a record about this node. */
+  void refute(NodeRecord other) {
+    record = createRecord(other.incarnation() + 1, record.status());
+  }
+
+  void setStatus(Status status) {
+    record = createRecord(record.incarnation() + 1, status);
+  }
+
+  /**
+   * Declares this node LAGGING or STALLED, or withdraws that.
+   *
+   * @param nowNanos observer time, so lag that a pause of the whole process caused does not count
+   */
+  void assessLoad(LoadReport load, long nowNanos) {
+    if (load.getLagNanos() >= config.busyLagNanos()) {
+      lagStartNanos = isLagging ? lagStartNanos : nowNanos;
+      lastLagNanos = nowNanos;
+      isLagging = true;
+    } else if (nowNanos - lastLagNanos >= SUSTAINED_NANOS) {
+      isLagging = false;
+    }
+    long lagDurationNanos = isLagging ? lastLagNanos - lagStartNanos : 0;
+    Status status;
+    if (Math.min(load.getLagNanos(), lagDurationNanos) >= config.noProgressNanos()) {
+      status = Status.STALLED;
+    } else if (record.status() == Status.STALLED) {
+      isLagging = false;
+      status = Status.ALIVE;
+    } else {
+      status = lagDurationNanos >= SUSTAINED_NANOS ? Status.LAGGING : Status.ALIVE;
+    }
+    if (status != record.status() && record.status() != Status.STOPPED) {
+      setStatus(status);
+    }
+  }
+
+  private NodeRecord createRecord(long incarnation, Status status) {
+    return new NodeRecord(
+        state.diskId(), state.runId(), incarnation, status, 0, state.voting(), state.copiedEpoch(),
+        name, rack, address);
+  }
+}

@@ -1,0 +1,278 @@
+package io.lumen.membership;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.lumen.membership.Message.Heartbeat;
+import io.lumen.membership.Message.Origin;
+import io.lumen.membership.Message.ProbeReport;
+import io.lumen.membership.Message.ProbeRequest;
+import io.lumen.membership.Message.SyncRequest;
+import io.lumen.membership.Message.Update;
+import io.lumen.membership.Message.WrongCluster;
+import io.lumen.membership.NodeRecord.Status;
+import io.lumen.network.Address;
+import io.lumen.network.Scheduler;
+import io.lumen.protocol.ProtocolException;
+import io.lumen.ring.Member;
+import io.lumen.ring.Ring;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.random.RandomGenerator;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One node's gossip membership and failure detection; docs/failure-detection.md describes both.
+ *
+ * <p>{@link #start} and {@link #onDatagram} run on the heartbeat thread, which owns all state. The
+ * other public methods are thread-safe.
+ *
+ * <p>Invariant: a datagram of another cluster changes nothing. A node without a ring adopts the
+ * first cluster ID that it receives, before it merges anything, so it cannot bridge two clusters.
+ */
+public final class Membership {
+  private static final Logger LOG = LoggerFactory.getLogger(Membership.class);
+  private static final long LOG_INTERVAL_NANOS = SECONDS.toNanos(10);
+
+  private final MembershipConfig config;
+  private final Scheduler scheduler;
+  private final MembershipListener listener;
+  private final ObserverClock clock;
+  private final LocalNode localNode;
+  private final NodeTable table;
+  private final Outbox outbox;
+  private final AntiEntropy antiEntropy;
+  private final RecordMerger merger;
+  private final FailureDetector detector;
+  private final RateLimiter epochLimiter;
+  private final RateLimiter wrongClusterLogLimiter;
+  private final RateLimiter malformedLogLimiter;
+  private final AtomicLong receivedByteCount = new AtomicLong();
+  private int highestNotifiedEpoch;
+
+  /**
+   * Creates the membership of one node, which sends nothing until it is started.
+   *
+   * @throws IllegalArgumentException if {@code name}, {@code rack} or the host is empty, too long
+   *     or has control characters
+   */
+  public Membership(
+      MembershipConfig config,
+      String name,
+      String rack,
+      Address address,
+      List<Address> seeds,
+      LocalState initial,
+      Scheduler heartbeatLoop,
+      DatagramSender sender,
+      KernelProbe probe,
+      LocalHealth health,
+      MembershipListener listener,
+      RandomGenerator random) {
+    this.config = config;
+    this.scheduler = heartbeatLoop;
+    this.listener = listener;
+    clock = new ObserverClock(config, scheduler);
+    localNode = new LocalNode(config, health, name, rack, address, initial);
+    table = new NodeTable(scheduler, listener);
+    outbox = new Outbox(localNode, sender);
+    antiEntropy = new AntiEntropy(table, outbox, random);
+    antiEntropy.addSeeds(seeds);
+    detector = new FailureDetector(config, clock, table, localNode, outbox, probe, this::onVerdict);
+    RumorSpreader rumors = new RumorSpreader(config, scheduler, table, localNode, outbox, random);
+    merger = new RecordMerger(config, scheduler, table, localNode, outbox, rumors, detector);
+    epochLimiter = new RateLimiter(scheduler, 2 * config.heartbeatIntervalNanos());
+    wrongClusterLogLimiter = new RateLimiter(scheduler, LOG_INTERVAL_NANOS);
+    malformedLogLimiter = new RateLimiter(scheduler, LOG_INTERVAL_NANOS);
+    table.put(localNode.getRecord());
+    applyRing();
+    table.publishView();
+  }
+
+  public void start() {
+    runTick();
+    scheduler.repeat(config.heartbeatIntervalNanos(), this::runTick);
+  }
+
+  /** Handles a datagram. The buffer is not used after this call. */
+  public void onDatagram(Address source, ByteBuffer buffer) {
+    receivedByteCount.addAndGet(buffer.remaining());
+    Datagram datagram;
+    try {
+      datagram = Datagram.decode(buffer);
+    } catch (ProtocolException e) {
+      if (malformedLogLimiter.tryAcquire()) {
+        LOG.warn("Dropped a malformed datagram from {}: {}", source, e.getMessage());
+      }
+      return;
+    }
+    if (admitCluster(source, datagram)
+        && datagram.sender().diskId() != localNode.getRecord().diskId()) {
+      handleDatagram(datagram);
+    }
+  }
+
+  /**
+   * Gossips the new state. When the disk ID changes, call this after {@link
+   * LocalHealth#getDurableCommit} has stopped returning the old disk's counter.
+   */
+  public void updateLocalState(LocalState state) {
+    localNode.requestState(state);
+    scheduler.execute(this::applyLocalState);
+  }
+
+  /** Adds addresses to try whenever no live node has them. */
+  public void addSeeds(List<Address> addresses) {
+    List<Address> copy = List.copyOf(addresses);
+    scheduler.execute(() -> antiEntropy.addSeeds(copy));
+  }
+
+  /** Declares this node DOWN for the rest of its run, so that peers route away from it at once. */
+  public void announceShutdown() {
+    scheduler.execute(
+        () -> {
+          localNode.setStatus(Status.STOPPED);
+          merger.publishLocalRecord();
+          detector.sendHeartbeats(localNode.readLoad(), false);
+        });
+  }
+
+  public MembershipView getView() {
+    return table.getView();
+  }
+
+  /** Returns phi as of the last heartbeat or tick, or NaN if this node does not observe that one. */
+  public double getPhi(long diskId) {
+    Peer peer = table.find(diskId);
+    return peer == null ? Double.NaN : peer.phi;
+  }
+
+  /** Returns the highest durable commit in a direct datagram from that run, or 0. */
+  public long getWitnessedCommit(long diskId, long runId) {
+    Peer peer = table.find(diskId);
+    return peer == null ? 0 : peer.getWitnessedCommit(runId);
+  }
+
+  /** Returns how many times this node saw a peer become DOWN. */
+  public long getDownVerdictCount() {
+    return table.getDownVerdictCount();
+  }
+
+  /** Returns the payload bytes of all datagrams sent. */
+  public long getSentByteCount() {
+    return outbox.getSentByteCount();
+  }
+
+  /** Returns the payload bytes of all datagrams received. */
+  public long getReceivedByteCount() {
+    return receivedByteCount.get();
+  }
+
+  private void runTick() {
+    LoadReport load = localNode.readLoad();
+    NodeRecord previous = localNode.getRecord();
+    localNode.assessLoad(load, clock.getNanos());
+    if (!localNode.getRecord().equals(previous)) {
+      merger.publishLocalRecord();
+    }
+    table.forgetDownPeers(
+        scheduler.getNanos() - config.forgetAfterNanos(),
+        peer -> !localNode.isRingMember(peer.record.diskId()) && !isLocal(peer));
+    detector.onTick(load);
+    antiEntropy.onTick();
+  }
+
+  private boolean admitCluster(Address source, Datagram datagram) {
+    long ownClusterId = localNode.getClusterId();
+    boolean isRejection = datagram.message() instanceof WrongCluster;
+    if (ownClusterId == 0 || datagram.clusterId() == 0 || datagram.clusterId() == ownClusterId) {
+      if (ownClusterId == 0 && !isRejection) {
+        localNode.setClusterId(datagram.clusterId());
+      }
+      return !isRejection;
+    }
+    if (!isRejection) {
+      outbox.send(source, new WrongCluster());
+    }
+    if (wrongClusterLogLimiter.tryAcquire()) {
+      LOG.error(
+          "Node {} at {} belongs to another cluster and is ignored: clusterId={}, ownClusterId={}."
+              + " Check the seeds and the data directory of {}.",
+          datagram.sender().name(),
+          source,
+          Long.toHexString(datagram.clusterId()),
+          Long.toHexString(ownClusterId),
+          isRejection ? "this node" : "that node");
+    }
+    return false;
+  }
+
+  private void handleDatagram(Datagram datagram) {
+    NodeRecord record = datagram.sender();
+    Peer sender = merger.mergeSender(record);
+    sender.witnessCommit(record.runId(), datagram.durableCommit());
+    detector.onDatagram(sender, record.address());
+    switch (datagram.message()) {
+      case Heartbeat heartbeat -> {
+        detector.onHeartbeat(sender, heartbeat);
+        antiEntropy.onViewDigest(record.address(), heartbeat.viewDigest());
+      }
+      case Update update -> update.records().forEach(each -> merger.merge(each, update.origin()));
+      case SyncRequest request -> antiEntropy.onSyncRequest(record.address(), request);
+      case ProbeRequest request -> detector.onProbeRequest(sender, request);
+      case ProbeReport report -> detector.onProbeReport(sender, report);
+      case WrongCluster _ -> throw new IllegalStateException("WrongCluster is never admitted");
+    }
+    boolean isCorrection =
+        datagram.message() instanceof Update update && update.origin() == Origin.CORRECTION;
+    if (sender.record.supersedes(record) && !isCorrection) {
+      outbox.sendCorrection(record.address(), sender.record);
+    }
+    int epoch = datagram.epoch();
+    if (epoch > localNode.getState().getEpoch()
+        && (epochLimiter.tryAcquire() || epoch > highestNotifiedEpoch)) {
+      highestNotifiedEpoch = Math.max(highestNotifiedEpoch, epoch);
+      listener.onNewerEpoch(record.address(), epoch);
+    }
+  }
+
+  private void onVerdict(NodeRecord verdict) {
+    merger.apply(verdict, true);
+  }
+
+  private void applyLocalState() {
+    NodeRecord previous = localNode.getRecord();
+    int previousEpoch = localNode.getState().getEpoch();
+    localNode.applyRequestedState();
+    if (previous.diskId() != localNode.getRecord().diskId()) {
+      merger.retireRecord(previous);
+    }
+    // Every header carries the epoch, so spreading any record spreads a new epoch too.
+    if (!localNode.getRecord().equals(previous) || localNode.getState().getEpoch() != previousEpoch) {
+      merger.publishLocalRecord();
+      applyRing();
+    }
+  }
+
+  private void applyRing() {
+    Ring ring = localNode.getState().ring();
+    if (ring == null) {
+      return;
+    }
+    if (localNode.getClusterId() != 0 && localNode.getClusterId() != ring.getClusterId()) {
+      // What this node learned under the cluster ID that it had adopted belongs to that cluster.
+      table.getPeers().values().stream().filter(peer -> !isLocal(peer)).forEach(table::remove);
+    }
+    localNode.setClusterId(ring.getClusterId());
+    for (Member member : ring.getMembers()) {
+      if (table.find(member.diskId()) == null) {
+        table.put(NodeRecord.createPlaceholder(member));
+      }
+    }
+  }
+
+  private boolean isLocal(Peer peer) {
+    return peer.record.diskId() == localNode.getRecord().diskId();
+  }
+}

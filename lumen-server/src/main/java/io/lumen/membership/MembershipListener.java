@@ -1,0 +1,12 @@
+package io.lumen.membership;
+
+import io.lumen.network.Address;
+
+/** Receives membership events on the heartbeat thread, which it must not block. */
+public interface MembershipListener {
+  /** {@link Membership#getView} returns a new view. */
+  void onViewChanged();
+
+  /** The peer at {@code address} has a newer ring. Repeated, at a limited rate, until it is here. */
+  void onNewerEpoch(Address address, int epoch);
+}

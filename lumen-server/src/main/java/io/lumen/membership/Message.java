@@ -1,0 +1,40 @@
+package io.lumen.membership;
+
+import java.util.List;
+
+/** The body of a {@link Datagram}. */
+sealed interface Message {
+  /**
+   * Proof of life.
+   *
+   * @param isPeriodic false for the immediate answer to a new subscriber, which is not a sample
+   * @param isSubscribing the sender observes the receiver, and asks for its heartbeats
+   * @param viewDigest differs between two nodes if one knows something that the other does not
+   */
+  record Heartbeat(boolean isPeriodic, boolean isSubscribing, LoadReport load, long viewDigest)
+      implements Message {}
+
+  /** Node records to merge. */
+  record Update(Origin origin, List<NodeRecord> records) implements Message {}
+
+  /** Asks for the records of every bucket whose digest differs at the receiver. */
+  record SyncRequest(List<Integer> bucketDigests) implements Message {}
+
+  /** Asks the receiver to observe a node, and to report its evidence. */
+  record ProbeRequest(long subjectDiskId) implements Message {}
+
+  record ProbeReport(long subjectDiskId, Evidence evidence) implements Message {}
+
+  /** Answers a datagram of another cluster. Never answered. */
+  record WrongCluster() implements Message {}
+
+  /** Why records were sent. Ordinals are sent: append only. */
+  enum Origin {
+    /** Recent changes, which the receiver passes on if they are new to it. */
+    RUMOR,
+    /** The answer to a {@link SyncRequest}; of any age, and not passed on. */
+    SYNC,
+    /** A record about the receiver that it may have to refute. Never answered. */
+    CORRECTION
+  }
+}

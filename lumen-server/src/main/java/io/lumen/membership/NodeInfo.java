@@ -1,0 +1,28 @@
+package io.lumen.membership;
+
+import io.lumen.network.Address;
+
+/**
+ * What this node knows about one data directory and the process that serves it.
+ *
+ * @param address {@link #UNKNOWN_ADDRESS} for a ring member that was not heard of since this start
+ * @param copiedEpoch the last joint epoch for which the node reported a durable copy
+ * @param stateSinceNanos when {@code state} began, on the local monotonic clock
+ * @param evidence why the node is in this state
+ */
+public record NodeInfo(
+    String name,
+    String rack,
+    long diskId,
+    Address address,
+    NodeState state,
+    boolean voting,
+    int copiedEpoch,
+    long stateSinceNanos,
+    String evidence) {
+  public static final Address UNKNOWN_ADDRESS = new Address("0.0.0.0", 0);
+
+  public boolean hasAddress() {
+    return !address.equals(UNKNOWN_ADDRESS);
+  }
+}
