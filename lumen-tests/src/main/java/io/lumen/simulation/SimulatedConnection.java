@@ -1,0 +1,241 @@
+package io.lumen.simulation;
+
+import static java.util.Objects.requireNonNull;
+
+import io.lumen.network.Address;
+import io.lumen.network.Connection;
+import io.lumen.network.ConnectionHandler;
+import io.lumen.protocol.Frame;
+import io.lumen.protocol.ProtocolException;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.util.ArrayDeque;
+import java.util.Arrays;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One end of a simulated TCP connection, with the stream that it sends.
+ *
+ * <p>Invariant: {@code acknowledgedBytes <= consumedBytes <= sentBytes}. A segment is transmitted
+ * only if it starts within one socket buffer of {@code acknowledgedBytes}, which advances when the
+ * peer's thread has consumed a frame and the reverse direction is not partitioned.
+ */
+final class SimulatedConnection implements Connection {
+  /** An encoded frame, or the end of the stream if {@code bytes} is null. */
+  private record Segment(long streamOffset, long arrivalNanos, @Nullable ByteBuffer bytes) {}
+
+  private final Simulation simulation;
+  private final SimulatedNetwork network;
+  private final SimulatedThread thread;
+  private final SimulatedProcess process;
+  private final SimulatedHost remoteHost;
+  private final ArrayDeque<Segment> segments = new ArrayDeque<>();
+  private @Nullable SimulatedConnection peer;
+  private @Nullable ConnectionHandler handler;
+  private long sentBytes;
+  private long consumedBytes;
+  private long acknowledgedBytes;
+  private boolean isTransmissionScheduled;
+  private boolean isOutputShutDown;
+  private boolean isClosed;
+
+  SimulatedConnection(
+      Simulation simulation,
+      SimulatedNetwork network,
+      SimulatedThread thread,
+      SimulatedHost remoteHost) {
+    this.simulation = simulation;
+    this.network = network;
+    this.thread = thread;
+    this.process = thread.getProcess();
+    this.remoteHost = remoteHost;
+  }
+
+  @Override
+  public void send(Frame frame) {
+    if (isOutputShutDown || !process.isAlive()) {
+      return;
+    }
+    ByteBuffer bytes = encodeFrame(frame);
+    process.getSentFrames().recordMessage(bytes.capacity());
+    appendSegment(sentBytes, bytes);
+    sentBytes += bytes.capacity();
+  }
+
+  @Override
+  public long getQueuedBytes() {
+    return Math.max(0, sentBytes - getWindowEnd());
+  }
+
+  @Override
+  public void close() {
+    closeWithReason("Closed locally");
+  }
+
+  SimulatedHost getLocalHost() {
+    return process.getHost();
+  }
+
+  Address getRemoteAddress() {
+    return remoteHost.address;
+  }
+
+  void setHandler(ConnectionHandler newHandler) {
+    handler = newHandler;
+  }
+
+  /** Completes the handshake. Each end is opened before any frame can reach it. */
+  void accept(SimulatedConnection initiator, Supplier<? extends ConnectionHandler> handlerFactory) {
+    peer = initiator;
+    initiator.peer = this;
+    process.addConnection(this);
+    initiator.process.addConnection(initiator);
+    initiator.thread.dispatch(() -> requireNonNull(initiator.handler).onOpened(initiator));
+    thread.dispatch(
+        () -> {
+          handler = handlerFactory.get();
+          handler.onOpened(this);
+        });
+  }
+
+  /** Discards the frames in transit in both directions, and closes both ends. */
+  void reset() {
+    shutDownOutput(false);
+    requireNonNull(peer).shutDownOutput(false);
+  }
+
+  /** Ends the stream, after the frames that the kernel has accepted if {@code isFlushed}. */
+  void shutDownOutput(boolean isFlushed) {
+    long windowEnd = isFlushed ? getWindowEnd() : 0;
+    segments.removeIf(segment -> segment.bytes() == null || segment.streamOffset() >= windowEnd);
+    isOutputShutDown = true;
+    appendSegment(0, null);
+  }
+
+  /** Loses the frames in transit, without notifying the peer. */
+  void discardOutput() {
+    segments.clear();
+  }
+
+  void scheduleTransmission(long delayNanos) {
+    if (!isTransmissionScheduled && !segments.isEmpty()) {
+      isTransmissionScheduled = true;
+      simulation.schedule(delayNanos, this::transmitSegment);
+    }
+  }
+
+  private long getWindowEnd() {
+    if (remoteHost.canReach(getLocalHost())) {
+      acknowledgedBytes = consumedBytes;
+    }
+    return acknowledgedBytes + network.getSocketBufferBytes();
+  }
+
+  private void appendSegment(long streamOffset, @Nullable ByteBuffer bytes) {
+    long delayNanos = network.drawReliableDelayNanos();
+    segments.add(new Segment(streamOffset, simulation.getNanos() + delayNanos, bytes));
+    if (segments.size() == 1 || bytes == null) {
+      scheduleTransmission(delayNanos);
+    }
+  }
+
+  private void transmitSegment() {
+    isTransmissionScheduled = false;
+    Segment segment = segments.peek();
+    if (segment == null) {
+      return;
+    }
+    if (segment.arrivalNanos() <= simulation.getNanos() && !tryDelivery(segment)) {
+      return;
+    }
+    if (!segments.isEmpty()) {
+      scheduleTransmission(segments.element().arrivalNanos() - simulation.getNanos());
+    }
+  }
+
+  /** Returns false if the first segment must wait for the network or for the peer's thread. */
+  private boolean tryDelivery(Segment segment) {
+    SimulatedConnection receiver = requireNonNull(peer);
+    boolean isWindowFull = segment.streamOffset() >= getWindowEnd() && receiver.process.isAlive();
+    if (!getLocalHost().canReach(remoteHost) || isWindowFull) {
+      network.addStalledConnection(this);
+      return false;
+    }
+    ByteBuffer bytes = segment.bytes();
+    if (!receiver.process.isAlive()) {
+      // The kernel has no such socket, possibly after a reboot, and answers with a reset.
+      segments.clear();
+      if (bytes != null && !receiver.isOutputShutDown) {
+        receiver.shutDownOutput(false);
+      }
+    } else if (bytes == null) {
+      segments.remove();
+      receiver.thread.dispatch(() -> receiver.closeWithReason("Closed by the peer"));
+    } else if (network.drawBoolean(network.getConditions().resetProbability())) {
+      reset();
+    } else {
+      return tryFrameDelivery(receiver, bytes);
+    }
+    return true;
+  }
+
+  private boolean tryFrameDelivery(SimulatedConnection receiver, ByteBuffer bytes) {
+    Frame frame = Frame.decode(bytes, 0);
+    FrameRule rule = network.findRule(process.getAddress(), remoteHost.address, frame);
+    if (rule != null && rule.getAction() == FrameRule.Action.HOLD) {
+      network.addStalledConnection(this);
+      return false;
+    }
+    segments.remove();
+    if (rule != null && rule.getAction() == FrameRule.Action.DROP) {
+      consumedBytes += bytes.capacity();
+      return true;
+    }
+    ByteBuffer delivered =
+        rule == null ? bytes : encodeFrame(rule.rewriteFrame(Frame.decode(bytes, 0)));
+    receiver.thread.dispatch(
+        () -> {
+          consumedBytes += bytes.capacity();
+          if (!segments.isEmpty()) {
+            scheduleTransmission(segments.element().arrivalNanos() - simulation.getNanos());
+          }
+          receiver.receiveFrame(delivered);
+        });
+    return true;
+  }
+
+  private void receiveFrame(ByteBuffer bytes) {
+    if (isClosed) {
+      return;
+    }
+    process.getReceivedFrames().recordMessage(bytes.capacity());
+    network.recordTrace(bytes);
+    try {
+      Frame.readSize(bytes, 0, Frame.MAX_BODY_BYTES);
+      requireNonNull(handler).onFrame(Frame.decode(bytes, 0));
+    } catch (ProtocolException exception) {
+      closeWithReason(exception.toString());
+    }
+    // A real receive buffer is reused, so a handler that retains the body must read garbage.
+    Arrays.fill(bytes.array(), (byte) 0xDB);
+  }
+
+  private void closeWithReason(String reason) {
+    if (isClosed || !process.isAlive()) {
+      return;
+    }
+    isClosed = true;
+    process.removeConnection(this);
+    if (!isOutputShutDown) {
+      shutDownOutput(true);
+    }
+    thread.execute(() -> requireNonNull(handler).onClosed(reason));
+  }
+
+  private static ByteBuffer encodeFrame(Frame frame) {
+    ByteBuffer bytes = ByteBuffer.allocate(frame.getSize()).order(ByteOrder.LITTLE_ENDIAN);
+    frame.encode(bytes, 0);
+    return bytes;
+  }
+}

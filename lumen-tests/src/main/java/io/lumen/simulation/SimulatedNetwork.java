@@ -1,0 +1,163 @@
+package io.lumen.simulation;
+
+import io.lumen.network.Address;
+import io.lumen.protocol.Frame;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.random.RandomGenerator;
+import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The machines of a simulation and the faults between them. Each address is a machine of its own;
+ * one where no process has started refuses connections. Partitions and rules name addresses, so
+ * they outlast a restart.
+ */
+public final class SimulatedNetwork {
+  /** The minimum retransmission timeout of Linux. */
+  private static final long RETRANSMISSION_TIMEOUT_NANOS = 200_000_000;
+
+  private static final int MAX_BACKOFF_SHIFT = 6;
+
+  private final Simulation simulation;
+  private final RandomGenerator random;
+  private final Map<Address, SimulatedHost> hosts = new HashMap<>();
+  private final List<FrameRule> rules = new ArrayList<>();
+  private final Set<SimulatedConnection> stalledConnections = new LinkedHashSet<>();
+  private final CRC32C checksum = new CRC32C();
+  private NetworkConditions conditions = NetworkConditions.HEALTHY;
+  private int socketBufferBytes = 256 << 10;
+
+  public SimulatedNetwork(Simulation simulation) {
+    this.simulation = simulation;
+    this.random = simulation.createRandom();
+  }
+
+  /** Powers the machine on if necessary, and starts a process. A client needs an address too. */
+  public SimulatedProcess startProcess(Address address) {
+    SimulatedHost host = getHost(address);
+    if (host.process != null && host.process.isAlive()) {
+      throw new IllegalStateException("A process is already running: address=" + address);
+    }
+    SimulatedProcess process = new SimulatedProcess(simulation, this, host);
+    host.process = process;
+    if (!host.isPoweredOn) {
+      host.isPoweredOn = true;
+      retryStalledConnections(RETRANSMISSION_TIMEOUT_NANOS);
+    }
+    return process;
+  }
+
+  public NetworkConditions getConditions() {
+    return conditions;
+  }
+
+  public void setConditions(NetworkConditions newConditions) {
+    conditions = newConditions;
+  }
+
+  /** Sets the capacity of each connection's kernel buffers and of each datagram receive buffer. */
+  public void setSocketBufferBytes(int byteCount) {
+    socketBufferBytes = byteCount;
+  }
+
+  /** Blocks both directions between the two groups, in addition to earlier partitions. */
+  public void partition(Collection<Address> firstGroup, Collection<Address> secondGroup) {
+    partitionOneWay(firstGroup, secondGroup);
+    partitionOneWay(secondGroup, firstGroup);
+  }
+
+  /**
+   * Blocks packets from {@code sources} to {@code destinations}. No connection opens in either
+   * direction, and an open one carries at most one socket buffer of frames in the reverse
+   * direction, because their acknowledgements are lost.
+   */
+  public void partitionOneWay(Collection<Address> sources, Collection<Address> destinations) {
+    List<SimulatedHost> destinationHosts = destinations.stream().map(this::getHost).toList();
+    for (Address source : sources) {
+      SimulatedHost sourceHost = getHost(source);
+      destinationHosts.forEach(host -> sourceHost.blockedDestinations.set(host.index));
+    }
+  }
+
+  /** Ends all partitions. Stalled connections resume within one retransmission timeout. */
+  public void heal() {
+    hosts.values().forEach(host -> host.blockedDestinations.clear());
+    retryStalledConnections(RETRANSMISSION_TIMEOUT_NANOS);
+  }
+
+  /** Activates and returns the rule. */
+  public FrameRule addRule(FrameRule rule) {
+    rules.add(rule);
+    return rule;
+  }
+
+  /** Deactivates the rule, and releases the frames that it holds. */
+  public void removeRule(FrameRule rule) {
+    rules.remove(rule);
+    retryStalledConnections(conditions.maxDelayNanos());
+  }
+
+  SimulatedHost getHost(Address address) {
+    return hosts.computeIfAbsent(address, key -> new SimulatedHost(key, hosts.size()));
+  }
+
+  int getSocketBufferBytes() {
+    return socketBufferBytes;
+  }
+
+  @Nullable FrameRule findRule(Address source, Address destination, Frame frame) {
+    for (FrameRule rule : rules) {
+      if (rule.matchFrame(source, destination, frame)) {
+        return rule;
+      }
+    }
+    return null;
+  }
+
+  long drawDelayNanos() {
+    return random.nextLong(conditions.minDelayNanos(), conditions.maxDelayNanos() + 1);
+  }
+
+  /** Returns a one-way delay plus the exponential backoff after each consecutive loss. */
+  long drawReliableDelayNanos() {
+    long delayNanos = drawDelayNanos();
+    for (int shift = 0; shift <= MAX_BACKOFF_SHIFT && drawLoss(); shift++) {
+      delayNanos += RETRANSMISSION_TIMEOUT_NANOS << shift;
+    }
+    return delayNanos;
+  }
+
+  boolean drawLoss() {
+    return drawBoolean(conditions.lossProbability());
+  }
+
+  boolean drawBoolean(double probability) {
+    return probability > 0 && random.nextDouble() < probability;
+  }
+
+  /** Mixes a delivered message into the trace hash. */
+  void recordTrace(ByteBuffer message) {
+    checksum.reset();
+    checksum.update(message.array());
+    simulation.recordTrace(checksum.getValue());
+  }
+
+  /** Registers a connection that cannot proceed until a partition, a rule or a power cut ends. */
+  void addStalledConnection(SimulatedConnection connection) {
+    stalledConnections.add(connection);
+  }
+
+  private void retryStalledConnections(long maxDelayNanos) {
+    for (SimulatedConnection connection : stalledConnections) {
+      connection.scheduleTransmission(random.nextLong(maxDelayNanos + 1));
+    }
+    stalledConnections.clear();
+  }
+}
