@@ -1,0 +1,45 @@
+package io.lumen.storage;
+
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** A sparse map from log positions to commit numbers: the positions to which the start can move. */
+final class Checkpoints {
+  /** Every commit with a lower number than {@code commit} is before {@code position}. */
+  record Checkpoint(long position, long commit) {}
+
+  private final NavigableMap<Long, Checkpoint> checkpointsByPosition = new TreeMap<>();
+  private final int spacingBytes;
+  private long nextPosition;
+
+  Checkpoints(StorageConfig config) {
+    spacingBytes = config.minSegmentBytes() / 4;
+  }
+
+  /** Reports a durable commit, in log order. */
+  void add(CommitHeader header) {
+    long position = header.getEndPosition();
+    if (position >= nextPosition) {
+      checkpointsByPosition.put(position, new Checkpoint(position, header.commit() + 1));
+      nextPosition = position + spacingBytes;
+    }
+  }
+
+  @Nullable Checkpoint findAtOrBefore(long position) {
+    return getValue(checkpointsByPosition.floorEntry(position));
+  }
+
+  @Nullable Checkpoint findAtOrAfter(long position) {
+    return getValue(checkpointsByPosition.ceilingEntry(position));
+  }
+
+  void removeThrough(long position) {
+    checkpointsByPosition.headMap(position, true).clear();
+  }
+
+  private static @Nullable Checkpoint getValue(Map.@Nullable Entry<Long, Checkpoint> entry) {
+    return entry == null ? null : entry.getValue();
+  }
+}

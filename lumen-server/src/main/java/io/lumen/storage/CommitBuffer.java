@@ -1,0 +1,55 @@
+package io.lumen.storage;
+
+import java.nio.ByteBuffer;
+import java.util.zip.CRC32C;
+
+/** The bytes of one commit, as they will be on disk. It grows on demand; callers bound it. */
+final class CommitBuffer {
+  private static final byte[] ZERO_BLOCK = new byte[Disk.BLOCK_BYTES];
+
+  private final Memory memory;
+  private final CRC32C checksum = new CRC32C();
+  private ByteBuffer buffer;
+  private int payloadBytes;
+
+  CommitBuffer(Memory memory) {
+    this.memory = memory;
+    buffer = memory.allocate(Disk.BLOCK_BYTES, false);
+  }
+
+  int getPayloadBytes() {
+    return payloadBytes;
+  }
+
+  /** Copies the bytes, and checksums them while they are in the cache. */
+  void append(ByteBuffer source, int offset, int length) {
+    int start = CommitHeader.BYTES + payloadBytes;
+    buffer = memory.ensureCapacity(buffer, start + length, start);
+    buffer.put(start, source, offset, length);
+    checksum.update(buffer.limit(start + length).position(start));
+    buffer.clear();
+    payloadBytes += length;
+  }
+
+  int getPayloadChecksum() {
+    return (int) checksum.getValue();
+  }
+
+  /** Adds the header and the padding, and returns a view that is valid until {@link #clear}. */
+  ByteBuffer seal(CommitHeader header) {
+    int end = CommitHeader.BYTES + payloadBytes;
+    header.encode(buffer);
+    buffer.put(end, ZERO_BLOCK, 0, header.getSize() - end);
+    return buffer.slice(0, header.getSize());
+  }
+
+  void clear() {
+    payloadBytes = 0;
+    checksum.reset();
+  }
+
+  void close() {
+    memory.free(buffer);
+    buffer = ByteBuffer.allocate(0);
+  }
+}

@@ -1,0 +1,212 @@
+package io.lumen.storage;
+
+import io.lumen.network.Scheduler;
+import java.nio.ByteBuffer;
+import java.util.Objects;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Appends commits to the log, one at a time, while the next one fills the other buffer.
+ *
+ * <p>Invariants: {@code startPosition <= endPosition}; at most one commit is in flight; after a
+ * failure the commit stays in flight forever, so nothing more becomes durable.
+ */
+final class CommitLog {
+  private final Disk disk;
+  private final Segments segments;
+  private final SegmentPool pool;
+  private final Checkpoints checkpoints;
+  private final Scheduler eventLoop;
+  private final LongSupplier liveBytes;
+  private final long logId;
+  private @Nullable StorageListener listener;
+  private CommitBuffer openBuffer;
+  private CommitBuffer sealedBuffer;
+
+  /** The number that the open buffer will get. */
+  private long openCommit;
+
+  private long startPosition;
+
+  /** The position that the open buffer will get. */
+  private long endPosition;
+
+  /** The commit in flight while it waits for its segments to be allocated. */
+  private @Nullable CommitHeader waitingHeader;
+
+  private volatile long durableCommit;
+  private volatile long commitStartNanos;
+  private volatile boolean isCommitInFlight;
+  private long writtenBytes;
+  private boolean isStopped;
+
+  CommitLog(
+      Disk disk,
+      StorageConfig config,
+      LogRecovery recovery,
+      long logId,
+      Scheduler eventLoop,
+      LongSupplier liveBytes) {
+    this.disk = disk;
+    this.logId = logId;
+    this.eventLoop = eventLoop;
+    this.liveBytes = liveBytes;
+    segments = recovery.getSegments();
+    checkpoints = recovery.getCheckpoints();
+    startPosition = recovery.getStartPosition();
+    endPosition = recovery.getEndPosition();
+    durableCommit = recovery.getCommit();
+    openCommit = recovery.getCommit() + 1;
+    pool = new SegmentPool(disk, segments, config, eventLoop, this::onSegmentsChanged);
+    pool.allocateInitialSegments(endPosition);
+    openBuffer = new CommitBuffer(Memory.select(config));
+    sealedBuffer = new CommitBuffer(Memory.select(config));
+  }
+
+  void setListener(StorageListener listener) {
+    this.listener = listener;
+  }
+
+  CommitBuffer getOpenBuffer() {
+    return openBuffer;
+  }
+
+  long getOpenCommit() {
+    return openCommit;
+  }
+
+  long getDurableCommit() {
+    return durableCommit;
+  }
+
+  boolean isCommitInFlight() {
+    return isCommitInFlight;
+  }
+
+  long getCommitStartNanos() {
+    return commitStartNanos;
+  }
+
+  long getStartPosition() {
+    return startPosition;
+  }
+
+  long getEndPosition() {
+    return endPosition;
+  }
+
+  long getWrittenBytes() {
+    return writtenBytes;
+  }
+
+  boolean isStopped() {
+    return isStopped;
+  }
+
+  boolean isDiskFull() {
+    return pool.isDiskFull();
+  }
+
+  /** Returns how many more bytes the open buffer can take without new segments. */
+  long getFreeBytes() {
+    long sealedEnd = endPosition + CommitHeader.BYTES + openBuffer.getPayloadBytes();
+    return segments.getWritableEnd() - sealedEnd;
+  }
+
+  /** Returns whether records fit outside the reserve. If not, it asks for the space. */
+  boolean hasSpace(int recordBytes) {
+    if (getFreeBytes() - recordBytes >= pool.getReserveBytes()) {
+      return true;
+    }
+    pool.retire(startPosition, liveBytes.getAsLong());
+    pool.requireSpace(endPosition + openBuffer.getPayloadBytes() + recordBytes);
+    return false;
+  }
+
+  /**
+   * Starts to write the open buffer, whose first {@code recordBytes} are records.
+   *
+   * @param newStartPosition retires the commits before it. This commit and those from that position
+   *     on hold every live record and all metadata.
+   */
+  void startCommit(int recordBytes, long newStartPosition) {
+    CommitBuffer buffer = openBuffer;
+    openBuffer = sealedBuffer;
+    sealedBuffer = buffer;
+    waitingHeader =
+        new CommitHeader(
+            Identity.FORMAT_VERSION,
+            logId,
+            endPosition,
+            openCommit++,
+            newStartPosition,
+            recordBytes,
+            buffer.getPayloadBytes() - recordBytes,
+            buffer.getPayloadChecksum());
+    endPosition = waitingHeader.getEndPosition();
+    commitStartNanos = eventLoop.getNanos();
+    isCommitInFlight = true;
+    writeWaitingCommit();
+    pool.retire(startPosition, liveBytes.getAsLong());
+    pool.requireSpace(endPosition);
+  }
+
+  /** Stops the log and reports {@code cause}, unless it has stopped already. */
+  private void fail(Throwable cause) {
+    if (!isStopped) {
+      stop();
+      Objects.requireNonNull(listener, "listener").onFailure(cause);
+    }
+  }
+
+  void close() {
+    stop();
+    openBuffer.close();
+    if (!isCommitInFlight) { // Otherwise the writer thread may still be reading it.
+      sealedBuffer.close();
+    }
+  }
+
+  private void stop() {
+    isStopped = true;
+    pool.stop();
+  }
+
+  private void onSegmentsChanged(@Nullable Throwable failure) {
+    if (failure == null) {
+      writeWaitingCommit();
+    } else {
+      fail(failure);
+    }
+  }
+
+  private void writeWaitingCommit() {
+    CommitHeader header = waitingHeader;
+    if (header != null && !isStopped && header.getEndPosition() <= segments.getWritableEnd()) {
+      waitingHeader = null;
+      ByteBuffer data = sealedBuffer.seal(header);
+      disk.commit(segments.split(header.position(), data), failure -> finish(header, failure));
+    }
+  }
+
+  private void finish(CommitHeader header, @Nullable Throwable failure) {
+    if (failure != null) {
+      fail(failure);
+    }
+    if (isStopped) {
+      return;
+    }
+    sealedBuffer.clear();
+    writtenBytes += header.getSize();
+    startPosition = header.startPosition();
+    checkpoints.add(header);
+    checkpoints.removeThrough(startPosition);
+    durableCommit = header.commit();
+    isCommitInFlight = false;
+    pool.retire(startPosition, liveBytes.getAsLong());
+    if (listener != null) {
+      listener.onDurable(header.commit());
+    }
+  }
+}

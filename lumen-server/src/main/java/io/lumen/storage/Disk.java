@@ -1,0 +1,66 @@
+package io.lumen.storage;
+
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.SortedMap;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One process's exclusive access to the files of a data directory.
+ *
+ * <p>Blocking methods throw {@link StorageException}. Those that change the directory are atomic,
+ * and durable when they return. Asynchronous methods report on the event loop.
+ */
+public interface Disk extends AutoCloseable {
+  /** The alignment of every offset and length in {@link #read} and {@link #commit}. */
+  int BLOCK_BYTES = 4096;
+
+  /** An overwrite of existing blocks with the remaining bytes of {@code data}. */
+  record Write(String fileName, long offset, ByteBuffer data) {}
+
+  /** Returns the file's path, for messages. */
+  String getPath(String fileName);
+
+  /** Returns a value that survives restarts, and differs in a file-level copy of the directory. */
+  String getFingerprint();
+
+  /** Returns the size in bytes of each file, by name. */
+  SortedMap<String, Long> listFiles();
+
+  /** Returns the whole content of a small file. */
+  byte[] readFile(String fileName);
+
+  /** Creates or replaces a small file. */
+  void writeFile(String fileName, byte[] content);
+
+  /**
+   * Creates a file that reads as zeros and whose blocks are allocated.
+   *
+   * @throws DiskFullException if there is no space; the directory is then unchanged
+   */
+  void allocateFile(String fileName, long sizeBytes);
+
+  void renameFile(String fileName, String newFileName);
+
+  void deleteFile(String fileName);
+
+  /** Fills the remaining bytes of {@code target} from the device. Only before the first commit. */
+  void read(String fileName, long offset, ByteBuffer target);
+
+  /** Makes an earlier process's writes to the file durable. Only before the first commit. */
+  void syncFile(String fileName);
+
+  /**
+   * Writes and fsyncs asynchronously, then passes null or the failure to {@code completion}. The
+   * caller keeps the buffers unchanged until then, and starts one commit at a time.
+   */
+  void commit(List<Write> writes, Consumer<@Nullable Throwable> completion);
+
+  /** Runs blocking directory changes without delaying the event loop or commits. */
+  void runInBackground(Runnable operation, Consumer<@Nullable Throwable> completion);
+
+  /** Releases the directory. No completion is reported afterwards. */
+  @Override
+  void close();
+}

@@ -1,0 +1,48 @@
+package io.lumen.storage;
+
+/**
+ * The 64-bit value of an index slot: where a record is in memory, and which commit last logged it.
+ *
+ * <p>Only the low 28 bits of the commit number are kept. Cleaning logs every record again before
+ * the log holds 2^28 commits (1 TiB or more), so the distance to the current commit is unambiguous.
+ */
+final class Entries {
+  /** The value of an empty slot. */
+  static final long NONE = 0;
+
+  private static final long ADDRESS_MASK = (1L << SlabAllocator.ADDRESS_BITS) - 1;
+
+  /** Set when the commit holds only the cleaner's copy of a version that was durable before. */
+  private static final long COPIED_FLAG = 1L << SlabAllocator.ADDRESS_BITS;
+
+  private static final int COMMIT_SHIFT = SlabAllocator.ADDRESS_BITS + 1;
+  private static final long COMMIT_MASK = -1L >>> COMMIT_SHIFT;
+
+  private Entries() {}
+
+  static long create(long address, long commit) {
+    return commit << COMMIT_SHIFT | address;
+  }
+
+  static long markCopied(long entry, long commit) {
+    return create(getAddress(entry), commit) | COPIED_FLAG;
+  }
+
+  static long replaceAddress(long entry, long address) {
+    return (entry & ~ADDRESS_MASK) | address;
+  }
+
+  static long getAddress(long entry) {
+    return entry & ADDRESS_MASK;
+  }
+
+  /** Returns the commit that last logged the record, which is at most {@code openCommit}. */
+  static long getLoggedCommit(long entry, long openCommit) {
+    return openCommit - ((openCommit - (entry >>> COMMIT_SHIFT)) & COMMIT_MASK);
+  }
+
+  /** Returns a commit number that makes the version durable. */
+  static long getRequiredCommit(long entry, long openCommit) {
+    return (entry & COPIED_FLAG) != 0 ? 0 : getLoggedCommit(entry, openCommit);
+  }
+}

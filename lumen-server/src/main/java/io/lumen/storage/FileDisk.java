@@ -1,0 +1,325 @@
+package io.lumen.storage;
+
+import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.READ;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import com.sun.nio.file.ExtendedOpenOption;
+import io.lumen.network.Scheduler;
+import java.io.EOFException;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.DirectoryStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A data directory on a Linux file system, with direct I/O for the log.
+ *
+ * <p>The log writer thread runs commits. A second thread, which exists only while it has work,
+ * allocates and renames segments. Each has at most one task at a time.
+ */
+public final class FileDisk implements Disk {
+  /** An empty file that holds the lock, and whose inode and birth time identify the directory. */
+  private static final String FINGERPRINT_FILE_NAME = "fingerprint";
+
+  private static final String TEMPORARY_SUFFIX = ".tmp";
+  private static final String NEW_SEGMENT_FILE_NAME = "segment" + TEMPORARY_SUFFIX;
+  private static final long CLOSE_TIMEOUT_SECONDS = 5;
+
+  /** A POSIX lock ends when its process closes any descriptor of the file, so none opens twice. */
+  private static final Set<Path> OPEN_DIRECTORIES = ConcurrentHashMap.newKeySet();
+
+  @FunctionalInterface
+  private interface FileOperation<T> {
+    T run(Path path) throws IOException;
+  }
+
+  private final Path directory;
+  private final Scheduler eventLoop;
+  private final FileChannel lockChannel;
+  private final ExecutorService logWriter = createExecutor("lumen-log-writer", 1);
+  private final ExecutorService segmentAllocator = createExecutor("lumen-segment-allocator", 0);
+
+  /** The segment that the log writer wrote last. */
+  private @Nullable FileChannel segmentChannel;
+
+  private String segmentFileName = "";
+  private volatile boolean isClosed;
+
+  private FileDisk(Path directory, Scheduler eventLoop, FileChannel lockChannel) {
+    this.directory = directory;
+    this.eventLoop = eventLoop;
+    this.lockChannel = lockChannel;
+  }
+
+  /**
+   * Creates the directory if it is missing, and locks it.
+   *
+   * @throws StorageException if it is in use or cannot be written
+   */
+  public static FileDisk open(Path directory, Scheduler eventLoop) {
+    Path realDirectory = run("create the data directory", directory, FileDisk::createDirectory);
+    if (!OPEN_DIRECTORIES.add(realDirectory)) {
+      throw new StorageException("The data directory is already open: path=" + realDirectory);
+    }
+    try {
+      Path lockFile = realDirectory.resolve(FINGERPRINT_FILE_NAME);
+      return new FileDisk(realDirectory, eventLoop, run("lock", lockFile, FileDisk::lock));
+    } catch (StorageException e) {
+      OPEN_DIRECTORIES.remove(realDirectory);
+      throw e;
+    }
+  }
+
+  @Override
+  public String getPath(String fileName) {
+    return directory.resolve(fileName).toString();
+  }
+
+  @Override
+  public String getFingerprint() {
+    Map<String, Object> attributes =
+        run(
+            "stat",
+            directory.resolve(FINGERPRINT_FILE_NAME),
+            path -> Files.readAttributes(path, "unix:ino,creationTime"));
+    return attributes.get("ino") + "@" + attributes.get("creationTime");
+  }
+
+  @Override
+  public SortedMap<String, Long> listFiles() {
+    return run(
+        "list",
+        directory,
+        path -> {
+          SortedMap<String, Long> sizes = new TreeMap<>();
+          try (DirectoryStream<Path> files = Files.newDirectoryStream(path, Files::isRegularFile)) {
+            for (Path file : files) {
+              sizes.put(file.getFileName().toString(), Files.size(file));
+            }
+          }
+          return sizes;
+        });
+  }
+
+  @Override
+  public byte[] readFile(String fileName) {
+    return run("read", directory.resolve(fileName), Files::readAllBytes);
+  }
+
+  @Override
+  public void writeFile(String fileName, byte[] content) {
+    String temporaryName = fileName + TEMPORARY_SUFFIX;
+    run("write", directory.resolve(temporaryName), path -> sync(Files.write(path, content)));
+    renameFile(temporaryName, fileName);
+  }
+
+  @Override
+  public void allocateFile(String fileName, long sizeBytes) {
+    run(
+        "allocate",
+        directory.resolve(NEW_SEGMENT_FILE_NAME),
+        path -> {
+          // The first check keeps a retry from taking the file system's last blocks for a moment.
+          if (directory.toFile().getUsableSpace() < sizeBytes
+              || !Libc.allocateBlocks(Files.write(path, new byte[0]), sizeBytes)) {
+            Files.deleteIfExists(path);
+            throw new DiskFullException(getPath(fileName), sizeBytes);
+          }
+          return sync(path);
+        });
+    renameFile(NEW_SEGMENT_FILE_NAME, fileName);
+  }
+
+  @Override
+  public void renameFile(String fileName, String newFileName) {
+    Path target = directory.resolve(newFileName);
+    run("rename", directory.resolve(fileName), path -> Files.move(path, target, ATOMIC_MOVE));
+    run("fsync", directory, FileDisk::sync);
+  }
+
+  @Override
+  public void deleteFile(String fileName) {
+    run("delete", directory.resolve(fileName), Files::deleteIfExists);
+    run("fsync", directory, FileDisk::sync);
+  }
+
+  @Override
+  public void read(String fileName, long offset, ByteBuffer target) {
+    run(
+        "read",
+        directory.resolve(fileName),
+        path -> {
+          try (FileChannel channel = FileChannel.open(path, READ, ExtendedOpenOption.DIRECT)) {
+            for (ByteBuffer view = target.slice(); view.hasRemaining(); ) {
+              if (channel.read(view, offset + view.position()) < 0) {
+                throw new EOFException("offset=" + (offset + view.position()));
+              }
+            }
+          }
+          return path;
+        });
+  }
+
+  @Override
+  public void syncFile(String fileName) {
+    run("fsync", directory.resolve(fileName), FileDisk::sync);
+  }
+
+  @Override
+  public void commit(List<Write> writes, Consumer<@Nullable Throwable> completion) {
+    submit(logWriter, () -> writes.forEach(this::writeAndSync), completion);
+  }
+
+  @Override
+  public void runInBackground(Runnable operation, Consumer<@Nullable Throwable> completion) {
+    submit(segmentAllocator, operation, completion);
+  }
+
+  /** Keeps the lock if a thread is stuck in the kernel, because its write may still happen. */
+  @Override
+  public void close() {
+    if (isClosed) {
+      return;
+    }
+    isClosed = true;
+    if (stopExecutor(logWriter) && stopExecutor(segmentAllocator)) {
+      try (lockChannel;
+          FileChannel _ = segmentChannel) {
+        segmentChannel = null;
+      } catch (IOException e) {
+        throw createException("close", directory, e);
+      } finally {
+        OPEN_DIRECTORIES.remove(directory);
+      }
+    }
+  }
+
+  private void writeAndSync(Write write) {
+    try {
+      if (segmentChannel == null || !write.fileName().equals(segmentFileName)) {
+        if (segmentChannel != null) {
+          segmentChannel.close();
+        }
+        segmentFileName = write.fileName();
+        segmentChannel =
+            FileChannel.open(directory.resolve(segmentFileName), WRITE, ExtendedOpenOption.DIRECT);
+      }
+      for (ByteBuffer view = write.data().slice(); view.hasRemaining(); ) {
+        segmentChannel.write(view, write.offset() + view.position());
+      }
+      segmentChannel.force(false);
+    } catch (IOException e) {
+      throw createException("write and fsync", directory.resolve(write.fileName()), e);
+    }
+  }
+
+  private void submit(
+      ExecutorService executor, Runnable operation, Consumer<@Nullable Throwable> completion) {
+    executor.execute(
+        () -> {
+          try {
+            operation.run();
+          } catch (Throwable e) {
+            report(completion, e);
+            return;
+          }
+          report(completion, null);
+        });
+  }
+
+  private void report(Consumer<@Nullable Throwable> completion, @Nullable Throwable failure) {
+    if (!isClosed) {
+      eventLoop.execute(
+          () -> {
+            if (!isClosed) {
+              completion.accept(failure);
+            }
+          });
+    }
+  }
+
+  private static ExecutorService createExecutor(String threadName, int idleThreadCount) {
+    return new ThreadPoolExecutor(
+        idleThreadCount,
+        1,
+        1,
+        TimeUnit.SECONDS,
+        new LinkedBlockingQueue<>(),
+        Thread.ofPlatform().name(threadName).daemon().factory());
+  }
+
+  private static boolean stopExecutor(ExecutorService executor) {
+    executor.shutdown();
+    try {
+      return executor.awaitTermination(CLOSE_TIMEOUT_SECONDS, TimeUnit.SECONDS);
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      return false;
+    }
+  }
+
+  /** Creates each missing ancestor durably, for its owner only, and returns the real path. */
+  private static Path createDirectory(Path path) throws IOException {
+    Path parent = path.toAbsolutePath().getParent();
+    if (parent != null && !Files.isDirectory(path)) {
+      createDirectory(parent);
+      Files.createDirectories(
+          path, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
+      sync(parent);
+    }
+    return path.toRealPath();
+  }
+
+  /** Locks the file, and makes the directory changes of a killed process durable. */
+  private static FileChannel lock(Path file) throws IOException {
+    FileChannel channel = FileChannel.open(file, CREATE, WRITE);
+    try {
+      if (channel.tryLock() == null) {
+        throw new StorageException("Another process uses the data directory: path=" + file);
+      }
+      channel.force(true);
+      sync(file.resolveSibling("."));
+      Files.deleteIfExists(file.resolveSibling(NEW_SEGMENT_FILE_NAME));
+      return channel;
+    } catch (IOException | RuntimeException e) {
+      channel.close();
+      throw e;
+    }
+  }
+
+  private static Path sync(Path path) throws IOException {
+    try (FileChannel channel = FileChannel.open(path, READ)) {
+      channel.force(true);
+    }
+    return path;
+  }
+
+  private static <T> T run(String action, Path path, FileOperation<T> operation) {
+    try {
+      return operation.run(path);
+    } catch (IOException e) {
+      throw createException(action, path, e);
+    }
+  }
+
+  private static StorageException createException(String action, Path path, IOException cause) {
+    return new StorageException("Cannot %s: path=%s, cause=%s".formatted(action, path, cause), cause);
+  }
+}

@@ -1,0 +1,86 @@
+package io.lumen.storage;
+
+import io.lumen.protocol.ByteSink;
+import io.lumen.protocol.ByteSource;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The content of the identity file. See docs/formats.md.
+ *
+ * @param knownDamage the unreadable parts of the log that the disk already had when it took this
+ *     disk ID, and that therefore lost nothing that was acknowledged under it
+ */
+record Identity(
+    String nodeName,
+    String rack,
+    long diskId,
+    long logId,
+    String fingerprint,
+    List<LogRange> knownDamage) {
+  static final String FILE_NAME = "identity";
+  static final int FORMAT_VERSION = 1;
+
+  private static final int MAGIC = 0x4E4D554C; // "LUMN"
+  private static final int MIN_BYTES = 3 * Integer.BYTES;
+
+  /** The log positions {@code [from, to)}. */
+  record LogRange(long from, long to) {
+    boolean contains(LogRange other) {
+      return from <= other.from && other.to <= to;
+    }
+  }
+
+  static void checkFormatVersion(int formatVersion, String path) {
+    if (formatVersion != FORMAT_VERSION) {
+      throw new StorageException(
+          "Unsupported format; run the release that wrote it: path=%s, formatVersion=%d, supported=%d"
+              .formatted(path, formatVersion, FORMAT_VERSION));
+    }
+  }
+
+  /** Returns the stored identity, or null if the file is damaged. */
+  static @Nullable Identity read(Disk disk) {
+    ByteBuffer buffer = ByteBuffer.wrap(disk.readFile(FILE_NAME)).order(ByteOrder.LITTLE_ENDIAN);
+    int checksumOffset = buffer.capacity() - Integer.BYTES;
+    ByteSource source = new ByteSource(buffer);
+    if (buffer.capacity() < MIN_BYTES
+        || source.getInt() != MAGIC
+        || buffer.getInt(checksumOffset)
+            != CommitHeader.computeChecksum(buffer, 0, checksumOffset)) {
+      return null;
+    }
+    checkFormatVersion(source.getInt(), disk.getPath(FILE_NAME));
+    return new Identity(
+        source.getString(),
+        source.getString(),
+        source.getLong(),
+        source.getLong(),
+        source.getString(),
+        readRanges(source));
+  }
+
+  void write(Disk disk) {
+    ByteSink sink = new ByteSink().putInt(MAGIC).putInt(FORMAT_VERSION);
+    sink.putString(nodeName).putString(rack).putLong(diskId).putLong(logId).putString(fingerprint);
+    sink.putInt(knownDamage.size());
+    knownDamage.forEach(range -> sink.putLong(range.from()).putLong(range.to()));
+    sink.putInt(CommitHeader.computeChecksum(sink.getBuffer(), 0, sink.getSize()));
+    disk.writeFile(FILE_NAME, sink.toArray());
+  }
+
+  Identity withDiskId(long newDiskId) {
+    return new Identity(nodeName, rack, newDiskId, logId, fingerprint, knownDamage);
+  }
+
+  private static List<LogRange> readRanges(ByteSource source) {
+    List<LogRange> ranges = new ArrayList<>();
+    for (int count = source.getCount(); count > 0; count--) {
+      ranges.add(new LogRange(source.getLong(), source.getLong()));
+    }
+    return ranges;
+  }
+}

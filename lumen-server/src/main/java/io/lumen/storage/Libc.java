@@ -1,0 +1,82 @@
+package io.lumen.storage;
+
+import static java.lang.foreign.ValueLayout.JAVA_LONG;
+
+import java.io.IOException;
+import java.lang.foreign.Arena;
+import java.lang.foreign.FunctionDescriptor;
+import java.lang.foreign.Linker;
+import java.lang.foreign.MemorySegment;
+import java.lang.invoke.MethodHandle;
+import java.nio.file.Path;
+
+/**
+ * The Linux calls that the JDK does not offer.
+ *
+ * <p>All of them take at most six integer arguments, which x86-64 and AArch64 pass in registers, so
+ * one method handle serves them all. Each further signature would cost start-up time and memory.
+ */
+@SuppressWarnings("restricted")
+final class Libc {
+  private static final int PROT_READ_WRITE = 0x3;
+  private static final int MAP_PRIVATE_ANONYMOUS = 0x22;
+  private static final int MADV_HUGEPAGE = 14;
+  private static final int O_WRONLY_CLOEXEC = 0x80001;
+  private static final int ENOSPC = 28;
+  private static final int EDQUOT = 122;
+
+  private static final MethodHandle CALL =
+      Linker.nativeLinker()
+          .downcallHandle(
+              FunctionDescriptor.of(
+                  JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_LONG));
+
+  private Libc() {}
+
+  /** Returns the address of new zeroed memory, which becomes resident when it is touched. */
+  static long mapMemory(long sizeBytes) {
+    long address = call("mmap", 0, sizeBytes, PROT_READ_WRITE, MAP_PRIVATE_ANONYMOUS, -1);
+    if (address == -1) {
+      throw new OutOfMemoryError("mmap failed: sizeBytes=" + sizeBytes);
+    }
+    return address;
+  }
+
+  static void unmapMemory(long address, long sizeBytes) {
+    if (sizeBytes > 0) {
+      call("munmap", address, sizeBytes, 0, 0, 0);
+    }
+  }
+
+  /** Asks for transparent huge pages. A kernel that has them disabled ignores the request. */
+  static void adviseHugePages(long address, long sizeBytes) {
+    call("madvise", address, sizeBytes, MADV_HUGEPAGE, 0, 0);
+  }
+
+  /** Allocates the blocks of an existing file. Returns false if the disk or the quota is full. */
+  static boolean allocateBlocks(Path file, long sizeBytes) throws IOException {
+    try (Arena arena = Arena.ofConfined()) {
+      long pathAddress = arena.allocateFrom(file.toString()).address();
+      int descriptor = (int) call("open", pathAddress, O_WRONLY_CLOEXEC, 0, 0, 0);
+      if (descriptor < 0) {
+        throw new IOException("open failed: path=" + file);
+      }
+      int error = (int) call("posix_fallocate", descriptor, 0, sizeBytes, 0, 0);
+      call("close", descriptor, 0, 0, 0, 0);
+      if (error != 0 && error != ENOSPC && error != EDQUOT) {
+        throw new IOException("posix_fallocate failed: errno=" + error);
+      }
+      return error == 0;
+    }
+  }
+
+  private static long call(
+      String name, long first, long second, long third, long fourth, long fifth) {
+    MemorySegment function = Linker.nativeLinker().defaultLookup().findOrThrow(name);
+    try {
+      return (long) CALL.invokeExact(function, first, second, third, fourth, fifth, 0L);
+    } catch (Throwable e) {
+      throw new IllegalStateException("Native call failed: function=" + name, e);
+    }
+  }
+}

@@ -1,0 +1,144 @@
+package io.lumen.storage;
+
+import io.lumen.protocol.Records;
+import io.lumen.storage.Checkpoints.Checkpoint;
+import java.nio.ByteBuffer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Moves the start of the log forward, without reading the log.
+ *
+ * <p>A pass picks a checkpoint, sweeps the table's indexes, and appends each record that was last
+ * logged before the checkpoint to the open commit. The commit that completes the pass retires the
+ * log before the checkpoint. That commit or an earlier one holds every copied or superseding
+ * version, so the retirement can never be durable without them.
+ *
+ * <p>The newest 1.25 times the live bytes are never cleaned, so a key that is rewritten once per
+ * reporting period is never copied. The log then stays below twice the live bytes.
+ */
+final class LogCleaner {
+  /** Bounds the event loop's work per commit to about a millisecond. */
+  private static final int MAX_STEP_SLOTS = 1 << 19;
+
+  private final RecordTable table;
+  private final MetadataTable metadata;
+  private final CommitLog log;
+  private final Segments segments;
+  private final Checkpoints checkpoints;
+  private final StorageConfig config;
+  private Checkpoint target = new Checkpoint(0, 0);
+  private @Nullable TableSweep sweep;
+
+  /** The number of written bytes over which the current pass is spread. */
+  private long passBytes;
+
+  private long copyBudgetBytes;
+  private long copiedBytes;
+
+  LogCleaner(
+      RecordTable table,
+      MetadataTable metadata,
+      CommitLog log,
+      LogRecovery recovery,
+      StorageConfig config) {
+    this.table = table;
+    this.metadata = metadata;
+    this.log = log;
+    this.config = config;
+    segments = recovery.getSegments();
+    checkpoints = recovery.getCheckpoints();
+  }
+
+  /** Returns how much of the log one pass normally retires. */
+  static long getPassBytes(long liveBytes, StorageConfig config) {
+    return Math.max(liveBytes / 3, config.minSegmentBytes());
+  }
+
+  long getCopiedBytes() {
+    return copiedBytes;
+  }
+
+  /** Returns whether the disk is full and commits without new records would free space. */
+  boolean isUrgent() {
+    return log.isDiskFull()
+        && log.getFreeBytes() >= Records.MAX_BYTES
+        && (sweep != null || findUrgentTarget() != null);
+  }
+
+  /** Adds copies to the open commit, and returns the start position that this commit may carry. */
+  long advance() {
+    boolean isUrgent = isUrgent();
+    if (isUrgent && sweep != null) {
+      // A smaller target needs less space, and the part that was already swept satisfies it.
+      Checkpoint urgentTarget = findUrgentTarget();
+      if (urgentTarget != null && urgentTarget.position() < target.position()) {
+        target = urgentTarget;
+      }
+    }
+    TableSweep currentSweep = sweep == null ? startPass(isUrgent) : sweep;
+    if (currentSweep == null) {
+      return log.getStartPosition();
+    }
+    int commitBytes = CommitHeader.computeSize(log.getOpenBuffer().getPayloadBytes());
+    double share = isUrgent ? 1 : (double) commitBytes / passBytes;
+    copyBudgetBytes = config.commitBufferBytes() / 4;
+    if (!currentSweep.advance(Math.min((long) (table.getSlotCount() * share) + 1, MAX_STEP_SLOTS))) {
+      return log.getStartPosition();
+    }
+    sweep = null;
+    metadata.markDirtyBefore(target.commit());
+    return target.position();
+  }
+
+  private long getLiveBytes() {
+    return table.getRecordBytes() + metadata.getValueBytes();
+  }
+
+  private @Nullable TableSweep startPass(boolean isUrgent) {
+    long retainedBytes = Math.max(getLiveBytes() / 4 * 5, 2L * config.minSegmentBytes());
+    long cleanableEnd = log.getEndPosition() - retainedBytes;
+    long cleanableBytes = cleanableEnd - log.getStartPosition();
+    long normalPassBytes = getPassBytes(getLiveBytes(), config);
+    if (!isUrgent && cleanableBytes < normalPassBytes) {
+      return null;
+    }
+    Checkpoint checkpoint = isUrgent ? findUrgentTarget() : checkpoints.findAtOrBefore(cleanableEnd);
+    if (checkpoint == null) {
+      return null;
+    }
+    target = checkpoint;
+    // A log that is too long, for example because restarts interrupted passes, is cleaned faster.
+    passBytes = Math.clamp(2 * normalPassBytes - cleanableBytes, normalPassBytes / 8, normalPassBytes);
+    sweep = new TableSweep(table, this::copyIfOld);
+    return sweep;
+  }
+
+  /** Returns the checkpoint that frees the oldest segment, if the log has enough dead bytes. */
+  private @Nullable Checkpoint findUrgentTarget() {
+    long logBytes = log.getEndPosition() - log.getStartPosition();
+    long oldestEnd = segments.getFirst().end();
+    boolean isWorthwhile =
+        oldestEnd > log.getStartPosition()
+            && logBytes > getLiveBytes() / 4 * 5 + config.minSegmentBytes();
+    return isWorthwhile ? checkpoints.findAtOrAfter(oldestEnd) : null;
+  }
+
+  private boolean copyIfOld(PartitionIndex index, int slot, long entry) {
+    return Entries.getLoggedCommit(entry, log.getOpenCommit()) >= target.commit()
+        || copy(index, slot, entry);
+  }
+
+  private boolean copy(PartitionIndex index, int slot, long entry) {
+    ByteBuffer buffer = table.getBuffer(entry);
+    int offset = RecordTable.getOffset(entry);
+    int size = Records.getSize(buffer, offset);
+    if (copyBudgetBytes <= 0 || size > log.getFreeBytes()) {
+      return false;
+    }
+    log.getOpenBuffer().append(buffer, offset, size);
+    index.setEntry(slot, Entries.markCopied(entry, log.getOpenCommit()));
+    copyBudgetBytes -= size;
+    copiedBytes += size;
+    return true;
+  }
+}

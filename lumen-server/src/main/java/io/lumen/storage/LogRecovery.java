@@ -1,0 +1,162 @@
+package io.lumen.storage;
+
+import io.lumen.protocol.RecordBatch;
+import io.lumen.storage.Identity.LogRange;
+import io.lumen.storage.Segments.Segment;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Rebuilds the tables from the log.
+ *
+ * <p>The last valid commit ends the log and names its start. Whatever follows it is a torn tail.
+ * Whatever is invalid between the start and that commit is damage, because a commit is written only
+ * after the previous one is durable.
+ */
+final class LogRecovery {
+  private final Disk disk;
+  private final StorageConfig config;
+  private final RecordTable table;
+  private final MetadataTable metadata;
+  private final Segments segments;
+  private final Checkpoints checkpoints;
+  private final List<LogRange> damage = new ArrayList<>();
+  private @Nullable CommitHeader lastCommit;
+  private long logId;
+
+  LogRecovery(Disk disk, StorageConfig config, RecordTable table, MetadataTable metadata) {
+    this.disk = disk;
+    this.config = config;
+    this.table = table;
+    this.metadata = metadata;
+    segments = new Segments(disk.listFiles());
+    checkpoints = new Checkpoints(config);
+  }
+
+  Segments getSegments() {
+    return segments;
+  }
+
+  Checkpoints getCheckpoints() {
+    return checkpoints;
+  }
+
+  List<LogRange> getDamage() {
+    return damage;
+  }
+
+  long getLogId() {
+    return logId;
+  }
+
+  long getCommit() {
+    return lastCommit == null ? 0 : lastCommit.commit();
+  }
+
+  long getStartPosition() {
+    return lastCommit == null ? 0 : lastCommit.startPosition();
+  }
+
+  long getEndPosition() {
+    return lastCommit == null ? 0 : lastCommit.getEndPosition();
+  }
+
+  /** Applies every readable live commit. It changes no file. */
+  void replay(long expectedLogId) {
+    try (LogReader reader = new LogReader(disk, segments, config, expectedLogId)) {
+      lastCommit = reader.findLastCommit();
+      logId = lastCommit == null ? expectedLogId : lastCommit.logId();
+      RecordBatch batch = new RecordBatch();
+      for (long position = getStartPosition(); position < getEndPosition(); ) {
+        CommitHeader header = reader.findNextCommit(position, getEndPosition());
+        if (header == null) {
+          throw new StorageException(
+              "The log changed between two reads: path=%s, position=%d"
+                  .formatted(disk.getPath(""), position));
+        }
+        if (header.position() > position) {
+          damage.add(new LogRange(position, header.position()));
+        }
+        applyCommit(header, reader.getPayload(header), batch);
+        checkpoints.add(header);
+        position = header.getEndPosition();
+      }
+    }
+  }
+
+  /** Describes a loss of commits that {@code knownDamage} does not cover, or returns null. */
+  @Nullable String findNewDamage(List<LogRange> knownDamage) {
+    for (LogRange range : damage) {
+      if (knownDamage.stream().noneMatch(known -> known.contains(range))) {
+        List<Segment> damaged = segments.getOverlapping(range.from(), range.to());
+        return "Corrupt or missing commits: path=%s, fromPosition=%d, toPosition=%d"
+            .formatted(
+                disk.getPath(damaged.isEmpty() ? "" : damaged.getFirst().getFileName()),
+                range.from(),
+                range.to());
+      }
+    }
+    long contiguousEnd = getContiguousEnd();
+    boolean hasUnwrittenSegment =
+        !segments.isEmpty() && segments.getWritableEnd() >= getEndPosition();
+    if (!hasUnwrittenSegment || contiguousEnd != segments.getEnd()) {
+      String fileName = new Segment(contiguousEnd, contiguousEnd).getFileName();
+      return "Missing segment, or the one before it is truncated: path=" + disk.getPath(fileName);
+    }
+    return null;
+  }
+
+  /** Makes the last commit durable, and deletes the segments that appending could not reach. */
+  void prepareForAppending() {
+    long contiguousEnd = getContiguousEnd();
+    for (Segment segment : segments.getAll().reversed()) {
+      if (segment.start() >= contiguousEnd) {
+        disk.deleteFile(segment.getFileName());
+        segments.remove(segment);
+      }
+    }
+    if (lastCommit != null) {
+      for (Segment segment : segments.getOverlapping(lastCommit.position(), getEndPosition())) {
+        disk.syncFile(segment.getFileName());
+      }
+    }
+  }
+
+  /** Returns the end of the segments that follow the last commit without a gap. */
+  private long getContiguousEnd() {
+    long end = getEndPosition();
+    for (Segment segment : segments.getOverlapping(end, Long.MAX_VALUE)) {
+      if (segment.start() <= end) {
+        end = segment.end();
+      }
+    }
+    return end;
+  }
+
+  private void applyCommit(CommitHeader header, ByteBuffer payload, RecordBatch batch) {
+    for (int offset = 0; offset < header.recordBytes(); ) {
+      offset = batch.wrapPrefix(payload, offset, header.recordBytes(), 0);
+      for (int i = 0; i < batch.getCount(); i++) {
+        if (i % RecordTable.PREFETCH_COUNT == 0) {
+          table.prefetch(batch, i);
+        }
+        applyRecord(batch, i, header.commit());
+      }
+    }
+    if (header.metadataBytes() > 0) {
+      metadata.replay(payload.slice(header.recordBytes(), header.metadataBytes()), header.commit());
+    }
+  }
+
+  /** A later record is lower only if its partition was dropped in between. */
+  private void applyRecord(RecordBatch batch, int i, long commit) {
+    PartitionIndex index = table.getOrCreateIndex(batch.getPartition(i));
+    int slot = table.findSlot(index, batch, i);
+    long entry = index.getEntry(slot);
+    if (entry == Entries.NONE || table.compareVersions(batch, i, entry) >= 0) {
+      table.store(index, slot, batch, i, commit);
+    }
+  }
+}

@@ -1,0 +1,68 @@
+package io.lumen.storage;
+
+import java.lang.foreign.MemorySegment;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+
+/** A source of large little-endian buffers. */
+enum Memory {
+  /** Garbage-collected, so that a simulated crash needs no cleanup. */
+  HEAP {
+    @Override
+    ByteBuffer allocate(int sizeBytes, boolean useHugePages) {
+      return ByteBuffer.allocate(sizeBytes).order(ByteOrder.LITTLE_ENDIAN);
+    }
+
+    @Override
+    void free(ByteBuffer buffer) {}
+  },
+
+  /** Anonymous mappings: aligned for direct I/O, and outside the JVM's memory limits. */
+  MAPPED {
+    @Override
+    @SuppressWarnings("restricted")
+    ByteBuffer allocate(int sizeBytes, boolean useHugePages) {
+      boolean isHuge = useHugePages && sizeBytes % HUGE_PAGE_BYTES == 0;
+      long address = isHuge ? mapHugePages(sizeBytes) : Libc.mapMemory(sizeBytes);
+      MemorySegment segment = MemorySegment.ofAddress(address).reinterpret(sizeBytes);
+      return segment.asByteBuffer().order(ByteOrder.LITTLE_ENDIAN);
+    }
+
+    @Override
+    void free(ByteBuffer buffer) {
+      Libc.unmapMemory(MemorySegment.ofBuffer(buffer.clear()).address(), buffer.capacity());
+    }
+  };
+
+  private static final int HUGE_PAGE_BYTES = 2 << 20;
+
+  static Memory select(StorageConfig config) {
+    return config.isOffHeap() ? MAPPED : HEAP;
+  }
+
+  abstract ByteBuffer allocate(int sizeBytes, boolean useHugePages);
+
+  /** Releases a buffer from {@link #allocate}. Any later access to it may crash the process. */
+  abstract void free(ByteBuffer buffer);
+
+  /** Returns a buffer of at least {@code sizeBytes} with the first {@code keptBytes} unchanged. */
+  ByteBuffer ensureCapacity(ByteBuffer buffer, int sizeBytes, int keptBytes) {
+    if (sizeBytes <= buffer.capacity()) {
+      return buffer;
+    }
+    ByteBuffer larger = allocate(Integer.highestOneBit(sizeBytes - 1) << 1, true);
+    larger.put(0, buffer.clear(), 0, keptBytes);
+    free(buffer);
+    return larger;
+  }
+
+  /** Keeps the highest aligned range, which adjoins the previous mapping and merges with it. */
+  private static long mapHugePages(int sizeBytes) {
+    long start = Libc.mapMemory((long) sizeBytes + HUGE_PAGE_BYTES);
+    long address = (start + HUGE_PAGE_BYTES) & -HUGE_PAGE_BYTES;
+    Libc.unmapMemory(start, address - start);
+    Libc.unmapMemory(address + sizeBytes, start + HUGE_PAGE_BYTES - address);
+    Libc.adviseHugePages(address, sizeBytes);
+    return address;
+  }
+}

@@ -1,0 +1,169 @@
+package io.lumen.storage;
+
+import io.lumen.protocol.Positions;
+import java.nio.ByteBuffer;
+
+/**
+ * The hash index of one partition: 16-byte slots of key hash and {@link Entries entry}.
+ *
+ * <p>A key's home slot is given by the top bits of its hash, and collisions probe linearly, so an
+ * interval of {@link Positions} is nearly a range of slots. Keys are never removed one by one, and
+ * at least one slot is always empty.
+ */
+final class PartitionIndex {
+  /** Receives the occupied slots of a scan, and returns whether to continue. */
+  @FunctionalInterface
+  interface SlotVisitor {
+    boolean visit(PartitionIndex index, int slot, long entry);
+  }
+
+  private static final int SLOT_BYTES = 16;
+  private static final int ENTRY_OFFSET = 8;
+  private static final int MIN_SLOT_BITS = 2;
+
+  /** The largest index that fits in one buffer. */
+  private static final int MAX_SLOT_BITS = 26;
+
+  private long address;
+  private ByteBuffer buffer;
+  private int baseOffset;
+  private int slotBits;
+  private int recordCount;
+  private long recordBytes;
+  private long digest;
+
+  PartitionIndex(SlabAllocator allocator) {
+    allocateSlots(allocator, MIN_SLOT_BITS);
+  }
+
+  long getAddress() {
+    return address;
+  }
+
+  int getSlotCount() {
+    return 1 << slotBits;
+  }
+
+  int getRecordCount() {
+    return recordCount;
+  }
+
+  long getRecordBytes() {
+    return recordBytes;
+  }
+
+  long getDigest() {
+    return digest;
+  }
+
+  /** Returns how many positions share one home slot. */
+  long getPositionsPerSlot() {
+    return 1L << (Positions.HASH_BITS - slotBits);
+  }
+
+  int getHomeSlot(long keyHash) {
+    return (int) (keyHash >>> (Long.SIZE - slotBits));
+  }
+
+  int getNextSlot(int slot) {
+    return (slot + 1) & (getSlotCount() - 1);
+  }
+
+  long getKeyHash(int slot) {
+    return buffer.getLong(baseOffset + slot * SLOT_BYTES);
+  }
+
+  long getEntry(int slot) {
+    return buffer.getLong(baseOffset + slot * SLOT_BYTES + ENTRY_OFFSET);
+  }
+
+  void setEntry(int slot, long entry) {
+    buffer.putLong(baseOffset + slot * SLOT_BYTES + ENTRY_OFFSET, entry);
+  }
+
+  /** Returns the first slot from {@code slot} on that is empty or holds {@code keyHash}. */
+  int probe(int slot, long keyHash) {
+    while (getKeyHash(slot) != keyHash && getEntry(slot) != Entries.NONE) {
+      slot = getNextSlot(slot);
+    }
+    return slot;
+  }
+
+  /** Fills an empty slot. The caller then checks {@link #isOverloaded}. */
+  void insert(int slot, long keyHash, long entry) {
+    setSlot(slot, keyHash, entry);
+    recordCount++;
+  }
+
+  void updateSummary(int addedBytes, long digestChange) {
+    recordBytes += addedBytes;
+    digest ^= digestChange;
+  }
+
+  boolean isOverloaded() {
+    return recordCount > getSlotCount() / 4 * 3;
+  }
+
+  boolean canGrow() {
+    return slotBits < MAX_SLOT_BITS;
+  }
+
+  /** Moves the slots to a new chunk, of twice the size if {@code grow}. */
+  void reallocate(SlabAllocator allocator, boolean grow) {
+    long oldAddress = address;
+    ByteBuffer oldBuffer = buffer;
+    int oldStart = baseOffset;
+    int oldEnd = baseOffset + getSlotCount() * SLOT_BYTES;
+    allocateSlots(allocator, grow ? slotBits + 1 : slotBits);
+    for (int offset = oldStart; offset < oldEnd; offset += SLOT_BYTES) {
+      long entry = oldBuffer.getLong(offset + ENTRY_OFFSET);
+      if (entry != Entries.NONE) {
+        long keyHash = oldBuffer.getLong(offset);
+        int slot = getHomeSlot(keyHash);
+        while (getEntry(slot) != Entries.NONE) {
+          slot = getNextSlot(slot);
+        }
+        setSlot(slot, keyHash, entry);
+      }
+    }
+    allocator.free(oldAddress);
+  }
+
+  /**
+   * Visits the keys whose position, relative to the start of the partition, is in the non-empty
+   * interval {@code [from, to)}. Returns false if the visitor stopped the scan.
+   */
+  boolean scan(long from, long to, SlotVisitor visitor) {
+    int firstSlot = (int) (from >>> (Positions.HASH_BITS - slotBits));
+    int lastHomeSlot = (int) ((to - 1) >>> (Positions.HASH_BITS - slotBits));
+    int slotCount = getSlotCount();
+    for (int unwrappedSlot = firstSlot; unwrappedSlot < firstSlot + slotCount; unwrappedSlot++) {
+      int slot = unwrappedSlot & (slotCount - 1);
+      long entry = getEntry(slot);
+      if (entry != Entries.NONE) {
+        long position = Positions.compute(0, getKeyHash(slot));
+        if (position >= from && position < to && !visitor.visit(this, slot, entry)) {
+          return false;
+        }
+      } else if (unwrappedSlot >= lastHomeSlot) {
+        break;
+      }
+    }
+    return true;
+  }
+
+  private void setSlot(int slot, long keyHash, long entry) {
+    buffer.putLong(baseOffset + slot * SLOT_BYTES, keyHash);
+    setEntry(slot, entry);
+  }
+
+  private void allocateSlots(SlabAllocator allocator, int newSlotBits) {
+    slotBits = newSlotBits;
+    address = allocator.allocate(SLOT_BYTES << newSlotBits);
+    buffer = allocator.getBuffer(address);
+    baseOffset = SlabAllocator.getOffset(address);
+    for (int slot = 0; slot < getSlotCount(); slot++) {
+      setSlot(slot, 0, Entries.NONE);
+    }
+  }
+}

@@ -1,0 +1,374 @@
+package io.lumen.storage;
+
+import io.lumen.network.Scheduler;
+import io.lumen.protocol.Positions;
+import io.lumen.protocol.RecordBatch;
+import io.lumen.protocol.Records;
+import java.nio.ByteBuffer;
+import java.util.concurrent.TimeUnit;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A node's records and metadata: a table in memory, made durable by a log of numbered commits.
+ *
+ * <p>A change is visible at once, and durable when {@link #getDurableCommit} reaches the value that
+ * {@link #getPendingCommit} had after it. The store never starts a commit by itself. Intervals are
+ * {@code [from, to)} in {@link Positions}.
+ *
+ * <p>The event loop owns the store. Only the methods that say so may be called from other threads.
+ */
+public final class RecordStore implements AutoCloseable {
+  /** A clean stop does not wait for a disk whose commit has been in flight for this long. */
+  private static final long HUNG_COMMIT_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+  private final Disk disk;
+  private final StorageConfig config;
+  private final Scheduler eventLoop;
+  private final long memoryLimitBytes;
+  private final SlabAllocator allocator;
+  private final RecordTable table;
+  private final IntervalQueries intervals;
+  private final TableCompactor compactor;
+  private final MetadataTable metadata = new MetadataTable();
+  private final DataDirectory directory;
+  private final Segments segments;
+  private final CommitLog log;
+  private final LogCleaner cleaner;
+  private final long recoveredCommit;
+  private int uncommittedRecordCount;
+  private long appliedBytes;
+  private boolean isClosed;
+
+  private RecordStore(
+      Disk disk,
+      StorageConfig config,
+      String nodeName,
+      String rack,
+      RandomGenerator random,
+      Scheduler eventLoop,
+      SlabAllocator allocator) {
+    this.disk = disk;
+    this.config = config;
+    this.eventLoop = eventLoop;
+    this.allocator = allocator;
+    memoryLimitBytes = config.resolveMemoryLimitBytes();
+    table = new RecordTable(allocator);
+    intervals = new IntervalQueries(table);
+    compactor = new TableCompactor(table, allocator);
+    LogRecovery recovery = new LogRecovery(disk, config, table, metadata);
+    directory = new DataDirectory(disk, config, nodeName, rack, random, recovery);
+    segments = recovery.getSegments();
+    recoveredCommit = recovery.getCommit();
+    long logId = directory.getIdentity().logId();
+    log = new CommitLog(disk, config, recovery, logId, eventLoop, table::getRecordBytes);
+    cleaner = new LogCleaner(table, metadata, log, recovery, config);
+  }
+
+  /**
+   * Recovers the directory synchronously, and takes ownership of {@code disk}.
+   *
+   * <p>A directory that is empty, copied or damaged gets a new disk ID, and keeps what is readable.
+   *
+   * @throws StorageException if the directory has another owner or format, or cannot be accessed
+   */
+  public static RecordStore open(
+      Disk disk,
+      StorageConfig config,
+      String nodeName,
+      String rack,
+      RandomGenerator random,
+      Scheduler eventLoop) {
+    SlabAllocator allocator = new SlabAllocator(Memory.select(config), config.pageBytes());
+    try {
+      return new RecordStore(disk, config, nodeName, rack, random, eventLoop, allocator);
+    } catch (RuntimeException e) {
+      allocator.close();
+      disk.close();
+      throw e;
+    }
+  }
+
+  public void setListener(StorageListener listener) {
+    log.setListener(listener);
+  }
+
+  public long getDiskId() {
+    return directory.getIdentity().diskId();
+  }
+
+  /** Returns why {@link #open} took a new disk ID, naming the file, or null if it kept the ID. */
+  public @Nullable String getLossReason() {
+    return directory.getLossReason();
+  }
+
+  /** Takes a new disk ID durably. Records, metadata and the commit number stay. */
+  public void replaceDiskId() {
+    directory.replaceDiskId();
+  }
+
+  /** Returns the durable commit number as of {@link #open}. */
+  public long getRecoveredCommit() {
+    return recoveredCommit;
+  }
+
+  /** Callable from any thread. */
+  public long getDurableCommit() {
+    return log.getDurableCommit();
+  }
+
+  /** Returns the commit number that makes everything written so far durable. */
+  public long getPendingCommit() {
+    return hasUncommittedChanges() ? log.getOpenCommit() : log.getOpenCommit() - 1;
+  }
+
+  /** Returns whether a commit has work: changes or, on a full disk, cleaning. */
+  public boolean hasUncommittedData() {
+    return hasUncommittedChanges() || cleaner.isUrgent();
+  }
+
+  public int getUncommittedRecordCount() {
+    return uncommittedRecordCount;
+  }
+
+  public int getUncommittedBytes() {
+    return log.getOpenBuffer().getPayloadBytes();
+  }
+
+  /** Callable from any thread. */
+  public boolean isCommitInFlight() {
+    return log.isCommitInFlight();
+  }
+
+  /** Returns when the latest commit started. Callable from any thread. */
+  public long getCommitStartNanos() {
+    return log.getCommitStartNanos();
+  }
+
+  /** Starts a commit, unless one is in flight or nothing is uncommitted. */
+  public void startCommit() {
+    if (log.isCommitInFlight() || log.isStopped() || !hasUncommittedData()) {
+      return;
+    }
+    long startPosition = cleaner.advance();
+    int recordBytes = getUncommittedBytes();
+    metadata.appendDirtyValues(log.getOpenBuffer(), log.getOpenCommit());
+    uncommittedRecordCount = 0;
+    log.startCommit(recordBytes, startPosition);
+    compactor.advance();
+  }
+
+  /**
+   * Returns whether the commit buffer, the disk and the table have room for {@code bytes} of
+   * records. Client writes are refused first, so that replication has room.
+   */
+  public boolean hasCapacity(int bytes, boolean isClientWrite) {
+    return hasLogCapacity(bytes, isClientWrite) && hasTableCapacity(bytes, isClientWrite);
+  }
+
+  /** Like {@link #hasCapacity(int, boolean)}, but a full table accepts a batch of overwrites. */
+  public boolean hasCapacity(RecordBatch batch, boolean isClientWrite) {
+    int bytes = batch.getByteCount();
+    return hasLogCapacity(bytes, isClientWrite)
+        && (hasTableCapacity(bytes, isClientWrite) || table.canOverwrite(batch));
+  }
+
+  /**
+   * Keeps the higher of the stored and the given version of each key. The caller has checked the
+   * capacity.
+   *
+   * @param refuseConflicts whether a stored version with the same sequence always stays
+   * @param results receives the result of each record
+   * @return the number of {@code SUPERSEDED} and {@code CONFLICT} results
+   */
+  public int write(RecordBatch batch, boolean refuseConflicts, WriteResult[] results) {
+    long commit = log.getOpenCommit();
+    int count = batch.getCount();
+    int rejectedCount = 0;
+    int runStart = 0;
+    for (int i = 0; i < count; i++) {
+      if (i % RecordTable.PREFETCH_COUNT == 0) {
+        table.prefetch(batch, i);
+      }
+      PartitionIndex index = table.getOrCreateIndex(batch.getPartition(i));
+      int slot = table.findSlot(index, batch, i);
+      long entry = index.getEntry(slot);
+      WriteResult result = entry == Entries.NONE ? WriteResult.APPLIED : classify(batch, i, entry);
+      if (results[i] != result) { // Skips the garbage collector's write barrier.
+        results[i] = result;
+      }
+      if (result == WriteResult.APPLIED
+          || (result == WriteResult.CONFLICT
+              && !refuseConflicts
+              && table.compareVersions(batch, i, entry) > 0)) {
+        table.store(index, slot, batch, i, commit);
+      } else {
+        appendRun(batch, runStart, i);
+        runStart = i + 1;
+      }
+      if (result == WriteResult.SUPERSEDED || result == WriteResult.CONFLICT) {
+        rejectedCount++;
+      }
+    }
+    appendRun(batch, runStart, count);
+    return rejectedCount;
+  }
+
+  /** Visits the stored version of each key, in the order of the batch. */
+  public void lookUp(RecordBatch keys, LookupVisitor visitor) {
+    for (int i = 0; i < keys.getCount(); i++) {
+      if (i % RecordTable.PREFETCH_COUNT == 0) {
+        table.prefetch(keys, i);
+      }
+      long entry = table.findEntry(keys, i);
+      if (entry == Entries.NONE) {
+        visitor.visit(i, null, 0, 0);
+      } else {
+        long commit = Entries.getRequiredCommit(entry, log.getOpenCommit());
+        visitor.visit(i, table.getBuffer(entry), RecordTable.getOffset(entry), commit);
+      }
+    }
+  }
+
+  /** Returns the XOR of a hash of each version in the interval, durable or not. */
+  public long getDigest(long from, long to) {
+    return intervals.summarize(from, to).digest;
+  }
+
+  public long countRecords(long from, long to) {
+    return intervals.summarize(from, to).recordCount;
+  }
+
+  /**
+   * Returns an end in {@code (from, to]} such that {@code [from, end)} is within both limits, or
+   * holds only the records of one position if those alone exceed a limit.
+   */
+  public long limitInterval(long from, long to, int maxRecords, int maxBytes) {
+    return intervals.limit(from, to, maxRecords, maxBytes);
+  }
+
+  /** Visits the records of the interval, in no particular order. */
+  public void visit(long from, long to, RecordVisitor visitor) {
+    intervals.visit(from, to, log.getOpenCommit(), visitor);
+  }
+
+  /** Forgets a partition. Until the log is cleaned, a restart brings back any of its versions. */
+  public void dropPartition(int partition) {
+    table.dropPartition(partition);
+  }
+
+  /** Sets a value that the next commit makes durable. It needs no capacity. */
+  public void putMetadata(String key, byte[] value) {
+    metadata.put(key, value);
+  }
+
+  /** Returns the latest value, durable or not, or null. */
+  public byte @Nullable [] getMetadata(String key) {
+    return metadata.get(key);
+  }
+
+  public long getRecordCount() {
+    return table.getRecordCount();
+  }
+
+  /** Returns the encoded size of the live records. */
+  public long getRecordBytes() {
+    return table.getRecordBytes();
+  }
+
+  /** Returns the memory of the records and indexes. */
+  public long getMemoryBytes() {
+    return allocator.getMemoryBytes();
+  }
+
+  public long getMemoryLimitBytes() {
+    return memoryLimitBytes;
+  }
+
+  /** Returns the size of all segment files. */
+  public long getDiskBytes() {
+    return segments.getTotalBytes();
+  }
+
+  /** Returns whether the last attempt to allocate a segment found no space. */
+  public boolean isDiskFull() {
+    return log.isDiskFull();
+  }
+
+  /** Returns the bytes written to the disk since {@link #open}. */
+  public long getWrittenBytes() {
+    return log.getWrittenBytes();
+  }
+
+  /** Returns the record bytes that {@link #write} logged since {@link #open}. */
+  public long getAppliedBytes() {
+    return appliedBytes;
+  }
+
+  /** Returns the record bytes that cleaning logged again since {@link #open}. */
+  public long getCopiedBytes() {
+    return cleaner.getCopiedBytes();
+  }
+
+  /** Records a clean stop, and releases the directory and the memory. It commits nothing. */
+  @Override
+  public void close() {
+    if (isClosed) {
+      return;
+    }
+    isClosed = true;
+    boolean isHung =
+        isCommitInFlight() && eventLoop.getNanos() - getCommitStartNanos() > HUNG_COMMIT_NANOS;
+    try (disk) {
+      if (!log.isStopped() && !isHung) {
+        directory.markCleanStop();
+      }
+    } finally {
+      log.close();
+      table.close();
+    }
+  }
+
+  private boolean hasUncommittedChanges() {
+    return getUncommittedBytes() > 0 || metadata.isDirty();
+  }
+
+  /** An empty buffer takes a batch of any size, so that no batch is refused forever. */
+  private boolean hasLogCapacity(int bytes, boolean isClientWrite) {
+    int limitBytes = config.commitBufferBytes() / (isClientWrite ? 2 : 1);
+    return !log.isStopped()
+        && (getUncommittedBytes() == 0 || bytes <= limitBytes - getUncommittedBytes())
+        && log.hasSpace(bytes);
+  }
+
+  private boolean hasTableCapacity(int bytes, boolean isClientWrite) {
+    long limitBytes = memoryLimitBytes - (isClientWrite ? memoryLimitBytes / 16 : 0);
+    if (getMemoryBytes() + bytes <= limitBytes && !table.hasFullPartition()) {
+      return true;
+    }
+    compactor.advance(); // While writes are refused, no commit does it.
+    return false;
+  }
+
+  private WriteResult classify(RecordBatch batch, int i, long entry) {
+    ByteBuffer stored = table.getBuffer(entry);
+    long storedSequence = Records.getSequence(stored, RecordTable.getOffset(entry));
+    long sequence = Records.getSequence(batch.getBuffer(), batch.getOffset(i));
+    if (sequence != storedSequence) {
+      return sequence > storedSequence ? WriteResult.APPLIED : WriteResult.SUPERSEDED;
+    }
+    return table.compareVersions(batch, i, entry) == 0
+        ? WriteResult.DUPLICATE
+        : WriteResult.CONFLICT;
+  }
+
+  /** Logs the records {@code [start, end)} of the batch with one copy. */
+  private void appendRun(RecordBatch batch, int start, int end) {
+    if (start < end) {
+      int length = batch.getOffset(end) - batch.getOffset(start);
+      log.getOpenBuffer().append(batch.getBuffer(), batch.getOffset(start), length);
+      uncommittedRecordCount += end - start;
+      appliedBytes += length;
+    }
+  }
+}

@@ -1,0 +1,274 @@
+package io.lumen.storage;
+
+import io.lumen.protocol.Partitions;
+import io.lumen.protocol.RecordBatch;
+import io.lumen.protocol.Records;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.BitSet;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The latest version of each key, in memory: one {@link PartitionIndex} per partition, over records
+ * in slab chunks that are overwritten in place while their size class stays the same.
+ */
+final class RecordTable {
+  /** The number of keys whose cache misses {@link #prefetch} overlaps. */
+  static final int PREFETCH_COUNT = 32;
+
+  private static final int CACHE_LINE_BYTES = 64;
+
+  /** Beyond this, the hardware prefetcher follows the copy by itself. */
+  private static final int MAX_PREFETCH_BYTES = 256;
+
+  private final SlabAllocator allocator;
+  private final @Nullable PartitionIndex[] indexes = new PartitionIndex[Partitions.COUNT];
+  private final BitSet usedPartitions = new BitSet(Partitions.COUNT);
+  private final long[] prefetchedAddresses = new long[PREFETCH_COUNT];
+  private long recordCount;
+  private long recordBytes;
+  private long slotCount;
+
+  /** A partition whose index is overloaded and cannot grow, or -1. */
+  private int fullPartition = -1;
+
+  /** Java has no prefetch instruction; storing the loaded values keeps the loads in the code. */
+  @SuppressWarnings("UnusedVariable")
+  private long prefetchSink;
+
+  RecordTable(SlabAllocator allocator) {
+    this.allocator = allocator;
+  }
+
+  /** Returns the contribution of one version to a digest. Nodes compare it, so it is protocol. */
+  static long computeDigest(long keyHash, ByteBuffer buffer, int offset) {
+    long keyAndSequence = mixBits(keyHash + Records.getSequence(buffer, offset) * 0x9E3779B97F4A7C15L);
+    return mixBits(keyAndSequence ^ Records.getValueHash(buffer, offset));
+  }
+
+  long getRecordCount() {
+    return recordCount;
+  }
+
+  long getRecordBytes() {
+    return recordBytes;
+  }
+
+  long getSlotCount() {
+    return slotCount;
+  }
+
+  boolean hasFullPartition() {
+    return fullPartition >= 0;
+  }
+
+  @Nullable PartitionIndex getIndex(int partition) {
+    return indexes[partition];
+  }
+
+  /** Returns the first partition from {@code partition} on that has records, or -1. */
+  int findUsedPartition(int partition) {
+    return usedPartitions.nextSetBit(partition);
+  }
+
+  ByteBuffer getBuffer(long entry) {
+    return allocator.getBuffer(Entries.getAddress(entry));
+  }
+
+  static int getOffset(long entry) {
+    return SlabAllocator.getOffset(Entries.getAddress(entry));
+  }
+
+  /**
+   * Loads the slots and records of up to {@link #PREFETCH_COUNT} keys from {@code start} into the
+   * cache. Each loop's loads are independent of each other, so their misses overlap.
+   */
+  void prefetch(RecordBatch batch, int start) {
+    int end = Math.min(start + PREFETCH_COUNT, batch.getCount());
+    long sum = 0;
+    for (int i = start; i < end; i++) {
+      PartitionIndex index = indexes[batch.getPartition(i)];
+      if (index != null) {
+        sum += index.getEntry(index.getHomeSlot(batch.getKeyHash(i)));
+      }
+    }
+    for (int i = start; i < end; i++) {
+      PartitionIndex index = indexes[batch.getPartition(i)];
+      long keyHash = batch.getKeyHash(i);
+      prefetchedAddresses[i - start] =
+          index == null
+              ? Entries.NONE
+              : index.getEntry(index.probe(index.getHomeSlot(keyHash), keyHash));
+    }
+    for (int i = start; i < end; i++) {
+      long entry = prefetchedAddresses[i - start];
+      if (entry != Entries.NONE) {
+        ByteBuffer buffer = getBuffer(entry);
+        int offset = getOffset(entry);
+        int size = Math.min(batch.getOffset(i + 1) - batch.getOffset(i), MAX_PREFETCH_BYTES);
+        int lastOffset = Math.min(offset + size, buffer.capacity()) - 1;
+        for (; offset < lastOffset; offset += CACHE_LINE_BYTES) {
+          sum += buffer.get(offset);
+        }
+        sum += buffer.get(lastOffset);
+      }
+    }
+    prefetchSink = sum;
+  }
+
+  /** Returns the entry for the key of record {@code i}, or {@link Entries#NONE}. */
+  long findEntry(RecordBatch batch, int i) {
+    PartitionIndex index = indexes[batch.getPartition(i)];
+    return index == null ? Entries.NONE : index.getEntry(findSlot(index, batch, i));
+  }
+
+  /** Returns the slot that holds the key of record {@code i}, or the empty slot where it belongs. */
+  int findSlot(PartitionIndex index, RecordBatch batch, int i) {
+    long keyHash = batch.getKeyHash(i);
+    int slot = index.probe(index.getHomeSlot(keyHash), keyHash);
+    while (true) {
+      long entry = index.getEntry(slot);
+      if (entry == Entries.NONE
+          || hasSameKey(getBuffer(entry), getOffset(entry), batch.getBuffer(), batch.getOffset(i))) {
+        return slot;
+      }
+      slot = index.probe(index.getNextSlot(slot), keyHash);
+    }
+  }
+
+  /** Orders record {@code i} against the stored version of its key. */
+  int compareVersions(RecordBatch batch, int i, long entry) {
+    return Records.compareVersions(
+        batch.getBuffer(), batch.getOffset(i), getBuffer(entry), getOffset(entry));
+  }
+
+  /** Returns whether every record would replace a stored one whose chunk is large enough. */
+  boolean canOverwrite(RecordBatch batch) {
+    for (int i = 0; i < batch.getCount(); i++) {
+      long entry = findEntry(batch, i);
+      if (entry == Entries.NONE
+          || batch.getOffset(i + 1) - batch.getOffset(i)
+              > SlabAllocator.getChunkBytes(Records.getSize(getBuffer(entry), getOffset(entry)))) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  PartitionIndex getOrCreateIndex(int partition) {
+    PartitionIndex index = indexes[partition];
+    if (index == null) {
+      index = new PartitionIndex(allocator);
+      indexes[partition] = index;
+      usedPartitions.set(partition);
+      slotCount += index.getSlotCount();
+    }
+    return index;
+  }
+
+  /** Stores record {@code i} in the slot that {@link #findSlot} returned for it. */
+  void store(PartitionIndex index, int slot, RecordBatch batch, int i, long commit) {
+    ByteBuffer source = batch.getBuffer();
+    int sourceOffset = batch.getOffset(i);
+    int size = batch.getOffset(i + 1) - sourceOffset;
+    long keyHash = batch.getKeyHash(i);
+    long digestChange = computeDigest(keyHash, source, sourceOffset);
+    long address = Entries.getAddress(index.getEntry(slot));
+    int oldSize = 0;
+    if (address == Entries.NONE) {
+      address = allocator.allocate(size);
+      insert(batch.getPartition(i), index, slot, keyHash, Entries.create(address, commit));
+    } else {
+      oldSize = Records.getSize(getBuffer(address), getOffset(address));
+      digestChange ^= computeDigest(keyHash, getBuffer(address), getOffset(address));
+      if (size != oldSize
+          && SlabAllocator.getChunkBytes(size) != SlabAllocator.getChunkBytes(oldSize)) {
+        allocator.free(address);
+        address = allocator.allocate(size);
+      }
+      index.setEntry(slot, Entries.create(address, commit));
+    }
+    getBuffer(address).put(getOffset(address), source, sourceOffset, size);
+    index.updateSummary(size - oldSize, digestChange);
+    recordBytes += size - oldSize;
+  }
+
+  /** Moves the slot's record out of an evacuating page. */
+  void evacuateRecord(PartitionIndex index, int slot, long entry) {
+    long oldAddress = Entries.getAddress(entry);
+    if (allocator.isEvacuating(oldAddress)) {
+      int size = Records.getSize(getBuffer(entry), getOffset(entry));
+      long address = allocator.allocate(size);
+      getBuffer(address).put(getOffset(address), getBuffer(entry), getOffset(entry), size);
+      index.setEntry(slot, Entries.replaceAddress(entry, address));
+      allocator.free(oldAddress);
+    }
+  }
+
+  void dropPartition(int partition) {
+    PartitionIndex index = indexes[partition];
+    if (index == null) {
+      return;
+    }
+    for (int slot = 0; slot < index.getSlotCount(); slot++) {
+      if (index.getEntry(slot) != Entries.NONE) {
+        allocator.free(Entries.getAddress(index.getEntry(slot)));
+      }
+    }
+    allocator.free(index.getAddress());
+    recordCount -= index.getRecordCount();
+    recordBytes -= index.getRecordBytes();
+    slotCount -= index.getSlotCount();
+    indexes[partition] = null;
+    usedPartitions.clear(partition);
+    if (partition == fullPartition) {
+      fullPartition = -1;
+    }
+  }
+
+  /** Releases the memory, and every reference to it. */
+  void close() {
+    usedPartitions.clear();
+    Arrays.fill(indexes, null);
+    allocator.close();
+  }
+
+  private void insert(int partition, PartitionIndex index, int slot, long keyHash, long entry) {
+    index.insert(slot, keyHash, entry);
+    recordCount++;
+    if (index.isOverloaded()) {
+      if (index.canGrow()) {
+        slotCount += index.getSlotCount();
+        index.reallocate(allocator, true);
+      } else {
+        fullPartition = partition;
+      }
+    }
+  }
+
+  private static boolean hasSameKey(
+      ByteBuffer left, int leftOffset, ByteBuffer right, int rightOffset) {
+    int length = Records.getKeyLength(left, leftOffset);
+    if (length != Records.getKeyLength(right, rightOffset)) {
+      return false;
+    }
+    // Words are read backwards from the end of the key. The last one may start in the header, whose
+    // bytes are its low ones and are shifted out.
+    for (; length > 0; length -= Long.BYTES) {
+      int wordOffset = Records.HEADER_BYTES + length - Long.BYTES;
+      long difference =
+          left.getLong(leftOffset + wordOffset) ^ right.getLong(rightOffset + wordOffset);
+      if (difference >>> (Byte.SIZE * Math.max(0, Long.BYTES - length)) != 0) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /** The SplitMix64 finalizer: a bijection in which every input bit affects every output bit. */
+  private static long mixBits(long value) {
+    value = (value ^ (value >>> 30)) * 0xBF58476D1CE4E5B9L;
+    value = (value ^ (value >>> 27)) * 0x94D049BB133111EBL;
+    return value ^ (value >>> 31);
+  }
+}

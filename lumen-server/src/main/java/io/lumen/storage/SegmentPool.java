@@ -1,0 +1,170 @@
+package io.lumen.storage;
+
+import io.lumen.network.Scheduler;
+import io.lumen.storage.Segments.Segment;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps allocated segments ahead of the log's end, by recycling retired ones or creating new ones.
+ *
+ * <p>Invariants: one directory change runs at a time, so the files never have a gap after a crash.
+ * A segment is writable only when its name is durable, and is recycled or deleted only when a
+ * durable commit has retired it.
+ */
+final class SegmentPool {
+  private static final long FULL_DISK_RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+  private static final int SEGMENTS_PER_LIVE_DATA = 32;
+
+  private final Disk disk;
+  private final Segments segments;
+  private final StorageConfig config;
+  private final Scheduler eventLoop;
+
+  /** Receives null after each change that may have added space, or a fatal failure. */
+  private final Consumer<@Nullable Throwable> listener;
+
+  private long retiredEnd;
+  private long requiredEnd;
+  private long liveBytes;
+  private long largestSegmentBytes;
+  private boolean isBusy;
+  private boolean isDiskFull;
+  private boolean isRetryScheduled;
+  private boolean isStopped;
+
+  SegmentPool(
+      Disk disk,
+      Segments segments,
+      StorageConfig config,
+      Scheduler eventLoop,
+      Consumer<@Nullable Throwable> listener) {
+    this.disk = disk;
+    this.segments = segments;
+    this.config = config;
+    this.eventLoop = eventLoop;
+    this.listener = listener;
+    largestSegmentBytes =
+        segments.getAll().stream().mapToLong(Segment::getSize).max().orElse(config.minSegmentBytes());
+  }
+
+  /** Returns the space that only cleaning and metadata may use: enough to empty one segment. */
+  long getReserveBytes() {
+    return largestSegmentBytes + config.minSegmentBytes() + config.commitBufferBytes();
+  }
+
+  /** Returns whether the last allocation failed for lack of space. */
+  boolean isDiskFull() {
+    return isDiskFull;
+  }
+
+  /** Allocates the space ahead of {@code endPosition} synchronously, as far as the disk allows. */
+  void allocateInitialSegments(long endPosition) {
+    requiredEnd = endPosition;
+    try {
+      while (isShortOfSpace()) {
+        Segment segment = createNextSegment(config.minSegmentBytes());
+        disk.allocateFile(segment.getFileName(), segment.getSize());
+        segments.add(segment);
+      }
+    } catch (DiskFullException e) {
+      if (segments.isEmpty() || segments.getWritableEnd() < endPosition) {
+        throw e;
+      }
+    }
+  }
+
+  /** Reports the durable start of the log and the size of the live records. */
+  void retire(long startPosition, long currentLiveBytes) {
+    retiredEnd = startPosition;
+    liveBytes = currentLiveBytes;
+    advance();
+  }
+
+  /** Reports that the log will soon reach {@code position}. */
+  void requireSpace(long position) {
+    requiredEnd = Math.max(requiredEnd, position);
+    advance();
+  }
+
+  void stop() {
+    isStopped = true;
+  }
+
+  private boolean isShortOfSpace() {
+    long headroomBytes = getReserveBytes() + 2L * config.commitBufferBytes() + largestSegmentBytes;
+    return segments.getWritableEnd() < requiredEnd + headroomBytes;
+  }
+
+  private long getTargetSegmentBytes() {
+    long size = Long.highestOneBit(liveBytes / SEGMENTS_PER_LIVE_DATA);
+    return Math.clamp(size, config.minSegmentBytes(), config.maxSegmentBytes());
+  }
+
+  private Segment createNextSegment(long sizeBytes) {
+    return new Segment(segments.getEnd(), segments.getEnd() + sizeBytes);
+  }
+
+  private void advance() {
+    if (isBusy || isStopped) {
+      return;
+    }
+    Segment oldest = segments.getFirst();
+    boolean isRetired = oldest.end() <= retiredEnd;
+    long minReusableBytes = isDiskFull ? Disk.BLOCK_BYTES : getTargetSegmentBytes() / 4;
+    boolean isReusable = isRetired && oldest.getSize() >= minReusableBytes;
+    // A cleaning pass retires many segments at once, and the log then consumes them one by one.
+    long maxRetiredBytes = 2 * LogCleaner.getPassBytes(liveBytes, config) + 2 * largestSegmentBytes;
+    if (!isShortOfSpace()) {
+      isDiskFull = isDiskFull && isRetryScheduled;
+      if (isRetired && retiredEnd - oldest.start() > maxRetiredBytes) {
+        start(() -> disk.deleteFile(oldest.getFileName()), oldest, null);
+      }
+    } else if (isReusable) {
+      Segment next = createNextSegment(oldest.getSize());
+      start(() -> disk.renameFile(oldest.getFileName(), next.getFileName()), oldest, next);
+    } else if (isRetired) {
+      start(() -> disk.deleteFile(oldest.getFileName()), oldest, null);
+    } else if (!isRetryScheduled) {
+      Segment next =
+          createNextSegment(isDiskFull ? config.minSegmentBytes() : getTargetSegmentBytes());
+      start(() -> disk.allocateFile(next.getFileName(), next.getSize()), null, next);
+    }
+  }
+
+  private void start(Runnable operation, @Nullable Segment removed, @Nullable Segment added) {
+    isBusy = true;
+    disk.runInBackground(operation, failure -> finish(failure, removed, added));
+  }
+
+  private void finish(
+      @Nullable Throwable failure, @Nullable Segment removed, @Nullable Segment added) {
+    isBusy = false;
+    if (failure instanceof DiskFullException) {
+      isDiskFull = true;
+      isRetryScheduled = true;
+      eventLoop.schedule(FULL_DISK_RETRY_NANOS, this::retryAllocation);
+    } else if (failure != null) {
+      listener.accept(failure);
+      return;
+    } else {
+      if (removed == null) {
+        isDiskFull = false;
+      } else {
+        segments.remove(removed);
+      }
+      if (added != null) {
+        segments.add(added);
+        largestSegmentBytes = Math.max(largestSegmentBytes, added.getSize());
+      }
+    }
+    advance();
+    listener.accept(null);
+  }
+
+  private void retryAllocation() {
+    isRetryScheduled = false;
+    advance();
+  }
+}

@@ -1,0 +1,244 @@
+package io.lumen.storage;
+
+import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Allocates chunks from pages, each of which serves one size class.
+ *
+ * <p>Classes are 16 bytes apart up to 1 KiB, and at most 3% apart above. An address is a page index
+ * and an offset in {@link #ADDRESS_BITS} bits, and is never 0. An empty page is released. Sparse
+ * pages are emptied by their owner, which moves every chunk for which {@link #isEvacuating} holds.
+ */
+final class SlabAllocator {
+  private static final int ALIGNMENT_BITS = 4;
+  private static final int OFFSET_BITS = 17;
+  private static final int PAGE_INDEX_BITS = 18;
+
+  static final int ADDRESS_BITS = PAGE_INDEX_BITS + OFFSET_BITS;
+  static final int MAX_PAGE_BYTES = 1 << (OFFSET_BITS + ALIGNMENT_BITS);
+  static final int MAX_PAGE_COUNT = 1 << PAGE_INDEX_BITS;
+
+  /** Above the evenly spaced classes, each doubling of the size has 2^5 classes. */
+  private static final int CLASS_PRECISION_BITS = 5;
+
+  private static final int CLASS_COUNT = Integer.SIZE << CLASS_PRECISION_BITS;
+  private static final int NO_OFFSET = -1;
+
+  private static final class SizeClass {
+    final int chunkBytes;
+    final int chunksPerPage;
+    final List<Page> pages = new ArrayList<>();
+
+    /** The pages that have a free chunk and are not evacuating. */
+    final ArrayDeque<Page> availablePages = new ArrayDeque<>();
+
+    long usedChunkCount;
+
+    SizeClass(int chunkBytes, int pageBytes) {
+      this.chunkBytes = chunkBytes;
+      this.chunksPerPage = Math.max(1, pageBytes / chunkBytes);
+    }
+
+    int getRequiredPageCount() {
+      return (int) Math.ceilDiv(usedChunkCount, chunksPerPage);
+    }
+  }
+
+  private static final class Page {
+    final int index;
+    final SizeClass sizeClass;
+    int usedChunkCount;
+
+    /** The bytes above this offset were never allocated. */
+    int touchedBytes;
+
+    /** The head of a list of freed chunks, each of which starts with the offset of the next. */
+    int freeOffset = NO_OFFSET;
+
+    boolean isEvacuating;
+
+    Page(int index, SizeClass sizeClass) {
+      this.index = index;
+      this.sizeClass = sizeClass;
+    }
+  }
+
+  private final Memory memory;
+  private final int pageBytes;
+  private final @Nullable SizeClass[] classesByIndex = new SizeClass[CLASS_COUNT];
+  private final List<SizeClass> usedClasses = new ArrayList<>();
+  private final ArrayDeque<Integer> freePageIndexes = new ArrayDeque<>();
+  private Page[] pages = new Page[16];
+  private ByteBuffer[] buffers = new ByteBuffer[16];
+  private int nextPageIndex = 1;
+
+  /** One released page, so that a class that alternates around a page boundary does not remap. */
+  private @Nullable ByteBuffer spareBuffer;
+
+  private long touchedBytes;
+
+  SlabAllocator(Memory memory, int pageBytes) {
+    this.memory = memory;
+    this.pageBytes = pageBytes;
+  }
+
+  /** Returns the size of the chunk that holds {@code sizeBytes}. */
+  static int getChunkBytes(int sizeBytes) {
+    int step = 1 << getStepBits(sizeBytes);
+    return (sizeBytes + step - 1) & -step;
+  }
+
+  static int getOffset(long address) {
+    return ((int) address & ((1 << OFFSET_BITS) - 1)) << ALIGNMENT_BITS;
+  }
+
+  ByteBuffer getBuffer(long address) {
+    return buffers[getPageIndex(address)];
+  }
+
+  /** Returns the bytes that were ever allocated in the current pages. */
+  long getMemoryBytes() {
+    return touchedBytes;
+  }
+
+  /** Returns the address of a chunk with arbitrary content. */
+  long allocate(int sizeBytes) {
+    SizeClass sizeClass = getSizeClass(sizeBytes);
+    Page page = sizeClass.availablePages.peekFirst();
+    if (page == null) {
+      page = addPage(sizeClass);
+    }
+    int offset = page.freeOffset;
+    if (offset == NO_OFFSET) {
+      offset = page.touchedBytes;
+      page.touchedBytes += sizeClass.chunkBytes;
+      touchedBytes += sizeClass.chunkBytes;
+    } else {
+      page.freeOffset = buffers[page.index].getInt(offset);
+    }
+    sizeClass.usedChunkCount++;
+    if (++page.usedChunkCount == sizeClass.chunksPerPage) {
+      sizeClass.availablePages.removeFirst();
+    }
+    return (long) page.index << OFFSET_BITS | offset >>> ALIGNMENT_BITS;
+  }
+
+  void free(long address) {
+    Page page = pages[getPageIndex(address)];
+    SizeClass sizeClass = page.sizeClass;
+    buffers[page.index].putInt(getOffset(address), page.freeOffset);
+    page.freeOffset = getOffset(address);
+    sizeClass.usedChunkCount--;
+    if (page.usedChunkCount-- == sizeClass.chunksPerPage && !page.isEvacuating) {
+      sizeClass.availablePages.addLast(page);
+    }
+    if (page.usedChunkCount == 0) {
+      releasePage(page);
+    }
+  }
+
+  /**
+   * Marks the sparsest pages of each class as evacuating, if that will release at least an eighth
+   * of the memory. Returns whether it did.
+   */
+  boolean startEvacuation() {
+    long excessPageCount = 0;
+    for (SizeClass sizeClass : usedClasses) {
+      excessPageCount += Math.max(0, sizeClass.pages.size() - sizeClass.getRequiredPageCount() - 1);
+    }
+    if (excessPageCount * pageBytes <= touchedBytes / 8) {
+      return false;
+    }
+    for (SizeClass sizeClass : usedClasses) {
+      sizeClass.pages.sort(Comparator.comparingInt(page -> -page.usedChunkCount));
+      int pageCount = sizeClass.pages.size();
+      for (Page page : sizeClass.pages.subList(sizeClass.getRequiredPageCount(), pageCount)) {
+        page.isEvacuating = true;
+      }
+      sizeClass.availablePages.removeIf(page -> page.isEvacuating);
+    }
+    return true;
+  }
+
+  boolean isEvacuating(long address) {
+    return pages[getPageIndex(address)].isEvacuating;
+  }
+
+  /** Releases every page. A later access fails with an exception. */
+  void close() {
+    for (SizeClass sizeClass : usedClasses) {
+      sizeClass.pages.forEach(page -> memory.free(buffers[page.index]));
+    }
+    if (spareBuffer != null) {
+      memory.free(spareBuffer);
+    }
+    usedClasses.clear();
+    spareBuffer = null;
+    buffers = new ByteBuffer[0];
+  }
+
+  private static int getPageIndex(long address) {
+    return (int) (address >>> OFFSET_BITS);
+  }
+
+  /** Returns log2 of the distance between the size classes around {@code sizeBytes}. */
+  private static int getStepBits(int sizeBytes) {
+    int highestBit = Integer.SIZE - 1 - Integer.numberOfLeadingZeros(sizeBytes - 1);
+    return Math.max(ALIGNMENT_BITS, highestBit - CLASS_PRECISION_BITS);
+  }
+
+  private SizeClass getSizeClass(int sizeBytes) {
+    int stepBits = getStepBits(sizeBytes);
+    int classIndex = (stepBits << CLASS_PRECISION_BITS) + ((sizeBytes - 1) >>> stepBits);
+    SizeClass sizeClass = classesByIndex[classIndex];
+    if (sizeClass == null) {
+      sizeClass = new SizeClass(getChunkBytes(sizeBytes), pageBytes);
+      classesByIndex[classIndex] = sizeClass;
+      usedClasses.add(sizeClass);
+    }
+    return sizeClass;
+  }
+
+  private Page addPage(SizeClass sizeClass) {
+    int index = freePageIndexes.isEmpty() ? nextPageIndex++ : freePageIndexes.removeLast();
+    if (index >= MAX_PAGE_COUNT) {
+      throw new IllegalStateException("Too many table pages: limit=" + MAX_PAGE_COUNT);
+    }
+    if (index == pages.length) {
+      pages = Arrays.copyOf(pages, 2 * index);
+      buffers = Arrays.copyOf(buffers, 2 * index);
+    }
+    if (spareBuffer != null && sizeClass.chunkBytes <= pageBytes) {
+      buffers[index] = spareBuffer;
+      spareBuffer = null;
+    } else {
+      // A huge page is resident as a whole, which would waste memory on a rarely used class.
+      boolean useHugePages = !sizeClass.pages.isEmpty() || sizeClass.chunksPerPage == 1;
+      buffers[index] = memory.allocate(Math.max(pageBytes, sizeClass.chunkBytes), useHugePages);
+    }
+    Page page = new Page(index, sizeClass);
+    pages[index] = page;
+    sizeClass.pages.add(page);
+    sizeClass.availablePages.addFirst(page);
+    return page;
+  }
+
+  private void releasePage(Page page) {
+    page.sizeClass.pages.remove(page);
+    page.sizeClass.availablePages.remove(page);
+    touchedBytes -= page.touchedBytes;
+    ByteBuffer buffer = buffers[page.index];
+    if (spareBuffer == null && buffer.capacity() == pageBytes) {
+      spareBuffer = buffer;
+    } else {
+      memory.free(buffer);
+    }
+    freePageIndexes.addLast(page.index);
+  }
+}

@@ -1,0 +1,346 @@
+package io.lumen.simulation;
+
+import io.lumen.network.Scheduler;
+import io.lumen.storage.Disk;
+import io.lumen.storage.DiskFullException;
+import io.lumen.storage.StorageException;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SortedMap;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A seeded data directory in memory that outlives the processes that {@link #open} it.
+ *
+ * <p>A commit's blocks are unsynced until its fsync completes. Directory changes are atomic and
+ * durable, as {@link Disk} promises. Every method that changes the files from outside first ends
+ * the process that has the disk open: its handle then reports no completion and changes nothing.
+ */
+public final class SimulatedDisk {
+  /** The durable state of a disk at one moment. */
+  public static final class Snapshot {
+    private final SortedMap<String, SimulatedFile> files;
+    private final long fingerprint;
+
+    private Snapshot(SortedMap<String, SimulatedFile> files, long fingerprint) {
+      this.files = files;
+      this.fingerprint = fingerprint;
+    }
+  }
+
+  private static final double[] SURVIVAL_PROBABILITIES = {0, 0, 0.5, 0.9, 0.99, 1};
+  private static final int MAX_CORRUPTION_ATTEMPTS = 1000;
+
+  private final RandomGenerator random;
+  private SortedMap<String, SimulatedFile> files = new TreeMap<>();
+  private long fingerprint;
+  private @Nullable Handle handle;
+  private long minLatencyNanos = 200_000;
+  private long maxLatencyNanos = 2_000_000;
+  private long capacityBytes = Long.MAX_VALUE;
+  private boolean isHung;
+  private boolean isFailing;
+  private boolean isFsyncIgnored;
+
+  public SimulatedDisk(long seed) {
+    random = new SplittableRandom(seed);
+    fingerprint = random.nextLong();
+  }
+
+  /** Opens the directory for one process, whose completions run on {@code eventLoop}. */
+  public Disk open(Scheduler eventLoop) {
+    if (handle != null) {
+      throw new StorageException("Another process uses the data directory: path=simulated");
+    }
+    handle = new Handle(eventLoop);
+    return handle;
+  }
+
+  /** Sets the uniformly distributed duration of a commit or a background operation. */
+  public void setFsyncLatency(long minNanos, long maxNanos) {
+    minLatencyNanos = minNanos;
+    maxLatencyNanos = maxNanos;
+  }
+
+  /** While hung, no asynchronous operation completes. Blocking operations still do. */
+  public void setHung(boolean isHung) {
+    this.isHung = isHung;
+    if (!isHung && handle != null) {
+      handle.resumeOperations();
+    }
+  }
+
+  /** While failing, every write and fsync fails, and a failed commit persists arbitrary sectors. */
+  public void setFailing(boolean isFailing) {
+    this.isFailing = isFailing;
+  }
+
+  /** Makes every further allocation fail, or removes any limit on the capacity. */
+  public void setFull(boolean isFull) {
+    capacityBytes = isFull ? 0 : Long.MAX_VALUE;
+  }
+
+  /** Makes an allocation fail if the files would then exceed {@code capacityBytes}. */
+  public void setCapacityBytes(long capacityBytes) {
+    this.capacityBytes = capacityBytes;
+  }
+
+  /** Makes commits complete without persisting anything, for mutation tests. */
+  public void setFsyncIgnored(boolean isFsyncIgnored) {
+    this.isFsyncIgnored = isFsyncIgnored;
+  }
+
+  /** Ends the process. Its unsynced writes stay readable, until a later crash loses them. */
+  public void killProcess() {
+    handle = null;
+  }
+
+  /** Cuts the power: drops, tears or keeps the unsynced writes, in no particular order. */
+  public void crash() {
+    crash(drawSurvivalProbability());
+  }
+
+  /** Cuts the power, and keeps each unsynced sector with the given probability. */
+  public void crash(double survivalProbability) {
+    killProcess();
+    loseUnsyncedWrites(survivalProbability);
+  }
+
+  /** Replaces the directory with an empty one. */
+  public void erase() {
+    restoreAsCopy(new Snapshot(new TreeMap<>(), 0));
+  }
+
+  /** Returns the durable state, without disturbing the process. */
+  public Snapshot takeSnapshot() {
+    return new Snapshot(copyFiles(files), fingerprint);
+  }
+
+  /** Rolls back at block level, which keeps the fingerprint. */
+  public void restore(Snapshot snapshot) {
+    killProcess();
+    files = copyFiles(snapshot.files);
+    fingerprint = snapshot.fingerprint;
+  }
+
+  /** Restores a file-level copy, which has another fingerprint. */
+  public void restoreAsCopy(Snapshot snapshot) {
+    restore(snapshot);
+    fingerprint = random.nextLong();
+  }
+
+  /**
+   * Flips one bit of a random written byte, and returns whether there was one. The bit may be in a
+   * retired commit, where it has no effect, or in the last commit, where it looks like a torn tail.
+   */
+  public boolean corruptRandomBit() {
+    killProcess();
+    List<SimulatedFile> candidates = List.copyOf(files.values());
+    for (int attempt = 0; attempt < MAX_CORRUPTION_ATTEMPTS && !candidates.isEmpty(); attempt++) {
+      SimulatedFile file = candidates.get(random.nextInt(candidates.size()));
+      Long offset = file.findWrittenByte(random);
+      if (offset != null) {
+        file.flipBit(offset, random.nextInt(Byte.SIZE));
+        return true;
+      }
+    }
+    return false;
+  }
+
+  public void corruptByte(String fileName, long offset) {
+    killProcess();
+    getFile(fileName).flipBit(offset, 0);
+  }
+
+  public void deleteFile(String fileName) {
+    killProcess();
+    removeFile(fileName);
+  }
+
+  public void truncateFile(String fileName, long sizeBytes) {
+    killProcess();
+    files.put(fileName, getFile(fileName).copy(sizeBytes));
+  }
+
+  /** Returns the size in bytes of each file, by name. */
+  public SortedMap<String, Long> listFiles() {
+    SortedMap<String, Long> sizes = new TreeMap<>();
+    files.forEach((fileName, file) -> sizes.put(fileName, file.getSizeBytes()));
+    return sizes;
+  }
+
+  public long getUsedBytes() {
+    return files.values().stream().mapToLong(SimulatedFile::getSizeBytes).sum();
+  }
+
+  private static SortedMap<String, SimulatedFile> copyFiles(SortedMap<String, SimulatedFile> from) {
+    SortedMap<String, SimulatedFile> copies = new TreeMap<>();
+    from.forEach((fileName, file) -> copies.put(fileName, file.copy(file.getSizeBytes())));
+    return copies;
+  }
+
+  private double drawSurvivalProbability() {
+    return SURVIVAL_PROBABILITIES[random.nextInt(SURVIVAL_PROBABILITIES.length)];
+  }
+
+  private void loseUnsyncedWrites(double survivalProbability) {
+    files.values().forEach(file -> file.loseUnsyncedWrites(random, survivalProbability));
+  }
+
+  private SimulatedFile getFile(String fileName) {
+    SimulatedFile file = files.get(fileName);
+    if (file == null) {
+      throw new StorageException("No such file: path=simulated/" + fileName);
+    }
+    return file;
+  }
+
+  private SimulatedFile removeFile(String fileName) {
+    SimulatedFile file = getFile(fileName);
+    files.remove(fileName);
+    return file;
+  }
+
+  private final class Handle implements Disk {
+    private final Scheduler eventLoop;
+    private final List<Runnable> hungSteps = new ArrayList<>();
+
+    Handle(Scheduler eventLoop) {
+      this.eventLoop = eventLoop;
+    }
+
+    @Override
+    public String getPath(String fileName) {
+      return "simulated/" + fileName;
+    }
+
+    @Override
+    public String getFingerprint() {
+      return Long.toHexString(fingerprint);
+    }
+
+    @Override
+    public SortedMap<String, Long> listFiles() {
+      return SimulatedDisk.this.listFiles();
+    }
+
+    @Override
+    public byte[] readFile(String fileName) {
+      byte[] content = new byte[(int) getFile(fileName).getSizeBytes()];
+      read(fileName, 0, ByteBuffer.wrap(content));
+      return content;
+    }
+
+    @Override
+    public void writeFile(String fileName, byte[] content) {
+      SimulatedFile file = new SimulatedFile(content.length);
+      file.write(0, ByteBuffer.wrap(content));
+      file.sync();
+      change(fileName, () -> files.put(fileName, file));
+    }
+
+    @Override
+    public void allocateFile(String fileName, long sizeBytes) {
+      if (capacityBytes != Long.MAX_VALUE && getUsedBytes() + sizeBytes > capacityBytes) {
+        throw new DiskFullException(getPath(fileName), sizeBytes);
+      }
+      change(fileName, () -> files.put(fileName, new SimulatedFile(sizeBytes)));
+    }
+
+    @Override
+    public void renameFile(String fileName, String newFileName) {
+      change(fileName, () -> files.put(newFileName, removeFile(fileName)));
+    }
+
+    @Override
+    public void deleteFile(String fileName) {
+      change(fileName, () -> removeFile(fileName));
+    }
+
+    @Override
+    public void read(String fileName, long offset, ByteBuffer target) {
+      getFile(fileName).read(offset, target);
+    }
+
+    @Override
+    public void syncFile(String fileName) {
+      change(
+          fileName,
+          () -> {
+            if (!isFsyncIgnored) {
+              getFile(fileName).sync();
+            }
+          });
+    }
+
+    @Override
+    public void commit(List<Write> writes, Consumer<@Nullable Throwable> completion) {
+      if (isOpen()) {
+        writes.forEach(write -> getFile(write.fileName()).write(write.offset(), write.data()));
+      }
+      runInBackground(() -> writes.forEach(write -> syncFile(write.fileName())), completion);
+    }
+
+    /** The operation takes effect before its completion, so that a crash can fall between them. */
+    @Override
+    public void runInBackground(Runnable operation, Consumer<@Nullable Throwable> completion) {
+      long latencyNanos = random.nextLong(minLatencyNanos, maxLatencyNanos + 1);
+      long reportNanos = latencyNanos / 8;
+      scheduleStep(
+          latencyNanos - reportNanos,
+          () -> {
+            try {
+              operation.run();
+              scheduleStep(reportNanos, () -> completion.accept(null));
+            } catch (StorageException e) {
+              scheduleStep(reportNanos, () -> completion.accept(e));
+            }
+          });
+    }
+
+    @Override
+    public void close() {
+      if (isOpen()) {
+        killProcess();
+      }
+    }
+
+    void resumeOperations() {
+      hungSteps.forEach(step -> scheduleStep(0, step));
+      hungSteps.clear();
+    }
+
+    @SuppressWarnings("ReferenceEquality")
+    private boolean isOpen() {
+      return handle == this;
+    }
+
+    private void change(String fileName, Runnable change) {
+      if (!isOpen()) {
+        return;
+      }
+      if (isFailing) {
+        loseUnsyncedWrites(drawSurvivalProbability());
+        throw new StorageException("Input/output error: path=" + getPath(fileName));
+      }
+      change.run();
+    }
+
+    private void scheduleStep(long delayNanos, Runnable step) {
+      eventLoop.schedule(
+          delayNanos,
+          () -> {
+            if (isHung) {
+              hungSteps.add(step);
+            } else if (isOpen()) {
+              step.run();
+            }
+          });
+    }
+  }
+}
