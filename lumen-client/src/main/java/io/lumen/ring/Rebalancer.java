@@ -18,8 +18,9 @@ import org.jspecify.annotations.Nullable;
  * Restores the bounds of {@link TokenAllocator} after joins and removals, by greedy local changes.
  *
  * <p>Whole segments move where possible, because that keeps tokens aligned across racks and adds no
- * range. A growing cluster splits segments, which moves nothing extra. A shrinking one must merge
- * them, which does, so a merge happens only when a bound is exceeded.
+ * range. A growing cluster splits segments. A shrinking one prefers recipients that own an adjacent
+ * segment, so that ranges coalesce with no extra movement. A forced merge does move extra data,
+ * possibly in an unchanged rack, so it happens only when a bound is exceeded.
  */
 final class Rebalancer {
   /** A node under this fraction of the mean load, such as a new one, is filled to the mean. */
@@ -32,13 +33,16 @@ final class Rebalancer {
   private static final double TOLERANCE_PER_NODE = 0.01;
 
   // Weights in the choice of a recipient, in units of the mean load.
-  private static final double NEW_CO_REPLICA_COST = 0.1;
-  private static final double ADJACENCY_BONUS = 0.1;
+  private static final double NEW_CO_REPLICA_COST = 0.15;
+  private static final double ADJACENCY_BONUS = 0.25;
   private static final double CO_REPLICA_LIMIT_COST = 1;
 
   // Weights in the choice of a merge, relative to one partition moved in a changed rack.
   private static final double UNCHANGED_RACK_COST = 3;
   private static final double LOAD_VIOLATION_COST = 2;
+
+  /** The value of one range fewer, relative to one co-replica fewer. */
+  private static final double RANGE_BENEFIT = 0.25;
 
   private static final Comparator<Node> BY_LOAD = comparingInt(node -> node.load);
   private static final Comparator<Segment> BY_SIZE = comparingInt(segment -> segment.size);
@@ -196,7 +200,7 @@ final class Rebalancer {
         return node;
       }
     }
-    if (graph.getSegmentCount() <= TokenAllocator.MAX_RANGES_PER_NODE * members.size()) {
+    if (graph.getSegmentCount() <= TokenAllocator.getMaxRanges(members.size())) {
       return null;
     }
     return Collections.max(
@@ -220,7 +224,7 @@ final class Rebalancer {
   /** Returns the weighted partitions that a merge moves, per co-replica that the node loses. */
   private double computeMergeCost(Node node, Segment segment, Segment neighbor) {
     double cost = 0;
-    double benefit = 0.25;
+    double benefit = RANGE_BENEFIT;
     for (Node donor : segment.owners) {
       Node recipient = neighbor.owners[donor.rack];
       Rack rack = racks.get(donor.rack);

@@ -22,12 +22,17 @@ public final class TokenAllocator {
   public static final double MAX_LOAD_RATIO = 1.25;
   public static final int MAX_CO_REPLICAS = 32;
 
-  /** The limit on ranges of consecutive partitions with the same homes, per node of the cluster. */
-  public static final int MAX_RANGES_PER_NODE = 6;
-
   static final int TOKENS_PER_NODE = 4;
 
+  private static final int BASE_RANGE_LIMIT = 256;
+  private static final int RANGE_LIMIT_PER_NODE = 6;
+
   private TokenAllocator() {}
+
+  /** Returns the limit on the number of ranges of consecutive partitions with the same homes. */
+  public static int getMaxRanges(int nodeCount) {
+    return BASE_RANGE_LIMIT + RANGE_LIMIT_PER_NODE * nodeCount;
+  }
 
   /**
    * Returns a fresh ring. Each rack's nodes appear {@link #TOKENS_PER_NODE} times, in a different

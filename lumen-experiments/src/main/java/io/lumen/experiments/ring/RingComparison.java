@@ -43,6 +43,9 @@ public final class RingComparison {
   }
 
   private void printTables() {
+    createDriver(333).resize(1_000, Victim.RANDOM);
+    long coldNanos = steps.removeLast().elapsedNanos();
+    System.out.printf("First call in this JVM, 1,000 nodes: %.0f ms%n", coldNanos / 1e6);
     for (int rackSize : new int[] {3, 30, 100, 333}) {
       System.out.printf("Fresh, %d nodes: %s%n", 3 * rackSize, createDriver(rackSize).measureRing());
     }

@@ -1,0 +1,158 @@
+package io.lumen.simulation.ring;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
+
+import io.lumen.protocol.Partitions;
+import io.lumen.ring.TokenAllocator;
+import io.lumen.simulation.ring.ChurnDriver.Step;
+import io.lumen.simulation.ring.ChurnDriver.Victim;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** Set the system property {@code lumen.ring.seed} to try other sequences. */
+class TokenAllocatorTest {
+  private static final long SEED = Long.getLong("lumen.ring.seed", 1);
+
+  private final List<Step> steps = new ArrayList<>();
+
+  private static List<List<Long>> createNodes(int... rackSizes) {
+    return IntStream.range(0, rackSizes.length)
+        .mapToObj(rack -> LongStream.rangeClosed(1, rackSizes[rack]).map(id -> id * 3 + rack))
+        .map(diskIds -> diskIds.boxed().toList())
+        .toList();
+  }
+
+  private static void assertBounds(RingMetrics metrics, int nodeCount) {
+    assertThat(metrics.maxLoadRatio()).isLessThanOrEqualTo(1.25);
+    assertThat(metrics.minLoadRatio()).isGreaterThan(0.5);
+    assertThat(metrics.maxCoReplicas()).isLessThanOrEqualTo(32);
+    assertThat(metrics.rangeCount()).isLessThanOrEqualTo(TokenAllocator.getMaxRanges(nodeCount));
+  }
+
+  private ChurnDriver createDriver(int rackSize) {
+    List<Integer> rackSizes = List.of(rackSize, rackSize, rackSize);
+    return new ChurnDriver(
+        SEED, rackSizes, TokenAllocator::allocate, TokenAllocator::reallocate, steps::add);
+  }
+
+  private void assertStepsMeetBoundsAndMoveLittle() {
+    assertThat(steps).isNotEmpty();
+    for (Step step : steps) {
+      assertBounds(step.metrics(), step.nodeCount());
+      assertThat(step.movedCount() / step.idealCount()).isLessThan(3);
+    }
+    double idealCount = steps.stream().mapToDouble(Step::idealCount).sum();
+    assertThat(steps.stream().mapToDouble(Step::movedCount).sum()).isLessThan(1.05 * idealCount);
+    assertThat(steps.stream().filter(step -> step.unchangedRackMovedCount() > 0).count())
+        .isLessThanOrEqualTo(steps.size() / 100);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, 1, 2", "100, 400, 8"})
+  void alignsTokensOfEqualRacks(int rackSize, int replicaSetCount, int maxCoReplicas) {
+    List<List<Long>> nodes = createNodes(rackSize, rackSize, rackSize);
+    RingMetrics metrics = RingMetrics.measure(TokenAllocator.allocate(nodes), nodes);
+    assertThat(metrics.replicaSetCount()).isEqualTo(replicaSetCount);
+    assertThat(metrics.maxCoReplicas()).isEqualTo(maxCoReplicas);
+  }
+
+  @Test
+  void balancesFreshRingOfEveryRackSizeAndKeepsItWithoutChanges() {
+    SplittableRandom random = new SplittableRandom(SEED);
+    for (int size = 1; size <= 500; size++) {
+      int smallSize = (size + 1) / 2;
+      int middleSize = random.nextInt(smallSize, size + 1);
+      List<List<Long>> nodes = createNodes(size, smallSize, middleSize);
+      long[][] owners = TokenAllocator.allocate(nodes);
+      RingMetrics metrics = RingMetrics.measure(owners, nodes);
+      assertThat(metrics.maxLoadRatio()).isLessThanOrEqualTo(1.05);
+      assertBounds(metrics, size + smallSize + middleSize);
+      assertThat(Arrays.deepEquals(TokenAllocator.reallocate(owners, nodes), owners)).isTrue();
+    }
+  }
+
+  @Test
+  void growsToThousandNodesAndShrinksBack() {
+    ChurnDriver driver = createDriver(1);
+    driver.resize(1_000, Victim.RANDOM);
+    driver.churn(100, Victim.RANDOM);
+    driver.resize(3, Victim.RANDOM);
+    assertStepsMeetBoundsAndMoveLittle();
+    assertThat(driver.measureRing().rangeCount()).isEqualTo(1);
+  }
+
+  @ParameterizedTest
+  @EnumSource(Victim.class)
+  void meetsBoundsUnderAdversarialChurn(Victim victim) {
+    ChurnDriver driver = createDriver(20);
+    driver.skewRacks(victim);
+    driver.churn(150, victim);
+    driver.resize(9, victim);
+    driver.churn(50, victim);
+    driver.skewRacks(victim);
+    assertStepsMeetBoundsAndMoveLittle();
+  }
+
+  @Test
+  void meetsBoundsAfterManyChangesAtOnce() {
+    SplittableRandom random = new SplittableRandom(SEED);
+    ChurnDriver driver = createDriver(100);
+    for (int index = 0; index < 100; index++) {
+      int smallSize = (int) Math.pow(200, random.nextDouble());
+      List<Integer> rackSizes = random.ints(3, smallSize, 2 * smallSize + 1).boxed().toList();
+      driver.resizeAtOnce(rackSizes, random.nextInt(smallSize + 1));
+    }
+    steps.forEach(step -> assertBounds(step.metrics(), step.nodeCount()));
+  }
+
+  @Test
+  void balancesRacksOfVeryDifferentSizes() {
+    ChurnDriver driver = createDriver(100);
+    driver.resizeAtOnce(List.of(100, 1, 100), 0);
+    driver.resizeAtOnce(List.of(600, 2, 10), 1);
+    driver.resizeAtOnce(List.of(50, 50, 50), 0);
+    assertThat(steps).allMatch(step -> step.metrics().maxLoadRatio() <= 1.25);
+    assertThat(steps.getFirst().unchangedRackMovedCount()).isZero();
+    assertBounds(driver.measureRing(), 150);
+  }
+
+  @Test
+  void mergesRangesOfFragmentedRingDeterministically() {
+    List<List<Long>> nodes = createNodes(40, 40, 40);
+    SplittableRandom random = new SplittableRandom(SEED);
+    long[][] owners = new long[3][Partitions.COUNT];
+    for (int rack = 0; rack < 3; rack++) {
+      for (int first = 0; first < Partitions.COUNT; first += 16) {
+        Arrays.fill(owners[rack], first, first + 16, nodes.get(rack).get(random.nextInt(40)));
+      }
+    }
+    int inputHash = Arrays.deepHashCode(owners);
+    assertThat(RingMetrics.measure(owners, nodes).maxCoReplicas()).isGreaterThan(32);
+
+    long[][] newOwners = TokenAllocator.reallocate(owners, nodes);
+    assertBounds(RingMetrics.measure(newOwners, nodes), 120);
+    assertThat(Arrays.deepHashCode(owners)).isEqualTo(inputHash);
+    assertThat(Arrays.deepEquals(TokenAllocator.reallocate(owners, nodes), newOwners)).isTrue();
+    assertThat(IntStream.range(0, Partitions.COUNT).filter(i -> owners[0][i] == newOwners[0][i]))
+        .hasSizeGreaterThan(Partitions.COUNT / 3);
+  }
+
+  @Test
+  void rejectsEmptyRackAndRepeatedDisk() {
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> TokenAllocator.allocate(createNodes(2, 0, 2)))
+        .withMessageContaining("[2, 0, 2]");
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> TokenAllocator.allocate(List.of(List.of(7L), List.of(8L), List.of(7L))))
+        .withMessageContaining("diskId=7");
+  }
+}
