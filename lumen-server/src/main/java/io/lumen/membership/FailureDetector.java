@@ -15,6 +15,8 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Exchanges heartbeats with a few nodes, probes those that fall silent, and reaches verdicts.
@@ -25,6 +27,9 @@ import org.jspecify.annotations.Nullable;
  * so one silent node involves a bounded number of others.
  */
 final class FailureDetector {
+  /** At TRACE, logs every heartbeat arrival; lumen-experiments fits phi to such traces. */
+  private static final Logger TRACE_LOG = LoggerFactory.getLogger("io.lumen.heartbeats");
+
   private static final long PROBE_INTERVAL_NANOS = SECONDS.toNanos(1);
 
   /** How long a request for heartbeats, or for help, lasts unless it is repeated. */
@@ -99,6 +104,13 @@ final class FailureDetector {
     long nowNanos = clock.getNanos();
     Observation observation = observations.get(sender);
     if (observation != null) {
+      if (TRACE_LOG.isTraceEnabled() && heartbeat.isPeriodic()) {
+        TRACE_LOG.trace(
+            "heartbeat sender={} clockNanos={} observerNanos={}",
+            sender.record.name(),
+            clock.getLastReadingNanos(),
+            nowNanos);
+      }
       observation.recordHeartbeat(heartbeat, nowNanos);
       evaluate(observation);
     }

@@ -30,4 +30,9 @@ final class ObserverClock {
     observedNanos += wasPaused ? config.heartbeatIntervalNanos() / 2 : gapNanos;
     return observedNanos;
   }
+
+  /** Returns the scheduler's time at the last call of {@link #getNanos}. */
+  long getLastReadingNanos() {
+    return lastReadingNanos;
+  }
 }
