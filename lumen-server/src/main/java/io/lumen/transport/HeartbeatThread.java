@@ -1,0 +1,168 @@
+package io.lumen.transport;
+
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.lumen.membership.DatagramSender;
+import io.lumen.membership.KernelProbe;
+import io.lumen.network.Address;
+import io.lumen.network.Scheduler;
+import io.netty.bootstrap.Bootstrap;
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.channel.epoll.EpollDatagramChannel;
+import io.netty.channel.epoll.EpollIoHandler;
+import io.netty.channel.epoll.EpollSocketChannel;
+import io.netty.channel.socket.DatagramPacket;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.nio.ByteBuffer;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The heartbeat thread, with the UDP socket on the peer port and the kernel probes. */
+public final class HeartbeatThread implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(HeartbeatThread.class);
+  private static final int RECEIVE_BUFFER_BYTES = 1 << 20;
+  private static final String REFUSED_ERROR_TEXT = "error(-111)"; // ECONNREFUSED
+
+  private final EventLoopGroup group =
+      new MultiThreadIoEventLoopGroup(
+          1, new DefaultThreadFactory("lumen-heartbeat"), EpollIoHandler.newFactory());
+  private final Scheduler scheduler = new GroupScheduler();
+  private final HostCache hostCache = new HostCache(scheduler);
+  private final InetSocketAddress localAddress;
+  private final Channel channel;
+  private volatile BiConsumer<Address, ByteBuffer> receiver = (_, _) -> {};
+
+  private HeartbeatThread(Address address) throws IOException {
+    localAddress = new InetSocketAddress(address.host(), address.port());
+    ChannelFuture bindFuture =
+        new Bootstrap()
+            .group(group)
+            .channel(EpollDatagramChannel.class)
+            .option(ChannelOption.SO_RCVBUF, RECEIVE_BUFFER_BYTES)
+            .handler(new DatagramHandler())
+            .bind(localAddress)
+            .awaitUninterruptibly();
+    if (!bindFuture.isSuccess()) {
+      close();
+      throw new IOException(
+          "Cannot bind UDP address %s: %s".formatted(address, bindFuture.cause().getMessage()),
+          bindFuture.cause());
+    }
+    channel = bindFuture.channel();
+  }
+
+  /** Starts the thread and binds UDP. Datagrams are dropped until {@link #setReceiver}. */
+  public static HeartbeatThread start(Address address) throws IOException {
+    return new HeartbeatThread(address);
+  }
+
+  /** Sets what handles datagrams, on this thread. The buffer is valid only during the call. */
+  public void setReceiver(BiConsumer<Address, ByteBuffer> receiver) {
+    this.receiver = receiver;
+  }
+
+  public Scheduler getScheduler() {
+    return scheduler;
+  }
+
+  public DatagramSender getSender() {
+    return this::sendDatagram;
+  }
+
+  public KernelProbe getProbe() {
+    return this::probeKernel;
+  }
+
+  /** Runs the tasks already submitted, closes the socket and waits for the thread to end. */
+  @Override
+  public void close() {
+    // Shutdown closes channels before it runs queued tasks, which may still have to send.
+    group.submit(() -> {}).awaitUninterruptibly();
+    group.shutdownGracefully(0, 1, SECONDS).awaitUninterruptibly();
+  }
+
+  private void sendDatagram(Address destination, ByteBuffer datagram) {
+    InetSocketAddress target = hostCache.resolve(destination);
+    // Dropping when the socket is full bounds the queue; the protocol tolerates loss.
+    if (target != null && channel.isWritable()) {
+      ByteBuf content = channel.alloc().ioBuffer(datagram.remaining()).writeBytes(datagram.slice());
+      var _ = channel.writeAndFlush(new DatagramPacket(content, target));
+    }
+  }
+
+  private void probeKernel(Address address, long timeoutNanos, Consumer<KernelProbe.Result> callback) {
+    InetSocketAddress target = hostCache.resolve(address);
+    if (target == null) {
+      scheduler.execute(() -> callback.accept(KernelProbe.Result.SILENT));
+      return;
+    }
+    ChannelFuture future =
+        new Bootstrap()
+            .group(group)
+            .channel(EpollSocketChannel.class)
+            .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, (int) NANOSECONDS.toMillis(timeoutNanos))
+            .handler(new ChannelInboundHandlerAdapter())
+            .connect(target, new InetSocketAddress(localAddress.getAddress(), 0));
+    var _ =
+        future.addListener(
+            _ -> {
+              var _ = future.channel().close();
+              scheduler.execute(() -> callback.accept(classifyResult(future)));
+            });
+  }
+
+  private static KernelProbe.Result classifyResult(ChannelFuture future) {
+    if (future.isSuccess()) {
+      return KernelProbe.Result.ACCEPTED;
+    }
+    // Netty reports most errors as ConnectException, local ones too; only its text has the errno.
+    return String.valueOf(future.cause().getMessage()).contains(REFUSED_ERROR_TEXT)
+        ? KernelProbe.Result.REFUSED
+        : KernelProbe.Result.SILENT;
+  }
+
+  private final class GroupScheduler implements Scheduler {
+    @Override
+    public long getNanos() {
+      return System.nanoTime();
+    }
+
+    @Override
+    public void execute(Runnable task) {
+      group.execute(task);
+    }
+
+    @Override
+    public void schedule(long delayNanos, Runnable task) {
+      var _ = group.schedule(task, delayNanos, NANOSECONDS);
+    }
+  }
+
+  private final class DatagramHandler extends SimpleChannelInboundHandler<DatagramPacket> {
+    @Override
+    protected void channelRead0(ChannelHandlerContext context, DatagramPacket packet) {
+      InetSocketAddress source = packet.sender();
+      receiver.accept(
+          new Address(source.getAddress().getHostAddress(), source.getPort()),
+          packet.content().nioBuffer());
+    }
+
+    @Override
+    public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+      LOG.error("Failed to handle a datagram on {}", localAddress, cause);
+    }
+  }
+}
