@@ -1,0 +1,199 @@
+package io.lumen.storage;
+
+import static io.lumen.storage.StoreHarness.MILLISECOND_NANOS;
+import static io.lumen.storage.StoreHarness.SECOND_NANOS;
+import static io.lumen.storage.TestRecords.createBatch;
+import static io.lumen.storage.TestRecords.createReadings;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.lumen.protocol.Limits;
+import io.lumen.protocol.Partitions;
+import io.lumen.protocol.Positions;
+import org.junit.jupiter.api.Test;
+
+class CapacityTest {
+  private static final int METER_COUNT = 10_000;
+
+  @Test
+  void periodicOverwritesKeepDiskUseAndWritesBounded() {
+    StoreHarness harness = new StoreHarness(1);
+    harness.store.putMetadata("ring", new byte[] {7});
+    harness.writeDurably(createReadings(0, METER_COUNT, 0, 200));
+    for (int sequence = 1; sequence <= 12; sequence++) {
+      harness.writeDurably(createReadings(METER_COUNT / 20, METER_COUNT, sequence, 200));
+      assertThat(harness.disk.getUsedBytes()).isLessThan(harness.store.getRecordBytes() * 5 / 2);
+    }
+
+    assertThat(harness.store.getCopiedBytes()).isPositive();
+    assertThat(harness.store.getWrittenBytes()).isLessThan(harness.store.getAppliedBytes() * 6 / 5);
+    harness.crashAndReopen();
+    harness.assertContent();
+    assertThat(harness.store.getMetadata("ring")).containsExactly(7);
+  }
+
+  @Test
+  void hotKeysAndFrequentRestartsKeepDiskUseBounded() {
+    StoreHarness harness = new StoreHarness(1);
+    harness.writeDurably(createReadings(0, METER_COUNT, 0, 200));
+    for (int sequence = 1; sequence <= 1500; sequence++) {
+      harness.writeDurably(createReadings(0, 50, sequence, 200));
+      if (sequence % 30 == 0) {
+        harness.crashAndReopen();
+      }
+      assertThat(harness.disk.getUsedBytes()).isLessThan(harness.store.getRecordBytes() * 4);
+    }
+    harness.assertContent();
+  }
+
+  @Test
+  void droppedPartitionsReleaseMemoryAndDiskSpace() {
+    StoreHarness harness = new StoreHarness(1);
+    harness.writeDurably(createReadings(0, METER_COUNT, 0, 200));
+    long memoryBytes = harness.store.getMemoryBytes();
+    long diskBytes = harness.disk.getUsedBytes();
+    int keptPartitionCount = Partitions.COUNT / 16;
+    for (int partition = keptPartitionCount; partition < Partitions.COUNT; partition++) {
+      harness.store.dropPartition(partition);
+    }
+    long droppedStart = Positions.getStart(keptPartitionCount);
+    harness.expected.values().removeIf(version -> version.computePosition() >= droppedStart);
+    for (int sequence = 1; sequence <= 100; sequence++) {
+      harness.writeDurably(createReadings(0, 10, sequence, 200));
+    }
+
+    assertThat(harness.store.getMemoryBytes()).isLessThan(memoryBytes / 8);
+    assertThat(harness.disk.getUsedBytes()).isLessThan(diskBytes / 2);
+    harness.assertContent();
+    harness.crashAndReopen();
+    harness.assertContent();
+  }
+
+  @Test
+  void memoryIsReusedWhenValueSizesChange() {
+    StoreHarness harness = new StoreHarness(1);
+    for (int sequence = 0; sequence < 8; sequence++) {
+      int cycle = sequence;
+      // Every tenth meter stays silent from each cycle on, which leaves every old page sparse.
+      harness.writeDurably(
+          createReadings(0, METER_COUNT, sequence, 200 + 20 * sequence).stream()
+              .filter(version -> Math.floorMod(version.key().hashCode(), 10) >= cycle)
+              .toList());
+      long allowedBytes = harness.store.getRecordBytes() * 5 / 4 + 80L * METER_COUNT;
+      assertThat(harness.store.getMemoryBytes()).isLessThan(allowedBytes);
+    }
+    harness.assertContent();
+  }
+
+  @Test
+  void fullTableRefusesNewKeysAndAcceptsOverwrites() {
+    StoreHarness harness = new StoreHarness(1, StorageConfig.TINY.withMemoryLimitBytes(256 << 10));
+    int meterCount = 0;
+    while (harness.tryWrite(createReadings(meterCount, meterCount + 10, 1, 200), false)) {
+      harness.commit();
+      meterCount += 10;
+    }
+
+    assertThat(harness.store.getMemoryBytes()).isBetween(250L << 10, 258L << 10);
+    assertThat(harness.store.hasCapacity(1000, true)).isFalse();
+    assertThat(harness.store.hasCapacity(createBatch(createReadings(0, 50, 2, 900)), true)).isFalse();
+    harness.writeDurably(createReadings(0, meterCount, 2, 200));
+    harness.assertContent();
+  }
+
+  @Test
+  void fullDiskRefusesWritesUntilSpaceReturns() {
+    StoreHarness harness = new StoreHarness(1);
+    harness.disk.setCapacityBytes(1 << 20);
+    int meterCount = 0;
+    for (int step = 0; step < 1000; step++) {
+      if (harness.tryWrite(createReadings(meterCount, meterCount + 50, 1, 200), false)) {
+        meterCount += 50;
+      }
+      harness.store.startCommit();
+      harness.simulation.runFor(5 * MILLISECOND_NANOS);
+    }
+    assertThat(harness.store.isDiskFull()).isTrue();
+    assertThat(harness.store.hasCapacity(20_000, false)).isFalse();
+    assertThat(harness.store.hasUncommittedData()).as("cleaning without dead records").isFalse();
+    harness.store.putMetadata("ring", new byte[10_000]);
+    harness.commit();
+    harness.crashAndReopen();
+    harness.assertContent();
+
+    harness.disk.setFull(false);
+    harness.writeDurably(createReadings(meterCount, METER_COUNT, 1, 200));
+
+    assertThat(harness.failures).isEmpty();
+    assertThat(harness.store.isDiskFull()).isFalse();
+  }
+
+  @Test
+  void overwritesContinueOnAFullDisk() {
+    StoreHarness harness = new StoreHarness(1);
+    harness.writeDurably(createReadings(0, METER_COUNT, 0, 200));
+    harness.disk.setCapacityBytes(harness.store.getRecordBytes() * 8 / 5);
+
+    for (int sequence = 1; sequence <= 8; sequence++) {
+      harness.writeDurably(createReadings(METER_COUNT / 4, METER_COUNT, sequence, 200));
+    }
+
+    harness.crashAndReopen();
+    harness.assertContent();
+  }
+
+  @Test
+  void acceptsBatchLargerThanTheCommitBuffer() {
+    StoreHarness harness = new StoreHarness(1);
+
+    harness.writeDurably(createReadings(0, 20, 1, Limits.MAX_VALUE_BYTES));
+
+    harness.crashAndReopen();
+    harness.assertContent();
+  }
+
+  @Test
+  void hungFsyncBoundsTheBufferAndStillAcceptsMetadata() {
+    StoreHarness harness = new StoreHarness(1);
+    harness.disk.setHung(true);
+    harness.tryWrite(createReadings(0, 1, 1, 200), false);
+    harness.store.startCommit();
+    long startNanos = harness.getNanos();
+    int sequence = 2;
+    while (harness.store.hasCapacity(2500, true)) {
+      assertThat(harness.tryWrite(createReadings(0, 10, sequence++, 200), false)).isTrue();
+    }
+    assertThat(harness.store.hasCapacity(2500, false)).isTrue();
+    while (harness.tryWrite(createReadings(0, 10, sequence++, 200), false)) {
+      harness.store.putMetadata("ring", new byte[sequence]);
+    }
+    harness.store.putMetadata("ring", new byte[256 << 10]);
+    harness.simulation.runFor(60 * SECOND_NANOS);
+
+    assertThat(harness.store.getUncommittedBytes()).isBetween(60_000, 64 << 10);
+    assertThat(harness.store.getDurableCommit()).isZero();
+    assertThat(harness.store.getCommitStartNanos()).isEqualTo(startNanos);
+    harness.disk.setHung(false);
+    harness.commit();
+    harness.crashAndReopen();
+    harness.assertContent();
+    assertThat(harness.store.getMetadata("ring")).hasSize(256 << 10);
+  }
+
+  @Test
+  void nothingBecomesDurableAfterAFailedFsync() {
+    StoreHarness harness = new StoreHarness(1);
+    harness.tryWrite(createReadings(0, 10, 1, 200), false);
+    harness.disk.setFailing(true);
+    harness.store.startCommit();
+    harness.simulation.runFor(SECOND_NANOS);
+
+    harness.disk.setFailing(false);
+    harness.store.putMetadata("ring", new byte[1]);
+    harness.store.startCommit();
+    harness.simulation.runFor(SECOND_NANOS);
+
+    assertThat(harness.failures).singleElement().asString().contains("segment-");
+    assertThat(harness.store.getDurableCommit()).isZero();
+    assertThat(harness.store.hasCapacity(1, false)).isFalse();
+  }
+}

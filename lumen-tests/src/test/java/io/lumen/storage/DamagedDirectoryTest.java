@@ -1,0 +1,239 @@
+package io.lumen.storage;
+
+import static io.lumen.storage.TestRecords.createReadings;
+import static io.lumen.storage.TestRecords.createVersion;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.lumen.storage.TestRecords.Version;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class DamagedDirectoryTest {
+  private static final int COMMIT_COUNT = 10;
+  private static final int RECORDS_PER_COMMIT = 50;
+  private static final int COMMIT_BYTES = 3 * Disk.BLOCK_BYTES;
+
+  private final StoreHarness harness = new StoreHarness(1);
+  private long diskId;
+
+  /** Fills 30 blocks, which are almost four segments. */
+  @BeforeEach
+  void writeCommits() {
+    harness.store.putMetadata("ring", new byte[] {7});
+    harness.writeDurably(createReadings(0, COMMIT_COUNT * RECORDS_PER_COMMIT, 1, 200));
+    diskId = harness.store.getDiskId();
+  }
+
+  @Test
+  void emptyDirectoryTakesNewDiskId() {
+    harness.disk.erase();
+
+    assertLostOnce("empty", 0);
+  }
+
+  @Test
+  void damagedCommitLosesOnlyItsOwnRecords() {
+    harness.disk.corruptByte(harness.listSegments().getFirst(), COMMIT_BYTES + 5000);
+
+    assertLostOnce(harness.listSegments().getFirst(), (COMMIT_COUNT - 1) * RECORDS_PER_COMMIT);
+    assertThat(harness.store.getMetadata("ring")).containsExactly(7);
+  }
+
+  @Test
+  void secondDamageIsDetectedBesideKnownDamage() {
+    harness.disk.corruptByte(harness.listSegments().getFirst(), COMMIT_BYTES);
+    harness.reopen();
+    diskId = harness.store.getDiskId();
+
+    harness.disk.corruptByte(harness.listSegments().getFirst(), 0);
+
+    assertLostOnce("Corrupt", (COMMIT_COUNT - 2) * RECORDS_PER_COMMIT);
+  }
+
+  @Test
+  void damagedLastCommitIsATornTail() {
+    harness.disk.corruptByte(harness.listSegments().get(3), 4 * Disk.BLOCK_BYTES);
+    harness.reopen();
+
+    assertThat(harness.store.getDiskId()).isEqualTo(diskId);
+    assertThat(harness.store.getRecoveredCommit()).isEqualTo(COMMIT_COUNT - 1);
+  }
+
+  @Test
+  void detectsEachMissingOrTruncatedWrittenSegment() {
+    var snapshot = harness.disk.takeSnapshot();
+    Map<String, Version> written = Map.copyOf(harness.expected);
+    for (String segment : harness.listSegments().subList(0, 4)) {
+      for (long sizeBytes : new long[] {-1, 0, 5000}) {
+        harness.disk.restore(snapshot);
+        if (sizeBytes < 0) {
+          harness.disk.deleteFile(segment);
+        } else {
+          harness.disk.truncateFile(segment, sizeBytes);
+        }
+        harness.reopen();
+
+        assertThat(written).containsAllEntriesOf(TestRecords.readAll(harness.store));
+        assertThat(harness.store.getRecordCount()).isGreaterThanOrEqualTo(6 * RECORDS_PER_COMMIT);
+        assertNewIdentityIsStable();
+      }
+    }
+  }
+
+  @Test
+  void detectsThatTheNewestSegmentsAreAllMissing() {
+    List<String> segments = harness.listSegments();
+    segments.subList(3, segments.size()).forEach(harness.disk::deleteFile);
+
+    assertLostOnce("Missing segment", 8 * RECORDS_PER_COMMIT);
+  }
+
+  @Test
+  void detectsThatEverySegmentIsMissing() {
+    harness.listSegments().forEach(harness.disk::deleteFile);
+
+    assertLostOnce("Missing segment", 0);
+  }
+
+  @Test
+  void damagedIdentityKeepsTheRecords() {
+    var snapshot = harness.disk.takeSnapshot();
+    long sizeBytes = harness.disk.listFiles().getOrDefault(Identity.FILE_NAME, 0L);
+    for (long offset = 0; offset < sizeBytes; offset += 5) {
+      harness.disk.restore(snapshot);
+      harness.disk.corruptByte(Identity.FILE_NAME, offset);
+      assertLostOnce(Identity.FILE_NAME, COMMIT_COUNT * RECORDS_PER_COMMIT);
+
+      harness.disk.restore(snapshot);
+      harness.disk.truncateFile(Identity.FILE_NAME, offset);
+      assertLostOnce(Identity.FILE_NAME, COMMIT_COUNT * RECORDS_PER_COMMIT);
+    }
+    harness.disk.restore(snapshot);
+    harness.disk.deleteFile(Identity.FILE_NAME);
+    assertLostOnce(Identity.FILE_NAME, COMMIT_COUNT * RECORDS_PER_COMMIT);
+  }
+
+  @Test
+  void randomCorruptionNeverLosesAnEarlierCommitSilently() {
+    var snapshot = harness.disk.takeSnapshot();
+    for (int attempt = 0; attempt < 200; attempt++) {
+      harness.disk.restore(snapshot);
+      assertThat(harness.disk.corruptRandomBit()).isTrue();
+      harness.reopen();
+
+      assertThat(harness.expected).containsAllEntriesOf(TestRecords.readAll(harness.store));
+      if (harness.store.getDiskId() == diskId) {
+        assertThat(harness.store.getRecoveredCommit()).isEqualTo(COMMIT_COUNT - 1);
+      }
+    }
+  }
+
+  @Test
+  void copyTakesNewDiskIdAndKeepsTheRecords() {
+    harness.store.close();
+    harness.disk.restoreAsCopy(harness.disk.takeSnapshot());
+
+    assertLostOnce("copy", COMMIT_COUNT * RECORDS_PER_COMMIT);
+  }
+
+  @Test
+  void declaredMoveKeepsTheDiskIdOnlyAfterCleanStop() {
+    var runningSnapshot = harness.disk.takeSnapshot();
+    harness.store.close();
+    harness.disk.restoreAsCopy(harness.disk.takeSnapshot());
+    harness.config = StorageConfig.TINY.withMovedDirectory(true);
+    harness.reopen();
+    assertThat(harness.store.getDiskId()).isEqualTo(diskId);
+    harness.config = StorageConfig.TINY;
+    harness.crashAndReopen();
+    assertThat(harness.store.getDiskId()).isEqualTo(diskId);
+
+    harness.disk.restoreAsCopy(runningSnapshot);
+    harness.config = StorageConfig.TINY.withMovedDirectory(true);
+
+    assertThatThrownBy(harness::reopen).hasMessageContaining("not stopped cleanly");
+  }
+
+  @Test
+  void replacedDiskIdIsDurable() {
+    harness.store.replaceDiskId();
+    long newDiskId = harness.store.getDiskId();
+    harness.crashAndReopen();
+
+    assertThat(harness.store.getDiskId()).isEqualTo(newDiskId).isNotEqualTo(diskId);
+    harness.assertContent();
+  }
+
+  @Test
+  void refusesAnotherNameOrRack() {
+    harness.store.close();
+
+    assertThatThrownBy(() -> harness.openAs("other", "rack"))
+        .isInstanceOf(StorageException.class)
+        .hasMessageContainingAll("identity", "stored=node", "configured=other");
+    assertThatThrownBy(() -> harness.openAs("node", "other"))
+        .hasMessageContainingAll("identity", "stored=rack", "configured=other");
+    harness.reopen();
+    assertThat(harness.store.getDiskId()).isEqualTo(diskId);
+  }
+
+  @Test
+  void refusesNewerFormat() {
+    harness.store.close();
+    try (Disk disk = harness.disk.open(harness)) {
+      byte[] content = disk.readFile(Identity.FILE_NAME);
+      ByteBuffer buffer = ByteBuffer.wrap(content).order(ByteOrder.LITTLE_ENDIAN).putInt(4, 2);
+      int checksumOffset = content.length - Integer.BYTES;
+      buffer.putInt(checksumOffset, CommitHeader.computeChecksum(buffer, 0, checksumOffset));
+      disk.writeFile(Identity.FILE_NAME, content);
+    }
+
+    assertThatThrownBy(harness::reopen).hasMessageContainingAll("identity", "formatVersion=2");
+  }
+
+  @Test
+  void valueThatLooksLikeACommitIsNotOne() {
+    String key = "key";
+    long position = (long) COMMIT_COUNT * COMMIT_BYTES + Disk.BLOCK_BYTES;
+    byte[] value = new byte[2 * Disk.BLOCK_BYTES];
+    int valueStart = CommitHeader.BYTES + createVersion(key, 1, new byte[0]).encoded().limit();
+    ByteBuffer block = ByteBuffer.wrap(value).position(Disk.BLOCK_BYTES - valueStart).slice();
+    new CommitHeader(Identity.FORMAT_VERSION, 42, position, 99, position, 0, 0, 0)
+        .encode(block.order(ByteOrder.LITTLE_ENDIAN));
+    harness.writeDurably(List.of(createVersion(key, 1, value)));
+
+    harness.crashAndReopen();
+
+    assertThat(harness.store.getRecoveredCommit()).isEqualTo(COMMIT_COUNT + 1);
+    harness.assertContent();
+  }
+
+  private void assertLostOnce(String reason, int recordCount) {
+    harness.reopen();
+    assertThat(harness.store.getLossReason()).contains(reason);
+    assertThat(harness.store.getRecordCount()).isEqualTo(recordCount);
+    assertNewIdentityIsStable();
+  }
+
+  /** The new disk ID and the readable records survive restarts and several cleanings. */
+  private void assertNewIdentityIsStable() {
+    long newDiskId = harness.store.getDiskId();
+    long commit = harness.store.getRecoveredCommit();
+    assertThat(newDiskId).isNotEqualTo(diskId).isNotZero();
+    harness.expected.clear();
+    harness.expected.putAll(TestRecords.readAll(harness.store));
+    harness.crashAndReopen();
+    assertThat(harness.store.getRecoveredCommit()).isEqualTo(commit);
+    for (int sequence = 2; sequence < 8; sequence++) {
+      harness.writeDurably(createReadings(0, 300, sequence, 200));
+      harness.crashAndReopen();
+      assertThat(harness.store.getDiskId()).isEqualTo(newDiskId);
+    }
+    harness.assertContent();
+  }
+}

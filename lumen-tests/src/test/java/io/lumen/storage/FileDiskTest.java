@@ -1,0 +1,147 @@
+package io.lumen.storage;
+
+import static io.lumen.storage.TestRecords.createBatch;
+import static io.lumen.storage.TestRecords.createReadings;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.lumen.protocol.RecordBatch;
+import io.lumen.simulation.BlockingScheduler;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.SplittableRandom;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+@Timeout(120)
+class FileDiskTest {
+  private final BlockingScheduler scheduler = new BlockingScheduler();
+  private final SplittableRandom random = new SplittableRandom(1);
+
+  /** Opens the directory in a process of its own. */
+  static final class SecondProcess {
+    private SecondProcess() {}
+
+    public static void main(String[] arguments) {
+      FileDisk.open(Path.of(arguments[0]), new BlockingScheduler()).close();
+    }
+  }
+
+  static Stream<StorageConfig> getConfigs() {
+    return Stream.of(StorageConfig.DEFAULT, StorageConfig.SMALL, StorageConfig.TINY);
+  }
+
+  @ParameterizedTest
+  @MethodSource("getConfigs")
+  void recoversAfterTheLogWasRecycled(StorageConfig config, @TempDir Path directory) {
+    RecordStore store = open(directory.resolve("missing/data"), config);
+    write(store, 0, 1000, 0);
+    int sequence = 1;
+    while (store.getWrittenBytes() < 2 * store.getDiskBytes() || store.getCopiedBytes() == 0) {
+      write(store, 100, 1000, sequence++);
+    }
+    var expected = TestRecords.readAll(store);
+    long diskId = store.getDiskId();
+    long commit = store.getDurableCommit();
+    store.close();
+
+    try (RecordStore reopened = open(directory.resolve("missing/data"), config)) {
+      assertThat(reopened.getDiskId()).isEqualTo(diskId);
+      assertThat(reopened.getRecoveredCommit()).isEqualTo(commit);
+      assertThat(TestRecords.readAll(reopened)).hasSize(1000).isEqualTo(expected);
+    }
+  }
+
+  @Test
+  void directoryCannotBeOpenedTwice(@TempDir Path directory) throws Exception {
+    try (FileDisk _ = FileDisk.open(directory, scheduler)) {
+      assertThatThrownBy(() -> FileDisk.open(directory, scheduler))
+          .isInstanceOf(StorageException.class)
+          .hasMessageContaining("already open");
+      assertThat(runSecondProcess(directory)).contains("Another process uses the data directory");
+    }
+    assertThat(runSecondProcess(directory)).doesNotContain("Exception");
+  }
+
+  @Test
+  void detectsCopyButNotRename(@TempDir Path directory) throws IOException {
+    long diskId;
+    try (RecordStore store = open(directory.resolve("first"), StorageConfig.SMALL)) {
+      write(store, 0, 100, 1);
+      diskId = store.getDiskId();
+    }
+    Path renamed = Files.move(directory.resolve("first"), directory.resolve("renamed"));
+    Path copy = copyDirectory(renamed, directory.resolve("copy"));
+    Path moved = copyDirectory(renamed, directory.resolve("moved"));
+
+    try (RecordStore renamedStore = open(renamed, StorageConfig.SMALL);
+        RecordStore copiedStore = open(copy, StorageConfig.SMALL);
+        RecordStore movedStore = open(moved, StorageConfig.SMALL.withMovedDirectory(true))) {
+      assertThat(renamedStore.getDiskId()).isEqualTo(diskId);
+      assertThat(movedStore.getDiskId()).isEqualTo(diskId);
+      assertThat(copiedStore.getDiskId()).isNotEqualTo(diskId);
+      assertThat(copiedStore.getRecordCount()).isEqualTo(100);
+    }
+  }
+
+  @Test
+  void namesThePathThatIsNotADirectory(@TempDir Path directory) throws IOException {
+    Path file = Files.createFile(directory.resolve("file"));
+
+    assertThatThrownBy(() -> FileDisk.open(file, scheduler))
+        .isInstanceOf(StorageException.class)
+        .hasMessageContaining(file.toString());
+  }
+
+  @Test
+  void allocationBeyondTheFreeSpaceChangesNothing(@TempDir Path directory) {
+    try (FileDisk disk = FileDisk.open(directory, scheduler)) {
+      var files = disk.listFiles();
+
+      assertThatThrownBy(() -> disk.allocateFile("large", Long.MAX_VALUE))
+          .isInstanceOf(DiskFullException.class);
+      assertThat(disk.listFiles()).isEqualTo(files);
+    }
+  }
+
+  private RecordStore open(Path directory, StorageConfig config) {
+    return RecordStore.open(
+        FileDisk.open(directory, scheduler), config, "node", "rack", random, scheduler);
+  }
+
+  private void write(RecordStore store, int firstMeter, int endMeter, int sequence) {
+    RecordBatch batch = createBatch(createReadings(firstMeter, endMeter, sequence, 2000));
+    scheduler.runUntil(() -> store.hasCapacity(batch, true));
+    store.write(batch, false, new WriteResult[batch.getCount()]);
+    store.startCommit();
+    scheduler.runUntil(() -> !store.isCommitInFlight());
+  }
+
+  private static Path copyDirectory(Path source, Path target) throws IOException {
+    Files.createDirectory(target);
+    try (Stream<Path> files = Files.list(source)) {
+      for (Path file : files.toList()) {
+        Files.copy(file, target.resolve(file.getFileName()));
+      }
+    }
+    return target;
+  }
+
+  private static String runSecondProcess(Path directory) throws IOException {
+    Process process =
+        new ProcessBuilder(
+                Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                "-cp",
+                System.getProperty("java.class.path"),
+                SecondProcess.class.getName(),
+                directory.toString())
+            .redirectErrorStream(true)
+            .start();
+    return process.inputReader().readAllAsString();
+  }
+}
