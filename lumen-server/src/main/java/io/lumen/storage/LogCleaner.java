@@ -102,7 +102,8 @@ final class LogCleaner {
     if (!isUrgent && cleanableBytes < normalPassBytes) {
       return null;
     }
-    Checkpoint checkpoint = isUrgent ? findUrgentTarget() : checkpoints.findAtOrBefore(cleanableEnd);
+    Checkpoint checkpoint =
+        isUrgent ? findUrgentTarget() : findTarget(cleanableEnd, 2 * normalPassBytes);
     if (checkpoint == null) {
       return null;
     }
@@ -111,6 +112,17 @@ final class LogCleaner {
     passBytes = Math.clamp(2 * normalPassBytes - cleanableBytes, normalPassBytes / 8, normalPassBytes);
     sweep = new TableSweep(table, this::copyIfOld);
     return sweep;
+  }
+
+  /**
+   * Limits a pass to about {@code maxBytes} from the start of the log. A pass that restarts then
+   * finds the same target, and keeps the progress that its durable copies have made.
+   */
+  private @Nullable Checkpoint findTarget(long cleanableEnd, long maxBytes) {
+    Checkpoint limit = checkpoints.findAtOrAfter(log.getStartPosition() + maxBytes);
+    return limit != null && limit.position() <= cleanableEnd
+        ? limit
+        : checkpoints.findAtOrBefore(cleanableEnd);
   }
 
   /** Returns the checkpoint that frees the oldest segment, if the log has enough dead bytes. */

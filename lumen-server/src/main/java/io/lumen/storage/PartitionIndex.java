@@ -108,13 +108,23 @@ final class PartitionIndex {
     return slotBits < MAX_SLOT_BITS;
   }
 
-  /** Moves the slots to a new chunk, of twice the size if {@code grow}. */
-  void reallocate(SlabAllocator allocator, boolean grow) {
+  /** Moves the slots to a new chunk. Every key keeps its slot. */
+  void move(SlabAllocator allocator) {
+    long oldAddress = address;
+    ByteBuffer oldBuffer = buffer;
+    int oldStart = baseOffset;
+    allocateSlots(allocator, slotBits);
+    buffer.put(baseOffset, oldBuffer, oldStart, getSlotCount() * SLOT_BYTES);
+    allocator.free(oldAddress);
+  }
+
+  /** Doubles the number of slots. */
+  void grow(SlabAllocator allocator) {
     long oldAddress = address;
     ByteBuffer oldBuffer = buffer;
     int oldStart = baseOffset;
     int oldEnd = baseOffset + getSlotCount() * SLOT_BYTES;
-    allocateSlots(allocator, grow ? slotBits + 1 : slotBits);
+    allocateSlots(allocator, slotBits + 1);
     for (int offset = oldStart; offset < oldEnd; offset += SLOT_BYTES) {
       long entry = oldBuffer.getLong(offset + ENTRY_OFFSET);
       if (entry != Entries.NONE) {

@@ -239,7 +239,7 @@ final class RecordTable {
     if (index.isOverloaded()) {
       if (index.canGrow()) {
         slotCount += index.getSlotCount();
-        index.reallocate(allocator, true);
+        index.grow(allocator);
       } else {
         fullPartition = partition;
       }

@@ -27,8 +27,7 @@ final class TableCompactor {
 
   private boolean evacuateSlot(PartitionIndex index, int slot, long entry) {
     if (allocator.isEvacuating(index.getAddress())) {
-      index.reallocate(allocator, false);
-      return false; // The slots may have moved, so the step starts again.
+      index.move(allocator);
     }
     table.evacuateRecord(index, slot, entry);
     return true;
