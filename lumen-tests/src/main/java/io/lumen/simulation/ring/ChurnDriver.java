@@ -69,6 +69,9 @@ public final class ChurnDriver {
 
   /** Adds or removes one node at a time, in random racks, until there are {@code nodeCount}. */
   public void resize(int nodeCount, Victim victim) {
+    if (nodeCount < Ring.RACK_COUNT) {
+      throw new IllegalArgumentException("nodeCount must be at least 3, but is " + nodeCount);
+    }
     while (getNodeCount() != nodeCount) {
       tryChange(random.nextInt(Ring.RACK_COUNT), getNodeCount() < nodeCount, victim);
     }
