@@ -1,11 +1,17 @@
 package io.lumen.network;
 
 import io.lumen.protocol.Frame;
+import io.lumen.protocol.Role;
 
 /** An ordered, reliable stream of frames. All methods run on the owner's event loop. */
 public interface Connection {
   /** Copies the frame to the output queue, which is flushed by itself. Ignored once closed. */
   void send(Frame frame);
+
+  /** Returns what the remote end has proved that it may do; everything, without access control. */
+  default Role getRole() {
+    return Role.PEER;
+  }
 
   /** Returns the bytes that were sent but that the kernel has not accepted yet. */
   long getQueuedBytes();

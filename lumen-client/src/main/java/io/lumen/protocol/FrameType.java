@@ -19,12 +19,12 @@ public enum FrameType {
   READ(Role.READ),
   /** An interval and a count; the reply has the end of the part covered, and version entries. */
   LIST_VERSIONS(Role.READ),
-  /** One key; the reply is this node's version entry, with no quorum. */
+  /** Keys; the reply has this node's version entry for each, with no quorum. */
   INSPECT(Role.READ),
   /** Asks for this node's view of the cluster, as JSON. */
   GET_STATUS(Role.READ),
-  /** Intervals with digests; the reply tells which differ. */
-  COMPARE_DIGESTS(Role.READ),
+  /** Intervals; the reply has the digests of each one's {@link Positions#FANOUT} children. */
+  GET_DIGESTS(Role.READ),
   /** An int32 node count; creates the first ring. */
   INITIALIZE(Role.ADMIN),
   /** A node name; asks for its removal. */

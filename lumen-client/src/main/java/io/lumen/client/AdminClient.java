@@ -1,0 +1,127 @@
+package io.lumen.client;
+
+import io.lumen.network.Address;
+import io.lumen.network.Link;
+import io.lumen.network.LinkOwner;
+import io.lumen.protocol.ByteSink;
+import io.lumen.protocol.Frame;
+import io.lumen.protocol.FrameType;
+import io.lumen.protocol.Outcome;
+import io.lumen.protocol.Status;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Operator requests to single nodes. Unlike {@link LumenClient}, it works before a ring exists.
+ * Thread-safe. A request that no seed answers throws {@link LumenException}; one that a node
+ * refuses throws {@link RefusedException}.
+ */
+public final class AdminClient implements AutoCloseable {
+  /** A node understood the request and refused it; the message is the node's reason. */
+  public static final class RefusedException extends RuntimeException {
+    private static final long serialVersionUID = 1;
+
+    RefusedException(String reason) {
+      super(reason);
+    }
+  }
+
+  private final ClientOptions options;
+  private final ClientEventLoop eventLoop = new ClientEventLoop();
+  private final Map<Address, Link> links = new HashMap<>();
+
+  /** Creates a client; it connects on the first request. */
+  public AdminClient(ClientOptions options) {
+    this.options = options;
+  }
+
+  /** Returns a seed's view of the cluster, as the JSON of {@code /v1/status}. */
+  public String getStatus() {
+    return callSeeds(FrameType.GET_STATUS, Frame.EMPTY_BODY).decodeText();
+  }
+
+  /** Returns a seed's ring and the members' addresses; refused before the ring exists. */
+  public Topology getTopology() {
+    return Topology.decode(callSeeds(FrameType.GET_TOPOLOGY, Frame.EMPTY_BODY).body(), null);
+  }
+
+  /** Creates the first ring; refused unless exactly {@code nodeCount} nodes have met. */
+  public void initialize(int nodeCount) {
+    callSeeds(FrameType.INITIALIZE, new ByteSink().putInt(nodeCount).toBuffer());
+  }
+
+  /**
+   * Asks for the removal of a node, and returns what the removal is waiting for, or an empty string
+   * once it is final. A node forgets the request after a few seconds, so repeat it until then.
+   */
+  public String requestRemoval(String name) {
+    return callSeeds(FrameType.REMOVE, Frame.encodeText(name)).decodeText();
+  }
+
+  /** Asks to give up lost disks, accepting data loss. Repeat it like {@link #requestRemoval}. */
+  public String requestRecovery() {
+    return callSeeds(FrameType.RECOVER, Frame.EMPTY_BODY).decodeText();
+  }
+
+  /** Sends one request to one node; the future has its reply, whatever the status. */
+  public CompletableFuture<Frame> call(Address address, FrameType type, ByteBuffer body) {
+    return eventLoop.submit(
+        () -> {
+          var result = new CompletableFuture<Frame>();
+          Link link = links.computeIfAbsent(address, unused -> createLink());
+          link.call(
+              address,
+              type,
+              0,
+              body,
+              (unused, reply) -> {
+                if (reply != null) {
+                  result.complete(reply.copy());
+                } else {
+                  result.completeExceptionally(
+                      new LumenException(
+                          Outcome.UNAVAILABLE, address + ": " + link.getFailureReason()));
+                }
+              });
+          Runnable expiry =
+              () -> {
+                if (!result.isDone()) {
+                  link.close("no reply within " + options.timeout().toMillis() + " ms");
+                }
+              };
+          eventLoop.getScheduler().schedule(options.timeout().toNanos(), expiry);
+          return result;
+        });
+  }
+
+  private Link createLink() {
+    return new Link(
+        eventLoop.getScheduler(), eventLoop.getNetwork(), LinkOwner.ANONYMOUS, Link.ANY_DISK);
+  }
+
+  private Frame callSeeds(FrameType type, ByteBuffer body) {
+    List<LumenException> failures = new ArrayList<>();
+    for (Address seed : options.seeds()) {
+      try {
+        Frame reply = eventLoop.await(() -> call(seed, type, body));
+        if (reply.status() != Status.OK) {
+          throw new RefusedException(reply.decodeText());
+        }
+        return reply;
+      } catch (LumenException e) {
+        failures.add(e);
+      }
+    }
+    failures.stream().skip(1).forEach(failures.getFirst()::addSuppressed);
+    throw failures.getFirst();
+  }
+
+  @Override
+  public void close() {
+    eventLoop.close();
+  }
+}

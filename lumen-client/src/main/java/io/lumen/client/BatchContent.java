@@ -1,0 +1,105 @@
+package io.lumen.client;
+
+import io.lumen.protocol.ByteSink;
+import io.lumen.protocol.ByteSource;
+import io.lumen.protocol.Outcome;
+import io.lumen.protocol.ProtocolException;
+import io.lumen.protocol.RecordBatch;
+import io.lumen.protocol.Records;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+
+/** The records of one frame, and the request that each came from. Instances are reused. */
+final class BatchContent {
+  private static final int MAX_BYTES = 240 << 10;
+  private static final Outcome[] OUTCOMES = Outcome.values();
+
+  private final ByteSink body = new ByteSink(512);
+  private Request[] requests = new Request[4];
+  private int[] indexes = new int[4];
+  private int count;
+
+  void add(Request request, int index) {
+    if (count == indexes.length) {
+      requests = Arrays.copyOf(requests, 2 * count);
+      indexes = Arrays.copyOf(indexes, 2 * count);
+    }
+    requests[count] = request;
+    indexes[count++] = index;
+    Records.appendCopy(body, request.records.getBuffer(), request.records.getOffset(index));
+  }
+
+  void clear() {
+    Arrays.fill(requests, 0, count, null);
+    count = 0;
+    body.clear();
+  }
+
+  boolean isFull() {
+    return count == RecordBatch.MAX_RECORDS || body.getSize() >= MAX_BYTES;
+  }
+
+  int getCount() {
+    return count;
+  }
+
+  int getByteCount() {
+    return body.getSize();
+  }
+
+  ByteBuffer getBody() {
+    return body.toBuffer();
+  }
+
+  Request getRequest(int slot) {
+    return requests[slot];
+  }
+
+  int getIndex(int slot) {
+    return indexes[slot];
+  }
+
+  void finishAll(Outcome outcome) {
+    for (int slot = 0; slot < count; slot++) {
+      requests[slot].finishRecord(indexes[slot], outcome);
+    }
+  }
+
+  /** Throws {@link ProtocolException} unless {@code reply} answers a write of these records. */
+  void checkWriteReply(ByteBuffer reply) {
+    if (reply.hasRemaining() && reply.remaining() != count) {
+      throw new ProtocolException(
+          "Wrong outcome count: expected=%d, actual=%d".formatted(count, reply.remaining()));
+    }
+    for (int offset = reply.position(); offset < reply.limit(); offset++) {
+      ByteSource.toEnum(OUTCOMES, reply.get(offset));
+    }
+  }
+
+  /** The reply is empty if every record was saved, and has one outcome byte each otherwise. */
+  void deliverWriteReply(ByteBuffer reply) {
+    if (!reply.hasRemaining()) {
+      finishAll(Outcome.SAVED);
+      return;
+    }
+    for (int slot = 0; slot < count; slot++) {
+      requests[slot].finishRecord(indexes[slot], OUTCOMES[reply.get(reply.position() + slot)]);
+    }
+  }
+
+  /** Throws {@link ProtocolException} unless {@code reply} has one record for each key. */
+  void checkReadReply(ByteBuffer reply) {
+    int offset = reply.position();
+    for (int slot = 0; slot < count; slot++) {
+      offset += Records.checkRecord(reply, offset, reply.limit(), Records.ABSENT);
+    }
+  }
+
+  void deliverReadReply(ByteBuffer reply) {
+    int offset = reply.position();
+    for (int slot = 0; slot < count; slot++) {
+      ((Request.Read) requests[slot]).setResult(indexes[slot], reply, offset);
+      offset += Records.getSize(reply, offset);
+    }
+  }
+}

@@ -1,0 +1,55 @@
+package io.lumen.client;
+
+import io.lumen.network.NettyNetwork;
+import io.lumen.network.NettyScheduler;
+import io.lumen.network.Network;
+import io.lumen.network.Scheduler;
+import io.netty.channel.EventLoop;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+
+/** The I/O thread of one client, and the passage of calls to it from other threads. */
+final class ClientEventLoop implements AutoCloseable {
+  private final EventLoop eventLoop = NettyNetwork.startEventLoop("lumen-client");
+  private final Scheduler scheduler = new NettyScheduler(eventLoop);
+  private final Network network = new NettyNetwork(eventLoop, null);
+
+  Scheduler getScheduler() {
+    return scheduler;
+  }
+
+  Network getNetwork() {
+    return network;
+  }
+
+  boolean isCurrentThread() {
+    return eventLoop.inEventLoop();
+  }
+
+  /** Starts an asynchronous operation on the I/O thread. */
+  <T> CompletableFuture<T> submit(Supplier<CompletableFuture<T>> operation) {
+    if (eventLoop.isShuttingDown()) {
+      throw new IllegalStateException("The client is closed");
+    }
+    return CompletableFuture.supplyAsync(operation, eventLoop).thenCompose(future -> future);
+  }
+
+  /** Runs an operation and waits for its result, throwing its exception unwrapped. */
+  <T> T await(Supplier<CompletableFuture<T>> operation) {
+    if (isCurrentThread()) {
+      throw new IllegalStateException("A blocking call on the client's I/O thread would deadlock");
+    }
+    try {
+      return operation.get().join();
+    } catch (CompletionException e) {
+      throw e.getCause() instanceof RuntimeException cause ? cause : e;
+    }
+  }
+
+  @Override
+  public void close() {
+    eventLoop.parent().shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
+  }
+}

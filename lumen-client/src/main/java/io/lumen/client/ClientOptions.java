@@ -1,0 +1,58 @@
+package io.lumen.client;
+
+import io.lumen.network.Address;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+
+/**
+ * The immutable settings of a {@link LumenClient}.
+ *
+ * @param seeds the peer ports of one or more nodes; the client learns the others from them
+ * @param timeout the deadline of each request, and of connecting; 5 s by default
+ * @param linger while requests are in flight, batches leave at most this often; 2 ms by default
+ * @param maxPendingBytes the limit on the bytes of unanswered requests; 32 MiB by default
+ * @param maxBlock how long a caller waits at that limit before OVERLOADED; 1 s by default
+ */
+public record ClientOptions(
+    List<Address> seeds, Duration timeout, Duration linger, int maxPendingBytes, Duration maxBlock) {
+  /** Checks the settings. */
+  public ClientOptions {
+    seeds = List.copyOf(seeds);
+    if (seeds.isEmpty() || !timeout.isPositive() || maxPendingBytes < 1) {
+      throw new IllegalArgumentException(
+          "seeds must not be empty, and the limits must be positive: seeds=%s, timeout=%s, maxPendingBytes=%d"
+              .formatted(seeds, timeout, maxPendingBytes));
+    }
+  }
+
+  /** Returns the default settings for seeds of the form {@code HOST:PORT[,HOST:PORT...]}. */
+  public static ClientOptions forSeeds(String seeds) {
+    return forSeeds(Arrays.stream(seeds.split(",")).map(String::strip).map(Address::parse).toList());
+  }
+
+  /** Returns the default settings for these seeds. */
+  public static ClientOptions forSeeds(List<Address> seeds) {
+    return new ClientOptions(
+        seeds,
+        Duration.ofNanos(RouterConfig.DEFAULT.timeoutNanos()),
+        Duration.ofNanos(RouterConfig.DEFAULT.lingerNanos()),
+        32 << 20,
+        Duration.ofSeconds(1));
+  }
+
+  /** Returns a copy with another request deadline. */
+  public ClientOptions withTimeout(Duration newTimeout) {
+    return new ClientOptions(seeds, newTimeout, linger, maxPendingBytes, maxBlock);
+  }
+
+  /** Returns a copy with another batching interval. */
+  public ClientOptions withLinger(Duration newLinger) {
+    return new ClientOptions(seeds, timeout, newLinger, maxPendingBytes, maxBlock);
+  }
+
+  /** Returns a copy with other backpressure limits; a zero duration never blocks a caller. */
+  public ClientOptions withBackpressure(int newMaxPendingBytes, Duration newMaxBlock) {
+    return new ClientOptions(seeds, timeout, linger, newMaxPendingBytes, newMaxBlock);
+  }
+}

@@ -1,0 +1,19 @@
+package io.lumen.client;
+
+import io.lumen.network.Address;
+import io.lumen.ring.Ring;
+import org.jspecify.annotations.Nullable;
+
+/** What a {@link Router} knows of the cluster. It may be outdated: replicas check every epoch. */
+public interface Directory {
+  /** Returns the newest known ring, or null before there is one. */
+  @Nullable Ring getRing();
+
+  @Nullable Address findAddress(long diskId);
+
+  /** Returns whether another home would be a better coordinator than this node. */
+  boolean isSuspected(long diskId);
+
+  /** Asks for newer knowledge soon, preferably from the node at {@code source}. */
+  void requestRefresh(@Nullable Address source);
+}

@@ -1,0 +1,277 @@
+package io.lumen.client;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.lumen.protocol.Limits;
+import io.lumen.protocol.Outcome;
+import io.lumen.protocol.Partitions;
+import io.lumen.protocol.Records;
+import io.lumen.ring.PartitionRange;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
+import java.util.Optional;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/**
+ * A thread-safe client. It routes, batches, hedges and applies backpressure by itself; share one
+ * instance, or one for each million records a second.
+ *
+ * <pre>{@code
+ * try (LumenClient client = LumenClient.connect("127.0.0.1:7400")) {
+ *   Outcome outcome = client.put("meter-1", 42, value);
+ *   Optional<Reading> latest = client.get("meter-1");
+ * }
+ * }</pre>
+ *
+ * <p>A write reports every result, failures included, as an {@link Outcome}. A read or scan that
+ * fails throws {@link LumenException}. Input beyond a limit throws {@link
+ * IllegalArgumentException}, and nothing is sent. Futures complete on the client's I/O thread, so
+ * their callbacks must not block. Asynchronous methods block only under backpressure, for at most
+ * {@link ClientOptions#maxBlock}.
+ */
+public final class LumenClient implements AutoCloseable {
+  /** Every partition: the range of a full scan. */
+  public static final PartitionRange ALL_PARTITIONS = new PartitionRange(0, Partitions.COUNT - 1);
+
+  private static final int SCAN_PAGE_RECORDS = 2000;
+  private static final long CONNECT_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
+
+  /** The permits that a request takes besides its bytes, for the objects that track it. */
+  private static final int REQUEST_OVERHEAD_BYTES = 512;
+
+  private final ClientOptions options;
+  private final ClientEventLoop eventLoop;
+  private final Router router;
+  private final Semaphore pendingBytes;
+  private volatile boolean isClosed;
+
+  private LumenClient(ClientOptions options, ClientEventLoop eventLoop, Directory directory) {
+    this.options = options;
+    this.eventLoop = eventLoop;
+    var config =
+        new RouterConfig(options.timeout().toNanos(), options.linger().toNanos(), Long.MAX_VALUE);
+    router =
+        new Router(eventLoop.getScheduler(), eventLoop.getNetwork(), directory, config, () -> 0);
+    pendingBytes = new Semaphore(options.maxPendingBytes());
+  }
+
+  /** Connects with default settings to seeds of the form {@code HOST:PORT[,HOST:PORT...]}. */
+  public static LumenClient connect(String seeds) {
+    return connect(ClientOptions.forSeeds(seeds));
+  }
+
+  /**
+   * Connects and waits for the ring.
+   *
+   * @throws LumenException if no seed supplies a ring before the timeout
+   */
+  public static LumenClient connect(ClientOptions options) {
+    var eventLoop = new ClientEventLoop();
+    var connected = new CompletableFuture<LumenClient>();
+    Supplier<CompletableFuture<LumenClient>> start =
+        () -> {
+          var directory =
+              new RemoteDirectory(
+                  eventLoop.getScheduler(),
+                  eventLoop.getNetwork(),
+                  new SplittableRandom(),
+                  options.seeds());
+          long deadlineNanos = System.nanoTime() + options.timeout().toNanos();
+          pollRing(options, eventLoop, directory, deadlineNanos, connected);
+          return connected;
+        };
+    try {
+      return eventLoop.await(() -> eventLoop.submit(start));
+    } catch (RuntimeException e) {
+      eventLoop.close();
+      throw e;
+    }
+  }
+
+  private static void pollRing(
+      ClientOptions options,
+      ClientEventLoop eventLoop,
+      RemoteDirectory directory,
+      long deadlineNanos,
+      CompletableFuture<LumenClient> connected) {
+    if (directory.getRing() != null) {
+      connected.complete(new LumenClient(options, eventLoop, directory));
+    } else if (System.nanoTime() - deadlineNanos >= 0) {
+      String detail = "no seed supplied a ring; " + directory.getLastFailure();
+      connected.completeExceptionally(new LumenException(Outcome.UNAVAILABLE, detail));
+    } else {
+      eventLoop
+          .getScheduler()
+          .schedule(
+              CONNECT_POLL_NANOS,
+              () -> pollRing(options, eventLoop, directory, deadlineNanos, connected));
+    }
+  }
+
+  /** Writes one reading under the UTF-8 encoding of {@code key}. */
+  public Outcome put(String key, long sequence, byte[] value) {
+    return put(key.getBytes(UTF_8), sequence, value);
+  }
+
+  /** Writes one reading. */
+  public Outcome put(byte[] key, long sequence, byte[] value) {
+    return eventLoop.await(() -> putAsync(key, sequence, value));
+  }
+
+  /** Writes one reading. The arrays are copied before this returns. */
+  public CompletableFuture<Outcome> putAsync(byte[] key, long sequence, byte[] value) {
+    var records = new RecordList(1, Records.HEADER_BYTES + key.length + value.length);
+    return putAllAsync(records.add(key, sequence, value)).thenApply(List::getFirst);
+  }
+
+  /** Writes readings, not atomically, and returns the outcome of each. */
+  public List<Outcome> putAll(List<Reading> readings) {
+    return eventLoop.await(() -> putAllAsync(readings));
+  }
+
+  /** Writes readings, not atomically; the future has the outcome of each. */
+  public CompletableFuture<List<Outcome>> putAllAsync(List<Reading> readings) {
+    var records = new RecordList();
+    readings.forEach(reading -> records.add(reading.key(), reading.sequence(), reading.value()));
+    return putAllAsync(records);
+  }
+
+  /** Writes encoded records, which must not change until the future completes. */
+  public CompletableFuture<List<Outcome>> putAllAsync(RecordList records) {
+    for (int index = 0; index < records.size(); index++) {
+      Limits.checkSequence(records.getSequence(index));
+    }
+    return submitBounded(
+        records.getByteCount(),
+        () -> router.write(records).thenApply(Arrays::asList),
+        () ->
+            CompletableFuture.completedFuture(
+                Collections.nCopies(records.size(), Outcome.OVERLOADED)));
+  }
+
+  /** Returns the latest reading under the UTF-8 encoding of {@code key}, if there is one. */
+  public Optional<Reading> get(String key) {
+    return get(key.getBytes(UTF_8));
+  }
+
+  /** Returns the latest reading of the key, if it was ever written. */
+  public Optional<Reading> get(byte[] key) {
+    return eventLoop.await(() -> getAsync(key));
+  }
+
+  /** Reads the latest reading of the key. */
+  public CompletableFuture<Optional<Reading>> getAsync(byte[] key) {
+    return getAllAsync(List.of(key)).thenApply(List::getFirst);
+  }
+
+  /** Returns the latest reading of each key, in order. Each is read by itself, not as a snapshot. */
+  public List<Optional<Reading>> getAll(List<byte[]> keys) {
+    return eventLoop.await(() -> getAllAsync(keys));
+  }
+
+  /** Reads the latest reading of each key, in order. */
+  public CompletableFuture<List<Optional<Reading>>> getAllAsync(List<byte[]> keys) {
+    var encodedKeys = new RecordList();
+    keys.forEach(encodedKeys::addKey);
+    return getAllAsync(encodedKeys)
+        .thenApply(
+            records ->
+                IntStream.range(0, records.size())
+                    .mapToObj(index -> Optional.ofNullable(records.getReading(index)))
+                    .toList());
+  }
+
+  /** Reads encoded keys; the result has sequence -1 for a key that was never written. */
+  public CompletableFuture<RecordList> getAllAsync(RecordList keys) {
+    return submitBounded(keys.getByteCount(), () -> router.read(keys), LumenClient::refuseRead);
+  }
+
+  /** Streams the latest reading of every key once, in no useful order, fetching page by page. */
+  public Stream<Reading> scan() {
+    return scan(ALL_PARTITIONS);
+  }
+
+  /** Streams the readings of some partitions; disjoint ranges can be scanned in parallel. */
+  public Stream<Reading> scan(PartitionRange partitions) {
+    return Stream.iterate(
+            Optional.of(scan(0, partitions, SCAN_PAGE_RECORDS)),
+            Optional::isPresent,
+            previous ->
+                previous
+                    .filter(page -> page.cursor() != 0)
+                    .map(page -> scan(page.cursor(), partitions, SCAN_PAGE_RECORDS)))
+        .map(page -> page.orElseThrow().records())
+        .flatMap(records -> IntStream.range(0, records.size()).mapToObj(records::getReading));
+  }
+
+  /** Returns one page of about {@code count} records; start with cursor 0. */
+  public ScanPage scan(long cursor, PartitionRange partitions, int count) {
+    return eventLoop.await(() -> scanAsync(cursor, partitions, count));
+  }
+
+  /** Reads one page of about {@code count} records; start with cursor 0. */
+  public CompletableFuture<ScanPage> scanAsync(long cursor, PartitionRange partitions, int count) {
+    return submitBounded(0, () -> router.scan(cursor, partitions, count), LumenClient::refuseRead);
+  }
+
+  /** Returns what each home of the key holds. This is a diagnostic, not a quorum read. */
+  public List<Location> locate(byte[] key) {
+    return eventLoop.await(
+        () -> submitBounded(0, () -> router.locate(key), LumenClient::refuseRead));
+  }
+
+  private static <T> CompletableFuture<T> refuseRead() {
+    return CompletableFuture.failedFuture(
+        new LumenException(Outcome.OVERLOADED, "the client has too many unanswered requests"));
+  }
+
+  private <T> CompletableFuture<T> submitBounded(
+      int byteCount,
+      Supplier<CompletableFuture<T>> operation,
+      Supplier<CompletableFuture<T>> refusal) {
+    int permitCount = Math.min(byteCount + REQUEST_OVERHEAD_BYTES, options.maxPendingBytes());
+    boolean isAdmitted = !isClosed && acquirePermits(permitCount);
+    if (isClosed) {
+      pendingBytes.release(isAdmitted ? permitCount : 0);
+      throw new IllegalStateException("The client is closed");
+    }
+    if (!isAdmitted) {
+      return refusal.get();
+    }
+    // The copy keeps a caller's cancellation from skipping the release.
+    return eventLoop
+        .submit(operation)
+        .whenComplete((result, failure) -> pendingBytes.release(permitCount))
+        .copy();
+  }
+
+  private boolean acquirePermits(int permitCount) {
+    long waitNanos = eventLoop.isCurrentThread() ? 0 : options.maxBlock().toNanos();
+    try {
+      return pendingBytes.tryAcquire(permitCount, waitNanos, TimeUnit.NANOSECONDS);
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      return false;
+    }
+  }
+
+  /** Waits for the requests in flight, which end by their deadlines, and closes the connections. */
+  @Override
+  public synchronized void close() {
+    if (eventLoop.isCurrentThread()) {
+      throw new IllegalStateException("Closing the client on its I/O thread would deadlock");
+    }
+    if (!isClosed) {
+      isClosed = true;
+      pendingBytes.acquireUninterruptibly(options.maxPendingBytes());
+      eventLoop.close();
+    }
+  }
+}

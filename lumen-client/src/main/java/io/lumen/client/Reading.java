@@ -1,0 +1,40 @@
+package io.lumen.client;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.util.Arrays;
+import java.util.Objects;
+
+/**
+ * One version of one meter. The arrays are not copied; equality compares their content.
+ *
+ * @param key 1 to 256 opaque bytes
+ * @param sequence 0 to 2^63-1; a higher sequence replaces a lower one
+ * @param value up to 65,536 opaque bytes
+ */
+@SuppressWarnings("ArrayRecordComponent")
+public record Reading(byte[] key, long sequence, byte[] value) {
+  /** Creates a reading whose key is the UTF-8 encoding of {@code key}. */
+  public Reading(String key, long sequence, byte[] value) {
+    this(key.getBytes(UTF_8), sequence, value);
+  }
+
+  @Override
+  public boolean equals(Object other) {
+    return other instanceof Reading reading
+        && sequence == reading.sequence
+        && Arrays.equals(key, reading.key)
+        && Arrays.equals(value, reading.value);
+  }
+
+  @Override
+  public int hashCode() {
+    return Objects.hash(Arrays.hashCode(key), sequence, Arrays.hashCode(value));
+  }
+
+  @Override
+  public String toString() {
+    return "Reading[key=%s, sequence=%d, valueLength=%d]"
+        .formatted(new String(key, UTF_8), sequence, value.length);
+  }
+}

@@ -1,0 +1,150 @@
+package io.lumen.client;
+
+import io.lumen.protocol.ByteSink;
+import io.lumen.protocol.Frame;
+import io.lumen.protocol.Limits;
+import io.lumen.protocol.Records;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.util.Arrays;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Records or keys in their wire encoding: the batch form that needs no object per record.
+ *
+ * <p>Not thread-safe. A list that was passed to a request must not change until the request has
+ * completed; it can then be cleared and reused. Every {@code add} method throws {@link
+ * IllegalArgumentException}, and adds nothing, if the record or the list would exceed a limit.
+ */
+public final class RecordList {
+  private final ByteSink bytes;
+  private int[] offsets;
+  private int size;
+
+  /** Creates an empty list. */
+  public RecordList() {
+    this(8, 256);
+  }
+
+  /** Creates an empty list with room for this many records and encoded bytes; it grows by itself. */
+  public RecordList(int recordCapacity, int byteCapacity) {
+    bytes = new ByteSink(byteCapacity);
+    offsets = new int[Math.max(1, recordCapacity)];
+  }
+
+  /** Adds a record to write, copying the key and the value. */
+  public RecordList add(byte[] key, long sequence, byte[] value) {
+    return add(wrap(key), 0, key.length, sequence, wrap(value), 0, value.length);
+  }
+
+  /** Adds a record to write, copying it from ranges of little-endian buffers. */
+  public RecordList add(
+      ByteBuffer key,
+      int keyOffset,
+      int keyLength,
+      long sequence,
+      ByteBuffer value,
+      int valueOffset,
+      int valueLength) {
+    Limits.checkSequence(sequence);
+    if (value.order() != ByteOrder.LITTLE_ENDIAN) {
+      throw new IllegalArgumentException("value buffer must be little-endian");
+    }
+    reserveRecord(keyLength, valueLength);
+    Records.append(bytes, key, keyOffset, keyLength, sequence, value, valueOffset, valueLength);
+    return this;
+  }
+
+  /** Adds a key to read. */
+  public RecordList addKey(byte[] key) {
+    return addKey(ByteBuffer.wrap(key), 0, key.length);
+  }
+
+  /** Adds a key to read, copying it from a range of a buffer. */
+  public RecordList addKey(ByteBuffer key, int keyOffset, int keyLength) {
+    reserveRecord(keyLength, 0);
+    Records.append(bytes, key, keyOffset, keyLength, Records.ABSENT, Frame.EMPTY_BODY, 0, 0);
+    return this;
+  }
+
+  private void reserveRecord(int keyLength, int valueLength) {
+    Limits.checkKeyLength(keyLength);
+    Limits.checkValueLength(valueLength);
+    Limits.checkRequestSize(
+        size + 1L, bytes.getSize() - (long) size * Records.HEADER_BYTES + keyLength + valueLength);
+    if (size == offsets.length) {
+      offsets = Arrays.copyOf(offsets, 2 * size);
+    }
+    offsets[size++] = bytes.getSize();
+  }
+
+  /** Returns the number of records. */
+  public int size() {
+    return size;
+  }
+
+  /** Removes all records and keeps the memory. */
+  public void clear() {
+    size = 0;
+    bytes.clear();
+  }
+
+  /** Returns a copy of the key at {@code index}. */
+  public byte[] getKey(int index) {
+    return Records.copyKey(getBuffer(), getOffset(index));
+  }
+
+  /** Returns the sequence at {@code index}, or -1 for a key that was never written. */
+  public long getSequence(int index) {
+    return Records.getSequence(getBuffer(), getOffset(index));
+  }
+
+  /** Returns a copy of the value at {@code index}. */
+  public byte[] getValue(int index) {
+    return Records.copyValue(getBuffer(), getOffset(index));
+  }
+
+  /** Returns the record at {@code index} as an object, or null for a key that was never written. */
+  public @Nullable Reading getReading(int index) {
+    long sequence = getSequence(index);
+    return sequence == Records.ABSENT ? null : new Reading(getKey(index), sequence, getValue(index));
+  }
+
+  /** Returns the buffer that holds the records, for access through {@link Records}. */
+  public ByteBuffer getBuffer() {
+    return bytes.getBuffer();
+  }
+
+  /** Returns where the record at {@code index} starts in {@link #getBuffer}. */
+  public int getOffset(int index) {
+    return offsets[Objects.checkIndex(index, size)];
+  }
+
+  /** Returns the encoded size of all records. */
+  public int getByteCount() {
+    return bytes.getSize();
+  }
+
+  /** Stores an encoded record at an index below the record capacity, in any order of indexes. */
+  void set(int index, ByteBuffer source, int offset) {
+    size = Math.max(size, index + 1);
+    offsets[index] = bytes.getSize();
+    Records.appendCopy(bytes, source, offset);
+  }
+
+  /** Removes the keys that have no version. */
+  void removeAbsent() {
+    int keptCount = 0;
+    for (int index = 0; index < size; index++) {
+      if (getSequence(index) != Records.ABSENT) {
+        offsets[keptCount++] = offsets[index];
+      }
+    }
+    size = keptCount;
+  }
+
+  private static ByteBuffer wrap(byte[] array) {
+    return ByteBuffer.wrap(array).order(ByteOrder.LITTLE_ENDIAN);
+  }
+}

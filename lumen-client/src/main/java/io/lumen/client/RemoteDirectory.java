@@ -1,0 +1,145 @@
+package io.lumen.client;
+
+import io.lumen.network.Address;
+import io.lumen.network.Link;
+import io.lumen.network.LinkOwner;
+import io.lumen.network.Network;
+import io.lumen.network.Scheduler;
+import io.lumen.protocol.Frame;
+import io.lumen.protocol.FrameType;
+import io.lumen.protocol.Hello;
+import io.lumen.protocol.Status;
+import io.lumen.ring.Ring;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/** A client's {@link Directory}: it polls one node, and moves to another when that one is slow. */
+public final class RemoteDirectory implements Directory, LinkOwner {
+  private static final long TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+  private static final long REFRESH_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
+  private static final long MIN_REFRESH_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
+  private static final long REFRESH_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(1500);
+
+  private final Scheduler scheduler;
+  private final RandomGenerator random;
+  private final List<Address> seeds;
+  private final Link link;
+  private final Map<Long, Topology.Endpoint> endpoints = new LinkedHashMap<>();
+  private @Nullable Ring ring;
+  private Address source;
+  private int failureCount;
+  private boolean isRefreshing;
+  private long refreshStartNanos;
+  private volatile String lastFailure = "no reply";
+
+  /** Starts polling. Call it on the scheduler's thread. */
+  public RemoteDirectory(
+      Scheduler scheduler, Network network, RandomGenerator random, List<Address> seeds) {
+    this.scheduler = scheduler;
+    this.random = random;
+    this.seeds = List.copyOf(seeds);
+    link = new Link(scheduler, network, this, Link.ANY_DISK);
+    source = seeds.getFirst();
+    refresh();
+    scheduler.repeat(TICK_NANOS, this::tick);
+  }
+
+  /** Returns why the last refresh failed. Callable from any thread. */
+  public String getLastFailure() {
+    return lastFailure;
+  }
+
+  @Override
+  public @Nullable Ring getRing() {
+    return ring;
+  }
+
+  @Override
+  public @Nullable Address findAddress(long diskId) {
+    Topology.Endpoint endpoint = endpoints.get(diskId);
+    return endpoint == null ? null : endpoint.address();
+  }
+
+  @Override
+  public boolean isSuspected(long diskId) {
+    Topology.Endpoint endpoint = endpoints.get(diskId);
+    return endpoint == null || endpoint.isSuspected();
+  }
+
+  @Override
+  public Hello getHello() {
+    return Hello.forClient(ring == null ? 0 : ring.getClusterId());
+  }
+
+  @Override
+  public int getEpoch() {
+    return ring == null ? 0 : ring.getEpoch();
+  }
+
+  @Override
+  public void requestRefresh(@Nullable Address preferredSource) {
+    long elapsedNanos = scheduler.getNanos() - refreshStartNanos;
+    if (elapsedNanos < (preferredSource == null ? 4 * TICK_NANOS : MIN_REFRESH_INTERVAL_NANOS)) {
+      return;
+    }
+    if (preferredSource != null
+        && !preferredSource.equals(source)
+        && (!isRefreshing || elapsedNanos > TICK_NANOS)) {
+      link.close("a node with a newer ring is known");
+      source = preferredSource;
+      refresh();
+    } else if (!isRefreshing) {
+      refresh();
+    }
+  }
+
+  private void tick() {
+    long elapsedNanos = scheduler.getNanos() - refreshStartNanos;
+    if (isRefreshing && elapsedNanos > REFRESH_TIMEOUT_NANOS) {
+      link.close("no reply");
+    } else if (!isRefreshing && (failureCount > 0 || elapsedNanos > REFRESH_INTERVAL_NANOS)) {
+      refresh();
+    }
+  }
+
+  private void refresh() {
+    isRefreshing = true;
+    long startNanos = scheduler.getNanos();
+    refreshStartNanos = startNanos;
+    link.call(
+        source,
+        FrameType.GET_TOPOLOGY,
+        0,
+        Frame.EMPTY_BODY,
+        (unused, reply) -> {
+          if (startNanos == refreshStartNanos) {
+            completeRefresh(reply);
+          }
+        });
+  }
+
+  private void completeRefresh(@Nullable Frame reply) {
+    isRefreshing = false;
+    if (reply != null && reply.status() == Status.OK && reply.epoch() >= getEpoch()) {
+      Topology topology = Topology.decode(reply.body(), ring);
+      ring = topology.ring();
+      endpoints.putAll(topology.endpoints());
+      endpoints.keySet().removeIf(diskId -> topology.ring().findMember(diskId) == null);
+      failureCount = 0;
+      return;
+    }
+    String reason = reply == null ? link.getFailureReason() : "its ring is outdated";
+    lastFailure =
+        source + ": " + (reply != null && reply.status() != Status.OK ? reply.decodeText() : reason);
+    link.close(lastFailure);
+    failureCount++;
+    List<Address> candidates = new ArrayList<>(seeds);
+    endpoints.values().forEach(endpoint -> candidates.add(endpoint.address()));
+    source = candidates.get((ring == null ? failureCount : random.nextInt(1 << 30)) % candidates.size());
+  }
+}

@@ -1,0 +1,107 @@
+package io.lumen.client;
+
+import io.lumen.protocol.Outcome;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** One caller's records, whose results arrive batch by batch. */
+abstract sealed class Request {
+  final RecordList records;
+  final long deadlineNanos;
+  private int remainingCount;
+
+  Request(RecordList records, long deadlineNanos) {
+    this.records = records;
+    this.deadlineNanos = deadlineNanos;
+    remainingCount = records.size();
+  }
+
+  /** Ends the record at {@code index} with an outcome. */
+  abstract void finishRecord(int index, Outcome outcome);
+
+  abstract void complete();
+
+  final void countRecord() {
+    if (--remainingCount == 0) {
+      complete();
+    }
+  }
+
+  final void failAll(Outcome outcome) {
+    for (int index = 0, count = remainingCount; index < count; index++) {
+      finishRecord(index, outcome);
+    }
+  }
+
+  static final class Write extends Request {
+    final CompletableFuture<Outcome[]> future = new CompletableFuture<>();
+    private final Outcome[] outcomes;
+
+    Write(RecordList records, long deadlineNanos) {
+      super(records, deadlineNanos);
+      outcomes = new Outcome[records.size()];
+      // Filled once, so that the common outcome costs no reference store per record.
+      Arrays.fill(outcomes, Outcome.SAVED);
+    }
+
+    @Override
+    void finishRecord(int index, Outcome outcome) {
+      if (outcome != Outcome.SAVED) {
+        outcomes[index] = outcome;
+      }
+      countRecord();
+    }
+
+    @Override
+    void complete() {
+      future.complete(outcomes);
+    }
+  }
+
+  static final class Read extends Request {
+    private static final int MAX_RESULT_BYTES = 32 << 20;
+    private static final int TYPICAL_RECORD_BYTES = 256;
+
+    final CompletableFuture<RecordList> future = new CompletableFuture<>();
+    private final RecordList result;
+    private @Nullable LumenException failure;
+
+    Read(RecordList keys, long deadlineNanos) {
+      super(keys, deadlineNanos);
+      result = new RecordList(keys.size(), keys.size() * TYPICAL_RECORD_BYTES);
+    }
+
+    void setResult(int index, ByteBuffer source, int offset) {
+      if (failure == null && result.getByteCount() > MAX_RESULT_BYTES) {
+        failure =
+            new LumenException(
+                Outcome.OVERLOADED,
+                "the result of %d keys exceeds %d bytes; read fewer keys in one request"
+                    .formatted(records.size(), MAX_RESULT_BYTES));
+      }
+      if (failure == null) {
+        result.set(index, source, offset);
+      }
+      countRecord();
+    }
+
+    @Override
+    void finishRecord(int index, Outcome outcome) {
+      if (failure == null) {
+        failure = new LumenException(outcome);
+      }
+      countRecord();
+    }
+
+    @Override
+    void complete() {
+      if (failure == null) {
+        future.complete(result);
+      } else {
+        future.completeExceptionally(failure);
+      }
+    }
+  }
+}

@@ -1,0 +1,298 @@
+package io.lumen.network;
+
+import io.lumen.protocol.Frame;
+import io.lumen.protocol.FrameType;
+import io.lumen.protocol.Hello;
+import io.lumen.protocol.ProtocolException;
+import io.lumen.protocol.Status;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Requests to one node and their replies, over successive connections.
+ *
+ * <p>Invariant: a request is sent only after the handshake has shown the expected disk ID, and a
+ * reply is matched only with a request of its own connection. There is no timer per request: the
+ * owner calls {@link #expire} periodically.
+ */
+public final class Link {
+  /** The disk ID of a link that accepts whichever node answers. */
+  public static final long ANY_DISK = 0;
+
+  /** A connection whose oldest request is this old is closed. Longer than any request deadline. */
+  private static final long REQUEST_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(10);
+
+  private static final long MIN_BACKOFF_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
+  private static final long MAX_BACKOFF_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+
+  private final Scheduler scheduler;
+  private final Network network;
+  private final LinkOwner owner;
+  private final long diskId;
+  private @Nullable Attempt attempt;
+  private @Nullable Hello remoteHello;
+  private long backoffNanos;
+  private long lastFailureNanos;
+  private long lastUseNanos;
+  private String failureReason = "not connected";
+
+  public Link(Scheduler scheduler, Network network, LinkOwner owner, long diskId) {
+    this.scheduler = scheduler;
+    this.network = network;
+    this.owner = owner;
+    this.diskId = diskId;
+    lastUseNanos = scheduler.getNanos();
+  }
+
+  /** Sends one request on a connection of its own, which is closed after the reply. */
+  public void callOnce(
+      Address address, FrameType type, ByteBuffer body, long timeoutNanos, ReplyHandler handler) {
+    call(
+        address,
+        type,
+        0,
+        body,
+        (link, reply) -> {
+          handler.onReply(link, reply);
+          close("done");
+        });
+    scheduler.schedule(
+        timeoutNanos,
+        () -> close("no reply within %d ms".formatted(TimeUnit.NANOSECONDS.toMillis(timeoutNanos))));
+  }
+
+  public long getDiskId() {
+    return diskId;
+  }
+
+  /** Returns the handshake of the node at the other end, or null unless established. */
+  public @Nullable Hello getRemoteHello() {
+    return remoteHello;
+  }
+
+  public boolean isEstablished() {
+    return remoteHello != null;
+  }
+
+  /** Returns how long the present attempt to connect has lasted, or -1 if there is none. */
+  public long getConnectingNanos(long nowNanos) {
+    return attempt == null || isEstablished() ? -1 : nowNanos - attempt.startNanos;
+  }
+
+  /** Returns whether the last connection or attempt failed, and none has been established since. */
+  public boolean hasFailed() {
+    return backoffNanos > 0;
+  }
+
+  public String getFailureReason() {
+    return failureReason;
+  }
+
+  public long getOldestRequestAgeNanos(long nowNanos) {
+    return attempt == null ? 0 : attempt.pending.getOldestAgeNanos(nowNanos);
+  }
+
+  public long getIdleNanos(long nowNanos) {
+    return nowNanos - lastUseNanos;
+  }
+
+  public long getQueuedBytes() {
+    return attempt == null || attempt.connection == null ? 0 : attempt.connection.getQueuedBytes();
+  }
+
+  /** Starts to connect, unless connected, connecting, or backing off after a failure. */
+  public void connect(Address address) {
+    if (attempt != null && !isEstablished() && !attempt.address.equals(address)) {
+      close("the node has a new address");
+    }
+    if (attempt == null
+        && (!hasFailed() || scheduler.getNanos() - lastFailureNanos >= backoffNanos)) {
+      startAttempt(address);
+    }
+  }
+
+  private Attempt startAttempt(Address address) {
+    var started = new Attempt(address);
+    attempt = started;
+    network.connect(address, started);
+    return started;
+  }
+
+  /** Sends a request. The link must be established. */
+  public void send(FrameType type, int requiredEpoch, ByteBuffer body, ReplyHandler handler) {
+    if (attempt == null || !isEstablished()) {
+      throw new IllegalStateException("Link is not established: diskId=%016x".formatted(diskId));
+    }
+    attempt.transmit(type, requiredEpoch, body, handler);
+  }
+
+  /** Sends a request, connecting first if necessary; {@code body} must stay unchanged. */
+  public void call(
+      Address address, FrameType type, int requiredEpoch, ByteBuffer body, ReplyHandler handler) {
+    if (isEstablished()) {
+      send(type, requiredEpoch, body, handler);
+      return;
+    }
+    lastUseNanos = scheduler.getNanos();
+    (attempt != null ? attempt : startAttempt(address))
+        .deferredCalls.add(
+            isEstablished -> {
+              if (isEstablished) {
+                send(type, requiredEpoch, body, handler);
+              } else {
+                handler.onReply(this, null);
+              }
+            });
+  }
+
+  /** Closes the connection if its handshake or its oldest request has timed out. */
+  public void expire(long nowNanos) {
+    if (Math.max(getOldestRequestAgeNanos(nowNanos), getConnectingNanos(nowNanos))
+        > REQUEST_TIMEOUT_NANOS) {
+      close("no reply within %d s".formatted(TimeUnit.NANOSECONDS.toSeconds(REQUEST_TIMEOUT_NANOS)));
+    }
+  }
+
+  /** Ends the present connection. Its requests fail in a later task. */
+  public void close(String reason) {
+    Attempt closed = attempt;
+    if (closed == null) {
+      return;
+    }
+    attempt = null;
+    remoteHello = null;
+    failureReason = reason;
+    lastFailureNanos = scheduler.getNanos();
+    backoffNanos = Math.clamp(2 * backoffNanos, MIN_BACKOFF_NANOS, MAX_BACKOFF_NANOS);
+    if (closed.connection != null) {
+      closed.connection.close();
+    }
+    owner.onDisconnected(this);
+    scheduler.execute(closed::failRequests);
+  }
+
+  /** One connection, from the attempt to open it until it is closed. */
+  private final class Attempt implements ConnectionHandler {
+    final Address address;
+    final long startNanos = scheduler.getNanos();
+    final PendingRequests pending = new PendingRequests();
+    final List<Consumer<Boolean>> deferredCalls = new ArrayList<>();
+    @Nullable Connection connection;
+
+    /** No REPLICATE request below this ID is pending. */
+    long acknowledgedId;
+
+    Attempt(Address address) {
+      this.address = address;
+    }
+
+    @Override
+    public void onOpened(Connection opened) {
+      if (attempt != this) {
+        opened.close();
+        return;
+      }
+      connection = opened;
+      ByteBuffer hello = owner.getHello().encode();
+      opened.send(new Frame(FrameType.HELLO, Status.OK, 0, owner.getEpoch(), 0, 0, hello));
+    }
+
+    void transmit(FrameType type, int requiredEpoch, ByteBuffer body, ReplyHandler handler) {
+      lastUseNanos = scheduler.getNanos();
+      long id = pending.add(type, handler, lastUseNanos);
+      if (connection != null) {
+        connection.send(
+            new Frame(
+                type, Status.OK, id, owner.getEpoch(), requiredEpoch, owner.getDurableCommit(), body));
+      }
+    }
+
+    @Override
+    public void onFrame(Frame frame) {
+      if (!isEstablished()) {
+        completeHandshake(frame);
+        return;
+      }
+      owner.onReplyReceived(Link.this, frame);
+      if (frame.type() == FrameType.ACKNOWLEDGE) {
+        acknowledgeEarlierRequests(frame);
+      }
+      if (attempt == this) {
+        ReplyHandler handler = pending.remove(frame.requestId());
+        if (handler == null) {
+          throw new ProtocolException("Reply to no request: requestId=" + frame.requestId());
+        }
+        deliver(handler, frame);
+      }
+    }
+
+    private void deliver(ReplyHandler handler, Frame frame) {
+      try {
+        handler.onReply(Link.this, frame);
+      } catch (ProtocolException e) {
+        // A handler parses before it changes any state, so it can still be told of the failure.
+        close(String.valueOf(e.getMessage()));
+        handler.onReply(Link.this, null);
+      }
+    }
+
+    private void acknowledgeEarlierRequests(Frame frame) {
+      if (!pending.hasType(frame.requestId(), FrameType.REPLICATE)) {
+        return;
+      }
+      var plain =
+          new Frame(
+              FrameType.ACKNOWLEDGE, Status.OK, 0, frame.epoch(), 0, frame.durableCommit(), Frame.EMPTY_BODY);
+      long id = Math.max(acknowledgedId, pending.getOldestId());
+      for (; id < frame.requestId() && attempt == this; id++) {
+        ReplyHandler handler = pending.hasType(id, FrameType.REPLICATE) ? pending.remove(id) : null;
+        if (handler != null) {
+          handler.onReply(Link.this, plain);
+        }
+      }
+      acknowledgedId = id;
+    }
+
+    private void completeHandshake(Frame frame) {
+      if (frame.status() != Status.OK) {
+        close(frame.decodeText());
+        return;
+      }
+      Hello remote = Hello.decode(frame.body());
+      if (diskId != ANY_DISK && remote.diskId() != diskId) {
+        close("another disk answers at %s: diskId=%016x".formatted(address, remote.diskId()));
+        return;
+      }
+      remoteHello = remote;
+      backoffNanos = 0;
+      owner.onEstablished(Link.this, remote);
+      if (attempt == this) {
+        owner.onReplyReceived(Link.this, frame);
+      }
+      while (attempt == this && !deferredCalls.isEmpty()) {
+        deferredCalls.removeFirst().accept(true);
+      }
+    }
+
+    @Override
+    public void onClosed(String reason) {
+      if (attempt == this) {
+        close(reason);
+      }
+    }
+
+    void failRequests() {
+      deferredCalls.forEach(call -> call.accept(false));
+      while (!pending.isEmpty()) {
+        ReplyHandler handler = pending.remove(pending.getOldestId());
+        if (handler != null) {
+          handler.onReply(Link.this, null);
+        }
+      }
+    }
+  }
+}

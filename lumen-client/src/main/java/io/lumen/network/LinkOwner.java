@@ -1,0 +1,31 @@
+package io.lumen.network;
+
+import io.lumen.protocol.Frame;
+import io.lumen.protocol.Hello;
+
+/** The local end of {@link Link}s: what it puts in their frames, and the events it observes. */
+public interface LinkOwner {
+  /** The owner of a client that knows no ring. */
+  LinkOwner ANONYMOUS = new LinkOwner() {};
+
+  default Hello getHello() {
+    return Hello.forClient(0);
+  }
+
+  default int getEpoch() {
+    return 0;
+  }
+
+  default long getDurableCommit() {
+    return 0;
+  }
+
+  /** The expected node has answered the handshake. */
+  default void onEstablished(Link link, Hello remote) {}
+
+  /** Called for every reply, the handshake's included, before its handler. */
+  default void onReplyReceived(Link link, Frame reply) {}
+
+  /** A connection or an attempt to connect has ended. Its requests fail after this call. */
+  default void onDisconnected(Link link) {}
+}

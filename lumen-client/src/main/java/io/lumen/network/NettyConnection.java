@@ -1,0 +1,151 @@
+package io.lumen.network;
+
+import io.lumen.protocol.Frame;
+import io.lumen.protocol.ProtocolException;
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.handler.codec.ByteToMessageDecoder;
+import io.netty.handler.codec.DecoderException;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A {@link Connection} on a Netty channel. Frames are decoded in place, and the frames sent during
+ * one turn of the event loop leave in one system call.
+ */
+@SuppressWarnings("FutureReturnValueIgnored") // A failed write or close ends in channelInactive.
+public final class NettyConnection extends ByteToMessageDecoder implements Connection {
+  private static final int OUTPUT_CHUNK_BYTES = 16 << 10;
+
+  /** An accepted connection is not read while this many bytes of its replies are queued. */
+  private static final int MAX_QUEUED_REPLY_BYTES = 4 << 20;
+
+  private final Channel channel;
+  private final ConnectionHandler handler;
+  private final boolean isAccepted;
+  private final Runnable flushTask = this::flush;
+  private @Nullable ByteBuf output;
+  private long queuedBytes;
+  private boolean isClosed;
+  private String closeReason = "closed by the remote end";
+
+  /** {@code isAccepted} is true on the server's side of the connection. */
+  public NettyConnection(Channel channel, ConnectionHandler handler, boolean isAccepted) {
+    this.channel = channel;
+    this.handler = handler;
+    this.isAccepted = isAccepted;
+  }
+
+  @Override
+  public void channelActive(ChannelHandlerContext context) {
+    handler.onOpened(this);
+  }
+
+  @Override
+  protected void decode(ChannelHandlerContext context, ByteBuf input, List<Object> unused) {
+    ByteBuffer bytes = input.nioBuffer().order(ByteOrder.LITTLE_ENDIAN);
+    int offset = 0;
+    while (!isClosed && bytes.limit() - offset >= Frame.HEADER_BYTES) {
+      int size = Frame.readSize(bytes, offset, Frame.MAX_BODY_BYTES);
+      if (size > bytes.limit() - offset) {
+        break;
+      }
+      input.skipBytes(size);
+      handler.onFrame(Frame.decode(bytes, offset));
+      offset += size;
+    }
+    if (isClosed) {
+      input.skipBytes(input.readableBytes());
+    }
+  }
+
+  @Override
+  public void send(Frame frame) {
+    if (isClosed) {
+      return;
+    }
+    int size = frame.getSize();
+    ByteBuf chunk = output;
+    if (chunk == null || chunk.writableBytes() < size) {
+      if (chunk == null) {
+        channel.eventLoop().execute(flushTask);
+      } else {
+        writeChunk(chunk);
+      }
+      chunk = channel.alloc().directBuffer(Math.max(size, OUTPUT_CHUNK_BYTES));
+      output = chunk;
+    }
+    frame.encode(chunk.nioBuffer(chunk.writerIndex(), size).order(ByteOrder.LITTLE_ENDIAN), 0);
+    chunk.writerIndex(chunk.writerIndex() + size);
+    addQueuedBytes(size);
+  }
+
+  private void flush() {
+    ByteBuf chunk = output;
+    if (chunk != null) {
+      output = null;
+      writeChunk(chunk);
+      channel.flush();
+    }
+  }
+
+  private void writeChunk(ByteBuf chunk) {
+    int size = chunk.readableBytes();
+    // The unused capacity counts too, or small frames could pin a hundred times the bound.
+    int unusedBytes = chunk.capacity() - size;
+    addQueuedBytes(unusedBytes);
+    channel.write(chunk).addListener(future -> addQueuedBytes(-size - unusedBytes));
+  }
+
+  private void addQueuedBytes(int delta) {
+    boolean wasFull = queuedBytes > MAX_QUEUED_REPLY_BYTES;
+    queuedBytes += delta;
+    if (isAccepted && wasFull != queuedBytes > MAX_QUEUED_REPLY_BYTES) {
+      channel.config().setAutoRead(wasFull);
+    }
+  }
+
+  @Override
+  public long getQueuedBytes() {
+    return queuedBytes;
+  }
+
+  @Override
+  public void close() {
+    closeWithReason("closed locally");
+  }
+
+  private void closeWithReason(String reason) {
+    if (!isClosed) {
+      isClosed = true;
+      closeReason = reason;
+      flush();
+      channel.close();
+    }
+  }
+
+  @Override
+  public void channelInactive(ChannelHandlerContext context) throws Exception {
+    isClosed = true;
+    super.channelInactive(context);
+    handler.onClosed(closeReason);
+  }
+
+  @Override
+  public void exceptionCaught(ChannelHandlerContext context, Throwable failure) {
+    Throwable cause =
+        failure instanceof DecoderException && failure.getCause() != null
+            ? failure.getCause()
+            : failure;
+    closeWithReason(String.valueOf(cause.getMessage()));
+    if (!(cause instanceof IOException
+        || cause instanceof ProtocolException
+        || cause instanceof DecoderException)) {
+      NettyScheduler.reportUncaught(cause);
+    }
+  }
+}

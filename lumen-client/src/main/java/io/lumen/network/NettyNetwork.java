@@ -1,0 +1,78 @@
+package io.lumen.network;
+
+import io.netty.bootstrap.Bootstrap;
+import io.netty.channel.AdaptiveRecvByteBufAllocator;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoop;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.epoll.EpollIoHandler;
+import io.netty.channel.epoll.EpollSocketChannel;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/** The TCP {@link Network} of one event loop. */
+public final class NettyNetwork implements Network {
+  private static final int MIN_READ_BYTES = 16 << 10;
+  private static final int MAX_READ_BYTES = 512 << 10;
+
+  private final NettyScheduler scheduler;
+  private final Bootstrap bootstrap;
+
+  /** Connections leave from {@code localHost}, or from any address if it is null. */
+  public NettyNetwork(EventLoop eventLoop, @Nullable String localHost) {
+    scheduler = new NettyScheduler(eventLoop);
+    bootstrap =
+        new Bootstrap()
+            .group(eventLoop)
+            .channel(EpollSocketChannel.class)
+            .option(
+                ChannelOption.CONNECT_TIMEOUT_MILLIS,
+                (int) TimeUnit.NANOSECONDS.toMillis(CONNECT_TIMEOUT_NANOS));
+    if (localHost != null) {
+      bootstrap.localAddress(localHost, 0);
+    }
+  }
+
+  /** Starts an epoll event loop on a daemon thread; shut down its {@code parent()} to stop it. */
+  public static EventLoop startEventLoop(String threadName) {
+    var threadFactory = new DefaultThreadFactory(threadName, true);
+    return new MultiThreadIoEventLoopGroup(1, threadFactory, EpollIoHandler.newFactory()).next();
+  }
+
+  /** Makes the channel carry frames to and from {@code handler}. */
+  public static void initializeChannel(
+      Channel channel, ConnectionHandler handler, boolean isAccepted) {
+    channel
+        .config()
+        .setRecvByteBufAllocator(
+            new AdaptiveRecvByteBufAllocator(MIN_READ_BYTES, MIN_READ_BYTES, MAX_READ_BYTES));
+    channel.pipeline().addLast(new NettyConnection(channel, handler, isAccepted));
+  }
+
+  @Override
+  public void connect(Address address, ConnectionHandler handler) {
+    scheduler.execute(() -> startConnecting(address, handler));
+  }
+
+  private void startConnecting(Address address, ConnectionHandler handler) {
+    var initializer =
+        new ChannelInitializer<Channel>() {
+          @Override
+          protected void initChannel(Channel channel) {
+            initializeChannel(channel, handler, false);
+          }
+        };
+    ChannelFuture connecting =
+        bootstrap.clone().handler(initializer).connect(address.host(), address.port());
+    connecting.addListener(
+        future -> {
+          if (!future.isSuccess()) {
+            scheduler.execute(() -> handler.onClosed(String.valueOf(future.cause().getMessage())));
+          }
+        });
+  }
+}

@@ -1,0 +1,48 @@
+package io.lumen.protocol;
+
+import java.nio.ByteBuffer;
+
+/**
+ * The identity that each end of a connection states first.
+ *
+ * @param clusterId 0 if the sender knows no ring yet
+ * @param diskId 0 from a client
+ * @param runId random for each start of a process
+ * @param recoveredCommit the commit number that this run found on its disk
+ * @param isReceiverRolledBack in a reply: the sender has witnessed a later commit of an earlier run
+ *     of the receiver's disk than the one that the receiver recovered
+ */
+public record Hello(
+    long clusterId, long diskId, long runId, long recoveredCommit, boolean isReceiverRolledBack) {
+  private static final int MAGIC = 0x4E4D554C;
+  private static final int PROTOCOL_VERSION = 1;
+
+  public static Hello forClient(long clusterId) {
+    return new Hello(clusterId, 0, 0, 0, false);
+  }
+
+  public static Hello decode(ByteBuffer body) {
+    var source = new ByteSource(body);
+    int magic = source.getInt();
+    int version = source.getInt();
+    if (magic != MAGIC || version != PROTOCOL_VERSION) {
+      throw new ProtocolException(
+          "Unsupported protocol: magic=%08x, version=%d, supportedVersion=%d"
+              .formatted(magic, version, PROTOCOL_VERSION));
+    }
+    return new Hello(
+        source.getLong(), source.getLong(), source.getLong(), source.getLong(), source.getBoolean());
+  }
+
+  public ByteBuffer encode() {
+    return new ByteSink()
+        .putInt(MAGIC)
+        .putInt(PROTOCOL_VERSION)
+        .putLong(clusterId)
+        .putLong(diskId)
+        .putLong(runId)
+        .putLong(recoveredCommit)
+        .putBoolean(isReceiverRolledBack)
+        .toBuffer();
+  }
+}

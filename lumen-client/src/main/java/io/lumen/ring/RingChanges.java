@@ -1,0 +1,211 @@
+package io.lumen.ring;
+
+import com.dynatrace.hash4j.hashing.HashStream64;
+import com.dynatrace.hash4j.hashing.Hashing;
+import io.lumen.protocol.Partitions;
+import io.lumen.ring.Member.Transition;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.IntUnaryOperator;
+import java.util.stream.Stream;
+
+/** Derives each epoch of a ring from the one before. Every function is deterministic. */
+public final class RingChanges {
+  /** The most former members that a ring remembers; the oldest are forgotten first. */
+  private static final int MAX_FORMER_MEMBERS = 1000;
+
+  private RingChanges() {}
+
+  /**
+   * Returns the first ring. Its cluster ID is a hash of the disk IDs, so two concurrent
+   * initializations of the same nodes create the same ring.
+   *
+   * @throws IllegalArgumentException unless the nodes have distinct names and three racks
+   */
+  public static Ring create(List<Member> nodes) {
+    List<Member> members =
+        nodes.stream()
+            .sorted(
+                Comparator.comparingInt((Member member) -> member.name().length())
+                    .thenComparing(Member::name))
+            .toList();
+    List<String> racks = members.stream().map(Member::rack).distinct().sorted().toList();
+    if (racks.size() != Ring.RACK_COUNT) {
+      throw new IllegalArgumentException("a ring needs exactly 3 racks, but has " + racks);
+    }
+    HashStream64 clusterId = Hashing.xxh3_64().hashStream();
+    for (int index = 0; index < members.size(); index++) {
+      if (index > 0 && members.get(index).name().equals(members.get(index - 1).name())) {
+        throw new IllegalArgumentException("two nodes are named " + members.get(index).name());
+      }
+      clusterId.putLong(members.get(index).diskId());
+    }
+    long[][] owners = TokenAllocator.allocate(groupByRack(members, racks));
+    List<Ring.Arc> arcs = buildArcs(members, owners, owners, partition -> 1);
+    return new Ring(clusterId.getAsLong() | 1, 1, Ring.Kind.STABLE, members, List.of(), arcs);
+  }
+
+  /**
+   * Returns the joint epoch that begins a change. A joining node with the name and rack of a
+   * leaving one takes over its partitions.
+   *
+   * @param leaving the transition of each member that leaves, by disk ID
+   */
+  public static Ring begin(
+      Ring stable, int epoch, Ring.Kind kind, List<Member> joining, Map<Long, Transition> leaving) {
+    List<Member> members = new ArrayList<>();
+    Map<Long, Long> replacements = new HashMap<>();
+    for (Member member : stable.getMembers()) {
+      members.add(member.withTransition(leaving.getOrDefault(member.diskId(), Transition.NONE)));
+      for (Member joiner : joining) {
+        if (joiner.name().equals(member.name()) && joiner.rack().equals(member.rack())) {
+          replacements.put(member.diskId(), joiner.diskId());
+          members.add(joiner.withTransition(Transition.JOINING));
+        }
+      }
+    }
+    joining.stream()
+        .filter(joiner -> !replacements.containsValue(joiner.diskId()))
+        .forEach(joiner -> members.add(joiner.withTransition(Transition.JOINING)));
+
+    long[][] oldOwners = getOwners(stable, false);
+    long[][] newOwners = getOwners(stable, false);
+    for (long[] rackOwners : newOwners) {
+      Arrays.setAll(rackOwners, index -> replacements.getOrDefault(rackOwners[index], rackOwners[index]));
+    }
+    if (joining.size() + leaving.size() > 2 * replacements.size()) {
+      List<Member> remaining = members.stream().filter(member -> !member.isLeaving()).toList();
+      newOwners = TokenAllocator.reallocate(newOwners, groupByRack(remaining, stable.getRacks()));
+    }
+    long[][] targetOwners = newOwners;
+    List<Ring.Arc> previous = stable.expandArcs();
+    List<Ring.Arc> arcs =
+        buildArcs(
+            members,
+            oldOwners,
+            targetOwners,
+            partition ->
+                hasSameOwners(oldOwners, partition, targetOwners, partition)
+                    ? previous.get(partition).changeEpoch()
+                    : epoch);
+    return new Ring(stable.getClusterId(), epoch, kind, members, stable.getFormerMembers(), arcs);
+  }
+
+  /** Returns the final epoch of a change: the new homes alone. */
+  public static Ring finish(Ring joint) {
+    List<Member> remaining =
+        joint.getMembers().stream().filter(member -> !member.isLeaving()).toList();
+    // An evicted node that has rejoined, with any disk, no longer counts as evicted.
+    List<Member> formerMembers =
+        Stream.concat(joint.getFormerMembers().stream(), joint.getMembers().stream())
+            .filter(
+                member ->
+                    member.transition() == Transition.REMOVING
+                        || (member.transition() == Transition.EVICTING
+                            && remaining.stream().noneMatch(it -> it.name().equals(member.name()))))
+            .toList();
+    int excess = Math.max(0, formerMembers.size() - MAX_FORMER_MEMBERS);
+    return settle(joint, remaining, formerMembers.subList(excess, formerMembers.size()), true);
+  }
+
+  /** Returns the epoch that gives up a change: the old homes alone. */
+  public static Ring abort(Ring joint) {
+    List<Member> remaining =
+        joint.getMembers().stream().filter(member -> !member.isJoining()).toList();
+    return settle(joint, remaining, joint.getFormerMembers(), false);
+  }
+
+  /** Returns the next epoch, in which an evicted node counts as removed. No partition moves. */
+  public static Ring removeEvicted(Ring stable, String name) {
+    List<Member> formerMembers =
+        stable.getFormerMembers().stream()
+            .map(it -> it.name().equals(name) ? it.withTransition(Transition.REMOVING) : it)
+            .toList();
+    return settle(stable, stable.getMembers(), formerMembers, false);
+  }
+
+  private static Ring settle(
+      Ring ring, List<Member> remaining, List<Member> formerMembers, boolean useNewHomes) {
+    int epoch = ring.getEpoch() + 1;
+    List<Member> members =
+        remaining.stream().map(member -> member.withTransition(Transition.NONE)).toList();
+    long[][] owners = getOwners(ring, useNewHomes);
+    List<Ring.Arc> previous = ring.expandArcs();
+    List<Ring.Arc> arcs =
+        buildArcs(
+            members,
+            owners,
+            owners,
+            partition -> {
+              Ring.Arc arc = previous.get(partition);
+              return arc.oldHomes().equals(arc.newHomes()) ? arc.changeEpoch() : epoch;
+            });
+    return new Ring(ring.getClusterId(), epoch, Ring.Kind.STABLE, members, formerMembers, arcs);
+  }
+
+  private static List<List<Long>> groupByRack(List<Member> members, List<String> racks) {
+    return racks.stream()
+        .map(
+            rack ->
+                members.stream().filter(it -> it.rack().equals(rack)).map(Member::diskId).toList())
+        .toList();
+  }
+
+  /** Returns the disk ID of each home, indexed by rack and partition. */
+  private static long[][] getOwners(Ring ring, boolean useNewHomes) {
+    long[][] owners = new long[Ring.RACK_COUNT][Partitions.COUNT];
+    for (Ring.Arc arc : ring.getArcs()) {
+      for (int rack = 0; rack < Ring.RACK_COUNT; rack++) {
+        int memberIndex = (useNewHomes ? arc.newHomes() : arc.oldHomes()).get(rack);
+        long diskId = ring.getMembers().get(memberIndex).diskId();
+        Arrays.fill(owners[rack], arc.range().first(), arc.range().last() + 1, diskId);
+      }
+    }
+    return owners;
+  }
+
+  private static List<Ring.Arc> buildArcs(
+      List<Member> members, long[][] oldOwners, long[][] newOwners, IntUnaryOperator changeEpochs) {
+    Map<Long, Integer> memberIndexes = new HashMap<>();
+    members.forEach(member -> memberIndexes.put(member.diskId(), memberIndexes.size()));
+    List<Ring.Arc> arcs = new ArrayList<>();
+    int first = 0;
+    for (int next = 1; next <= Partitions.COUNT; next++) {
+      if (next == Partitions.COUNT
+          || !hasSameOwners(oldOwners, first, oldOwners, next)
+          || !hasSameOwners(newOwners, first, newOwners, next)
+          || changeEpochs.applyAsInt(first) != changeEpochs.applyAsInt(next)) {
+        arcs.add(
+            new Ring.Arc(
+                new PartitionRange(first, next - 1),
+                getHomes(oldOwners, first, memberIndexes),
+                getHomes(newOwners, first, memberIndexes),
+                changeEpochs.applyAsInt(first)));
+        first = next;
+      }
+    }
+    return arcs;
+  }
+
+  private static boolean hasSameOwners(
+      long[][] left, int leftPartition, long[][] right, int rightPartition) {
+    for (int rack = 0; rack < Ring.RACK_COUNT; rack++) {
+      if (left[rack][leftPartition] != right[rack][rightPartition]) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private static List<Integer> getHomes(
+      long[][] owners, int partition, Map<Long, Integer> memberIndexes) {
+    return Arrays.stream(owners)
+        .map(rackOwners -> Objects.requireNonNull(memberIndexes.get(rackOwners[partition])))
+        .toList();
+  }
+}
