@@ -110,13 +110,7 @@ final class CoordinatorLinks implements LinkOwner {
 
   /** Sends a request to one home, connecting first if necessary. */
   void call(Member home, FrameType type, int requiredEpoch, ByteBuffer body, ReplyHandler handler) {
-    Address address = directory.findAddress(home.diskId());
-    Link link = getLink(home);
-    if (address == null) {
-      scheduler.execute(() -> handler.onReply(link, null));
-    } else {
-      link.call(address, type, requiredEpoch, body, handler);
-    }
+    getLink(home).call(directory.findAddress(home.diskId()), type, requiredEpoch, body, handler);
   }
 
   private void expireLinks() {

@@ -38,6 +38,7 @@ public final class Link {
   private long backoffNanos;
   private long lastFailureNanos;
   private long lastUseNanos;
+  private long lastReceiveNanos;
   private String failureReason = "not connected";
 
   public Link(Scheduler scheduler, Network network, LinkOwner owner, long diskId) {
@@ -96,6 +97,11 @@ public final class Link {
     return attempt == null ? 0 : attempt.pending.getOldestAgeNanos(nowNanos);
   }
 
+  /** Returns for how long a request has been waiting while no frame at all has arrived. */
+  public long getSilenceNanos(long nowNanos) {
+    return Math.min(getOldestRequestAgeNanos(nowNanos), nowNanos - lastReceiveNanos);
+  }
+
   public long getIdleNanos(long nowNanos) {
     return nowNanos - lastUseNanos;
   }
@@ -132,9 +138,17 @@ public final class Link {
 
   /** Sends a request, connecting first if necessary; {@code body} must stay unchanged. */
   public void call(
-      Address address, FrameType type, int requiredEpoch, ByteBuffer body, ReplyHandler handler) {
+      @Nullable Address address,
+      FrameType type,
+      int requiredEpoch,
+      ByteBuffer body,
+      ReplyHandler handler) {
     if (isEstablished()) {
       send(type, requiredEpoch, body, handler);
+      return;
+    }
+    if (address == null) {
+      scheduler.execute(() -> handler.onReply(this, null));
       return;
     }
     lastUseNanos = scheduler.getNanos();
@@ -213,6 +227,7 @@ public final class Link {
 
     @Override
     public void onFrame(Frame frame) {
+      lastReceiveNanos = scheduler.getNanos();
       if (!isEstablished()) {
         completeHandshake(frame);
         return;

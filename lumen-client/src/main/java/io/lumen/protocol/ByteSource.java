@@ -71,6 +71,11 @@ public final class ByteSource {
     return slice.order(ByteOrder.LITTLE_ENDIAN);
   }
 
+  /** Returns a view of the next record. */
+  public ByteBuffer getRecord() {
+    return getSlice(Records.checkRecord(buffer, buffer.position(), buffer.limit(), 0));
+  }
+
   /** Returns a view of all remaining bytes. */
   public ByteBuffer getRemainder() {
     return getSlice(buffer.remaining());

@@ -51,8 +51,9 @@ public final class RecordBatch {
   }
 
   private RecordBatch wrapAll(ByteBuffer source, long minSequence) {
-    if (wrapPrefix(source, source.position(), source.limit(), minSequence) != source.limit()) {
-      throw new ProtocolException("Too many records in a frame: limit=" + MAX_RECORDS);
+    int end = wrapPrefix(source, source.position(), source.limit(), minSequence);
+    if (count == 0 || end != source.limit()) {
+      throw new ProtocolException("A frame must have 1 to %d records".formatted(MAX_RECORDS));
     }
     return this;
   }

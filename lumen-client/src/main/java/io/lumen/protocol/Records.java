@@ -99,6 +99,20 @@ public final class Records {
     return Partitions.compute(buffer, offset + HEADER_BYTES, getKeyLength(buffer, offset));
   }
 
+  public static boolean haveSameKey(
+      ByteBuffer left, int leftOffset, ByteBuffer right, int rightOffset) {
+    int end = HEADER_BYTES + getKeyLength(left, leftOffset);
+    if (end != HEADER_BYTES + getKeyLength(right, rightOffset)) {
+      return false;
+    }
+    for (int index = HEADER_BYTES; index < end; index++) {
+      if (left.get(leftOffset + index) != right.get(rightOffset + index)) {
+        return false;
+      }
+    }
+    return true;
+  }
+
   /** Orders two versions of one key by sequence, then by value hash. */
   public static int compareVersions(
       ByteBuffer left, int leftOffset, ByteBuffer right, int rightOffset) {

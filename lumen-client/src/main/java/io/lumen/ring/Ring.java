@@ -179,6 +179,12 @@ public final class Ring {
                     && arc.range().last() >= range.first());
   }
 
+  /** Returns whether a home must copy the replica set, and report, before this epoch can end. */
+  public boolean mustCopy(ReplicaSet set, int homeIndex) {
+    boolean isNewHome = set.isMoving() && (set.newHomeMask() & 1 << homeIndex) != 0;
+    return isNewHome && (kind == Kind.RECOVERY || !ReplicaSet.isOldHome(homeIndex));
+  }
+
   /** Returns the members among which Paxos chooses the next epoch. */
   public List<Member> getAcceptors() {
     Member.Transition excluded =

@@ -1,0 +1,49 @@
+package io.lumen.node;
+
+import io.lumen.membership.LocalHealth;
+import io.lumen.network.Scheduler;
+import io.lumen.storage.RecordStore;
+
+/** Shows the heartbeat thread how far behind the event loop and the disk are. */
+final class HealthMonitor implements LocalHealth {
+  private final Scheduler eventLoop;
+  private final RecordStore store;
+  private final long tickNanos;
+  private volatile long lastTickNanos;
+  private volatile long queuedBytes;
+
+  HealthMonitor(Scheduler eventLoop, RecordStore store, long tickNanos) {
+    this.eventLoop = eventLoop;
+    this.store = store;
+    this.tickNanos = tickNanos;
+    lastTickNanos = eventLoop.getNanos();
+  }
+
+  /** Called by the event loop's tick; returns how late that tick is. */
+  long recordTick() {
+    long lagNanos = getEventLoopLagNanos();
+    lastTickNanos = eventLoop.getNanos();
+    queuedBytes = store.getUncommittedBytes();
+    return lagNanos;
+  }
+
+  @Override
+  public long getEventLoopLagNanos() {
+    return Math.max(0, eventLoop.getNanos() - lastTickNanos - tickNanos);
+  }
+
+  @Override
+  public long getPendingCommitAgeNanos() {
+    return store.isCommitInFlight() ? eventLoop.getNanos() - store.getCommitStartNanos() : 0;
+  }
+
+  @Override
+  public long getQueuedBytes() {
+    return queuedBytes;
+  }
+
+  @Override
+  public long getDurableCommit() {
+    return store.getDurableCommit();
+  }
+}

@@ -1,0 +1,91 @@
+package io.lumen.node;
+
+import io.lumen.network.Address;
+import io.lumen.network.Connection;
+import io.lumen.network.ConnectionHandler;
+import io.lumen.network.Network;
+import io.lumen.network.Scheduler;
+import io.lumen.protocol.ByteSink;
+import io.lumen.protocol.Frame;
+import java.util.Objects;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** A network on which a node reaches its own peer port in memory, with no system call. */
+record LoopbackNetwork(
+    Network network, Scheduler scheduler, Address ownAddress, Supplier<ConnectionHandler> acceptor)
+    implements Network {
+  private static final int MAX_RETAINED_BYTES = 1 << 20;
+
+  @Override
+  public void connect(Address address, ConnectionHandler handler) {
+    if (!address.equals(ownAddress)) {
+      network.connect(address, handler);
+      return;
+    }
+    var clientEnd = new End(scheduler, handler);
+    var serverEnd = new End(scheduler, acceptor.get());
+    clientEnd.otherEnd = serverEnd;
+    serverEnd.otherEnd = clientEnd;
+    scheduler.execute(
+        () -> {
+          serverEnd.handler.onOpened(serverEnd);
+          handler.onOpened(clientEnd);
+        });
+  }
+
+  private static final class End implements Connection {
+    final Scheduler scheduler;
+    final ConnectionHandler handler;
+    @Nullable End otherEnd;
+    ByteSink output = new ByteSink();
+    ByteSink spareOutput = new ByteSink();
+    boolean isClosed;
+
+    End(Scheduler scheduler, ConnectionHandler handler) {
+      this.scheduler = scheduler;
+      this.handler = handler;
+    }
+
+    @Override
+    public void send(Frame frame) {
+      if (isClosed) {
+        return;
+      }
+      if (output.getSize() == 0) {
+        scheduler.execute(this::deliver);
+      }
+      int offset = output.reserve(frame.getSize());
+      frame.encode(output.getBuffer(), offset);
+    }
+
+    void deliver() {
+      ByteSink frames = output;
+      output = spareOutput;
+      End receiver = Objects.requireNonNull(otherEnd);
+      for (int offset = 0; offset < frames.getSize() && !receiver.isClosed; ) {
+        Frame frame = Frame.decode(frames.getBuffer(), offset);
+        offset += frame.getSize();
+        receiver.handler.onFrame(frame);
+      }
+      spareOutput = frames.getSize() > MAX_RETAINED_BYTES ? new ByteSink() : frames.clear();
+    }
+
+    @Override
+    public long getQueuedBytes() {
+      return output.getSize();
+    }
+
+    @Override
+    public void close() {
+      if (!isClosed) {
+        isClosed = true;
+        scheduler.execute(
+            () -> {
+              Objects.requireNonNull(otherEnd).close();
+              handler.onClosed("closed");
+            });
+      }
+    }
+  }
+}

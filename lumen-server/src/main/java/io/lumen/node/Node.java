@@ -1,0 +1,343 @@
+package io.lumen.node;
+
+import io.lumen.client.Directory;
+import io.lumen.client.Router;
+import io.lumen.client.RouterConfig;
+import io.lumen.membership.LocalState;
+import io.lumen.membership.Membership;
+import io.lumen.membership.MembershipListener;
+import io.lumen.metrics.NodeStatistics;
+import io.lumen.network.Address;
+import io.lumen.network.ConnectionHandler;
+import io.lumen.network.Link;
+import io.lumen.network.Network;
+import io.lumen.network.Scheduler;
+import io.lumen.peer.NodeContext;
+import io.lumen.peer.PeerLinks;
+import io.lumen.peer.PeerListener;
+import io.lumen.peer.StartupCheck;
+import io.lumen.peer.Witnesses;
+import io.lumen.repair.BackgroundRepair;
+import io.lumen.repair.CatchUp;
+import io.lumen.repair.RepairSource;
+import io.lumen.replication.Coordinator;
+import io.lumen.replication.Replica;
+import io.lumen.ring.Member;
+import io.lumen.ring.Ring;
+import io.lumen.status.StatusSource;
+import io.lumen.storage.RecordStore;
+import io.lumen.storage.StorageListener;
+import io.lumen.topology.Acceptor;
+import io.lumen.topology.Eligibility;
+import io.lumen.topology.RingChanger;
+import io.lumen.topology.RingKeeper;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One node: creates its state machines and passes events between them. It does no I/O of its own,
+ * so a process and the simulator run the same class. Use it on the event loop only.
+ */
+public final class Node implements StatusSource {
+  private static final Logger LOG = LoggerFactory.getLogger(Node.class);
+  private static final long PERSIST_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(2);
+  private static final long PAUSE_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+  private static final long ROUTER_LINGER_NANOS = TimeUnit.MICROSECONDS.toNanos(200);
+
+  /** Lets the command that removed this node hear that the removal is final. */
+  private static final long STOP_DELAY_NANOS = TimeUnit.SECONDS.toNanos(2);
+
+  private final NodeConfig config;
+  private final NodeEnvironment environment;
+  private final Scheduler scheduler;
+  private final Events events = new Events();
+  private final Set<PeerSession> sessions = new LinkedHashSet<>();
+  private final NodeContext context;
+  private final HealthMonitor health;
+  private final Membership membership;
+  private final Witnesses witnesses;
+  private final PeerLinks links;
+  private final StartupCheck startupCheck;
+  private final Coordinator coordinator;
+  private final CatchUp catchUp;
+  private final BackgroundRepair repair;
+  private final RingKeeper ringKeeper;
+  private final RingChanger ringChanger;
+  private final RequestHandlers handlers;
+  private final Router router;
+  private LocalState publishedState;
+  private boolean isDraining;
+  private boolean isStopping;
+
+  public Node(NodeConfig config, RecordStore store, NodeEnvironment environment) {
+    this.config = config;
+    this.environment = environment;
+    scheduler = environment.eventLoop();
+    Profile profile = config.profile();
+    long runId = environment.random().nextLong() | 1;
+    health = new HealthMonitor(scheduler, store, profile.tickNanos);
+    publishedState = new LocalState(store.getDiskId(), runId, null, false, 0);
+    membership =
+        new Membership(
+            profile.membership,
+            config.name(),
+            config.rack(),
+            config.address(),
+            config.seeds(),
+            publishedState,
+            environment.heartbeatLoop(),
+            environment.datagramSender(),
+            environment.kernelProbe(),
+            health,
+            events,
+            environment.random().split());
+    context =
+        new NodeContext(
+            scheduler, store, profile.commitPace, runId, membership::getView, environment.removedSafeguards());
+    Network network = new LoopbackNetwork(environment.network(), scheduler, config.address(), this::createSession);
+    witnesses = new Witnesses(store);
+    links = new PeerLinks(context, network, witnesses, events);
+    startupCheck = new StartupCheck(context, links);
+    coordinator = new Coordinator(context, links, profile.maxQueuedBytes);
+    catchUp = new CatchUp(context, links, this::publishState);
+    repair = new BackgroundRepair(context, links, profile.repairIntervalNanos);
+    ringKeeper = new RingKeeper(context, network, links, this::onRingChanged);
+    ringChanger =
+        new RingChanger(context, links, ringKeeper, environment.random().split(), config.evictionDelay().toNanos());
+    handlers =
+        new RequestHandlers(
+            coordinator,
+            new Replica(context),
+            new RepairSource(context),
+            ringKeeper,
+            new Acceptor(context),
+            ringChanger,
+            this);
+    var routerConfig =
+        new RouterConfig(RouterConfig.DEFAULT.timeoutNanos(), ROUTER_LINGER_NANOS, 2L * profile.maxQueuedBytes);
+    router = new Router(scheduler, network, context, routerConfig, context::getDiskId);
+  }
+
+  public void start() {
+    context.store.setListener(events);
+    membership.addSeeds(KnownAddresses.load(context.store));
+    ringKeeper.load();
+    environment.heartbeatLoop().execute(membership::start);
+    scheduler.repeat(config.profile().tickNanos, this::tick);
+    scheduler.repeat(PERSIST_INTERVAL_NANOS, this::persistPeers);
+  }
+
+  /** Returns the handler for a connection that the peer port has accepted. */
+  public ConnectionHandler createSession() {
+    return new PeerSession(context, witnesses, events, handlers, sessions);
+  }
+
+  /** Returns the router of the RESP and HTTP ports. */
+  public Router getRouter() {
+    return router;
+  }
+
+  /** Begins a graceful stop: requests go to other coordinators, while this node still votes. */
+  public void drain() {
+    isDraining = true;
+    coordinator.drain();
+    publishState();
+  }
+
+  public boolean isIdle() {
+    return coordinator.isIdle() && router.isIdle();
+  }
+
+  private void tick() {
+    long nowNanos = scheduler.getNanos();
+    if (health.recordTick() > PAUSE_NANOS) {
+      coordinator.onLocalPause();
+      repair.onGap();
+    }
+    links.tick(nowNanos);
+    verifyDisk();
+    coordinator.probeHomes();
+    ringChanger.tick(nowNanos);
+    repair.tick(nowNanos);
+    String refusal = isStopping ? null : Eligibility.findRefusal(context, links, config.name(), config.rack());
+    if (refusal != null) {
+      isStopping = true;
+      scheduler.schedule(STOP_DELAY_NANOS, () -> environment.stopHandler().accept(refusal));
+    }
+  }
+
+  private void persistPeers() {
+    Ring ring = context.getRing();
+    if (ring != null && context.isVerified()) {
+      KnownAddresses.storeIfChanged(context, links.getCoReplicaDiskIds());
+      witnesses.observeHeartbeats(membership::getWitnessedCommit);
+      witnesses.persist(ring);
+      context.committer.requestCommit();
+    }
+  }
+
+  private void verifyDisk() {
+    if (startupCheck.tryVerify()) {
+      catchUp.restart();
+      publishState();
+    }
+  }
+
+  private void onRingChanged(Ring ring) {
+    links.onRingChanged(ring);
+    coordinator.onRingChanged(ring);
+    ringChanger.onRingChanged();
+    repair.onRingChanged();
+    catchUp.restart();
+    publishState();
+    scheduler.execute(this::verifyDisk);
+  }
+
+  /** Takes a new disk ID. Nothing that was begun under the old one may be answered or counted. */
+  private void giveUpDisk(long witnessDiskId) {
+    Ring ring = context.getRing();
+    Member witness = ring == null ? null : ring.findMember(witnessDiskId);
+    LOG.warn(
+        "The data directory was rolled back: {} has seen a later commit than {}. This node takes a new"
+            + " disk ID, and copies its partitions before it votes.",
+        witness == null ? Long.toHexString(witnessDiskId) : witness.name(),
+        context.store.getRecoveredCommit());
+    context.setVerified(false);
+    List.copyOf(sessions).forEach(PeerSession::close);
+    coordinator.abortAll();
+    links.closeAll("this node has a new disk ID");
+    context.store.replaceDiskId();
+    if (ring != null) {
+      context.setRing(ring);
+      onRingChanged(ring);
+    }
+    publishState();
+  }
+
+  private void publishState() {
+    var state =
+        new LocalState(context.getDiskId(), context.runId, context.getRing(), isVoting(), catchUp.getCopiedEpoch());
+    if (state.voting() != publishedState.voting()) {
+      LOG.info("Node {} {} voting: epoch={}", config.name(), state.voting() ? "is" : "is not", context.getEpoch());
+    }
+    if (!state.equals(publishedState)) {
+      publishedState = state;
+      membership.updateLocalState(state);
+    }
+  }
+
+  @Override
+  public String getName() {
+    return config.name();
+  }
+
+  @Override
+  public Directory getDirectory() {
+    return context;
+  }
+
+  @Override
+  public Membership getMembership() {
+    return membership;
+  }
+
+  @Override
+  public RecordStore getStore() {
+    return context.store;
+  }
+
+  @Override
+  public NodeStatistics getStatistics() {
+    return context.statistics;
+  }
+
+  @Override
+  public boolean isVoting() {
+    return !isDraining && context.isVotingEverywhere();
+  }
+
+  @Override
+  public int getPendingPartitionCount() {
+    return catchUp.getPendingPartitionCount();
+  }
+
+  @Override
+  public String getActivity() {
+    if (isDraining || isStopping) {
+      return "stopping";
+    } else if (context.getRing() == null) {
+      return "waiting for a ring from the seeds, or for 'lumen init'";
+    } else if (context.findSelf() == null) {
+      return "waiting for a ring change to admit this disk";
+    } else if (!context.isVerified()) {
+      return "waiting for another home to confirm that this disk is current";
+    } else if (getPendingPartitionCount() > 0) {
+      return "copying %d partitions".formatted(getPendingPartitionCount());
+    }
+    return isVoting() ? "serving" : "waiting for the ring change to become final";
+  }
+
+  /** The events of the store, the connections and the heartbeat thread. */
+  private final class Events implements StorageListener, PeerListener, MembershipListener {
+    @Override
+    public void onDurable(long commit) {
+      context.committer.onDurable(commit);
+    }
+
+    @Override
+    public void onFailure(Throwable failure) {
+      LOG.error("The commit log failed", failure);
+      environment.stopHandler().accept("The commit log failed: " + failure.getMessage());
+    }
+
+    @Override
+    public void onLinkEstablished(Link link) {
+      if (links.getCoReplicaDiskIds().contains(link.getDiskId())) {
+        repair.onGap();
+        scheduler.execute(
+            () -> {
+              verifyDisk();
+              catchUp.advance();
+              coordinator.probeHomes();
+            });
+      }
+    }
+
+    @Override
+    public void onLinkLost(Link link) {
+      coordinator.onLinkLost(link);
+    }
+
+    @Override
+    public void onNewerEpoch(long diskId) {
+      Address address = context.findAddress(diskId);
+      if (address != null) {
+        ringKeeper.fetch(address);
+      }
+    }
+
+    @Override
+    public void onRollbackWitnessed(long witnessDiskId) {
+      giveUpDisk(witnessDiskId);
+    }
+
+    @Override
+    public void onViewChanged() {
+      scheduler.execute(links::connectCoReplicas);
+    }
+
+    @Override
+    public void onNewerEpoch(Address address, int epoch) {
+      scheduler.execute(
+          () -> {
+            if (epoch > context.getEpoch()) {
+              ringKeeper.fetch(address);
+            }
+          });
+    }
+  }
+}

@@ -1,0 +1,26 @@
+package io.lumen.node;
+
+import io.lumen.membership.DatagramSender;
+import io.lumen.membership.KernelProbe;
+import io.lumen.network.Network;
+import io.lumen.network.Scheduler;
+import io.lumen.peer.Safeguard;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator.SplittableGenerator;
+
+/**
+ * Everything outside a {@link Node} but its disk: real in a process, and virtual in the simulator.
+ *
+ * @param stopHandler told, on the event loop, why the node cannot go on
+ * @param removedSafeguards empty, except in the simulator's tests of itself
+ */
+public record NodeEnvironment(
+    Scheduler eventLoop,
+    Network network,
+    Scheduler heartbeatLoop,
+    DatagramSender datagramSender,
+    KernelProbe kernelProbe,
+    SplittableGenerator random,
+    Consumer<String> stopHandler,
+    Set<Safeguard> removedSafeguards) {}

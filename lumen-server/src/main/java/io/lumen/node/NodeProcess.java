@@ -1,0 +1,176 @@
+package io.lumen.node;
+
+import io.lumen.client.LumenException;
+import io.lumen.http.HttpService;
+import io.lumen.network.Address;
+import io.lumen.network.NettyNetwork;
+import io.lumen.network.NettyScheduler;
+import io.lumen.network.Scheduler;
+import io.lumen.resp.RespService;
+import io.lumen.storage.FileDisk;
+import io.lumen.storage.RecordStore;
+import io.lumen.storage.StorageConfig;
+import io.lumen.transport.HeartbeatThread;
+import io.lumen.transport.TcpListeners;
+import io.netty.channel.EventLoop;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.security.SecureRandom;
+import java.util.ArrayDeque;
+import java.util.Optional;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Runs a {@link Node} on real threads, sockets and files. */
+public final class NodeProcess implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(NodeProcess.class);
+  private static final long DRAIN_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
+
+  /** Long enough for the other nodes to hear that this one no longer coordinates. */
+  private static final long MIN_DRAIN_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
+
+  private static final long MAX_DRAIN_NANOS = TimeUnit.SECONDS.toNanos(3);
+
+  private final EventLoop eventLoop = NettyNetwork.startEventLoop("lumen-event-loop");
+  private final Scheduler scheduler = new NettyScheduler(eventLoop);
+  private final CompletableFuture<Optional<String>> stopReason = new CompletableFuture<>();
+
+  /** Run last to first by {@link #close}. */
+  private final ArrayDeque<Runnable> closeActions = new ArrayDeque<>();
+
+  private NodeProcess() {
+    closeActions.push(() -> eventLoop.parent().shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly());
+  }
+
+  /** Recovers the data directory, opens the ports, and returns while the node finds its cluster. */
+  public static NodeProcess start(NodeConfig config, Path dataDirectory) throws IOException {
+    var process = new NodeProcess();
+    try {
+      process.open(config, dataDirectory);
+    } catch (IOException | RuntimeException e) {
+      process.close();
+      throw e;
+    }
+    return process;
+  }
+
+  private void open(NodeConfig config, Path dataDirectory) throws IOException {
+    Address address = config.address();
+    var random = new SplittableRandom(new SecureRandom().nextLong());
+    RecordStore store = callOnEventLoop(() -> openStore(config, dataDirectory, random.split()));
+    closeActions.push(() -> closeStore(store));
+    HeartbeatThread heartbeat = HeartbeatThread.start(address);
+    closeActions.push(heartbeat::close);
+    heartbeat.getScheduler().execute(NodeProcess::haltOnUncaughtException);
+    var environment =
+        new NodeEnvironment(
+            scheduler,
+            new NettyNetwork(eventLoop, address.host()),
+            heartbeat.getScheduler(),
+            heartbeat.getSender(),
+            heartbeat.getProbe(),
+            random,
+            reason -> stopReason.complete(Optional.of(reason)),
+            Set.of());
+    Node node = callOnEventLoop(() -> new Node(config, store, environment));
+    var resp = callOnEventLoop(() -> new RespService(node.getRouter(), node));
+    var http = callOnEventLoop(() -> new HttpService(node.getRouter(), node, scheduler));
+    runOnEventLoop(node::start);
+
+    var listeners = new TcpListeners(eventLoop, address.host());
+    listeners.listen(address.port(), channel -> NettyNetwork.initializeChannel(channel, node.createSession(), true));
+    listeners.listen(address.getRespPort(), resp::initializeChannel);
+    listeners.listen(address.getHttpPort(), http::initializeChannel);
+    heartbeat.setReceiver(node.getMembership()::onDatagram);
+    closeActions.push(() -> handOver(node));
+    LOG.info(
+        "Node {} is listening on {}: rack={}, diskId={}, recordCount={}",
+        config.name(),
+        address,
+        config.rack(),
+        Long.toHexString(store.getDiskId()),
+        callOnEventLoop(store::getRecordCount));
+  }
+
+  private RecordStore openStore(NodeConfig config, Path dataDirectory, SplittableRandom random) {
+    haltOnUncaughtException();
+    StorageConfig storage = config.profile().storage.withMovedDirectory(config.isMovedDirectory());
+    if (config.memoryLimitBytes() > 0) {
+      storage = storage.withMemoryLimitBytes(config.memoryLimitBytes());
+    }
+    FileDisk disk = FileDisk.open(dataDirectory, scheduler);
+    return RecordStore.open(disk, storage, config.name(), config.rack(), random, scheduler);
+  }
+
+  /** A broken invariant may have left any state behind; the log on disk is what can be trusted. */
+  private static void haltOnUncaughtException() {
+    Thread.currentThread()
+        .setUncaughtExceptionHandler(
+            (thread, failure) -> {
+              LOG.error("Stopping after an unexpected failure in {}", thread.getName(), failure);
+              Runtime.getRuntime().halt(1);
+            });
+  }
+
+  private void handOver(Node node) {
+    var drained = new CompletableFuture<Boolean>();
+    scheduler.execute(
+        () -> {
+          node.drain();
+          pollDrained(node, scheduler.getNanos(), drained);
+        });
+    drained.completeOnTimeout(false, MAX_DRAIN_NANOS, TimeUnit.NANOSECONDS).join();
+    node.getMembership().announceShutdown();
+  }
+
+  private void pollDrained(Node node, long startNanos, CompletableFuture<Boolean> drained) {
+    if (node.isIdle() && scheduler.getNanos() - startNanos > MIN_DRAIN_NANOS) {
+      drained.complete(true);
+    } else if (!drained.isDone()) {
+      scheduler.schedule(DRAIN_POLL_NANOS, () -> pollDrained(node, startNanos, drained));
+    }
+  }
+
+  /** The event loop ends first, so that nothing touches the table after its memory is released. */
+  private void closeStore(RecordStore store) {
+    closeActions.removeLast().run();
+    store.close();
+  }
+
+  /** Blocks until the node stops; returns why if it stopped by itself, and null after close. */
+  public @Nullable String awaitStop() {
+    return stopReason.join().orElse(null);
+  }
+
+  /** Hands requests over to the other homes, then closes the ports and the data directory. */
+  @Override
+  public synchronized void close() {
+    while (!closeActions.isEmpty()) {
+      closeActions.pop().run();
+    }
+    stopReason.complete(Optional.empty());
+  }
+
+  private void runOnEventLoop(Runnable task) {
+    callOnEventLoop(
+        () -> {
+          task.run();
+          return true;
+        });
+  }
+
+  private <T> T callOnEventLoop(Supplier<T> task) {
+    try {
+      return CompletableFuture.supplyAsync(task, eventLoop).join();
+    } catch (CompletionException e) {
+      throw LumenException.unwrap(e) instanceof RuntimeException cause ? cause : e;
+    }
+  }
+}

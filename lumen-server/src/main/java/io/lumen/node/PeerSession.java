@@ -1,0 +1,113 @@
+package io.lumen.node;
+
+import io.lumen.network.Connection;
+import io.lumen.network.ConnectionHandler;
+import io.lumen.peer.Call;
+import io.lumen.peer.NodeContext;
+import io.lumen.peer.PeerListener;
+import io.lumen.peer.Witnesses;
+import io.lumen.protocol.Frame;
+import io.lumen.protocol.FrameType;
+import io.lumen.protocol.Hello;
+import io.lumen.protocol.ProtocolException;
+import io.lumen.protocol.Role;
+import io.lumen.replication.Acknowledgements;
+import java.util.Objects;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** One accepted connection of the peer port: its handshake, and the admission of its requests. */
+final class PeerSession implements ConnectionHandler {
+  private final NodeContext context;
+  private final Witnesses witnesses;
+  private final PeerListener listener;
+  private final RequestHandlers handlers;
+  private final Set<PeerSession> openSessions;
+  private final Acknowledgements acknowledgements = new Acknowledgements();
+  private @Nullable Connection connection;
+  private @Nullable Hello remote;
+
+  PeerSession(
+      NodeContext context,
+      Witnesses witnesses,
+      PeerListener listener,
+      RequestHandlers handlers,
+      Set<PeerSession> openSessions) {
+    this.context = context;
+    this.witnesses = witnesses;
+    this.listener = listener;
+    this.handlers = handlers;
+    this.openSessions = openSessions;
+  }
+
+  @Override
+  public void onOpened(Connection opened) {
+    connection = opened;
+    openSessions.add(this);
+  }
+
+  @Override
+  public void onFrame(Frame frame) {
+    var call = new Call(context, Objects.requireNonNull(connection), frame.requestId());
+    if (frame.type() == FrameType.HELLO) {
+      handleHello(call, Hello.decode(frame.body()));
+      return;
+    }
+    if (remote == null) {
+      throw new ProtocolException("The first frame must be HELLO, but is " + frame.type());
+    }
+    Role requiredRole = frame.type().getRequiredRole();
+    if (!call.connection().getRole().includes(requiredRole)) {
+      call.refuse("%s requires the role %s".formatted(frame.type(), requiredRole));
+      return;
+    }
+    if (remote.diskId() != 0) {
+      witnesses.observe(remote, frame.durableCommit());
+      if (frame.epoch() > context.getEpoch() && frame.type() != FrameType.ANNOUNCE_RING) {
+        listener.onNewerEpoch(remote.diskId());
+      }
+    }
+    if (isForeign(remote)) {
+      // The handshake came before this node had a ring.
+      close();
+    } else {
+      handlers.dispatch(call, frame, acknowledgements);
+    }
+  }
+
+  private boolean isForeign(Hello hello) {
+    long clusterId = context.getClusterId();
+    return clusterId != 0 && hello.clusterId() != 0 && hello.clusterId() != clusterId;
+  }
+
+  private void handleHello(Call call, Hello hello) {
+    boolean isNode = hello.diskId() != 0;
+    if (isForeign(hello)) {
+      call.refuse(
+          "the node belongs to another cluster: clusterId=%016x, expectedClusterId=%016x"
+              .formatted(context.getClusterId(), hello.clusterId()));
+      close();
+    } else if (isNode && !call.connection().getRole().includes(Role.PEER)) {
+      call.refuse("a node's handshake requires the role PEER");
+      close();
+    } else if (isNode && hello.isReceiverRolledBack() && remote != null) {
+      listener.onRollbackWitnessed(hello.diskId());
+    } else {
+      boolean isRolledBack = isNode && witnesses.isRolledBack(hello);
+      call.reply(context.getHello(isRolledBack).encode());
+      remote = hello;
+      if (isRolledBack) {
+        close();
+      }
+    }
+  }
+
+  void close() {
+    Objects.requireNonNull(connection).close();
+  }
+
+  @Override
+  public void onClosed(String reason) {
+    openSessions.remove(this);
+  }
+}

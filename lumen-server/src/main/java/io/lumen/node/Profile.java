@@ -1,0 +1,52 @@
+package io.lumen.node;
+
+import static java.util.concurrent.TimeUnit.MICROSECONDS;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.lumen.membership.MembershipConfig;
+import io.lumen.peer.Committer;
+import io.lumen.storage.StorageConfig;
+
+/** The buffer sizes and intervals of a node. No profile weakens a promise. */
+@SuppressWarnings("ImmutableEnumChecker") // The fields are records of primitives.
+public enum Profile {
+  DEFAULT(
+      StorageConfig.DEFAULT,
+      MembershipConfig.DEFAULT,
+      new Committer.Pace(MICROSECONDS.toNanos(50), MILLISECONDS.toNanos(5)),
+      32 << 20,
+      MILLISECONDS.toNanos(100),
+      SECONDS.toNanos(15)),
+
+  /** For hundreds of nodes on one machine: small buffers, few wake-ups and few fsyncs. */
+  SMALL(
+      StorageConfig.SMALL,
+      MembershipConfig.SMALL,
+      new Committer.Pace(MILLISECONDS.toNanos(50), MILLISECONDS.toNanos(100)),
+      2 << 20,
+      MILLISECONDS.toNanos(500),
+      SECONDS.toNanos(60));
+
+  final StorageConfig storage;
+  final MembershipConfig membership;
+  final Committer.Pace commitPace;
+  final int maxQueuedBytes;
+  final long tickNanos;
+  final long repairIntervalNanos;
+
+  Profile(
+      StorageConfig storage,
+      MembershipConfig membership,
+      Committer.Pace commitPace,
+      int maxQueuedBytes,
+      long tickNanos,
+      long repairIntervalNanos) {
+    this.storage = storage;
+    this.membership = membership;
+    this.commitPace = commitPace;
+    this.maxQueuedBytes = maxQueuedBytes;
+    this.tickNanos = tickNanos;
+    this.repairIntervalNanos = repairIntervalNanos;
+  }
+}

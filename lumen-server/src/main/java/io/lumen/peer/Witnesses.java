@@ -1,0 +1,98 @@
+package io.lumen.peer;
+
+import io.lumen.protocol.ByteSink;
+import io.lumen.protocol.ByteSource;
+import io.lumen.protocol.Hello;
+import io.lumen.ring.Ring;
+import io.lumen.storage.RecordStore;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.function.LongBinaryOperator;
+
+/**
+ * The highest durable commit that this node has seen from each other disk, and from which run.
+ *
+ * <p>Invariant: a run's commits are recorded only after its handshake has passed {@link
+ * #isRolledBack}, so a rolled-back disk cannot overwrite the evidence against it.
+ */
+public final class Witnesses {
+  private static final String METADATA_KEY = "witnesses";
+
+  private final RecordStore store;
+  private final Map<Long, Entry> entries = new LinkedHashMap<>();
+  private boolean hasChanged;
+  private long persistedCommit;
+
+  private static final class Entry {
+    long runId;
+    long commit;
+
+    /** The run of the last accepted handshake, or 0. */
+    long admittedRunId;
+  }
+
+  public Witnesses(RecordStore store) {
+    this.store = store;
+    persistedCommit = store.getRecoveredCommit();
+    byte[] stored = store.getMetadata(METADATA_KEY);
+    for (var source = new ByteSource(stored == null ? new byte[0] : stored); source.hasRemaining(); ) {
+      Entry entry = getEntry(source.getLong());
+      entry.runId = source.getLong();
+      entry.commit = source.getLong();
+    }
+  }
+
+  /** Returns whether the sender recovered less than an earlier run of its disk had made durable. */
+  public boolean isRolledBack(Hello hello) {
+    Entry entry = getEntry(hello.diskId());
+    if (entry.runId != hello.runId() && entry.commit > hello.recoveredCommit()) {
+      return true;
+    }
+    entry.admittedRunId = hello.runId();
+    observe(hello, hello.recoveredCommit());
+    return false;
+  }
+
+  /** Records a commit from the run that sent {@code hello}. */
+  public void observe(Hello hello, long durableCommit) {
+    update(getEntry(hello.diskId()), hello.runId(), durableCommit);
+  }
+
+  /** Records the commits that heartbeats carried; the function takes a disk ID and a run ID. */
+  public void observeHeartbeats(LongBinaryOperator witnessedCommits) {
+    entries.forEach(
+        (diskId, entry) ->
+            update(
+                entry,
+                entry.admittedRunId,
+                witnessedCommits.applyAsLong(diskId, entry.admittedRunId)));
+  }
+
+  private void update(Entry entry, long runId, long commit) {
+    if (commit > entry.commit) {
+      entry.runId = runId;
+      entry.commit = commit;
+      hasChanged = true;
+    }
+  }
+
+  private Entry getEntry(long diskId) {
+    return entries.computeIfAbsent(diskId, unused -> new Entry());
+  }
+
+  /**
+   * Stores the entries, but only if the node has committed something else since the last time.
+   * Otherwise idle neighbours would commit forever, each to record the other's commit.
+   */
+  public void persist(Ring ring) {
+    if (!hasChanged || store.getPendingCommit() <= persistedCommit) {
+      return;
+    }
+    entries.keySet().removeIf(diskId -> ring.findMember(diskId) == null);
+    var sink = new ByteSink();
+    entries.forEach((diskId, entry) -> sink.putLong(diskId).putLong(entry.runId).putLong(entry.commit));
+    store.putMetadata(METADATA_KEY, sink.toArray());
+    persistedCommit = store.getPendingCommit();
+    hasChanged = false;
+  }
+}

@@ -1,0 +1,148 @@
+package io.lumen.repair;
+
+import io.lumen.network.Link;
+import io.lumen.peer.NodeContext;
+import io.lumen.peer.PeerLinks;
+import io.lumen.ring.Member;
+import io.lumen.ring.ReplicaSet;
+import io.lumen.ring.Ring;
+import java.util.ArrayDeque;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Anti-entropy: round after round, pulls from each other home of each replica set in turn, within a
+ * budget of bytes and of scanned records.
+ *
+ * <p>After a gap in what this node received, it first waits for one reporting period, in which live
+ * writes repair all but the silent meters.
+ */
+public final class BackgroundRepair {
+  private static final long SECOND_NANOS = TimeUnit.SECONDS.toNanos(1);
+  private static final long GAP_DELAY_NANOS = 15 * SECOND_NANOS;
+
+  /** Repeated gaps postpone repair by no more than this. */
+  private static final long MAX_GAP_DELAY_NANOS = 45 * SECOND_NANOS;
+
+  /** Longer than a write is in flight, so that it does not differ at two successive levels. */
+  private static final long MIN_STEP_NANOS = TimeUnit.MILLISECONDS.toNanos(25);
+
+  private static final long MAX_STALL_NANOS = 5 * SECOND_NANOS;
+  private static final long BYTES_PER_SECOND = 16 << 20;
+  private static final long MIN_SCANNED_RECORDS_PER_SECOND = 100_000;
+
+  /** The scan budget grows with the data, so that a full scan takes no longer than this. */
+  private static final long FULL_SCAN_SECONDS = 60;
+
+  private static final int BUSY_SLOWDOWN = 4;
+
+  private final NodeContext context;
+  private final PeerLinks links;
+  private final long roundIntervalNanos;
+  private final ArrayDeque<Pairing> remainingPairings = new ArrayDeque<>();
+  private @Nullable Pull pull;
+  private long nextRoundNanos;
+  private long resumeNanos;
+  private long latestResumeNanos;
+
+  private record Pairing(ReplicaSet replicaSet, Member source) {}
+
+  public BackgroundRepair(NodeContext context, PeerLinks links, long roundIntervalNanos) {
+    this.context = context;
+    this.links = links;
+    this.roundIntervalNanos = roundIntervalNanos;
+    resumeNanos = context.scheduler.getNanos();
+    latestResumeNanos = resumeNanos - MAX_GAP_DELAY_NANOS;
+    nextRoundNanos = resumeNanos + roundIntervalNanos;
+  }
+
+  /** This node may have missed writes, or may still have a backlog of them to read. */
+  public void onGap() {
+    long nowNanos = context.scheduler.getNanos();
+    if (nowNanos - latestResumeNanos > MAX_GAP_DELAY_NANOS) {
+      latestResumeNanos = nowNanos + MAX_GAP_DELAY_NANOS;
+    }
+    resumeNanos = nowNanos + Math.min(GAP_DELAY_NANOS, latestResumeNanos - nowNanos);
+  }
+
+  /** Starts the round again, with the replica sets of the new ring. */
+  public void onRingChanged() {
+    cancelPull();
+    remainingPairings.clear();
+  }
+
+  public void tick(long nowNanos) {
+    if (pull != null) {
+      if (!pull.getLink().isEstablished()
+          || pull.getLink().getOldestRequestAgeNanos(nowNanos) > MAX_STALL_NANOS) {
+        cancelPull();
+      }
+      return;
+    }
+    if (nowNanos - resumeNanos < 0) {
+      return;
+    }
+    if (remainingPairings.isEmpty() && nowNanos - nextRoundNanos >= 0) {
+      nextRoundNanos = nowNanos + roundIntervalNanos;
+      context.statistics.repairRoundCount++;
+      planRound();
+    }
+    while (pull == null && !remainingPairings.isEmpty()) {
+      Pairing pairing = remainingPairings.remove();
+      Link link = links.getLink(pairing.source().diskId());
+      if (link.isEstablished() && context.isVoting(pairing.replicaSet())) {
+        pull = new Pull(context, pairing.replicaSet(), link);
+        step(pull);
+      }
+    }
+  }
+
+  private void planRound() {
+    for (ReplicaSet set : context.getOwnSets()) {
+      int localIndex = set.findHome(context.getDiskId());
+      for (int homeIndex = 0; homeIndex < Ring.RACK_COUNT; homeIndex++) {
+        if (ReplicaSet.isOldHome(localIndex) && homeIndex != localIndex) {
+          remainingPairings.add(new Pairing(set, set.homes().get(homeIndex)));
+        }
+      }
+    }
+  }
+
+  private void step(Pull current) {
+    if (pull != current) {
+      return;
+    }
+    long waitNanos = resumeNanos - context.scheduler.getNanos();
+    if (waitNanos > 0) {
+      context.scheduler.schedule(waitNanos, () -> step(current));
+    } else if (current.isComplete() || !current.getLink().isEstablished()) {
+      cancelPull();
+    } else {
+      current.step(step -> scheduleStep(current, step));
+    }
+  }
+
+  private void scheduleStep(Pull current, Pull.Step step) {
+    if (!step.hasSucceeded()) {
+      cancelPull();
+      return;
+    }
+    long scanRate =
+        Math.max(MIN_SCANNED_RECORDS_PER_SECOND, context.store.getRecordCount() / FULL_SCAN_SECONDS);
+    long delayNanos =
+        Math.max(
+            step.byteCount() * SECOND_NANOS / BYTES_PER_SECOND,
+            step.scannedRecordCount() * SECOND_NANOS / scanRate);
+    boolean isBusy =
+        context.isSuspected(current.getLink().getDiskId()) || context.isSuspected(context.getDiskId());
+    context.scheduler.schedule(
+        Math.max(MIN_STEP_NANOS, delayNanos) * (isBusy ? BUSY_SLOWDOWN : 1), () -> step(current));
+  }
+
+  private void cancelPull() {
+    if (pull != null) {
+      pull.cancel();
+      pull = null;
+    }
+  }
+}

@@ -1,0 +1,171 @@
+package io.lumen.repair;
+
+import io.lumen.peer.NodeContext;
+import io.lumen.peer.PeerLinks;
+import io.lumen.peer.Safeguard;
+import io.lumen.ring.Member;
+import io.lumen.ring.PartitionRange;
+import io.lumen.ring.ReplicaSet;
+import io.lumen.ring.Ring;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Fetches what a node must hold before it votes as an old home, or reports ready as a new one. It
+ * is never paced or paused.
+ *
+ * <ul>
+ *   <li>After a start, it pulls from both other homes; once one is complete, it skips the other
+ *       after 2 s without progress.
+ *   <li>A new home pulls from two of the three old homes.
+ *   <li>In a recovery, each remaining home pulls from all the others.
+ * </ul>
+ *
+ * <p>No progress is stored: the ring says which copies are due, and after a restart equal digests
+ * make the repetition cheap.
+ */
+public final class CatchUp {
+  private static final long SKIP_SOURCE_NANOS = TimeUnit.SECONDS.toNanos(2);
+
+  /** Sources are used one after another, so that records cross once, unless one stalls. */
+  private static final long NEXT_SOURCE_NANOS = TimeUnit.MILLISECONDS.toNanos(300);
+
+  private static final long RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+
+  private final NodeContext context;
+  private final PeerLinks links;
+  private final Runnable progressListener;
+  private final List<Task> tasks = new ArrayList<>();
+  private int copiedEpoch;
+  private boolean isRetryScheduled;
+
+  public CatchUp(NodeContext context, PeerLinks links, Runnable progressListener) {
+    this.context = context;
+    this.links = links;
+    this.progressListener = progressListener;
+  }
+
+  /** Returns the last joint epoch for which all of this node's copies are durable, or 0. */
+  public int getCopiedEpoch() {
+    return copiedEpoch;
+  }
+
+  public int getPendingPartitionCount() {
+    return tasks.stream()
+        .map(task -> task.replicaSet)
+        .distinct()
+        .flatMap(set -> set.ranges().stream())
+        .mapToInt(PartitionRange::getSize)
+        .sum();
+  }
+
+  /** Plans the work anew. Call it when the ring, the disk ID or the verification has changed. */
+  public void restart() {
+    tasks.forEach(Task::cancel);
+    tasks.clear();
+    Ring ring = context.getRing();
+    if (ring == null || !context.isVerified()) {
+      copiedEpoch = 0;
+      return;
+    }
+    for (ReplicaSet set : context.getOwnSets()) {
+      int homeIndex = set.findHome(context.getDiskId());
+      if (ring.mustCopy(set, homeIndex)) {
+        boolean isRecovery = ring.getKind() == Ring.Kind.RECOVERY;
+        List<Member> sources = findSources(set, isRecovery ? set.homes().size() : Ring.RACK_COUNT);
+        int quorumSize = context.lacks(Safeguard.TWO_COPY_SOURCES) ? 1 : ReplicaSet.QUORUM_SIZE;
+        tasks.add(new Task(set, sources, isRecovery ? sources.size() : quorumSize, true));
+      }
+      if (ReplicaSet.isOldHome(homeIndex) && !context.isCaughtUp(set)) {
+        tasks.add(new Task(set, findSources(set, Ring.RACK_COUNT), 1, false));
+      }
+    }
+    advance();
+  }
+
+  private List<Member> findSources(ReplicaSet set, int homeCount) {
+    return set.homes().subList(0, homeCount).stream()
+        .filter(it -> it.diskId() != context.getDiskId() && it.transition() != Member.Transition.LOST)
+        .toList();
+  }
+
+  /** Continues every task that can; call it when a link has been established. */
+  public void advance() {
+    List.copyOf(tasks).forEach(Task::advance);
+    if (!tasks.isEmpty() && !isRetryScheduled) {
+      isRetryScheduled = true;
+      context.scheduler.schedule(
+          RETRY_NANOS,
+          () -> {
+            isRetryScheduled = false;
+            advance();
+          });
+    }
+  }
+
+  /** The pulls of one replica set. */
+  private final class Task {
+    final ReplicaSet replicaSet;
+    final List<Member> sources;
+    final int requiredCount;
+    final boolean isCopy;
+    final List<Pull> pulls = new ArrayList<>();
+    boolean isPulling = true;
+
+    Task(ReplicaSet replicaSet, List<Member> sources, int requiredCount, boolean isCopy) {
+      this.replicaSet = replicaSet;
+      this.sources = sources;
+      this.requiredCount = requiredCount;
+      this.isCopy = isCopy;
+    }
+
+    void cancel() {
+      isPulling = false;
+      pulls.forEach(Pull::cancel);
+    }
+
+    void advance() {
+      if (!isPulling) {
+        return;
+      }
+      if (isComplete()) {
+        cancel();
+        context.committer.runWhenFlushed(0, this::finish);
+        return;
+      }
+      if (pulls.size() < sources.size() && areAllCompleteOrStalled(NEXT_SOURCE_NANOS)) {
+        pulls.add(new Pull(context, replicaSet, links.getLink(sources.get(pulls.size()).diskId())));
+      }
+      for (Pull pull : pulls) {
+        pull.step(
+            step -> {
+              if (step.hasSucceeded()) {
+                advance();
+              }
+            });
+      }
+    }
+
+    boolean isComplete() {
+      return pulls.stream().filter(Pull::isComplete).count() >= requiredCount
+          && (isCopy || (pulls.size() == sources.size() && areAllCompleteOrStalled(SKIP_SOURCE_NANOS)));
+    }
+
+    boolean areAllCompleteOrStalled(long stallNanos) {
+      return pulls.stream().allMatch(pull -> pull.isComplete() || pull.getStallNanos() > stallNanos);
+    }
+
+    void finish() {
+      // A task that a restart has replaced belongs to another epoch or disk.
+      if (!tasks.remove(this)) {
+        return;
+      }
+      context.markCaughtUp(replicaSet);
+      if (isCopy && tasks.stream().noneMatch(task -> task.isCopy)) {
+        copiedEpoch = context.getEpoch();
+      }
+      progressListener.run();
+    }
+  }
+}

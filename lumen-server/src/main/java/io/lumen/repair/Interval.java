@@ -1,0 +1,22 @@
+package io.lumen.repair;
+
+import io.lumen.protocol.Positions;
+import io.lumen.storage.RecordStore;
+
+/** A node of the hash tree: the positions in {@code [from, to)}, which may be none. */
+record Interval(long from, long to) {
+  static Interval getChild(long from, long to, int childIndex) {
+    return new Interval(
+        Positions.getChildStart(from, to, childIndex),
+        Positions.getChildStart(from, to, childIndex + 1));
+  }
+
+  long computeDigest(RecordStore store) {
+    return from == to ? 0 : store.getDigest(from, to);
+  }
+
+  /** Returns whether the digests of its children need a scan instead of the stored ones. */
+  boolean isWithinPartition() {
+    return Positions.getPartition(from) == Positions.getPartition(to - 1);
+  }
+}

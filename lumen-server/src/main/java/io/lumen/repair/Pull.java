@@ -1,0 +1,208 @@
+package io.lumen.repair;
+
+import io.lumen.network.Link;
+import io.lumen.peer.NodeContext;
+import io.lumen.protocol.ByteSink;
+import io.lumen.protocol.ByteSource;
+import io.lumen.protocol.Frame;
+import io.lumen.protocol.FrameType;
+import io.lumen.protocol.Positions;
+import io.lumen.protocol.ProtocolException;
+import io.lumen.protocol.RecordBatch;
+import io.lumen.protocol.Records;
+import io.lumen.protocol.Status;
+import io.lumen.ring.ReplicaSet;
+import io.lumen.storage.RecordStore;
+import io.lumen.storage.WriteResult;
+import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Brings this node up to date with one source for one replica set, a request at a time. Catch-up,
+ * the copy of a ring change and background repair are all this procedure.
+ *
+ * <p>It descends the hash tree where digests differ, and in small intervals exchanges versions for
+ * records. Each level is compared at a later time than its parent, so differences that were only
+ * writes in flight vanish on the way down.
+ *
+ * <p>Invariant: an interval is dropped only when, at some time after the pull began, this node held
+ * every version that the source held in it, or a higher one.
+ */
+final class Pull {
+  /** The cost of a step, by which the owner paces the next. */
+  record Step(boolean hasSucceeded, long byteCount, long scannedRecordCount) {}
+
+  /** Below this many local records, listing them costs less than comparing further digests. */
+  private static final int LEAF_RECORDS = 12;
+
+  /** The same, in an interval all of whose children differ. */
+  private static final int DENSE_LEAF_RECORDS = 512;
+
+  private static final int MAX_SCANNED_RECORDS = 20_000;
+  private static final int MAX_LISTED_RECORDS = RepairSource.MAX_FETCH_RECORDS / 2;
+  private static final int MAX_LISTED_BYTES = RepairSource.MAX_FETCH_BYTES / 2;
+
+  private final NodeContext context;
+  private final RecordStore store;
+  private final Link link;
+  private final int requiredEpoch;
+  private final ArrayDeque<Interval> intervalsToCompare = new ArrayDeque<>();
+  private final ArrayDeque<Interval> intervalsToFetch = new ArrayDeque<>();
+  private boolean isWaiting;
+  private boolean isCancelled;
+  private long progressNanos;
+
+  Pull(NodeContext context, ReplicaSet replicaSet, Link link) {
+    this.context = context;
+    this.store = context.store;
+    this.link = link;
+    requiredEpoch = replicaSet.changeEpoch();
+    progressNanos = context.scheduler.getNanos();
+    replicaSet
+        .ranges()
+        .forEach(it -> intervalsToCompare.add(new Interval(it.getStartPosition(), it.getEndPosition())));
+  }
+
+  Link getLink() {
+    return link;
+  }
+
+  boolean isComplete() {
+    return !isWaiting && !isCancelled && intervalsToCompare.isEmpty() && intervalsToFetch.isEmpty();
+  }
+
+  long getStallNanos() {
+    return context.scheduler.getNanos() - progressNanos;
+  }
+
+  /** Ignores the reply to the request in flight. The pull never completes. */
+  void cancel() {
+    isCancelled = true;
+  }
+
+  /** Sends the next request if it can, and calls back after its reply. A failed step is redone. */
+  void step(Consumer<Step> callback) {
+    if (isWaiting || isCancelled || isComplete() || !link.isEstablished()) {
+      return;
+    }
+    boolean isFetch = !intervalsToFetch.isEmpty();
+    var request = new ByteSink();
+    List<Interval> intervals = new ArrayList<>();
+    long scannedCount = isFetch ? buildFetch(request, intervals) : buildComparison(request, intervals);
+    isWaiting = true;
+    context.statistics.repairBytesSent += Frame.HEADER_BYTES + request.getSize();
+    int requestBytes = request.getSize();
+    link.send(
+        isFetch ? FrameType.FETCH_RECORDS : FrameType.GET_DIGESTS,
+        requiredEpoch,
+        request.toBuffer(),
+        (unused, reply) -> {
+          if (!isCancelled) {
+            boolean hasSucceeded = handleReply(reply, isFetch, intervals);
+            int replyBytes = reply == null ? 0 : reply.getSize();
+            callback.accept(new Step(hasSucceeded, requestBytes + replyBytes, scannedCount));
+          }
+        });
+  }
+
+  private boolean handleReply(@Nullable Frame reply, boolean isFetch, List<Interval> intervals) {
+    boolean hasSucceeded =
+        reply != null
+            && reply.status() == Status.OK
+            && (!isFetch || store.hasCapacity(reply.body().remaining(), true));
+    if (reply == null || !hasSucceeded) {
+      (isFetch ? intervalsToFetch : intervalsToCompare).addAll(intervals);
+    } else if (isFetch) {
+      applyRecords(new ByteSource(reply.body()), intervals);
+    } else {
+      compareDigests(new ByteSource(reply.body()), intervals);
+    }
+    isWaiting = false;
+    progressNanos = hasSucceeded ? context.scheduler.getNanos() : progressNanos;
+    return hasSucceeded;
+  }
+
+  /** Takes the deepest intervals first, which bounds the queue. */
+  private long buildComparison(ByteSink request, List<Interval> intervals) {
+    long scannedCount = 0;
+    while (!intervalsToCompare.isEmpty()
+        && intervals.size() < RepairSource.MAX_INTERVALS
+        && scannedCount < MAX_SCANNED_RECORDS) {
+      Interval interval = intervalsToCompare.removeLast();
+      intervals.add(interval);
+      request.putLong(interval.from()).putLong(interval.to());
+      if (interval.isWithinPartition()) {
+        scannedCount += store.countRecords(interval.from(), interval.to());
+      }
+    }
+    return scannedCount;
+  }
+
+  private void compareDigests(ByteSource digests, List<Interval> intervals) {
+    List<Interval> differing = new ArrayList<>(Positions.FANOUT);
+    for (Interval interval : intervals) {
+      differing.clear();
+      for (int childIndex = 0; childIndex < Positions.FANOUT; childIndex++) {
+        Interval child = Interval.getChild(interval.from(), interval.to(), childIndex);
+        if (digests.getLong() != child.computeDigest(store)) {
+          differing.add(child);
+        }
+      }
+      int leafRecords = differing.size() == Positions.FANOUT ? DENSE_LEAF_RECORDS : LEAF_RECORDS;
+      for (Interval child : differing) {
+        boolean isLeaf =
+            child.to() - child.from() <= Positions.FANOUT
+                || store.countRecords(child.from(), child.to()) <= leafRecords;
+        (isLeaf ? intervalsToFetch : intervalsToCompare).add(child);
+      }
+    }
+  }
+
+  private long buildFetch(ByteSink request, List<Interval> intervals) {
+    long listedCount = 0;
+    while (!intervalsToFetch.isEmpty()
+        && intervals.size() < RepairSource.MAX_INTERVALS
+        && listedCount < MAX_LISTED_RECORDS) {
+      Interval interval = intervalsToFetch.removeFirst();
+      long from = interval.from();
+      long end = store.limitInterval(from, interval.to(), MAX_LISTED_RECORDS, MAX_LISTED_BYTES);
+      if (end < interval.to()) {
+        intervalsToFetch.addFirst(new Interval(end, interval.to()));
+      }
+      intervals.add(new Interval(from, end));
+      int start = request.putLong(from).putLong(end).putInt(0).getSize();
+      store.visit(from, end, (buffer, offset, commit) -> Records.appendVersion(request, buffer, offset));
+      request.getBuffer().putInt(start - Integer.BYTES, request.getSize() - start);
+      listedCount += store.countRecords(from, end);
+    }
+    return listedCount;
+  }
+
+  private void applyRecords(ByteSource reply, List<Interval> intervals) {
+    int completedCount = reply.getInt();
+    long reachedPosition = reply.getLong();
+    if (completedCount < 0 || completedCount > intervals.size()) {
+      throw new ProtocolException("Invalid fetch reply: completedCount=" + completedCount);
+    }
+    ByteBuffer records = reply.getRemainder();
+    if (records.hasRemaining()) {
+      var batch = new RecordBatch();
+      var results = new WriteResult[RecordBatch.MAX_RECORDS];
+      for (int offset = 0; offset < records.limit(); ) {
+        offset = batch.wrapPrefix(records, offset, records.limit(), 0);
+        store.write(batch, false, results);
+      }
+      context.committer.requestCommit();
+    }
+    for (int index = intervals.size() - 1; index >= completedCount; index--) {
+      Interval interval = intervals.get(index);
+      long from = index == completedCount ? reachedPosition : interval.from();
+      Positions.checkInterval(from, interval.to());
+      intervalsToFetch.addFirst(new Interval(from, interval.to()));
+    }
+  }
+}

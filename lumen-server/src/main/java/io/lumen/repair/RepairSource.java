@@ -1,0 +1,132 @@
+package io.lumen.repair;
+
+import io.lumen.peer.Call;
+import io.lumen.peer.NodeContext;
+import io.lumen.protocol.ByteSink;
+import io.lumen.protocol.ByteSource;
+import io.lumen.protocol.Frame;
+import io.lumen.protocol.Positions;
+import io.lumen.protocol.ProtocolException;
+import io.lumen.protocol.Records;
+import io.lumen.protocol.Status;
+import io.lumen.ring.ReplicaSet;
+import io.lumen.ring.Ring;
+import java.nio.ByteBuffer;
+import org.agrona.collections.Long2LongHashMap;
+
+/**
+ * Answers the requests of a {@link Pull}.
+ *
+ * <p>Invariant: only a verified old home is a source (in a recovery, any verified home). It answers
+ * after the epoch fence, and after flushing, so its ring and all that it reports are durable.
+ */
+public final class RepairSource {
+  static final int MAX_INTERVALS = 256;
+  static final int MAX_FETCH_RECORDS = 8192;
+  static final int MAX_FETCH_BYTES = 1 << 20;
+
+  private static final long NOT_LISTED = -1;
+
+  private final NodeContext context;
+
+  public RepairSource(NodeContext context) {
+    this.context = context;
+  }
+
+  /** The request is pairs of positions; the reply has the digests of each interval's children. */
+  public void handleGetDigests(Call call, Frame frame) {
+    if (frame.body().remaining() > MAX_INTERVALS * 2 * Long.BYTES) {
+      throw new ProtocolException("Too many intervals: limit=" + MAX_INTERVALS);
+    }
+    var reply = new ByteSink();
+    for (var source = new ByteSource(frame.body()); source.hasRemaining(); ) {
+      long from = source.getLong();
+      long to = source.getLong();
+      if (!admit(call, frame, from, to)) {
+        return;
+      }
+      for (int child = 0; child < Positions.FANOUT; child++) {
+        reply.putLong(Interval.getChild(from, to, child).computeDigest(context.store));
+      }
+    }
+    replyWhenFlushed(call, reply);
+  }
+
+  /**
+   * The request has, for each interval, its bounds and the puller's version entries. The reply has
+   * the number of intervals that were completed, the position reached in the next one, and the
+   * records that the puller lacks.
+   */
+  public void handleFetchRecords(Call call, Frame frame) {
+    var reply = new ByteSink().putInt(0).putLong(0);
+    int completedCount = 0;
+    long remainingRecords = MAX_FETCH_RECORDS;
+    var source = new ByteSource(frame.body());
+    while (source.hasRemaining()) {
+      long from = source.getLong();
+      long to = source.getLong();
+      ByteBuffer versions = source.getSlice(source.getInt());
+      if (!admit(call, frame, from, to)) {
+        return;
+      }
+      long end = from;
+      if (remainingRecords > 0 && reply.getSize() < MAX_FETCH_BYTES) {
+        end = context.store.limitInterval(from, to, MAX_FETCH_RECORDS, MAX_FETCH_BYTES);
+        remainingRecords -= context.store.countRecords(from, end);
+        appendMissingRecords(reply, from, end, versions);
+      }
+      if (end < to) {
+        reply.getBuffer().putLong(Integer.BYTES, end);
+        break;
+      }
+      completedCount++;
+    }
+    reply.getBuffer().putInt(0, completedCount);
+    replyWhenFlushed(call, reply);
+  }
+
+  private void appendMissingRecords(ByteSink reply, long from, long to, ByteBuffer versions) {
+    var offsetsByKeyHash = new Long2LongHashMap(NOT_LISTED);
+    for (int offset = 0; offset < versions.limit(); ) {
+      int size = Records.checkRecord(versions, offset, versions.limit(), 0);
+      offsetsByKeyHash.put(Records.hashKey(versions, offset), offset);
+      offset += size;
+    }
+    context.store.visit(
+        from,
+        to,
+        (buffer, offset, commit) -> {
+          int listed = (int) offsetsByKeyHash.get(Records.hashKey(buffer, offset));
+          if (listed == NOT_LISTED
+              || !Records.haveSameKey(buffer, offset, versions, listed)
+              || Records.compareVersions(buffer, offset, versions, listed) > 0) {
+            Records.appendCopy(reply, buffer, offset);
+            context.statistics.repairRecordsSent++;
+          }
+        });
+  }
+
+  /** Returns whether this node is a source for the interval; if not, it has replied. */
+  private boolean admit(Call call, Frame frame, long from, long to) {
+    Status status = context.checkFence(frame, from, to);
+    Ring ring = context.getRing();
+    if (status == Status.OK && ring != null) {
+      int homeIndex = ring.getReplicaSet(Positions.getPartition(from)).findHome(context.getDiskId());
+      boolean isSource = ReplicaSet.isOldHome(homeIndex) || ring.getKind() == Ring.Kind.RECOVERY;
+      if (!context.isVerified() || !isSource) {
+        status = Status.NOT_VOTING;
+      } else if (context.committer.isSaturated()) {
+        status = Status.OVERLOADED;
+      }
+    }
+    if (status != Status.OK) {
+      call.reply(status);
+    }
+    return status == Status.OK;
+  }
+
+  private void replyWhenFlushed(Call call, ByteSink reply) {
+    context.statistics.repairBytesSent += Frame.HEADER_BYTES + reply.getSize();
+    context.committer.runWhenFlushed(reply.getSize(), () -> call.reply(reply.toBuffer()));
+  }
+}

@@ -1,0 +1,132 @@
+package io.lumen.replication;
+
+import io.lumen.protocol.ByteSink;
+import io.lumen.protocol.ByteSource;
+import io.lumen.protocol.Frame;
+import io.lumen.protocol.ProtocolException;
+import io.lumen.protocol.RecordBatch;
+import io.lumen.protocol.Records;
+import io.lumen.storage.RecordStore;
+import java.nio.ByteBuffer;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The coordinator's records for the keys of one read, and the differences that other homes report.
+ * Instances are reused.
+ *
+ * <p>A difference is an int16 index and a flag; if the flag is set, the home's version is newer and
+ * its record follows.
+ */
+final class ReadSnapshot {
+  /** The limit on the values of one read; a record more than this still fits in a frame. */
+  static final int MAX_BYTES = Frame.MAX_BODY_BYTES / 4;
+
+  private final ByteSink records = new ByteSink(1024);
+  private final ByteSink versions = new ByteSink(256);
+
+  /** By key index: the newest record that a voter reported, or an empty buffer for an older one. */
+  private final TreeMap<Integer, ByteBuffer> differences = new TreeMap<>();
+
+  private int count;
+  private int chargedBytes;
+  private long requiredCommit;
+
+  void load(RecordStore store, RecordBatch keys) {
+    records.clear();
+    versions.clear();
+    differences.clear();
+    count = keys.getCount();
+    requiredCommit = 0;
+    store.lookUp(
+        keys,
+        (index, buffer, offset, commit) -> {
+          if (isTooLarge()) {
+            return;
+          }
+          int start = records.getSize();
+          if (buffer == null) {
+            Records.appendAbsent(records, keys.getBuffer(), keys.getOffset(index));
+          } else {
+            Records.appendCopy(records, buffer, offset);
+            requiredCommit = Math.max(requiredCommit, commit);
+          }
+          Records.appendVersion(versions, records.getBuffer(), start);
+        });
+    chargedBytes = records.getBuffer().capacity() + versions.getBuffer().capacity();
+  }
+
+  int getCount() {
+    return count;
+  }
+
+  /** Returns the memory that the snapshot held when it was loaded. */
+  int getChargedBytes() {
+    return chargedBytes;
+  }
+
+  boolean isTooLarge() {
+    return records.getSize() > MAX_BYTES;
+  }
+
+  /** Returns the commit that makes every local version in the snapshot durable. */
+  long getRequiredCommit() {
+    return requiredCommit;
+  }
+
+  ByteBuffer getRecords() {
+    return records.toBuffer();
+  }
+
+  ByteBuffer getVersions() {
+    return versions.toBuffer();
+  }
+
+  void mergeDifferences(ByteBuffer reply) {
+    if (!reply.hasRemaining()) {
+      return;
+    }
+    for (var source = new ByteSource(reply); source.hasRemaining(); ) {
+      int index = source.getUnsignedShort();
+      if (index >= count) {
+        throw new ProtocolException("Invalid difference: index=%d, keyCount=%d".formatted(index, count));
+      }
+      ByteBuffer known = differences.getOrDefault(index, Frame.EMPTY_BODY);
+      if (source.getBoolean()) {
+        ByteBuffer record = source.getRecord();
+        if (!known.hasRemaining() || Records.compareVersions(record, 0, known, 0) > 0) {
+          known = new ByteSink(record.remaining()).put(record).toBuffer();
+        }
+      }
+      differences.put(index, known);
+    }
+  }
+
+  /**
+   * Replaces each record by the newest version that any voter holds, and returns those on which the
+   * voters disagreed, or null if there are none.
+   */
+  @Nullable ByteBuffer resolveDifferences() {
+    if (differences.isEmpty()) {
+      return null;
+    }
+    var writeBack = new ByteSink();
+    // The version entries are no longer needed, so their buffer holds the local records meanwhile.
+    ByteBuffer local = versions.clear().put(records.toBuffer()).getBuffer();
+    records.clear();
+    for (int index = 0, offset = 0; index < count && !isTooLarge(); index++) {
+      ByteBuffer difference = differences.get(index);
+      int start = records.getSize();
+      if (difference != null && difference.hasRemaining()) {
+        records.put(difference);
+      } else {
+        Records.appendCopy(records, local, offset);
+      }
+      if (difference != null) {
+        Records.appendCopy(writeBack, records.getBuffer(), start);
+      }
+      offset += Records.getSize(local, offset);
+    }
+    return writeBack.toBuffer();
+  }
+}

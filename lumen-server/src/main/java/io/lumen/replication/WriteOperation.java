@@ -1,0 +1,153 @@
+package io.lumen.replication;
+
+import io.lumen.network.Link;
+import io.lumen.peer.NodeContext;
+import io.lumen.protocol.ByteSink;
+import io.lumen.protocol.ByteSource;
+import io.lumen.protocol.Frame;
+import io.lumen.protocol.FrameType;
+import io.lumen.protocol.Outcome;
+import io.lumen.protocol.ProtocolException;
+import io.lumen.protocol.RecordBatch;
+import io.lumen.protocol.Records;
+import io.lumen.protocol.Status;
+import io.lumen.storage.WriteResult;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Makes one batch durable on a quorum: applies it locally, sends it to every other home, and counts
+ * the homes that report this version or a higher one as durable. It keeps no copy of the records;
+ * the router retries after a failure.
+ */
+final class WriteOperation extends Operation {
+  /** Receives the end of a write. */
+  interface Callback {
+    /** {@code outcomes} is null if the status is not OK, or if every record was saved. */
+    void onWritten(Status status, Outcome @Nullable [] outcomes);
+  }
+
+  private static final WriteResult[] RESULTS = WriteResult.values();
+
+  private final Callback callback;
+  private final int recordCount;
+  private Outcome @Nullable [] outcomes;
+
+  /** The index in the batch of each record that was sent on; null if all were. */
+  private int @Nullable [] sentIndexes;
+
+  WriteOperation(NodeContext context, HomeGroup group, int recordCount, Callback callback) {
+    super(context, group);
+    this.recordCount = recordCount;
+    this.callback = callback;
+  }
+
+  /** {@code body} holds the records that {@code batch} indexes; {@code results} is scratch space. */
+  void start(
+      RecordBatch batch,
+      ByteBuffer body,
+      boolean refuseConflicts,
+      WriteResult[] results,
+      long maxQueuedBytes) {
+    ByteBuffer sentBody = body;
+    if (context.store.write(batch, refuseConflicts, results) > 0) {
+      for (int index = 0; index < recordCount; index++) {
+        mergeResult(index, results[index]);
+      }
+      if (refuseConflicts && Arrays.asList(results).subList(0, recordCount).contains(WriteResult.CONFLICT)) {
+        sentBody = dropConflicts(batch, results);
+      }
+    }
+    if (!sentBody.hasRemaining()) {
+      onQuorum();
+      return;
+    }
+    for (int homeIndex = 0; homeIndex < group.getHomeCount(); homeIndex++) {
+      if (homeIndex != group.localIndex) {
+        replicate(homeIndex, sentBody, maxQueuedBytes);
+      }
+    }
+    // A duplicate or superseded record waits too: the version that is stored may not be durable.
+    context.committer.runWhenFlushed(0, () -> addVote(group.localIndex));
+  }
+
+  private ByteBuffer dropConflicts(RecordBatch batch, WriteResult[] results) {
+    int[] indexes =
+        IntStream.range(0, recordCount).filter(it -> results[it] != WriteResult.CONFLICT).toArray();
+    sentIndexes = indexes;
+    var sink = new ByteSink(batch.getByteCount());
+    for (int index : indexes) {
+      Records.appendCopy(sink, batch.getBuffer(), batch.getOffset(index));
+    }
+    return sink.toBuffer();
+  }
+
+  private void replicate(int homeIndex, ByteBuffer body, long maxQueuedBytes) {
+    Link link = group.getLink(homeIndex);
+    if (link.isEstablished() && link.getQueuedBytes() <= maxQueuedBytes) {
+      link.send(FrameType.REPLICATE, group.replicaSet.changeEpoch(), body, this);
+      context.statistics.replicationBytesSent += Frame.HEADER_BYTES + body.remaining();
+    } else {
+      context.statistics.droppedReplicaWriteCount += recordCount;
+      excludeHome(homeIndex);
+    }
+  }
+
+  @Override
+  public void onReply(Link link, @Nullable Frame reply) {
+    int homeIndex = findHome(link);
+    group.observe(homeIndex, reply);
+    if (reply != null && reply.status() == Status.OK) {
+      if (reply.body().hasRemaining() && !isDone()) {
+        mergeResults(new ByteSource(reply.body()));
+      }
+      addVote(homeIndex);
+      return;
+    }
+    // A home that is catching up has stored the records, although it does not vote.
+    if (reply == null || reply.status() != Status.NOT_VOTING) {
+      context.statistics.droppedReplicaWriteCount += recordCount;
+    }
+    excludeHome(homeIndex);
+  }
+
+  /** Reads an acknowledgement's exceptions: pairs of an int16 index and a result byte. */
+  private void mergeResults(ByteSource exceptions) {
+    int sentCount = sentIndexes == null ? recordCount : sentIndexes.length;
+    while (exceptions.hasRemaining()) {
+      int index = exceptions.getUnsignedShort();
+      if (index >= sentCount) {
+        throw new ProtocolException(
+            "Invalid acknowledgement: index=%d, recordCount=%d".formatted(index, sentCount));
+      }
+      mergeResult(sentIndexes == null ? index : sentIndexes[index], exceptions.getEnum(RESULTS));
+    }
+  }
+
+  /** A higher sequence at any voter takes precedence over a conflict at another. */
+  private void mergeResult(int index, WriteResult result) {
+    if (result != WriteResult.SUPERSEDED && result != WriteResult.CONFLICT) {
+      return;
+    }
+    if (outcomes == null) {
+      outcomes = new Outcome[recordCount];
+      Arrays.fill(outcomes, Outcome.SAVED);
+    }
+    if (outcomes[index] != Outcome.SUPERSEDED) {
+      outcomes[index] = result == WriteResult.SUPERSEDED ? Outcome.SUPERSEDED : Outcome.CONFLICT;
+    }
+  }
+
+  @Override
+  void onQuorum() {
+    markDone();
+    callback.onWritten(Status.OK, outcomes);
+  }
+
+  @Override
+  void onFailure(Status status) {
+    callback.onWritten(status, null);
+  }
+}

@@ -1,0 +1,127 @@
+package io.lumen.topology;
+
+import io.lumen.peer.NodeContext;
+import io.lumen.peer.PeerLinks;
+import io.lumen.protocol.ByteSink;
+import io.lumen.protocol.ByteSource;
+import io.lumen.protocol.Frame;
+import io.lumen.protocol.FrameType;
+import io.lumen.protocol.Status;
+import io.lumen.ring.Member;
+import io.lumen.ring.Ring;
+import io.lumen.ring.RingCodec;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The proposer of single-decree Paxos for the epoch after this node's ring. It makes one attempt
+ * for each call; the ring that is chosen may be another proposer's.
+ */
+final class Proposer {
+  private static final long MIN_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
+  private static final long TIMEOUT_NANOS_PER_ACCEPTOR = TimeUnit.MILLISECONDS.toNanos(10);
+  private static final long MAX_BACKOFF_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+
+  private final NodeContext context;
+  private final PeerLinks links;
+  private final RingKeeper keeper;
+  private final RandomGenerator random;
+  private @Nullable Phase phase;
+  private long highestBallot;
+  private long busyUntilNanos;
+
+  Proposer(NodeContext context, PeerLinks links, RingKeeper keeper, RandomGenerator random) {
+    this.context = context;
+    this.links = links;
+    this.keeper = keeper;
+    this.random = random;
+    busyUntilNanos = context.scheduler.getNanos();
+  }
+
+  /** Returns whether an attempt is in progress, or the backoff after a failed one. */
+  boolean isBusy() {
+    return context.scheduler.getNanos() - busyUntilNanos < 0;
+  }
+
+  void onRingChanged() {
+    phase = null;
+    busyUntilNanos = context.scheduler.getNanos();
+  }
+
+  void propose(Ring current, Ring next) {
+    List<Member> acceptors = current.getAcceptors();
+    busyUntilNanos =
+        context.scheduler.getNanos() + MIN_TIMEOUT_NANOS + acceptors.size() * TIMEOUT_NANOS_PER_ACCEPTOR;
+    new Phase(FrameType.PREPARE, acceptors, next.getEpoch(), ++highestBallot, RingCodec.encode(next))
+        .start();
+  }
+
+  /** One round of requests to all acceptors, each of which answers at most once. */
+  private final class Phase {
+    final FrameType type;
+    final List<Member> acceptors;
+    final int epoch;
+    final long ballot;
+    byte[] ring;
+    long ringBallot;
+    int grantCount;
+    int failureCount;
+
+    Phase(FrameType type, List<Member> acceptors, int epoch, long ballot, byte[] ring) {
+      this.type = type;
+      this.acceptors = acceptors;
+      this.epoch = epoch;
+      this.ballot = ballot;
+      this.ring = ring;
+    }
+
+    void start() {
+      phase = this;
+      var request = new ByteSink().putInt(epoch).putLong(ballot);
+      ByteBuffer body = (type == FrameType.ACCEPT ? request.putBytes(ring) : request).toBuffer();
+      for (Member acceptor : acceptors) {
+        links.call(acceptor.diskId(), type, body, (link, reply) -> handleReply(reply));
+      }
+    }
+
+    void handleReply(@Nullable Frame reply) {
+      if (phase != this) {
+        return;
+      }
+      int majority = acceptors.size() / 2 + 1;
+      if (reply != null && reply.status() == Status.OK && mergeState(new ByteSource(reply.body()))) {
+        if (++grantCount == majority) {
+          succeed();
+        }
+      } else if (++failureCount > acceptors.size() - majority || (reply != null && highestBallot > ballot)) {
+        phase = null;
+        busyUntilNanos = context.scheduler.getNanos() + random.nextLong(MAX_BACKOFF_NANOS);
+      }
+    }
+
+    /** Returns whether the request was granted. */
+    boolean mergeState(ByteSource source) {
+      boolean isGranted = source.getBoolean();
+      AcceptorState state = AcceptorState.decode(source);
+      // A refusal of this very ballot means that a competitor holds it.
+      highestBallot = Math.max(highestBallot, state.promisedBallot() + (isGranted ? 0 : 1));
+      if (state.acceptedBallot() > ringBallot) {
+        ringBallot = state.acceptedBallot();
+        ring = state.acceptedRing();
+      }
+      return isGranted;
+    }
+
+    void succeed() {
+      phase = null;
+      if (type == FrameType.PREPARE) {
+        new Phase(FrameType.ACCEPT, acceptors, epoch, ballot, ring).start();
+      } else {
+        keeper.announce(RingCodec.decode(new ByteSource(ring)));
+      }
+    }
+  }
+}

@@ -1,0 +1,167 @@
+package io.lumen.topology;
+
+import io.lumen.client.Topology;
+import io.lumen.network.Address;
+import io.lumen.network.Link;
+import io.lumen.network.LinkOwner;
+import io.lumen.network.Network;
+import io.lumen.peer.Call;
+import io.lumen.peer.NodeContext;
+import io.lumen.peer.PeerLinks;
+import io.lumen.protocol.ByteSource;
+import io.lumen.protocol.Frame;
+import io.lumen.protocol.FrameType;
+import io.lumen.protocol.Hello;
+import io.lumen.protocol.Status;
+import io.lumen.ring.Member;
+import io.lumen.ring.PartitionRange;
+import io.lumen.ring.ReplicaSet;
+import io.lumen.ring.Ring;
+import io.lumen.ring.RingCodec;
+import java.nio.ByteBuffer;
+import java.util.LinkedHashSet;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Learns, stores and spreads chosen rings.
+ *
+ * <p>Invariant: a ring takes effect at once, and is written to the log in the same step, so
+ * anything that waits for a flush afterwards also waits for the ring.
+ */
+public final class RingKeeper {
+  private static final Logger LOG = LoggerFactory.getLogger(RingKeeper.class);
+  private static final String METADATA_KEY = "ring";
+  private static final long FETCH_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+  private static final long FETCH_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(5);
+
+  private final NodeContext context;
+  private final Network network;
+  private final PeerLinks links;
+  private final Consumer<Ring> listener;
+  private long nextFetchNanos;
+
+  public RingKeeper(NodeContext context, Network network, PeerLinks links, Consumer<Ring> listener) {
+    this.context = context;
+    this.network = network;
+    this.links = links;
+    this.listener = listener;
+    nextFetchNanos = context.scheduler.getNanos();
+  }
+
+  /** Puts the stored ring, if there is one, into effect. */
+  public void load() {
+    byte[] stored = context.store.getMetadata(METADATA_KEY);
+    if (stored != null) {
+      apply(RingCodec.decode(new ByteSource(stored)));
+    }
+  }
+
+  /** Adopts a chosen ring if it is of this cluster and newer. */
+  public void adopt(Ring ring) {
+    Ring current = context.getRing();
+    if (current == null
+        || (ring.getClusterId() == current.getClusterId() && ring.getEpoch() > current.getEpoch())) {
+      context.store.putMetadata(METADATA_KEY, RingCodec.encode(ring));
+      context.committer.requestCommit();
+      apply(ring);
+    }
+  }
+
+  private void apply(Ring ring) {
+    LOG.info(
+        "Ring epoch {} is {}: memberCount={}, changes={}",
+        ring.getEpoch(),
+        ring.getKind(),
+        ring.getMembers().size(),
+        ring.getMembers().stream()
+            .filter(member -> member.transition() != Member.Transition.NONE)
+            .map(member -> member.name() + " " + member.transition())
+            .toList());
+    context.setRing(ring);
+    listener.accept(ring);
+    dropForeignPartitions(ring);
+  }
+
+  /** A node outside the ring keeps its records: a recovery may need them. */
+  private void dropForeignPartitions(Ring ring) {
+    if (!ring.isStable() || context.findSelf() == null) {
+      return;
+    }
+    for (ReplicaSet set : ring.getReplicaSets()) {
+      if (set.findHome(context.getDiskId()) < 0) {
+        for (PartitionRange range : set.ranges()) {
+          for (int partition = range.first(); partition <= range.last(); partition++) {
+            context.store.dropPartition(partition);
+          }
+        }
+      }
+    }
+  }
+
+  /** Adopts a ring that this node has just seen chosen, and sends it to the members. */
+  void announce(Ring ring) {
+    Set<Long> recipients = new LinkedHashSet<>();
+    ring.getMembers().forEach(member -> recipients.add(member.diskId()));
+    Ring previous = context.getRing();
+    if (previous != null) {
+      previous.getMembers().forEach(member -> recipients.add(member.diskId()));
+    }
+    recipients.remove(context.getDiskId());
+    ByteBuffer body = ByteBuffer.wrap(RingCodec.encode(ring));
+    adopt(ring);
+    // A lost announcement does no harm: gossip carries the epoch, and the node then fetches it.
+    recipients.forEach(diskId -> links.call(diskId, FrameType.ANNOUNCE_RING, body, (link, reply) -> {}));
+  }
+
+  public void handleAnnouncement(Call call, Frame frame) {
+    adopt(RingCodec.decode(new ByteSource(frame.body())));
+    call.reply(Status.OK);
+  }
+
+  public void handleGetTopology(Call call, Frame frame) {
+    Ring ring = context.getRing();
+    if (ring == null) {
+      call.refuse("the node has no ring yet; a new cluster needs 'lumen init'");
+    } else {
+      call.reply(Topology.encode(ring, context, frame.epoch()));
+    }
+  }
+
+  /** Fetches the ring from a node that has a newer one, unless a fetch has just begun. */
+  public void fetch(Address address) {
+    long nowNanos = context.scheduler.getNanos();
+    if (nowNanos - nextFetchNanos < 0) {
+      return;
+    }
+    nextFetchNanos = nowNanos + FETCH_INTERVAL_NANOS;
+    Ring known = context.getRing();
+    var owner =
+        new LinkOwner() {
+          @Override
+          public Hello getHello() {
+            return Hello.forClient(known == null ? 0 : known.getClusterId());
+          }
+
+          @Override
+          public int getEpoch() {
+            return known == null ? 0 : known.getEpoch();
+          }
+        };
+    new Link(context.scheduler, network, owner, Link.ANY_DISK)
+        .callOnce(
+            address,
+            FrameType.GET_TOPOLOGY,
+            Frame.EMPTY_BODY,
+            FETCH_TIMEOUT_NANOS,
+            (link, reply) -> {
+              if (reply != null && reply.status() == Status.OK) {
+                nextFetchNanos = context.scheduler.getNanos();
+                adopt(Topology.decode(reply.body(), known).ring());
+              }
+            });
+  }
+}
