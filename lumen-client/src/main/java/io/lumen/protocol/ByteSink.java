@@ -92,7 +92,8 @@ public final class ByteSink {
     return putBytes(text.getBytes(UTF_8));
   }
 
-  private int reserve(int length) {
+  /** Appends {@code length} bytes that the caller fills in, and returns their offset. */
+  public int reserve(int length) {
     int offset = size;
     size = Math.addExact(offset, length);
     if (size > buffer.capacity()) {

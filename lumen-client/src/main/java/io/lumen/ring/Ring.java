@@ -130,6 +130,18 @@ public final class Ring {
     return formerMembers;
   }
 
+  /** Returns whether an operator took this disk out for good. */
+  public boolean wasRemoved(long diskId) {
+    return formerMembers.stream()
+        .anyMatch(it -> it.diskId() == diskId && it.transition() == Member.Transition.REMOVING);
+  }
+
+  /** Returns whether the node of this name was evicted, and has neither rejoined nor been removed. */
+  public boolean isEvicted(String name) {
+    return formerMembers.stream()
+        .anyMatch(it -> it.name().equals(name) && it.transition() == Member.Transition.EVICTING);
+  }
+
   public @Nullable Member findMember(long diskId) {
     return membersByDiskId.get(diskId);
   }

@@ -74,9 +74,13 @@ public final class NodeContext implements Directory {
   }
 
   public Hello getHello(boolean isReceiverRolledBack) {
-    long clusterId = ring == null ? 0 : ring.getClusterId();
     return new Hello(
-        clusterId, getDiskId(), runId, store.getRecoveredCommit(), isReceiverRolledBack);
+        getClusterId(), getDiskId(), runId, store.getRecoveredCommit(), isReceiverRolledBack);
+  }
+
+  /** Returns the cluster ID, or 0 before there is a ring. */
+  public long getClusterId() {
+    return ring == null ? 0 : ring.getClusterId();
   }
 
   @Override

@@ -116,7 +116,7 @@ public final class Coordinator {
       return false;
     }
     return isWrite
-        ? context.store.hasCapacity(batch.getByteCount(), true) && group.hasWriteCapacity(maxQueuedBytes)
+        ? context.store.hasCapacity(batch, true) && group.hasWriteCapacity(maxQueuedBytes)
         : snapshotBytes < maxQueuedBytes;
   }
 

@@ -47,7 +47,7 @@ public final class Replica {
       return;
     }
     boolean isVoting = context.isVoting(context.getReplicaSet(batch.getPartition(0)));
-    if (!hasCapacity(batch.getByteCount(), false)) {
+    if (!context.store.hasCapacity(batch, false) || context.committer.isSaturated()) {
       call.reply(isVoting ? Status.OVERLOADED : Status.UNAVAILABLE);
       return;
     }
@@ -60,10 +60,6 @@ public final class Replica {
       call.reply(Status.NOT_VOTING);
     }
     context.committer.requestCommit();
-  }
-
-  private boolean hasCapacity(int byteCount, boolean isClientWrite) {
-    return context.store.hasCapacity(byteCount, isClientWrite) && !context.committer.isSaturated();
   }
 
   @SuppressWarnings("EnumOrdinal") // Ordinals are the wire codes.
@@ -125,7 +121,8 @@ public final class Replica {
     }
     Status fenceStatus = context.checkFence(frame.epoch(), frame.requiredEpoch(), partition);
     Status status = checkVoting(fenceStatus, partition);
-    call.reply(status == Status.OK && !hasCapacity(Records.MAX_BYTES, true) ? Status.OVERLOADED : status);
+    boolean isFull = !context.store.hasCapacity(0, true) || context.committer.isSaturated();
+    call.reply(status == Status.OK && isFull ? Status.OVERLOADED : status);
   }
 
   /** Lists the keys at the start of an interval. A scan then reads them, so they need no fsync. */
