@@ -1,0 +1,278 @@
+package io.lumen.http;
+
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.lumen.network.Scheduler;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.socket.ChannelInputShutdownEvent;
+import io.netty.channel.socket.DuplexChannel;
+import io.netty.handler.codec.TooLongFrameException;
+import io.netty.handler.codec.http.DefaultFullHttpResponse;
+import io.netty.handler.codec.http.FullHttpResponse;
+import io.netty.handler.codec.http.HttpContent;
+import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.codec.http.HttpObject;
+import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import io.netty.handler.codec.http.HttpUtil;
+import io.netty.handler.codec.http.HttpVersion;
+import io.netty.handler.codec.http.LastHttpContent;
+import io.netty.handler.codec.http.QueryStringDecoder;
+import io.netty.util.ReferenceCountUtil;
+import java.util.ArrayDeque;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One HTTP/1.1 connection. It serves one request at a time, so pipelined requests take effect and
+ * are answered in order, and a client that does not read holds one response at most.
+ *
+ * <p>Invariant: every state has a deadline, and the socket is not read while input is queued.
+ */
+@SuppressWarnings("FutureReturnValueIgnored") // A failed write or close ends in channelInactive.
+final class HttpConnection extends ChannelInboundHandlerAdapter {
+  private static final long CHECK_INTERVAL_NANOS = SECONDS.toNanos(1);
+
+  /** A body extends its deadline by one second for every 256 KiB. */
+  private static final long NANOS_PER_BODY_BYTE = SECONDS.toNanos(1) / (256 << 10);
+
+  private enum State {
+    IDLE(60),
+    RECEIVING(10),
+    /** From the call of the handler until the kernel has accepted the response. */
+    RESPONDING(20),
+    /** Input is discarded after a refusal; an immediate close could reset the response away. */
+    DRAINING(2);
+
+    final long timeoutNanos;
+
+    State(int timeoutSeconds) {
+      timeoutNanos = SECONDS.toNanos(timeoutSeconds);
+    }
+  }
+
+  /** The request that is being received or answered; {@code body} is on the heap. */
+  private record Exchange(HttpRequest head, String path, Route route, ByteBuf body) {}
+
+  private final Channel channel;
+  private final Scheduler scheduler;
+  private final BiFunction<HttpRequest, String, Route> routeSelector;
+  private final MemoryBudget.Account account;
+  private final Queue<Object> queuedInput = new ArrayDeque<>();
+  private @Nullable Exchange exchange;
+  private State state = State.RECEIVING;
+  private long deadlineNanos;
+  private boolean isInputClosed;
+  private boolean isProcessing;
+
+  /** {@code routeSelector} takes a request and its path, and throws to refuse it. */
+  HttpConnection(
+      Channel channel,
+      Scheduler scheduler,
+      BiFunction<HttpRequest, String, Route> routeSelector,
+      MemoryBudget.Account account) {
+    this.channel = channel;
+    this.scheduler = scheduler;
+    this.routeSelector = routeSelector;
+    this.account = account;
+    enterState(State.IDLE);
+    scheduler.schedule(CHECK_INTERVAL_NANOS, this::checkDeadline);
+  }
+
+  /** Returns the handler to put before the decoder: a request's first byte starts its timeout. */
+  ChannelInboundHandlerAdapter createInputObserver() {
+    return new ChannelInboundHandlerAdapter() {
+      @Override
+      public void channelRead(ChannelHandlerContext context, Object bytes) {
+        if (state == State.IDLE) {
+          enterState(State.RECEIVING);
+        }
+        context.fireChannelRead(bytes);
+      }
+    };
+  }
+
+  @Override
+  public void channelRead(ChannelHandlerContext context, Object message) {
+    queuedInput.add(message);
+    processInput();
+  }
+
+  @Override
+  public void userEventTriggered(ChannelHandlerContext context, Object event) {
+    if (event instanceof ChannelInputShutdownEvent) {
+      isInputClosed = true;
+      processInput();
+    }
+  }
+
+  private void processInput() {
+    if (isProcessing) {
+      return;
+    }
+    isProcessing = true;
+    while (state != State.RESPONDING && !queuedInput.isEmpty()) {
+      Object message = queuedInput.remove();
+      try {
+        if (state != State.DRAINING) {
+          receiveMessage((HttpObject) message);
+        }
+      } catch (RuntimeException e) {
+        refuseRequest(Response.forFailure(e));
+      } finally {
+        ReferenceCountUtil.release(message);
+      }
+    }
+    isProcessing = false;
+    channel.config().setAutoRead(queuedInput.isEmpty());
+    if (isInputClosed && state != State.RESPONDING) {
+      channel.close();
+    }
+  }
+
+  private void receiveMessage(HttpObject message) {
+    if (message.decoderResult().isFailure()) {
+      // The decoder's own message can quote a header, and so a token.
+      throw message.decoderResult().cause() instanceof TooLongFrameException tooLong
+          ? new HttpException(
+              HttpResponseStatus.REQUEST_HEADER_FIELDS_TOO_LARGE,
+              String.valueOf(tooLong.getMessage()))
+          : new HttpException(HttpResponseStatus.BAD_REQUEST, "malformed HTTP request");
+    }
+    if (message instanceof HttpRequest head) {
+      receiveHead(head);
+    }
+    if (message instanceof HttpContent content && exchange != null) {
+      receiveContent(exchange, content);
+    }
+  }
+
+  private void receiveHead(HttpRequest head) {
+    enterState(State.RECEIVING);
+    String path = new QueryStringDecoder(head.uri()).rawPath();
+    long bodyBytes = HttpUtil.getContentLength(head, 0L);
+    Route route;
+    try {
+      route = routeSelector.apply(head, path);
+    } catch (HttpException e) {
+      if (bodyBytes > 0 || HttpUtil.isTransferEncodingChunked(head)) {
+        throw e;
+      }
+      enterState(State.RESPONDING);
+      sendResponse(head, e.getResponse());
+      return;
+    }
+    checkBodySize(route, bodyBytes);
+    exchange = new Exchange(head, path, route, Unpooled.buffer(0));
+    if (HttpUtil.is100ContinueExpected(head)) {
+      channel.writeAndFlush(
+          new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.CONTINUE));
+    }
+  }
+
+  private void receiveContent(Exchange current, HttpContent content) {
+    ByteBuf body = current.body();
+    int byteCount = content.content().readableBytes();
+    checkBodySize(current.route(), (long) body.readableBytes() + byteCount);
+    account.reserve(byteCount);
+    body.writeBytes(content.content());
+    deadlineNanos += byteCount * NANOS_PER_BODY_BYTE;
+    if (content instanceof LastHttpContent) {
+      HttpRequest head = current.head();
+      var request = new Route.Request(head, current.path(), ByteBufUtil.getBytes(body), account);
+      exchange = null;
+      enterState(State.RESPONDING);
+      CompletableFuture.completedFuture(request)
+          .thenCompose(current.route().handler())
+          .exceptionally(Response::forFailure)
+          .thenAcceptAsync(response -> sendResponse(head, response), channel.eventLoop());
+    }
+  }
+
+  private static void checkBodySize(Route route, long byteCount) {
+    if (byteCount > route.maxBodyBytes()) {
+      throw new HttpException(
+          HttpResponseStatus.REQUEST_ENTITY_TOO_LARGE,
+          "body must be at most %d bytes, but is %d bytes or more"
+              .formatted(route.maxBodyBytes(), byteCount));
+    }
+  }
+
+  private void sendResponse(HttpRequest head, Response response) {
+    FullHttpResponse message = response.getMessage();
+    boolean isKeepAlive = HttpUtil.isKeepAlive(head);
+    HttpUtil.setKeepAlive(message.headers(), head.protocolVersion(), isKeepAlive);
+    if (head.method().equals(HttpMethod.HEAD)) {
+      message.content().clear();
+    }
+    deadlineNanos += message.content().readableBytes() * NANOS_PER_BODY_BYTE;
+    channel
+        .writeAndFlush(message)
+        .addListener(
+            written -> {
+              account.releaseAll();
+              if (isKeepAlive && written.isSuccess()) {
+                enterState(State.IDLE);
+                processInput();
+              } else {
+                channel.close();
+              }
+            });
+  }
+
+  /** Answers a request that was not read to its end, after which no other can follow. */
+  private void refuseRequest(Response response) {
+    exchange = null;
+    account.releaseAll();
+    enterState(State.DRAINING);
+    HttpUtil.setKeepAlive(response.getMessage(), false);
+    channel
+        .writeAndFlush(response.getMessage())
+        .addListener(written -> ((DuplexChannel) channel).shutdownOutput());
+  }
+
+  private void enterState(State next) {
+    state = next;
+    deadlineNanos = scheduler.getNanos() + next.timeoutNanos;
+  }
+
+  private void checkDeadline() {
+    if (!channel.isOpen()) {
+      return;
+    }
+    scheduler.schedule(CHECK_INTERVAL_NANOS, this::checkDeadline);
+    if (scheduler.getNanos() - deadlineNanos < 0) {
+      return;
+    }
+    if (state == State.RECEIVING) {
+      String message =
+          "request must arrive within %d s".formatted(NANOSECONDS.toSeconds(state.timeoutNanos));
+      refuseRequest(Response.createError(HttpResponseStatus.REQUEST_TIMEOUT, message));
+    } else {
+      channel.close();
+    }
+  }
+
+  @Override
+  public void channelInactive(ChannelHandlerContext context) {
+    if (state != State.RESPONDING) {
+      account.releaseAll();
+    }
+    exchange = null;
+    queuedInput.forEach(ReferenceCountUtil::release);
+    queuedInput.clear();
+  }
+
+  @Override
+  public void exceptionCaught(ChannelHandlerContext context, Throwable failure) {
+    channel.close();
+  }
+}

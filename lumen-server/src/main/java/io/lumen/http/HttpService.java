@@ -1,0 +1,102 @@
+package io.lumen.http;
+
+import io.lumen.client.Router;
+import io.lumen.network.Scheduler;
+import io.lumen.status.StatusSource;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelOption;
+import io.netty.handler.codec.http.HttpDecoderConfig;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.HttpRequestDecoder;
+import io.netty.handler.codec.http.HttpResponseEncoder;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Executor;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A node's HTTP port; docs/http.md describes it. It runs on the node's event loop, apart from one
+ * worker thread that exists only while there are metrics to format or large JSON bodies to convert.
+ */
+public final class HttpService {
+  private static final int MAX_CHUNK_BYTES = 64 << 10;
+
+  /** A body is on the heap about four times: as received, as an array, as records, in batches. */
+  private static final int HEAP_BYTES_PER_BUDGET_BYTE = 8;
+
+  private final Router router;
+  private final StatusSource node;
+  private final Scheduler scheduler;
+  private final RequestGuard guard = new RequestGuard();
+  private final MemoryBudget budget =
+      new MemoryBudget(Runtime.getRuntime().maxMemory() / HEAP_BYTES_PER_BUDGET_BYTE);
+  private @Nullable List<Route> routes;
+
+  public HttpService(Router router, StatusSource node, Scheduler scheduler) {
+    this.router = router;
+    this.node = node;
+    this.scheduler = scheduler;
+  }
+
+  /** Makes an accepted channel serve HTTP. */
+  public void initializeChannel(Channel channel) {
+    var connection = new HttpConnection(channel, scheduler, this::selectRoute, budget.new Account());
+    channel.config().setOption(ChannelOption.ALLOW_HALF_CLOSURE, true);
+    channel
+        .pipeline()
+        .addLast(
+            connection.createInputObserver(),
+            new HttpRequestDecoder(new HttpDecoderConfig().setMaxChunkSize(MAX_CHUNK_BYTES)),
+            new HttpResponseEncoder(),
+            connection);
+  }
+
+  /** Creates the routes at the first request, so that an unused port loads no HTTP classes. */
+  private List<Route> getRoutes() {
+    if (routes == null) {
+      // Each connection has one task at most, which bounds the queue.
+      var threadFactory = new DefaultThreadFactory("lumen-http-worker", true);
+      Executor worker =
+          new ThreadPoolExecutor(0, 1, 1, TimeUnit.MINUTES, new LinkedBlockingQueue<>(), threadFactory);
+      routes =
+          Stream.concat(
+                  new RecordApi(router, scheduler::execute, worker).createRoutes().stream(),
+                  new OperatorApi(node, worker).createRoutes().stream())
+              .toList();
+    }
+    return routes;
+  }
+
+  private Route selectRoute(HttpRequest head, String path) {
+    HttpMethod method = head.method().equals(HttpMethod.HEAD) ? HttpMethod.GET : head.method();
+    List<Route> otherMethods = new ArrayList<>();
+    for (Route route : getRoutes()) {
+      if (route.matchesPath(path)) {
+        if (route.method().equals(method)) {
+          guard.checkRequest(head);
+          return route;
+        }
+        otherMethods.add(route);
+      }
+    }
+    if (otherMethods.isEmpty()) {
+      throw new HttpException(
+          HttpResponseStatus.NOT_FOUND, "unknown path " + path + "; see /v1/openapi.yaml");
+    }
+    String allowed =
+        otherMethods.stream().map(route -> route.method().name()).collect(Collectors.joining(", "));
+    String message = "method must be one of %s, but is %s".formatted(allowed, method);
+    throw new HttpException(
+        Response.createError(HttpResponseStatus.METHOD_NOT_ALLOWED, message)
+            .setHeader(HttpHeaderNames.ALLOW, allowed));
+  }
+}

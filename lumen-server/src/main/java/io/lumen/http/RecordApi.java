@@ -1,0 +1,169 @@
+package io.lumen.http;
+
+import static io.lumen.protocol.Limits.MAX_REQUEST_BYTES;
+import static io.lumen.protocol.Limits.MAX_VALUE_BYTES;
+import static io.netty.handler.codec.http.HttpMethod.GET;
+import static io.netty.handler.codec.http.HttpMethod.POST;
+import static io.netty.handler.codec.http.HttpMethod.PUT;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
+import io.lumen.client.RecordList;
+import io.lumen.client.Router;
+import io.lumen.http.Route.Request;
+import io.lumen.protocol.Outcome;
+import io.lumen.protocol.Partitions;
+import io.lumen.protocol.Records;
+import io.lumen.protocol.Role;
+import io.lumen.ring.PartitionRange;
+import io.lumen.status.JsonWriter;
+import io.netty.handler.codec.http.HttpHeaderValues;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import io.netty.handler.codec.http.QueryStringDecoder;
+import io.netty.util.AsciiString;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.Function;
+
+/** The endpoints under {@code /v1/meters}. */
+final class RecordApi {
+  private static final String RECORD_PATH_PREFIX = "/v1/meters/";
+  private static final AsciiString SEQUENCE_HEADER = AsciiString.of("Lumen-Sequence");
+  private static final int DEFAULT_SCAN_COUNT = 1_000;
+
+  /** Larger JSON is parsed and written by the worker, so that it does not delay the event loop. */
+  private static final int MAX_INLINE_JSON_BYTES = 64 << 10;
+
+  private final Router router;
+  private final Executor eventLoop;
+  private final Executor worker;
+
+  RecordApi(Router router, Executor eventLoop, Executor worker) {
+    this.router = router;
+    this.eventLoop = eventLoop;
+    this.worker = worker;
+  }
+
+  List<Route> createRoutes() {
+    String recordPath = RECORD_PATH_PREFIX + Route.KEY_PARAMETER;
+    return List.of(
+        new Route(GET, recordPath, Role.READ, 0, this::getRecord),
+        new Route(PUT, recordPath, Role.WRITE, MAX_VALUE_BYTES, this::putRecord),
+        new Route(POST, "/v1/meters:batchGet", Role.READ, MAX_REQUEST_BYTES, this::getBatch),
+        new Route(POST, "/v1/meters:batchPut", Role.WRITE, MAX_REQUEST_BYTES, this::putBatch),
+        new Route(GET, "/v1/meters", Role.READ, 0, this::scanRecords));
+  }
+
+  private CompletableFuture<Response> getRecord(Request request) {
+    return router
+        .read(new RecordList().addKey(decodeKey(request)))
+        .thenApply(
+            records -> {
+              long sequence = records.getSequence(0);
+              if (sequence == Records.ABSENT) {
+                return Response.createError(HttpResponseStatus.NOT_FOUND, "key was never written");
+              }
+              request.account().reserve(records.getByteCount());
+              return new Response(
+                      HttpResponseStatus.OK,
+                      HttpHeaderValues.APPLICATION_OCTET_STREAM,
+                      records.getValue(0))
+                  .setHeader(SEQUENCE_HEADER, sequence);
+            });
+  }
+
+  private CompletableFuture<Response> putRecord(Request request) {
+    String header = String.join(",", request.head().headers().getAll(SEQUENCE_HEADER));
+    long sequence = RecordJson.parseNonNegative("header Lumen-Sequence", header);
+    return router
+        .write(new RecordList().add(decodeKey(request), sequence, request.body()))
+        .thenApply(outcomes -> Response.forOutcome(outcomes[0]));
+  }
+
+  private CompletableFuture<Response> getBatch(Request request) {
+    return parseBody(request, RecordJson::parseKeys)
+        .thenComposeAsync(router::read, eventLoop)
+        .thenComposeAsync(records -> encodeRecords(request, records, json -> {}), eventLoop);
+  }
+
+  private CompletableFuture<Response> putBatch(Request request) {
+    return parseBody(request, RecordJson::parseRecords)
+        .thenComposeAsync(router::write, eventLoop)
+        .thenApply(RecordApi::encodeOutcomes);
+  }
+
+  private CompletableFuture<Response> scanRecords(Request request) {
+    Map<String, List<String>> query =
+        new HashMap<>(new QueryStringDecoder(request.head().uri()).parameters());
+    long cursor = removeNumber(query, "cursor", 0);
+    int count = toInt(removeNumber(query, "count", DEFAULT_SCAN_COUNT));
+    var partitions =
+        new PartitionRange(
+            toInt(removeNumber(query, "first_partition", 0)),
+            toInt(removeNumber(query, "last_partition", Partitions.COUNT - 1)));
+    if (!query.isEmpty()) {
+      throw new IllegalArgumentException("unknown query parameters: " + query.keySet());
+    }
+    return router
+        .scan(cursor, partitions, count)
+        .thenCompose(
+            page ->
+                encodeRecords(
+                    request,
+                    page.records(),
+                    json -> json.writeStringField("cursor", Long.toString(page.cursor()))));
+  }
+
+  private static long removeNumber(Map<String, List<String>> query, String name, long fallback) {
+    List<String> values = query.remove(name);
+    return values == null ? fallback : RecordJson.parseNonNegative(name, String.join(",", values));
+  }
+
+  private static int toInt(long number) {
+    return Math.clamp(number, 0, Integer.MAX_VALUE);
+  }
+
+  /** Percent-decodes to bytes: ISO 8859-1 maps each byte to one character and back. */
+  private static byte[] decodeKey(Request request) {
+    String path = new QueryStringDecoder(request.path(), ISO_8859_1).path();
+    return path.substring(RECORD_PATH_PREFIX.length()).getBytes(ISO_8859_1);
+  }
+
+  private CompletableFuture<RecordList> parseBody(
+      Request request, Function<byte[], RecordList> parser) {
+    return CompletableFuture.supplyAsync(
+        () -> parser.apply(request.body()), selectExecutor(request.body().length));
+  }
+
+  private CompletableFuture<Response> encodeRecords(
+      Request request, RecordList records, JsonWriter otherFields) {
+    int byteCount = RecordJson.estimateBytes(records);
+    request.account().reserve(byteCount);
+    JsonWriter body =
+        json -> {
+          otherFields.writeFields(json);
+          RecordJson.writeRecords(json, records);
+        };
+    return CompletableFuture.supplyAsync(
+        () -> Response.createJson(JsonWriter.encodeObject(byteCount, body)),
+        selectExecutor(byteCount));
+  }
+
+  private Executor selectExecutor(int jsonBytes) {
+    return jsonBytes <= MAX_INLINE_JSON_BYTES ? Runnable::run : worker;
+  }
+
+  private static Response encodeOutcomes(Outcome[] outcomes) {
+    JsonWriter body =
+        json -> {
+          json.writeArrayFieldStart("outcomes");
+          for (Outcome outcome : outcomes) {
+            json.writeString(outcome.name());
+          }
+          json.writeEndArray();
+        };
+    return Response.createJson(JsonWriter.encodeObject(body));
+  }
+}

@@ -1,0 +1,188 @@
+package io.lumen.http;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.fasterxml.jackson.core.JsonGenerator;
+import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.core.JsonToken;
+import io.lumen.client.RecordList;
+import io.lumen.protocol.Limits;
+import io.lumen.protocol.Records;
+import io.lumen.status.JsonWriter;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import java.io.IOException;
+import java.util.Base64;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The JSON form of records. Sequences are written as strings, because a JavaScript number holds
+ * only 53 bits. Every parse method throws {@link IllegalArgumentException} for invalid input.
+ */
+final class RecordJson {
+  private static final int MAX_FIELD_OVERHEAD_BYTES = 72;
+
+  private final JsonParser parser;
+  private final RecordList records = new RecordList();
+  private final boolean hasValues;
+
+  private RecordJson(JsonParser parser, boolean hasValues) {
+    this.parser = parser;
+    this.hasValues = hasValues;
+  }
+
+  /** Parses {@code {"records": [{"key": ..., "sequence": ..., "value": ...}]}}. */
+  static RecordList parseRecords(byte[] body) {
+    return parseBody(body, "records", true);
+  }
+
+  /** Parses {@code {"keys": ["text", {"key_base64": ...}]}}. */
+  static RecordList parseKeys(byte[] body) {
+    return parseBody(body, "keys", false);
+  }
+
+  /** Parses a decimal integer from 0 to 2^63-1. */
+  static long parseNonNegative(String name, String text) {
+    try {
+      long number = Long.parseLong(text);
+      if (number >= 0) {
+        return number;
+      }
+    } catch (NumberFormatException e) {
+      // Reported below, with the range.
+    }
+    throw new IllegalArgumentException(
+        "%s must be an integer from 0 to %d, but is '%s'".formatted(name, Long.MAX_VALUE, text));
+  }
+
+  private static RecordList parseBody(byte[] body, String arrayName, boolean hasValues) {
+    try (JsonParser parser = JsonWriter.FACTORY.createParser(body)) {
+      return new RecordJson(parser, hasValues).parseArray(arrayName);
+    } catch (JsonProcessingException e) {
+      throw new IllegalArgumentException("invalid JSON: " + e.getOriginalMessage(), e);
+    } catch (IOException e) {
+      throw new IllegalArgumentException("invalid JSON: " + e.getMessage(), e);
+    }
+  }
+
+  private RecordList parseArray(String arrayName) throws IOException {
+    String expectedShape = "body must be {\"" + arrayName + "\": [...]}";
+    require(
+        parser.nextToken() == JsonToken.START_OBJECT
+            && arrayName.equals(parser.nextFieldName())
+            && parser.nextToken() == JsonToken.START_ARRAY,
+        expectedShape);
+    while (parser.nextToken() != JsonToken.END_ARRAY) {
+      if (records.size() == Limits.MAX_REQUEST_RECORDS) {
+        throw new HttpException(
+            HttpResponseStatus.REQUEST_ENTITY_TOO_LARGE,
+            "request must have at most %d records, but has more"
+                .formatted(Limits.MAX_REQUEST_RECORDS));
+      }
+      try {
+        parseElement();
+      } catch (IllegalArgumentException e) {
+        throw new IllegalArgumentException(
+            "%s[%d]: %s".formatted(arrayName, records.size(), e.getMessage()), e);
+      }
+    }
+    require(
+        parser.nextToken() == JsonToken.END_OBJECT && parser.nextToken() == null, expectedShape);
+    return records;
+  }
+
+  private void parseElement() throws IOException {
+    if (!hasValues && parser.hasToken(JsonToken.VALUE_STRING)) {
+      records.addKey(readBytes("key", null));
+      return;
+    }
+    require(
+        parser.hasToken(JsonToken.START_OBJECT),
+        hasValues ? "must be an object" : "must be a string or an object");
+    byte[] key = null;
+    byte[] value = null;
+    long sequence = Records.ABSENT;
+    for (String field = parser.nextFieldName(); field != null; field = parser.nextFieldName()) {
+      parser.nextToken();
+      switch (field) {
+        case "key", "key_base64" -> key = readBytes(field, key);
+        case "value", "value_base64" -> value = readBytes(field, value);
+        case "sequence" -> {
+          require(sequence == Records.ABSENT, "sequence is given twice");
+          sequence = parseNonNegative(field, parser.getText());
+        }
+        default -> throw new IllegalArgumentException("unknown field '" + field + "'");
+      }
+    }
+    if (key == null) {
+      throw new IllegalArgumentException("key or key_base64 is required");
+    } else if (!hasValues) {
+      records.addKey(key);
+    } else if (value == null || sequence == Records.ABSENT) {
+      throw new IllegalArgumentException("sequence, and value or value_base64, are required");
+    } else {
+      records.add(key, sequence, value);
+    }
+  }
+
+  private byte[] readBytes(String field, byte @Nullable [] previous) throws IOException {
+    if (previous != null || !parser.hasToken(JsonToken.VALUE_STRING)) {
+      throw new IllegalArgumentException(field + " must be a string, given once and in one form");
+    }
+    String text = parser.getText();
+    if (field.endsWith("_base64")) {
+      return Base64.getDecoder().decode(text);
+    }
+    byte[] bytes = text.getBytes(UTF_8);
+    // getBytes replaces an unpaired surrogate with '?', which would name another key.
+    if (!new String(bytes, UTF_8).equals(text)) {
+      throw new IllegalArgumentException(field + " has an unpaired surrogate; use base64");
+    }
+    return bytes;
+  }
+
+  private static void require(boolean condition, String message) {
+    if (!condition) {
+      throw new IllegalArgumentException(message);
+    }
+  }
+
+  /** Returns about how many bytes {@link #writeRecords} writes. */
+  static int estimateBytes(RecordList records) {
+    return records.getByteCount() / 3 * 4 + (records.size() + 1) * MAX_FIELD_OVERHEAD_BYTES;
+  }
+
+  /** Writes the field {@code records}, with null for a key that was never written. */
+  static void writeRecords(JsonGenerator json, RecordList records) throws IOException {
+    json.writeArrayFieldStart("records");
+    for (int index = 0; index < records.size(); index++) {
+      long sequence = records.getSequence(index);
+      if (sequence == Records.ABSENT) {
+        json.writeNull();
+        continue;
+      }
+      json.writeStartObject();
+      byte[] key = records.getKey(index);
+      if (ByteBufUtil.isText(Unpooled.wrappedBuffer(key), UTF_8)) {
+        json.writeFieldName("key");
+        json.writeUTF8String(key, 0, key.length);
+      } else {
+        writeBase64(json, "key_base64", key);
+      }
+      json.writeStringField("sequence", Long.toString(sequence));
+      writeBase64(json, "value_base64", records.getValue(index));
+      json.writeEndObject();
+    }
+    json.writeEndArray();
+  }
+
+  private static void writeBase64(JsonGenerator json, String field, byte[] bytes)
+      throws IOException {
+    // The JDK's encoder is vectorized; Jackson's is not.
+    byte[] encoded = Base64.getEncoder().encode(bytes);
+    json.writeFieldName(field);
+    json.writeRawUTF8String(encoded, 0, encoded.length);
+  }
+}

@@ -1,0 +1,105 @@
+package io.lumen.http;
+
+import io.lumen.client.LumenException;
+import io.lumen.protocol.Outcome;
+import io.lumen.status.JsonWriter;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.netty.handler.codec.http.DefaultFullHttpResponse;
+import io.netty.handler.codec.http.FullHttpResponse;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpHeaderValues;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import io.netty.handler.codec.http.HttpVersion;
+import io.netty.util.AsciiString;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** One HTTP response, and the mapping from outcomes and failures to status codes. */
+final class Response {
+  private static final Logger LOG = LoggerFactory.getLogger(Response.class);
+  private static final int MAX_MESSAGE_CHARS = 400;
+  private static final AsciiString CONTENT_TYPE_OPTIONS = AsciiString.of("x-content-type-options");
+  private static final AsciiString NO_SNIFF = AsciiString.of("nosniff");
+
+  private final FullHttpResponse message;
+
+  Response(HttpResponseStatus status, CharSequence contentType, byte[] body) {
+    ByteBuf content = Unpooled.wrappedBuffer(body);
+    message = new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, status, content);
+    message
+        .headers()
+        .add(HttpHeaderNames.CONTENT_TYPE, contentType)
+        .addInt(HttpHeaderNames.CONTENT_LENGTH, body.length)
+        .add(HttpHeaderNames.CACHE_CONTROL, HttpHeaderValues.NO_STORE)
+        .add(CONTENT_TYPE_OPTIONS, NO_SNIFF);
+  }
+
+  static Response createJson(byte[] body) {
+    return createJson(HttpResponseStatus.OK, body);
+  }
+
+  static Response createJson(HttpResponseStatus status, byte[] body) {
+    return new Response(status, HttpHeaderValues.APPLICATION_JSON, body);
+  }
+
+  /** Messages may quote the request, so they are truncated. */
+  static Response createError(HttpResponseStatus status, String message) {
+    String text =
+        message.length() > MAX_MESSAGE_CHARS
+            ? message.substring(0, MAX_MESSAGE_CHARS) + "..."
+            : message;
+    return createJson(
+        status, JsonWriter.encodeObject(json -> json.writeStringField("error", text)));
+  }
+
+  static Response forOutcome(Outcome outcome) {
+    return forOutcome(outcome, outcome + " " + outcome.getDescription());
+  }
+
+  private static Response forOutcome(Outcome outcome, String message) {
+    HttpResponseStatus status =
+        switch (outcome) {
+          case SAVED, SUPERSEDED -> HttpResponseStatus.OK;
+          case CONFLICT -> HttpResponseStatus.CONFLICT;
+          case UNAVAILABLE -> HttpResponseStatus.SERVICE_UNAVAILABLE;
+          case OVERLOADED -> HttpResponseStatus.TOO_MANY_REQUESTS;
+          case TIMEOUT -> HttpResponseStatus.GATEWAY_TIMEOUT;
+        };
+    JsonWriter body =
+        json -> {
+          json.writeStringField("outcome", outcome.name());
+          if (!outcome.isAcknowledged()) {
+            json.writeStringField("error", message);
+          }
+        };
+    return createJson(status, JsonWriter.encodeObject(body));
+  }
+
+  static Response forFailure(Throwable failure) {
+    Throwable cause = LumenException.unwrap(failure);
+    String message = String.valueOf(cause.getMessage());
+    return switch (cause) {
+      case HttpException refusal -> refusal.getResponse();
+      case LumenException failed -> forOutcome(failed.getOutcome(), message);
+      case IllegalArgumentException _ -> createError(HttpResponseStatus.BAD_REQUEST, message);
+      default -> {
+        LOG.error("An HTTP request failed", cause);
+        yield createError(HttpResponseStatus.INTERNAL_SERVER_ERROR, "see the node's log");
+      }
+    };
+  }
+
+  Response setHeader(CharSequence name, Object value) {
+    message.headers().set(name, value);
+    return this;
+  }
+
+  HttpResponseStatus getStatus() {
+    return message.status();
+  }
+
+  FullHttpResponse getMessage() {
+    return message;
+  }
+}

@@ -1,0 +1,270 @@
+openapi: 3.0.3
+info:
+  title: Lumen
+  version: "1"
+  description: >-
+    The latest reading of each meter. Any node serves any key. Sequences and cursors are decimal
+    strings, because a JavaScript number holds only 53 bits. A node without credentials needs no token.
+  license: {name: Apache-2.0}
+servers:
+  - url: /
+security:
+  - token: []
+paths:
+  /v1/meters/{key}:
+    parameters:
+      - name: key
+        in: path
+        required: true
+        description: 1 to 256 bytes, percent-encoded. A plus sign stands for itself.
+        schema: {type: string}
+    get:
+      operationId: getReading
+      summary: Read one meter
+      responses:
+        "200":
+          description: The raw value.
+          headers:
+            Lumen-Sequence:
+              schema: {$ref: "#/components/schemas/Decimal"}
+          content:
+            application/octet-stream:
+              schema: {type: string, format: binary}
+        "404": {$ref: "#/components/responses/NotFound"}
+        default: {$ref: "#/components/responses/Failure"}
+    put:
+      operationId: putReading
+      summary: Write one meter
+      parameters:
+        - name: Lumen-Sequence
+          in: header
+          required: true
+          schema: {$ref: "#/components/schemas/Decimal"}
+      requestBody:
+        description: The raw value, 0 to 65,536 bytes.
+        content:
+          application/octet-stream:
+            schema: {type: string, format: binary}
+      responses:
+        "200":
+          description: SAVED, or SUPERSEDED if a higher sequence was already stored.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [outcome]
+                properties:
+                  outcome: {$ref: "#/components/schemas/Outcome"}
+        "409": {$ref: "#/components/responses/Conflict"}
+        default: {$ref: "#/components/responses/Failure"}
+  /v1/meters:batchPut:
+    post:
+      operationId: putReadings
+      summary: Write up to 10,000 records, in a body of up to 16 MiB
+      description: Not atomic. If any record is invalid, none is written.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [records]
+              properties:
+                records:
+                  type: array
+                  maxItems: 10000
+                  items: {$ref: "#/components/schemas/RecordInput"}
+      responses:
+        "200":
+          description: One outcome for each record, in order, failures included.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [outcomes]
+                properties:
+                  outcomes:
+                    type: array
+                    items: {$ref: "#/components/schemas/Outcome"}
+        default: {$ref: "#/components/responses/Failure"}
+  /v1/meters:batchGet:
+    post:
+      operationId: getReadings
+      summary: Read up to 10,000 keys
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [keys]
+              properties:
+                keys:
+                  type: array
+                  maxItems: 10000
+                  items:
+                    oneOf:
+                      - {type: string}
+                      - type: object
+                        required: [key_base64]
+                        properties:
+                          key_base64: {type: string, format: byte}
+      responses:
+        "200":
+          description: One record for each key, in order; null for a key that was never written.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [records]
+                properties:
+                  records:
+                    type: array
+                    items: {$ref: "#/components/schemas/Record"}
+        default: {$ref: "#/components/responses/Failure"}
+  /v1/meters:
+    get:
+      operationId: scanReadings
+      summary: Read one page of a scan
+      description: Start at cursor 0 and go on until the cursor is 0 again. A page may be empty.
+      parameters:
+        - {name: cursor, in: query, schema: {$ref: "#/components/schemas/Decimal"}}
+        - {name: count, in: query, schema: {type: integer, minimum: 1, default: 1000}}
+        - {name: first_partition, in: query, schema: {type: integer, minimum: 0, default: 0}}
+        - {name: last_partition, in: query, schema: {type: integer, maximum: 16383, default: 16383}}
+      responses:
+        "200":
+          description: One page.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [cursor, records]
+                properties:
+                  cursor: {$ref: "#/components/schemas/Decimal"}
+                  records:
+                    type: array
+                    items: {$ref: "#/components/schemas/Record"}
+        default: {$ref: "#/components/responses/Failure"}
+  /v1/status:
+    get:
+      operationId: getStatus
+      summary: This node's view of the cluster
+      responses:
+        "200":
+          description: The view.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Status"}
+        default: {$ref: "#/components/responses/Failure"}
+  /health/ready:
+    get:
+      operationId: getReadiness
+      summary: Whether this node is in the ring and votes on all its partitions
+      security: []
+      responses:
+        "200": {description: Ready.}
+        "503": {description: Not ready.}
+  /metrics:
+    get:
+      operationId: getMetrics
+      summary: Prometheus metrics
+      responses:
+        "200":
+          description: The text exposition format.
+          content:
+            text/plain:
+              schema: {type: string}
+        default: {$ref: "#/components/responses/Failure"}
+components:
+  securitySchemes:
+    token: {type: http, scheme: bearer}
+  responses:
+    NotFound:
+      description: The key was never written.
+      content:
+        application/json:
+          schema: {$ref: "#/components/schemas/Error"}
+    Conflict:
+      description: This sequence is already stored with a different value.
+      content:
+        application/json:
+          schema: {$ref: "#/components/schemas/Error"}
+    Failure:
+      description: >-
+        400 invalid request; 401 no valid token; 403 role, origin or host refused; 408 request too slow;
+        413 too large; 429 OVERLOADED and 503 UNAVAILABLE, not applied anywhere; 504 TIMEOUT, which may
+        have been applied and is safe to retry.
+      content:
+        application/json:
+          schema: {$ref: "#/components/schemas/Error"}
+  schemas:
+    Decimal:
+      type: string
+      pattern: "^[0-9]{1,19}$"
+      description: An integer from 0 to 2^63-1.
+    Outcome:
+      type: string
+      enum: [SAVED, SUPERSEDED, CONFLICT, UNAVAILABLE, OVERLOADED, TIMEOUT]
+    Error:
+      type: object
+      required: [error]
+      properties:
+        error: {type: string}
+        outcome: {$ref: "#/components/schemas/Outcome"}
+    RecordInput:
+      type: object
+      description: >-
+        Needs one of key and key_base64, and one of value and value_base64. Text is stored as UTF-8.
+        The sequence may also be a JSON integer.
+      required: [sequence]
+      properties:
+        key: {type: string}
+        key_base64: {type: string, format: byte}
+        sequence: {$ref: "#/components/schemas/Decimal"}
+        value: {type: string}
+        value_base64: {type: string, format: byte}
+    Record:
+      type: object
+      nullable: true
+      description: Has key if the key is valid UTF-8, and key_base64 otherwise.
+      required: [sequence, value_base64]
+      properties:
+        key: {type: string}
+        key_base64: {type: string, format: byte}
+        sequence: {$ref: "#/components/schemas/Decimal"}
+        value_base64: {type: string, format: byte}
+    Status:
+      type: object
+      properties:
+        cluster_id: {type: string, nullable: true}
+        epoch: {type: integer, description: 0 before the first ring.}
+        ring_kind: {type: string, nullable: true, enum: [STABLE, JOINT, RECOVERY, null]}
+        moving_partitions: {type: integer}
+        name: {type: string}
+        voting: {type: boolean}
+        activity: {type: string}
+        record_count: {type: integer, format: int64}
+        pending_partitions: {type: integer}
+        counters: {type: object, description: The lumen_*_total counters of /metrics.}
+        nodes:
+          type: array
+          items: {$ref: "#/components/schemas/Node"}
+    Node:
+      type: object
+      properties:
+        name: {type: string}
+        rack: {type: string}
+        state: {type: string, enum: [ALIVE, BUSY, SUSPECT, DOWN]}
+        phi: {type: number, nullable: true, description: Null unless this node observes that one.}
+        voting: {type: boolean}
+        address: {type: string, nullable: true}
+        disk_id: {type: string}
+        in_ring: {type: boolean}
+        transition:
+          type: string
+          nullable: true
+          enum: [NONE, JOINING, REMOVING, EVICTING, LOST, null]
+        copied_epoch: {type: integer, description: The last joint epoch whose copy it completed.}
+        evidence: {type: string}
+        share: {type: number, description: The fraction of all partitions of which it is a home.}
