@@ -3,6 +3,8 @@ package io.lumen.client;
 import io.lumen.protocol.Outcome;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -61,12 +63,12 @@ abstract sealed class Request {
   }
 
   static final class Read extends Request {
-    private static final int MAX_RESULT_BYTES = 32 << 20;
     private static final int TYPICAL_RECORD_BYTES = 256;
 
-    final CompletableFuture<RecordList> future = new CompletableFuture<>();
+    final CompletableFuture<ReadResult> future = new CompletableFuture<>();
     private final RecordList result;
-    private @Nullable LumenException failure;
+    private final Map<Integer, LumenException> failures = new HashMap<>();
+    private @Nullable LumenException lastFailure;
 
     Read(RecordList keys, long deadlineNanos) {
       super(keys, deadlineNanos);
@@ -74,34 +76,32 @@ abstract sealed class Request {
     }
 
     void setResult(int index, ByteBuffer source, int offset) {
-      if (failure == null && result.getByteCount() > MAX_RESULT_BYTES) {
-        failure =
-            new LumenException(
-                Outcome.OVERLOADED,
-                "the result of %d keys exceeds %d bytes; read fewer keys in one request"
-                    .formatted(records.size(), MAX_RESULT_BYTES));
-      }
-      if (failure == null) {
+      if (result.getByteCount() > ReadResult.MAX_BYTES) {
+        fail(index, Outcome.OVERLOADED, ReadResult.TOO_LARGE_DETAIL);
+      } else {
         result.set(index, source, offset);
+        countRecord();
       }
-      countRecord();
     }
 
     @Override
     void finishRecord(int index, Outcome outcome) {
-      if (failure == null) {
-        failure = new LumenException(outcome);
+      fail(index, outcome, outcome.getDescription());
+    }
+
+    /** Keys that fail alike share one exception, because filling in a stack trace is slow. */
+    private void fail(int index, Outcome outcome, String detail) {
+      if (lastFailure == null || lastFailure.getOutcome() != outcome) {
+        lastFailure = new LumenException(outcome, detail);
       }
+      failures.put(index, lastFailure);
+      result.set(index, records.getBuffer(), records.getOffset(index));
       countRecord();
     }
 
     @Override
     void complete() {
-      if (failure == null) {
-        future.complete(result);
-      } else {
-        future.completeExceptionally(failure);
-      }
+      future.complete(new ReadResult(result, failures));
     }
   }
 }

@@ -60,6 +60,11 @@ public final class Router {
 
   /** Reads the keys; the result has a record for each, with sequence -1 if it was never written. */
   public CompletableFuture<RecordList> read(RecordList keys) {
+    return readEach(keys).thenApply(ReadResult::getRecordsOrThrow);
+  }
+
+  /** As {@link #read}, but each key succeeds or fails by itself, and the future never fails. */
+  public CompletableFuture<ReadResult> readEach(RecordList keys) {
     var request = new Request.Read(keys, computeDeadline());
     return submit(FrameType.READ, request, request.future);
   }

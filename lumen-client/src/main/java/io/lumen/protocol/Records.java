@@ -90,8 +90,12 @@ public final class Records {
 
   /** Returns the 64-bit hash of the record's key, which is the same on every node. */
   public static long hashKey(ByteBuffer buffer, int offset) {
-    return HASHER.hashBytesToLong(
-        buffer, offset + HEADER_BYTES, getKeyLength(buffer, offset), BUFFER_ACCESS);
+    return hashKey(buffer, offset + HEADER_BYTES, getKeyLength(buffer, offset));
+  }
+
+  /** Returns the same hash for a key in a range of a little-endian buffer. */
+  public static long hashKey(ByteBuffer buffer, int keyOffset, int keyLength) {
+    return HASHER.hashBytesToLong(buffer, keyOffset, keyLength, BUFFER_ACCESS);
   }
 
   /** Returns the partition of the record's key. */
