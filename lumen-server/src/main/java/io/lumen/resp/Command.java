@@ -1,0 +1,148 @@
+package io.lumen.resp;
+
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
+import io.lumen.protocol.Limits;
+import io.lumen.protocol.Role;
+import java.nio.ByteBuffer;
+import java.util.Locale;
+import org.jspecify.annotations.Nullable;
+
+/** The command table: each command's name, arguments and required role. */
+enum Command {
+  // Lookup is linear, so the frequent commands come first.
+  METER_PUT(Role.WRITE, Layout.RECORDS, 3, 3),
+  METER_GET(Role.READ, Layout.KEYS, 1, 1),
+  GET(Role.READ, Layout.KEYS, 1, 1),
+  METER_MPUT(Role.WRITE, Layout.RECORDS, 3, Integer.MAX_VALUE),
+  METER_MGET(Role.READ, Layout.KEYS, 1, Integer.MAX_VALUE),
+  MGET(Role.READ, Layout.KEYS, 1, Integer.MAX_VALUE),
+  EXISTS(Role.READ, Layout.KEYS, 1, Integer.MAX_VALUE),
+  METER_LOCATE(Role.READ, Layout.KEYS, 1, 1),
+  METER_SCAN(Role.READ, Layout.OPTIONS, 1, 6),
+  SCAN(Role.READ, Layout.OPTIONS, 1, 7),
+  PING(Role.READ, Layout.OPTIONS, 0, 1),
+  ECHO(Role.READ, Layout.OPTIONS, 1, 1),
+  HELLO(Role.NONE, Layout.OPTIONS, 0, 6),
+  AUTH(Role.NONE, Layout.OPTIONS, 1, 2),
+  QUIT(Role.NONE, Layout.OPTIONS, 0, 0),
+  INFO(Role.READ, Layout.OPTIONS, 0, 16),
+  COMMAND(Role.READ, Layout.OPTIONS, 0, 16),
+  CLIENT(Role.READ, Layout.OPTIONS, 1, 16),
+  CLUSTER(Role.READ, Layout.OPTIONS, 1, 16),
+  CONFIG(Role.READ, Layout.OPTIONS, 1, 16),
+  SELECT(Role.READ, Layout.OPTIONS, 1, 1),
+  READONLY(Role.READ, Layout.OPTIONS, 0, 0),
+  READWRITE(Role.READ, Layout.OPTIONS, 0, 0),
+  MULTI(Role.READ, Layout.OPTIONS, 0, 0),
+  EXEC(Role.READ, Layout.OPTIONS, 0, 0),
+  DISCARD(Role.READ, Layout.OPTIONS, 0, 0);
+
+  /** What the arguments after the name are. */
+  enum Layout {
+    /** Triples of key, sequence and value. */
+    RECORDS(3),
+    KEYS(1),
+    OPTIONS(1);
+
+    final int argumentsPerRecord;
+
+    Layout(int argumentsPerRecord) {
+      this.argumentsPerRecord = argumentsPerRecord;
+    }
+  }
+
+  private static final int MAX_SEQUENCE_BYTES = 32;
+  private static final Command[] ALL = values();
+
+  final Role requiredRole;
+  final Layout layout;
+  final int minArgumentCount;
+  final int maxArgumentCount;
+
+  /** The name on the wire, such as {@code METER.PUT}. */
+  final String wireName = name().replace('_', '.');
+
+  @SuppressWarnings("ImmutableEnumChecker") // Never written.
+  private final byte[] nameBytes = wireName.getBytes(US_ASCII);
+
+  Command(Role requiredRole, Layout layout, int minArgumentCount, int maxArgumentCount) {
+    this.requiredRole = requiredRole;
+    this.layout = layout;
+    this.minArgumentCount = minArgumentCount;
+    this.maxArgumentCount = maxArgumentCount;
+  }
+
+  static Command getByOrdinal(int ordinal) {
+    return ALL[ordinal];
+  }
+
+  /** Returns the command with this name in any letter case, or null. */
+  static @Nullable Command find(ByteBuffer buffer, int offset, int length) {
+    for (Command command : ALL) {
+      if (command.nameBytes.length == length && command.matchesName(buffer, offset)) {
+        return command;
+      }
+    }
+    return null;
+  }
+
+  private boolean matchesName(ByteBuffer buffer, int offset) {
+    for (int index = 0; index < nameBytes.length; index++) {
+      int actual = buffer.get(offset + index);
+      int expected = nameBytes[index];
+      if (actual != expected && (expected == '.' || actual != expected + ('a' - 'A'))) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /** Returns whether the command runs concurrently with its neighbours in a pipeline. */
+  boolean isPipelined() {
+    return layout != Layout.OPTIONS && this != METER_LOCATE;
+  }
+
+  /** Throws {@link IllegalArgumentException} unless this many arguments may follow the name. */
+  void checkArgumentCount(long count) {
+    if (count < minArgumentCount
+        || count > maxArgumentCount
+        || (count > minArgumentCount && count % layout.argumentsPerRecord != 0)) {
+      throw new IllegalArgumentException(
+          "wrong number of arguments for '%s' command%s"
+              .formatted(
+                  wireName.toLowerCase(Locale.ROOT),
+                  layout == Layout.RECORDS ? "; a record is: key sequence value" : ""));
+    }
+    if (count > Limits.MAX_REQUEST_RECORDS) {
+      Limits.checkRequestSize(count / layout.argumentsPerRecord, 0);
+    }
+  }
+
+  /**
+   * Returns how many of an argument's bytes count toward {@link Limits#MAX_REQUEST_BYTES}.
+   *
+   * @param index 0 for the first argument after the name
+   * @throws IllegalArgumentException if the length is beyond the argument's limit
+   */
+  long checkArgumentLength(int index, long length) {
+    if (layout == Layout.OPTIONS) {
+      checkMaxLength("argument", length, Limits.MAX_VALUE_BYTES);
+    } else if (layout == Layout.KEYS || index % 3 == 0) {
+      Limits.checkKeyLength(length);
+    } else if (index % 3 == 1) {
+      checkMaxLength("sequence", length, MAX_SEQUENCE_BYTES);
+      return 0;
+    } else {
+      Limits.checkValueLength(length);
+    }
+    return length;
+  }
+
+  static void checkMaxLength(String parameter, long length, int maxLength) {
+    if (length > maxLength) {
+      throw new IllegalArgumentException(
+          "%s must be at most %d bytes, but is %d bytes".formatted(parameter, maxLength, length));
+    }
+  }
+}

@@ -1,0 +1,232 @@
+package io.lumen.resp;
+
+import io.lumen.protocol.Records;
+import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import org.agrona.collections.IntArrayQueue;
+
+/**
+ * The unanswered reads and writes of one connection. It gathers them into runs, starts each run as
+ * soon as {@link KeyOrder} allows, and writes the replies in the order of the commands. It creates
+ * no object per command.
+ */
+final class CommandPipeline {
+  private static final int MAX_GROUP_RECORDS = 1024;
+  private static final int MAX_GROUP_BYTES = 120 << 10;
+
+  /** This many of the largest records still fit in the result of one read. */
+  private static final int MAX_GROUP_READ_KEYS = 500;
+
+  private static final int MAX_COMMANDS = 32 << 10;
+  private static final int MAX_RUNS = 512;
+  private static final int MAX_LEVEL = 1 << 20;
+
+  /** What tracking costs for each record, besides its key and value. */
+  private static final int RECORD_OVERHEAD_BYTES = Records.HEADER_BYTES + 64;
+
+  private static final int COMMAND_BITS = 8;
+  private static final Comparator<Run> BY_LEVEL =
+      Comparator.comparingInt(run -> KeyOrder.getLevel(run.tag));
+
+  private final Backend backend;
+  private final SharedMemory memory;
+  private final Runnable onProgress;
+  private final KeyOrder keyOrder = new KeyOrder();
+
+  /** For each unanswered command, in order: its run, and its record count and ordinal. */
+  private final ArrayDeque<Run> commandRuns = new ArrayDeque<>();
+
+  private final IntArrayQueue commandEntries = new IntArrayQueue();
+
+  /** The runs of the current group, which still take commands. */
+  private final List<Run> openRuns = new ArrayList<>();
+
+  /** The runs of earlier groups that are not done, ordered by group and then by level. */
+  private final List<Run> sealedRuns = new ArrayList<>();
+
+  private int group;
+  private int groupRecordCount;
+  private int groupByteCount;
+  private int groupReadKeyCount;
+  private long reservedWriteBytes;
+  private long reservedReadBytes;
+
+  /** {@code onProgress} must only schedule a call of {@link #writeReplies}. */
+  CommandPipeline(Backend backend, SharedMemory memory, Runnable onProgress) {
+    this.backend = backend;
+    this.memory = memory;
+    this.onProgress = onProgress;
+  }
+
+  boolean isEmpty() {
+    return commandRuns.isEmpty();
+  }
+
+  /** Returns the size of the key table, which stays allocated after a deep pipeline. */
+  long getRetainedByteCount() {
+    return keyOrder.isLarge() ? keyOrder.getMemoryByteCount() : 0;
+  }
+
+  /**
+   * Adds a command, or returns false if it has to wait for {@code onProgress}.
+   *
+   * @throws IllegalArgumentException if a sequence is invalid; nothing was added
+   */
+  boolean add(Command command, Arguments arguments, int payloadByteCount) {
+    boolean isWrite = command.layout == Command.Layout.RECORDS;
+    int recordCount = isWrite ? arguments.getCount() / 3 : arguments.getCount();
+    if (!hasCapacity(isWrite, recordCount)) {
+      return false;
+    }
+    if (groupRecordCount + recordCount > MAX_GROUP_RECORDS
+        || groupByteCount + payloadByteCount > MAX_GROUP_BYTES
+        || (!isWrite && groupReadKeyCount + recordCount > MAX_GROUP_READ_KEYS)) {
+      sealGroup();
+    }
+    int step = command.layout.argumentsPerRecord;
+    int level = 0;
+    for (int index = 0; index < arguments.getCount(); index += step) {
+      level = Math.max(level, keyOrder.findLevel(hashKey(arguments, index), group, isWrite));
+      if (isWrite) {
+        parseSequence(arguments, index);
+      }
+    }
+    if (level > MAX_LEVEL) {
+      return false;
+    }
+    Run run = findOpenRun(KeyOrder.createTag(group, level, isWrite));
+    for (int index = 0; index < arguments.getCount(); index += step) {
+      addRecord(run, arguments, index, isWrite);
+    }
+    commandRuns.addLast(run);
+    commandEntries.addInt(recordCount << COMMAND_BITS | command.ordinal());
+    groupRecordCount += recordCount;
+    groupByteCount += payloadByteCount;
+    groupReadKeyCount += isWrite ? 0 : recordCount;
+    reserve(
+        run,
+        isWrite
+            ? payloadByteCount + (long) recordCount * RECORD_OVERHEAD_BYTES
+            : SharedMemory.computeReadReservation(recordCount));
+    return true;
+  }
+
+  private boolean hasCapacity(boolean isWrite, int recordCount) {
+    Budget budget = isWrite ? memory.writeBudget : memory.readBudget;
+    if (isEmpty()) {
+      return budget.canStart(recordCount, onProgress);
+    }
+    return commandRuns.size() < MAX_COMMANDS
+        && openRuns.size() + sealedRuns.size() < MAX_RUNS
+        && budget.canExtend(isWrite ? reservedWriteBytes : reservedReadBytes);
+  }
+
+  private void reserve(Run run, long byteCount) {
+    run.reservedByteCount += byteCount;
+    if (KeyOrder.isWrite(run.tag)) {
+      reservedWriteBytes += byteCount;
+      memory.writeBudget.reserve(byteCount);
+    } else {
+      reservedReadBytes += byteCount;
+      memory.readBudget.reserve(byteCount);
+    }
+  }
+
+  private static long hashKey(Arguments arguments, int keyIndex) {
+    return Records.hashKey(
+        arguments.getBuffer(), arguments.getOffset(keyIndex), arguments.getLength(keyIndex));
+  }
+
+  private static long parseSequence(Arguments arguments, int keyIndex) {
+    return arguments.parseNumber(keyIndex + 1, "sequence", Long.MAX_VALUE);
+  }
+
+  private void addRecord(Run run, Arguments arguments, int keyIndex, boolean isWrite) {
+    ByteBuffer input = arguments.getBuffer();
+    int keyOffset = arguments.getOffset(keyIndex);
+    int keyLength = arguments.getLength(keyIndex);
+    if (isWrite) {
+      run.records.add(
+          input,
+          keyOffset,
+          keyLength,
+          parseSequence(arguments, keyIndex),
+          input,
+          arguments.getOffset(keyIndex + 2),
+          arguments.getLength(keyIndex + 2));
+    } else {
+      run.records.addKey(input, keyOffset, keyLength);
+    }
+    long keyHash = hashKey(arguments, keyIndex);
+    run.keyHashes.addLong(keyHash);
+    keyOrder.recordAccess(keyHash, run.tag);
+  }
+
+  private Run findOpenRun(long tag) {
+    for (int index = 0; index < openRuns.size(); index++) {
+      if (openRuns.get(index).tag == tag) {
+        return openRuns.get(index);
+      }
+    }
+    Run run = memory.takeRun();
+    run.tag = tag;
+    openRuns.add(run);
+    return run;
+  }
+
+  /** Ends the current group, and starts the runs that wait for nothing. */
+  void sealGroup() {
+    if (!openRuns.isEmpty()) {
+      openRuns.sort(BY_LEVEL);
+      sealedRuns.addAll(openRuns);
+      openRuns.clear();
+      group++;
+      groupRecordCount = 0;
+      groupByteCount = 0;
+      groupReadKeyCount = 0;
+    }
+    startReadyRuns();
+  }
+
+  private void startReadyRuns() {
+    sealedRuns.removeIf(run -> run.isDone);
+    int lowestLevel = Integer.MAX_VALUE;
+    for (Run run : sealedRuns) {
+      int level = KeyOrder.getLevel(run.tag);
+      if (!run.isStarted && level <= lowestLevel) {
+        run.start(backend, onProgress);
+      }
+      lowestLevel = Math.min(lowestLevel, level);
+    }
+  }
+
+  /** Writes the replies that are ready, up to the first command that is not. */
+  void writeReplies(ReplyWriter writer) {
+    sealedRuns.removeIf(run -> run.isDone);
+    for (Run run = commandRuns.peekFirst();
+        run != null && run.isDone;
+        run = commandRuns.peekFirst()) {
+      commandRuns.removeFirst();
+      int entry = commandEntries.pollInt();
+      Command command = Command.getByOrdinal(entry & ((1 << COMMAND_BITS) - 1));
+      if (run.writeReply(command, entry >>> COMMAND_BITS, writer)) {
+        retireRun(run);
+      }
+    }
+  }
+
+  private void retireRun(Run run) {
+    keyOrder.forgetRun(run);
+    if (KeyOrder.isWrite(run.tag)) {
+      reservedWriteBytes -= run.reservedByteCount;
+      memory.writeBudget.release(run.reservedByteCount);
+    } else {
+      reservedReadBytes -= run.reservedByteCount;
+      memory.readBudget.release(run.reservedByteCount);
+    }
+    memory.recycleRun(run);
+  }
+}

@@ -1,0 +1,103 @@
+package io.lumen.resp;
+
+import io.lumen.client.Location;
+import io.lumen.client.LumenClient;
+import io.lumen.client.RecordList;
+import io.lumen.client.ScanPage;
+import io.lumen.protocol.Limits;
+import io.lumen.protocol.Partitions;
+import io.lumen.protocol.Records;
+import io.lumen.ring.PartitionRange;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+
+/**
+ * SCAN, METER.SCAN and METER.LOCATE. Each future holds the action that writes the reply. Invalid
+ * arguments throw {@link IllegalArgumentException}.
+ */
+final class QueryCommands {
+  static final int DEFAULT_SCAN_COUNT = 500;
+
+  private QueryCommands() {}
+
+  static CompletableFuture<Consumer<ReplyWriter>> start(
+      Command command, Arguments arguments, Backend backend) {
+    if (command == Command.METER_LOCATE) {
+      return backend
+          .locate(arguments.copyBytes(0))
+          .thenApply(locations -> writer -> writeLocations(locations, writer));
+    }
+    return startScan(command == Command.METER_SCAN, arguments, backend);
+  }
+
+  private static CompletableFuture<Consumer<ReplyWriter>> startScan(
+      boolean hasRecords, Arguments arguments, Backend backend) {
+    long cursor = arguments.parseNumber(0, "cursor", Long.MAX_VALUE);
+    PartitionRange partitions = LumenClient.ALL_PARTITIONS;
+    int count = DEFAULT_SCAN_COUNT;
+    Predicate<byte[]> filter = key -> true;
+    for (int index = 1; index < arguments.getCount(); index++) {
+      String option = arguments.getKeyword(index);
+      if (option.equals("COUNT")) {
+        count = (int) arguments.parseNumber(++index, "COUNT", Integer.MAX_VALUE);
+      } else if (option.equals("PARTITIONS") && hasRecords) {
+        int first = (int) arguments.parseNumber(++index, "first partition", Partitions.COUNT - 1);
+        int last = (int) arguments.parseNumber(++index, "last partition", Partitions.COUNT - 1);
+        partitions = new PartitionRange(first, last);
+      } else if (option.equals("MATCH") && !hasRecords) {
+        arguments.checkPresent(++index, "pattern");
+        Command.checkMaxLength("pattern", arguments.getLength(index), Limits.MAX_KEY_BYTES);
+        filter = filter.and(new GlobPattern(arguments.copyBytes(index))::matches);
+      } else if (option.equals("TYPE") && !hasRecords) {
+        arguments.checkPresent(++index, "type");
+        boolean isString = arguments.getKeyword(index).equals("STRING");
+        filter = filter.and(key -> isString);
+      } else {
+        throw new IllegalArgumentException(
+            "syntax error: unknown option '%s'".formatted(arguments.abbreviate(index)));
+      }
+    }
+    Predicate<byte[]> keyFilter = filter;
+    return backend
+        .scan(cursor, partitions, count)
+        .thenApply(
+            page ->
+                hasRecords
+                    ? writer -> writeRecords(page, writer)
+                    : writer -> writeKeys(page, keyFilter, writer));
+  }
+
+  private static void writeRecords(ScanPage page, ReplyWriter writer) {
+    RecordList records = page.records();
+    writer.writeArrayHeader(2).writeDecimal(page.cursor()).writeArrayHeader(records.size());
+    for (int index = 0; index < records.size(); index++) {
+      writer.writeArrayHeader(3).writeKey(records, index);
+      writer.writeDecimal(records.getSequence(index)).writeValue(records, index);
+    }
+  }
+
+  private static void writeKeys(ScanPage page, Predicate<byte[]> filter, ReplyWriter writer) {
+    RecordList records = page.records();
+    List<byte[]> keys =
+        IntStream.range(0, records.size()).mapToObj(records::getKey).filter(filter).toList();
+    writer.writeArrayHeader(2).writeDecimal(page.cursor()).writeArrayHeader(keys.size());
+    keys.forEach(writer::writeBulk);
+  }
+
+  private static void writeLocations(List<Location> locations, ReplyWriter writer) {
+    writer.writeArrayHeader(locations.size());
+    for (Location location : locations) {
+      writer.writeArrayHeader(2).writeBulk(location.home().name());
+      if (!location.isReachable()) {
+        writer.writeBulk("UNREACHABLE");
+      } else if (location.sequence() == Records.ABSENT) {
+        writer.writeNull('$');
+      } else {
+        writer.writeDecimal(location.sequence());
+      }
+    }
+  }
+}

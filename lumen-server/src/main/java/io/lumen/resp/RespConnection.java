@@ -1,0 +1,330 @@
+package io.lumen.resp;
+
+import io.lumen.client.LumenException;
+import io.lumen.protocol.ProtocolException;
+import io.lumen.resp.RequestParser.Result;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFutureListener;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.socket.ChannelInputShutdownEvent;
+import io.netty.handler.codec.ByteToMessageDecoder;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Moves one connection's requests from the socket to their commands, with flow control.
+ *
+ * <p>Reads and writes of records overlap in the {@link CommandPipeline}. Every other request, and
+ * every error, waits until the pipeline is empty, which keeps the replies in order. While a request
+ * waits or the client does not take its replies, the socket is not read.
+ *
+ * <p>All work happens in {@link #advance}, which is never reentered: callbacks only schedule it.
+ */
+@SuppressWarnings("FutureReturnValueIgnored") // A failure to write or close ends the connection.
+final class RespConnection extends ChannelInboundHandlerAdapter implements SharedMemory.Client {
+  /** An unfinished request must grow by {@link #MIN_PROGRESS_BYTES} in each such period. */
+  static final int CHECK_PERIOD_SECONDS = 10;
+
+  private static final int MIN_PROGRESS_BYTES = 64 << 10;
+
+  /** Other connections and the replication protocol run after this many commands. */
+  private static final int MAX_COST_PER_TURN = 4096;
+
+  private static final int SESSION_COMMAND_COST = 256;
+  private static final Logger LOG = LoggerFactory.getLogger(RespConnection.class);
+
+  private final RespService service;
+  private final SharedMemory memory;
+  private final Channel channel;
+  private final ReplyWriter writer;
+  private final Session session;
+  private final RequestParser parser;
+  private final Runnable advanceScheduler = this::scheduleAdvance;
+  private final Runnable advanceTask = this::runScheduledAdvance;
+
+  private CommandPipeline pipeline;
+  private ByteBuf input = Unpooled.EMPTY_BUFFER;
+
+  /** The scan or locate in flight; the requests after it wait. */
+  private @Nullable CompletableFuture<Consumer<ReplyWriter>> query;
+
+  private long queryReservation;
+
+  /** The last reply of a connection that is closing; empty for none. Null while it is open. */
+  private @Nullable String closingError;
+
+  private boolean isInputShutdown;
+  private boolean isAdvanceScheduled;
+  private boolean isCheckScheduled;
+  private boolean hasProgressed;
+  private long receivedByteCount;
+  private long bufferedByteCount;
+
+  RespConnection(RespService service, Channel channel, Session session, ReplyWriter writer) {
+    this.service = service;
+    this.channel = channel;
+    this.session = session;
+    this.writer = writer;
+    memory = service.memory;
+    parser = new RequestParser(session::findRefusal);
+    pipeline = new CommandPipeline(service.backend, memory, advanceScheduler);
+  }
+
+  @Override
+  public void channelRead(ChannelHandlerContext context, Object message) {
+    var received = (ByteBuf) message;
+    if (closingError != null) {
+      received.release();
+      return;
+    }
+    receivedByteCount += received.readableBytes();
+    input = ByteToMessageDecoder.MERGE_CUMULATOR.cumulate(context.alloc(), input, received);
+    advance();
+  }
+
+  @Override
+  public void channelWritabilityChanged(ChannelHandlerContext context) {
+    scheduleAdvance();
+  }
+
+  @Override
+  public void userEventTriggered(ChannelHandlerContext context, Object event) {
+    if (event instanceof ChannelInputShutdownEvent) {
+      isInputShutdown = true;
+      scheduleAdvance();
+    }
+  }
+
+  @Override
+  public void channelInactive(ChannelHandlerContext context) {
+    releaseResources();
+  }
+
+  @Override
+  public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+    closeAfterFailure(cause);
+  }
+
+  private void closeAfterFailure(Throwable cause) {
+    if (!(cause instanceof IOException)) {
+      LOG.warn("Closing a RESP connection: remoteAddress={}", channel.remoteAddress(), cause);
+    }
+    channel.close();
+  }
+
+  @Override
+  public long getBufferedByteCount() {
+    return bufferedByteCount;
+  }
+
+  @Override
+  public void evict() {
+    LOG.warn(
+        "RESP buffers are full; closing the largest: remoteAddress={}, bufferedBytes={}",
+        channel.remoteAddress(),
+        bufferedByteCount);
+    releaseResources();
+    channel.close();
+  }
+
+  /** Requests in flight still end normally, which returns their budget. */
+  private void releaseResources() {
+    beginClosing("");
+    memory.removeClient(this);
+    long releasedByteCount = bufferedByteCount;
+    bufferedByteCount = 0;
+    memory.addBufferedBytes(-releasedByteCount);
+  }
+
+  private void beginClosing(String error) {
+    closingError = error;
+    input.release();
+    input = Unpooled.EMPTY_BUFFER;
+    memory.writeBudget.removeWaiter(advanceScheduler);
+    memory.readBudget.removeWaiter(advanceScheduler);
+  }
+
+  private void scheduleAdvance() {
+    if (!isAdvanceScheduled) {
+      isAdvanceScheduled = true;
+      channel.eventLoop().execute(advanceTask);
+    }
+  }
+
+  private void runScheduledAdvance() {
+    isAdvanceScheduled = false;
+    try {
+      advance();
+    } catch (RuntimeException e) {
+      closeAfterFailure(e);
+    }
+  }
+
+  private void advance() {
+    pipeline.writeReplies(writer);
+    finishQuery();
+    boolean needsInput = closingError == null && executeRequests();
+    pipeline.sealGroup();
+    if (needsInput && isInputShutdown) {
+      beginClosing("");
+    }
+    String error = closingError;
+    if (error != null && isIdle() && channel.isActive()) {
+      if (!error.isEmpty()) {
+        writer.writeError(error);
+        closingError = "";
+      }
+      writer.flush();
+      channel.writeAndFlush(Unpooled.EMPTY_BUFFER).addListener(ChannelFutureListener.CLOSE);
+    }
+    writer.flush();
+    channel.config().setAutoRead(needsInput);
+    // A request that waits for this node is not the client's delay.
+    hasProgressed |= !needsInput;
+    updateBufferedBytes();
+  }
+
+  private boolean isIdle() {
+    return pipeline.isEmpty() && query == null;
+  }
+
+  /** Executes the buffered requests; returns true if they are exhausted, false if one waits. */
+  private boolean executeRequests() {
+    ByteBuffer view = input.nioBuffer().order(ByteOrder.LITTLE_ENDIAN);
+    boolean needsInput;
+    try {
+      needsInput = executeRequests(view);
+    } catch (ProtocolException e) {
+      beginClosing("ERR Protocol error: " + e.getMessage());
+      return false;
+    }
+    if (closingError == null && !input.skipBytes(view.position()).isReadable()) {
+      input.release();
+      input = Unpooled.EMPTY_BUFFER;
+    }
+    return needsInput;
+  }
+
+  private boolean executeRequests(ByteBuffer view) {
+    for (int cost = 0; cost < MAX_COST_PER_TURN; cost++) {
+      Result result = parser.parse(view);
+      if (result == Result.INCOMPLETE) {
+        return true;
+      }
+      if (query != null || !channel.isWritable()) {
+        return false;
+      }
+      if (result == Result.COMMAND && parser.getCommand().isPipelined()) {
+        try {
+          if (!pipeline.add(
+              parser.getCommand(), parser.getArguments(), parser.getPayloadByteCount())) {
+            return false;
+          }
+        } catch (IllegalArgumentException e) {
+          parser.reject("ERR " + e.getMessage());
+          continue;
+        }
+      } else if (pipeline.isEmpty() && executeAlone(result) && closingError == null) {
+        cost += SESSION_COMMAND_COST;
+      } else {
+        return false;
+      }
+      parser.finishRequest(view);
+      hasProgressed = true;
+    }
+    scheduleAdvance();
+    return false;
+  }
+
+  /** Executes a request while no other is in flight; returns false if it has to wait. */
+  private boolean executeAlone(Result result) {
+    if (result == Result.REJECTED) {
+      writer.writeError(parser.getError());
+      return true;
+    }
+    Command command = parser.getCommand();
+    try {
+      if (command == Command.METER_LOCATE) {
+        return startQuery(command, 1);
+      } else if (command == Command.SCAN || command == Command.METER_SCAN) {
+        return startQuery(command, QueryCommands.DEFAULT_SCAN_COUNT);
+      }
+      session.execute(command, parser.getArguments());
+    } catch (IllegalArgumentException | LumenException e) {
+      writer.writeFailure(e);
+    }
+    if (command == Command.QUIT) {
+      beginClosing("");
+    }
+    return true;
+  }
+
+  private boolean startQuery(Command command, int keyCount) {
+    if (!memory.readBudget.canStart(keyCount, advanceScheduler)) {
+      return false;
+    }
+    query = QueryCommands.start(command, parser.getArguments(), service.backend);
+    query.whenComplete((reply, failure) -> scheduleAdvance());
+    queryReservation = SharedMemory.computeReadReservation(keyCount);
+    memory.readBudget.reserve(queryReservation);
+    return true;
+  }
+
+  private void finishQuery() {
+    CompletableFuture<Consumer<ReplyWriter>> finished = query;
+    if (finished != null && finished.isDone()) {
+      query = null;
+      memory.readBudget.release(queryReservation);
+      if (finished.isCompletedExceptionally()) {
+        writer.writeFailure(finished.exceptionNow());
+      } else {
+        finished.resultNow().accept(writer);
+      }
+    }
+  }
+
+  private void updateBufferedBytes() {
+    if (!channel.isActive()) {
+      return;
+    }
+    long previousByteCount = bufferedByteCount;
+    bufferedByteCount =
+        input.capacity() + writer.getUnsentByteCount() + pipeline.getRetainedByteCount();
+    if (!isCheckScheduled && (bufferedByteCount > 0 || parser.isInsideRequest())) {
+      isCheckScheduled = true;
+      hasProgressed = !hasUnfinishedRequest();
+      receivedByteCount = 0;
+      channel.eventLoop().schedule(this::checkProgress, CHECK_PERIOD_SECONDS, TimeUnit.SECONDS);
+    }
+    memory.addBufferedBytes(bufferedByteCount - previousByteCount);
+  }
+
+  private boolean hasUnfinishedRequest() {
+    return channel.config().isAutoRead() && (input.isReadable() || parser.isInsideRequest());
+  }
+
+  /** Runs once a period while the connection holds memory or an unfinished request. */
+  private void checkProgress() {
+    isCheckScheduled = false;
+    boolean isStalled = !hasProgressed && receivedByteCount < MIN_PROGRESS_BYTES;
+    if (isStalled && hasUnfinishedRequest() && closingError == null) {
+      beginClosing(
+          "ERR Protocol error: a request stayed incomplete for %d seconds"
+              .formatted(CHECK_PERIOD_SECONDS));
+    }
+    if (pipeline.isEmpty()) {
+      pipeline = new CommandPipeline(service.backend, memory, advanceScheduler);
+    }
+    scheduleAdvance();
+  }
+}

@@ -1,0 +1,134 @@
+package io.lumen.resp;
+
+import io.lumen.client.LumenException;
+import io.lumen.client.ReadResult;
+import io.lumen.client.RecordList;
+import io.lumen.protocol.Outcome;
+import io.lumen.protocol.Records;
+import java.util.Objects;
+import org.agrona.collections.LongArrayList;
+import org.jspecify.annotations.Nullable;
+
+/** The records of several commands that go to the Router as one request, and their replies. */
+final class Run {
+  private static final Outcome[] NO_OUTCOMES = {};
+
+  final RecordList records = new RecordList();
+  final LongArrayList keyHashes = new LongArrayList();
+
+  /** The run's group, level and direction; see {@link KeyOrder}. */
+  long tag;
+
+  /** What the run holds of the node's write or read budget. */
+  long reservedByteCount;
+
+  boolean isStarted;
+  boolean isDone;
+  private Outcome[] outcomes = NO_OUTCOMES;
+  private @Nullable ReadResult result;
+  private int repliedCount;
+
+  /** Sends the request. {@code onDone} may run before this returns. */
+  @SuppressWarnings("FutureReturnValueIgnored") // Neither future fails.
+  void start(Backend backend, Runnable onDone) {
+    isStarted = true;
+    if (KeyOrder.isWrite(tag)) {
+      backend
+          .write(records)
+          .thenAccept(
+              written -> {
+                outcomes = written;
+                finish(onDone);
+              });
+    } else {
+      backend
+          .readEach(records)
+          .thenAccept(
+              read -> {
+                result = read;
+                finish(onDone);
+              });
+    }
+  }
+
+  private void finish(Runnable onDone) {
+    isDone = true;
+    onDone.run();
+  }
+
+  /** Writes the reply of the run's next command; returns whether it was the last one. */
+  boolean writeReply(Command command, int recordCount, ReplyWriter writer) {
+    int first = repliedCount;
+    repliedCount += recordCount;
+    if (command == Command.METER_PUT) {
+      writeOutcome(outcomes[first], writer);
+    } else if (command == Command.METER_MPUT) {
+      // Failures are simple strings too: a nested error makes Lettuce drop the other elements.
+      writer.writeArrayHeader(recordCount);
+      for (int index = first; index < repliedCount; index++) {
+        if (outcomes[index] == Outcome.SAVED) {
+          writer.writeSaved();
+        } else {
+          writer.writeSimple(outcomes[index].name());
+        }
+      }
+    } else {
+      writeReadReply(command, first, repliedCount, writer);
+    }
+    return repliedCount == records.size();
+  }
+
+  private static void writeOutcome(Outcome outcome, ReplyWriter writer) {
+    if (outcome == Outcome.SAVED) {
+      writer.writeSaved();
+    } else if (outcome.isAcknowledged()) {
+      writer.writeSimple(outcome.name());
+    } else {
+      writer.writeError(outcome + " " + outcome.getDescription());
+    }
+  }
+
+  private void writeReadReply(Command command, int first, int end, ReplyWriter writer) {
+    ReadResult read = Objects.requireNonNull(result);
+    LumenException failure = read.findFailure(first, end);
+    if (failure != null) {
+      writer.writeFailure(failure);
+      return;
+    }
+    RecordList found = read.records();
+    if (command == Command.EXISTS) {
+      int existingCount = 0;
+      for (int index = first; index < end; index++) {
+        existingCount += found.getSequence(index) == Records.ABSENT ? 0 : 1;
+      }
+      writer.writeInteger(existingCount);
+      return;
+    }
+    if (command == Command.MGET || command == Command.METER_MGET) {
+      writer.writeArrayHeader(end - first);
+    }
+    boolean hasSequence = command == Command.METER_GET || command == Command.METER_MGET;
+    for (int index = first; index < end; index++) {
+      long sequence = found.getSequence(index);
+      if (sequence == Records.ABSENT) {
+        writer.writeNull(hasSequence ? '*' : '$');
+      } else if (hasSequence) {
+        writer.writeArrayHeader(2).writeDecimal(sequence).writeValue(found, index);
+      } else {
+        writer.writeValue(found, index);
+      }
+    }
+  }
+
+  /** Empties the run and keeps its memory. */
+  void clear() {
+    records.clear();
+    keyHashes.clear();
+    reservedByteCount = 0;
+    isStarted = false;
+    isDone = false;
+    outcomes = NO_OUTCOMES;
+    result = null;
+    repliedCount = 0;
+  }
+}

@@ -1,0 +1,131 @@
+package io.lumen.resp;
+
+import static io.lumen.resp.RespFixture.encode;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.lumen.protocol.Role;
+import io.lumen.resp.RespFixture.Client;
+import io.netty.channel.socket.ChannelInputShutdownEvent;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class CommandsTest {
+  private final RespFixture fixture = new RespFixture();
+  private final Client client = fixture.connect();
+
+  @Test
+  void reportsEachWriteOutcome() {
+    assertThat(client.call("meter.put", "k", "2", "a")).isEqualTo("+SAVED\r\n");
+    assertThat(client.call("METER.PUT", "k", "1", "a")).isEqualTo("+SUPERSEDED\r\n");
+    assertThat(client.call("METER.PUT", "k", "2", "b")).startsWith("-CONFLICT ");
+    assertThat(client.call("METER.MPUT", "k", "2", "b", "unavailable", "1", "", "j", "0", ""))
+        .isEqualTo("*3\r\n+CONFLICT\r\n+UNAVAILABLE\r\n+SAVED\r\n");
+  }
+
+  @Test
+  void encodesReadsInBothProtocolVersions() {
+    client.call("METER.PUT", "k", "9223372036854775807", "\r\n\0");
+    String reading = "*2\r\n$19\r\n9223372036854775807\r\n$3\r\n\r\n\0\r\n";
+
+    assertThat(client.call("METER.MGET", "k", "x")).isEqualTo("*2\r\n" + reading + "*-1\r\n");
+    assertThat(client.call("MGET", "k", "x")).isEqualTo("*2\r\n$3\r\n\r\n\0\r\n$-1\r\n");
+    assertThat(client.call("EXISTS", "k", "x", "k")).isEqualTo(":2\r\n");
+    assertThat(client.call("HELLO", "3")).startsWith("%7\r\n").contains("proto\r\n:3\r\n");
+    assertThat(client.call("METER.GET", "k")).isEqualTo(reading);
+    assertThat(client.call("METER.GET", "x")).isEqualTo("_\r\n");
+    assertThat(client.call("GET", "x")).isEqualTo("_\r\n");
+    assertThat(client.call("HELLO", "4")).startsWith("-NOPROTO");
+  }
+
+  @Test
+  void failsOnlyTheReadsOfAnUnavailableKey() {
+    client.send(encode("GET", "x") + encode("MGET", "x", "unavailable") + encode("GET", "y"));
+
+    assertThat(client.receiveAll()).matches("\\$-1\r\n-UNAVAILABLE [^\r]*\r\n\\$-1\r\n");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", "-1", "1.5", "9223372036854775808", "18446744073709551617", "1e3"})
+  void rejectsWholeBatchWithInvalidSequence(String sequence) {
+    assertThat(client.call("METER.MPUT", "a", "1", "v", "b", sequence, "v"))
+        .startsWith("-ERR sequence must be an integer from 0 to 9223372036854775807")
+        .contains("'" + sequence + "'");
+    assertThat(fixture.backend.readingsByKey).isEmpty();
+  }
+
+  @Test
+  void scansAndLocates() {
+    client.call("METER.MPUT", "a1", "5", "v", "b1", "6", "w");
+
+    assertThat(client.call("SCAN", "0", "match", "a*", "COUNT", "9"))
+        .isEqualTo("*2\r\n$1\r\n0\r\n" + encode("a1"));
+    assertThat(client.call("METER.SCAN", "0", "PARTITIONS", "0", "16383"))
+        .isEqualTo("*2\r\n$1\r\n0\r\n*2\r\n" + encode("a1", "5", "v") + encode("b1", "6", "w"));
+    assertThat(client.call("METER.SCAN", "0", "PARTITIONS", "0")).contains("last partition");
+    assertThat(client.call("METER.LOCATE", "a1"))
+        .isEqualTo(
+            "*3\r\n" + encode("a", "7") + "*2\r\n$1\r\nb\r\n$-1\r\n" + encode("c", "UNREACHABLE"));
+  }
+
+  @Test
+  void appliesNothingInsideATransaction() {
+    assertThat(client.call("SET", "k", "v")).startsWith("-ERR").contains("METER.PUT");
+    assertThat(client.call("MULTI")).startsWith("-ERR");
+    assertThat(client.call("METER.PUT", "k", "1", "v")).startsWith("-ERR MULTI");
+    assertThat(client.call("EXEC")).startsWith("-EXECABORT");
+    assertThat(client.call("GET", "k")).isEqualTo("$-1\r\n");
+  }
+
+  @Test
+  void keepsClientTextOnOneErrorLine() {
+    assertThat(client.call("x\r\n+SAVED")).matches("-ERR unknown command 'x  \\+SAVED'[^\r\n]*\r\n");
+  }
+
+  @Test
+  void splitsInlineCommands() {
+    client.send("\r\nMETER.PUT 'it\\'s' 1 \"a b\\x41\\n\"\nget it's\r\n");
+
+    assertThat(client.receiveAll()).isEqualTo("+SAVED\r\n$5\r\na bA\n\r\n");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"POST / HTTP/1.1\r\n", "PUT / HTTP/1.1\r\nhost: x\r\n", "\u0016\u0003\n"})
+  void appliesNothingThatABrowserSends(String prefix) {
+    client.send(prefix + "\r\nMETER.PUT k 1 v\r\n");
+
+    assertThat(client.receiveAll()).contains("Protocol error");
+    assertThat(client.isOpen()).isFalse();
+    assertThat(fixture.backend.readingsByKey).isEmpty();
+  }
+
+  @Test
+  void answersEarlierCommandsBeforeClosing() {
+    client.send("METER.PUT k 1 v\r\nQUIT\r\nMETER.PUT k 2 v\r\n");
+    assertThat(client.receiveAll()).isEqualTo("+SAVED\r\n+OK\r\n");
+    assertThat(client.isOpen()).isFalse();
+
+    Client halfClosed = fixture.connect();
+    halfClosed.send("GET k\r\n");
+    halfClosed.pipeline().fireUserEventTriggered(ChannelInputShutdownEvent.INSTANCE);
+    assertThat(halfClosed.receiveAll()).isEqualTo("$1\r\nv\r\n");
+    assertThat(halfClosed.isOpen()).isFalse();
+  }
+
+  @Test
+  void checksTheRoleOfEveryCommand() {
+    Authenticator authenticator = token -> "reader".equals(token) ? Role.READ : Role.NONE;
+    Client guarded = new RespFixture(authenticator, 1 << 20).connect();
+
+    for (Command command : Command.values()) {
+      if (command != Command.HELLO && command != Command.AUTH && command != Command.QUIT) {
+        assertThat(guarded.call(command.wireName, "k", "1", "v")).startsWith("-NOAUTH");
+      }
+    }
+    assertThat(guarded.call("HELLO", "3")).startsWith("-NOAUTH");
+    assertThat(guarded.call("AUTH", "wrong")).startsWith("-WRONGPASS");
+    assertThat(guarded.call("HELLO", "3", "AUTH", "default", "reader")).startsWith("%7");
+    assertThat(guarded.call("GET", "k")).isEqualTo("_\r\n");
+    assertThat(guarded.call("METER.PUT", "k", "1", "v")).startsWith("-NOPERM");
+  }
+}

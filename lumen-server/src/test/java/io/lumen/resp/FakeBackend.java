@@ -1,0 +1,103 @@
+package io.lumen.resp;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
+import io.lumen.client.Location;
+import io.lumen.client.LumenException;
+import io.lumen.client.ReadResult;
+import io.lumen.client.Reading;
+import io.lumen.client.RecordList;
+import io.lumen.client.ScanPage;
+import io.lumen.protocol.Outcome;
+import io.lumen.ring.Member;
+import io.lumen.ring.PartitionRange;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+
+/** An in-memory store whose requests take effect when, and in the order that, a test chooses. */
+final class FakeBackend implements Backend {
+  /** Reads and writes of this key fail. */
+  static final String UNAVAILABLE_KEY = "unavailable";
+
+  final List<Runnable> pendingRequests = new ArrayList<>();
+  final Map<String, Reading> readingsByKey = new TreeMap<>();
+
+  private <T> CompletableFuture<T> defer(Supplier<T> operation) {
+    var future = new CompletableFuture<T>();
+    pendingRequests.add(() -> future.complete(operation.get()));
+    return future;
+  }
+
+  @Override
+  public CompletableFuture<Outcome[]> write(RecordList records) {
+    return defer(
+        () -> {
+          var outcomes = new Outcome[records.size()];
+          Arrays.setAll(outcomes, index -> apply(records, index));
+          return outcomes;
+        });
+  }
+
+  private Outcome apply(RecordList records, int index) {
+    var reading =
+        new Reading(records.getKey(index), records.getSequence(index), records.getValue(index));
+    String key = new String(reading.key(), ISO_8859_1);
+    Reading stored = readingsByKey.get(key);
+    if (key.equals(UNAVAILABLE_KEY)) {
+      return Outcome.UNAVAILABLE;
+    } else if (stored == null || stored.sequence() < reading.sequence()) {
+      readingsByKey.put(key, reading);
+      return Outcome.SAVED;
+    } else if (stored.sequence() > reading.sequence()) {
+      return Outcome.SUPERSEDED;
+    }
+    return Arrays.equals(stored.value(), reading.value()) ? Outcome.SAVED : Outcome.CONFLICT;
+  }
+
+  @Override
+  public CompletableFuture<ReadResult> readEach(RecordList keys) {
+    return defer(
+        () -> {
+          var records = new RecordList();
+          Map<Integer, LumenException> failures = new TreeMap<>();
+          for (int index = 0; index < keys.size(); index++) {
+            String key = new String(keys.getKey(index), ISO_8859_1);
+            Reading stored = readingsByKey.get(key);
+            if (stored == null) {
+              records.addKey(keys.getKey(index));
+            } else {
+              records.add(stored.key(), stored.sequence(), stored.value());
+            }
+            if (key.equals(UNAVAILABLE_KEY)) {
+              failures.put(index, new LumenException(Outcome.UNAVAILABLE));
+            }
+          }
+          return new ReadResult(records, failures);
+        });
+  }
+
+  @Override
+  public CompletableFuture<ScanPage> scan(long cursor, PartitionRange partitions, int count) {
+    return defer(
+        () -> {
+          var records = new RecordList();
+          readingsByKey.values().forEach(it -> records.add(it.key(), it.sequence(), it.value()));
+          return new ScanPage(records, 0);
+        });
+  }
+
+  @Override
+  public CompletableFuture<List<Location>> locate(byte[] key) {
+    return defer(
+        () ->
+            List.of(
+                new Location(new Member("a", "rack-0", 1), true, 7),
+                new Location(new Member("b", "rack-1", 2), true, -1),
+                new Location(new Member("c", "rack-2", 3), false, -1)));
+  }
+}

@@ -1,0 +1,79 @@
+package io.lumen.resp;
+
+import static io.lumen.resp.RespFixture.encode;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.lumen.resp.RespFixture.Client;
+import java.util.List;
+import java.util.Random;
+import net.jqwik.api.Example;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+
+class PipelineOrderTest {
+  @Property(tries = 300, seed = "1")
+  void repliesEqualSequentialExecutionForAnyFragmentationAndCompletionOrder(@ForAll long seed) {
+    var random = new Random(seed);
+    int keyCount = 1 + random.nextInt(40);
+    Client sequential = new RespFixture().connect();
+    var input = new StringBuilder();
+    var expected = new StringBuilder();
+    for (int index = 0; index < 300; index++) {
+      String request = createRequest(random, keyCount, index);
+      input.append(request);
+      sequential.send(request);
+      expected.append(sequential.receiveAll());
+    }
+
+    var fixture = new RespFixture(Authenticator.OPEN, random.nextBoolean() ? 4 << 20 : 256 << 20);
+    Client client = fixture.connect();
+    List<Runnable> pending = fixture.backend.pendingRequests;
+    int maxPieceLength = 1 << random.nextInt(12);
+    var actual = new StringBuilder();
+    for (int offset = 0; offset < input.length() || !pending.isEmpty(); ) {
+      int end = Math.min(input.length(), offset + 1 + random.nextInt(maxPieceLength));
+      client.send(input.substring(offset, end));
+      offset = end;
+      if (!pending.isEmpty() && random.nextInt(3) == 0) {
+        pending.remove(random.nextInt(pending.size())).run();
+      }
+      actual.append(client.receive());
+    }
+
+    assertThat(actual.toString()).isEqualTo(expected.toString());
+  }
+
+  private static String createRequest(Random random, int keyCount, int index) {
+    String key = "k" + random.nextInt(keyCount);
+    String otherKey = "k" + random.nextInt(keyCount);
+    String sequence = Integer.toString(index / 10 + random.nextInt(3));
+    String value = "v" + random.nextInt(2);
+    return switch (random.nextInt(100) / 2) {
+      case 0 -> "PING\r\n";
+      case 1 -> encode("METER.PUT", "k".repeat(257), sequence, value);
+      case 2 -> encode("METER.SCAN", "0");
+      case 3 -> encode("HELLO", random.nextBoolean() ? "2" : "3");
+      case 4 -> encode("METER.PUT", key, "x", value);
+      case 5, 6, 7 -> encode("METER.MPUT", key, sequence, value, otherKey, sequence, value);
+      case 8, 9, 10 -> encode("METER.MGET", key, otherKey);
+      default ->
+          random.nextBoolean()
+              ? encode("METER.PUT", key, sequence, value)
+              : encode("METER.GET", key);
+    };
+  }
+
+  @Example
+  void delaysOnlyTheCommandThatSharesAKey() {
+    var fixture = new RespFixture();
+    Client client = fixture.connect();
+
+    client.send("METER.PUT a 1 v\r\nGET a\r\nGET b\r\nMETER.PUT c 1 v\r\nGET d\r\n");
+    assertThat(fixture.backend.pendingRequests).as("the writes; the reads of b and d").hasSize(2);
+    client.send("METER.PUT e 1 v\r\n");
+    assertThat(fixture.backend.pendingRequests).hasSize(3);
+
+    assertThat(client.receiveAll())
+        .isEqualTo("+SAVED\r\n$1\r\nv\r\n$-1\r\n+SAVED\r\n$-1\r\n+SAVED\r\n");
+  }
+}

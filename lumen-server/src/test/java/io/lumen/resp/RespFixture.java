@@ -1,0 +1,115 @@
+package io.lumen.resp;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
+import io.lumen.client.Directory;
+import io.lumen.network.Address;
+import io.lumen.ring.Ring;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.ChannelOutboundBuffer;
+import io.netty.channel.embedded.EmbeddedChannel;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.SocketAddress;
+import java.util.HashSet;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** A RESP service over a {@link FakeBackend} and in-memory channels. Text is ISO 8859-1. */
+final class RespFixture implements Directory {
+  final FakeBackend backend = new FakeBackend();
+  final Set<Long> suspectedDiskIds = new HashSet<>();
+  final RespService service;
+  @Nullable Ring ring;
+
+  RespFixture() {
+    this(Authenticator.OPEN, 256 << 20);
+  }
+
+  RespFixture(Authenticator authenticator, long maxMemoryBytes) {
+    service = new RespService(backend, "node-1", this, authenticator, maxMemoryBytes);
+  }
+
+  static String encode(String... words) {
+    var request = new StringBuilder("*" + words.length + "\r\n");
+    for (String word : words) {
+      request.append('$').append(word.length()).append("\r\n").append(word).append("\r\n");
+    }
+    return request.toString();
+  }
+
+  Client connect() {
+    var client = new Client();
+    client.freezeTime();
+    service.initializeChannel(client);
+    return client;
+  }
+
+  @Override
+  public @Nullable Ring getRing() {
+    return ring;
+  }
+
+  @Override
+  public Address findAddress(long diskId) {
+    return new Address("127.0.0.1", 7000 + 10 * (int) diskId);
+  }
+
+  @Override
+  public boolean isSuspected(long diskId) {
+    return suspectedDiskIds.contains(diskId);
+  }
+
+  @Override
+  public void requestRefresh(@Nullable Address source) {}
+
+  /** One connection, seen from its client. */
+  final class Client extends EmbeddedChannel {
+    boolean isReadingReplies = true;
+
+    @Override
+    protected SocketAddress localAddress0() {
+      return new InetSocketAddress(InetAddress.getLoopbackAddress(), 7011);
+    }
+
+    @Override
+    protected void doWrite(ChannelOutboundBuffer replies) throws Exception {
+      if (isReadingReplies) {
+        super.doWrite(replies);
+      }
+    }
+
+    void send(String input) {
+      if (isOpen()) {
+        writeInbound(Unpooled.wrappedBuffer(input.getBytes(ISO_8859_1)));
+      }
+    }
+
+    /** Returns the replies that have arrived, and completes no request. */
+    String receive() {
+      runPendingTasks();
+      var replies = new StringBuilder();
+      for (ByteBuf piece = readOutbound(); piece != null; piece = readOutbound()) {
+        replies.append(piece.toString(ISO_8859_1));
+        piece.release();
+      }
+      return replies.toString();
+    }
+
+    /** Completes every request, oldest first, and returns the replies. */
+    String receiveAll() {
+      var replies = new StringBuilder(receive());
+      while (!backend.pendingRequests.isEmpty()) {
+        backend.pendingRequests.removeFirst().run();
+        replies.append(receive());
+      }
+      return replies.toString();
+    }
+
+    String call(String... words) {
+      send(encode(words));
+      return receiveAll();
+    }
+  }
+}
