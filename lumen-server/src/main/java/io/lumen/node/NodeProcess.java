@@ -5,6 +5,7 @@ import io.lumen.network.Address;
 import io.lumen.network.NettyNetwork;
 import io.lumen.network.NettyScheduler;
 import io.lumen.network.Scheduler;
+import io.lumen.resp.RespService;
 import io.lumen.storage.FileDisk;
 import io.lumen.storage.RecordStore;
 import io.lumen.storage.StorageConfig;
@@ -78,10 +79,12 @@ public final class NodeProcess implements AutoCloseable {
             reason -> stopReason.complete(Optional.of(reason)),
             Set.of());
     Node node = callOnEventLoop(() -> new Node(config, store, environment));
+    var resp = callOnEventLoop(() -> new RespService(node.getRouter(), node));
     runOnEventLoop(node::start);
 
     var listeners = new TcpListeners(eventLoop, address.host());
     listeners.listen(address.port(), channel -> NettyNetwork.initializeChannel(channel, node.createSession(), true));
+    listeners.listen(address.getRespPort(), resp::initializeChannel);
     heartbeat.setReceiver(node.getMembership()::onDatagram);
     closeActions.push(() -> handOver(node));
     LOG.info(
