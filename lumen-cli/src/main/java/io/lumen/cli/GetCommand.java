@@ -1,0 +1,53 @@
+package io.lumen.cli;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.lumen.client.LumenClient;
+import io.lumen.client.Reading;
+import java.util.List;
+import java.util.Optional;
+import java.util.StringJoiner;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Parameters;
+
+@Command(
+    name = "get",
+    description = {
+      "Read the latest reading of each key.",
+      "Prints key, sequence and value, separated by tabs, with unprintable bytes as \\xNN."
+    },
+    footer = {"%nExample:", "  lumen get meter-1 meter-2 --json"})
+final class GetCommand implements Runnable {
+  @Mixin ConnectionOptions connection;
+  @Mixin Output output;
+
+  @Parameters(arity = "1..*", paramLabel = "KEY", description = "Up to 10,000 keys.")
+  List<String> keys;
+
+  @Override
+  public void run() {
+    List<Optional<Reading>> readings;
+    try (LumenClient client = connection.connectClient()) {
+      readings = client.getAll(keys.stream().map(key -> key.getBytes(UTF_8)).toList());
+    }
+    ObjectNode json = Output.createObject();
+    ArrayNode records = json.putArray("records");
+    var lines = new StringJoiner("\n");
+    for (int index = 0; index < keys.size(); index++) {
+      ObjectNode record = records.addObject().put("key", keys.get(index));
+      String key = Output.escapeText(keys.get(index));
+      Reading reading = readings.get(index).orElse(null);
+      if (reading == null) {
+        record.putNull("sequence").putNull("value");
+        lines.add(key + "\t(not found)");
+      } else {
+        Output.putBytes(record.put("sequence", reading.sequence()), "value", reading.value());
+        lines.add(key + "\t" + reading.sequence() + "\t" + Output.escapeBytes(reading.value()));
+      }
+    }
+    output.printResult(json, lines::toString);
+  }
+}

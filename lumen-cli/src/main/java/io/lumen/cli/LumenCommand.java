@@ -1,0 +1,110 @@
+package io.lumen.cli;
+
+import io.lumen.network.Address;
+import java.io.UncheckedIOException;
+import java.nio.file.AccessDeniedException;
+import java.nio.file.FileAlreadyExistsException;
+import java.nio.file.NoSuchFileException;
+import java.time.Duration;
+import java.util.concurrent.CompletionException;
+import java.util.function.Function;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.ITypeConverter;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.ParseResult;
+import picocli.CommandLine.ScopeType;
+import picocli.CommandLine.TypeConversionException;
+import picocli.CommandLine.UnmatchedArgumentException;
+
+/**
+ * The root of the command line. A subcommand fails by throwing: the message goes to standard error,
+ * and the exit code is 1, or 2 for wrong usage.
+ */
+@Command(
+    name = "lumen",
+    description = "A masterless key-value store for the latest reading of each smart meter.",
+    synopsisSubcommandLabel = "COMMAND",
+    footer = {
+      "%nExample:",
+      "  lumen cluster start --directory data",
+      "  lumen put meter-1 1 42.5",
+      "  lumen get meter-1"
+    },
+    subcommands = {
+      InitCommand.class,
+      ClusterCommand.class,
+      StatusCommand.class,
+      LocateCommand.class,
+      PutCommand.class,
+      GetCommand.class,
+      RemoveCommand.class,
+      RecoverCommand.class,
+    })
+public final class LumenCommand {
+  @Option(
+      names = {"-h", "--help"},
+      usageHelp = true,
+      scope = ScopeType.INHERIT,
+      description = "Show this help.")
+  boolean isHelpRequested;
+
+  private LumenCommand() {}
+
+  public static void main(String[] arguments) {
+    System.exit(createCommandLine().execute(arguments));
+  }
+
+  /** Returns the configured parser; tests redirect its output and call {@code execute}. */
+  public static CommandLine createCommandLine() {
+    return new CommandLine(new LumenCommand())
+        .setExpandAtFiles(false)
+        .setCaseInsensitiveEnumValuesAllowed(true)
+        .setUsageHelpWidth(100)
+        .registerConverter(Address.class, toConverter(Address::parse))
+        .registerConverter(Duration.class, toConverter(Quantities::parseDuration))
+        .setParameterExceptionHandler(LumenCommand::reportUsageError)
+        .setExecutionExceptionHandler(LumenCommand::reportFailure);
+  }
+
+  /** Returns a converter that reports the parser's {@link IllegalArgumentException} as it is. */
+  static <T> ITypeConverter<T> toConverter(Function<String, T> parser) {
+    return text -> {
+      try {
+        return parser.apply(text);
+      } catch (IllegalArgumentException e) {
+        throw new TypeConversionException(e.getMessage());
+      }
+    };
+  }
+
+  private static int reportUsageError(ParameterException error, String[] arguments) {
+    CommandLine command = error.getCommandLine();
+    String name = command.getCommandSpec().qualifiedName();
+    command.getErr().printf("%s: %s (see '%s --help')%n", name, error.getMessage(), name);
+    UnmatchedArgumentException.printSuggestions(error, command.getErr());
+    return ExitCode.USAGE;
+  }
+
+  private static int reportFailure(Exception failure, CommandLine command, ParseResult unused) {
+    String name = command.getCommandSpec().qualifiedName();
+    command.getErr().printf("%s: %s%n", name, describeFailure(failure));
+    if (System.getenv("LUMEN_DEBUG") != null) {
+      failure.printStackTrace(command.getErr());
+    }
+    return ExitCode.SOFTWARE;
+  }
+
+  private static String describeFailure(Throwable failure) {
+    return switch (failure) {
+      case UncheckedIOException _, CompletionException _ when failure.getCause() != null ->
+          describeFailure(failure.getCause());
+      case NoSuchFileException e -> e.getFile() + ": no such file or directory";
+      case AccessDeniedException e -> e.getFile() + ": permission denied";
+      case FileAlreadyExistsException e -> e.getFile() + ": a file of that name exists";
+      default -> failure.getMessage() == null ? failure.toString() : failure.getMessage();
+    };
+  }
+}

@@ -1,0 +1,39 @@
+package io.lumen.cli;
+
+import io.lumen.client.AdminClient;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+@Command(
+    name = "recover",
+    description = {
+      "Bring back partitions that lost two of their three disks.",
+      "Gives up the lost disks and merges what the others hold. First start every node that"
+          + " still has its data."
+    },
+    footer = {"%nExample:", "  lumen recover --accept-data-loss"})
+final class RecoverCommand implements Runnable {
+  @Mixin ConnectionOptions connection;
+  @Mixin Output output;
+  @Mixin WaitOptions waitOptions;
+
+  @Option(
+      names = "--accept-data-loss",
+      description = "Required: acknowledged writes that only the lost disks held are gone.")
+  boolean isDataLossAccepted;
+
+  @Override
+  public void run() {
+    if (!isDataLossAccepted) {
+      throw new CommandException(
+          "recovery gives up acknowledged writes that only the lost disks held; pass"
+              + " --accept-data-loss to proceed");
+    }
+    try (AdminClient admin = connection.connectAdmin()) {
+      waitOptions.repeatRequest(output, admin::requestRecovery);
+    }
+    output.printResult(
+        Output.createObject().put("recovered", true), () -> "No partition needs recovery now.");
+  }
+}
