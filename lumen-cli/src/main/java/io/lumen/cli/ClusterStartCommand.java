@@ -83,13 +83,17 @@ final class ClusterStartCommand implements Runnable {
       description = "Pass an option to every node, as in --node-option=--eviction-delay=10m.")
   List<String> nodeArguments = List.of();
 
-  @Option(names = "--host", paramLabel = "H", description = "The nodes' address. Default: loopback.")
+  @Option(
+      names = "--host",
+      paramLabel = "H",
+      description = "The nodes' address. Default: loopback.")
   String host = ClusterOptions.DEFAULT_HOST;
 
   @Option(
       names = "--total-nodes",
       paramLabel = "N",
-      description = "Start one share of a cluster of N nodes. The share with node-0 creates the ring.")
+      description =
+          "Start one share of a cluster of N nodes. The share with node-0 creates the ring.")
   @Nullable Integer totalCount;
 
   @Option(
@@ -140,7 +144,8 @@ final class ClusterStartCommand implements Runnable {
 
   private LocalCluster createCluster() {
     if (!selectedNames.isEmpty()) {
-      throw new CommandException("--only needs an existing cluster, but " + directory + " has none");
+      throw new CommandException(
+          "--only needs an existing cluster, but " + directory + " has none");
     }
     if (totalCount == null && (firstIndex != 0 || !seeds.isEmpty() || rack != null)) {
       throw new CommandException("--first-index, --seeds and --rack require --total-nodes");
@@ -150,7 +155,8 @@ final class ClusterStartCommand implements Runnable {
     String profileName = profile.toLowerCase(Locale.ROOT);
     return LocalCluster.create(
         directory,
-        new ClusterOptions(nodeCount, host, port, isHostPerNode, profileName, share, nodeArguments));
+        new ClusterOptions(
+            nodeCount, host, port, isHostPerNode, profileName, share, nodeArguments));
   }
 
   private void printSummary(LocalCluster cluster) {

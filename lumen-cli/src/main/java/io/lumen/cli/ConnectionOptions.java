@@ -8,7 +8,9 @@ import java.util.List;
 import java.util.stream.Stream;
 import picocli.CommandLine.Option;
 
-/** The mixin of every command that talks to a cluster, and the only source of its client settings. */
+/**
+ * The mixin of every command that talks to a cluster, and the only source of its client settings.
+ */
 public final class ConnectionOptions {
   @Option(
       names = "--seed",

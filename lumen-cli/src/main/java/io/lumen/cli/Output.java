@@ -50,7 +50,9 @@ public final class Output {
         : object.put(name + "_base64", bytes);
   }
 
-  /** Returns the bytes as text for a terminal; a byte that is not printable becomes {@code \xNN}. */
+  /**
+   * Returns the bytes as text for a terminal; a byte that is not printable becomes {@code \xNN}.
+   */
   public static String escapeBytes(byte[] bytes) {
     return isUtf8(bytes) ? escapeText(new String(bytes, UTF_8)) : escapeNonAscii(bytes);
   }
@@ -59,7 +61,8 @@ public final class Output {
   public static String escapeText(String text) {
     return UNSAFE_CHARACTER
         .matcher(text)
-        .replaceAll(match -> Matcher.quoteReplacement(escapeNonAscii(match.group().getBytes(UTF_8))));
+        .replaceAll(
+            match -> Matcher.quoteReplacement(escapeNonAscii(match.group().getBytes(UTF_8))));
   }
 
   private static String escapeNonAscii(byte[] bytes) {

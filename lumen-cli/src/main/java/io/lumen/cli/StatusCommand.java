@@ -52,9 +52,11 @@ final class StatusCommand implements Callable<Integer> {
     int epoch = status.path("epoch").asInt();
     String heading =
         epoch == 0
-            ? "No ring yet; %d nodes have met. Create it with 'lumen init'.".formatted(rows.size() - 1)
+            ? "No ring yet; %d nodes have met. Create it with 'lumen init'."
+                .formatted(rows.size() - 1)
             : "Cluster %s, epoch %d: %d of %d nodes vote"
-                .formatted(formatText(status.path("cluster_id")), epoch, votingCount, rows.size() - 1);
+                .formatted(
+                    formatText(status.path("cluster_id")), epoch, votingCount, rows.size() - 1);
     return heading + "\n" + Output.formatTable(rows);
   }
 

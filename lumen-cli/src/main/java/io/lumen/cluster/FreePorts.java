@@ -53,7 +53,8 @@ public final class FreePorts {
       }
     }
     throw new ClusterException(
-        "no %d consecutive ports are free from %d to %d".formatted(portCount, FIRST_PORT, END_PORT));
+        "no %d consecutive ports are free from %d to %d"
+            .formatted(portCount, FIRST_PORT, END_PORT));
   }
 
   private static boolean tryReserve(int firstPort, int portCount) {

@@ -295,7 +295,9 @@ public final class LocalCluster implements AutoCloseable {
             .anyMatch(member -> member.name().equals(name));
   }
 
-  /** Stops nodes gracefully with SIGTERM, paused ones included, and waits until they have exited. */
+  /**
+   * Stops nodes gracefully with SIGTERM, paused ones included, and waits until they have exited.
+   */
   public void stopNodes(String... names) {
     List<LocalNode> nodes = getNodes(names);
     Processes.sendSignal("TERM", nodes);

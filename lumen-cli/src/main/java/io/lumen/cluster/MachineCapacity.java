@@ -45,7 +45,9 @@ record MachineCapacity(long memoryMebibytes, long threadCount, long diskMebibyte
       throw new ClusterException(
           "this machine is too small for %d nodes: they need %s. Use fewer --nodes%s"
               .formatted(
-                  processCount, String.join("; ", shortages), isSmall ? "" : " or --profile small"));
+                  processCount,
+                  String.join("; ", shortages),
+                  isSmall ? "" : " or --profile small"));
     }
   }
 

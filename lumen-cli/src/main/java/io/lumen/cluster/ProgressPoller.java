@@ -31,7 +31,8 @@ public final class ProgressPoller {
         previousState = state;
         changeNanos = nowNanos;
       } else if (nowNanos - changeNanos > timeout.toNanos()) {
-        throw new ClusterException("no progress for %d s: %s".formatted(timeout.toSeconds(), state));
+        throw new ClusterException(
+            "no progress for %d s: %s".formatted(timeout.toSeconds(), state));
       }
       if (!state.equals(reportedState) && nowNanos - reportNanos > REPORT_INTERVAL_NANOS) {
         progress.accept(state);
