@@ -8,6 +8,7 @@ import io.lumen.protocol.Frame;
 import io.lumen.protocol.FrameType;
 import io.lumen.protocol.Outcome;
 import io.lumen.protocol.Status;
+import io.lumen.ring.Member;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -30,9 +31,17 @@ public final class AdminClient implements AutoCloseable {
     }
   }
 
+  /** The receiver of a link's requests, and the epoch that they carry. */
+  private record Target(Address address, long diskId, int epoch) implements LinkOwner {
+    @Override
+    public int getEpoch() {
+      return epoch;
+    }
+  }
+
   private final ClientOptions options;
   private final ClientEventLoop eventLoop = new ClientEventLoop();
-  private final Map<Address, Link> links = new HashMap<>();
+  private final Map<Target, Link> links = new HashMap<>();
 
   /** Creates a client; it connects on the first request. */
   public AdminClient(ClientOptions options) {
@@ -69,10 +78,27 @@ public final class AdminClient implements AutoCloseable {
 
   /** Sends one request to one node; the future has its reply, whatever the status. */
   public CompletableFuture<Frame> call(Address address, FrameType type, ByteBuffer body) {
+    return call(new Target(address, Link.ANY_DISK, 0), type, body);
+  }
+
+  /** As {@link #call}, but only that member's disk may answer, and the ring's epoch is sent. */
+  public CompletableFuture<Frame> callMember(
+      Topology topology, Member member, FrameType type, ByteBuffer body) {
+    Topology.Endpoint endpoint = topology.endpoints().get(member.diskId());
+    if (endpoint == null) {
+      return CompletableFuture.failedFuture(
+          new LumenException(Outcome.UNAVAILABLE, "no address is known for " + member.name()));
+    }
+    return call(
+        new Target(endpoint.address(), member.diskId(), topology.ring().getEpoch()), type, body);
+  }
+
+  private CompletableFuture<Frame> call(Target target, FrameType type, ByteBuffer body) {
+    Address address = target.address();
     return eventLoop.submit(
         () -> {
           var result = new CompletableFuture<Frame>();
-          Link link = links.computeIfAbsent(address, unused -> createLink());
+          Link link = links.computeIfAbsent(target, this::createLink);
           link.call(
               address,
               type,
@@ -98,9 +124,8 @@ public final class AdminClient implements AutoCloseable {
         });
   }
 
-  private Link createLink() {
-    return new Link(
-        eventLoop.getScheduler(), eventLoop.getNetwork(), LinkOwner.ANONYMOUS, Link.ANY_DISK);
+  private Link createLink(Target target) {
+    return new Link(eventLoop.getScheduler(), eventLoop.getNetwork(), target, target.diskId());
   }
 
   private Frame callSeeds(FrameType type, ByteBuffer body) {

@@ -44,7 +44,9 @@ public enum FrameType {
   /** Paxos phase 1 for the epoch after the sender's. */
   PREPARE(Role.PEER),
   /** Paxos phase 2 for the epoch after the sender's. */
-  ACCEPT(Role.PEER);
+  ACCEPT(Role.PEER),
+  /** The reply is empty if this node votes on all its partitions, or else says what it is doing. */
+  GET_READINESS(Role.READ);
 
   private final Role requiredRole;
 
