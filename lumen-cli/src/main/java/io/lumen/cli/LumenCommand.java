@@ -34,12 +34,14 @@ import picocli.CommandLine.UnmatchedArgumentException;
       "  lumen get meter-1"
     },
     subcommands = {
+      NodeCommand.class,
       InitCommand.class,
       ClusterCommand.class,
       StatusCommand.class,
       LocateCommand.class,
       PutCommand.class,
       GetCommand.class,
+      VerifyCommand.class,
       RemoveCommand.class,
       RecoverCommand.class,
     })
@@ -97,7 +99,7 @@ public final class LumenCommand {
     return ExitCode.SOFTWARE;
   }
 
-  private static String describeFailure(Throwable failure) {
+  static String describeFailure(Throwable failure) {
     return switch (failure) {
       case UncheckedIOException _, CompletionException _ when failure.getCause() != null ->
           describeFailure(failure.getCause());

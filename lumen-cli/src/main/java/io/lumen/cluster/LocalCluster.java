@@ -1,5 +1,6 @@
 package io.lumen.cluster;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.function.Predicate.not;
 import static java.util.stream.Collectors.joining;
 
@@ -19,8 +20,11 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -264,17 +268,25 @@ public final class LocalCluster implements AutoCloseable {
   public void waitUntilVoting(String... names) {
     List<LocalNode> pending = new ArrayList<>(getNodes(names));
     int nodeCount = pending.size();
-    pollUntilDone(
-        () -> {
-          List<LocalNode> exited = pending.stream().filter(not(LocalNode::isRunning)).toList();
-          exited.forEach(this::checkRemoved);
-          pending.removeAll(exited);
-          pending.removeAll(pending.parallelStream().filter(NodeProbes::isVoting).toList());
-          return pending.isEmpty()
-              ? ""
-              : "%d of %d nodes vote; waiting for %s"
-                  .formatted(nodeCount - pending.size(), nodeCount, describeNames(pending));
-        });
+    try (var admin = new AdminClient(getClientOptions())) {
+      pollUntilDone(
+          () -> {
+            List<LocalNode> exited = pending.stream().filter(not(LocalNode::isRunning)).toList();
+            exited.forEach(this::checkRemoved);
+            pending.removeAll(exited);
+            Map<LocalNode, CompletableFuture<String>> reasons = new HashMap<>();
+            pending.forEach(node -> reasons.put(node, NodeProbes.askReadiness(admin, node)));
+            pending.removeIf(node -> requireNonNull(reasons.get(node)).join().isEmpty());
+            return pending.isEmpty()
+                ? ""
+                : "%d of %d nodes vote; %s: %s"
+                    .formatted(
+                        nodeCount - pending.size(),
+                        nodeCount,
+                        pending.getFirst().name(),
+                        requireNonNull(reasons.get(pending.getFirst())).join());
+          });
+    }
   }
 
   /** Throws, with the end of its log, unless the node exited because an operator removed it. */

@@ -1,12 +1,14 @@
 package io.lumen.cluster;
 
+import io.lumen.client.AdminClient;
+import io.lumen.client.LumenException;
+import io.lumen.protocol.Frame;
+import io.lumen.protocol.FrameType;
 import java.io.IOException;
-import java.net.HttpURLConnection;
 import java.net.InetSocketAddress;
 import java.net.Proxy;
 import java.net.Socket;
-import java.net.URI;
-import java.net.URISyntaxException;
+import java.util.concurrent.CompletableFuture;
 
 /** Asks one node, rather than gossip, how far it has started. */
 final class NodeProbes {
@@ -23,22 +25,11 @@ final class NodeProbes {
     }
   }
 
-  /** Returns whether the node is in the ring and votes on all its partitions. */
-  static boolean isVoting(LocalNode node) {
-    try {
-      var uri = new URI("http", null, node.host(), node.httpPort(), "/health/ready", null, null);
-      var connection = (HttpURLConnection) uri.toURL().openConnection(Proxy.NO_PROXY);
-      connection.setConnectTimeout(TIMEOUT_MILLIS);
-      connection.setReadTimeout(TIMEOUT_MILLIS);
-      try {
-        return connection.getResponseCode() == HttpURLConnection.HTTP_OK;
-      } finally {
-        connection.disconnect();
-      }
-    } catch (IOException notAnswering) {
-      return false;
-    } catch (URISyntaxException e) {
-      throw new IllegalArgumentException("--host is invalid: " + node.host(), e);
-    }
+  /** The future is empty text if the node votes on all its partitions, or else the reason. */
+  static CompletableFuture<String> askReadiness(AdminClient admin, LocalNode node) {
+    return admin
+        .call(node.getAddress(), FrameType.GET_READINESS, Frame.EMPTY_BODY)
+        .thenApply(Frame::decodeText)
+        .exceptionally(failure -> String.valueOf(LumenException.unwrap(failure).getMessage()));
   }
 }

@@ -1,0 +1,175 @@
+package io.lumen.cli;
+
+import io.lumen.network.Address;
+import io.lumen.node.NodeConfig;
+import io.lumen.node.NodeProcess;
+import io.lumen.node.Profile;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.UnknownHostException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ITypeConverter;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.Spec;
+
+@Command(
+    name = "node",
+    description = {
+      "Run one node in the foreground.",
+      "An omitted option, such as --data-directory, comes from LUMEN_DATA_DIRECTORY, or else from"
+          + " the line 'data-directory = ...' of the --config file. SIGTERM stops it gracefully."
+    },
+    sortOptions = false,
+    defaultValueProvider = NodeSettings.class,
+    footer = {
+      "%nExample:",
+      "  lumen node --name node-1 --rack rack-1 --data-directory data/node-1 --port 7403 \\",
+      "      --seeds 127.0.0.1:7400"
+    })
+final class NodeCommand implements Callable<Integer> {
+  private static final Pattern LABEL = Pattern.compile("[A-Za-z0-9][A-Za-z0-9._-]{0,62}");
+  private static final int MAX_PEER_PORT = 65_533;
+
+  static final class ByteCountConverter implements ITypeConverter<Long> {
+    @Override
+    public Long convert(String text) throws Exception {
+      return LumenCommand.toConverter(Quantities::parseByteCount).convert(text);
+    }
+  }
+
+  @Spec CommandSpec command;
+
+  // Declared first: picocli applies defaults in order, and the others may come from this file.
+  @Option(
+      names = NodeSettings.CONFIG_OPTION,
+      paramLabel = "FILE",
+      description = "A file of 'option = value' lines.")
+  @Nullable Path configFile;
+
+  @Option(
+      names = "--name",
+      required = true,
+      paramLabel = "N",
+      description = "Unique in the cluster.")
+  String name;
+
+  @Option(names = "--rack", required = true, paramLabel = "R", description = "One of three racks.")
+  String rack;
+
+  @Option(
+      names = "--data-directory",
+      required = true,
+      paramLabel = "D",
+      description = "The node's stored state; created if it is missing.")
+  Path dataDirectory;
+
+  @Option(
+      names = "--host",
+      paramLabel = "H",
+      description = "The address to listen on, advertise and send from. Default: 127.0.0.1.")
+  String host = "127.0.0.1";
+
+  @Option(
+      names = "--port",
+      paramLabel = "P",
+      description = "Peer TCP and UDP on P, RESP on P+1, HTTP on P+2. Default: 7400.")
+  int port = 7400;
+
+  @Option(
+      names = "--seeds",
+      paramLabel = "HOST:PORT",
+      split = "\\s*,\\s*",
+      splitSynopsisLabel = ",",
+      description = "Peer ports of some nodes of the cluster; may include this one.")
+  List<Address> seeds = List.of();
+
+  @Option(
+      names = "--profile",
+      paramLabel = "PROFILE",
+      description = "default, or small for hundreds of lightly loaded nodes on one machine.")
+  Profile profile = Profile.DEFAULT;
+
+  @Option(
+      names = "--memory-limit",
+      paramLabel = "SIZE",
+      converter = ByteCountConverter.class,
+      description = "The memory for records, such as 512m or 4g; writes beyond it get OVERLOADED.")
+  long memoryLimitBytes;
+
+  @Option(
+      names = "--eviction-delay",
+      paramLabel = "DURATION",
+      description = "How long a node is DOWN before its partitions move. Default: 5m.")
+  Duration evictionDelay = NodeConfig.DEFAULT_EVICTION_DELAY;
+
+  @Option(
+      names = "--moved",
+      description =
+          "Declare that the data directory was moved after a clean stop, and is no old copy."
+              + " Give it for one start only.")
+  boolean isMovedDirectory;
+
+  @Override
+  public Integer call() throws IOException {
+    checkLabel("--name", name);
+    checkLabel("--rack", rack);
+    checkAddress();
+    var config =
+        new NodeConfig(
+            name,
+            rack,
+            new Address(host, port),
+            seeds,
+            profile,
+            isMovedDirectory,
+            evictionDelay,
+            memoryLimitBytes);
+    NodeProcess node = NodeProcess.start(config, dataDirectory);
+    Runtime.getRuntime().addShutdownHook(new Thread(node::close, "lumen-shutdown"));
+    String reason = node.awaitStop();
+    if (reason != null) {
+      throw new CommandException(reason);
+    }
+    return 0;
+  }
+
+  private void checkLabel(String option, String value) {
+    if (!LABEL.matcher(value).matches()) {
+      throw createUsageError(
+          "%s must be 1 to 63 letters, digits, '.', '_' or '-', beginning with a letter or digit, but is '%s'"
+              .formatted(option, Output.escapeText(value)));
+    }
+  }
+
+  private void checkAddress() {
+    if (port < 1 || port > MAX_PEER_PORT) {
+      throw createUsageError("--port must be 1 to %d, but is %d".formatted(MAX_PEER_PORT, port));
+    }
+    InetAddress address;
+    try {
+      address = InetAddress.getByName(host);
+    } catch (UnknownHostException e) {
+      throw createUsageError("--host cannot be resolved: " + e.getMessage());
+    }
+    if (host.isEmpty() || address.isAnyLocalAddress()) {
+      throw createUsageError(
+          "--host must be the address at which peers reach this node, but is '%s'".formatted(host));
+    }
+    if (!address.isLoopbackAddress()) {
+      throw createUsageError(
+          "--host %s is not a loopback address, and the node has no credentials".formatted(host));
+    }
+  }
+
+  private ParameterException createUsageError(String message) {
+    return new ParameterException(command.commandLine(), message);
+  }
+}

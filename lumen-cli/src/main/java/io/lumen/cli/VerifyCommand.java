@@ -1,0 +1,109 @@
+package io.lumen.cli;
+
+import static java.util.stream.Collectors.joining;
+
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.lumen.client.AdminClient;
+import io.lumen.verify.Verification;
+import io.lumen.verify.Verification.Difference;
+import io.lumen.verify.Verifier;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+@Command(
+    name = "verify",
+    description = {
+      "Compare the replicas of every key, without repairing them.",
+      "Exits 0 when all homes answer and are equal. Writes may continue meanwhile."
+    },
+    footer = {"%nExample:", "  lumen verify --json"})
+final class VerifyCommand implements Runnable {
+  private static final int SHOWN_KEY_COUNT = 10;
+
+  @Mixin ConnectionOptions connection;
+  @Mixin Output output;
+
+  @Option(
+      names = "--settle-time",
+      paramLabel = "DURATION",
+      description = "How long a write in flight may take to reach every home. Default: 3s.")
+  Duration settleTime = Duration.ofSeconds(3);
+
+  @Override
+  public void run() {
+    Verification result;
+    try (AdminClient admin = connection.connectAdmin()) {
+      result = new Verifier(admin, settleTime, output::printProgress).verifyCluster();
+    }
+    output.printResult(toJson(result), () -> formatResult(result));
+    if (!result.isEqual()) {
+      throw new CommandException(
+          "%s%d keys differ in %d partitions, and %d homes could not be compared"
+              .formatted(
+                  result.isComplete() ? "" : "at least ",
+                  result.differingKeyCount(),
+                  result.differingPartitions().size(),
+                  result.unreachableHomes().size()));
+    }
+  }
+
+  private static ObjectNode toJson(Verification result) {
+    ObjectNode json =
+        Output.createObject()
+            .put("equal", result.isEqual())
+            .put("epoch", result.epoch())
+            .put("complete", result.isComplete())
+            .put("differing_key_count", result.differingKeyCount());
+    result.differingPartitions().forEach(json.putArray("differing_partitions")::add);
+    ArrayNode keys = json.putArray("differing_keys");
+    for (Difference difference : result.examples()) {
+      ObjectNode sequences =
+          Output.putBytes(keys.addObject(), "key", difference.key())
+              .put("partition", difference.partition())
+              .putObject("sequences");
+      difference
+          .sequences()
+          .forEach((home, sequence) -> sequences.put(home.name(), sequence < 0 ? null : sequence));
+    }
+    ArrayNode homes = json.putArray("unreachable_homes");
+    result
+        .unreachableHomes()
+        .forEach(
+            (home, reason) -> homes.addObject().put("name", home.name()).put("reason", reason));
+    return json;
+  }
+
+  private static String formatResult(Verification result) {
+    if (result.isEqual()) {
+      return "All replicas are equal (ring epoch " + result.epoch() + ").";
+    }
+    List<String> lines = new ArrayList<>();
+    result
+        .unreachableHomes()
+        .forEach((home, reason) -> lines.add(home.name() + " was not compared: " + reason));
+    result.examples().stream()
+        .limit(SHOWN_KEY_COUNT)
+        .map(VerifyCommand::formatDifference)
+        .forEach(lines::add);
+    if (result.differingKeyCount() > SHOWN_KEY_COUNT) {
+      lines.add("... and " + (result.differingKeyCount() - SHOWN_KEY_COUNT) + " more keys");
+    }
+    return String.join("\n", lines);
+  }
+
+  private static String formatDifference(Difference difference) {
+    return difference.sequences().entrySet().stream()
+        .map(it -> it.getKey().name() + " has " + (it.getValue() < 0 ? "none" : it.getValue()))
+        .collect(
+            joining(
+                ", ",
+                "%s (partition %d) differs: "
+                    .formatted(Output.escapeBytes(difference.key()), difference.partition()),
+                ""));
+  }
+}

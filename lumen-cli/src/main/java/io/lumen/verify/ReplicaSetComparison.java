@@ -1,0 +1,233 @@
+package io.lumen.verify;
+
+import io.lumen.client.RecordList;
+import io.lumen.protocol.ByteSink;
+import io.lumen.protocol.ByteSource;
+import io.lumen.protocol.FrameType;
+import io.lumen.protocol.Partitions;
+import io.lumen.protocol.Positions;
+import io.lumen.protocol.RecordBatch;
+import io.lumen.protocol.Records;
+import io.lumen.ring.Member;
+import io.lumen.ring.ReplicaSet;
+import io.lumen.ring.Ring;
+import io.lumen.verify.Verification.Difference;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Gatherers;
+import java.util.stream.IntStream;
+
+/**
+ * Compares the homes of one replica set while writes continue.
+ *
+ * <p>It descends the hash trees where the digests differ, and lists the keys of those leaves. A key
+ * whose versions differ is only a suspect, because its write may be in flight. It is cleared once
+ * every home holds at least the newest version that was listed; later writes do not raise that bar,
+ * so a hot key is cleared too. A suspect that outlasts the settle time is a difference.
+ */
+final class ReplicaSetComparison {
+  /**
+   * Above a partition, digests are stored. Within one they take a scan on the node's event loop.
+   */
+  private static final int MAX_STORED_INTERVALS = 256;
+
+  private static final int MAX_SCANNED_INTERVALS = 16;
+  private static final int LIST_PAGE_RECORDS = 2000;
+  private static final int MAX_SUSPECTS = 10_000;
+  private static final Duration RECHECK_INTERVAL = Duration.ofMillis(50);
+
+  private record Interval(long from, long to) {
+    /** Returns the interval from child {@code firstIndex} to child {@code lastIndex}. */
+    Interval getChildren(int firstIndex, int lastIndex) {
+      return new Interval(
+          Positions.getChildStart(from, to, firstIndex),
+          Positions.getChildStart(from, to, lastIndex + 1));
+    }
+
+    boolean isWithinPartition() {
+      return Positions.getPartition(from) == Positions.getPartition(to - 1);
+    }
+  }
+
+  private record Version(long sequence, long valueHash) {
+    static final Comparator<Version> ORDER =
+        Comparator.comparingLong(Version::sequence).thenComparingLong(Version::valueHash);
+  }
+
+  private final HomeQueries queries;
+  private final ReplicaSet replicaSet;
+  private final List<Member> homes;
+  private final Duration settleTime;
+
+  /** The newest version that was listed for each suspect key. */
+  private final Map<ByteBuffer, Version> suspects = new LinkedHashMap<>();
+
+  private final List<Difference> differences = new ArrayList<>();
+  private boolean isComplete = true;
+
+  ReplicaSetComparison(HomeQueries queries, ReplicaSet replicaSet, Duration settleTime) {
+    this.queries = queries;
+    this.replicaSet = replicaSet;
+    this.settleTime = settleTime;
+    // A new home of a ring change in progress is still copying.
+    homes = replicaSet.homes().subList(0, Ring.RACK_COUNT);
+  }
+
+  List<Difference> getDifferences() {
+    return differences;
+  }
+
+  boolean isComplete() {
+    return isComplete;
+  }
+
+  void compareHomes() throws InterruptedException {
+    List<Interval> level =
+        replicaSet.ranges().stream()
+            .map(range -> new Interval(range.getStartPosition(), range.getEndPosition()))
+            .toList();
+    List<Interval> partitions = new ArrayList<>();
+    while (!level.isEmpty()) {
+      level.stream().filter(Interval::isWithinPartition).forEach(partitions::add);
+      List<Interval> parents = level.stream().filter(it -> !it.isWithinPartition()).toList();
+      List<Interval> children = new ArrayList<>();
+      for (List<Interval> batch : splitList(parents, MAX_STORED_INTERVALS)) {
+        findDifferingChildren(batch)
+            .forEach(
+                (parent, indexes) ->
+                    indexes.forEach(index -> children.add(parent.getChildren(index, index))));
+      }
+      level = children;
+    }
+    for (List<Interval> batch : splitList(partitions, MAX_SCANNED_INTERVALS)) {
+      for (Map.Entry<Interval, List<Integer>> entry : findDifferingChildren(batch).entrySet()) {
+        List<Integer> indexes = entry.getValue();
+        compareKeys(entry.getKey().getChildren(indexes.getFirst(), indexes.getLast()));
+        if (!isComplete) {
+          return;
+        }
+      }
+    }
+    settleSuspects();
+  }
+
+  /** Returns the intervals with a child whose digests differ, and the indexes of those children. */
+  private Map<Interval, List<Integer>> findDifferingChildren(List<Interval> intervals) {
+    var body = new ByteSink();
+    intervals.forEach(interval -> body.putLong(interval.from()).putLong(interval.to()));
+    List<ByteSource> replies =
+        queries.askHomes(homes, FrameType.GET_DIGESTS, body.toBuffer()).values().stream()
+            .map(ByteSource::new)
+            .toList();
+    Map<Interval, List<Integer>> differingChildren = new LinkedHashMap<>();
+    for (Interval interval : intervals) {
+      for (int childIndex = 0; childIndex < Positions.FANOUT; childIndex++) {
+        long[] digests = replies.stream().mapToLong(ByteSource::getLong).toArray();
+        if (IntStream.range(1, digests.length).anyMatch(index -> digests[index] != digests[0])) {
+          differingChildren.computeIfAbsent(interval, unused -> new ArrayList<>()).add(childIndex);
+        }
+      }
+    }
+    return differingChildren;
+  }
+
+  /** Lists an interval page by page, and adds the keys whose versions differ to the suspects. */
+  private void compareKeys(Interval interval) throws InterruptedException {
+    for (long from = interval.from(); from < interval.to() && isComplete; ) {
+      ByteBuffer body =
+          new ByteSink().putLong(from).putLong(interval.to()).putInt(LIST_PAGE_RECORDS).toBuffer();
+      Collection<ByteBuffer> replies =
+          queries.askHomes(homes, FrameType.LIST_VERSIONS, body).values();
+      long pageEnd = replies.stream().mapToLong(it -> it.getLong(0)).min().orElse(interval.to());
+      Positions.checkInterval(from, pageEnd);
+      Map<ByteBuffer, List<Version>> versionsByKey = new LinkedHashMap<>();
+      for (ByteBuffer reply : replies) {
+        decodeVersions(reply, Long.BYTES, pageEnd)
+            .forEach(
+                (key, version) ->
+                    versionsByKey.computeIfAbsent(key, unused -> new ArrayList<>()).add(version));
+      }
+      versionsByKey.forEach(
+          (key, versions) -> {
+            if (Collections.frequency(versions, versions.getFirst()) < replies.size()) {
+              suspects.put(key, Collections.max(versions, Version.ORDER));
+            }
+          });
+      if (suspects.size() >= MAX_SUSPECTS) {
+        settleSuspects();
+        isComplete = differences.isEmpty();
+      }
+      from = pageEnd;
+    }
+  }
+
+  /** Rechecks the suspects until all are cleared or the settle time ends; the rest differ. */
+  private void settleSuspects() throws InterruptedException {
+    long deadlineNanos = System.nanoTime() + settleTime.toNanos();
+    List<Difference> remaining = inspectSuspects();
+    while (!remaining.isEmpty() && System.nanoTime() - deadlineNanos < 0) {
+      Thread.sleep(RECHECK_INTERVAL);
+      remaining = inspectSuspects();
+    }
+    differences.addAll(remaining);
+    suspects.clear();
+  }
+
+  /** Clears the suspects on which every home has caught up, and returns the others. */
+  private List<Difference> inspectSuspects() {
+    List<Difference> remaining = new ArrayList<>();
+    for (List<ByteBuffer> keys : splitList(suspects.keySet(), RecordBatch.MAX_RECORDS)) {
+      var encodedKeys = new RecordList();
+      keys.forEach(key -> encodedKeys.addKey(key.array()));
+      ByteBuffer body = encodedKeys.getBuffer().slice(0, encodedKeys.getByteCount());
+      Map<Member, Map<ByteBuffer, Version>> versionsByHome = new LinkedHashMap<>();
+      queries
+          .askHomes(homes, FrameType.INSPECT, body)
+          .forEach(
+              (home, reply) -> versionsByHome.put(home, decodeVersions(reply, 0, Positions.END)));
+      for (ByteBuffer key : keys) {
+        Map<Member, Long> sequences = new LinkedHashMap<>();
+        boolean isBehind = false;
+        for (Map.Entry<Member, Map<ByteBuffer, Version>> entry : versionsByHome.entrySet()) {
+          Version version = entry.getValue().getOrDefault(key, new Version(Records.ABSENT, 0));
+          sequences.put(entry.getKey(), version.sequence());
+          isBehind |= Version.ORDER.compare(version, suspects.get(key)) < 0;
+        }
+        if (isBehind) {
+          remaining.add(new Difference(key.array(), Partitions.compute(key.array()), sequences));
+        } else {
+          suspects.remove(key);
+        }
+      }
+    }
+    return remaining;
+  }
+
+  /** Decodes the version entries from {@code start} on whose position is below {@code end}. */
+  private static Map<ByteBuffer, Version> decodeVersions(ByteBuffer entries, int start, long end) {
+    Map<ByteBuffer, Version> versions = new LinkedHashMap<>();
+    for (int offset = start; offset < entries.limit(); ) {
+      int size = Records.checkRecord(entries, offset, entries.limit(), Records.ABSENT);
+      int partition = Records.computePartition(entries, offset);
+      if (Positions.compute(partition, Records.hashKey(entries, offset)) < end) {
+        versions.put(
+            ByteBuffer.wrap(Records.copyKey(entries, offset)),
+            new Version(
+                Records.getSequence(entries, offset), Records.getValueHash(entries, offset)));
+      }
+      offset += size;
+    }
+    return versions;
+  }
+
+  private static <T> List<List<T>> splitList(Collection<T> elements, int batchSize) {
+    return elements.stream().gather(Gatherers.windowFixed(batchSize)).toList();
+  }
+}
