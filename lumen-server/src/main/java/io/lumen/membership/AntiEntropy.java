@@ -66,6 +66,9 @@ final class AntiEntropy {
 
   void onSyncRequest(Address sender, SyncRequest request) {
     List<Integer> ownDigests = table.getBucketDigests();
+    if (ownDigests.equals(request.bucketDigests())) {
+      return;
+    }
     // Buckets are sent whole, from a random one, so that a truncated answer still makes progress.
     int rotation = random.nextInt(NodeTable.BUCKET_COUNT);
     List<NodeRecord> records =

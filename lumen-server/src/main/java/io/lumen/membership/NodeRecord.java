@@ -65,10 +65,6 @@ record NodeRecord(
     checkText("name", name, MAX_LABEL_BYTES);
     checkText("rack", rack, MAX_LABEL_BYTES);
     checkText("host", address.host(), MAX_HOST_BYTES);
-    if (incarnation < 0 || incarnation > MAX_INCARNATION) {
-      throw new IllegalArgumentException(
-          "incarnation must be 0 to %d, but is %d".formatted(MAX_INCARNATION, incarnation));
-    }
   }
 
   private static void checkText(String parameter, String text, int maxBytes) {
@@ -97,7 +93,7 @@ record NodeRecord(
     return new NodeRecord(
         source.getLong(),
         source.getLong(),
-        source.getLong(),
+        decodeIncarnation(source),
         source.getEnum(STATUSES),
         source.getBoolean() ? source.getLong() : 0,
         source.getBoolean(),
@@ -105,6 +101,16 @@ record NodeRecord(
         source.getString(),
         source.getString(),
         Address.decode(source));
+  }
+
+  /** Rejects values so high that a refutation could overflow. */
+  private static long decodeIncarnation(ByteSource source) {
+    long incarnation = source.getLong();
+    if (incarnation < 0 || incarnation > MAX_INCARNATION) {
+      throw new IllegalArgumentException(
+          "incarnation must be 0 to %d, but is %d".formatted(MAX_INCARNATION, incarnation));
+    }
+    return incarnation;
   }
 
   void encode(ByteSink sink) {

@@ -18,8 +18,11 @@ import org.jspecify.annotations.Nullable;
 final class SubjectSelector {
   private static final int OBSERVERS_PER_RACK = 2;
 
-  /** Bounds the subjects of a node whose rack is far smaller than the others. */
-  private static final int MAX_NEIGHBORS_PER_SIDE = 16;
+  /**
+   * Bounds the subjects of a node whose rack is far smaller than the others. With three equal
+   * racks, a walk is this long with a probability of (2/3)^64, or 5e-12.
+   */
+  private static final int MAX_NEIGHBORS_PER_SIDE = 64;
 
   private final NodeTable table;
   private final NodeRecord self;

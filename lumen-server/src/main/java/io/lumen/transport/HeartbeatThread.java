@@ -6,6 +6,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import io.lumen.membership.DatagramSender;
 import io.lumen.membership.KernelProbe;
 import io.lumen.network.Address;
+import io.lumen.network.NettyScheduler;
 import io.lumen.network.Scheduler;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.buffer.ByteBuf;
@@ -39,7 +40,7 @@ public final class HeartbeatThread implements AutoCloseable {
   private final EventLoopGroup group =
       new MultiThreadIoEventLoopGroup(
           1, new DefaultThreadFactory("lumen-heartbeat"), EpollIoHandler.newFactory());
-  private final Scheduler scheduler = new GroupScheduler();
+  private final Scheduler scheduler = new NettyScheduler(group.next());
   private final HostCache hostCache = new HostCache(scheduler);
   private final InetSocketAddress localAddress;
   private final Channel channel;
@@ -132,23 +133,6 @@ public final class HeartbeatThread implements AutoCloseable {
     return String.valueOf(future.cause().getMessage()).contains(REFUSED_ERROR_TEXT)
         ? KernelProbe.Result.REFUSED
         : KernelProbe.Result.SILENT;
-  }
-
-  private final class GroupScheduler implements Scheduler {
-    @Override
-    public long getNanos() {
-      return System.nanoTime();
-    }
-
-    @Override
-    public void execute(Runnable task) {
-      group.execute(task);
-    }
-
-    @Override
-    public void schedule(long delayNanos, Runnable task) {
-      var _ = group.schedule(task, delayNanos, NANOSECONDS);
-    }
   }
 
   private final class DatagramHandler extends SimpleChannelInboundHandler<DatagramPacket> {
