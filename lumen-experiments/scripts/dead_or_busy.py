@@ -1,0 +1,241 @@
+#!/usr/bin/env python3
+"""Measures failure detection on real node processes under load; exits non-zero on a miss.
+
+It drops packets with nftables, so run it as root in a network namespace of its own:
+
+    unshare --net lumen-experiments/scripts/dead_or_busy.py --directory /var/tmp/lumen-detection
+"""
+
+import argparse
+import contextlib
+import itertools
+import json
+import os
+import re
+import signal
+import socket
+import subprocess
+import sys
+import time
+import urllib.request
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+LUMEN = str(Path(__file__).resolve().parents[2] / "bin" / "lumen")
+TRACE_OPTION = "-Dorg.slf4j.simpleLogger.log.io.lumen.heartbeats=trace"
+NFT_TABLE = "lumen_dead_or_busy"
+POLL_SECONDS = 0.05
+WAIT_TIMEOUT_SECONDS = 90
+
+
+class Cluster:
+    """Local node processes, each on a loopback address of its own."""
+
+    def __init__(self, options):
+        self.options = options
+        self.miss_count = 0
+
+    def start(self, *arguments):
+        environment = dict(os.environ)
+        if self.options.trace:
+            environment["JAVA_TOOL_OPTIONS"] = TRACE_OPTION
+        command = [LUMEN, "cluster", "start", "--directory", self.options.directory, *arguments]
+        subprocess.run(command, check=True, env=environment, stdout=sys.stderr)
+
+    def stop(self):
+        command = [LUMEN, "cluster", "stop", "--directory", self.options.directory]
+        subprocess.run(command, check=True, stdout=sys.stderr)
+
+    def read_nodes(self):
+        return json.loads(Path(self.options.directory, "cluster.json").read_text())["nodes"]
+
+    def sum_metric(self, name):
+        pattern = re.compile(rf"^{name} (\S+)$", re.MULTILINE)
+        return sum(float(pattern.search(fetch(node, "/metrics"))[1]) for node in self.read_nodes())
+
+    def wait_until_state(self, subject, state):
+        """Returns the monotonic time at which the last other node showed the subject in state."""
+
+        def wait_on_node(node):
+            deadline = time.monotonic() + WAIT_TIMEOUT_SECONDS
+            while time.monotonic() < deadline:
+                entries = json.loads(fetch(node, "/v1/status"))["nodes"]
+                if any(each["name"] == subject["name"] and each["state"] == state for each in entries):
+                    return time.monotonic()
+                time.sleep(POLL_SECONDS)
+            raise TimeoutError(f"{node['name']} does not show {subject['name']} as {state}")
+
+        others = [node for node in self.read_nodes() if node["name"] != subject["name"]]
+        with ThreadPoolExecutor(len(others)) as pool:
+            return max(pool.map(wait_on_node, others))
+
+    def report(self, measurement, value, limit):
+        self.miss_count += value > limit
+        print(f"{measurement}: {value:.3g} (limit {limit}){' MISS' * (value > limit)}", flush=True)
+
+    @contextlib.contextmanager
+    def expect_no_verdict(self, fault):
+        metrics = ["lumen_down_verdicts_total", "lumen_ring_epoch"]
+        initial_values = [self.sum_metric(metric) for metric in metrics]
+        yield
+        time.sleep(3)
+        for metric, initial_value in zip(metrics, initial_values):
+            self.report(f"{fault}, increase of {metric}", self.sum_metric(metric) - initial_value, 0)
+
+    @contextlib.contextmanager
+    def apply_load(self, fault, seconds):
+        """Runs the benchmark for `seconds`, during which the body injects the fault."""
+        seeds = ",".join(f"{node['host']}:{node['peer_port']}" for node in self.read_nodes()[:3])
+        command = [LUMEN, "bench", "--json", "--seed", seeds, "--meters", "300000", "--warmup", "0"]
+        command += ["--write-rate", str(self.options.write_rate), "--duration", str(int(seconds))]
+        with subprocess.Popen(command, stdout=subprocess.PIPE, stderr=subprocess.DEVNULL) as bench:
+            time.sleep(5)
+            yield
+            result = json.loads(bench.communicate()[0])
+        print(f"{fault}, load: {json.dumps(result)}", flush=True)
+        self.report(f"{fault}, wrong answers", result["wrong_answer_count"], 0)
+        self.report(f"{fault}, client errors", result["error_count"], 0)
+
+
+def fetch(node, path):
+    opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
+    with opener.open(f"http://{node['host']}:{node['http_port']}{path}", timeout=20) as response:
+        return response.read().decode()
+
+
+@contextlib.contextmanager
+def pause_nodes(nodes):
+    try:
+        for node in nodes:
+            os.kill(node["pid"], signal.SIGSTOP)
+        yield
+    finally:
+        for node in nodes:
+            os.kill(node["pid"], signal.SIGCONT)
+
+
+@contextlib.contextmanager
+def drop_packets(*matches):
+    rules = "".join(f"{match} drop; " for match in matches)
+    chain = f"chain input {{ type filter hook input priority 0; {rules}}}"
+    subprocess.run(["nft", f"table ip {NFT_TABLE} {{ {chain}; }}"], check=True)
+    try:
+        yield
+    finally:
+        subprocess.run(["nft", "delete", "table", "ip", NFT_TABLE], check=True)
+
+
+def run_steady(cluster):
+    with cluster.apply_load("no fault", 300), cluster.expect_no_verdict("no fault"):
+        time.sleep(290)
+
+
+def run_pauses(cluster):
+    """Pauses two nodes of one rack at a time: every replica set keeps two running homes."""
+    nodes = cluster.read_nodes()
+    pairs = itertools.cycle(zip(nodes, nodes[3:] + nodes[:3]))
+    for pause_count, seconds in [(200, 2), (20, 5)]:
+        fault = f"{pause_count} pauses of {seconds} s"
+        round_count = pause_count // 2
+        with cluster.apply_load(fault, round_count * (seconds + 0.5) + 10):
+            with cluster.expect_no_verdict(fault):
+                for pair in itertools.islice(pairs, round_count):
+                    with pause_nodes(pair):
+                        time.sleep(seconds)
+                    time.sleep(0.5)
+
+
+def run_links(cluster):
+    hosts = [node["host"] for node in cluster.read_nodes()]
+    subject, *others = cluster.read_nodes()
+    observer_hosts = [
+        node["host"]
+        for node in others
+        for entry in json.loads(fetch(node, "/v1/status"))["nodes"]
+        if entry["name"] == subject["name"] and node["rack"] != subject["rack"]
+        if entry["phi"] is not None
+    ]
+    faults = {
+        "one broken and one one-way link": [
+            f"ip saddr {subject['host']} ip daddr {{ {observer_hosts[0]}, {observer_hosts[1]} }}",
+            f"ip saddr {observer_hosts[0]} ip daddr {subject['host']}",
+        ],
+        "10% loss between nodes": [
+            f"ip saddr {{ {', '.join(hosts)} }} ip daddr {{ {', '.join(hosts)} }}"
+            " numgen random mod 100 < 10"
+        ],
+    }
+    for fault, matches in faults.items():
+        with cluster.apply_load(fault, 55), cluster.expect_no_verdict(fault):
+            with drop_packets(*matches):
+                time.sleep(45)
+
+
+def run_kills(cluster):
+    with cluster.apply_load("kills", 60):
+        for victim in cluster.read_nodes()[3:8]:
+            start = time.monotonic()
+            os.kill(victim["pid"], signal.SIGKILL)
+            cluster.report("killed, s until DOWN", cluster.wait_until_state(victim, "DOWN") - start, 3)
+            start = time.monotonic()
+            cluster.start("--only", victim["name"], "--no-wait")
+            alive_time = cluster.wait_until_state(victim, "ALIVE")
+            cluster.report("restarted, s from the command until ALIVE", alive_time - start, 3)
+            time.sleep(5)
+
+
+def measure_outage(cluster, fault, victim, fault_context, limit_seconds):
+    with fault_context:
+        start = time.monotonic()
+        down_time = cluster.wait_until_state(victim, "DOWN")
+        cluster.report(f"{fault}, s until DOWN", down_time - start, limit_seconds)
+    start = time.monotonic()
+    cluster.report(f"{fault}, s until ALIVE", cluster.wait_until_state(victim, "ALIVE") - start, 3)
+    time.sleep(5)
+
+
+def run_outages(cluster):
+    nodes = cluster.read_nodes()
+    with cluster.apply_load("silent and frozen nodes", 90):
+        for victim in nodes[8:11]:
+            silence = drop_packets(f"ip saddr {victim['host']}", f"ip daddr {victim['host']}")
+            measure_outage(cluster, "silent machine", victim, silence, 10)
+        measure_outage(cluster, "frozen process", nodes[11], pause_nodes([nodes[11]]), 40)
+
+
+SCENARIOS = {
+    "steady": run_steady,
+    "pauses": run_pauses,
+    "links": run_links,
+    "kills": run_kills,
+    "outages": run_outages,
+}
+
+
+def main():
+    parser = argparse.ArgumentParser(
+        description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter
+    )
+    parser.add_argument("--directory", required=True, help="a new directory for data and logs")
+    parser.add_argument("--nodes", type=int, default=30, help="a multiple of 3, at least 12")
+    parser.add_argument("--port", type=int, default=11000)
+    parser.add_argument("--write-rate", type=int, default=30_000)
+    parser.add_argument("--trace", action="store_true", help="log heartbeats for TraceAnalysis")
+    parser.add_argument("--scenarios", nargs="+", choices=SCENARIOS, default=list(SCENARIOS)[1:])
+    options = parser.parse_args()
+    interface_names = [name for _, name in socket.if_nameindex()]
+    if interface_names != ["lo"]:
+        parser.error(f"run under `unshare --net`: this namespace has interfaces {interface_names}")
+    subprocess.run(["ip", "link", "set", "lo", "up"], check=True)
+    cluster = Cluster(options)
+    try:
+        cluster.start("--nodes", str(options.nodes), "--port", str(options.port), "--host-per-node")
+        for name in options.scenarios:
+            SCENARIOS[name](cluster)
+    finally:
+        cluster.stop()
+    return 1 if cluster.miss_count else 0
+
+
+if __name__ == "__main__":
+    sys.exit(main())
