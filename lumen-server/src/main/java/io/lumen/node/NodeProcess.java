@@ -1,6 +1,7 @@
 package io.lumen.node;
 
 import io.lumen.client.LumenException;
+import io.lumen.http.HttpService;
 import io.lumen.network.Address;
 import io.lumen.network.NettyNetwork;
 import io.lumen.network.NettyScheduler;
@@ -80,11 +81,13 @@ public final class NodeProcess implements AutoCloseable {
             Set.of());
     Node node = callOnEventLoop(() -> new Node(config, store, environment));
     var resp = callOnEventLoop(() -> new RespService(node.getRouter(), node));
+    var http = callOnEventLoop(() -> new HttpService(node.getRouter(), node, scheduler));
     runOnEventLoop(node::start);
 
     var listeners = new TcpListeners(eventLoop, address.host());
     listeners.listen(address.port(), channel -> NettyNetwork.initializeChannel(channel, node.createSession(), true));
     listeners.listen(address.getRespPort(), resp::initializeChannel);
+    listeners.listen(address.getHttpPort(), http::initializeChannel);
     heartbeat.setReceiver(node.getMembership()::onDatagram);
     closeActions.push(() -> handOver(node));
     LOG.info(

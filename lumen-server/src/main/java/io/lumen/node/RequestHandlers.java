@@ -7,6 +7,7 @@ import io.lumen.repair.RepairSource;
 import io.lumen.replication.Acknowledgements;
 import io.lumen.replication.Coordinator;
 import io.lumen.replication.Replica;
+import io.lumen.status.StatusJson;
 import io.lumen.status.StatusSource;
 import io.lumen.topology.Acceptor;
 import io.lumen.topology.RingChanger;
@@ -37,9 +38,7 @@ record RequestHandlers(
       case INITIALIZE -> ringChanger.handleInitialize(call, frame);
       case REMOVE -> ringChanger.handleRemove(call, frame);
       case RECOVER -> ringChanger.handleRecover(call);
-      case GET_STATUS -> call.reply(Frame.encodeText(status.getActivity()));
-      case GET_READINESS ->
-          call.reply(Frame.encodeText(status.isVoting() ? "" : status.getActivity()));
+      case GET_STATUS -> call.reply(Frame.encodeText(StatusJson.render(status)));
       case HELLO, REPLY, ACKNOWLEDGE -> throw new ProtocolException("Not a request: " + frame.type());
     }
   }
