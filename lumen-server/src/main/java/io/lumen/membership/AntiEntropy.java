@@ -80,7 +80,8 @@ final class AntiEntropy {
                   int bucket = NodeTable.getBucket(record.diskId());
                   return !ownDigests.get(bucket).equals(request.bucketDigests().get(bucket));
                 })
-            .sorted(Comparator.comparingInt(record -> NodeTable.getBucket(record.diskId() + rotation)))
+            .sorted(
+                Comparator.comparingInt(record -> NodeTable.getBucket(record.diskId() + rotation)))
             .toList();
     if (!records.isEmpty()) {
       outbox.sendRecords(List.of(sender), Origin.SYNC, records, MAX_DATAGRAMS_PER_ANSWER);

@@ -152,7 +152,8 @@ final class FailureDetector {
         () ->
             outbox.send(
                 requester.record.address(),
-                new ProbeReport(request.subjectDiskId(), observation.getEvidence(clock.getNanos())));
+                new ProbeReport(
+                    request.subjectDiskId(), observation.getEvidence(clock.getNanos())));
     sendReport.run();
     if (!isHeard(subject)) {
       probeKernel(observation, sendReport);
@@ -193,7 +194,8 @@ final class FailureDetector {
     }
     observations
         .values()
-        .removeIf(observation -> !observation.isAssigned && observation.leaseExpiryNanos <= nowNanos);
+        .removeIf(
+            observation -> !observation.isAssigned && observation.leaseExpiryNanos <= nowNanos);
     subscriberExpiryNanos.values().removeIf(expiryNanos -> expiryNanos <= nowNanos);
   }
 
@@ -212,7 +214,8 @@ final class FailureDetector {
     boolean canDecideAlone =
         (observation.getEvidence(nowNanos) == Evidence.REFUSED
                 || !localNode.isRingMember(peer.record.diskId()))
-            && selectHelpers().stream().allMatch(helper -> helper.record.rack().equals(self.rack()));
+            && selectHelpers().stream()
+                .allMatch(helper -> helper.record.rack().equals(self.rack()));
     Status verdict = observation.findVerdict(self.rack(), !canDecideAlone, nowNanos);
     if (verdict != null) {
       verdictConsumer.accept(
@@ -230,7 +233,9 @@ final class FailureDetector {
   private void probeKernel(Observation observation, Runnable callback) {
     long startNanos = clock.getNanos();
     NodeRecord record = observation.peer.record;
-    if (observation.isProbing || startNanos < observation.nextProbeNanos || record.isPlaceholder()) {
+    if (observation.isProbing
+        || startNanos < observation.nextProbeNanos
+        || record.isPlaceholder()) {
       return;
     }
     observation.isProbing = true;
@@ -248,7 +253,8 @@ final class FailureDetector {
   /** Asks for second opinions, unless the subject is merely paused or its kernel may yet say so. */
   private void askHelpers(Observation observation) {
     if (observation.needsHelpers(clock.getNanos()) && !observation.peer.record.isDown()) {
-      outbox.send(getAddresses(selectHelpers()), new ProbeRequest(observation.peer.record.diskId()));
+      outbox.send(
+          getAddresses(selectHelpers()), new ProbeRequest(observation.peer.record.diskId()));
     }
   }
 

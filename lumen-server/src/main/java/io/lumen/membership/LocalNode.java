@@ -124,7 +124,15 @@ final class LocalNode {
 
   private NodeRecord createRecord(long incarnation, Status status) {
     return new NodeRecord(
-        state.diskId(), state.runId(), incarnation, status, 0, state.voting(), state.copiedEpoch(),
-        name, rack, address);
+        state.diskId(),
+        state.runId(),
+        incarnation,
+        status,
+        0,
+        state.voting(),
+        state.copiedEpoch(),
+        name,
+        rack,
+        address);
   }
 }

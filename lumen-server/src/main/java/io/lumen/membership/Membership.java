@@ -142,7 +142,9 @@ public final class Membership {
     return table.getView();
   }
 
-  /** Returns phi as of the last heartbeat or tick, or NaN if this node does not observe that one. */
+  /**
+   * Returns phi as of the last heartbeat or tick, or NaN if this node does not observe that one.
+   */
   public double getPhi(long diskId) {
     Peer peer = table.find(diskId);
     return peer == null ? Double.NaN : peer.phi;
@@ -249,7 +251,8 @@ public final class Membership {
       merger.retireRecord(previous);
     }
     // Every header carries the epoch, so spreading any record spreads a new epoch too.
-    if (!localNode.getRecord().equals(previous) || localNode.getState().getEpoch() != previousEpoch) {
+    if (!localNode.getRecord().equals(previous)
+        || localNode.getState().getEpoch() != previousEpoch) {
       merger.publishLocalRecord();
       applyRing();
     }
@@ -262,7 +265,9 @@ public final class Membership {
     }
     if (localNode.getClusterId() != 0 && localNode.getClusterId() != ring.getClusterId()) {
       // What this node learned under the cluster ID that it had adopted belongs to that cluster.
-      table.getPeers().values().stream().filter(peer -> !isLocal(peer)).forEach(table::remove);
+      List.copyOf(table.getPeers().values()).stream()
+          .filter(peer -> !isLocal(peer))
+          .forEach(table::remove);
     }
     localNode.setClusterId(ring.getClusterId());
     for (Member member : ring.getMembers()) {

@@ -7,6 +7,8 @@ public interface MembershipListener {
   /** {@link Membership#getView} returns a new view. */
   void onViewChanged();
 
-  /** The peer at {@code address} has a newer ring. Repeated, at a limited rate, until it is here. */
+  /**
+   * The peer at {@code address} has a newer ring. Repeated, at a limited rate, until it is here.
+   */
   void onNewerEpoch(Address address, int epoch);
 }

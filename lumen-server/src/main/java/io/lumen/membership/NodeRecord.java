@@ -85,7 +85,15 @@ record NodeRecord(
   /** Returns the record of a ring member that was not heard of; any real record supersedes it. */
   static NodeRecord createPlaceholder(Member member) {
     return new NodeRecord(
-        member.diskId(), 0, 0, Status.ALIVE, 0, false, 0, member.name(), member.rack(),
+        member.diskId(),
+        0,
+        0,
+        Status.ALIVE,
+        0,
+        false,
+        0,
+        member.name(),
+        member.rack(),
         NodeInfo.UNKNOWN_ADDRESS);
   }
 
@@ -150,7 +158,15 @@ record NodeRecord(
 
   NodeRecord withStatus(long newIncarnation, Status newStatus, long newAccuserDiskId) {
     return new NodeRecord(
-        diskId, runId, newIncarnation, newStatus, newAccuserDiskId, voting, copiedEpoch, name, rack,
+        diskId,
+        runId,
+        newIncarnation,
+        newStatus,
+        newAccuserDiskId,
+        voting,
+        copiedEpoch,
+        name,
+        rack,
         address);
   }
 }

@@ -6,10 +6,12 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Set;
-import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -33,7 +35,9 @@ final class NodeTable {
 
   private final Scheduler scheduler;
   private final MembershipListener listener;
-  private final NavigableMap<Long, Peer> peers = new ConcurrentSkipListMap<>();
+  private final NavigableMap<Long, Peer> peers = new TreeMap<>();
+  private final Map<Long, Peer> peersByDiskId = new ConcurrentHashMap<>();
+  private final MembershipView.Builder viewBuilder = new MembershipView.Builder();
   private final Set<Peer> downPeers = new LinkedHashSet<>();
   private final long[] bucketDigests = new long[BUCKET_COUNT];
   private final AtomicLong downVerdictCount = new AtomicLong();
@@ -41,7 +45,7 @@ final class NodeTable {
   private long topologyVersion;
   private @Nullable List<Peer> livePeers;
   private boolean isPublishScheduled = true; // Until the initial view is published.
-  private volatile MembershipView view = new MembershipView(List.of());
+  private volatile MembershipView view = viewBuilder.build();
 
   NodeTable(Scheduler scheduler, MembershipListener listener) {
     this.scheduler = scheduler;
@@ -51,7 +55,7 @@ final class NodeTable {
   /** Publishes the view without calling the listener. Call it once after the initial entries. */
   void publishView() {
     isPublishScheduled = false;
-    view = buildView();
+    view = viewBuilder.build();
   }
 
   static int getBucket(long diskId) {
@@ -59,7 +63,7 @@ final class NodeTable {
   }
 
   @Nullable Peer find(long diskId) {
-    return peers.get(diskId);
+    return peersByDiskId.get(diskId);
   }
 
   NavigableMap<Long, Peer> getPeers() {
@@ -100,10 +104,11 @@ final class NodeTable {
 
   /** Stores the record, whatever was there before. */
   Peer put(NodeRecord record) {
-    Peer peer = peers.get(record.diskId());
+    Peer peer = peersByDiskId.get(record.diskId());
     if (peer == null) {
       peer = new Peer(record);
       peers.put(record.diskId(), peer);
+      peersByDiskId.put(record.diskId(), peer);
       changeTopology();
     } else {
       NodeRecord previous = peer.record;
@@ -125,7 +130,8 @@ final class NodeTable {
   }
 
   void setAssessment(Peer peer, @Nullable Assessment assessment) {
-    if (!Objects.equals(peer.assessment, assessment)) {
+    // An observation can outlive its entry until the next tick, and must not bring it back.
+    if (!Objects.equals(peer.assessment, assessment) && find(peer.record.diskId()) == peer) {
       peer.assessment = assessment;
       refreshInfo(peer);
     }
@@ -147,6 +153,8 @@ final class NodeTable {
 
   void remove(Peer peer) {
     peers.remove(peer.record.diskId());
+    peersByDiskId.remove(peer.record.diskId());
+    viewBuilder.remove(getInfo(peer));
     downPeers.remove(peer);
     toggleDigest(peer.record);
     changeTopology();
@@ -184,6 +192,7 @@ final class NodeTable {
       return;
     }
     peer.info = info;
+    viewBuilder.put(info);
     // Discovering a live node is not logged: it would be 1,000 lines at every start.
     if (previous != null && !isSameState && (previous.hasAddress() || record.isDown())) {
       LOG.info(
@@ -205,7 +214,8 @@ final class NodeTable {
     if (!record.isDown() && peer.assessment != null) {
       return peer.assessment;
     }
-    String evidence = record.isPlaceholder() ? NOT_HEARD_OF.evidence() : record.status().description;
+    String evidence =
+        record.isPlaceholder() ? NOT_HEARD_OF.evidence() : record.status().description;
     Peer accuser = record.isAccusation() ? find(record.accuserDiskId()) : null;
     if (accuser != null) {
       evidence += " (verdict of " + accuser.record.name() + ")";
@@ -223,10 +233,6 @@ final class NodeTable {
             listener.onViewChanged();
           });
     }
-  }
-
-  private MembershipView buildView() {
-    return new MembershipView(peers.values().stream().map(NodeTable::getInfo).toList());
   }
 
   private static NodeInfo getInfo(Peer peer) {

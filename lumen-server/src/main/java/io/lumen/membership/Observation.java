@@ -19,7 +19,8 @@ import org.jspecify.annotations.Nullable;
 final class Observation {
   private record Report(String rack, Evidence evidence, long receivedNanos) {}
 
-  private static final Assessment HEALTHY = new Assessment(NodeState.ALIVE, "heartbeats are on time");
+  private static final Assessment HEALTHY =
+      new Assessment(NodeState.ALIVE, "heartbeats are on time");
 
   /** For how many heartbeat intervals a helper's report, or a report of lag, stays in force. */
   private static final int REPORT_INTERVAL_COUNT = 4;

@@ -104,7 +104,8 @@ public final class HeartbeatThread implements AutoCloseable {
     }
   }
 
-  private void probeKernel(Address address, long timeoutNanos, Consumer<KernelProbe.Result> callback) {
+  private void probeKernel(
+      Address address, long timeoutNanos, Consumer<KernelProbe.Result> callback) {
     InetSocketAddress target = hostCache.resolve(address);
     if (target == null) {
       scheduler.execute(() -> callback.accept(KernelProbe.Result.SILENT));

@@ -61,7 +61,8 @@ class DatagramTest {
   void fitsTheLargestRecordsInOneDatagram() {
     NodeRecord largest = createRecord("n".repeat(128), "r".repeat(128), "h".repeat(255));
     List<Message> messages =
-        List.of(new Update(Origin.SYNC, List.of(largest)), createSyncRequest(new SplittableRandom(1)));
+        List.of(
+            new Update(Origin.SYNC, List.of(largest)), createSyncRequest(new SplittableRandom(1)));
 
     for (Message message : messages) {
       assertThat(encode(new Datagram(1, 1, 1, largest, message)).length)

@@ -89,7 +89,9 @@ public final class AblationExperiment {
             base.forgetAfterNanos());
     MembershipCluster cluster =
         new MembershipCluster(
-            1, config, probe -> mechanisms.contains(Mechanism.KERNEL_PROBE) ? probe : muteProbe(probe));
+            1,
+            config,
+            probe -> mechanisms.contains(Mechanism.KERNEL_PROBE) ? probe : muteProbe(probe));
     cluster.formRing(NODE_COUNT);
     return cluster;
   }

@@ -69,7 +69,8 @@ public final class GossipCostExperiment {
     long startCpuNanos = sumValues(nodes, Node::getCpuNanos);
     long startByteCount = sumValues(nodes, node -> node.membership().getSentByteCount());
     Thread.sleep(MEASUREMENT_TIME);
-    long byteCount = sumValues(nodes, node -> node.membership().getSentByteCount()) - startByteCount;
+    long byteCount =
+        sumValues(nodes, node -> node.membership().getSentByteCount()) - startByteCount;
     long cpuNanos = sumValues(nodes, Node::getCpuNanos) - startCpuNanos;
     long nodeSeconds = nodeCount * MEASUREMENT_TIME.toSeconds();
     System.out.printf(
@@ -112,7 +113,8 @@ public final class GossipCostExperiment {
               identity,
               IGNORING_LISTENER,
               new SplittableRandom(identity.getDiskId()));
-      ServerSocket peerPort = new ServerSocket(address.port(), 1_024, InetAddress.getLoopbackAddress());
+      ServerSocket peerPort =
+          new ServerSocket(address.port(), 1_024, InetAddress.getLoopbackAddress());
       nodes.add(new Node(thread, peerPort, membership));
     }
     for (Node node : nodes) {

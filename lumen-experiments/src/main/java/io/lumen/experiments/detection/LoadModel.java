@@ -51,7 +51,9 @@ final class LoadModel {
     coReplicas =
         diskIds.stream()
             .map(ring::findCoReplicas)
-            .map(members -> members.stream().mapToInt(each -> diskIds.indexOf(each.diskId())).toArray())
+            .map(
+                members ->
+                    members.stream().mapToInt(each -> diskIds.indexOf(each.diskId())).toArray())
             .toArray(int[][]::new);
     busyUntilNanos = new long[nodes.size()];
     requestShares = new double[nodes.size()];
@@ -73,7 +75,8 @@ final class LoadModel {
   }
 
   void addWork(int nodeIndex, double workNanos) {
-    busyUntilNanos[nodeIndex] = simulation.getNanos() + getBacklogNanos(nodeIndex) + (long) workNanos;
+    busyUntilNanos[nodeIndex] =
+        simulation.getNanos() + getBacklogNanos(nodeIndex) + (long) workNanos;
   }
 
   /** Reroutes the node's requests and starts its repair, or gives the requests back. */

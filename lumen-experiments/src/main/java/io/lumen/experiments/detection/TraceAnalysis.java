@@ -39,7 +39,8 @@ public final class TraceAnalysis {
   public static void main(String[] args) throws IOException {
     List<Link> links = readLinks(Path.of(args[0]));
     printIntervalSummary(links);
-    Detector cassandra = new Detector("Cassandra", () -> PhiModel.createCassandra(INTERVAL_SECONDS), false);
+    Detector cassandra =
+        new Detector("Cassandra", () -> PhiModel.createCassandra(INTERVAL_SECONDS), false);
     Detector akka = new Detector("Akka", () -> PhiModel.createAkka(INTERVAL_SECONDS, 0), false);
     Detector lumen = new Detector("Lumen", () -> PhiModel.createLumen(INTERVAL_SECONDS, 0), true);
     Detector uncorrected = new Detector("Lumen without local health", lumen.factory(), false);
@@ -49,9 +50,14 @@ public final class TraceAnalysis {
     printCurve(links, lumen, 0.1, 70, 1.12);
     printCurve(links, uncorrected, 0.1, 70, 1.12);
     printPoint(links, "default", cassandra, 8);
-    printPoint(links, "default", new Detector("Akka", () -> PhiModel.createAkka(INTERVAL_SECONDS, 3), false), 8);
+    printPoint(
+        links,
+        "default",
+        new Detector("Akka", () -> PhiModel.createAkka(INTERVAL_SECONDS, 3), false),
+        8);
     for (double threshold : new double[] {1, 2, 3, 4, 8}) {
-      printPoint(links, threshold == CONFIG.suspectPhi() ? "default" : "candidate", lumen, threshold);
+      printPoint(
+          links, threshold == CONFIG.suspectPhi() ? "default" : "candidate", lumen, threshold);
     }
     double marginSeconds = CONFIG.pauseMarginNanos() / 1e9;
     printPoint(
@@ -83,13 +89,17 @@ public final class TraceAnalysis {
   private static double[] computeIntervals(List<long[]> arrivals, int clockIndex) {
     double[] intervals = new double[arrivals.size() - 1];
     Arrays.setAll(
-        intervals, index -> (arrivals.get(index + 1)[clockIndex] - arrivals.get(index)[clockIndex]) / 1e9);
+        intervals,
+        index -> (arrivals.get(index + 1)[clockIndex] - arrivals.get(index)[clockIndex]) / 1e9);
     return intervals;
   }
 
   private static void printIntervalSummary(List<Link> links) {
     double[] sorted =
-        links.stream().flatMapToDouble(link -> Arrays.stream(link.realIntervals())).sorted().toArray();
+        links.stream()
+            .flatMapToDouble(link -> Arrays.stream(link.realIntervals()))
+            .sorted()
+            .toArray();
     System.err.printf("linkCount=%d, intervalCount=%d%n", links.size(), sorted.length);
     for (double quantile : new double[] {0.5, 0.9, 0.99, 0.999, 0.9999, 1}) {
       double seconds = sorted[(int) (quantile * (sorted.length - 1))];
@@ -98,18 +108,24 @@ public final class TraceAnalysis {
   }
 
   private static void printCurve(
-      List<Link> links, Detector detector, double firstThreshold, double lastThreshold, double factor) {
+      List<Link> links,
+      Detector detector,
+      double firstThreshold,
+      double lastThreshold,
+      double factor) {
     DoubleStream.iterate(firstThreshold, each -> each <= lastThreshold, each -> each * factor)
         .forEach(threshold -> printPoint(links, "curve", detector, threshold));
   }
 
-  private static void printPoint(List<Link> links, String kind, Detector detector, double threshold) {
+  private static void printPoint(
+      List<Link> links, String kind, Detector detector, double threshold) {
     long falseCount = 0;
     double linkSeconds = 0;
     DoubleStream.Builder timeouts = DoubleStream.builder();
     for (Link link : links) {
       PhiModel model = detector.factory().get();
-      double[] intervals = detector.usesObserverClock() ? link.observedIntervals() : link.realIntervals();
+      double[] intervals =
+          detector.usesObserverClock() ? link.observedIntervals() : link.realIntervals();
       for (int index = 0; index < intervals.length; index++) {
         falseCount += model.computePhi(intervals[index]) >= threshold ? 1 : 0;
         linkSeconds += link.realIntervals()[index];
@@ -121,7 +137,12 @@ public final class TraceAnalysis {
     }
     System.out.printf(
         "%s,%s,%.2f,%.3f,%d,%.2f%n",
-        kind, detector.name(), threshold, timeouts.build().average().orElseThrow(), falseCount, linkSeconds / 3_600);
+        kind,
+        detector.name(),
+        threshold,
+        timeouts.build().average().orElseThrow(),
+        falseCount,
+        linkSeconds / 3_600);
   }
 
   /** Returns the silence at which phi reaches the threshold: the detection time of a crash. */

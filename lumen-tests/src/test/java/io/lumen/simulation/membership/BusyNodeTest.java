@@ -17,7 +17,8 @@ import org.junit.jupiter.api.Test;
 class BusyNodeTest {
   private final MembershipCluster cluster = Scenarios.createCluster();
   private final MembershipNode subject = cluster.drawNode();
-  private final List<MembershipNode> observers = cluster.selectNodes(node -> node.observes(subject));
+  private final List<MembershipNode> observers =
+      cluster.selectNodes(node -> node.observes(subject));
 
   @AfterEach
   void assertNoVerdict() {
@@ -88,7 +89,8 @@ class BusyNodeTest {
         .allMatch(info -> info.state() == NodeState.BUSY)
         .extracting(NodeInfo::evidence)
         .allMatch(evidence -> evidence.contains("pendingCommitAgeMillis"));
-    Scenarios.assertWithin("sustained lag is BUSY everywhere", cluster.waitUntilState(subject, NodeState.BUSY), 7);
+    Scenarios.assertWithin(
+        "sustained lag is BUSY everywhere", cluster.waitUntilState(subject, NodeState.BUSY), 7);
     subject.setPendingCommitAge(() -> 0);
   }
 
@@ -108,7 +110,9 @@ class BusyNodeTest {
             : cluster.getNodes().subList(0, 3).stream()
                 .map(seed -> findObserverInRack(seed.getRack()))
                 .toList();
-    cluster.getNetwork().partition(List.of(subject.getAddress()), getAddresses(cutObservers.subList(0, 1)));
+    cluster
+        .getNetwork()
+        .partition(List.of(subject.getAddress()), getAddresses(cutObservers.subList(0, 1)));
     cluster.getNetwork().partitionOneWay(List.of(subject.getAddress()), getAddresses(cutObservers));
     cluster.runFor(Duration.ofSeconds(60));
 
@@ -125,7 +129,9 @@ class BusyNodeTest {
 
   @Test
   void toleratesTenPercentLossWithPauses() {
-    cluster.getNetwork().setConditions(NetworkConditions.HEALTHY.withLoss(0.1).withDuplication(0.01));
+    cluster
+        .getNetwork()
+        .setConditions(NetworkConditions.HEALTHY.withLoss(0.1).withDuplication(0.01));
     for (int pauseIndex = 0; pauseIndex < 30; pauseIndex++) {
       cluster.pauseNodes(List.of(cluster.drawNode()), Duration.ofSeconds(5));
       cluster.runFor(Duration.ofSeconds(1));

@@ -29,7 +29,8 @@ class GossipTest {
   void meetsFromThreeSeedsAndSpreadsNews(boolean isSmallProfile) {
     String profile = isSmallProfile ? "small profile: " : "";
     MembershipCluster cluster =
-        new MembershipCluster(SEED, isSmallProfile ? MembershipConfig.SMALL : MembershipConfig.DEFAULT);
+        new MembershipCluster(
+            SEED, isSmallProfile ? MembershipConfig.SMALL : MembershipConfig.DEFAULT);
     cluster.startNodes(cluster.addNodes(NODE_COUNT));
     assertWithin(profile + "all have met", cluster.waitUntilAllAlive().plusSeconds(1), 60);
     cluster.runFor(Duration.ofSeconds(20));
@@ -61,13 +62,14 @@ class GossipTest {
   @Test
   void meetsOnALossyNetwork() {
     MembershipCluster cluster = new MembershipCluster(SEED, MembershipConfig.DEFAULT);
-    cluster.getNetwork().setConditions(NetworkConditions.HEALTHY.withLoss(0.1).withDuplication(0.1));
+    cluster
+        .getNetwork()
+        .setConditions(NetworkConditions.HEALTHY.withLoss(0.1).withDuplication(0.1));
     cluster.startNodes(cluster.addNodes(NODE_COUNT));
 
     assertWithin(
         "all have met at 10% loss",
-        cluster.waitUntilEvery(node -> countKnownNodes(node) == NODE_COUNT).plusSeconds(1),
-        60);
+        cluster.waitUntilEvery(node -> countKnownNodes(node) == NODE_COUNT).plusSeconds(1), 60);
     assertThat(cluster.countDownVerdicts()).isZero();
   }
 
@@ -135,7 +137,8 @@ class GossipTest {
           .allMatch(node -> (group.getFirst().findInfo(node) != null) == group.contains(node));
     }
     assertThat(joiners)
-        .allMatch(joiner -> members.stream().filter(node -> joiner.findInfo(node) != null).count() == 3);
+        .allMatch(
+            joiner -> members.stream().filter(node -> joiner.findInfo(node) != null).count() == 3);
     assertThat(groups.stream().mapToInt(group -> countKnownNodes(group.getFirst())).sum())
         .isEqualTo(cluster.getNodes().size());
   }

@@ -22,12 +22,15 @@ import net.jqwik.api.constraints.IntRange;
 class RandomFaultTest {
   @Property(tries = 30, seed = "1", shrinking = ShrinkingMode.OFF)
   void detectsOneDeathInTime(
-      @ForAll long seed, @ForAll @IntRange(min = 3, max = 12) int nodeCount, @ForAll boolean isSilent) {
+      @ForAll long seed,
+      @ForAll @IntRange(min = 3, max = 12) int nodeCount,
+      @ForAll boolean isSilent) {
     MembershipCluster cluster = MembershipCluster.createRunning(seed, nodeCount);
     MembershipNode victim = cluster.drawNode();
     stopNode(victim, isSilent);
 
-    assertThat(cluster.waitUntilState(victim, DOWN)).isLessThan(Duration.ofSeconds(isSilent ? 10 : 3));
+    assertThat(cluster.waitUntilState(victim, DOWN))
+        .isLessThan(Duration.ofSeconds(isSilent ? 10 : 3));
     victim.start(cluster.getSeeds());
     assertThat(cluster.waitUntilState(victim, ALIVE)).isLessThan(Duration.ofSeconds(3));
     assertThat(cluster.countDownVerdicts()).isEqualTo(nodeCount - 1);
@@ -45,7 +48,8 @@ class RandomFaultTest {
   }
 
   @Property(tries = 25, seed = "3", shrinking = ShrinkingMode.OFF)
-  void convergesAfterAnyFaults(@ForAll long seed, @ForAll @IntRange(min = 3, max = 15) int nodeCount) {
+  void convergesAfterAnyFaults(
+      @ForAll long seed, @ForAll @IntRange(min = 3, max = 15) int nodeCount) {
     MembershipCluster cluster = MembershipCluster.createRunning(seed, nodeCount);
     cluster.startNodes(cluster.addNodes(2));
     RandomGenerator random = cluster.getSimulation().createRandom();
@@ -83,7 +87,8 @@ class RandomFaultTest {
       return;
     }
     List<Address> group = getAddresses(cluster.selectNodes(_ -> random.nextBoolean()));
-    List<Address> others = getAddresses(cluster.selectNodes(each -> !group.contains(each.getAddress())));
+    List<Address> others =
+        getAddresses(cluster.selectNodes(each -> !group.contains(each.getAddress())));
     LocalState state = node.getState();
     switch (random.nextInt(8)) {
       case 0 -> stopNode(node, random.nextBoolean());
@@ -100,7 +105,8 @@ class RandomFaultTest {
                       .withLoss(random.nextDouble(0.4))
                       .withDuplication(0.1)
                       .withDelay(0, random.nextLong(1, 400_000_000)));
-      default -> node.setState(new LocalState(state.diskId(), state.runId(), state.ring(), true, step));
+      default ->
+          node.setState(new LocalState(state.diskId(), state.runId(), state.ring(), true, step));
     }
   }
 

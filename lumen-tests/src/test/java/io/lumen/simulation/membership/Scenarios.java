@@ -31,6 +31,7 @@ final class Scenarios {
   }
 
   static void report(String measurement, long value) {
-    System.out.println("nodeCount=%d seed=%d %s: %d".formatted(NODE_COUNT, SEED, measurement, value));
+    System.out.println(
+        "nodeCount=%d seed=%d %s: %d".formatted(NODE_COUNT, SEED, measurement, value));
   }
 }
