@@ -46,7 +46,7 @@ final class StatusCommand implements Callable<Integer> {
               formatText(node.path("state")),
               formatNumber(node.path("phi"), "%.1f", 1),
               isVoting ? "yes" : node.path("in_ring").asBoolean() ? "no" : "not in ring",
-              formatNumber(node.path("load_share"), "%.1f%%", 100),
+              formatNumber(node.path("share"), "%.1f%%", 100),
               formatText(node.path("evidence"))));
     }
     int epoch = status.path("epoch").asInt();

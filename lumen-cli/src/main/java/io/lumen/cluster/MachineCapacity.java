@@ -14,7 +14,7 @@ record MachineCapacity(long memoryMebibytes, long threadCount, long diskMebibyte
   /** What one idle node takes, rounded up from the figures in journal/small-profile.md. */
   private static final MachineCapacity SMALL_NODE = new MachineCapacity(80, 20, 16);
 
-  private static final MachineCapacity DEFAULT_NODE = new MachineCapacity(256, 24, 128);
+  private static final MachineCapacity DEFAULT_NODE = new MachineCapacity(256, 24, 160);
   private static final int MEBIBYTE_SHIFT = 20;
 
   /** Throws {@link ClusterException} unless the machine has the resources and ports for nodes. */

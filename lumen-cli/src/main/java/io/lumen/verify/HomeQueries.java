@@ -1,8 +1,6 @@
 package io.lumen.verify;
 
-import io.lumen.client.AdminClient;
 import io.lumen.client.LumenException;
-import io.lumen.client.Topology;
 import io.lumen.protocol.Frame;
 import io.lumen.protocol.FrameType;
 import io.lumen.protocol.Status;
@@ -24,13 +22,16 @@ final class HomeQueries {
   private static final Executor RETRY_EXECUTOR =
       CompletableFuture.delayedExecutor(RETRY_DELAY.toMillis(), TimeUnit.MILLISECONDS);
 
-  private final AdminClient admin;
-  private final Topology topology;
+  /** Sends one request to one home. */
+  interface Transport {
+    CompletableFuture<Frame> call(Member home, FrameType type, ByteBuffer body);
+  }
+
+  private final Transport transport;
   private final Map<Member, String> failures = new ConcurrentHashMap<>();
 
-  HomeQueries(AdminClient admin, Topology topology) {
-    this.admin = admin;
-    this.topology = topology;
+  HomeQueries(Transport transport) {
+    this.transport = transport;
   }
 
   /** Returns the reason for each home that has failed; such a home is not asked again. */
@@ -63,8 +64,8 @@ final class HomeQueries {
 
   private CompletableFuture<Frame> askHome(
       Member home, FrameType type, ByteBuffer body, int retryCount) {
-    return admin
-        .callMember(topology, home, type, body)
+    return transport
+        .call(home, type, body)
         .thenCompose(
             reply ->
                 retryCount > 0 && isTransient(reply.status())

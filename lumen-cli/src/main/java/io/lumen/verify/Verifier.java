@@ -53,7 +53,8 @@ public final class Verifier {
   }
 
   private Verification compareReplicas(Topology topology) {
-    var queries = new HomeQueries(admin, topology);
+    var queries =
+        new HomeQueries((home, type, body) -> admin.callMember(topology, home, type, body));
     List<ReplicaSet> replicaSets = topology.ring().getReplicaSets();
     Iterator<ReplicaSetComparison> comparisons =
         replicaSets.stream()

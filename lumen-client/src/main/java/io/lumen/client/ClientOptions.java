@@ -15,7 +15,11 @@ import java.util.List;
  * @param maxBlock how long a caller waits at that limit before OVERLOADED; 1 s by default
  */
 public record ClientOptions(
-    List<Address> seeds, Duration timeout, Duration linger, int maxPendingBytes, Duration maxBlock) {
+    List<Address> seeds,
+    Duration timeout,
+    Duration linger,
+    int maxPendingBytes,
+    Duration maxBlock) {
   /** Checks the settings. */
   public ClientOptions {
     seeds = List.copyOf(seeds);
@@ -28,7 +32,8 @@ public record ClientOptions(
 
   /** Returns the default settings for seeds of the form {@code HOST:PORT[,HOST:PORT...]}. */
   public static ClientOptions forSeeds(String seeds) {
-    return forSeeds(Arrays.stream(seeds.split(",")).map(String::strip).map(Address::parse).toList());
+    return forSeeds(
+        Arrays.stream(seeds.split(",")).map(String::strip).map(Address::parse).toList());
   }
 
   /** Returns the default settings for these seeds. */

@@ -93,7 +93,9 @@ final class CoordinatorLinks implements LinkOwner {
     if (ageNanos > CONGESTED_AGE_NANOS) {
       return Rank.CONGESTED;
     }
-    if (ageNanos > lateNanos || directory.isSuspected(home.diskId()) || hasRefused(home, nowNanos)) {
+    if (ageNanos > lateNanos
+        || directory.isSuspected(home.diskId())
+        || hasRefused(home, nowNanos)) {
       return Rank.SLOW;
     }
     return home.diskId() == localDiskId.getAsLong() ? Rank.LOCAL : Rank.HEALTHY;

@@ -47,7 +47,11 @@ final class Dispatcher {
     this.directory = directory;
     links =
         new CoordinatorLinks(
-            scheduler, network, directory, localDiskId, () -> scheduler.execute(this::checkBatches));
+            scheduler,
+            network,
+            directory,
+            localDiskId,
+            () -> scheduler.execute(this::checkBatches));
   }
 
   CoordinatorLinks getLinks() {

@@ -37,7 +37,8 @@ public final class HedgePolicy {
    * delay needs none, so an empty budget delays a request but never fails it.
    */
   public boolean tryHedge(long waitedNanos, int byteCount) {
-    if (waitedNanos < getDelayNanos() || (budgetBytes < byteCount && waitedNanos < MAX_DELAY_NANOS)) {
+    if (waitedNanos < getDelayNanos()
+        || (budgetBytes < byteCount && waitedNanos < MAX_DELAY_NANOS)) {
       return false;
     }
     budgetBytes = Math.max(0, budgetBytes - byteCount);

@@ -171,7 +171,9 @@ public final class LumenClient implements AutoCloseable {
     return getAllAsync(List.of(key)).thenApply(List::getFirst);
   }
 
-  /** Returns the latest reading of each key, in order. Each is read by itself, not as a snapshot. */
+  /**
+   * Returns the latest reading of each key, in order. Each is read by itself, not as a snapshot.
+   */
   public List<Optional<Reading>> getAll(List<byte[]> keys) {
     return eventLoop.await(() -> getAllAsync(keys));
   }

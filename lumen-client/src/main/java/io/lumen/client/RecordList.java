@@ -27,7 +27,9 @@ public final class RecordList {
     this(8, 256);
   }
 
-  /** Creates an empty list with room for this many records and encoded bytes; it grows by itself. */
+  /**
+   * Creates an empty list with room for this many records and encoded bytes; it grows by itself.
+   */
   public RecordList(int recordCapacity, int byteCapacity) {
     bytes = new ByteSink(byteCapacity);
     offsets = new int[Math.max(1, recordCapacity)];
@@ -108,7 +110,9 @@ public final class RecordList {
   /** Returns the record at {@code index} as an object, or null for a key that was never written. */
   public @Nullable Reading getReading(int index) {
     long sequence = getSequence(index);
-    return sequence == Records.ABSENT ? null : new Reading(getKey(index), sequence, getValue(index));
+    return sequence == Records.ABSENT
+        ? null
+        : new Reading(getKey(index), sequence, getValue(index));
   }
 
   /** Returns the buffer that holds the records, for access through {@link Records}. */

@@ -135,11 +135,14 @@ public final class RemoteDirectory implements Directory, LinkOwner {
     }
     String reason = reply == null ? link.getFailureReason() : "its ring is outdated";
     lastFailure =
-        source + ": " + (reply != null && reply.status() != Status.OK ? reply.decodeText() : reason);
+        source
+            + ": "
+            + (reply != null && reply.status() != Status.OK ? reply.decodeText() : reason);
     link.close(lastFailure);
     failureCount++;
     List<Address> candidates = new ArrayList<>(seeds);
     endpoints.values().forEach(endpoint -> candidates.add(endpoint.address()));
-    source = candidates.get((ring == null ? failureCount : random.nextInt(1 << 30)) % candidates.size());
+    source =
+        candidates.get((ring == null ? failureCount : random.nextInt(1 << 30)) % candidates.size());
   }
 }

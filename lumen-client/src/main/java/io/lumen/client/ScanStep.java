@@ -55,7 +55,9 @@ final class ScanStep {
   }
 
   CompletableFuture<ScanPage> start(long cursor, PartitionRange partitions, int requestedCount) {
-    if (partitions.first() < 0 || partitions.getSize() < 1 || partitions.last() >= Partitions.COUNT) {
+    if (partitions.first() < 0
+        || partitions.getSize() < 1
+        || partitions.last() >= Partitions.COUNT) {
       throw new IllegalArgumentException(
           "partitions must satisfy 0 <= first <= last <= %d, but first=%d, last=%d"
               .formatted(Partitions.COUNT - 1, partitions.first(), partitions.last()));
@@ -86,8 +88,7 @@ final class ScanStep {
     PartitionRange range =
         replicaSet.ranges().stream().filter(it -> it.last() >= partition).findFirst().orElseThrow();
     var listing = new Listing(replicaSet, Math.min(scanEnd, range.getEndPosition()));
-    ByteBuffer body =
-        new ByteSink().putLong(from).putLong(listing.end).putInt(count).toBuffer();
+    ByteBuffer body = new ByteSink().putLong(from).putLong(listing.end).putInt(count).toBuffer();
     for (int index = 0; index < replicaSet.homes().size(); index++) {
       int homeIndex = index;
       links.call(

@@ -1,0 +1,203 @@
+package io.lumen.verify;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.lumen.client.RecordList;
+import io.lumen.protocol.ByteSink;
+import io.lumen.protocol.ByteSource;
+import io.lumen.protocol.Frame;
+import io.lumen.protocol.FrameType;
+import io.lumen.protocol.Partitions;
+import io.lumen.protocol.Positions;
+import io.lumen.protocol.RecordBatch;
+import io.lumen.protocol.Records;
+import io.lumen.protocol.Status;
+import io.lumen.ring.Member;
+import io.lumen.ring.PartitionRange;
+import io.lumen.ring.ReplicaSet;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** Runs the comparison against homes in memory, which no repair makes equal. */
+class ReplicaSetComparisonTest {
+  private static final List<Member> MEMBERS =
+      List.of(new Member("a", "r0", 1), new Member("b", "r1", 2), new Member("c", "r2", 3));
+
+  private final List<FakeHome> homes = List.of(new FakeHome(), new FakeHome(), new FakeHome());
+  private final List<FrameType> requestTypes = new ArrayList<>();
+  private final HomeQueries queries = new HomeQueries(this::answerRequest);
+  private Consumer<FrameType> beforeRequest = type -> {};
+
+  private static final class FakeHome {
+    final NavigableMap<Long, ByteBuffer> recordsByPosition = new TreeMap<>();
+    Status status = Status.OK;
+
+    void put(String key, long sequence, String value) {
+      ByteBuffer record =
+          new RecordList(1, 64)
+              .add(key.getBytes(UTF_8), sequence, value.getBytes(UTF_8))
+              .getBuffer();
+      recordsByPosition.put(computePosition(record, 0), record);
+    }
+
+    static long computePosition(ByteBuffer buffer, int offset) {
+      return Positions.compute(
+          Records.computePartition(buffer, offset), Records.hashKey(buffer, offset));
+    }
+
+    void appendDigests(ByteSink reply, long from, long to) {
+      for (int child = 0; child < Positions.FANOUT; child++) {
+        long start = Positions.getChildStart(from, to, child);
+        long digest = 0;
+        for (ByteBuffer record :
+            recordsByPosition
+                .subMap(start, Positions.getChildStart(from, to, child + 1))
+                .values()) {
+          digest +=
+              Records.hashKey(record, 0) * (2 * Records.getSequence(record, 0) + 1)
+                  ^ Records.getValueHash(record, 0);
+        }
+        reply.putLong(digest);
+      }
+    }
+
+    ByteBuffer answer(FrameType type, ByteBuffer body) {
+      var request = new ByteSource(body);
+      var reply = new ByteSink();
+      switch (type) {
+        case GET_DIGESTS -> {
+          while (request.hasRemaining()) {
+            appendDigests(reply, request.getLong(), request.getLong());
+          }
+        }
+        case LIST_VERSIONS -> {
+          long from = request.getLong();
+          long to = request.getLong();
+          long end =
+              recordsByPosition.subMap(from, to).keySet().stream()
+                  .skip(request.getInt())
+                  .findFirst()
+                  .orElse(to);
+          reply.putLong(end);
+          recordsByPosition
+              .subMap(from, end)
+              .forEach((position, record) -> Records.appendVersion(reply, record, 0));
+        }
+        case INSPECT -> {
+          RecordBatch keys = new RecordBatch().wrapVersions(request.getRemainder());
+          for (int index = 0; index < keys.getCount(); index++) {
+            int offset = keys.getOffset(index);
+            ByteBuffer record = recordsByPosition.get(computePosition(keys.getBuffer(), offset));
+            if (record == null) {
+              Records.appendAbsent(reply, keys.getBuffer(), offset);
+            } else {
+              Records.appendVersion(reply, record, 0);
+            }
+          }
+        }
+        default -> throw new AssertionError("A comparison only reads, but sent " + type);
+      }
+      return reply.toBuffer();
+    }
+  }
+
+  private CompletableFuture<Frame> answerRequest(Member member, FrameType type, ByteBuffer body) {
+    requestTypes.add(type);
+    beforeRequest.accept(type);
+    FakeHome home = homes.get(MEMBERS.indexOf(member));
+    return CompletableFuture.completedFuture(
+        new Frame(FrameType.REPLY, home.status, 0, 1, 0, 0, home.answer(type, body)));
+  }
+
+  private void fillHomes(List<FakeHome> filledHomes, String prefix, int keyCount) {
+    filledHomes.forEach(
+        home -> IntStream.range(0, keyCount).forEach(index -> home.put(prefix + index, 5, "v")));
+  }
+
+  private ReplicaSetComparison compareHomes(Duration settleTime) throws InterruptedException {
+    List<PartitionRange> ranges =
+        List.of(new PartitionRange(0, 0), new PartitionRange(1, Partitions.COUNT - 1));
+    var replicaSet = new ReplicaSet(0, MEMBERS, ReplicaSet.OLD_HOME_MASK, 1, ranges);
+    var comparison = new ReplicaSetComparison(queries, replicaSet, settleTime);
+    comparison.compareHomes();
+    return comparison;
+  }
+
+  private static List<String> describeDifferences(ReplicaSetComparison comparison) {
+    return comparison.getDifferences().stream()
+        .map(difference -> new String(difference.key(), UTF_8) + difference.sequences().values())
+        .toList();
+  }
+
+  @Test
+  void listsNoKeysOfEqualHomes() throws InterruptedException {
+    fillHomes(homes, "meter-", 5000);
+
+    assertThat(compareHomes(Duration.ZERO).getDifferences()).isEmpty();
+    assertThat(requestTypes).containsOnly(FrameType.GET_DIGESTS).hasSize(6);
+  }
+
+  @Test
+  void findsMissingStaleAndConflictingVersions() throws InterruptedException {
+    fillHomes(homes, "meter-", 5000);
+    homes.get(0).put("extra", 0, "v");
+    homes.get(1).put("meter-7", 4, "v");
+    homes.get(2).put("meter-8", 5, "other");
+
+    assertThat(describeDifferences(compareHomes(Duration.ZERO)))
+        .containsExactlyInAnyOrder("extra[0, -1, -1]", "meter-7[5, 4, 5]", "meter-8[5, 5, 5]");
+    assertThat(requestTypes).filteredOn(FrameType.LIST_VERSIONS::equals).hasSize(9);
+  }
+
+  @Test
+  void comparesPagesThatEndAtDifferentKeys() throws InterruptedException {
+    fillHomes(homes, "{tag}", 9000);
+    fillHomes(homes.subList(0, 2), "{tag}new-", 500);
+
+    assertThat(describeDifferences(compareHomes(Duration.ZERO)))
+        .hasSize(500)
+        .allMatch(text -> text.matches("\\{tag}new-\\d+\\[5, 5, -1]"));
+  }
+
+  @Test
+  void clearsKeyThatAlwaysHasWriteInFlight() throws InterruptedException {
+    beforeRequest =
+        type -> {
+          int sequence = 10 + requestTypes.size();
+          homes.get(0).put("hot", sequence, "v");
+          homes.get(1).put("hot", sequence, "v");
+          homes.get(2).put("hot", sequence - 10, "v");
+        };
+
+    assertThat(compareHomes(Duration.ofMinutes(1)).getDifferences()).isEmpty();
+    assertThat(requestTypes).contains(FrameType.INSPECT);
+  }
+
+  @Test
+  void stopsEarlyWhenHomeIsEmpty() throws InterruptedException {
+    fillHomes(homes.subList(0, 2), "meter-", 30_000);
+
+    ReplicaSetComparison comparison = compareHomes(Duration.ZERO);
+
+    assertThat(comparison.isComplete()).isFalse();
+    assertThat(comparison.getDifferences()).hasSizeBetween(10_000, 12_000);
+  }
+
+  @Test
+  void comparesRemainingHomesWhenOneRefuses() throws InterruptedException {
+    homes.get(0).status = Status.NOT_VOTING;
+    homes.get(1).put("meter-1", 1, "v");
+
+    assertThat(describeDifferences(compareHomes(Duration.ZERO))).containsExactly("meter-1[1, -1]");
+    assertThat(queries.getFailures()).containsOnlyKeys(MEMBERS.getFirst());
+  }
+}

@@ -1,0 +1,92 @@
+package io.lumen;
+
+import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAnyPackage;
+import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
+import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
+
+import com.tngtech.archunit.core.domain.JavaClasses;
+import com.tngtech.archunit.core.importer.ClassFileImporter;
+import com.tngtech.archunit.core.importer.ImportOption;
+import java.time.Clock;
+import java.time.Instant;
+import java.util.List;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+/** Which package may depend on which. */
+class ArchitectureTest {
+  private static final JavaClasses CLASSES =
+      new ClassFileImporter()
+          .withImportOption(new ImportOption.DoNotIncludeTests())
+          .importPackages("io.lumen");
+
+  /** From the bottom up. A package depends neither on a higher layer nor on others of its own. */
+  private static final List<List<String>> LAYERS =
+      List.of(
+          List.of("protocol"),
+          List.of("ring", "network"),
+          List.of("client", "storage", "membership"),
+          List.of("peer", "status", "transport"),
+          List.of("replication", "repair", "topology", "resp", "http"),
+          List.of("node"),
+          List.of("cli"));
+
+  /** The state machines that the simulator runs on its own clock, network and disk. */
+  private static final String[] DETERMINISTIC_PACKAGES =
+      toPatterns(
+          Stream.of("protocol", "ring", "membership", "peer", "replication", "repair", "topology"));
+
+  private static String[] toPatterns(Stream<String> names) {
+    return names.map(name -> "io.lumen." + name + "..").toArray(String[]::new);
+  }
+
+  @Test
+  void packagesHaveNoCycles() {
+    slices().matching("io.lumen.(*)..").should().beFreeOfCycles().check(CLASSES);
+  }
+
+  @Test
+  void packagesDependOnlyOnLowerLayers() {
+    for (int layerIndex = 0; layerIndex < LAYERS.size() - 1; layerIndex++) {
+      for (String name : LAYERS.get(layerIndex)) {
+        Stream<String> forbidden =
+            LAYERS.stream().skip(layerIndex).flatMap(List::stream).filter(it -> !it.equals(name));
+        noClasses()
+            .that(resideInAnyPackage(toPatterns(Stream.of(name))))
+            .should()
+            .dependOnClassesThat(resideInAnyPackage(toPatterns(forbidden)))
+            .check(CLASSES);
+      }
+    }
+  }
+
+  @Test
+  void toolsReachNodesOnlyThroughTheClient() {
+    noClasses()
+        .that(resideInAnyPackage(toPatterns(Stream.of("cluster", "verify", "bench", "history"))))
+        .should()
+        .dependOnClassesThat(
+            resideInAnyPackage(
+                toPatterns(Stream.of("node", "peer", "storage", "replication", "repair"))))
+        .check(CLASSES);
+  }
+
+  @Test
+  void stateMachinesUseNoRealClockThreadOrIo() {
+    noClasses()
+        .that(resideInAnyPackage(DETERMINISTIC_PACKAGES))
+        .should()
+        .dependOnClassesThat(
+            resideInAnyPackage(
+                "io.netty..", "java.net..", "java.nio.file..", "java.nio.channels.."))
+        .orShould()
+        .dependOnClassesThat()
+        .belongToAnyOf(Thread.class, ThreadLocalRandom.class, Clock.class, Instant.class)
+        .orShould()
+        .callMethod(System.class, "nanoTime")
+        .orShould()
+        .callMethod(System.class, "currentTimeMillis")
+        .check(CLASSES);
+  }
+}

@@ -1,0 +1,141 @@
+package io.lumen.cli;
+
+import static io.lumen.cli.CommandResult.createProcess;
+import static io.lumen.cli.CommandResult.runProcess;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import io.lumen.cluster.FreePorts;
+import io.lumen.cluster.LocalCluster;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The tarball and the client artifact, used outside the checkout. */
+class PackagingIT {
+  private static final Path CHECKOUT = Path.of(System.getProperty("lumen.checkout")).normalize();
+  private static final String VERSION = System.getProperty("lumen.version");
+  private static final int PORT = FreePorts.reserve(12);
+  private static final String SEED = "127.0.0.1:" + PORT;
+
+  @TempDir static Path directory;
+
+  private static Path installation;
+  private static Path launcher;
+
+  @BeforeAll
+  static void startClusterFromTarball() throws Exception {
+    Path parent = Files.createDirectory(directory.resolve("with space"));
+    Path tarball = CHECKOUT.resolve("lumen-cli/target/lumen-" + VERSION + ".tar.gz");
+    runProcess(createProcess("tar", "-xzf", tarball, "-C", parent)).assertSuccess();
+    installation = parent.resolve("lumen-" + VERSION);
+    launcher =
+        Files.createSymbolicLink(directory.resolve("lumen"), installation.resolve("bin/lumen"));
+    runProcess(createLauncher("cluster", "start", "--directory", "data", "--port", PORT))
+        .assertSuccess();
+  }
+
+  @AfterAll
+  static void killCluster() {
+    LocalCluster.open(directory.resolve("data")).close();
+  }
+
+  private static ProcessBuilder createLauncher(Object... arguments) {
+    ProcessBuilder builder = createProcess(arguments).directory(directory.toFile());
+    builder.command().addFirst(launcher.toString());
+    builder.environment().remove("JAVA_HOME");
+    builder.environment().put("LUMEN_SEED", SEED);
+    return builder;
+  }
+
+  @Test
+  void servesWithNothingOnStandardError() throws Exception {
+    runProcess(createLauncher("put", "meter-1", 1, "a b")).assertSuccess();
+
+    assertThat(runProcess(createLauncher("get", "meter-1")))
+        .isEqualTo(new CommandResult(0, "meter-1\t1\ta b\n", ""));
+    assertThat(installation.resolve("LICENSE")).exists();
+    assertThat(installation.resolve("etc/lumen.service")).content().contains("bin/lumen node");
+  }
+
+  @Test
+  void runsNodeFromExampleConfigurationAndVariables() throws Exception {
+    Path config =
+        Files.copy(installation.resolve("etc/lumen.conf"), directory.resolve("node.conf"));
+    Files.writeString(config, Files.readString(config) + "profile = small\n");
+    ProcessBuilder builder =
+        createLauncher("node", "--config", config, "--port", PORT + 9, "--seeds", SEED);
+    builder.environment().put("LUMEN_NAME", "extra");
+    builder.environment().put("LUMEN_DATA_DIRECTORY", "extra");
+    Process node =
+        builder
+            .redirectErrorStream(true)
+            .redirectOutput(directory.resolve("extra.log").toFile())
+            .start();
+    try {
+      await()
+          .atMost(Duration.ofSeconds(90))
+          .untilAsserted(
+              () ->
+                  assertThat(CommandResult.runLumen("status", "--seed", SEED).output())
+                      .containsPattern("extra +rack-0 .* yes"));
+      assertThat(Path.of("/proc/" + node.pid() + "/cmdline"))
+          .as("the launcher's process is the JVM")
+          .content()
+          .contains("bin/java", "node-small.options");
+
+      node.destroy();
+
+      assertThat(node.waitFor(60, TimeUnit.SECONDS)).isTrue();
+      assertThat(node.exitValue()).isIn(0, 143);
+    } finally {
+      node.destroyForcibly().waitFor();
+    }
+  }
+
+  @Test
+  void buildsAndRunsProjectThatDependsOnClient() throws Exception {
+    Path repository = directory.resolve("repository");
+    copyArtifact(CHECKOUT.resolve("pom.xml"), repository, "lumen-parent", ".pom");
+    copyArtifact(CHECKOUT.resolve("lumen-client/pom.xml"), repository, "lumen-client", ".pom");
+    for (String suffix : List.of(".jar", "-sources.jar", "-javadoc.jar")) {
+      Path jar = CHECKOUT.resolve("lumen-client/target/lumen-client-" + VERSION + suffix);
+      copyArtifact(jar, repository, "lumen-client", suffix);
+    }
+    Path project = directory.resolve("project");
+    runProcess(
+            createProcess(
+                "cp", "-r", CHECKOUT.resolve("lumen-tests/src/test/client-project"), project))
+        .assertSuccess();
+    ProcessBuilder maven =
+        createProcess(
+            Path.of(System.getProperty("maven.home"), "bin", "mvn"),
+            "-q",
+            "-B",
+            "-Dmaven.repo.local=" + repository,
+            "-Dcached.repository=" + Path.of(System.getProperty("maven.local.repository")).toUri(),
+            "-Dlumen.version=" + VERSION,
+            "-Dlumen.seed=" + SEED,
+            "compile",
+            "exec:exec");
+    maven
+        .directory(project.toFile())
+        .environment()
+        .put("JAVA_HOME", System.getProperty("java.home"));
+
+    assertThat(runProcess(maven).assertSuccess().output()).contains("SAVED 42");
+  }
+
+  private static void copyArtifact(Path source, Path repository, String artifactId, String suffix)
+      throws IOException {
+    Path target = Files.createDirectories(repository.resolve("io/lumen", artifactId, VERSION));
+    Files.copy(source, target.resolve(artifactId + "-" + VERSION + suffix));
+  }
+}
