@@ -22,14 +22,16 @@
 
   <properties>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
-    <maven.compiler.release>25</maven.compiler.release>
+    <!-- Not "release": under it, lint cannot mute javac's warning about the direct I/O option. -->
+    <maven.compiler.source>25</maven.compiler.source>
+    <maven.compiler.target>25</maven.compiler.target>
     <!-- Tests run with the JVM options of every Lumen process. -->
     <argLine>"@${project.basedir}/../lumen-cli/src/main/resources/jvm/common.options"</argLine>
     <!-- One test JVM for every four cores: a multi-process test runs several nodes. -->
     <forkCount>0.25C</forkCount>
     <!-- Lint only the files whose path contains this regular expression. -->
     <lint.files>java</lint.files>
-    <lint.options>-Xplugin:ErrorProne -XepExcludedPaths:(?!.*(${lint.files})).* -Xep:InlineMeSuggester:OFF -Xep:InlineFormatString:OFF -Xep:MissingSummary:OFF -Xep:EnumOrdinal:OFF -Xep:ArrayRecordComponent:OFF</lint.options>
+    <lint.options>-Xplugin:ErrorProne -XepExcludedPaths:(?!.*(${lint.files})).* -Xep:InlineMeSuggester:OFF -Xep:InlineFormatString:OFF -Xep:MissingSummary:OFF -Xep:EnumOrdinal:OFF -Xep:AnnotateFormatMethod:OFF -Xep:CanonicalDuration:OFF -Xep:ArrayRecordComponent:OFF</lint.options>
     <errorprone.version>2.50.0</errorprone.version>
   </properties>
 
@@ -54,7 +56,13 @@
       <plugins>
         <plugin><artifactId>maven-assembly-plugin</artifactId><version>3.8.0</version></plugin>
         <plugin><artifactId>maven-clean-plugin</artifactId><version>3.5.0</version></plugin>
-        <plugin><artifactId>maven-compiler-plugin</artifactId><version>3.16.0</version></plugin>
+        <plugin>
+          <artifactId>maven-compiler-plugin</artifactId>
+          <version>3.16.0</version>
+          <configuration>
+            <compilerArgs><arg>-XDignore.symbol.file</arg><arg>-Xlint:-options</arg></compilerArgs>
+          </configuration>
+        </plugin>
         <plugin><artifactId>maven-dependency-plugin</artifactId><version>3.11.0</version></plugin>
         <plugin><artifactId>maven-install-plugin</artifactId><version>3.2.0</version></plugin>
         <plugin><artifactId>maven-jar-plugin</artifactId><version>3.5.1</version></plugin>
@@ -188,10 +196,9 @@
                     <path><groupId>com.google.errorprone</groupId><artifactId>error_prone_core</artifactId><version>${errorprone.version}</version></path>
                     <path><groupId>com.uber.nullaway</groupId><artifactId>nullaway</artifactId><version>0.14.4</version></path>
                   </annotationProcessorPaths>
-                  <compilerArgs>
+                  <compilerArgs combine.children="append">
                     <arg>-J-XX:VMOptionsFile=${project.basedir}/../scripts/error-prone.options</arg>
                     <arg>-XDcompilePolicy=simple</arg>
-                    <arg>-XDignore.symbol.file</arg>
                     <arg>--should-stop=ifError=FLOW</arg>
                     <arg>-Xmaxwarns</arg>
                     <arg>1000</arg>
@@ -210,10 +217,9 @@
                   <annotationProcessorPaths>
                     <path><groupId>com.google.errorprone</groupId><artifactId>error_prone_core</artifactId><version>${errorprone.version}</version></path>
                   </annotationProcessorPaths>
-                  <compilerArgs>
+                  <compilerArgs combine.children="append">
                     <arg>-J-XX:VMOptionsFile=${project.basedir}/../scripts/error-prone.options</arg>
                     <arg>-XDcompilePolicy=simple</arg>
-                    <arg>-XDignore.symbol.file</arg>
                     <arg>--should-stop=ifError=FLOW</arg>
                     <arg>${lint.options}</arg>
                   </compilerArgs>
