@@ -55,6 +55,16 @@ public final class StatusJson {
     return HexFormat.of().toHexDigits(id);
   }
 
+  /** Writes the field {@code phi}, which is null for NaN. */
+  static void writePhi(JsonGenerator json, double phi) throws IOException {
+    json.writeFieldName("phi");
+    if (Double.isNaN(phi)) {
+      json.writeNull();
+    } else {
+      json.writeNumber(Math.round(phi * 100) / 100.0);
+    }
+  }
+
   private void countPartitions(ReplicaSet set) {
     int partitionCount = set.ranges().stream().mapToInt(PartitionRange::getSize).sum();
     set.homes().forEach(home -> partitionCounts.merge(home.diskId(), partitionCount, Integer::sum));
@@ -99,17 +109,12 @@ public final class StatusJson {
 
   private void writeNode(NodeInfo info) throws IOException {
     Member member = ring == null ? null : ring.findMember(info.diskId());
-    double phi = node.getMembership().getPhi(info.diskId());
+    
     json.writeStartObject();
     json.writeStringField("name", info.name());
     json.writeStringField("rack", info.rack());
     json.writeStringField("state", info.state().name());
-    json.writeFieldName("phi");
-    if (Double.isNaN(phi)) {
-      json.writeNull();
-    } else {
-      json.writeNumber(Math.round(phi * 100) / 100.0);
-    }
+    writePhi(json, node.getMembership().getPhi(info.diskId()));
     json.writeBooleanField(
         "voting", info.voting() && member != null && info.state() != NodeState.DOWN);
     json.writeStringField("address", info.hasAddress() ? info.address().toString() : null);

@@ -157,6 +157,22 @@ paths:
             application/json:
               schema: {$ref: "#/components/schemas/Status"}
         default: {$ref: "#/components/responses/Failure"}
+  /v1/status/history:
+    get:
+      operationId: getHistory
+      summary: This node's counters, latencies and peer states of the last five minutes
+      parameters:
+        - {name: after, in: query, description: The last sample ID already known., schema: {type: integer}}
+      responses:
+        "200": {description: "A sample per second, oldest first, in the field samples."}
+        default: {$ref: "#/components/responses/Failure"}
+  /v1/ring:
+    get:
+      operationId: getRing
+      summary: The homes of every partition
+      responses:
+        "200": {description: "The epoch, and replica_sets with homes, incoming_homes and ranges."}
+        default: {$ref: "#/components/responses/Failure"}
   /health/ready:
     get:
       operationId: getReadiness

@@ -1,0 +1,120 @@
+// Elements and SVG graphics of the status page. Text is only ever added as text nodes.
+
+const PARTITION_COUNT = 16384;
+const MAX_PLOTTED_PHI = 12;
+const compactNumber = new Intl.NumberFormat('en', { notation: 'compact', maximumSignificantDigits: 3 });
+
+export function formatNumber(value) {
+  return value == null ? '–' : compactNumber.format(value);
+}
+
+export function formatDuration(millis) {
+  return millis < 119500 ? `${Math.round(millis / 1000)} s` : `${Math.round(millis / 60000)} min`;
+}
+
+function fillElement(element, attributes, children) {
+  Object.entries(attributes).forEach(([name, value]) => element.setAttribute(name, value));
+  element.append(...children.flat());
+  return element;
+}
+
+export function createElement(tag, attributes, ...children) {
+  return fillElement(document.createElement(tag), attributes, children);
+}
+
+function createShape(tag, attributes, ...children) {
+  return fillElement(document.createElementNS('http://www.w3.org/2000/svg', tag), attributes, children);
+}
+
+/** Returns a line through [x, y] points; a null y interrupts it. */
+function createLine(points, className) {
+  const commands = points.map(([x, y], index) => {
+    if (y == null) return '';
+    const position = `${x.toFixed(1)} ${y.toFixed(1)}`;
+    return points[index - 1]?.[1] == null ? `M${position}h0` : `L${position}`;
+  });
+  return createShape('path', { class: `line ${className}`, d: commands.join('') });
+}
+
+/** Returns the smallest of 1, 2, 4, 10, 20, ... that is at least value. */
+function roundUpAxis(value) {
+  const power = 10 ** Math.floor(Math.log10(value));
+  return [1, 2, 4, 10].find((factor) => factor * power >= value) * power;
+}
+
+/** Returns a chart of series ({label, field, className}) over timeWindow ({samples, endTime, millis}). */
+export function createChart(title, unit, series, timeWindow) {
+  const [left, right, top, bottom] = [36, 298, 8, 84];
+  const { samples, endTime, millis } = timeWindow;
+  const values = series.flatMap(({ field }) => samples.map((sample) => sample[field] ?? 0));
+  const maximum = roundUpAxis(Math.max(1, ...values));
+  const toX = (time) => right - ((endTime - time) / millis) * (right - left);
+  const toY = (value) => (value == null ? null : bottom - (value / maximum) * (bottom - top));
+  const grid = [0, maximum / 2, maximum].flatMap((value) => [
+    createShape('line', { x1: left, x2: right, y1: toY(value), y2: toY(value) }),
+    createShape('text', { x: left - 5, y: toY(value) + 4, 'text-anchor': 'end' }, formatNumber(value)),
+  ]);
+  const lines = series.map(({ field, className }) =>
+    createLine(samples.map((sample) => [toX(sample.time), toY(sample[field])]), className));
+  const latestValues = series.map(({ label, field, className }) =>
+    createElement('span', { class: className },
+      createElement('b', {}, formatNumber(samples.at(-1)?.[field])), label));
+  return createElement('div', { class: 'panel' },
+    createElement('h2', {}, title, createElement('span', { class: 'muted' }, unit)),
+    createElement('p', { class: 'values' }, latestValues),
+    createShape('svg', { viewBox: '0 0 300 100', role: 'img', 'aria-label': title }, grid, lines.reverse(),
+      createShape('text', { x: left, y: 98 }, `${formatDuration(millis)} ago`),
+      createShape('text', { x: right, y: 98, 'text-anchor': 'end' }, 'now')));
+}
+
+/** Returns one node's state as a background and its phi as a line. */
+export function createTimeline(diskId, { samples, endTime, millis }) {
+  const [width, height] = [300, 26];
+  const toX = (time) => width - ((endTime - time) / millis) * width;
+  const spans = [];
+  for (const sample of samples) {
+    const state = sample.peers[diskId]?.state ?? 'ALIVE';
+    if (spans.at(-1)?.state !== state) spans.push({ state, start: spans.at(-1)?.end ?? toX(sample.time - 1000) });
+    spans.at(-1).end = toX(sample.time);
+  }
+  const points = samples.map((sample) => {
+    const phi = sample.peers[diskId]?.phi;
+    return [toX(sample.time), phi == null ? null : height - 2 - Math.min(1, phi / MAX_PLOTTED_PHI) * (height - 4)];
+  });
+  return createShape('svg', { viewBox: `0 0 ${width} ${height}` },
+    spans.map(({ state, start, end }) =>
+      createShape('rect', { class: state, x: start, width: Math.max(2, end - start), height })),
+    createLine(points, ''));
+}
+
+function describeArc(radius, [first, last], gap) {
+  const toPoint = (partition) => {
+    const angle = (2 * Math.PI * partition) / PARTITION_COUNT;
+    return `${(radius * Math.sin(angle)).toFixed(2)} ${(-radius * Math.cos(angle)).toFixed(2)}`;
+  };
+  const end = last + 1 - Math.min(gap, (last - first) / 2);
+  // Two halves, because one SVG arc cannot be a full circle.
+  const arc = `A${radius} ${radius} 0 0 1 `;
+  return `M${toPoint(first)}${arc}${toPoint((first + end) / 2)}${arc}${toPoint(end)}`;
+}
+
+/** Returns one circle per rack, in which each arc has the color of its home's state. */
+export function createRing(ring, nodesByDiskId, isHighlighted) {
+  const gap = ring.replica_sets.length <= 64 ? 28 : 0;
+  const commandsByClass = new Map();
+  const addArcs = (className, radius, ranges) => {
+    if (!commandsByClass.has(className)) commandsByClass.set(className, []);
+    commandsByClass.get(className).push(...ranges.map((range) => describeArc(radius, range, gap)));
+  };
+  for (const set of ring.replica_sets) {
+    set.homes.forEach((diskId, rackIndex) => {
+      const node = nodesByDiskId.get(diskId);
+      if (node) addArcs(node.state + (isHighlighted(node) ? '' : ' dimmed'), 128 - 24 * rackIndex, set.ranges);
+    });
+    if (set.incoming_homes.length > 0) addArcs('moving', 145, set.ranges);
+  }
+  return createShape('svg', { viewBox: '-150 -150 300 300', role: 'img', 'aria-label': 'Ring' },
+    [...commandsByClass].map(([className, commands]) => createShape('path', { class: className, d: commands.join('') })),
+    createShape('text', { class: 'large', y: 0 }, ring.epoch === 0 ? 'no ring' : `epoch ${ring.epoch}`),
+    createShape('text', { y: 20 }, ring.epoch === 0 ? 'run lumen init' : '16,384 partitions'));
+}

@@ -1,0 +1,95 @@
+// Polls this node once a second, and asks for a token if the node requires one.
+
+import { renderPage } from './view.js';
+
+const POLL_INTERVAL_MILLIS = 1000;
+const REQUEST_TIMEOUT_MILLIS = 4000;
+const HISTORY_MILLIS = 300000;
+const COUNTERS = ['writes', 'failed_writes', 'replica_writes', 'reads', 'failed_reads', 'repair_bytes', 'repair_records'];
+
+const main = document.querySelector('main');
+const errorBanner = document.getElementById('error');
+const signInForm = document.getElementById('sign-in');
+const filterInput = document.getElementById('filter');
+let status;
+let ring;
+let samples = [];
+
+class UnauthorizedError extends Error {}
+
+async function fetchJson(path) {
+  const token = sessionStorage.getItem('token');
+  const response = await fetch(path, {
+    headers: token ? { Authorization: `Bearer ${token}` } : {},
+    signal: AbortSignal.timeout(REQUEST_TIMEOUT_MILLIS),
+  });
+  const body = await response.json();
+  if (response.status === 401) throw new UnauthorizedError(token ? body.error : '');
+  if (!response.ok) throw new Error(body.error);
+  return body;
+}
+
+/** Gives each sample a local time, and the rate of each counter since the previous sample. */
+function appendSamples(newSamples) {
+  const now = performance.now();
+  // IDs that are not consecutive mean a restart or a long gap.
+  if (newSamples.length > 0 && newSamples[0].id !== samples.at(-1)?.id + 1) samples = [];
+  for (const sample of newSamples) {
+    const previous = samples.at(-1);
+    sample.time = now - sample.age_ms;
+    for (const counter of previous ? COUNTERS : []) {
+      const seconds = Math.max(1, (sample.time - previous.time) / 1000);
+      sample[`${counter}_rate`] = Math.max(0, sample[counter] - previous[counter]) / seconds;
+    }
+    samples.push(sample);
+  }
+  samples = samples.filter((sample) => now - sample.time < HISTORY_MILLIS);
+}
+
+function render() {
+  renderPage(status, ring, samples, filterInput.value.trim());
+}
+
+function showError(message) {
+  errorBanner.textContent = message;
+  errorBanner.hidden = message === '';
+  main.classList.toggle('stale', message !== '');
+}
+
+async function refresh() {
+  try {
+    status = await fetchJson('v1/status');
+    if (ring?.epoch !== status.epoch) ring = await fetchJson('v1/ring');
+    appendSamples((await fetchJson(`v1/status/history?after=${samples.at(-1)?.id ?? 0}`)).samples);
+    render();
+    showError('');
+    main.hidden = false;
+  } catch (error) {
+    if (error instanceof UnauthorizedError) {
+      showError(error.message);
+      document.getElementById('summary').textContent = '';
+      main.hidden = true;
+      signInForm.hidden = false;
+      return;
+    }
+    showError(`This node does not answer (${error.message}). The view below is outdated; any other node serves this page too.`);
+  }
+  setTimeout(refresh, POLL_INTERVAL_MILLIS);
+}
+
+signInForm.addEventListener('submit', (event) => {
+  event.preventDefault();
+  sessionStorage.setItem('token', document.getElementById('token').value.trim());
+  signInForm.reset();
+  signInForm.hidden = true;
+  refresh();
+});
+filterInput.addEventListener('input', render);
+// Not "click", which is lost when a refresh replaces the tile while the button is down.
+document.getElementById('racks').addEventListener('pointerdown', (event) => {
+  const name = event.target.closest('.tile')?.dataset.name;
+  if (name === undefined) return;
+  filterInput.value = filterInput.value === name ? '' : name;
+  render();
+});
+refresh();

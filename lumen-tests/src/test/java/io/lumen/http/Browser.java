@@ -1,0 +1,99 @@
+package io.lumen.http;
+
+import static org.awaitility.Awaitility.await;
+
+import com.sun.security.auth.module.UnixSystem;
+import java.io.File;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.Objects;
+import org.openqa.selenium.By;
+import org.openqa.selenium.Dimension;
+import org.openqa.selenium.Keys;
+import org.openqa.selenium.OutputType;
+import org.openqa.selenium.chrome.ChromeDriver;
+import org.openqa.selenium.chrome.ChromeDriverService;
+import org.openqa.selenium.chrome.ChromeOptions;
+
+/** Headless Chromium; {@code chromium} and {@code chromedriver} must be on the PATH. */
+final class Browser implements AutoCloseable {
+  private static final Path SCREENSHOT_DIRECTORY = Path.of("target", "screenshots");
+  private static final int WIDTH = 1_400;
+
+  private final ChromeDriver driver;
+
+  Browser() {
+    var options = new ChromeOptions().setBinary(findProgram("chromium"));
+    options.setAcceptInsecureCerts(true);
+    options.addArguments(
+        "--headless",
+        "--disable-gpu",
+        "--disable-quic",
+        "--disable-background-networking",
+        "--disable-component-update",
+        "--disable-sync",
+        "--hide-scrollbars",
+        "--window-size=" + WIDTH + ",1000");
+    if (new UnixSystem().getUid() == 0) {
+      options.addArguments("--no-sandbox");
+    }
+    var service = new ChromeDriverService.Builder().usingDriverExecutable(findProgram("chromedriver"));
+    driver = new ChromeDriver(service.build(), options);
+  }
+
+  private static File findProgram(String name) {
+    return Arrays.stream(Objects.requireNonNull(System.getenv("PATH")).split(":", -1))
+        .map(directory -> new File(directory, name))
+        .filter(File::canExecute)
+        .findFirst()
+        .orElseThrow(() -> new IllegalStateException(name + " is not on the PATH"));
+  }
+
+  void openPage(String url) {
+    driver.get(url);
+  }
+
+  /** Returns the visible text of the first match. */
+  String getText(String selector) {
+    return String.valueOf(
+        runScript(
+            "const found = document.querySelector(arguments[0]);"
+                + " return found?.checkVisibility() ? found.innerText : ''",
+            selector));
+  }
+
+  long countElements(String selector) {
+    return (Long) runScript("return document.querySelectorAll(arguments[0]).length", selector);
+  }
+
+  void waitForText(String selector, String expectedPart) {
+    await()
+        .atMost(Duration.ofSeconds(60))
+        .until(() -> getText(selector), text -> text.contains(expectedPart));
+  }
+
+  void enterText(String selector, String text) {
+    driver.findElement(By.cssSelector(selector)).sendKeys(text, Keys.ENTER);
+  }
+
+  /** Returns the script's result, which must not be null, after awaiting it if it is a promise. */
+  Object runScript(String script, Object... arguments) {
+    return Objects.requireNonNull(driver.executeScript(script, arguments));
+  }
+
+  /** Saves the whole page as {@code target/screenshots/NAME.png}. */
+  void saveScreenshot(String name) throws IOException {
+    long height = (Long) runScript("return document.body.scrollHeight + outerHeight - innerHeight");
+    driver.manage().window().setSize(new Dimension(WIDTH, (int) height));
+    Path file = Files.createDirectories(SCREENSHOT_DIRECTORY).resolve(name + ".png");
+    Files.write(file, driver.getScreenshotAs(OutputType.BYTES));
+  }
+
+  @Override
+  public void close() {
+    driver.quit();
+  }
+}

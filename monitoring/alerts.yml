@@ -1,0 +1,94 @@
+# Prometheus alert rules for Lumen; docs/monitoring.md says what to do about each.
+# Scrape each cluster as one job whose name begins with "lumen". Every node reports its own view of
+# the cluster, so cluster-wide rules take the median over the nodes: one isolated node raises none.
+groups:
+  - name: lumen-availability
+    rules:
+      - alert: LumenScrapeFailed
+        expr: up{job=~"lumen.*"} == 0
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} does not answer scrapes."
+      - alert: LumenNodeDown
+        expr: quantile by (job) (0.5, lumen_nodes{state="DOWN"}) >= 1
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "Nodes that are DOWN: {{ $value }}."
+      - alert: LumenTwoRacksAffected
+        expr: count by (job) (quantile by (job, peer_rack) (0.5, lumen_rack_down_nodes) >= 1) >= 2
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: "Nodes are DOWN in {{ $value }} racks, so some keys may have no quorum."
+      - alert: LumenWritesFailing
+        expr: >
+          sum by (job) (rate(lumen_writes_total{outcome=~"UNAVAILABLE|OVERLOADED|TIMEOUT"}[2m]))
+          / sum by (job) (rate(lumen_writes_total[2m])) > 0.001
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $value | humanizePercentage }} of the writes fail."
+      - alert: LumenReadsFailing
+        expr: >
+          sum by (job) (rate(lumen_reads_failed_total[2m]))
+          > 0.001 * sum by (job) (rate(lumen_reads_total[2m]))
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $value | humanize }} reads per second fail."
+      - alert: LumenNodeNotVoting
+        expr: lumen_voting == 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} runs but does not vote; its status page says why."
+      - alert: LumenRingChangeStuck
+        expr: min_over_time(lumen_ring_changing[15m]) == 1 and changes(lumen_ring_epoch[15m]) == 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "A ring change does not finish, as seen by {{ $labels.instance }}."
+  - name: lumen-capacity
+    rules:
+      - alert: LumenWriteLatencyHigh
+        expr: histogram_quantile(0.99, sum by (job, le) (rate(lumen_write_latency_seconds_bucket[5m]))) > 0.05
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "Write p99 is {{ $value | humanizeDuration }}."
+      - alert: LumenDiskSlow
+        expr: histogram_quantile(0.99, rate(lumen_commit_latency_seconds_bucket[5m])) > 0.1
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "Commit p99 on {{ $labels.instance }} is {{ $value | humanizeDuration }}."
+      - alert: LumenDiskFull
+        expr: lumen_disk_full == 1
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} has no disk space for its log."
+      - alert: LumenTableAlmostFull
+        expr: lumen_table_memory_bytes / lumen_table_memory_limit_bytes > 0.8
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "The table of {{ $labels.instance }} is {{ $value | humanizePercentage }} full."
+      - alert: LumenThirdCopyMissing
+        expr: >
+          sum by (job) (rate(lumen_replica_writes_dropped_total[5m]))
+          > 0.001 * sum by (job) (rate(lumen_replica_writes_total[5m]))
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value | humanize }} replica writes per second are left to repair."
+  - name: lumen-meters
+    rules:
+      - alert: LumenSequenceConflicts
+        expr: sum by (job) (rate(lumen_writes_total{outcome="CONFLICT"}[10m])) > 0
+        for: 15m
+        labels: {severity: info}
+        annotations:
+          summary: "Meters keep reusing sequence numbers with different values."
