@@ -40,12 +40,13 @@ public final class AdminClient implements AutoCloseable {
   }
 
   private final ClientOptions options;
-  private final ClientEventLoop eventLoop = new ClientEventLoop();
+  private final ClientEventLoop eventLoop;
   private final Map<Target, Link> links = new HashMap<>();
 
   /** Creates a client; it connects on the first request. */
   public AdminClient(ClientOptions options) {
     this.options = options;
+    eventLoop = new ClientEventLoop(options);
   }
 
   /** Returns a seed's view of the cluster, as the JSON of {@code /v1/status}. */

@@ -14,7 +14,11 @@ import java.util.function.Supplier;
 final class ClientEventLoop implements AutoCloseable {
   private final EventLoop eventLoop = NettyNetwork.startEventLoop("lumen-client");
   private final Scheduler scheduler = new NettyScheduler(eventLoop);
-  private final Network network = new NettyNetwork(eventLoop, null);
+  private final Network network;
+
+  ClientEventLoop(ClientOptions options) {
+    network = new NettyNetwork(eventLoop, null, options.credentials());
+  }
 
   Scheduler getScheduler() {
     return scheduler;

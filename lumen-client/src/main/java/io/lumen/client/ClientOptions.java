@@ -1,5 +1,7 @@
 package io.lumen.client;
 
+import org.jspecify.annotations.Nullable;
+import io.lumen.security.Credentials;
 import io.lumen.network.Address;
 import java.time.Duration;
 import java.util.Arrays;
@@ -13,13 +15,10 @@ import java.util.List;
  * @param linger while requests are in flight, batches leave at most this often; 2 ms by default
  * @param maxPendingBytes the limit on the bytes of unanswered requests; 32 MiB by default
  * @param maxBlock how long a caller waits at that limit before OVERLOADED; 1 s by default
+ * @param credentials null by default, which suits only nodes on loopback that have none
  */
 public record ClientOptions(
-    List<Address> seeds,
-    Duration timeout,
-    Duration linger,
-    int maxPendingBytes,
-    Duration maxBlock) {
+    List<Address> seeds, Duration timeout, Duration linger, int maxPendingBytes, Duration maxBlock, @Nullable Credentials credentials) {
   /** Checks the settings. */
   public ClientOptions {
     seeds = List.copyOf(seeds);
@@ -43,21 +42,26 @@ public record ClientOptions(
         Duration.ofNanos(RouterConfig.DEFAULT.timeoutNanos()),
         Duration.ofNanos(RouterConfig.DEFAULT.lingerNanos()),
         32 << 20,
-        Duration.ofSeconds(1));
+        Duration.ofSeconds(1), null);
+  }
+
+  /** Returns a copy that authenticates, for example with {@code Credentials.load(directory)}. */
+  public ClientOptions withCredentials(@Nullable Credentials newCredentials) {
+    return new ClientOptions(seeds, timeout, linger, maxPendingBytes, maxBlock, newCredentials);
   }
 
   /** Returns a copy with another request deadline. */
   public ClientOptions withTimeout(Duration newTimeout) {
-    return new ClientOptions(seeds, newTimeout, linger, maxPendingBytes, maxBlock);
+    return new ClientOptions(seeds, newTimeout, linger, maxPendingBytes, maxBlock, credentials);
   }
 
   /** Returns a copy with another batching interval. */
   public ClientOptions withLinger(Duration newLinger) {
-    return new ClientOptions(seeds, timeout, newLinger, maxPendingBytes, maxBlock);
+    return new ClientOptions(seeds, timeout, newLinger, maxPendingBytes, maxBlock, credentials);
   }
 
   /** Returns a copy with other backpressure limits; a zero duration never blocks a caller. */
   public ClientOptions withBackpressure(int newMaxPendingBytes, Duration newMaxBlock) {
-    return new ClientOptions(seeds, timeout, linger, newMaxPendingBytes, newMaxBlock);
+    return new ClientOptions(seeds, timeout, linger, newMaxPendingBytes, newMaxBlock, credentials);
   }
 }

@@ -73,7 +73,7 @@ public final class LumenClient implements AutoCloseable {
    * @throws LumenException if no seed supplies a ring before the timeout
    */
   public static LumenClient connect(ClientOptions options) {
-    var eventLoop = new ClientEventLoop();
+    var eventLoop = new ClientEventLoop(options);
     var connected = new CompletableFuture<LumenClient>();
     Supplier<CompletableFuture<LumenClient>> start =
         () -> {

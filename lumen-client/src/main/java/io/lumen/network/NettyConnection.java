@@ -1,5 +1,7 @@
 package io.lumen.network;
 
+import io.lumen.protocol.Role;
+import io.netty.util.AttributeKey;
 import io.lumen.protocol.Frame;
 import io.lumen.protocol.ProtocolException;
 import io.netty.buffer.ByteBuf;
@@ -19,6 +21,9 @@ import org.jspecify.annotations.Nullable;
  */
 @SuppressWarnings("FutureReturnValueIgnored") // A failed write or close ends in channelInactive.
 public final class NettyConnection extends ByteToMessageDecoder implements Connection {
+  /** What the remote end has proved. A channel with access control has it before it is active. */
+  public static final AttributeKey<Role> ROLE = AttributeKey.valueOf(Role.class, "role");
+
   private static final int OUTPUT_CHUNK_BYTES = 16 << 10;
 
   /** An accepted connection is not read while this many bytes of its replies are queued. */
@@ -28,6 +33,8 @@ public final class NettyConnection extends ByteToMessageDecoder implements Conne
   private final ConnectionHandler handler;
   private final boolean isAccepted;
   private final Runnable flushTask = this::flush;
+  private @Nullable PartialFrameLimiter partialFrameLimiter;
+  private Role role = Role.NONE;
   private @Nullable ByteBuf output;
   private long queuedBytes;
   private boolean isClosed;
@@ -42,7 +49,17 @@ public final class NettyConnection extends ByteToMessageDecoder implements Conne
 
   @Override
   public void channelActive(ChannelHandlerContext context) {
+    Role provenRole = channel.attr(ROLE).get();
+    role = provenRole == null ? Role.PEER : provenRole;
+    if (isAccepted && provenRole != Role.PEER) {
+      partialFrameLimiter = new PartialFrameLimiter(channel);
+    }
     handler.onOpened(this);
+  }
+
+  @Override
+  public Role getRole() {
+    return role;
   }
 
   @Override
@@ -60,6 +77,9 @@ public final class NettyConnection extends ByteToMessageDecoder implements Conne
     }
     if (isClosed) {
       input.skipBytes(input.readableBytes());
+    }
+    if (partialFrameLimiter != null) {
+      partialFrameLimiter.onInput(offset > 0, input.readableBytes());
     }
   }
 
@@ -132,6 +152,9 @@ public final class NettyConnection extends ByteToMessageDecoder implements Conne
   public void channelInactive(ChannelHandlerContext context) throws Exception {
     isClosed = true;
     super.channelInactive(context);
+    if (partialFrameLimiter != null) {
+      partialFrameLimiter.onInput(false, 0);
+    }
     handler.onClosed(closeReason);
   }
 

@@ -1,5 +1,6 @@
 package io.lumen.network;
 
+import io.lumen.security.Credentials;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.Channel;
@@ -21,9 +22,16 @@ public final class NettyNetwork implements Network {
 
   private final NettyScheduler scheduler;
   private final Bootstrap bootstrap;
+  private final @Nullable Credentials credentials;
 
   /** Connections leave from {@code localHost}, or from any address if it is null. */
   public NettyNetwork(EventLoop eventLoop, @Nullable String localHost) {
+    this(eventLoop, localHost, null);
+  }
+
+  /** With {@code credentials}, a connection opens only once both ends have authenticated. */
+  public NettyNetwork(EventLoop eventLoop, @Nullable String localHost, @Nullable Credentials credentials) {
+    this.credentials = credentials;
     scheduler = new NettyScheduler(eventLoop);
     bootstrap =
         new Bootstrap()
@@ -63,6 +71,9 @@ public final class NettyNetwork implements Network {
         new ChannelInitializer<Channel>() {
           @Override
           protected void initChannel(Channel channel) {
+            if (credentials != null) {
+              credentials.initializeChannel(channel);
+            }
             initializeChannel(channel, handler, false);
           }
         };

@@ -46,7 +46,9 @@ public enum FrameType {
   /** Paxos phase 2 for the epoch after the sender's. */
   ACCEPT(Role.PEER),
   /** The reply is empty if this node votes on all its partitions, or else says what it is doing. */
-  GET_READINESS(Role.READ);
+  GET_READINESS(Role.READ),
+  /** A nonce or a proof of the handshake that precedes {@link #HELLO} at a node with credentials. */
+  AUTHENTICATE(Role.NONE);
 
   private final Role requiredRole;
 

@@ -1,5 +1,7 @@
 package io.lumen.http;
 
+import io.lumen.status.StatusHistory;
+import io.lumen.access.AccessControl;
 import io.lumen.client.Router;
 import io.lumen.network.Scheduler;
 import io.lumen.status.StatusSource;
@@ -36,12 +38,21 @@ public final class HttpService {
   private final Router router;
   private final StatusSource node;
   private final Scheduler scheduler;
-  private final RequestGuard guard = new RequestGuard();
+  private final AccessControl access;
+ private final StatusHistory history;
   private final MemoryBudget budget =
       new MemoryBudget(Runtime.getRuntime().maxMemory() / HEAP_BYTES_PER_BUDGET_BYTE);
   private @Nullable List<Route> routes;
 
+  /** Creates the service of a node without credentials. */
   public HttpService(Router router, StatusSource node, Scheduler scheduler) {
+    this(router, node, scheduler, AccessControl.OPEN);
+  }
+
+  /** Call it on the node's event loop. */
+  public HttpService(Router router, StatusSource node, Scheduler scheduler, AccessControl access) {
+    this.access = access;
+    history = new StatusHistory(node, scheduler);
     this.router = router;
     this.node = node;
     this.scheduler = scheduler;
@@ -50,7 +61,8 @@ public final class HttpService {
   /** Makes an accepted channel serve HTTP. */
   public void initializeChannel(Channel channel) {
     var connection = new HttpConnection(channel, scheduler, this::selectRoute, budget.new Account());
-    channel.config().setOption(ChannelOption.ALLOW_HALF_CLOSURE, true);
+    access.secureHttpChannel(channel);
+ channel.config().setOption(ChannelOption.ALLOW_HALF_CLOSURE, true);
     channel
         .pipeline()
         .addLast(
@@ -70,7 +82,7 @@ public final class HttpService {
       routes =
           Stream.concat(
                   new RecordApi(router, scheduler::execute, worker).createRoutes().stream(),
-                  new OperatorApi(node, worker).createRoutes().stream())
+                  new OperatorApi(node, history, scheduler::execute, worker).createRoutes().stream())
               .toList();
     }
     return routes;
@@ -82,7 +94,7 @@ public final class HttpService {
     for (Route route : getRoutes()) {
       if (route.matchesPath(path)) {
         if (route.method().equals(method)) {
-          guard.checkRequest(head);
+          new RequestGuard(access).checkRequest(head, route.requiredRole());
           return route;
         }
         otherMethods.add(route);

@@ -1,5 +1,8 @@
 package io.lumen.http;
 
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.lumen.status.RingJson;
+import io.lumen.status.StatusHistory;
 import static io.netty.handler.codec.http.HttpMethod.GET;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
@@ -24,10 +27,18 @@ import java.util.concurrent.Executor;
 
 /** The endpoints for operators: status, readiness, metrics and the static files. */
 final class OperatorApi {
+  private static final String SCRIPT_TYPE = "text/javascript; charset=utf-8";
+  private static final String CONTENT_SECURITY_POLICY =
+      "default-src 'self'; img-src data:; base-uri 'none'; form-action 'none'; frame-ancestors 'none'";
+
   private final StatusSource node;
+  private final StatusHistory history;
+  private final Executor eventLoop;
   private final Executor worker;
 
-  OperatorApi(StatusSource node, Executor worker) {
+  OperatorApi(StatusSource node, StatusHistory history, Executor eventLoop, Executor worker) {
+    this.history = history;
+    this.eventLoop = eventLoop;
     this.node = node;
     this.worker = worker;
   }
@@ -37,13 +48,39 @@ final class OperatorApi {
         new Route(GET, "/v1/status", Role.READ, 0, this::getStatus),
         new Route(GET, "/health/ready", Role.NONE, 0, request -> completedFuture(getReadiness())),
         new Route(GET, "/metrics", Role.READ, 0, request -> getMetrics()),
+        new Route(GET, "/v1/status/history", Role.READ, 0, this::getHistory),
+        new Route(GET, "/v1/ring", Role.READ, 0, this::getRing),
+        createFileRoute("/", "index.html", "text/html; charset=utf-8"),
+        createFileRoute("/status.css", "status.css", "text/css; charset=utf-8"),
+        createFileRoute("/status.js", "status.js", SCRIPT_TYPE),
+        createFileRoute("/view.js", "view.js", SCRIPT_TYPE),
+        createFileRoute("/graphics.js", "graphics.js", SCRIPT_TYPE),
         createFileRoute("/v1/openapi.yaml", "openapi.yaml", "application/yaml"));
   }
 
   private CompletableFuture<Response> getStatus(Request request) {
-    byte[] body = StatusJson.encode(node);
+    return completedFuture(createJsonResponse(request, StatusJson.encode(node)));
+  }
+
+  private CompletableFuture<Response> getHistory(Request request) {
+    var query = new Query(request.head());
+    long afterId = query.takeNumber("after", 0);
+    query.checkAllTaken();
+    return encodeOnWorker(request, history.captureSamples(afterId));
+  }
+
+  private CompletableFuture<Response> getRing(Request request) {
+    return encodeOnWorker(request, new RingJson(node.getDirectory().getRing()));
+  }
+
+  private CompletableFuture<Response> encodeOnWorker(Request request, JsonWriter writer) {
+    return CompletableFuture.supplyAsync(() -> JsonWriter.encodeObject(writer), worker)
+        .thenApplyAsync(body -> createJsonResponse(request, body), eventLoop);
+  }
+
+  private static Response createJsonResponse(Request request, byte[] body) {
     request.account().reserve(body.length);
-    return completedFuture(Response.createJson(body));
+    return Response.createJson(body);
   }
 
   /** Needs no token, so it tells nothing but the answer. */
@@ -76,7 +113,7 @@ final class OperatorApi {
 
   private static Response readFile(String resourceName, String contentType) {
     try (InputStream input = requireNonNull(OperatorApi.class.getResourceAsStream(resourceName))) {
-      return new Response(HttpResponseStatus.OK, contentType, input.readAllBytes());
+      return new Response(HttpResponseStatus.OK, contentType, input.readAllBytes()).setHeader(HttpHeaderNames.CONTENT_SECURITY_POLICY, CONTENT_SECURITY_POLICY);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

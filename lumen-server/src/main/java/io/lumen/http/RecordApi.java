@@ -20,9 +20,7 @@ import io.netty.handler.codec.http.HttpHeaderValues;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.QueryStringDecoder;
 import io.netty.util.AsciiString;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Function;
@@ -95,17 +93,14 @@ final class RecordApi {
   }
 
   private CompletableFuture<Response> scanRecords(Request request) {
-    Map<String, List<String>> query =
-        new HashMap<>(new QueryStringDecoder(request.head().uri()).parameters());
-    long cursor = removeNumber(query, "cursor", 0);
-    int count = toInt(removeNumber(query, "count", DEFAULT_SCAN_COUNT));
+    var query = new Query(request.head());
+    long cursor = query.takeNumber("cursor", 0);
+    int count = toInt(query.takeNumber("count", DEFAULT_SCAN_COUNT));
     var partitions =
         new PartitionRange(
-            toInt(removeNumber(query, "first_partition", 0)),
-            toInt(removeNumber(query, "last_partition", Partitions.COUNT - 1)));
-    if (!query.isEmpty()) {
-      throw new IllegalArgumentException("unknown query parameters: " + query.keySet());
-    }
+            toInt(query.takeNumber("first_partition", 0)),
+            toInt(query.takeNumber("last_partition", Partitions.COUNT - 1)));
+    query.checkAllTaken();
     return router
         .scan(cursor, partitions, count)
         .thenCompose(
@@ -114,11 +109,6 @@ final class RecordApi {
                     request,
                     page.records(),
                     json -> json.writeStringField("cursor", Long.toString(page.cursor()))));
-  }
-
-  private static long removeNumber(Map<String, List<String>> query, String name, long fallback) {
-    List<String> values = query.remove(name);
-    return values == null ? fallback : RecordJson.parseNonNegative(name, String.join(",", values));
   }
 
   private static int toInt(long number) {

@@ -1,5 +1,8 @@
 package io.lumen.http;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import io.lumen.protocol.Role;
+import io.lumen.access.AccessControl;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpResponseStatus;
@@ -11,8 +14,47 @@ final class RequestGuard {
       Pattern.compile(
           "(localhost|127(\\.\\d{1,3}){3}|\\[::1])(:\\d{1,5})?", Pattern.CASE_INSENSITIVE);
 
+  private static final String BEARER_PREFIX = "Bearer ";
+
+  private final AccessControl access;
+
+  RequestGuard(AccessControl access) {
+    this.access = access;
+  }
+
   /** Throws {@link HttpException} unless the request is allowed. */
-  void checkRequest(HttpRequest head) {
+  void checkRequest(HttpRequest head, Role requiredRole) {
+    if (access.isOpen()) {
+      checkOrigin(head);
+    } else if (requiredRole != Role.NONE) {
+      checkToken(head, requiredRole);
+    }
+  }
+
+  /** A browser never adds a bearer token by itself, so a foreign page cannot pass this check. */
+  private void checkToken(HttpRequest head, Role requiredRole) {
+    String header = head.headers().get(HttpHeaderNames.AUTHORIZATION, "");
+    boolean hasToken = header.regionMatches(true, 0, BEARER_PREFIX, 0, BEARER_PREFIX.length());
+    String token = hasToken ? header.substring(BEARER_PREFIX.length()).strip() : "";
+    Role role = access.authenticateToken(token.getBytes(ISO_8859_1));
+    if (role == Role.NONE) {
+      String message =
+          hasToken
+              ? "the token is not valid for this cluster"
+              : "this node requires the header Authorization: Bearer TOKEN";
+      throw new HttpException(
+          Response.createError(HttpResponseStatus.UNAUTHORIZED, message)
+              .setHeader(HttpHeaderNames.WWW_AUTHENTICATE, "Bearer"));
+    }
+    if (!role.includes(requiredRole)) {
+      throw new HttpException(
+          HttpResponseStatus.FORBIDDEN,
+          "this request requires role %s, but the token has role %s".formatted(requiredRole, role));
+    }
+  }
+
+  /** Without credentials, the only untrusted local client is a web page in a browser. */
+  private static void checkOrigin(HttpRequest head) {
     String host = head.headers().get(HttpHeaderNames.HOST);
     String origin = head.headers().get(HttpHeaderNames.ORIGIN);
     // A browser names the page's origin in every request that can write.

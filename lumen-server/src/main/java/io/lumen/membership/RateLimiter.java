@@ -3,18 +3,18 @@ package io.lumen.membership;
 import io.lumen.network.Scheduler;
 
 /** Permits an action at most once per interval. The first attempt succeeds. */
-final class RateLimiter {
+public final class RateLimiter {
   private final Scheduler scheduler;
   private final long intervalNanos;
   private long nextPermitNanos;
 
-  RateLimiter(Scheduler scheduler, long intervalNanos) {
+  public RateLimiter(Scheduler scheduler, long intervalNanos) {
     this.scheduler = scheduler;
     this.intervalNanos = intervalNanos;
     this.nextPermitNanos = scheduler.getNanos();
   }
 
-  boolean tryAcquire() {
+  public boolean tryAcquire() {
     long nowNanos = scheduler.getNanos();
     if (nowNanos - nextPermitNanos < 0) {
       return false;

@@ -1,5 +1,8 @@
 package io.lumen.transport;
 
+import org.jspecify.annotations.Nullable;
+import io.lumen.access.DatagramAuthenticator;
+import io.lumen.access.AccessControl;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -44,9 +47,11 @@ public final class HeartbeatThread implements AutoCloseable {
   private final HostCache hostCache = new HostCache(scheduler);
   private final InetSocketAddress localAddress;
   private final Channel channel;
+  private final @Nullable DatagramAuthenticator authenticator;
   private volatile BiConsumer<Address, ByteBuffer> receiver = (_, _) -> {};
 
-  private HeartbeatThread(Address address) throws IOException {
+  private HeartbeatThread(Address address, AccessControl access) throws IOException {
+    authenticator = access.createDatagramAuthenticator(this::sendDatagram, scheduler);
     localAddress = new InetSocketAddress(address.host(), address.port());
     ChannelFuture bindFuture =
         new Bootstrap()
@@ -67,7 +72,12 @@ public final class HeartbeatThread implements AutoCloseable {
 
   /** Starts the thread and binds UDP. Datagrams are dropped until {@link #setReceiver}. */
   public static HeartbeatThread start(Address address) throws IOException {
-    return new HeartbeatThread(address);
+    return start(address, AccessControl.OPEN);
+  }
+
+  /** As {@link #start(Address)}; with credentials, datagrams are signed and verified. */
+  public static HeartbeatThread start(Address address, AccessControl access) throws IOException {
+    return new HeartbeatThread(address, access);
   }
 
   /** Sets what handles datagrams, on this thread. The buffer is valid only during the call. */
@@ -80,7 +90,7 @@ public final class HeartbeatThread implements AutoCloseable {
   }
 
   public DatagramSender getSender() {
-    return this::sendDatagram;
+    return authenticator == null ? this::sendDatagram : authenticator;
   }
 
   public KernelProbe getProbe() {
@@ -139,10 +149,13 @@ public final class HeartbeatThread implements AutoCloseable {
   private final class DatagramHandler extends SimpleChannelInboundHandler<DatagramPacket> {
     @Override
     protected void channelRead0(ChannelHandlerContext context, DatagramPacket packet) {
-      InetSocketAddress source = packet.sender();
-      receiver.accept(
-          new Address(source.getAddress().getHostAddress(), source.getPort()),
-          packet.content().nioBuffer());
+      InetSocketAddress sender = packet.sender();
+      var source = new Address(sender.getAddress().getHostAddress(), sender.getPort());
+      ByteBuffer datagram = packet.content().nioBuffer();
+      ByteBuffer payload = authenticator == null ? datagram : authenticator.unwrap(source, datagram);
+      if (payload != null) {
+        receiver.accept(source, payload);
+      }
     }
 
     @Override

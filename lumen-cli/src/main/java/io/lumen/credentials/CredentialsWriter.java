@@ -1,0 +1,87 @@
+package io.lumen.credentials;
+
+import io.lumen.credentials.CertificateAuthority.Issued;
+import io.lumen.protocol.Role;
+import io.lumen.security.CredentialFiles;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.security.GeneralSecurityException;
+import java.security.SecureRandom;
+import java.time.Duration;
+import java.util.Base64;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.bouncycastle.asn1.x509.GeneralName;
+
+/** Writes credentials directories, readable only by their owner. It never overwrites a file. */
+public final class CredentialsWriter {
+  private static final List<Role> ROLES = List.of(Role.READ, Role.WRITE, Role.ADMIN, Role.PEER);
+  private static final int SECRET_BYTES = 32;
+
+  private final CredentialFiles output;
+  private final List<GeneralName> names;
+  private final Duration validity;
+  private final Map<Path, String> contents = new LinkedHashMap<>();
+
+  /** {@code hosts} are the names and addresses by which stock clients reach the nodes. */
+  public CredentialsWriter(Path outputDirectory, List<String> hosts, Duration validity) {
+    output = new CredentialFiles(outputDirectory);
+    names = CertificateNames.parseHosts(hosts);
+    this.validity = validity;
+  }
+
+  /** Writes the credentials of a new cluster. */
+  public void createCluster() throws IOException, GeneralSecurityException {
+    CertificateAuthority authority = CertificateAuthority.create();
+    contents.put(output.getAuthorityKey(), authority.getRoot().encodeKey());
+    for (Role role : ROLES) {
+      contents.put(output.getSecretFile(role), generateSecret(role) + "\n");
+    }
+    writeWithNodeCertificate(authority);
+  }
+
+  /** Writes what a node of an existing cluster needs, with a new certificate and no {@code ca.key}. */
+  public void issueForNode(Path sourceDirectory) throws IOException, GeneralSecurityException {
+    var source = new CredentialFiles(sourceDirectory);
+    CertificateAuthority authority = CertificateAuthority.load(source);
+    for (Role role : ROLES) {
+      contents.put(output.getSecretFile(role), Files.readString(source.getSecretFile(role)));
+    }
+    writeWithNodeCertificate(authority);
+  }
+
+  private void writeWithNodeCertificate(CertificateAuthority authority)
+      throws IOException, GeneralSecurityException {
+    Issued node = authority.issueNodeCertificate(names, validity);
+    contents.put(output.getAuthorityCertificate(), authority.getRoot().encodeCertificate());
+    contents.put(output.getNodeCertificate(), node.encodeCertificate());
+    contents.put(output.getNodeKey(), node.encodeKey());
+    Path directory = Files.createDirectories(output.directory());
+    try (Stream<Path> existing = Files.list(directory)) {
+      if (existing.findAny().isPresent()) {
+        throw new IllegalArgumentException(
+            "directory must be new or empty, but %s has files".formatted(directory));
+      }
+    }
+    Files.setPosixFilePermissions(directory, PosixFilePermissions.fromString("rwx------"));
+    var ownerOnly = PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------"));
+    for (Map.Entry<Path, String> file : contents.entrySet()) {
+      Path path = Files.createFile(file.getKey(), ownerOnly);
+      Files.writeString(path, file.getValue(), StandardOpenOption.WRITE, StandardOpenOption.SYNC);
+    }
+  }
+
+  /** The prefix tells people and secret scanners what the text is; nodes do not interpret it. */
+  private static String generateSecret(Role role) {
+    byte[] bytes = new byte[SECRET_BYTES];
+    new SecureRandom().nextBytes(bytes);
+    String encoded = Base64.getUrlEncoder().withoutPadding().encodeToString(bytes);
+    return "lumen_%s_%s".formatted(role.name().toLowerCase(Locale.ROOT), encoded);
+  }
+}

@@ -1,0 +1,51 @@
+package io.lumen.security;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.security.GeneralSecurityException;
+import java.security.MessageDigest;
+import javax.crypto.Mac;
+import javax.crypto.spec.SecretKeySpec;
+
+/** A token or a cluster secret. No method, message or {@code toString} reveals it. */
+public final class Secret {
+  private static final int MIN_LENGTH = 32;
+  private static final String MAC_ALGORITHM = "HmacSHA256";
+
+  private final byte[] bytes;
+
+  /**
+   * Wraps the text, without surrounding white space.
+   *
+   * @throws IllegalArgumentException if it has fewer than 32 characters
+   */
+  public Secret(String text) {
+    bytes = text.strip().getBytes(UTF_8);
+    if (bytes.length < MIN_LENGTH) {
+      throw new IllegalArgumentException(
+          "a token or secret must have at least %d characters, but has %d"
+              .formatted(MIN_LENGTH, bytes.length));
+    }
+  }
+
+  /** Compares in a time that depends only on the length of {@code candidate}. */
+  public boolean matches(byte[] candidate) {
+    return MessageDigest.isEqual(candidate, bytes);
+  }
+
+  /** Returns a new HMAC-SHA-256 keyed with this secret. */
+  public Mac createMac() {
+    try {
+      Mac mac = Mac.getInstance(MAC_ALGORITHM);
+      mac.init(new SecretKeySpec(bytes, MAC_ALGORITHM));
+      return mac;
+    } catch (GeneralSecurityException e) {
+      throw new IllegalStateException("Every JDK provides " + MAC_ALGORITHM, e);
+    }
+  }
+
+  @Override
+  public String toString() {
+    return "Secret[redacted]";
+  }
+}
