@@ -28,7 +28,7 @@ import picocli.CommandLine.Spec;
       "  lumen cluster start --directory data --nodes 9",
       "  lumen cluster start --directory data --only node-4",
       "  lumen cluster start --directory data --nodes 40 --first-index 40 --total-nodes 120 \\",
-      "      --host 10.0.0.2 --seeds 10.0.0.1:7400"
+      "      --host 10.0.0.2 --seeds 10.0.0.1:7400 --credentials credentials"
     })
 final class ClusterStartCommand implements Runnable {
   private static final List<String> LAYOUT_OPTIONS =
@@ -42,7 +42,7 @@ final class ClusterStartCommand implements Runnable {
           "--total-nodes",
           "--seeds",
           "--rack",
-          "--node-option");
+          "--node-option", "--credentials", "--plaintext");
 
   @Spec CommandSpec command;
 
@@ -112,6 +112,7 @@ final class ClusterStartCommand implements Runnable {
   @Option(names = "--rack", paramLabel = "R", description = "The rack of all nodes of this share.")
   @Nullable String rack;
 
+  @Mixin CredentialOptions credentials;
   @Mixin WaitOptions waitOptions;
   @Mixin Output output;
 
@@ -152,17 +153,20 @@ final class ClusterStartCommand implements Runnable {
     }
     ClusterOptions.Share share =
         totalCount == null ? null : new ClusterOptions.Share(firstIndex, totalCount, seeds, rack);
-    String profileName = profile.toLowerCase(Locale.ROOT);
+    credentials.loadForClient(); // A wrong directory must not be stored with the cluster.
+ String profileName = profile.toLowerCase(Locale.ROOT);
     return LocalCluster.create(
         directory,
         new ClusterOptions(
-            nodeCount, host, port, isHostPerNode, profileName, share, nodeArguments));
+            nodeCount, host, port, isHostPerNode, profileName, share, nodeArguments).withCredentials(credentials.directory, credentials.isPlaintext));
   }
 
   private void printSummary(LocalCluster cluster) {
     List<LocalNode> nodes = cluster.getNodes();
     List<LocalNode> running = nodes.stream().filter(LocalNode::isRunning).toList();
     LocalNode seed = (running.isEmpty() ? nodes : running).getFirst();
+    Path credentialsDirectory = cluster.getOptions().findCredentialsDirectory();
+    boolean isTls = credentialsDirectory != null && !cluster.getOptions().usesPlaintext();
     ObjectNode json =
         Output.createObject()
             .put("directory", cluster.getDirectory().toString())
@@ -174,16 +178,18 @@ final class ClusterStartCommand implements Runnable {
         () ->
             """
             %d of %d nodes are running in %s.
-              Seed:         --seed %s
-              RESP:         redis-cli -h %s -p %d
-              Status page:  http://%s/"""
+              Seed:         --seed %s%s
+              RESP:         redis-cli -h %s -p %d%s
+              Status page:  %s://%s/"""
                 .formatted(
                     running.size(),
                     nodes.size(),
                     cluster.getDirectory(),
                     seed.getAddress(),
-                    seed.host(),
-                    seed.respPort(),
+ credentialsDirectory == null ? "" : " --credentials " + credentialsDirectory + (isTls ? "" : " --plaintext"),
+ seed.host(), seed.respPort(),
+ (isTls ? " --tls --cacert " + credentialsDirectory + "/ca.crt" : "") + (credentialsDirectory == null ? "" : " --askpass"),
+ isTls ? "https" : "http",
                     new Address(seed.host(), seed.httpPort())));
   }
 }

@@ -1,5 +1,6 @@
 package io.lumen.cli;
 
+import picocli.CommandLine.Mixin;
 import io.lumen.client.AdminClient;
 import io.lumen.client.ClientOptions;
 import io.lumen.client.LumenClient;
@@ -20,12 +21,14 @@ public final class ConnectionOptions {
       description = "Peer ports of one or more nodes. Default: LUMEN_SEED, or 127.0.0.1:7400.")
   List<Address> seeds = List.of();
 
+  @Mixin CredentialOptions credentials;
+
   public ClientOptions getClientOptions() {
     return createClientOptions(seeds);
   }
 
   private ClientOptions createClientOptions(List<Address> addresses) {
-    return ClientOptions.forSeeds(addresses);
+    return ClientOptions.forSeeds(addresses).withCredentials(credentials.loadForClient());
   }
 
   public LumenClient connectClient() {

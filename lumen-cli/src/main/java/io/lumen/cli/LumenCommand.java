@@ -44,6 +44,7 @@ import picocli.CommandLine.UnmatchedArgumentException;
       VerifyCommand.class,
       RemoveCommand.class,
       RecoverCommand.class,
+      CredentialsCommand.class,
     })
 public final class LumenCommand {
   @Option(

@@ -1,5 +1,7 @@
 package io.lumen.cli;
 
+import io.lumen.node.ListenerConfig;
+import picocli.CommandLine.Mixin;
 import io.lumen.network.Address;
 import io.lumen.node.NodeConfig;
 import io.lumen.node.NodeProcess;
@@ -78,6 +80,14 @@ final class NodeCommand implements Callable<Integer> {
   String host = "127.0.0.1";
 
   @Option(
+      names = "--bind",
+      paramLabel = "ADDRESS",
+      description = "Listen here, such as on 0.0.0.0, and only advertise --host.")
+  @Nullable String bindHost;
+
+  @Mixin CredentialOptions credentials;
+
+  @Option(
       names = "--port",
       paramLabel = "P",
       description = "Peer TCP and UDP on P, RESP on P+1, HTTP on P+2. Default: 7400.")
@@ -132,7 +142,8 @@ final class NodeCommand implements Callable<Integer> {
             isMovedDirectory,
             evictionDelay,
             memoryLimitBytes);
-    NodeProcess node = NodeProcess.start(config, dataDirectory);
+    var listener = new ListenerConfig(bindHost == null ? host : bindHost, credentials.directory, credentials.isPlaintext);
+ NodeProcess node = NodeProcess.start(config, listener, dataDirectory);
     Runtime.getRuntime().addShutdownHook(new Thread(node::close, "lumen-shutdown"));
     String reason = node.awaitStop();
     if (reason != null) {
@@ -163,10 +174,7 @@ final class NodeCommand implements Callable<Integer> {
       throw createUsageError(
           "--host must be the address at which peers reach this node, but is '%s'".formatted(host));
     }
-    if (!address.isLoopbackAddress()) {
-      throw createUsageError(
-          "--host %s is not a loopback address, and the node has no credentials".formatted(host));
-    }
+    
   }
 
   private ParameterException createUsageError(String message) {

@@ -1,5 +1,8 @@
 package io.lumen.cluster;
 
+import io.lumen.security.Credentials;
+import java.util.ArrayList;
+import java.nio.file.Path;
 import io.lumen.network.Address;
 import io.lumen.ring.Ring;
 import java.util.List;
@@ -28,6 +31,8 @@ public record ClusterOptions(
   public static final String SMALL_PROFILE = "small";
 
   static final int PORTS_PER_NODE = 3;
+  private static final String CREDENTIALS_ARGUMENT = "--credentials=";
+  private static final String PLAINTEXT_ARGUMENT = "--plaintext";
   private static final int MAX_PORT = 65_535;
   private static final int HOSTS_PER_SUBNET = 250;
 
@@ -105,6 +110,35 @@ public record ClusterOptions(
   public ClusterOptions withNodeArguments(String... arguments) {
     return new ClusterOptions(
         nodeCount, host, port, hostPerNode, profile, share, List.of(arguments));
+  }
+
+  /** Returns a copy whose nodes have these credentials, if any. Call it after the other methods. */
+  public ClusterOptions withCredentials(@Nullable Path directory, boolean isPlaintext) {
+    List<String> arguments = new ArrayList<>(nodeArguments);
+    if (directory != null) {
+      arguments.add(CREDENTIALS_ARGUMENT + directory.toAbsolutePath());
+      if (isPlaintext) {
+        arguments.add(PLAINTEXT_ARGUMENT);
+      }
+    }
+    return withNodeArguments(arguments.toArray(String[]::new));
+  }
+
+  public @Nullable Path findCredentialsDirectory() {
+    return nodeArguments.stream()
+        .filter(argument -> argument.startsWith(CREDENTIALS_ARGUMENT))
+        .map(argument -> Path.of(argument.substring(CREDENTIALS_ARGUMENT.length())))
+        .findFirst()
+        .orElse(null);
+  }
+
+  public boolean usesPlaintext() {
+    return nodeArguments.contains(PLAINTEXT_ARGUMENT);
+  }
+
+  @Nullable Credentials loadClientCredentials() {
+    Path directory = findCredentialsDirectory();
+    return directory == null ? null : Credentials.load(directory, usesPlaintext());
   }
 
   /** Returns the description of this machine's node number {@code localIndex}, not yet started. */

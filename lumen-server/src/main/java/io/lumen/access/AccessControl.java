@@ -1,5 +1,6 @@
 package io.lumen.access;
 
+import io.lumen.network.NettyConnection;
 import io.lumen.network.Scheduler;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -27,6 +28,9 @@ public final class AccessControl {
   private final List<Grant> grants;
   private final @Nullable Credentials peerCredentials;
   private final @Nullable ServerTls tls;
+  private final AnonymousChannels peerChannels = new AnonymousChannels();
+  private final AnonymousChannels respChannels = new AnonymousChannels();
+  private final AnonymousChannels httpChannels = new AnonymousChannels();
 
   private AccessControl(
       List<Grant> grants, @Nullable Credentials peerCredentials, @Nullable ServerTls tls) {
@@ -49,6 +53,11 @@ public final class AccessControl {
         isPlaintext ? null : new ServerTls(files));
   }
 
+  /** Records that a RESP or HTTP connection has presented a token, so it is no longer evicted. */
+  public static void markAuthenticated(Channel channel, Role role) {
+    channel.attr(NettyConnection.ROLE).set(role);
+  }
+
   public boolean isOpen() {
     return grants.isEmpty();
   }
@@ -59,9 +68,10 @@ public final class AccessControl {
   }
 
   /** Returns the role of a client token, or {@code NONE}. The cluster secret is not a token. */
-  public Role authenticateToken(byte[] token) {
+  public Role authenticateToken(@Nullable String token) {
+ byte[] bytes = token == null ? new byte[0] : token.getBytes(UTF_8);
     for (Grant grant : grants) {
-      if (grant.role() != Role.PEER && grant.secret().matches(token)) {
+      if (grant.role() != Role.PEER && grant.secret().matches(bytes)) {
         return grant.role();
       }
     }
@@ -75,24 +85,26 @@ public final class AccessControl {
       tls.initializeChannel(channel, () -> Handshake.encodeRefusal(reason));
     }
     if (!isOpen()) {
-      channel.pipeline().addLast(new ServerHandshake(grants));
+      peerChannels.addChannel(channel);
+ channel.pipeline().addLast(new ServerHandshake(grants));
     }
   }
 
   /** Adds TLS to an accepted channel of the RESP port, before other handlers. */
   public void secureRespChannel(Channel channel) {
-    addTls(channel, "-ERR " + TLS_REQUIRED + "\r\n");
+    secureChannel(channel, respChannels, "-ERR " + TLS_REQUIRED + "\r\n");
   }
 
   /** Adds TLS to an accepted channel of the HTTP port, before other handlers. */
   public void secureHttpChannel(Channel channel) {
-    addTls(
-        channel,
-        "HTTP/1.1 400 Bad Request\r\ncontent-type: application/json\r\nconnection: close\r\n\r\n"
+    secureChannel(channel, httpChannels, "HTTP/1.1 400 Bad Request\r\ncontent-type: application/json\r\nconnection: close\r\n\r\n"
             + ("{\"error\":\"" + TLS_REQUIRED + "; use https\"}"));
   }
 
-  private void addTls(Channel channel, String plaintextRefusal) {
+  private void secureChannel(Channel channel, AnonymousChannels anonymous, String plaintextRefusal) {
+ if (!isOpen()) {
+ anonymous.addChannel(channel);
+ }
     if (tls != null) {
       tls.initializeChannel(channel, () -> Unpooled.copiedBuffer(plaintextRefusal, UTF_8));
     }

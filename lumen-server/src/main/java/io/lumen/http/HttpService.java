@@ -44,10 +44,7 @@ public final class HttpService {
       new MemoryBudget(Runtime.getRuntime().maxMemory() / HEAP_BYTES_PER_BUDGET_BYTE);
   private @Nullable List<Route> routes;
 
-  /** Creates the service of a node without credentials. */
-  public HttpService(Router router, StatusSource node, Scheduler scheduler) {
-    this(router, node, scheduler, AccessControl.OPEN);
-  }
+  
 
   /** Call it on the node's event loop. */
   public HttpService(Router router, StatusSource node, Scheduler scheduler, AccessControl access) {
@@ -60,7 +57,8 @@ public final class HttpService {
 
   /** Makes an accepted channel serve HTTP. */
   public void initializeChannel(Channel channel) {
-    var connection = new HttpConnection(channel, scheduler, this::selectRoute, budget.new Account());
+    var guard = new RequestGuard(access, channel);
+ var connection = new HttpConnection(channel, scheduler, (head, path) -> selectRoute(head, path, guard), budget.new Account());
     access.secureHttpChannel(channel);
  channel.config().setOption(ChannelOption.ALLOW_HALF_CLOSURE, true);
     channel
@@ -88,13 +86,13 @@ public final class HttpService {
     return routes;
   }
 
-  private Route selectRoute(HttpRequest head, String path) {
+  private Route selectRoute(HttpRequest head, String path, RequestGuard guard) {
     HttpMethod method = head.method().equals(HttpMethod.HEAD) ? HttpMethod.GET : head.method();
     List<Route> otherMethods = new ArrayList<>();
     for (Route route : getRoutes()) {
       if (route.matchesPath(path)) {
         if (route.method().equals(method)) {
-          new RequestGuard(access).checkRequest(head, route.requiredRole());
+          guard.checkRequest(head, route.requiredRole());
           return route;
         }
         otherMethods.add(route);

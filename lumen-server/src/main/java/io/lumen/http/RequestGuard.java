@@ -1,5 +1,6 @@
 package io.lumen.http;
 
+import io.netty.channel.Channel;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import io.lumen.protocol.Role;
 import io.lumen.access.AccessControl;
@@ -8,7 +9,7 @@ import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import java.util.regex.Pattern;
 
-/** Decides from a request's headers whether it may use a route. */
+/** Decides from its headers whether a request of one connection may use a route. */
 final class RequestGuard {
   private static final Pattern LOOPBACK_HOST =
       Pattern.compile(
@@ -17,8 +18,10 @@ final class RequestGuard {
   private static final String BEARER_PREFIX = "Bearer ";
 
   private final AccessControl access;
+ private final Channel channel;
 
-  RequestGuard(AccessControl access) {
+  RequestGuard(AccessControl access, Channel channel) {
+ this.channel = channel;
     this.access = access;
   }
 
@@ -36,7 +39,7 @@ final class RequestGuard {
     String header = head.headers().get(HttpHeaderNames.AUTHORIZATION, "");
     boolean hasToken = header.regionMatches(true, 0, BEARER_PREFIX, 0, BEARER_PREFIX.length());
     String token = hasToken ? header.substring(BEARER_PREFIX.length()).strip() : "";
-    Role role = access.authenticateToken(token.getBytes(ISO_8859_1));
+    Role role = access.authenticateToken(token);
     if (role == Role.NONE) {
       String message =
           hasToken
@@ -46,7 +49,8 @@ final class RequestGuard {
           Response.createError(HttpResponseStatus.UNAUTHORIZED, message)
               .setHeader(HttpHeaderNames.WWW_AUTHENTICATE, "Bearer"));
     }
-    if (!role.includes(requiredRole)) {
+    AccessControl.markAuthenticated(channel, role);
+ if (!role.includes(requiredRole)) {
       throw new HttpException(
           HttpResponseStatus.FORBIDDEN,
           "this request requires role %s, but the token has role %s".formatted(requiredRole, role));

@@ -1,5 +1,7 @@
 package io.lumen.node;
 
+import io.lumen.http.HttpService;
+import io.lumen.access.AccessControl;
 import io.lumen.client.LumenException;
 import io.lumen.http.HttpService;
 import io.lumen.network.Address;
@@ -50,10 +52,11 @@ public final class NodeProcess implements AutoCloseable {
   }
 
   /** Recovers the data directory, opens the ports, and returns while the node finds its cluster. */
-  public static NodeProcess start(NodeConfig config, Path dataDirectory) throws IOException {
+  public static NodeProcess start(NodeConfig config, ListenerConfig listener, Path dataDirectory)
+      throws IOException {
     var process = new NodeProcess();
     try {
-      process.open(config, dataDirectory);
+      process.open(config, listener, dataDirectory);
     } catch (IOException | RuntimeException e) {
       process.close();
       throw e;
@@ -61,18 +64,20 @@ public final class NodeProcess implements AutoCloseable {
     return process;
   }
 
-  private void open(NodeConfig config, Path dataDirectory) throws IOException {
+  private void open(NodeConfig config, ListenerConfig listener, Path dataDirectory)
+      throws IOException {
+    AccessControl access = listener.loadAccessControl();
     Address address = config.address();
     var random = new SplittableRandom(new SecureRandom().nextLong());
     RecordStore store = callOnEventLoop(() -> openStore(config, dataDirectory, random.split()));
     closeActions.push(() -> closeStore(store));
-    HeartbeatThread heartbeat = HeartbeatThread.start(address);
+    HeartbeatThread heartbeat = HeartbeatThread.start(new Address(listener.bindHost(), address.port()), access);
     closeActions.push(heartbeat::close);
     heartbeat.getScheduler().execute(NodeProcess::haltOnUncaughtException);
     var environment =
         new NodeEnvironment(
             scheduler,
-            new NettyNetwork(eventLoop, address.host()),
+            new NettyNetwork(eventLoop, listener.bindHost(), access.getPeerCredentials()),
             heartbeat.getScheduler(),
             heartbeat.getSender(),
             heartbeat.getProbe(),
@@ -80,14 +85,9 @@ public final class NodeProcess implements AutoCloseable {
             reason -> stopReason.complete(Optional.of(reason)),
             Set.of());
     Node node = callOnEventLoop(() -> new Node(config, store, environment));
-    var resp = callOnEventLoop(() -> new RespService(node.getRouter(), node));
-    var http = callOnEventLoop(() -> new HttpService(node.getRouter(), node, scheduler));
     runOnEventLoop(node::start);
 
-    var listeners = new TcpListeners(eventLoop, address.host());
-    listeners.listen(address.port(), channel -> NettyNetwork.initializeChannel(channel, node.createSession(), true));
-    listeners.listen(address.getRespPort(), resp::initializeChannel);
-    listeners.listen(address.getHttpPort(), http::initializeChannel);
+    openPorts(node, new TcpListeners(eventLoop, listener.bindHost()), address, access);
     heartbeat.setReceiver(node.getMembership()::onDatagram);
     closeActions.push(() -> handOver(node));
     LOG.info(
@@ -97,6 +97,26 @@ public final class NodeProcess implements AutoCloseable {
         config.rack(),
         Long.toHexString(store.getDiskId()),
         callOnEventLoop(store::getRecordCount));
+  }
+
+  private void openPorts(Node node, TcpListeners listeners, Address address, AccessControl access)
+      throws IOException {
+    var resp = callOnEventLoop(() -> new RespService(node.getRouter(), node, access::authenticateToken));
+    var http = callOnEventLoop(() -> new HttpService(node.getRouter(), node, scheduler, access));
+    listeners.listen(
+        address.getRespPort(),
+        channel -> {
+          access.secureRespChannel(channel);
+          resp.initializeChannel(channel);
+        });
+    listeners.listen(address.getHttpPort(), http::initializeChannel);
+    // Last, because launchers take an open peer port to mean that the node has started.
+    listeners.listen(
+        address.port(),
+        channel -> {
+          access.securePeerChannel(channel);
+          NettyNetwork.initializeChannel(channel, node.createSession(), true);
+        });
   }
 
   private RecordStore openStore(NodeConfig config, Path dataDirectory, SplittableRandom random) {

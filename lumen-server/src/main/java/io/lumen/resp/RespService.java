@@ -56,7 +56,7 @@ public final class RespService {
   public void initializeChannel(Channel channel) {
     var writer = new ReplyWriter(channel);
     var session =
-        new Session(this, writer, (InetSocketAddress) channel.localAddress(), ++lastSessionId);
+        new Session(this, writer, channel, ++lastSessionId);
     var connection = new RespConnection(this, channel, session, writer);
     if (!memory.addClient(connection)) {
       writer.writeError("ERR max number of clients reached");

@@ -1,5 +1,7 @@
 package io.lumen.resp;
 
+import io.lumen.access.AccessControl;
+import io.netty.channel.Channel;
 import io.lumen.protocol.Limits;
 import io.lumen.protocol.Role;
 import java.net.InetSocketAddress;
@@ -27,15 +29,17 @@ final class Session {
   private final RespService service;
   private final ReplyWriter writer;
   private final InetSocketAddress localAddress;
+  private final Channel channel;
   private final long id;
   private Role role;
   private boolean isInTransaction;
   private byte @Nullable [] clientName;
 
-  Session(RespService service, ReplyWriter writer, InetSocketAddress localAddress, long id) {
+  Session(RespService service, ReplyWriter writer, Channel channel, long id) {
     this.service = service;
     this.writer = writer;
-    this.localAddress = localAddress;
+    this.channel = channel;
+ localAddress = (InetSocketAddress) channel.localAddress();
     this.id = id;
     role = service.authenticator.authenticate(null);
   }
@@ -121,6 +125,7 @@ final class Session {
       return false;
     }
     role = granted;
+ AccessControl.markAuthenticated(channel, granted);
     return true;
   }
 

@@ -1,0 +1,31 @@
+package io.lumen.node;
+
+import io.lumen.access.AccessControl;
+import java.net.InetAddress;
+import java.net.UnknownHostException;
+import java.nio.file.Path;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Where a node's ports listen, and who may use them.
+ *
+ * @param bindHost the address to listen on and send from; it may differ from the advertised host
+ * @param credentialsDirectory null for none, which is allowed only on loopback
+ * @param isPlaintext whether a node with credentials does without TLS
+ */
+public record ListenerConfig(
+    String bindHost, @Nullable Path credentialsDirectory, boolean isPlaintext) {
+  /** Throws {@link IllegalArgumentException} if the ports would be open to other machines. */
+  AccessControl loadAccessControl() throws UnknownHostException {
+    if (credentialsDirectory != null) {
+      return AccessControl.load(credentialsDirectory, isPlaintext);
+    }
+    if (!InetAddress.getByName(bindHost).isLoopbackAddress()) {
+      throw new IllegalArgumentException(
+          ("%s is not a loopback address, so the node requires --credentials DIRECTORY;"
+                  + " see 'lumen credentials create --help'")
+              .formatted(bindHost));
+    }
+    return AccessControl.OPEN;
+  }
+}
