@@ -42,7 +42,9 @@ final class ClusterStartCommand implements Runnable {
           "--total-nodes",
           "--seeds",
           "--rack",
-          "--node-option", "--credentials", "--plaintext");
+          "--node-option",
+          "--credentials",
+          "--plaintext");
 
   @Spec CommandSpec command;
 
@@ -154,11 +156,11 @@ final class ClusterStartCommand implements Runnable {
     ClusterOptions.Share share =
         totalCount == null ? null : new ClusterOptions.Share(firstIndex, totalCount, seeds, rack);
     credentials.loadForClient(); // A wrong directory must not be stored with the cluster.
- String profileName = profile.toLowerCase(Locale.ROOT);
+    String profileName = profile.toLowerCase(Locale.ROOT);
     return LocalCluster.create(
         directory,
-        new ClusterOptions(
-            nodeCount, host, port, isHostPerNode, profileName, share, nodeArguments).withCredentials(credentials.directory, credentials.isPlaintext));
+        new ClusterOptions(nodeCount, host, port, isHostPerNode, profileName, share, nodeArguments)
+            .withCredentials(credentials.directory, credentials.isPlaintext));
   }
 
   private void printSummary(LocalCluster cluster) {
@@ -186,10 +188,14 @@ final class ClusterStartCommand implements Runnable {
                     nodes.size(),
                     cluster.getDirectory(),
                     seed.getAddress(),
- credentialsDirectory == null ? "" : " --credentials " + credentialsDirectory + (isTls ? "" : " --plaintext"),
- seed.host(), seed.respPort(),
- (isTls ? " --tls --cacert " + credentialsDirectory + "/ca.crt" : "") + (credentialsDirectory == null ? "" : " --askpass"),
- isTls ? "https" : "http",
+                    credentialsDirectory == null
+                        ? ""
+                        : " --credentials " + credentialsDirectory + (isTls ? "" : " --plaintext"),
+                    seed.host(),
+                    seed.respPort(),
+                    (isTls ? " --tls --cacert " + credentialsDirectory + "/ca.crt" : "")
+                        + (credentialsDirectory == null ? "" : " --askpass"),
+                    isTls ? "https" : "http",
                     new Address(seed.host(), seed.httpPort())));
   }
 }

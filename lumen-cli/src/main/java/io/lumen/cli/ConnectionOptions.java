@@ -1,12 +1,12 @@
 package io.lumen.cli;
 
-import picocli.CommandLine.Mixin;
 import io.lumen.client.AdminClient;
 import io.lumen.client.ClientOptions;
 import io.lumen.client.LumenClient;
 import io.lumen.network.Address;
 import java.util.List;
 import java.util.stream.Stream;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /**

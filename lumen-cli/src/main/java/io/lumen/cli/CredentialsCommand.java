@@ -46,7 +46,8 @@ final class CredentialsCommand {
     CredentialsWriter createWriter() {
       if (validityDays < 1 || validityDays > MAX_VALIDITY_DAYS) {
         throw new CommandException(
-            "--validity-days must be 1 to %d, but is %d".formatted(MAX_VALIDITY_DAYS, validityDays));
+            "--validity-days must be 1 to %d, but is %d"
+                .formatted(MAX_VALIDITY_DAYS, validityDays));
       }
       return new CredentialsWriter(directory, hosts, Duration.ofDays(validityDays));
     }

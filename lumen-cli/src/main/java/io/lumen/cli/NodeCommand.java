@@ -1,8 +1,7 @@
 package io.lumen.cli;
 
-import io.lumen.node.ListenerConfig;
-import picocli.CommandLine.Mixin;
 import io.lumen.network.Address;
+import io.lumen.node.ListenerConfig;
 import io.lumen.node.NodeConfig;
 import io.lumen.node.NodeProcess;
 import io.lumen.node.Profile;
@@ -17,6 +16,7 @@ import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ITypeConverter;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.ParameterException;
@@ -142,8 +142,10 @@ final class NodeCommand implements Callable<Integer> {
             isMovedDirectory,
             evictionDelay,
             memoryLimitBytes);
-    var listener = new ListenerConfig(bindHost == null ? host : bindHost, credentials.directory, credentials.isPlaintext);
- NodeProcess node = NodeProcess.start(config, listener, dataDirectory);
+    var listener =
+        new ListenerConfig(
+            bindHost == null ? host : bindHost, credentials.directory, credentials.isPlaintext);
+    NodeProcess node = NodeProcess.start(config, listener, dataDirectory);
     Runtime.getRuntime().addShutdownHook(new Thread(node::close, "lumen-shutdown"));
     String reason = node.awaitStop();
     if (reason != null) {
@@ -174,7 +176,6 @@ final class NodeCommand implements Callable<Integer> {
       throw createUsageError(
           "--host must be the address at which peers reach this node, but is '%s'".formatted(host));
     }
-    
   }
 
   private ParameterException createUsageError(String message) {

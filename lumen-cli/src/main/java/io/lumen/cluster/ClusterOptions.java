@@ -1,10 +1,10 @@
 package io.lumen.cluster;
 
-import io.lumen.security.Credentials;
-import java.util.ArrayList;
-import java.nio.file.Path;
 import io.lumen.network.Address;
 import io.lumen.ring.Ring;
+import io.lumen.security.Credentials;
+import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

@@ -156,8 +156,11 @@ public final class LocalCluster implements AutoCloseable {
   public ClientOptions getClientOptions() {
     List<LocalNode> nodes = getNodes();
     return ClientOptions.forSeeds(
-        Stream.concat(nodes.stream().filter(LocalNode::isRunning), nodes.stream())
-            .map(LocalNode::getAddress).distinct().toList()).withCredentials(options.loadClientCredentials());
+            Stream.concat(nodes.stream().filter(LocalNode::isRunning), nodes.stream())
+                .map(LocalNode::getAddress)
+                .distinct()
+                .toList())
+        .withCredentials(options.loadClientCredentials());
   }
 
   /** Starts those of the nodes that are not running, and waits until their peer ports listen. */

@@ -59,7 +59,8 @@ final class CertificateNames {
     int addressCount = 1 << (Integer.SIZE - prefixLength);
     byte[] address = NetUtil.createByteArrayFromIpAddressString(subnet.group(1));
     int first = ByteBuffer.wrap(address).getInt() & -addressCount;
-    return IntStream.range(0, addressCount).mapToObj(index -> NetUtil.intToIpAddress(first + index));
+    return IntStream.range(0, addressCount)
+        .mapToObj(index -> NetUtil.intToIpAddress(first + index));
   }
 
   private static GeneralName parseHost(String host) {

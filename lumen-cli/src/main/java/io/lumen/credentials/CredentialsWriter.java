@@ -46,7 +46,9 @@ public final class CredentialsWriter {
     writeWithNodeCertificate(authority);
   }
 
-  /** Writes what a node of an existing cluster needs, with a new certificate and no {@code ca.key}. */
+  /**
+   * Writes what a node of an existing cluster needs, with a new certificate and no {@code ca.key}.
+   */
   public void issueForNode(Path sourceDirectory) throws IOException, GeneralSecurityException {
     var source = new CredentialFiles(sourceDirectory);
     CertificateAuthority authority = CertificateAuthority.load(source);
@@ -70,7 +72,8 @@ public final class CredentialsWriter {
       }
     }
     Files.setPosixFilePermissions(directory, PosixFilePermissions.fromString("rwx------"));
-    var ownerOnly = PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------"));
+    var ownerOnly =
+        PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------"));
     for (Map.Entry<Path, String> file : contents.entrySet()) {
       Path path = Files.createFile(file.getKey(), ownerOnly);
       Files.writeString(path, file.getValue(), StandardOpenOption.WRITE, StandardOpenOption.SYNC);

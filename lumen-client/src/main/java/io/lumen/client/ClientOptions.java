@@ -1,11 +1,11 @@
 package io.lumen.client;
 
-import org.jspecify.annotations.Nullable;
-import io.lumen.security.Credentials;
 import io.lumen.network.Address;
+import io.lumen.security.Credentials;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The immutable settings of a {@link LumenClient}.
@@ -18,7 +18,12 @@ import java.util.List;
  * @param credentials null by default, which suits only nodes on loopback that have none
  */
 public record ClientOptions(
-    List<Address> seeds, Duration timeout, Duration linger, int maxPendingBytes, Duration maxBlock, @Nullable Credentials credentials) {
+    List<Address> seeds,
+    Duration timeout,
+    Duration linger,
+    int maxPendingBytes,
+    Duration maxBlock,
+    @Nullable Credentials credentials) {
   /** Checks the settings. */
   public ClientOptions {
     seeds = List.copyOf(seeds);
@@ -42,7 +47,8 @@ public record ClientOptions(
         Duration.ofNanos(RouterConfig.DEFAULT.timeoutNanos()),
         Duration.ofNanos(RouterConfig.DEFAULT.lingerNanos()),
         32 << 20,
-        Duration.ofSeconds(1), null);
+        Duration.ofSeconds(1),
+        null);
   }
 
   /** Returns a copy that authenticates, for example with {@code Credentials.load(directory)}. */

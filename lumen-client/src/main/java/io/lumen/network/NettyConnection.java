@@ -1,14 +1,14 @@
 package io.lumen.network;
 
-import io.lumen.protocol.Role;
-import io.netty.util.AttributeKey;
 import io.lumen.protocol.Frame;
 import io.lumen.protocol.ProtocolException;
+import io.lumen.protocol.Role;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.codec.ByteToMessageDecoder;
 import io.netty.handler.codec.DecoderException;
+import io.netty.util.AttributeKey;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;

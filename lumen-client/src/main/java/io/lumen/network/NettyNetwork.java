@@ -30,7 +30,8 @@ public final class NettyNetwork implements Network {
   }
 
   /** With {@code credentials}, a connection opens only once both ends have authenticated. */
-  public NettyNetwork(EventLoop eventLoop, @Nullable String localHost, @Nullable Credentials credentials) {
+  public NettyNetwork(
+      EventLoop eventLoop, @Nullable String localHost, @Nullable Credentials credentials) {
     this.credentials = credentials;
     scheduler = new NettyScheduler(eventLoop);
     bootstrap =

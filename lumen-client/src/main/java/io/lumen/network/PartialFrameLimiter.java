@@ -30,11 +30,9 @@ final class PartialFrameLimiter {
     this.channel = channel;
   }
 
-  
-
   /** Records how much of an incomplete frame is buffered; throws if that is too much. */
   void onInput(boolean hasCompletedFrame, int byteCount) {
- progressCount += hasCompletedFrame ? 1 : 0;
+    progressCount += hasCompletedFrame ? 1 : 0;
     long totalBytes = TOTAL_BYTES.addAndGet(byteCount - heldBytes);
     heldBytes = byteCount;
     long limitBytes = byteCount <= SMALL_FRAME_BYTES ? MAX_TOTAL_BYTES : MAX_TOTAL_BYTES / 2;

@@ -47,7 +47,9 @@ public enum FrameType {
   ACCEPT(Role.PEER),
   /** The reply is empty if this node votes on all its partitions, or else says what it is doing. */
   GET_READINESS(Role.READ),
-  /** A nonce or a proof of the handshake that precedes {@link #HELLO} at a node with credentials. */
+  /**
+   * A nonce or a proof of the handshake that precedes {@link #HELLO} at a node with credentials.
+   */
   AUTHENTICATE(Role.NONE);
 
   private final Role requiredRole;

@@ -54,7 +54,11 @@ public record CredentialFiles(Path directory) {
     Path file = getSecretFile(role);
     List<Secret> secrets;
     try {
-      secrets = Files.readAllLines(file).stream().filter(line -> !line.isBlank()).map(Secret::new).toList();
+      secrets =
+          Files.readAllLines(file).stream()
+              .filter(line -> !line.isBlank())
+              .map(Secret::new)
+              .toList();
     } catch (IOException | IllegalArgumentException e) {
       throw createReadFailure(file, e);
     }

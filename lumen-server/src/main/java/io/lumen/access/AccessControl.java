@@ -1,10 +1,10 @@
 package io.lumen.access;
 
-import io.lumen.network.NettyConnection;
-import io.lumen.network.Scheduler;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.lumen.membership.DatagramSender;
+import io.lumen.network.NettyConnection;
+import io.lumen.network.Scheduler;
 import io.lumen.protocol.Role;
 import io.lumen.security.CredentialFiles;
 import io.lumen.security.Credentials;
@@ -69,7 +69,7 @@ public final class AccessControl {
 
   /** Returns the role of a client token, or {@code NONE}. The cluster secret is not a token. */
   public Role authenticateToken(@Nullable String token) {
- byte[] bytes = token == null ? new byte[0] : token.getBytes(UTF_8);
+    byte[] bytes = token == null ? new byte[0] : token.getBytes(UTF_8);
     for (Grant grant : grants) {
       if (grant.role() != Role.PEER && grant.secret().matches(bytes)) {
         return grant.role();
@@ -81,12 +81,13 @@ public final class AccessControl {
   /** Adds TLS and the handshake to an accepted channel of the peer port, before other handlers. */
   public void securePeerChannel(Channel channel) {
     if (tls != null) {
-      String reason = TLS_REQUIRED + " and a token; pass --credentials DIRECTORY, without --plaintext";
+      String reason =
+          TLS_REQUIRED + " and a token; pass --credentials DIRECTORY, without --plaintext";
       tls.initializeChannel(channel, () -> Handshake.encodeRefusal(reason));
     }
     if (!isOpen()) {
       peerChannels.addChannel(channel);
- channel.pipeline().addLast(new ServerHandshake(grants));
+      channel.pipeline().addLast(new ServerHandshake(grants));
     }
   }
 
@@ -97,23 +98,30 @@ public final class AccessControl {
 
   /** Adds TLS to an accepted channel of the HTTP port, before other handlers. */
   public void secureHttpChannel(Channel channel) {
-    secureChannel(channel, httpChannels, "HTTP/1.1 400 Bad Request\r\ncontent-type: application/json\r\nconnection: close\r\n\r\n"
+    secureChannel(
+        channel,
+        httpChannels,
+        "HTTP/1.1 400 Bad Request\r\ncontent-type: application/json\r\nconnection: close\r\n\r\n"
             + ("{\"error\":\"" + TLS_REQUIRED + "; use https\"}"));
   }
 
-  private void secureChannel(Channel channel, AnonymousChannels anonymous, String plaintextRefusal) {
- if (!isOpen()) {
- anonymous.addChannel(channel);
- }
+  private void secureChannel(
+      Channel channel, AnonymousChannels anonymous, String plaintextRefusal) {
+    if (!isOpen()) {
+      anonymous.addChannel(channel);
+    }
     if (tls != null) {
       tls.initializeChannel(channel, () -> Unpooled.copiedBuffer(plaintextRefusal, UTF_8));
     }
   }
 
   /** Returns the signing layer over a datagram socket; null if this node is open. */
-  public @Nullable DatagramAuthenticator createDatagramAuthenticator(DatagramSender socket, Scheduler scheduler) {
+  public @Nullable DatagramAuthenticator createDatagramAuthenticator(
+      DatagramSender socket, Scheduler scheduler) {
     List<Secret> secrets =
         grants.stream().filter(grant -> grant.role() == Role.PEER).map(Grant::secret).toList();
-    return isOpen() ? null : new DatagramAuthenticator(secrets, socket, scheduler, new SecureRandom());
+    return isOpen()
+        ? null
+        : new DatagramAuthenticator(secrets, socket, scheduler, new SecureRandom());
   }
 }

@@ -1,12 +1,9 @@
 package io.lumen.access;
 
-import java.util.concurrent.TimeUnit;
-import io.lumen.network.Scheduler;
-import io.lumen.membership.RateLimiter;
-import org.slf4j.LoggerFactory;
-import org.slf4j.Logger;
 import io.lumen.membership.DatagramSender;
+import io.lumen.membership.RateLimiter;
 import io.lumen.network.Address;
+import io.lumen.network.Scheduler;
 import io.lumen.security.Secret;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
@@ -15,13 +12,16 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.TimeUnit;
 import java.util.random.RandomGenerator;
 import javax.crypto.Mac;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
- * Authenticates datagrams with the cluster secret, and rejects replays without a clock. Each process
- * has a random session ID, and each datagram has this prefix and suffix:
+ * Authenticates datagrams with the cluster secret, and rejects replays without a clock. Each
+ * process has a random session ID, and each datagram has this prefix and suffix:
  *
  * <pre>
  *  0  int64  the sender's session
@@ -64,8 +64,9 @@ public final class DatagramAuthenticator implements DatagramSender {
   private long counter;
 
   /** Signs with the first of {@code secrets}, and accepts any. {@code random} must be secure. */
-  DatagramAuthenticator(List<Secret> secrets, DatagramSender socket, Scheduler scheduler, RandomGenerator random) {
- logLimiter = new RateLimiter(scheduler, LOG_INTERVAL_NANOS);
+  DatagramAuthenticator(
+      List<Secret> secrets, DatagramSender socket, Scheduler scheduler, RandomGenerator random) {
+    logLimiter = new RateLimiter(scheduler, LOG_INTERVAL_NANOS);
     this.socket = socket;
     this.random = random;
     macs = secrets.stream().map(Secret::createMac).toList();
@@ -117,7 +118,8 @@ public final class DatagramAuthenticator implements DatagramSender {
   public @Nullable ByteBuffer unwrap(Address source, ByteBuffer received) {
     if (!isAuthentic(received)) {
       if (logLimiter.tryAcquire()) {
-        LOG.warn("Dropped a datagram from {} that is not signed with this cluster's secret", source);
+        LOG.warn(
+            "Dropped a datagram from {} that is not signed with this cluster's secret", source);
       }
       return null;
     }

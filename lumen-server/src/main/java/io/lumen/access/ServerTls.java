@@ -14,8 +14,8 @@ import java.util.function.Supplier;
 import javax.net.ssl.SSLException;
 
 /**
- * TLS on accepted channels. The engine is created only when a TLS record arrives, so a kernel probe,
- * which connects and closes, costs no cryptography.
+ * TLS on accepted channels. The engine is created only when a TLS record arrives, so a kernel
+ * probe, which connects and closes, costs no cryptography.
  */
 final class ServerTls {
   private final SslContext context;
@@ -23,7 +23,8 @@ final class ServerTls {
   ServerTls(CredentialFiles files) {
     try {
       context =
-          SslContextBuilder.forServer(files.getNodeCertificate().toFile(), files.getNodeKey().toFile())
+          SslContextBuilder.forServer(
+                  files.getNodeCertificate().toFile(), files.getNodeKey().toFile())
               .protocols("TLSv1.3", "TLSv1.2")
               .build();
     } catch (SSLException | IllegalArgumentException e) {

@@ -1,9 +1,9 @@
 package io.lumen.http;
 
-import io.lumen.status.StatusHistory;
 import io.lumen.access.AccessControl;
 import io.lumen.client.Router;
 import io.lumen.network.Scheduler;
+import io.lumen.status.StatusHistory;
 import io.lumen.status.StatusSource;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelOption;
@@ -39,12 +39,10 @@ public final class HttpService {
   private final StatusSource node;
   private final Scheduler scheduler;
   private final AccessControl access;
- private final StatusHistory history;
+  private final StatusHistory history;
   private final MemoryBudget budget =
       new MemoryBudget(Runtime.getRuntime().maxMemory() / HEAP_BYTES_PER_BUDGET_BYTE);
   private @Nullable List<Route> routes;
-
-  
 
   /** Call it on the node's event loop. */
   public HttpService(Router router, StatusSource node, Scheduler scheduler, AccessControl access) {
@@ -58,9 +56,14 @@ public final class HttpService {
   /** Makes an accepted channel serve HTTP. */
   public void initializeChannel(Channel channel) {
     var guard = new RequestGuard(access, channel);
- var connection = new HttpConnection(channel, scheduler, (head, path) -> selectRoute(head, path, guard), budget.new Account());
+    var connection =
+        new HttpConnection(
+            channel,
+            scheduler,
+            (head, path) -> selectRoute(head, path, guard),
+            budget.new Account());
     access.secureHttpChannel(channel);
- channel.config().setOption(ChannelOption.ALLOW_HALF_CLOSURE, true);
+    channel.config().setOption(ChannelOption.ALLOW_HALF_CLOSURE, true);
     channel
         .pipeline()
         .addLast(
@@ -76,11 +79,13 @@ public final class HttpService {
       // Each connection has one task at most, which bounds the queue.
       var threadFactory = new DefaultThreadFactory("lumen-http-worker", true);
       Executor worker =
-          new ThreadPoolExecutor(0, 1, 1, TimeUnit.MINUTES, new LinkedBlockingQueue<>(), threadFactory);
+          new ThreadPoolExecutor(
+              0, 1, 1, TimeUnit.MINUTES, new LinkedBlockingQueue<>(), threadFactory);
       routes =
           Stream.concat(
                   new RecordApi(router, scheduler::execute, worker).createRoutes().stream(),
-                  new OperatorApi(node, history, scheduler::execute, worker).createRoutes().stream())
+                  new OperatorApi(node, history, scheduler::execute, worker)
+                      .createRoutes().stream())
               .toList();
     }
     return routes;

@@ -1,8 +1,5 @@
 package io.lumen.http;
 
-import io.netty.handler.codec.http.HttpHeaderNames;
-import io.lumen.status.RingJson;
-import io.lumen.status.StatusHistory;
 import static io.netty.handler.codec.http.HttpMethod.GET;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
@@ -14,8 +11,11 @@ import io.lumen.metrics.PrometheusText;
 import io.lumen.protocol.Role;
 import io.lumen.status.JsonWriter;
 import io.lumen.status.NodeMetrics;
+import io.lumen.status.RingJson;
+import io.lumen.status.StatusHistory;
 import io.lumen.status.StatusJson;
 import io.lumen.status.StatusSource;
+import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import java.io.IOException;
 import java.io.InputStream;
@@ -108,12 +108,14 @@ final class OperatorApi {
         path,
         Role.NONE,
         0,
-        request -> CompletableFuture.supplyAsync(() -> readFile(resourceName, contentType), worker));
+        request ->
+            CompletableFuture.supplyAsync(() -> readFile(resourceName, contentType), worker));
   }
 
   private static Response readFile(String resourceName, String contentType) {
     try (InputStream input = requireNonNull(OperatorApi.class.getResourceAsStream(resourceName))) {
-      return new Response(HttpResponseStatus.OK, contentType, input.readAllBytes()).setHeader(HttpHeaderNames.CONTENT_SECURITY_POLICY, CONTENT_SECURITY_POLICY);
+      return new Response(HttpResponseStatus.OK, contentType, input.readAllBytes())
+          .setHeader(HttpHeaderNames.CONTENT_SECURITY_POLICY, CONTENT_SECURITY_POLICY);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

@@ -16,7 +16,9 @@ final class Query {
 
   long takeNumber(String name, long defaultValue) {
     List<String> values = parameters.remove(name);
-    return values == null ? defaultValue : RecordJson.parseNonNegative(name, String.join(",", values));
+    return values == null
+        ? defaultValue
+        : RecordJson.parseNonNegative(name, String.join(",", values));
   }
 
   void checkAllTaken() {

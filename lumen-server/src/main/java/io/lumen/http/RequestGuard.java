@@ -1,9 +1,8 @@
 package io.lumen.http;
 
-import io.netty.channel.Channel;
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
-import io.lumen.protocol.Role;
 import io.lumen.access.AccessControl;
+import io.lumen.protocol.Role;
+import io.netty.channel.Channel;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpResponseStatus;
@@ -18,10 +17,10 @@ final class RequestGuard {
   private static final String BEARER_PREFIX = "Bearer ";
 
   private final AccessControl access;
- private final Channel channel;
+  private final Channel channel;
 
   RequestGuard(AccessControl access, Channel channel) {
- this.channel = channel;
+    this.channel = channel;
     this.access = access;
   }
 
@@ -50,7 +49,7 @@ final class RequestGuard {
               .setHeader(HttpHeaderNames.WWW_AUTHENTICATE, "Bearer"));
     }
     AccessControl.markAuthenticated(channel, role);
- if (!role.includes(requiredRole)) {
+    if (!role.includes(requiredRole)) {
       throw new HttpException(
           HttpResponseStatus.FORBIDDEN,
           "this request requires role %s, but the token has role %s".formatted(requiredRole, role));

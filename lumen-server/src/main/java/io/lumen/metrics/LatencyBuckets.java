@@ -8,8 +8,23 @@ import org.HdrHistogram.HistogramIterationValue;
 public final class LatencyBuckets {
   private static final double MICROS_PER_SECOND = 1e6;
   private static final double[] UPPER_BOUNDS_SECONDS = {
-    0.00025, 0.0005, 0.001, 0.0025, 0.005, 0.0075, 0.01, 0.015, 0.025, 0.05, 0.1, 0.25, 0.5, 1, 2.5,
-    5, Double.POSITIVE_INFINITY
+    0.00025,
+    0.0005,
+    0.001,
+    0.0025,
+    0.005,
+    0.0075,
+    0.01,
+    0.015,
+    0.025,
+    0.05,
+    0.1,
+    0.25,
+    0.5,
+    1,
+    2.5,
+    5,
+    Double.POSITIVE_INFINITY
   };
 
   private final long[] counts = new long[UPPER_BOUNDS_SECONDS.length];

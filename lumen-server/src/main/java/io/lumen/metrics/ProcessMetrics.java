@@ -37,12 +37,14 @@ public final class ProcessMetrics {
           Long.parseLong(fields[USER_TICKS_INDEX]) + Long.parseLong(fields[SYSTEM_TICKS_INDEX]);
       Runtime runtime = Runtime.getRuntime();
       return List.of(
-          createCounter("process_cpu_seconds", "User and system CPU time.", ticks / TICKS_PER_SECOND),
+          createCounter(
+              "process_cpu_seconds", "User and system CPU time.", ticks / TICKS_PER_SECOND),
           createGauge(
               "process_resident_memory_bytes",
               "Resident memory.",
               Double.parseDouble(fields[RESIDENT_PAGES_INDEX]) * PAGE_BYTES),
-          createGauge("process_threads", "Threads.", Double.parseDouble(fields[THREAD_COUNT_INDEX])),
+          createGauge(
+              "process_threads", "Threads.", Double.parseDouble(fields[THREAD_COUNT_INDEX])),
           createGauge("process_open_fds", "Open files and sockets.", (double) descriptors.count()),
           createGauge(
               "lumen_heap_used_bytes",

@@ -1,6 +1,5 @@
 package io.lumen.node;
 
-import io.lumen.http.HttpService;
 import io.lumen.access.AccessControl;
 import io.lumen.client.LumenException;
 import io.lumen.http.HttpService;
@@ -48,7 +47,8 @@ public final class NodeProcess implements AutoCloseable {
   private final ArrayDeque<Runnable> closeActions = new ArrayDeque<>();
 
   private NodeProcess() {
-    closeActions.push(() -> eventLoop.parent().shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly());
+    closeActions.push(
+        () -> eventLoop.parent().shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly());
   }
 
   /** Recovers the data directory, opens the ports, and returns while the node finds its cluster. */
@@ -71,7 +71,8 @@ public final class NodeProcess implements AutoCloseable {
     var random = new SplittableRandom(new SecureRandom().nextLong());
     RecordStore store = callOnEventLoop(() -> openStore(config, dataDirectory, random.split()));
     closeActions.push(() -> closeStore(store));
-    HeartbeatThread heartbeat = HeartbeatThread.start(new Address(listener.bindHost(), address.port()), access);
+    HeartbeatThread heartbeat =
+        HeartbeatThread.start(new Address(listener.bindHost(), address.port()), access);
     closeActions.push(heartbeat::close);
     heartbeat.getScheduler().execute(NodeProcess::haltOnUncaughtException);
     var environment =
@@ -101,7 +102,8 @@ public final class NodeProcess implements AutoCloseable {
 
   private void openPorts(Node node, TcpListeners listeners, Address address, AccessControl access)
       throws IOException {
-    var resp = callOnEventLoop(() -> new RespService(node.getRouter(), node, access::authenticateToken));
+    var resp =
+        callOnEventLoop(() -> new RespService(node.getRouter(), node, access::authenticateToken));
     var http = callOnEventLoop(() -> new HttpService(node.getRouter(), node, scheduler, access));
     listeners.listen(
         address.getRespPort(),

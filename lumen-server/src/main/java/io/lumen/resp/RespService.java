@@ -7,7 +7,6 @@ import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.WriteBufferWaterMark;
-import java.net.InetSocketAddress;
 
 /** The RESP port of one node. Not thread-safe: the node's event loop serves every connection. */
 public final class RespService {
@@ -55,8 +54,7 @@ public final class RespService {
   @SuppressWarnings("FutureReturnValueIgnored") // A refused connection needs no further handling.
   public void initializeChannel(Channel channel) {
     var writer = new ReplyWriter(channel);
-    var session =
-        new Session(this, writer, channel, ++lastSessionId);
+    var session = new Session(this, writer, channel, ++lastSessionId);
     var connection = new RespConnection(this, channel, session, writer);
     if (!memory.addClient(connection)) {
       writer.writeError("ERR max number of clients reached");

@@ -1,9 +1,9 @@
 package io.lumen.resp;
 
 import io.lumen.access.AccessControl;
-import io.netty.channel.Channel;
 import io.lumen.protocol.Limits;
 import io.lumen.protocol.Role;
+import io.netty.channel.Channel;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.List;
@@ -39,7 +39,7 @@ final class Session {
     this.service = service;
     this.writer = writer;
     this.channel = channel;
- localAddress = (InetSocketAddress) channel.localAddress();
+    localAddress = (InetSocketAddress) channel.localAddress();
     this.id = id;
     role = service.authenticator.authenticate(null);
   }
@@ -125,7 +125,7 @@ final class Session {
       return false;
     }
     role = granted;
- AccessControl.markAuthenticated(channel, granted);
+    AccessControl.markAuthenticated(channel, granted);
     return true;
   }
 

@@ -18,8 +18,9 @@ import java.util.function.ToLongFunction;
 import org.HdrHistogram.Histogram;
 
 /**
- * The last five minutes of one node, a sample per second, so that a status page that is opened after
- * an incident still shows it. A sample names only the peers that are observed, not ALIVE, or changed.
+ * The last five minutes of one node, a sample per second, so that a status page that is opened
+ * after an incident still shows it. A sample names only the peers that are observed, not ALIVE, or
+ * changed.
  */
 public final class StatusHistory {
   private static final long INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
@@ -145,7 +146,8 @@ public final class StatusHistory {
     }
     for (int index = 0; index < LATENCY_NAMES.size(); index++) {
       if (sample.p99Micros()[index] >= 0) {
-        json.writeNumberField(LATENCY_NAMES.get(index) + "_p99_ms", sample.p99Micros()[index] / 1e3);
+        json.writeNumberField(
+            LATENCY_NAMES.get(index) + "_p99_ms", sample.p99Micros()[index] / 1e3);
       }
     }
     json.writeObjectFieldStart("peers");

@@ -109,7 +109,7 @@ public final class StatusJson {
 
   private void writeNode(NodeInfo info) throws IOException {
     Member member = ring == null ? null : ring.findMember(info.diskId());
-    
+
     json.writeStartObject();
     json.writeStringField("name", info.name());
     json.writeStringField("rack", info.rack());

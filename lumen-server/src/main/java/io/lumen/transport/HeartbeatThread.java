@@ -1,11 +1,10 @@
 package io.lumen.transport;
 
-import org.jspecify.annotations.Nullable;
-import io.lumen.access.DatagramAuthenticator;
-import io.lumen.access.AccessControl;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import io.lumen.access.AccessControl;
+import io.lumen.access.DatagramAuthenticator;
 import io.lumen.membership.DatagramSender;
 import io.lumen.membership.KernelProbe;
 import io.lumen.network.Address;
@@ -31,6 +30,7 @@ import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -152,7 +152,8 @@ public final class HeartbeatThread implements AutoCloseable {
       InetSocketAddress sender = packet.sender();
       var source = new Address(sender.getAddress().getHostAddress(), sender.getPort());
       ByteBuffer datagram = packet.content().nioBuffer();
-      ByteBuffer payload = authenticator == null ? datagram : authenticator.unwrap(source, datagram);
+      ByteBuffer payload =
+          authenticator == null ? datagram : authenticator.unwrap(source, datagram);
       if (payload != null) {
         receiver.accept(source, payload);
       }

@@ -1,12 +1,12 @@
 package io.lumen.access;
 
-import io.netty.channel.DefaultEventLoop;
-import io.lumen.network.NettyScheduler;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lumen.network.Address;
+import io.lumen.network.NettyScheduler;
 import io.lumen.security.Secret;
+import io.netty.channel.DefaultEventLoop;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -48,7 +48,10 @@ class DatagramAuthenticatorTest {
       address = own;
       authenticator =
           new DatagramAuthenticator(
-              List.of(secrets), (to, bytes) -> inFlight.add(new Packet(own, to, bytes)), new NettyScheduler(new DefaultEventLoop()), random);
+              List.of(secrets),
+              (to, bytes) -> inFlight.add(new Packet(own, to, bytes)),
+              new NettyScheduler(new DefaultEventLoop()),
+              random);
       endpoints.put(address, this);
     }
 
@@ -58,9 +61,9 @@ class DatagramAuthenticatorTest {
 
     void receivePacket(Packet packet) {
       ByteBuffer payload = authenticator.unwrap(packet.source(), packet.bytes());
-        if (payload != null) {
-          received.add(UTF_8.decode(payload).toString());
-        }
+      if (payload != null) {
+        received.add(UTF_8.decode(payload).toString());
+      }
     }
   }
 

@@ -10,7 +10,8 @@ public final class FuzzDriver {
   private FuzzDriver() {}
 
   public static void fuzzerInitialize(String[] arguments) throws ReflectiveOperationException {
-    target = Class.forName(arguments[0]).asSubclass(FuzzTarget.class).getConstructor().newInstance();
+    target =
+        Class.forName(arguments[0]).asSubclass(FuzzTarget.class).getConstructor().newInstance();
   }
 
   public static void fuzzerTestOneInput(byte[] input) {

@@ -78,7 +78,8 @@ public final class WireTargets {
       for (int index = 0; index < batch.getCount(); index++) {
         byte[] key = Records.copyKey(batch.getBuffer(), batch.getOffset(index));
         Limits.checkKeyLength(key.length);
-        Limits.checkValueLength(Records.copyValue(batch.getBuffer(), batch.getOffset(index)).length);
+        Limits.checkValueLength(
+            Records.copyValue(batch.getBuffer(), batch.getOffset(index)).length);
         Limits.checkSequence(Records.getSequence(batch.getBuffer(), batch.getOffset(index)));
         assertThat(batch.getPartition(index)).isEqualTo(Partitions.compute(key));
       }
@@ -100,7 +101,8 @@ public final class WireTargets {
       Ring ring = Topology.decode(wrap(input), null).ring();
       assertThat(ring.getReplicaSet(Partitions.COUNT - 1).homes()).hasSizeBetween(3, 6);
       byte[] encoded = RingCodec.encode(ring);
-      assertThat(RingCodec.encode(RingCodec.decode(new ByteSource(wrap(encoded))))).isEqualTo(encoded);
+      assertThat(RingCodec.encode(RingCodec.decode(new ByteSource(wrap(encoded)))))
+          .isEqualTo(encoded);
     }
   }
 }

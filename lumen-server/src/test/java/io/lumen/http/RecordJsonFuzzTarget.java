@@ -24,7 +24,9 @@ public final class RecordJsonFuzzTarget implements FuzzTarget {
     RecordList records = RecordJson.parseRecords(input);
     RecordList copy;
     try {
-      copy = RecordJson.parseRecords(JsonWriter.encodeObject(json -> RecordJson.writeRecords(json, records)));
+      copy =
+          RecordJson.parseRecords(
+              JsonWriter.encodeObject(json -> RecordJson.writeRecords(json, records)));
     } catch (IllegalArgumentException e) {
       throw new AssertionError("The JSON of a response does not parse", e);
     }

@@ -15,7 +15,9 @@ import java.util.stream.Stream;
 public final class DatagramFuzzTarget implements FuzzTarget {
   @Override
   public List<byte[]> createSeeds() {
-    NodeRecord record = new NodeRecord(1, 2, 3, NodeRecord.Status.ALIVE, 0, true, 5, "n", "r", new Address("h", 7400));
+    NodeRecord record =
+        new NodeRecord(
+            1, 2, 3, NodeRecord.Status.ALIVE, 0, true, 5, "n", "r", new Address("h", 7400));
     return Stream.of(new ProbeRequest(9), new Update(Message.Origin.CORRECTION, List.of(record)))
         .map(message -> encodeDatagram(new Datagram(1, 2, 3, record, message)))
         .toList();

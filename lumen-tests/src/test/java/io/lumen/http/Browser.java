@@ -40,7 +40,8 @@ final class Browser implements AutoCloseable {
     if (new UnixSystem().getUid() == 0) {
       options.addArguments("--no-sandbox");
     }
-    var service = new ChromeDriverService.Builder().usingDriverExecutable(findProgram("chromedriver"));
+    var service =
+        new ChromeDriverService.Builder().usingDriverExecutable(findProgram("chromedriver"));
     driver = new ChromeDriver(service.build(), options);
   }
 

@@ -31,13 +31,17 @@ class LargeStatusPageTest {
   private final ObjectMapper mapper = new ObjectMapper();
   private final List<Member> members =
       IntStream.range(0, 1_000)
-          .mapToObj(index -> new Member(index == 500 ? MARKUP : "node-" + index, "rack-" + index % 3, index + 1))
+          .mapToObj(
+              index ->
+                  new Member(
+                      index == 500 ? MARKUP : "node-" + index, "rack-" + index % 3, index + 1))
           .toList();
   private final Ring ring = RingChanges.create(members);
 
   @Test
   void showsProblemsFirstAndNamesAsText() throws IOException {
-    HttpServer server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+    HttpServer server =
+        HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
     server.createContext("/", this::serveRequest);
     server.start();
     try (var browser = new Browser()) {
@@ -68,7 +72,8 @@ class LargeStatusPageTest {
         switch (path) {
           case "/v1/status" -> mapper.writeValueAsBytes(createStatus());
           case "/v1/ring" -> JsonWriter.encodeObject(new RingJson(ring));
-          case "/v1/status/history" -> mapper.writeValueAsBytes(createHistory(isFirstPoll ? SAMPLE_COUNT : 0));
+          case "/v1/status/history" ->
+              mapper.writeValueAsBytes(createHistory(isFirstPoll ? SAMPLE_COUNT : 0));
           default -> readResource(exchange, path.equals("/") ? "index.html" : path.substring(1));
         };
     try (exchange) {
@@ -125,9 +130,11 @@ class LargeStatusPageTest {
     ObjectNode history = mapper.createObjectNode();
     ArrayNode samples = history.putArray("samples");
     for (int id = 1; id <= sampleCount; id++) {
-      ObjectNode sample = samples.addObject().put("id", id).put("age_ms", 1_000 * (sampleCount - id));
+      ObjectNode sample =
+          samples.addObject().put("id", id).put("age_ms", 1_000 * (sampleCount - id));
       sample.put("writes", 2_700 * id).put("replica_writes", 5_400 * id).put("reads", 400 * id);
-      List.of("failed_writes", "failed_reads", "repair_bytes", "repair_records").forEach(name -> sample.put(name, 0));
+      List.of("failed_writes", "failed_reads", "repair_bytes", "repair_records")
+          .forEach(name -> sample.put(name, 0));
       ObjectNode peers = sample.put("write_p99_ms", 12 + id % 3).putObject("peers");
       for (int index = 1; index < members.size(); index++) {
         if (index < 9 || !computeState(index, id).equals("ALIVE")) {
