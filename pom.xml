@@ -31,7 +31,9 @@
     <forkCount>0.25C</forkCount>
     <!-- Lint only the files whose path contains this regular expression. -->
     <lint.files>java</lint.files>
-    <lint.options>-Xplugin:ErrorProne -XepExcludedPaths:(?!.*(${lint.files})).* -Xep:InlineMeSuggester:OFF -Xep:InlineFormatString:OFF -Xep:MissingSummary:OFF -Xep:EnumOrdinal:OFF -Xep:AnnotateFormatMethod:OFF -Xep:CanonicalDuration:OFF -Xep:ArrayRecordComponent:OFF</lint.options>
+    <!-- A strict run stops at the first file with a warning; false lists them all. -->
+    <lint.strict>true</lint.strict>
+    <lint.options>-Xplugin:ErrorProne -XepExcludedPaths:(?!.*(${lint.files})).* -Xep:InlineMeSuggester:OFF -Xep:InlineFormatString:OFF -Xep:MissingSummary:OFF -Xep:EnumOrdinal:OFF -Xep:UnnamedVariable:OFF -Xep:AnnotateFormatMethod:OFF -Xep:CanonicalDuration:OFF -Xep:ArrayRecordComponent:OFF</lint.options>
     <errorprone.version>2.50.0</errorprone.version>
   </properties>
 
@@ -191,7 +193,7 @@
                   <compileSourceRoots><root>${project.build.sourceDirectory}</root></compileSourceRoots>
                   <outputDirectory>${project.build.directory}/lint/classes</outputDirectory>
                   <fork>true</fork>
-                  <failOnWarning>true</failOnWarning>
+                  <failOnWarning>${lint.strict}</failOnWarning>
                   <annotationProcessorPaths>
                     <path><groupId>com.google.errorprone</groupId><artifactId>error_prone_core</artifactId><version>${errorprone.version}</version></path>
                     <path><groupId>com.uber.nullaway</groupId><artifactId>nullaway</artifactId><version>0.14.4</version></path>
@@ -213,7 +215,7 @@
                 <configuration>
                   <outputDirectory>${project.build.directory}/lint/test-classes</outputDirectory>
                   <fork>true</fork>
-                  <failOnWarning>true</failOnWarning>
+                  <failOnWarning>${lint.strict}</failOnWarning>
                   <annotationProcessorPaths>
                     <path><groupId>com.google.errorprone</groupId><artifactId>error_prone_core</artifactId><version>${errorprone.version}</version></path>
                   </annotationProcessorPaths>
