@@ -13,6 +13,7 @@ public final class SimulatedThread implements Scheduler {
   private final String name;
   private final int traceId;
   private final ArrayDeque<Runnable> backlog = new ArrayDeque<>();
+  private Runnable taskListener = () -> {};
   private boolean isPaused;
 
   SimulatedThread(Simulation simulation, SimulatedProcess process, String name) {
@@ -41,6 +42,11 @@ public final class SimulatedThread implements Scheduler {
     if (process.isAlive()) {
       simulation.schedule(delayNanos, () -> dispatch(task));
     }
+  }
+
+  /** Sets an observer that runs after every task, and so sees every state between two tasks. */
+  public void setTaskListener(Runnable listener) {
+    taskListener = listener;
   }
 
   /** Blocks this thread alone, independently of {@link SimulatedProcess#pause}. */
@@ -81,6 +87,7 @@ public final class SimulatedThread implements Scheduler {
     simulation.recordTrace(traceId);
     try {
       task.run();
+      taskListener.run();
     } catch (RuntimeException exception) {
       throw new IllegalStateException(
           "Task failed: %s, address=%s, thread=%s, cause=%s"

@@ -1,0 +1,26 @@
+package io.lumen.simulation.cluster;
+
+import io.lumen.node.NodeConfig;
+import java.time.Duration;
+
+/**
+ * What all nodes of a simulated cluster share.
+ *
+ * @param isTraced whether faults, requests and frames are printed
+ */
+public record ClusterSettings(Duration evictionDelay, Mutation mutation, boolean isTraced) {
+  public static final ClusterSettings DEFAULT =
+      new ClusterSettings(NodeConfig.DEFAULT_EVICTION_DELAY, Mutation.NONE, false);
+
+  public ClusterSettings withEvictionDelay(Duration delay) {
+    return new ClusterSettings(delay, mutation, isTraced);
+  }
+
+  public ClusterSettings withMutation(Mutation newMutation) {
+    return new ClusterSettings(evictionDelay, newMutation, isTraced);
+  }
+
+  public ClusterSettings withTrace(boolean isEnabled) {
+    return new ClusterSettings(evictionDelay, mutation, isEnabled);
+  }
+}

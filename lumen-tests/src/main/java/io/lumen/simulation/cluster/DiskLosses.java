@@ -1,0 +1,175 @@
+package io.lumen.simulation.cluster;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.lumen.ring.Ring;
+import io.lumen.simulation.SimulatedDisk;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Destroys disks, as far as the promises cover it: all nodes whose loss is not yet repaired are in
+ * one rack and are a minority of any ring, and a running witness is ahead of every rollback.
+ */
+final class DiskLosses {
+  private static final long WITNESS_TIMEOUT_NANOS = SECONDS.toNanos(30);
+  private static final int MAX_SNAPSHOTS_PER_NODE = 3;
+
+  private final SimulatedCluster cluster;
+  private final RandomGenerator random;
+  private final Runnable faultTerminator;
+  private final Map<SimulatedNode, List<SimulatedDisk.Snapshot>> snapshots = new HashMap<>();
+
+  /** The disk IDs that each node has lost, until it votes again or has left the ring. */
+  private final Map<SimulatedNode, Set<Long>> lostDiskIds = new LinkedHashMap<>();
+
+  private @Nullable SimulatedNode rolledBackNode;
+  private long rolledBackDiskId;
+
+  /** {@code faultTerminator} ends all other faults, so that a witness can be reached. */
+  DiskLosses(SimulatedCluster cluster, Runnable faultTerminator) {
+    this.cluster = cluster;
+    this.faultTerminator = faultTerminator;
+    random = cluster.getSimulation().createRandom();
+    cluster.getNodes().forEach(this::takeSnapshot);
+  }
+
+  void takeSnapshot(SimulatedNode node) {
+    List<SimulatedDisk.Snapshot> kept =
+        snapshots.computeIfAbsent(node, unused -> new ArrayList<>());
+    if (kept.size() == MAX_SNAPSHOTS_PER_NODE) {
+      kept.remove(random.nextInt(kept.size()));
+    }
+    kept.add(node.getDisk().takeSnapshot());
+  }
+
+  /** Returns whether a rollback is still undetected; no other fault may begin meanwhile. */
+  boolean isAwaitingWitness() {
+    return rolledBackNode != null && rolledBackNode.getDiskId() == rolledBackDiskId;
+  }
+
+  /** Destroys the machine for good, unless that would exceed the promises. */
+  boolean tryDestroy(SimulatedNode node) {
+    if (!canLose(node)) {
+      return false;
+    }
+    lose(node, SimulatedDisk::erase);
+    node.retire();
+    return true;
+  }
+
+  /** Damages the node's disk, unless that would exceed the promises. */
+  boolean tryLose(Fault fault, SimulatedNode node) {
+    if (!canLose(node)) {
+      return false;
+    }
+    var damaged = new SimulatedDisk(random.nextLong());
+    damaged.restore(node.getDisk().takeSnapshot());
+    damage(fault, node, damaged);
+    StoreContent after = cluster.getDurability().recover(node, damaged);
+    Consumer<SimulatedDisk> replacement = disk -> disk.restore(damaged.takeSnapshot());
+    boolean keepsDiskId =
+        cluster.getRings().getRingsFrom(0).stream()
+            .anyMatch(ring -> ring.findMember(after.diskId()) != null);
+    if (!keepsDiskId && after.diskId() != node.getDiskId() && fault != Fault.ROLLED_BACK_DISK) {
+      lose(node, replacement);
+      return true;
+    }
+    // Damage to the last commit looks like a torn tail, and so is a rollback too.
+    if (!hasWitness(node, after)) {
+      return false;
+    }
+    faultTerminator.run();
+    lose(node, replacement);
+    node.start();
+    rolledBackNode = node;
+    rolledBackDiskId = after.diskId();
+    cluster
+        .getSimulation()
+        .schedule(
+            WITNESS_TIMEOUT_NANOS,
+            () ->
+                Invariant.P9.check(
+                    node.getDiskId() != after.diskId() || node.isRetired(),
+                    "%s has kept its disk ID after a witnessed rollback to commit %d",
+                    node,
+                    after.commit()));
+    return true;
+  }
+
+  private void damage(Fault fault, SimulatedNode node, SimulatedDisk disk) {
+    List<SimulatedDisk.Snapshot> kept = snapshots.getOrDefault(node, List.of(disk.takeSnapshot()));
+    SimulatedDisk.Snapshot snapshot = kept.get(random.nextInt(kept.size()));
+    List<String> fileNames = List.copyOf(disk.listFiles().keySet());
+    switch (fault) {
+      case ERASED_DISK -> disk.erase();
+      case COPIED_DISK -> disk.restoreAsCopy(snapshot);
+      case ROLLED_BACK_DISK -> disk.restore(snapshot);
+      default -> {
+        if (!fileNames.isEmpty() && random.nextInt(3) == 0) {
+          disk.deleteFile(fileNames.get(random.nextInt(fileNames.size())));
+        } else {
+          disk.corruptRandomBit();
+        }
+      }
+    }
+  }
+
+  /** A witness is a running node that has shared a partition with this disk in every ring. */
+  private boolean hasWitness(SimulatedNode node, StoreContent restored) {
+    long diskId = restored.diskId();
+    if (diskId != node.getDiskId()) {
+      return false;
+    }
+    List<Ring> rings =
+        cluster.getRings().getRingsFrom(0).stream()
+            .dropWhile(ring -> ring.findMember(diskId) == null)
+            .toList();
+    for (SimulatedNode witness : cluster.getRunningNodes()) {
+      if (witness.getRun().witnessedCommits.getOrDefault(diskId, 0L) > restored.commit()
+          && !rings.isEmpty()
+          && rings.stream().allMatch(ring -> areCoReplicas(ring, diskId, witness.getDiskId()))) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private static boolean areCoReplicas(Ring ring, long diskId, long otherDiskId) {
+    return ring.findCoReplicas(diskId).stream()
+        .anyMatch(member -> member.diskId() == otherDiskId && !member.isLeaving());
+  }
+
+  private void lose(SimulatedNode node, Consumer<SimulatedDisk> damage) {
+    lostDiskIds.computeIfAbsent(node, unused -> new HashSet<>()).add(node.getDiskId());
+    cluster.getDurability().loseDisk(node, damage);
+  }
+
+  private boolean canLose(SimulatedNode node) {
+    Ring ring = cluster.getRings().getLatest();
+    lostDiskIds.entrySet().removeIf(entry -> isRepaired(entry.getKey(), entry.getValue(), ring));
+    Set<SimulatedNode> lostNodes = new HashSet<>(lostDiskIds.keySet());
+    lostNodes.add(node);
+    long otherRackMemberCount = 2 * (Ring.RACK_COUNT - 1);
+    boolean keepsMajority =
+        lostNodes.size() == 1
+            || (cluster.getOperator().isIdle()
+                && ring.isStable()
+                && ring.getMembers().size() > 2 * lostNodes.size() + otherRackMemberCount);
+    return keepsMajority && lostNodes.stream().allMatch(it -> it.getRack().equals(node.getRack()));
+  }
+
+  private boolean isRepaired(SimulatedNode node, Set<Long> diskIds, Ring ring) {
+    return ring.isStable()
+        && diskIds.stream().allMatch(diskId -> ring.findMember(diskId) == null)
+        && (node.isRetired() || cluster.isVotingInLatestRing(node));
+  }
+}

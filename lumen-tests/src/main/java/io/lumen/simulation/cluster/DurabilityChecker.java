@@ -1,0 +1,143 @@
+package io.lumen.simulation.cluster;
+
+import io.lumen.network.Scheduler;
+import io.lumen.protocol.Records;
+import io.lumen.ring.Member;
+import io.lumen.ring.ReplicaSet;
+import io.lumen.simulation.SimulatedDisk;
+import io.lumen.simulation.SimulatedProcess;
+import io.lumen.storage.RecordStore;
+import io.lumen.storage.StorageConfig;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.function.Consumer;
+
+/**
+ * Checks what would survive a power cut, by running log recovery on a copy of a disk's synced
+ * blocks. It believes nothing that a running node says.
+ *
+ * <p>The invariant behind P1, P2 and P4: at every moment, a sequence that was acknowledged or read
+ * is durable on two of the old homes of the latest ring. A disk that the simulation has destroyed
+ * counts with what it held then, so one lost disk per replica set always leaves a copy.
+ */
+public final class DurabilityChecker {
+  private final SimulatedCluster cluster;
+
+  /** The last recovery of each disk. It is repeated only if it lacks a required sequence. */
+  private final Map<SimulatedNode, StoreContent> recoveries = new HashMap<>();
+
+  private final Map<Long, List<StoreContent>> lostContentsByDiskId = new HashMap<>();
+
+  /** Its process is dead, so the background work of a recovered copy never runs. */
+  private final Scheduler idleScheduler;
+
+  DurabilityChecker(SimulatedCluster cluster) {
+    this.cluster = cluster;
+    SimulatedProcess process = cluster.getNetwork().startProcess(cluster.createAddress("checker"));
+    idleScheduler = process.createThread("recovery");
+    process.kill();
+  }
+
+  /** Returns what a process would find on {@code disk} after a power cut. */
+  StoreContent recover(SimulatedNode owner, SimulatedDisk disk) {
+    var copy = new SimulatedDisk(0);
+    copy.restore(disk.takeSnapshot());
+    RecordStore store =
+        RecordStore.open(
+            copy.open(idleScheduler),
+            StorageConfig.TINY,
+            owner.getName(),
+            owner.getRack(),
+            new SplittableRandom(0),
+            idleScheduler);
+    return cluster.getMeters().inspect(store);
+  }
+
+  StoreContent recover(SimulatedNode node) {
+    StoreContent content = recover(node, node.getDisk());
+    recoveries.put(node, content);
+    return content;
+  }
+
+  /** Cuts the node's power, and destroys or rolls back its disk with {@code damage}. */
+  public void loseDisk(SimulatedNode node, Consumer<SimulatedDisk> damage) {
+    node.powerOff();
+    StoreContent content = recover(node);
+    lostContentsByDiskId
+        .computeIfAbsent(content.diskId(), unused -> new ArrayList<>())
+        .add(content);
+    recoveries.remove(node);
+    damage.accept(node.getDisk());
+  }
+
+  /** Returns the highest commit that was destroyed under this disk ID, or 0. */
+  long getLostCommit(long diskId) {
+    return getLostContents(diskId).stream().mapToLong(StoreContent::commit).max().orElse(0);
+  }
+
+  /** Checks that two homes durably hold {@code sequence} or a higher one. */
+  void check(Invariant invariant, Meter meter, long sequence, String occasion) {
+    if (sequence == Records.ABSENT) {
+      return;
+    }
+    List<Member> homes = cluster.getHomes(meter);
+    List<Member> lacking = new ArrayList<>(homes);
+    lacking.removeIf(home -> getDurableSequence(home, meter) >= sequence);
+    for (Member home : List.copyOf(lacking)) {
+      if (homes.size() - lacking.size() < ReplicaSet.QUORUM_SIZE) {
+        recover(cluster.getNode(home));
+        if (getDurableSequence(home, meter) >= sequence) {
+          lacking.remove(home);
+        }
+      }
+    }
+    invariant.check(
+        homes.size() - lacking.size() >= ReplicaSet.QUORUM_SIZE,
+        "%s, %s#%d is not durable on %s",
+        occasion,
+        meter,
+        sequence,
+        lacking);
+  }
+
+  /** Recovers the disks anew, and checks every sequence that was acknowledged or read. */
+  public void checkAll(Invariant invariant, String occasion) {
+    recoveries.clear();
+    for (Meter meter : cluster.getMeters().getAll()) {
+      check(invariant, meter, meter.getAcknowledgedSequence(), occasion);
+      check(Invariant.P4, meter, meter.readSequence, occasion);
+    }
+  }
+
+  /**
+   * Returns whether every home durably holds the sequence of {@code version} with another value.
+   */
+  boolean isCertainConflict(Version version) {
+    for (Member home : cluster.getHomes(version.meter)) {
+      StoreContent content = recover(cluster.getNode(home));
+      if (content.diskId() != home.diskId()
+          || content.getSequence(version.meter) != version.sequence
+          || version.equals(content.versions().get(version.meter))) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private long getDurableSequence(Member home, Meter meter) {
+    StoreContent content = recoveries.get(cluster.getNode(home));
+    boolean isPresent = content != null && content.diskId() == home.diskId();
+    long sequence = content != null && isPresent ? content.getSequence(meter) : Records.ABSENT;
+    for (StoreContent lost : getLostContents(home.diskId())) {
+      sequence = Math.max(sequence, lost.getSequence(meter));
+    }
+    return sequence;
+  }
+
+  private List<StoreContent> getLostContents(long diskId) {
+    return lostContentsByDiskId.getOrDefault(diskId, List.of());
+  }
+}

@@ -1,0 +1,389 @@
+package io.lumen.simulation.cluster;
+
+import static java.util.concurrent.TimeUnit.MICROSECONDS;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.lumen.network.Address;
+import io.lumen.protocol.Frame;
+import io.lumen.protocol.FrameType;
+import io.lumen.ring.Member;
+import io.lumen.ring.Ring;
+import io.lumen.simulation.FrameRule;
+import io.lumen.simulation.NetworkConditions;
+import io.lumen.simulation.SimulatedDisk;
+import io.lumen.simulation.SimulatedNetwork;
+import io.lumen.simulation.Simulation;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.EnumMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
+
+/**
+ * Injects overlapping faults from a random subset of the kinds, and ends each after a random time.
+ *
+ * <p>Some faults are aimed: they wait until a node receives a request of a chosen type, and strike
+ * within the next milliseconds. Every ring change arms a few that wait for its own messages.
+ */
+final class FaultInjector implements NodeListener {
+  private static final List<FrameType> RING_CHANGE_TYPES =
+      List.of(
+          FrameType.PREPARE,
+          FrameType.ACCEPT,
+          FrameType.ANNOUNCE_RING,
+          FrameType.GET_DIGESTS,
+          FrameType.FETCH_RECORDS);
+  private static final List<FrameType> DATA_TYPES =
+      List.of(
+          FrameType.HELLO,
+          FrameType.WRITE,
+          FrameType.REPLICATE,
+          FrameType.COMPARE_VERSIONS,
+          FrameType.LIST_VERSIONS,
+          FrameType.FETCH_RECORDS);
+  private static final int MAX_NODES = 13;
+  private static final int MAX_ADDRESS_CHANGES = 2;
+  private static final long MIN_DURATION_NANOS = MILLISECONDS.toNanos(5);
+  private static final long MAX_DURATION_NANOS = SECONDS.toNanos(12);
+
+  private final SimulatedCluster cluster;
+  private final Simulation simulation;
+  private final SimulatedNetwork network;
+  private final RandomGenerator random;
+  private final Workload workload;
+  private final DiskLosses diskLosses;
+  private final long meanGapNanos;
+
+  /** Each enabled kind, as many times as its weight. */
+  private final List<Fault> weightedFaults = new ArrayList<>();
+
+  private final List<FrameType> armedTypes = new ArrayList<>();
+  private final List<Runnable> partitions = new ArrayList<>();
+  private final List<Runnable> pendingEnds = new ArrayList<>();
+  private final List<Address> vacatedAddresses = new ArrayList<>();
+  private final Set<SimulatedNode> removedNodes = new HashSet<>();
+  private final Map<Fault, Long> counts = new EnumMap<>(Fault.class);
+  private boolean isRunning;
+
+  FaultInjector(SimulatedCluster cluster, Workload workload, Set<Fault> allowedFaults) {
+    this.cluster = cluster;
+    this.workload = workload;
+    simulation = cluster.getSimulation();
+    network = cluster.getNetwork();
+    random = simulation.createRandom();
+    diskLosses = new DiskLosses(cluster, this::endAll);
+    meanGapNanos = MILLISECONDS.toNanos(random.nextInt(300, 2000));
+    double enabledShare = random.nextDouble(0.3, 1.2);
+    while (weightedFaults.isEmpty()) {
+      for (Fault fault : allowedFaults) {
+        int weight = random.nextDouble() < enabledShare ? fault.weight : 0;
+        weightedFaults.addAll(Collections.nCopies(weight, fault));
+      }
+    }
+    cluster.getListeners().add(this);
+  }
+
+  void start() {
+    isRunning = true;
+    scheduleFault();
+  }
+
+  /** Ends every fault, and starts every node that has not left for good. */
+  void stop() {
+    isRunning = false;
+    cluster.trace("faults stop");
+    endAll();
+  }
+
+  /** Returns how often each kind was injected. */
+  Map<Fault, Long> getCounts() {
+    return counts;
+  }
+
+  private void endAll() {
+    while (!pendingEnds.isEmpty()) {
+      pendingEnds.removeFirst().run();
+    }
+    cluster.getNodes().forEach(SimulatedNode::start);
+  }
+
+  private void scheduleFault() {
+    simulation.schedule(
+        (long) (random.nextExponential() * meanGapNanos),
+        () -> {
+          if (!isRunning) {
+            return;
+          }
+          if (random.nextInt(3) == 0) {
+            armedTypes.add(choose(DATA_TYPES));
+          } else {
+            inject(choose(cluster.getActiveNodes()));
+          }
+          scheduleFault();
+        });
+  }
+
+  @Override
+  public void onRequest(SimulatedNode node, long senderDiskId, Frame request) {
+    if (isRunning && armedTypes.contains(request.type()) && random.nextInt(3) == 0) {
+      armedTypes.remove(request.type());
+      SimulatedNode victim =
+          random.nextBoolean()
+              ? node
+              : cluster.getRunningNodes().stream()
+                  .filter(sender -> sender.getDiskId() == senderDiskId)
+                  .findFirst()
+                  .orElse(choose(cluster.getActiveNodes()));
+      simulation.schedule(random.nextLong(MILLISECONDS.toNanos(3)), () -> inject(victim));
+    }
+  }
+
+  private void inject(SimulatedNode node) {
+    if (!isRunning || node.isRetired() || diskLosses.isAwaitingWitness()) {
+      return;
+    }
+    diskLosses.takeSnapshot(choose(cluster.getActiveNodes()));
+    Fault fault = choose(weightedFaults);
+    cluster.trace("FAULT %s at %s", fault, node);
+    if (apply(fault, node)) {
+      counts.merge(fault, 1L, Long::sum);
+      workload.raceReadsWithWrite();
+    } else {
+      cluster.trace("skipped: it would exceed the promises or the cluster's limits");
+    }
+  }
+
+  /** Returns false if the fault is not possible now. */
+  private boolean apply(Fault fault, SimulatedNode node) {
+    SimulatedDisk disk = node.getDisk();
+    List<Address> victim = List.of(node.getAddress());
+    switch (fault) {
+      case LOSSY_NETWORK -> degradeNetwork();
+      case CONNECTION_RESET -> node.getProcess().resetConnections();
+      case HELD_FRAMES -> holdFrames(node);
+      case ISOLATION -> partition(victim, getAddresses(), false);
+      case PARTITION -> partition(chooseAddresses(), getAddresses(), false);
+      case ONE_WAY_PARTITION -> {
+        boolean isOutbound = random.nextBoolean();
+        partition(isOutbound ? victim : getAddresses(), isOutbound ? getAddresses() : victim, true);
+      }
+      case BROKEN_LINK -> partition(victim, List.of(chooseCoReplica(node)), random.nextBoolean());
+      case PAUSE -> {
+        node.getProcess().pause();
+        scheduleEnd(node.getProcess()::resume);
+      }
+      case EVENT_LOOP_PAUSE -> {
+        node.getRun().eventLoop.pause();
+        scheduleEnd(node.getRun().eventLoop::resume);
+      }
+      case KILL -> {
+        node.kill();
+        scheduleEnd(node::start);
+      }
+      case POWER_CUT -> cutPower(List.of(node));
+      case CLUSTER_POWER_CUT -> cutPower(cluster.getActiveNodes());
+      case LONG_OUTAGE -> {
+        node.powerOff();
+        scheduleEnd(SECONDS.toNanos(random.nextInt(12, 30)), node::start);
+        armRingChangeFaults();
+      }
+      case SLOW_FSYNC -> {
+        disk.setFsyncLatency(
+            MILLISECONDS.toNanos(1), MILLISECONDS.toNanos(random.nextInt(10, 900)));
+        scheduleEnd(() -> disk.setFsyncLatency(MICROSECONDS.toNanos(200), MILLISECONDS.toNanos(2)));
+      }
+      case HUNG_FSYNC -> impairDisk(node, disk::setHung);
+      case FAILED_FSYNC -> impairDisk(node, disk::setFailing);
+      case FULL_DISK -> impairDisk(node, disk::setFull);
+      case ERASED_DISK, CORRUPT_DISK, COPIED_DISK, ROLLED_BACK_DISK -> {
+        return loseDisk(fault, node);
+      }
+      case ADDRESS_CHANGE -> {
+        return changeAddress(node);
+      }
+      case JOIN -> {
+        return addNodes();
+      }
+      case REMOVAL, DEAD_NODE_REMOVAL -> {
+        return removeNode(node, fault == Fault.DEAD_NODE_REMOVAL);
+      }
+    }
+    return true;
+  }
+
+  private void degradeNetwork() {
+    network.setConditions(
+        new NetworkConditions(
+            MICROSECONDS.toNanos(50),
+            MILLISECONDS.toNanos(1L << random.nextInt(9)),
+            random.nextDouble(0.3),
+            random.nextDouble(0.3),
+            random.nextBoolean() ? 0 : random.nextDouble(0.1)));
+    scheduleEnd(() -> network.setConditions(NetworkConditions.HEALTHY));
+  }
+
+  /** Stalls the connections in one direction at their next frame of one type. */
+  private void holdFrames(SimulatedNode node) {
+    FrameType type =
+        choose(
+            switch (random.nextInt(3)) {
+              case 0 -> RING_CHANGE_TYPES;
+              case 1 -> DATA_TYPES;
+              default -> List.of(FrameType.REPLICATE, FrameType.ACKNOWLEDGE, FrameType.REPLY);
+            });
+    boolean isOutbound = random.nextBoolean();
+    List<FrameRule> rules = new ArrayList<>();
+    for (Address peer : random.nextBoolean() ? getAddresses() : List.of(chooseCoReplica(node))) {
+      Address source = isOutbound ? node.getAddress() : peer;
+      Address destination = isOutbound ? peer : node.getAddress();
+      rules.add(
+          network.addRule(FrameRule.holdFrames(source, destination, it -> it.type() == type)));
+    }
+    cluster.trace("holding %s: isOutbound=%s, peerCount=%d", type, isOutbound, rules.size());
+    scheduleEnd(() -> rules.forEach(network::removeRule));
+  }
+
+  private void partition(List<Address> sources, List<Address> others, boolean isOneWay) {
+    List<Address> destinations =
+        others.stream().filter(it -> others.size() == 1 || !sources.contains(it)).toList();
+    cluster.trace("blocking %s to %s: isOneWay=%s", sources, destinations, isOneWay);
+    Runnable partition =
+        isOneWay
+            ? () -> network.partitionOneWay(sources, destinations)
+            : () -> network.partition(sources, destinations);
+    partition.run();
+    partitions.add(partition);
+    scheduleEnd(
+        () -> {
+          partitions.remove(partition);
+          network.heal();
+          partitions.forEach(Runnable::run);
+        });
+  }
+
+  private void cutPower(List<SimulatedNode> nodes) {
+    nodes.forEach(SimulatedNode::powerOff);
+    cluster.getDurability().checkAll(Invariant.P2, "after a power cut");
+    nodes.forEach(node -> scheduleEnd(drawDurationNanos() / 2, node::start));
+  }
+
+  private void impairDisk(SimulatedNode node, Consumer<Boolean> setter) {
+    setter.accept(true);
+    scheduleEnd(
+        () -> {
+          setter.accept(false);
+          node.start();
+        });
+  }
+
+  private boolean loseDisk(Fault fault, SimulatedNode node) {
+    if (!diskLosses.tryLose(fault, node)) {
+      return false;
+    }
+    scheduleEnd(node::start);
+    armRingChangeFaults();
+    return true;
+  }
+
+  /** Moves the node to a new address, or to one that another node had. */
+  private boolean changeAddress(SimulatedNode node) {
+    if (counts.getOrDefault(Fault.ADDRESS_CHANGE, 0L) == MAX_ADDRESS_CHANGES) {
+      return false;
+    }
+    Address address =
+        vacatedAddresses.isEmpty()
+            ? cluster.createAddress(node.getName())
+            : vacatedAddresses.removeFirst();
+    vacatedAddresses.add(node.getAddress());
+    node.moveTo(address);
+    scheduleEnd(node::start);
+    return true;
+  }
+
+  private boolean addNodes() {
+    if (cluster.getNodes().size() >= MAX_NODES) {
+      return false;
+    }
+    for (int remaining = random.nextInt(4) == 0 ? 3 : 1; remaining > 0; remaining--) {
+      cluster.addNode("rack-" + random.nextInt(Ring.RACK_COUNT)).start();
+    }
+    armRingChangeFaults();
+    return true;
+  }
+
+  private boolean removeNode(SimulatedNode node, boolean isDead) {
+    boolean hasRackMate =
+        cluster.getActiveNodes().stream()
+            .filter(other -> !other.equals(node) && !removedNodes.contains(other))
+            .anyMatch(other -> other.getRack().equals(node.getRack()));
+    boolean isMember = cluster.getRings().getLatest().findMember(node.getDiskId()) != null;
+    if (!hasRackMate
+        || !isMember
+        || removedNodes.contains(node)
+        || (isDead && !diskLosses.tryDestroy(node))) {
+      return false;
+    }
+    removedNodes.add(node);
+    cluster.getOperator().remove(node);
+    armRingChangeFaults();
+    return true;
+  }
+
+  private void armRingChangeFaults() {
+    for (int remaining = random.nextInt(4); remaining > 0; remaining--) {
+      armedTypes.add(choose(RING_CHANGE_TYPES));
+    }
+  }
+
+  private void scheduleEnd(Runnable end) {
+    scheduleEnd(drawDurationNanos(), end);
+  }
+
+  private void scheduleEnd(long delayNanos, Runnable end) {
+    cluster.trace("until %.3f", (simulation.getNanos() + delayNanos) / 1e9);
+    pendingEnds.add(end);
+    simulation.schedule(
+        delayNanos,
+        () -> {
+          if (pendingEnds.remove(end)) {
+            end.run();
+          }
+        });
+  }
+
+  /** The higher of two log-uniform samples: mostly around the timeouts, sometimes very short. */
+  private long drawDurationNanos() {
+    double exponent = Math.max(random.nextDouble(), random.nextDouble());
+    double ratio = (double) MAX_DURATION_NANOS / MIN_DURATION_NANOS;
+    return (long) (MIN_DURATION_NANOS * StrictMath.pow(ratio, exponent));
+  }
+
+  private List<Address> getAddresses() {
+    return Stream.concat(
+            cluster.getActiveNodes().stream().map(SimulatedNode::getAddress),
+            cluster.getClients().stream().map(Gateway::getAddress))
+        .toList();
+  }
+
+  private List<Address> chooseAddresses() {
+    return getAddresses().stream().filter(address -> random.nextBoolean()).toList();
+  }
+
+  private Address chooseCoReplica(SimulatedNode node) {
+    List<Member> members =
+        List.copyOf(cluster.getRings().getLatest().findCoReplicas(node.getDiskId()));
+    return members.isEmpty()
+        ? choose(getAddresses())
+        : cluster.getNode(choose(members)).getAddress();
+  }
+
+  private <T> T choose(List<T> candidates) {
+    return candidates.get(random.nextInt(candidates.size()));
+  }
+}

@@ -1,0 +1,17 @@
+package io.lumen.simulation.cluster;
+
+import io.lumen.client.Router;
+import io.lumen.network.Address;
+import io.lumen.simulation.SimulatedThread;
+
+/** A router and the thread that owns it: a client's, or the one behind a node's RESP and HTTP. */
+public record Gateway(Router router, SimulatedThread thread) {
+  public Address getAddress() {
+    return thread.getProcess().getAddress();
+  }
+
+  @Override
+  public String toString() {
+    return getAddress().host();
+  }
+}

@@ -1,0 +1,49 @@
+package io.lumen.simulation.cluster;
+
+import org.jspecify.annotations.Nullable;
+
+/** What the simulator checks. P1 to P9 are the store's promises. */
+public enum Invariant {
+  P1("an acknowledged write is durable on 2 homes"),
+  P2("acknowledged writes survive crashes, a lost disk and ring changes"),
+  P3("a read returns every write that was acknowledged before it began"),
+  P4("no read returns an older sequence than an earlier read"),
+  P5("a lower sequence never overwrites a higher one"),
+  P6("a request ends by its deadline, and a refused write never appears"),
+  P7("a wrong suspicion loses nothing, and no value is corrupted"),
+  P8("replicas converge within 10 minutes"),
+  P9("a node catches up before it votes"),
+  OUTCOME("SAVED, SUPERSEDED and CONFLICT mean what the interface says"),
+  SCAN("a scan returns each acknowledged key of its partitions once"),
+  SINGLE_RING("every epoch has one ring"),
+  LIVENESS("without faults, the cluster serves and its ring becomes stable");
+
+  private final String description;
+
+  Invariant(String description) {
+    this.description = description;
+  }
+
+  /** Throws a {@link Violation} with the formatted message unless {@code condition} holds. */
+  void check(boolean condition, String format, @Nullable Object... arguments) {
+    if (!condition) {
+      throw new Violation(this, format.formatted(arguments));
+    }
+  }
+
+  /** An execution broke an invariant. */
+  public static final class Violation extends AssertionError {
+    private static final long serialVersionUID = 1;
+
+    private final Invariant invariant;
+
+    private Violation(Invariant invariant, String detail) {
+      super("%s violated (%s): %s".formatted(invariant, invariant.description, detail));
+      this.invariant = invariant;
+    }
+
+    public Invariant getInvariant() {
+      return invariant;
+    }
+  }
+}

@@ -1,0 +1,159 @@
+package io.lumen.simulation.cluster;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.MINUTES;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.lumen.membership.MembershipView;
+import io.lumen.membership.NodeState;
+import io.lumen.peer.NodeContext;
+import io.lumen.ring.Member;
+import io.lumen.ring.PartitionRange;
+import io.lumen.ring.ReplicaSet;
+import io.lumen.ring.Ring;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** Checks P5, P7, P8 and P9 on the tables of the running nodes, without sending any request. */
+public final class ReplicaChecker implements NodeListener {
+  private static final long SAMPLE_NANOS = MILLISECONDS.toNanos(500);
+  private static final long CONVERGENCE_TIMEOUT_NANOS = MINUTES.toNanos(10);
+
+  private final SimulatedCluster cluster;
+  private final Map<SimulatedNode, Sample> samples = new HashMap<>();
+  private final Map<SimulatedNode, CheckedVotes> checkedVotes = new HashMap<>();
+  private final Map<SimulatedNode, Long> verdictCounts = new HashMap<>();
+
+  private record Sample(SimulatedNode.Run run, int epoch, StoreContent content) {}
+
+  /** The replica sets of one node's ring on which it is known to vote rightly. */
+  private record CheckedVotes(Ring ring, BitSet setIndexes) {}
+
+  ReplicaChecker(SimulatedCluster cluster) {
+    this.cluster = cluster;
+  }
+
+  /** Checks P9 in the very task in which a node begins to vote as an old home. */
+  @Override
+  public void onTask(SimulatedNode node) {
+    NodeContext context = node.getContext();
+    Ring ring = context.getRing();
+    if (ring == null) {
+      return;
+    }
+    CheckedVotes checked = checkedVotes.get(node);
+    if (checked == null || !checked.ring().equals(ring)) {
+      checked = new CheckedVotes(ring, new BitSet());
+      checkedVotes.put(node, checked);
+    }
+    for (ReplicaSet set : context.getOwnSets()) {
+      if (!checked.setIndexes().get(set.index()) && context.isVoting(set)) {
+        checked.setIndexes().set(set.index());
+        checkCaughtUp(node, ring, set);
+      }
+    }
+  }
+
+  private void checkCaughtUp(SimulatedNode node, Ring ring, ReplicaSet set) {
+    if (!ReplicaSet.isOldHome(set.findHome(node.getDiskId()))) {
+      return;
+    }
+    StoreContent content = inspect(node);
+    for (Meter meter : cluster.getMeters().getAll()) {
+      // Under an outdated ring, the epoch fence is what keeps a vote from counting.
+      if (ring.getReplicaSetIndex(meter.partition) == set.index()
+          && !cluster
+              .getRings()
+              .getLatest()
+              .hasChanged(new PartitionRange(meter.partition, meter.partition), ring.getEpoch())) {
+        long required = meter.getAcknowledgedSequenceBefore(node.getRun().startNanos);
+        Invariant.P9.check(
+            content.getSequence(meter) >= required,
+            "%s votes with %s#%d, but %d was acknowledged before it started",
+            node,
+            meter,
+            content.getSequence(meter),
+            required);
+      }
+    }
+  }
+
+  /** Checks P5 and P7 periodically from now on. */
+  public void startSampling() {
+    boolean hasNewVerdict = false;
+    for (SimulatedNode node : cluster.getRunningNodes()) {
+      checkMonotonicity(node);
+      Long count = node.getNode().getMembership().getDownVerdictCount();
+      hasNewVerdict |= !count.equals(verdictCounts.put(node, count)) && isAccusingLiveNode(node);
+    }
+    if (hasNewVerdict) {
+      cluster.getDurability().checkAll(Invariant.P7, "after a DOWN verdict on a running node");
+    }
+    cluster.getSimulation().schedule(SAMPLE_NANOS, this::startSampling);
+  }
+
+  private boolean isAccusingLiveNode(SimulatedNode observer) {
+    MembershipView view = observer.getNode().getMembership().getView();
+    return cluster.getRunningNodes().stream()
+        .map(node -> view.find(node.getDiskId()))
+        .anyMatch(info -> info != null && info.state() == NodeState.DOWN);
+  }
+
+  /** A table may lose a version only by a crash, or when its node stops being a home. */
+  private void checkMonotonicity(SimulatedNode node) {
+    var sample = new Sample(node.getRun(), node.getContext().getEpoch(), inspect(node));
+    Sample previous = samples.put(node, sample);
+    if (previous == null || !previous.run().equals(sample.run())) {
+      return;
+    }
+    for (Meter meter : cluster.getMeters().getAll()) {
+      long before = previous.content().getSequence(meter);
+      long after = sample.content().getSequence(meter);
+      if (after < before) {
+        long diskId = previous.content().diskId();
+        boolean hasLeft =
+            cluster.getRings().getRingsFrom(previous.epoch()).stream()
+                .anyMatch(ring -> ring.getReplicaSet(meter.partition).findHome(diskId) < 0);
+        Invariant.P5.check(hasLeft, "%s went from %s#%d to %d", node, meter, before, after);
+      }
+    }
+  }
+
+  /** Runs until the three homes of every meter hold the same version, and checks P8. */
+  public void waitUntilConverged() {
+    long deadlineNanos = cluster.getSimulation().getNanos() + CONVERGENCE_TIMEOUT_NANOS;
+    for (String difference = findDifference(); difference != null; difference = findDifference()) {
+      Invariant.P8.check(cluster.getSimulation().getNanos() < deadlineNanos, "%s", difference);
+      cluster.getSimulation().runFor(SECONDS.toNanos(1));
+    }
+  }
+
+  /** Describes a meter whose homes differ, or returns null. */
+  public @Nullable String findDifference() {
+    Map<SimulatedNode, StoreContent> contents = new HashMap<>();
+    for (Meter meter : cluster.getMeters().getAll()) {
+      List<@Nullable Version> versions = new ArrayList<>();
+      for (Member home : cluster.getHomes(meter)) {
+        StoreContent content = contents.computeIfAbsent(cluster.getNode(home), this::inspect);
+        versions.add(content.versions().get(meter));
+      }
+      if (versions.stream().distinct().count() > 1) {
+        return "%s hold %s".formatted(cluster.getHomes(meter), versions);
+      }
+    }
+    return null;
+  }
+
+  /** Returns the sequence in the node's table, durable or not, or -1. */
+  public long getSequence(SimulatedNode node, Meter meter) {
+    return inspect(node).getSequence(meter);
+  }
+
+  private StoreContent inspect(SimulatedNode node) {
+    return cluster.getMeters().inspect(node.getNode().getStore());
+  }
+}

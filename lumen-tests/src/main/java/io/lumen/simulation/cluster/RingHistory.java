@@ -1,0 +1,55 @@
+package io.lumen.simulation.cluster;
+
+import io.lumen.ring.Ring;
+import io.lumen.ring.RingCodec;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.TreeMap;
+
+/** Every ring that any node has adopted. Checks that no epoch has two. */
+public final class RingHistory implements NodeListener {
+  private final SimulatedCluster cluster;
+  private final TreeMap<Integer, Ring> ringsByEpoch = new TreeMap<>();
+  private final Map<Integer, byte[]> encodingsByEpoch = new HashMap<>();
+  private final Map<SimulatedNode, Ring> checkedRings = new HashMap<>();
+
+  RingHistory(SimulatedCluster cluster) {
+    this.cluster = cluster;
+  }
+
+  @Override
+  @SuppressWarnings("ReferenceEquality") // Rings are immutable, and each instance is checked once.
+  public void onTask(SimulatedNode node) {
+    Ring ring = node.getRing();
+    if (ring == null || checkedRings.put(node, ring) == ring) {
+      return;
+    }
+    cluster.trace("%s adopts %s", node, ring);
+    byte[] encoding = RingCodec.encode(ring);
+    byte[] earlier = encodingsByEpoch.putIfAbsent(ring.getEpoch(), encoding);
+    if (earlier == null) {
+      cluster.trace("epoch %d: %s", ring.getEpoch(), ring.getMembers());
+      ringsByEpoch.put(ring.getEpoch(), ring);
+      cluster.getDurability().checkAll(Invariant.P2, "on adoption of " + ring);
+    } else {
+      Invariant.SINGLE_RING.check(
+          Arrays.equals(earlier, encoding), "%s adopted a second %s", node, ring);
+    }
+  }
+
+  boolean isEmpty() {
+    return ringsByEpoch.isEmpty();
+  }
+
+  /** Returns the ring of the highest epoch, which most nodes may not know yet. */
+  public Ring getLatest() {
+    return ringsByEpoch.lastEntry().getValue();
+  }
+
+  /** Returns the rings from {@code firstEpoch} on, in order. */
+  public Collection<Ring> getRingsFrom(int firstEpoch) {
+    return ringsByEpoch.tailMap(firstEpoch).values();
+  }
+}

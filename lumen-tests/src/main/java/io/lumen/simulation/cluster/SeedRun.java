@@ -1,0 +1,111 @@
+package io.lumen.simulation.cluster;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.lumen.protocol.Outcome;
+import io.lumen.ring.Member;
+import io.lumen.ring.Ring;
+import io.lumen.simulation.Simulation;
+import java.time.Duration;
+import java.util.EnumSet;
+import java.util.Map;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The execution of one seed: a cluster of random size under random load and faults, which must then
+ * settle, converge and serve.
+ */
+public final class SeedRun {
+  private static final int[] NODE_COUNTS = {3, 3, 3, 4, 4, 4, 5, 5, 6, 6, 7, 9, 12};
+
+  /** The result of a seed; {@code failure} is null if it passed. */
+  public record Result(
+      long seed, @Nullable Throwable failure, long traceHash, Map<String, Long> counters) {}
+
+  private final SimulatedCluster cluster;
+  private final RandomGenerator random;
+  private final Workload workload;
+  private final Map<String, Long> counters = new TreeMap<>();
+
+  private SeedRun(long seed, Mutation mutation, boolean isTraced) {
+    random = new SplittableRandom(~seed);
+    var settings =
+        new ClusterSettings(Duration.ofSeconds(random.nextInt(1, 10)), mutation, isTraced);
+    cluster = new SimulatedCluster(seed, NODE_COUNTS[random.nextInt(NODE_COUNTS.length)], settings);
+    cluster.addClient();
+    cluster.addClient();
+    cluster.getNetwork().setSocketBufferBytes(random.nextBoolean() ? 256 << 10 : 16 << 10);
+    int meterCount = random.nextInt(4) == 0 ? random.nextInt(60, 200) : random.nextInt(12, 60);
+    var shape =
+        new Workload.Shape(
+            meterCount,
+            MILLISECONDS.toNanos(random.nextInt(15, 100)),
+            random.nextInt(4) == 0 ? 0.01 : 0,
+            meterCount / 1000.0,
+            0.4);
+    workload = new Workload(cluster, shape);
+  }
+
+  /** Runs a seed. The same arguments always give the same execution. */
+  public static Result run(long seed, Mutation mutation, boolean isTraced) {
+    try {
+      var run = new SeedRun(seed, mutation, isTraced);
+      run.execute();
+      return new Result(seed, null, run.cluster.getSimulation().getTraceHash(), run.counters);
+    } catch (RuntimeException | AssertionError failure) {
+      return new Result(seed, failure, 0, Map.of());
+    }
+  }
+
+  private void execute() {
+    Simulation simulation = cluster.getSimulation();
+    cluster.getReplicas().startSampling();
+    workload.start();
+    injectFaults(EnumSet.allOf(Fault.class), SECONDS.toNanos(random.nextInt(10, 40)));
+    simulation.runFor(random.nextLong(SECONDS.toNanos(1)));
+    workload.stop();
+    cluster.waitUntilSettled();
+    cluster.getReplicas().waitUntilConverged();
+    // Any connection that a fault has left hanging expires within this time.
+    simulation.runFor(SECONDS.toNanos(6));
+    cluster.waitUntilSettled();
+    cluster.getDurability().checkAll(Invariant.P2, "at the end");
+    workload.checkService();
+    collectCounters();
+  }
+
+  private void injectFaults(Set<Fault> faults, long durationNanos) {
+    var injector = new FaultInjector(cluster, workload, faults);
+    injector.start();
+    cluster.getSimulation().runFor(durationNanos);
+    injector.stop();
+    injector
+        .getCounts()
+        .forEach((fault, count) -> counters.merge("fault " + fault, count, Long::sum));
+  }
+
+  private void collectCounters() {
+    CheckedRequests requests = cluster.getRequests();
+    for (Outcome outcome : Outcome.values()) {
+      counters.put("write " + outcome, requests.getWriteCount(outcome));
+    }
+    counters.put("keys read", requests.getReadCount());
+    counters.put("complete scans", requests.getScanCount());
+    counters.put("events", cluster.getSimulation().getEventCount());
+    counters.put("virtual seconds", NANOSECONDS.toSeconds(cluster.getSimulation().getNanos()));
+    for (Ring ring : cluster.getRings().getRingsFrom(2)) {
+      counters.merge("epoch " + ring.getKind(), 1L, Long::sum);
+      for (Member member : ring.getMembers()) {
+        if (member.transition() != Member.Transition.NONE) {
+          counters.merge("member " + member.transition(), 1L, Long::sum);
+        }
+      }
+    }
+  }
+}

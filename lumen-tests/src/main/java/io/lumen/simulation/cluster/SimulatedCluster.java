@@ -1,0 +1,227 @@
+package io.lumen.simulation.cluster;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.MINUTES;
+
+import io.lumen.client.RemoteDirectory;
+import io.lumen.client.Router;
+import io.lumen.client.RouterConfig;
+import io.lumen.network.Address;
+import io.lumen.protocol.Frame;
+import io.lumen.ring.Member;
+import io.lumen.ring.Ring;
+import io.lumen.simulation.SimulatedEndpoint;
+import io.lumen.simulation.SimulatedNetwork;
+import io.lumen.simulation.SimulatedProcess;
+import io.lumen.simulation.SimulatedThread;
+import io.lumen.simulation.Simulation;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.BooleanSupplier;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/** Production nodes and clients on one simulated network, with the checks that observe them. */
+public final class SimulatedCluster {
+  private static final int PEER_PORT = 7400;
+  private static final int MAX_SEEDS = 12;
+  private static final long POLL_NANOS = MILLISECONDS.toNanos(50);
+  private static final long SETTLE_TIMEOUT_NANOS = MINUTES.toNanos(2);
+
+  private final ClusterSettings settings;
+  private final Simulation simulation;
+  private final SimulatedNetwork network;
+  private final List<SimulatedNode> nodes = new ArrayList<>();
+  private final List<Gateway> clients = new ArrayList<>();
+  private final List<NodeListener> listeners = new ArrayList<>();
+  private final Meters meters = new Meters();
+  private final RingHistory rings;
+  private final DurabilityChecker durability;
+  private final ReplicaChecker replicas;
+  private final CheckedRequests requests;
+  private final Operator operator;
+  private int addressCount;
+
+  /** Starts {@code nodeCount} nodes, initializes their ring, and returns once all vote. */
+  public SimulatedCluster(long seed, int nodeCount, ClusterSettings settings) {
+    this.settings = settings;
+    simulation = new Simulation(seed);
+    network = new SimulatedNetwork(simulation);
+    rings = new RingHistory(this);
+    durability = new DurabilityChecker(this);
+    replicas = new ReplicaChecker(this);
+    requests = new CheckedRequests(this);
+    operator = new Operator(this);
+    listeners.addAll(List.of(rings, replicas));
+    if (settings.isTraced()) {
+      listeners.add(new RequestTracer());
+    }
+    for (int index = 0; index < nodeCount; index++) {
+      addNode("rack-" + index % Ring.RACK_COUNT);
+    }
+    nodes.forEach(SimulatedNode::start);
+    operator.initialize(nodeCount);
+    waitUntilSettled();
+  }
+
+  /** Adds a node with an empty disk, and does not start it. */
+  public SimulatedNode addNode(String rack) {
+    String name = "node-" + nodes.size();
+    nodes.add(new SimulatedNode(this, name, rack, createAddress(name)));
+    return nodes.getLast();
+  }
+
+  /** Starts a client process, and returns once it knows the ring. */
+  public Gateway addClient() {
+    SimulatedProcess process = network.startProcess(createAddress("client-" + clients.size()));
+    SimulatedThread thread = process.createThread("event-loop");
+    SimulatedEndpoint endpoint = process.createEndpoint(thread);
+    var directory = new RemoteDirectory(thread, endpoint, simulation.createRandom(), getSeeds());
+    var router = new Router(thread, endpoint, directory, RouterConfig.DEFAULT, () -> 0);
+    clients.add(new Gateway(router, thread));
+    waitUntil("the client knows a ring", () -> directory.getRing() != null);
+    return clients.getLast();
+  }
+
+  /** Returns an address that was never used. */
+  public Address createAddress(String host) {
+    return new Address(host, PEER_PORT + addressCount++);
+  }
+
+  /** Runs until {@code condition} holds at one of the polls, or else fails LIVENESS. */
+  public void waitUntil(String description, BooleanSupplier condition) {
+    if (!pollUntil(condition, SETTLE_TIMEOUT_NANOS)) {
+      Invariant.LIVENESS.check(false, "timed out until %s; %s", description, describeNodes());
+    }
+  }
+
+  /** Runs until {@code condition} holds at one of the polls; returns false after the timeout. */
+  public boolean pollUntil(BooleanSupplier condition, long timeoutNanos) {
+    long deadlineNanos = simulation.getNanos() + timeoutNanos;
+    while (!condition.getAsBoolean()) {
+      if (simulation.getNanos() >= deadlineNanos) {
+        return false;
+      }
+      simulation.runFor(POLL_NANOS);
+    }
+    return true;
+  }
+
+  public void waitUntilSettled() {
+    waitUntil("every node votes in a stable ring", this::isSettled);
+  }
+
+  /** Returns whether the ring is stable, its members are the nodes, and all vote in it. */
+  public boolean isSettled() {
+    if (rings.isEmpty() || !rings.getLatest().isStable() || !operator.isIdle()) {
+      return false;
+    }
+    List<SimulatedNode> active = getActiveNodes();
+    return active.size() == rings.getLatest().getMembers().size()
+        && active.stream().allMatch(this::isVotingInLatestRing);
+  }
+
+  public boolean isVotingInLatestRing(SimulatedNode node) {
+    return node.isVoting() && node.getContext().getEpoch() == rings.getLatest().getEpoch();
+  }
+
+  private String describeNodes() {
+    return getActiveNodes().stream()
+        .limit(2 * MAX_SEEDS)
+        .map(
+            node ->
+                node.isRunning()
+                    ? "%s: %s in %s".formatted(node, node.getNode().getActivity(), node.getRing())
+                    : node + ": not running")
+        .collect(Collectors.joining("; "));
+  }
+
+  /** Prints a line with the virtual time, if tracing is on. */
+  @SuppressWarnings("AnnotateFormatMethod") // The annotation would be another dependency.
+  public void trace(String format, @Nullable Object... arguments) {
+    if (settings.isTraced()) {
+      System.err.printf("%11.6f %s%n", simulation.getNanos() / 1e9, format.formatted(arguments));
+    }
+  }
+
+  List<Address> getSeeds() {
+    return getActiveNodes().stream().limit(MAX_SEEDS).map(SimulatedNode::getAddress).toList();
+  }
+
+  /** Returns every node that was ever added, in that order. */
+  public List<SimulatedNode> getNodes() {
+    return nodes;
+  }
+
+  /** Returns the nodes that have not left for good. */
+  public List<SimulatedNode> getActiveNodes() {
+    return nodes.stream().filter(node -> !node.isRetired()).toList();
+  }
+
+  public List<SimulatedNode> getRunningNodes() {
+    return nodes.stream().filter(SimulatedNode::isRunning).toList();
+  }
+
+  /** Returns the node that has, or had, this member's disk. */
+  public SimulatedNode getNode(Member member) {
+    return nodes.get(Integer.parseInt(member.name().substring("node-".length())));
+  }
+
+  /** Returns the three old homes of a meter in the latest ring. */
+  public List<Member> getHomes(Meter meter) {
+    return rings.getLatest().getReplicaSet(meter.partition).homes().subList(0, Ring.RACK_COUNT);
+  }
+
+  public List<Gateway> getClients() {
+    return clients;
+  }
+
+  List<NodeListener> getListeners() {
+    return listeners;
+  }
+
+  public ClusterSettings getSettings() {
+    return settings;
+  }
+
+  public Simulation getSimulation() {
+    return simulation;
+  }
+
+  public SimulatedNetwork getNetwork() {
+    return network;
+  }
+
+  public Meters getMeters() {
+    return meters;
+  }
+
+  public RingHistory getRings() {
+    return rings;
+  }
+
+  public DurabilityChecker getDurability() {
+    return durability;
+  }
+
+  public ReplicaChecker getReplicas() {
+    return replicas;
+  }
+
+  public CheckedRequests getRequests() {
+    return requests;
+  }
+
+  public Operator getOperator() {
+    return operator;
+  }
+
+  private final class RequestTracer implements NodeListener {
+    @Override
+    public void onRequest(SimulatedNode node, long senderDiskId, Frame request) {
+      trace(
+          "  %s receives %s: senderDiskId=%016x, epoch=%d, requiredEpoch=%d",
+          node, request.type(), senderDiskId, request.epoch(), request.requiredEpoch());
+    }
+  }
+}

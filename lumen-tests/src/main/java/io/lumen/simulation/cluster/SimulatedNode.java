@@ -1,0 +1,263 @@
+package io.lumen.simulation.cluster;
+
+import static java.util.Objects.requireNonNull;
+
+import io.lumen.network.Address;
+import io.lumen.network.Connection;
+import io.lumen.network.ConnectionHandler;
+import io.lumen.node.Node;
+import io.lumen.node.NodeConfig;
+import io.lumen.node.NodeEnvironment;
+import io.lumen.node.Profile;
+import io.lumen.peer.NodeContext;
+import io.lumen.protocol.Frame;
+import io.lumen.protocol.FrameType;
+import io.lumen.protocol.Hello;
+import io.lumen.ring.Ring;
+import io.lumen.simulation.SimulatedDisk;
+import io.lumen.simulation.SimulatedEndpoint;
+import io.lumen.simulation.SimulatedProcess;
+import io.lumen.simulation.SimulatedThread;
+import io.lumen.storage.RecordStore;
+import io.lumen.storage.StorageConfig;
+import io.lumen.storage.StorageException;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.SplittableRandom;
+import org.jspecify.annotations.Nullable;
+
+/** One named node: its disk, and the production {@link Node} of its present run, if any. */
+public final class SimulatedNode {
+  /** One start of the node's process. */
+  static final class Run {
+    final Node node;
+    final SimulatedProcess process;
+    final SimulatedThread eventLoop;
+    final long startNanos;
+
+    /** The highest durable commit in a request from each other disk. */
+    final Map<Long, Long> witnessedCommits = new HashMap<>();
+
+    private Run(Node node, SimulatedThread eventLoop, long startNanos) {
+      this.node = node;
+      this.process = eventLoop.getProcess();
+      this.eventLoop = eventLoop;
+      this.startNanos = startNanos;
+    }
+  }
+
+  private final SimulatedCluster cluster;
+  private final String name;
+  private final String rack;
+  private final SimulatedDisk disk;
+  private Address address;
+  private @Nullable Run run;
+  private boolean isRetired;
+  private long connectionAttemptCount;
+
+  SimulatedNode(SimulatedCluster cluster, String name, String rack, Address address) {
+    this.cluster = cluster;
+    this.name = name;
+    this.rack = rack;
+    this.address = address;
+    disk = new SimulatedDisk(cluster.getSimulation().createRandom().nextLong());
+    disk.setFsyncIgnored(cluster.getSettings().mutation() == Mutation.NO_FSYNC);
+  }
+
+  /** Starts a process, wired as {@code NodeProcess} wires it, unless one runs or may not. */
+  public void start() {
+    if (isRunning() || isRetired) {
+      return;
+    }
+    SimulatedProcess process = cluster.getNetwork().startProcess(address);
+    SimulatedThread eventLoop = process.createThread("event-loop");
+    SimulatedThread heartbeatLoop = process.createThread("heartbeat");
+    SimulatedEndpoint tcp = process.createEndpoint(eventLoop);
+    SimulatedEndpoint udp = process.createEndpoint(heartbeatLoop);
+    var random = new SplittableRandom(cluster.getSimulation().createRandom().nextLong());
+    RecordStore store;
+    try {
+      store =
+          RecordStore.open(
+              disk.open(eventLoop), StorageConfig.TINY, name, rack, random.split(), eventLoop);
+    } catch (StorageException e) {
+      // A process exits on a full or failing disk. If it never starts, LIVENESS fails.
+      cluster.trace("%s cannot start: %s", name, e.getMessage());
+      process.kill();
+      return;
+    }
+    ClusterSettings settings = cluster.getSettings();
+    var config =
+        new NodeConfig(
+            name,
+            rack,
+            address,
+            cluster.getSeeds(),
+            Profile.DEFAULT,
+            false,
+            settings.evictionDelay(),
+            0);
+    var environment =
+        new NodeEnvironment(
+            eventLoop,
+            (destination, handler) -> {
+              connectionAttemptCount++;
+              tcp.connect(destination, handler);
+            },
+            heartbeatLoop,
+            udp,
+            udp,
+            random,
+            this::handleStop,
+            settings.mutation().getRemovedSafeguards());
+    var started =
+        new Run(
+            new Node(config, store, environment), eventLoop, cluster.getSimulation().getNanos());
+    run = started;
+    cluster.trace(
+        "%s starts: address=%s, diskId=%016x, commit=%d",
+        name, address, store.getDiskId(), store.getRecoveredCommit());
+    started.node.start();
+    eventLoop.setTaskListener(() -> cluster.getListeners().forEach(each -> each.onTask(this)));
+    tcp.listen(() -> new ObservedSession(started));
+    udp.receiveDatagrams(started.node.getMembership()::onDatagram);
+  }
+
+  /** A node may stop by itself for two reasons: its disk failed, or an operator removed it. */
+  private void handleStop(String reason) {
+    cluster.trace("%s stops: %s", name, reason);
+    Ring ring = getRing();
+    boolean wasRemoved = ring != null && ring.wasRemoved(getDiskId());
+    Invariant.LIVENESS.check(
+        wasRemoved || reason.contains("Input/output error"), "%s stopped: %s", name, reason);
+    isRetired |= wasRemoved;
+    kill();
+  }
+
+  /** Ends the process as SIGKILL does, which keeps its unsynced writes. */
+  public void kill() {
+    if (run != null) {
+      run.process.kill();
+      disk.killProcess();
+    }
+  }
+
+  /** Cuts the machine's power, which drops or tears its unsynced writes. */
+  public void powerOff() {
+    if (run != null) {
+      run.process.powerOff();
+    }
+    disk.crash();
+  }
+
+  /** Powers the machine off for good. */
+  public void retire() {
+    powerOff();
+    isRetired = true;
+  }
+
+  /** Ends the process, and makes the next one listen on {@code newAddress}. */
+  public void moveTo(Address newAddress) {
+    kill();
+    address = newAddress;
+  }
+
+  public boolean isRunning() {
+    return run != null && run.process.isAlive();
+  }
+
+  public boolean isRetired() {
+    return isRetired;
+  }
+
+  public boolean isVoting() {
+    return isRunning() && getNode().isVoting();
+  }
+
+  public String getName() {
+    return name;
+  }
+
+  public String getRack() {
+    return rack;
+  }
+
+  public Address getAddress() {
+    return address;
+  }
+
+  public SimulatedDisk getDisk() {
+    return disk;
+  }
+
+  /** Returns how many connections the event loops of all runs have tried to open. */
+  public long getConnectionAttemptCount() {
+    return connectionAttemptCount;
+  }
+
+  /** Returns the latest run, which may have ended; so do the methods that follow. */
+  Run getRun() {
+    return requireNonNull(run, name);
+  }
+
+  public Node getNode() {
+    return getRun().node;
+  }
+
+  public SimulatedProcess getProcess() {
+    return getRun().process;
+  }
+
+  public Gateway getGateway() {
+    return new Gateway(getNode().getRouter(), getRun().eventLoop);
+  }
+
+  public NodeContext getContext() {
+    return (NodeContext) getNode().getDirectory();
+  }
+
+  public @Nullable Ring getRing() {
+    return getContext().getRing();
+  }
+
+  public long getDiskId() {
+    return getContext().getDiskId();
+  }
+
+  @Override
+  public String toString() {
+    return name;
+  }
+
+  /** Shows the requests of one accepted connection to the listeners. */
+  private final class ObservedSession implements ConnectionHandler {
+    private final Run owner;
+    private final ConnectionHandler session;
+    private long senderDiskId;
+
+    ObservedSession(Run owner) {
+      this.owner = owner;
+      session = owner.node.createSession();
+    }
+
+    @Override
+    public void onOpened(Connection connection) {
+      session.onOpened(connection);
+    }
+
+    @Override
+    public void onFrame(Frame frame) {
+      if (frame.type() == FrameType.HELLO) {
+        senderDiskId = Hello.decode(frame.body()).diskId();
+      }
+      owner.witnessedCommits.merge(senderDiskId, frame.durableCommit(), Math::max);
+      cluster.getListeners().forEach(it -> it.onRequest(SimulatedNode.this, senderDiskId, frame));
+      session.onFrame(frame);
+    }
+
+    @Override
+    public void onClosed(String reason) {
+      session.onClosed(reason);
+    }
+  }
+}

@@ -1,0 +1,12 @@
+package io.lumen.simulation.cluster;
+
+import io.lumen.protocol.Records;
+import java.util.Map;
+
+/** What a table or a disk held at one moment. {@code versions} is for look-ups only. */
+record StoreContent(long diskId, long commit, Map<Meter, Version> versions) {
+  long getSequence(Meter meter) {
+    Version version = versions.get(meter);
+    return version == null ? Records.ABSENT : version.sequence;
+  }
+}

@@ -1,0 +1,195 @@
+package io.lumen.simulation.cluster;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.lumen.client.RouterConfig;
+import io.lumen.protocol.Limits;
+import io.lumen.protocol.Outcome;
+import io.lumen.protocol.Partitions;
+import io.lumen.ring.PartitionRange;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.random.RandomGenerator;
+
+/**
+ * Open-loop meter traffic through the clients and through the nodes' own routers.
+ *
+ * <p>Meters fall silent one after another, because a live meter's next write would hide a broken
+ * copy or repair. Some keys share a hash tag, so that repair must descend within a partition.
+ */
+@SuppressWarnings("FutureReturnValueIgnored") // CheckedRequests checks every answer.
+public final class Workload {
+  private static final int MAX_BATCH_SIZE = 12;
+  private static final int MIN_LIVE_METERS = 6;
+
+  private final SimulatedCluster cluster;
+  private final RandomGenerator random;
+  private final Shape shape;
+  private final List<Meter> liveMeters = new ArrayList<>();
+  private boolean isRunning;
+
+  /**
+   * The size and mix of a workload.
+   *
+   * @param meanGapNanos between requests
+   * @param largeValueProbability of a value of up to 64 KiB
+   * @param silenceProbability that a meter stops reporting after a write
+   * @param nodeGatewayProbability that a request goes through a node's router
+   */
+  public record Shape(
+      int meterCount,
+      long meanGapNanos,
+      double largeValueProbability,
+      double silenceProbability,
+      double nodeGatewayProbability) {}
+
+  public Workload(SimulatedCluster cluster, Shape shape) {
+    this.cluster = cluster;
+    this.shape = shape;
+    random = cluster.getSimulation().createRandom();
+    String prefix = Integer.toHexString(random.nextInt(1 << 16));
+    for (int index = 0; index < shape.meterCount(); index++) {
+      String key = (index % 4 == 3 && index < 100 ? "{%s}%d" : "%s-%d").formatted(prefix, index);
+      int length = random.nextInt(50) == 0 ? Limits.MAX_KEY_BYTES : key.length();
+      liveMeters.add(cluster.getMeters().add(key + " ".repeat(length - key.length())));
+    }
+  }
+
+  public void start() {
+    isRunning = true;
+    scheduleRequest();
+  }
+
+  /** Sends nothing more, and runs until every request that was sent has passed its deadline. */
+  public void stop() {
+    isRunning = false;
+    cluster.getSimulation().runFor(RouterConfig.DEFAULT.timeoutNanos() + SECONDS.toNanos(1));
+  }
+
+  private void scheduleRequest() {
+    long gapNanos = (long) (random.nextExponential() * shape.meanGapNanos());
+    cluster
+        .getSimulation()
+        .schedule(
+            gapNanos,
+            () -> {
+              if (isRunning) {
+                sendRequest();
+                scheduleRequest();
+              }
+            });
+  }
+
+  private void sendRequest() {
+    int percentile = random.nextInt(100);
+    if (percentile < 52) {
+      write(chooseMeters(liveMeters));
+    } else if (percentile < 85) {
+      read(chooseMeters(random.nextInt(4) == 0 ? cluster.getMeters().getAll() : liveMeters));
+    } else if (percentile < 99) {
+      raceReadsWithWrite();
+    } else {
+      scan();
+    }
+  }
+
+  /** Reads a few meters while their new versions are on some homes only, or not yet durable. */
+  void raceReadsWithWrite() {
+    List<Meter> meters = chooseMeters(liveMeters);
+    write(meters);
+    for (int remaining = random.nextInt(1, 4); remaining > 0; remaining--) {
+      long delayNanos = random.nextLong(MILLISECONDS.toNanos(random.nextBoolean() ? 3 : 50));
+      cluster.getSimulation().schedule(delayNanos, () -> read(meters));
+    }
+  }
+
+  private void write(List<Meter> meters) {
+    cluster.getRequests().write(chooseGateway(), meters.stream().map(this::chooseVersion).toList());
+    for (Meter meter : meters) {
+      if (liveMeters.size() > MIN_LIVE_METERS && random.nextDouble() < shape.silenceProbability()) {
+        liveMeters.remove(meter);
+      }
+    }
+  }
+
+  private void read(List<Meter> meters) {
+    cluster.getRequests().read(chooseGateway(), meters);
+  }
+
+  private void scan() {
+    int maxSize = Partitions.COUNT * 20 / Math.max(20, cluster.getNodes().size());
+    int first = random.nextInt(Partitions.COUNT);
+    int last = Math.min(Partitions.COUNT - 1, first + random.nextInt(maxSize));
+    cluster
+        .getRequests()
+        .scan(chooseGateway(), new PartitionRange(first, last), random.nextInt(1, 40));
+  }
+
+  /** Mostly the next reading; otherwise a duplicate, a stale or a conflicting one. */
+  private Version chooseVersion(Meter meter) {
+    int percentile = meter.versions.isEmpty() ? 0 : random.nextInt(100);
+    if (percentile < 86) {
+      return meter.createVersion(meter.lastSequence + random.nextInt(1, 3), chooseValueLength());
+    } else if (percentile < 96) {
+      int age = random.nextInt(Math.min(meter.versions.size(), 3));
+      return meter.versions.get(meter.versions.size() - 1 - age);
+    }
+    long sequence = Math.max(0, meter.lastSequence - (percentile < 98 ? 0 : random.nextInt(4)));
+    return meter.createVersion(sequence, chooseValueLength());
+  }
+
+  private int chooseValueLength() {
+    if (random.nextDouble() < shape.largeValueProbability()) {
+      return Math.min(Limits.MAX_VALUE_BYTES, random.nextInt(4096, 80_000));
+    }
+    return random.nextInt(20) == 0 ? 0 : random.nextInt(8, 200);
+  }
+
+  /** Chooses distinct meters; those at the start of {@code candidates} are the busiest. */
+  private List<Meter> chooseMeters(List<Meter> candidates) {
+    Set<Meter> meters = new LinkedHashSet<>();
+    int count = random.nextBoolean() ? 1 : random.nextInt(1, MAX_BATCH_SIZE + 1);
+    for (int index = 0; index < count; index++) {
+      meters.add(candidates.get(random.nextInt(1 + random.nextInt(candidates.size()))));
+    }
+    return List.copyOf(meters);
+  }
+
+  private Gateway chooseGateway() {
+    SimulatedNode node = cluster.getNodes().get(random.nextInt(cluster.getNodes().size()));
+    if (node.isRunning() && random.nextDouble() < shape.nodeGatewayProbability()) {
+      return node.getGateway();
+    }
+    return cluster.getClients().get(random.nextInt(cluster.getClients().size()));
+  }
+
+  /** Checks that every gateway can write, read and scan every meter without an error. */
+  public void checkService() {
+    CheckedRequests requests = cluster.getRequests();
+    List<Meter> meters = cluster.getMeters().getAll();
+    List<Gateway> gateways = new ArrayList<>(cluster.getClients());
+    cluster.getRunningNodes().forEach(node -> gateways.add(node.getGateway()));
+    long errorCount = requests.getErrorCount();
+    for (Gateway gateway : gateways) {
+      join(requests.read(gateway, meters));
+      Invariant.LIVENESS.check(
+          requests.getErrorCount() == errorCount, "a read through %s failed", gateway);
+    }
+    boolean isScanned =
+        join(requests.scan(chooseGateway(), new PartitionRange(0, Partitions.COUNT - 1), 50));
+    Invariant.LIVENESS.check(isScanned, "a scan failed");
+    List<Version> versions = meters.stream().map(meter -> meter.createNextVersion(16)).toList();
+    List<Outcome> outcomes = join(requests.write(chooseGateway(), versions));
+    Invariant.LIVENESS.check(
+        outcomes.stream().allMatch(Outcome.SAVED::equals), "new readings got %s", outcomes);
+  }
+
+  private <T> T join(CompletableFuture<T> future) {
+    cluster.waitUntil("a request is answered", future::isDone);
+    return future.join();
+  }
+}
