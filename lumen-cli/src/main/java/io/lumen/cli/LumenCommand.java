@@ -41,6 +41,8 @@ import picocli.CommandLine.UnmatchedArgumentException;
       LocateCommand.class,
       PutCommand.class,
       GetCommand.class,
+      ImportCommand.class,
+      ExportCommand.class,
       VerifyCommand.class,
       RemoveCommand.class,
       RecoverCommand.class,

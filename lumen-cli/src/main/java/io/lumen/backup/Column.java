@@ -1,0 +1,29 @@
+package io.lumen.backup;
+
+import java.util.Locale;
+import org.jspecify.annotations.Nullable;
+
+/** The columns of a CSV file and the fields of a JSON Lines file, in export order. */
+enum Column {
+  KEY,
+  SEQUENCE,
+  VALUE,
+  KEY_ENCODING,
+  VALUE_ENCODING;
+
+  private static final Column[] ALL = values();
+  static final int COUNT = ALL.length;
+
+  final String label = name().toLowerCase(Locale.ROOT);
+
+  /** Returns the column with this label, ignoring case and surrounding spaces, or null. */
+  static @Nullable Column find(String text) {
+    String name = Row.trim(text);
+    for (Column column : ALL) {
+      if (column.label.equalsIgnoreCase(name)) {
+        return column;
+      }
+    }
+    return null;
+  }
+}

@@ -1,0 +1,126 @@
+package io.lumen.backup;
+
+import io.lumen.client.LumenClient;
+import io.lumen.client.LumenException;
+import io.lumen.client.ScanPage;
+import io.lumen.protocol.Partitions;
+import io.lumen.ring.PartitionRange;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.io.UncheckedIOException;
+import java.nio.channels.Channels;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
+import java.time.Duration;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
+
+/** Writes the latest reading of every key once, scanning ranges of partitions in parallel. */
+public final class Exporter {
+  private static final int RANGE_BITS = 7;
+  private static final int RANGE_COUNT = 1 << RANGE_BITS;
+  private static final int PAGE_RECORDS = 2000;
+
+  private final LumenClient client;
+  private final RecordEncoder encoder;
+  private final int parallelism;
+  private final Duration retryTimeout;
+  private final AtomicLong recordCount = new AtomicLong();
+  private final AtomicInteger finishedRangeCount = new AtomicInteger();
+
+  /** A page that keeps failing for {@code retryTimeout} ends the export. */
+  public Exporter(
+      LumenClient client, RecordEncoder encoder, int parallelism, Duration retryTimeout) {
+    this.client = client;
+    this.encoder = encoder;
+    this.parallelism = parallelism;
+    this.retryTimeout = retryTimeout;
+  }
+
+  /** Returns the records written so far. Callable from any thread. */
+  public long getRecordCount() {
+    return recordCount.get();
+  }
+
+  /** Returns the finished share of the partitions, from 0 to 1. Callable from any thread. */
+  public double getFinishedFraction() {
+    return (double) finishedRangeCount.get() / RANGE_COUNT;
+  }
+
+  /**
+   * Exports to a file that only its owner may read. The name appears, or its old content is
+   * replaced, only once the export is complete and durable.
+   */
+  public void exportToFile(Path file) throws IOException {
+    Path target = Files.exists(file) ? file.toRealPath() : file.toAbsolutePath();
+    Path directory = target.resolveSibling(".").toRealPath();
+    Path partial = Files.createTempFile(directory, target.getFileName() + ".", ".partial");
+    partial.toFile().deleteOnExit();
+    try {
+      try (FileChannel channel = FileChannel.open(partial, StandardOpenOption.WRITE)) {
+        exportTo(Channels.newOutputStream(channel));
+        channel.force(true);
+      }
+      Files.move(partial, target, StandardCopyOption.ATOMIC_MOVE);
+      try (FileChannel channel = FileChannel.open(directory)) {
+        channel.force(true);
+      }
+    } finally {
+      Files.deleteIfExists(partial);
+    }
+  }
+
+  /** Exports to a stream, and does not close it. */
+  public void exportTo(OutputStream output) throws IOException {
+    encoder.writeHeader(output);
+    try (var workers = new Workers(parallelism)) {
+      int rangeSize = Partitions.COUNT / RANGE_COUNT;
+      for (int index = 0; index < RANGE_COUNT; index++) {
+        // Bit reversal puts concurrent ranges far apart on the ring, and so on different nodes.
+        int first = (Integer.reverse(index) >>> (Integer.SIZE - RANGE_BITS)) * rangeSize;
+        workers.submit(() -> exportRange(new PartitionRange(first, first + rangeSize - 1), output));
+      }
+      workers.awaitAll();
+    } catch (UncheckedIOException e) {
+      throw e.getCause();
+    }
+    output.flush();
+  }
+
+  private void exportRange(PartitionRange range, OutputStream output)
+      throws IOException, InterruptedException {
+    var lines = new ByteArrayOutputStream();
+    long cursor = 0;
+    do {
+      ScanPage page = scanPage(cursor, range);
+      lines.reset();
+      encoder.writeRecords(page.records(), lines);
+      synchronized (this) {
+        lines.writeTo(output);
+      }
+      recordCount.addAndGet(page.records().size());
+      cursor = page.cursor();
+    } while (cursor != 0);
+    finishedRangeCount.incrementAndGet();
+  }
+
+  private ScanPage scanPage(long cursor, PartitionRange range) throws InterruptedException {
+    var backoff = new Backoff(retryTimeout);
+    while (true) {
+      try {
+        return client.scan(cursor, range, PAGE_RECORDS);
+      } catch (LumenException e) {
+        if (!backoff.awaitRetry()) {
+          throw new BackupException(
+              "The export is incomplete: cannot scan partitions %d to %d: %s"
+                  .formatted(range.first(), range.last(), e.getMessage()),
+              e);
+        }
+      }
+    }
+  }
+}

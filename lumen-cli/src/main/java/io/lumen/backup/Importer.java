@@ -1,0 +1,117 @@
+package io.lumen.backup;
+
+import io.lumen.client.Reading;
+import io.lumen.protocol.Outcome;
+import java.io.IOException;
+import java.io.InputStream;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.TreeSet;
+import java.util.function.Consumer;
+import java.util.function.Function;
+
+/**
+ * Writes the records of a file in parallel batches. A write never lowers a sequence, so failed
+ * writes are retried, and the whole import can be repeated.
+ */
+public final class Importer {
+  private static final int PARALLELISM = 16;
+  private static final int MAX_BATCH_RECORDS = 2000;
+  private static final int MAX_BATCH_BYTES = 1 << 20;
+  private static final int MAX_REPORTED_CONFLICTS = 10;
+
+  /**
+   * What happened to the records so far.
+   *
+   * @param firstConflictLines the lowest line numbers among the conflicts
+   */
+  public record Summary(
+      long savedCount, long supersededCount, long conflictCount, List<Long> firstConflictLines) {
+    public long getRecordCount() {
+      return savedCount + supersededCount + conflictCount;
+    }
+  }
+
+  private record Entry(Reading reading, long lineNumber) {}
+
+  private final Function<List<Reading>, List<Outcome>> writer;
+  private final Duration retryTimeout;
+  private final TreeSet<Long> firstConflictLines = new TreeSet<>();
+  private final long[] countsByOutcome = new long[Outcome.values().length];
+  private List<Entry> batch = new ArrayList<>();
+  private int batchByteCount;
+
+  /** A record that {@code writer} keeps failing for {@code retryTimeout} ends the import. */
+  public Importer(Function<List<Reading>, List<Outcome>> writer, Duration retryTimeout) {
+    this.writer = writer;
+    this.retryTimeout = retryTimeout;
+  }
+
+  /** Callable from any thread. */
+  public synchronized Summary getSummary() {
+    return new Summary(
+        countsByOutcome[Outcome.SAVED.ordinal()],
+        countsByOutcome[Outcome.SUPERSEDED.ordinal()],
+        countsByOutcome[Outcome.CONFLICT.ordinal()],
+        List.copyOf(firstConflictLines));
+  }
+
+  /** Returns once every record has a final outcome, or throws {@link BackupException}. */
+  public void importFrom(InputStream input, ReadingParser parser, Consumer<String> notices)
+      throws IOException {
+    try (var workers = new Workers(PARALLELISM)) {
+      parser.parse(input, notices, (reading, line) -> addEntry(new Entry(reading, line), workers));
+      submitBatch(workers);
+      workers.awaitAll();
+    }
+  }
+
+  private void addEntry(Entry entry, Workers workers) {
+    batch.add(entry);
+    batchByteCount += entry.reading().key().length + entry.reading().value().length;
+    if (batch.size() == MAX_BATCH_RECORDS || batchByteCount >= MAX_BATCH_BYTES) {
+      submitBatch(workers);
+    }
+  }
+
+  private void submitBatch(Workers workers) {
+    List<Entry> entries = batch;
+    batch = new ArrayList<>();
+    batchByteCount = 0;
+    workers.submit(() -> writeBatch(entries));
+  }
+
+  private void writeBatch(List<Entry> entries) throws InterruptedException {
+    var backoff = new Backoff(retryTimeout);
+    for (List<Entry> remaining = entries; !remaining.isEmpty(); ) {
+      List<Outcome> outcomes = writer.apply(remaining.stream().map(Entry::reading).toList());
+      List<Entry> failed = recordOutcomes(remaining, outcomes);
+      if (!failed.isEmpty() && !backoff.awaitRetry()) {
+        Outcome outcome = outcomes.get(remaining.indexOf(failed.getFirst()));
+        throw new BackupException(
+            "Cannot write the record on line %d: %s %s"
+                .formatted(failed.getFirst().lineNumber(), outcome, outcome.getDescription()));
+      }
+      remaining = failed;
+    }
+  }
+
+  /** Counts the final outcomes, and returns the entries to retry. */
+  private synchronized List<Entry> recordOutcomes(List<Entry> entries, List<Outcome> outcomes) {
+    List<Entry> failed = new ArrayList<>();
+    for (int index = 0; index < entries.size(); index++) {
+      Outcome outcome = outcomes.get(index);
+      countsByOutcome[outcome.ordinal()]++;
+      if (outcome == Outcome.CONFLICT) {
+        firstConflictLines.add(entries.get(index).lineNumber());
+        if (firstConflictLines.size() > MAX_REPORTED_CONFLICTS) {
+          firstConflictLines.removeLast();
+        }
+      } else if (!outcome.isAcknowledged()) {
+        failed.add(entries.get(index));
+      }
+    }
+    return failed;
+  }
+}

@@ -1,0 +1,77 @@
+package io.lumen.backup;
+
+import io.lumen.client.Reading;
+import io.lumen.protocol.Limits;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/** The cells of one record in a file, and their conversion to a reading. */
+final class Row {
+  private static final int MAX_QUOTED_CHARS = 40;
+
+  /** A spreadsheet or data frame may write a whole number as 42.0; an export may write '42. */
+  private static final Pattern SEQUENCE = Pattern.compile("'?0*([0-9]{1,19})(\\.0)?");
+
+  final long lineNumber;
+  private final @Nullable String[] cells = new String[Column.COUNT];
+
+  Row(long lineNumber) {
+    this.lineNumber = lineNumber;
+  }
+
+  /** Removes surrounding white space, no-break spaces and byte order marks. */
+  static String trim(String text) {
+    return text.replace('\u00A0', ' ').replace('\uFEFF', ' ').strip();
+  }
+
+  /** Returns the start of a cell for an error message, without control characters. */
+  static String quote(String text) {
+    String start =
+        text.length() > MAX_QUOTED_CHARS ? text.substring(0, MAX_QUOTED_CHARS) + "..." : text;
+    return "'" + start.replaceAll("\\p{Cc}", " ") + "'";
+  }
+
+  void setCell(Column column, String text) {
+    if (cells[column.ordinal()] != null) {
+      throw new IllegalArgumentException(column.label + " appears twice");
+    }
+    cells[column.ordinal()] = text;
+  }
+
+  /** Throws {@link IllegalArgumentException} if a cell is missing, malformed or too large. */
+  Reading toReading() {
+    byte[] key = decode(Column.KEY, Column.KEY_ENCODING);
+    Limits.checkKeyLength(key.length);
+    long sequence = parseSequence(getRequiredCell(Column.SEQUENCE));
+    byte[] value = decode(Column.VALUE, Column.VALUE_ENCODING);
+    Limits.checkValueLength(value.length);
+    return new Reading(key, sequence, value);
+  }
+
+  private String getRequiredCell(Column column) {
+    String cell = cells[column.ordinal()];
+    if (cell == null) {
+      throw new IllegalArgumentException(column.label + " is missing");
+    }
+    return cell;
+  }
+
+  private byte[] decode(Column column, Column encodingColumn) {
+    String label = cells[encodingColumn.ordinal()];
+    CellEncoding encoding =
+        label == null ? CellEncoding.TEXT : CellEncoding.parse(label, encodingColumn);
+    return encoding.decode(getRequiredCell(column), column);
+  }
+
+  private static long parseSequence(String cell) {
+    Matcher matcher = SEQUENCE.matcher(trim(cell));
+    long sequence = matcher.matches() ? Long.parseUnsignedLong(matcher.group(1)) : -1;
+    if (sequence < 0) {
+      throw new IllegalArgumentException(
+          "sequence must be an integer from 0 to %d, in plain digits, but is %s"
+              .formatted(Long.MAX_VALUE, quote(cell)));
+    }
+    return sequence;
+  }
+}

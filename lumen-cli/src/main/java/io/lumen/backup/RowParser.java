@@ -1,0 +1,13 @@
+package io.lumen.backup;
+
+import java.io.IOException;
+import org.jspecify.annotations.Nullable;
+
+/** Splits one file format into rows. Malformed input throws {@link IllegalArgumentException}. */
+interface RowParser {
+  /** Returns the next row that is not empty, or null at the end. */
+  @Nullable Row readRow() throws IOException;
+
+  /** Returns the line on which the row that was last read, or is being read, starts. */
+  long getLineNumber();
+}

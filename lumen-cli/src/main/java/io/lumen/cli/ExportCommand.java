@@ -1,0 +1,98 @@
+package io.lumen.cli;
+
+import io.lumen.backup.Exporter;
+import io.lumen.backup.RecordEncoder;
+import io.lumen.client.LumenClient;
+import java.io.FileDescriptor;
+import java.io.FileOutputStream;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(
+    name = "export",
+    description = {
+      "Write the latest reading of every key to a CSV or JSON Lines file.",
+      "This is the backup. FILE appears, or is replaced, only when the export is complete."
+    },
+    footer = {
+      "%nExamples:",
+      "  lumen export readings.csv",
+      "  lumen export --format jsonl | zstd > readings.jsonl.zst"
+    })
+final class ExportCommand implements Callable<Integer> {
+  private static final int MAX_PARALLELISM = 128;
+
+  @Mixin ConnectionOptions connection;
+  @Mixin TransferOptions transfer;
+  @Mixin Output output;
+
+  @Parameters(arity = "0..1", paramLabel = "FILE", description = "Default: standard output.")
+  Path file = TransferOptions.STANDARD_STREAM;
+
+  @Option(
+      names = "--parallelism",
+      paramLabel = "N",
+      description = "Partition ranges to scan at once; lower is gentler. Default: 16.")
+  int parallelism = 16;
+
+  @Option(
+      names = "--spreadsheet",
+      description = "Put an apostrophe before every CSV cell, so that 007 stays text in Excel.")
+  boolean isForSpreadsheet;
+
+  @Override
+  public Integer call() throws IOException {
+    if (parallelism < 1 || parallelism > MAX_PARALLELISM) {
+      throw new CommandException(
+          "--parallelism must be 1 to %d, but is %d".formatted(MAX_PARALLELISM, parallelism));
+    }
+    if (output.isJson() && file.equals(TransferOptions.STANDARD_STREAM)) {
+      throw new CommandException("--json needs a FILE; for JSON records, use --format jsonl");
+    }
+    var encoder = new RecordEncoder(transfer.chooseFormat(file), isForSpreadsheet);
+    try (LumenClient client = connection.connectClient()) {
+      long startNanos = System.nanoTime();
+      var exporter = new Exporter(client, encoder, parallelism, transfer.retryTimeout);
+      TransferOptions.runWithProgress(
+          output,
+          () ->
+              "Exported %,d records (%.0f%%)"
+                  .formatted(exporter.getRecordCount(), 100 * exporter.getFinishedFraction()),
+          () -> writeFile(exporter));
+      printSummary(exporter.getRecordCount(), (System.nanoTime() - startNanos) / 1e9);
+    }
+    return ExitCode.OK;
+  }
+
+  private void writeFile(Exporter exporter) throws IOException {
+    if (file.equals(TransferOptions.STANDARD_STREAM)) {
+      // System.out would hide a failed write.
+      exporter.exportTo(new FileOutputStream(FileDescriptor.out));
+    } else if (TransferOptions.isStream(file)) {
+      try (OutputStream stream = Files.newOutputStream(file)) {
+        exporter.exportTo(stream);
+      }
+    } else {
+      exporter.exportToFile(file);
+    }
+  }
+
+  private void printSummary(long recordCount, double seconds) {
+    String summary = "Exported %,d records in %.1f s.".formatted(recordCount, seconds);
+    if (output.isJson()) {
+      output.printResult(
+          Output.createObject().put("record_count", recordCount).put("seconds", seconds),
+          () -> summary);
+    } else {
+      output.printProgress(summary);
+    }
+  }
+}

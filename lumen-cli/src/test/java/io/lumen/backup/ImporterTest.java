@@ -1,0 +1,57 @@
+package io.lumen.backup;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.lumen.protocol.Outcome;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class ImporterTest {
+  private static void importThreeRecords(Importer importer) throws IOException {
+    importer.importFrom(
+        new ByteArrayInputStream("key,sequence,value\na,1,v\nb,2,v\nc,3,v\n".getBytes(UTF_8)),
+        new ReadingParser("input", FileFormat.CSV, UTF_8),
+        notice -> {});
+  }
+
+  @Test
+  void retriesOnlyTheFailedRecordsAndCountsEachOnce() throws IOException {
+    var replies =
+        new ArrayDeque<>(
+            List.of(
+                List.of(Outcome.TIMEOUT, Outcome.CONFLICT, Outcome.OVERLOADED),
+                List.of(Outcome.SAVED, Outcome.UNAVAILABLE),
+                List.of(Outcome.SUPERSEDED)));
+    List<Long> sentSequences = new ArrayList<>();
+    var importer =
+        new Importer(
+            readings -> {
+              readings.forEach(reading -> sentSequences.add(reading.sequence()));
+              return replies.pop();
+            },
+            Duration.ofMinutes(1));
+
+    importThreeRecords(importer);
+
+    assertThat(sentSequences).containsExactly(1L, 2L, 3L, 1L, 3L, 3L);
+    assertThat(importer.getSummary()).isEqualTo(new Importer.Summary(1, 1, 1, List.of(3L)));
+  }
+
+  @Test
+  void namesTheLineThatCannotBeWritten() {
+    var importer =
+        new Importer(
+            readings -> List.of(Outcome.SAVED, Outcome.SAVED, Outcome.UNAVAILABLE), Duration.ZERO);
+
+    assertThatThrownBy(() -> importThreeRecords(importer))
+        .isInstanceOf(BackupException.class)
+        .hasMessageContaining("line 4: UNAVAILABLE");
+  }
+}
