@@ -149,7 +149,10 @@ final class ReplyWriter {
   private ByteBuf reserve(int byteCount) {
     ByteBuf current = buffer;
     if (current == null || current.writableBytes() < byteCount) {
-      int capacity = current == null ? INITIAL_BUFFER_BYTES : Math.min(MAX_BUFFER_BYTES, 4 * current.capacity());
+      int capacity =
+          current == null
+              ? INITIAL_BUFFER_BYTES
+              : Math.min(MAX_BUFFER_BYTES, 4 * current.capacity());
       queueBuffer();
       current = channel.alloc().ioBuffer(Math.max(capacity, byteCount));
       buffer = current;

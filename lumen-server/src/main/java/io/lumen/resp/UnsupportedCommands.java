@@ -8,9 +8,30 @@ final class UnsupportedCommands {
   /** Writes that {@code COMMAND} lists, because some clients refuse to send unlisted commands. */
   static final List<String> WRITES =
       List.of(
-          "set", "setex", "setnx", "psetex", "mset", "msetnx", "getset", "getdel", "append",
-          "setrange", "incr", "incrby", "decr", "decrby", "del", "unlink", "expire", "rename",
-          "hset", "lpush", "rpush", "sadd", "zadd", "xadd");
+          "set",
+          "setex",
+          "setnx",
+          "psetex",
+          "mset",
+          "msetnx",
+          "getset",
+          "getdel",
+          "append",
+          "setrange",
+          "incr",
+          "incrby",
+          "decr",
+          "decrby",
+          "del",
+          "unlink",
+          "expire",
+          "rename",
+          "hset",
+          "lpush",
+          "rpush",
+          "sadd",
+          "zadd",
+          "xadd");
 
   private UnsupportedCommands() {}
 

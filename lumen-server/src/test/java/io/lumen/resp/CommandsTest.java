@@ -79,7 +79,8 @@ class CommandsTest {
 
   @Test
   void keepsClientTextOnOneErrorLine() {
-    assertThat(client.call("x\r\n+SAVED")).matches("-ERR unknown command 'x  \\+SAVED'[^\r\n]*\r\n");
+    assertThat(client.call("x\r\n+SAVED"))
+        .matches("-ERR unknown command 'x  \\+SAVED'[^\r\n]*\r\n");
   }
 
   @Test

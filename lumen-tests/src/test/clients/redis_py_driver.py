@@ -1,0 +1,25 @@
+"""Runs each line of standard input as a command through redis-py, and prints its reply on a line.
+
+Usage: redis_py_driver.py standalone|cluster PORT
+"""
+
+import sys
+
+import redis
+
+
+def flatten_reply(reply):
+    if isinstance(reply, list):
+        return " ".join(map(flatten_reply, reply))
+    if reply is None:
+        return "null"
+    return reply.decode() if isinstance(reply, bytes) else str(reply)
+
+
+client_class = redis.RedisCluster if sys.argv[1] == "cluster" else redis.Redis
+client = client_class(host="127.0.0.1", port=int(sys.argv[2]))
+for line in sys.stdin:
+    try:
+        print(flatten_reply(client.execute_command(*line.split())), flush=True)
+    except (redis.RedisError, redis.exceptions.RedisClusterException) as error:
+        print("error:", error, flush=True)
