@@ -61,7 +61,7 @@ final class RumorSpreader {
     }
     // The least-sent records go first, so that a backlog does not delay a new verdict.
     List<Peer> queue = new ArrayList<>(remainingRounds.keySet()).reversed();
-    queue.sort(Comparator.comparing(peer -> -remainingRounds.getOrDefault(peer, 0)));
+    queue.sort(Comparator.comparingInt(peer -> -remainingRounds.getOrDefault(peer, 0)));
     List<NodeRecord> records = queue.stream().map(peer -> peer.record).toList();
     int sentCount =
         outbox.sendRecords(selectTargets(), Origin.RUMOR, records, MAX_DATAGRAMS_PER_TARGET);

@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
 /** Simulated nodes that run the production membership classes and nothing else. */
 public final class MembershipCluster {
   private static final long POLL_INTERVAL_NANOS = MILLISECONDS.toNanos(20);
-  private static final Duration TIMEOUT = Duration.ofSeconds(180);
+  private static final Duration TIMEOUT = Duration.ofMinutes(3);
   private static final int SEED_COUNT = 3;
 
   private final MembershipConfig config;

@@ -226,10 +226,10 @@ class DeadNodeTest {
 
   private Duration waitUntilReplaced(long oldDiskId) {
     return cluster.waitUntilEvery(
-        node ->
-            node.findState(subject) == ALIVE
-                && node.getMembership().getView().find(oldDiskId) instanceof NodeInfo old
-                && old.state() == DOWN);
+        node -> {
+          NodeInfo old = node.getMembership().getView().find(oldDiskId);
+          return node.findState(subject) == ALIVE && old != null && old.state() == DOWN;
+        });
   }
 
   private void restartSubject() {

@@ -130,7 +130,7 @@ class GossipTest {
     // Every node is seeded with every node of both clusters.
     members.forEach(node -> node.start(getAddresses(members)));
     joiners.forEach(node -> node.start(getAddresses(cluster.getNodes())));
-    cluster.runFor(Duration.ofSeconds(120));
+    cluster.runFor(Duration.ofMinutes(2));
 
     for (List<MembershipNode> group : groups) {
       assertThat(members)
