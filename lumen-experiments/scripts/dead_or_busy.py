@@ -38,7 +38,7 @@ class Cluster:
     def start(self, *arguments):
         environment = dict(os.environ)
         if self.options.trace:
-            environment["JAVA_TOOL_OPTIONS"] = TRACE_OPTION
+            environment["LUMEN_JAVA_OPTIONS"] = TRACE_OPTION
         command = [LUMEN, "cluster", "start", "--directory", self.options.directory, *arguments]
         subprocess.run(command, check=True, env=environment, stdout=sys.stderr)
 
@@ -101,6 +101,17 @@ def fetch(node, path):
     opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
     with opener.open(f"http://{node['host']}:{node['http_port']}{path}", timeout=20) as response:
         return response.read().decode()
+
+
+def wait_until_listening(node):
+    """Returns the monotonic time at which the node's peer port accepted a connection."""
+    deadline = time.monotonic() + WAIT_TIMEOUT_SECONDS
+    while time.monotonic() < deadline:
+        with socket.socket() as probe:
+            if probe.connect_ex((node["host"], node["peer_port"])) == 0:
+                return time.monotonic()
+        time.sleep(POLL_SECONDS)
+    raise TimeoutError(f"{node['name']} does not listen after {WAIT_TIMEOUT_SECONDS} s")
 
 
 @contextlib.contextmanager
@@ -172,15 +183,19 @@ def run_links(cluster):
 
 
 def run_kills(cluster):
-    with cluster.apply_load("kills", 60):
+    with cluster.apply_load("kills", 70):
         for victim in cluster.read_nodes()[3:8]:
             start = time.monotonic()
             os.kill(victim["pid"], signal.SIGKILL)
             cluster.report("killed, s until DOWN", cluster.wait_until_state(victim, "DOWN") - start, 3)
             start = time.monotonic()
-            cluster.start("--only", victim["name"], "--no-wait")
-            alive_time = cluster.wait_until_state(victim, "ALIVE")
-            cluster.report("restarted, s from the command until ALIVE", alive_time - start, 3)
+            with ThreadPoolExecutor(1) as pool:
+                launch = pool.submit(cluster.start, "--only", victim["name"], "--no-wait")
+                listen_time = wait_until_listening(victim)
+                alive_time = cluster.wait_until_state(victim, "ALIVE")
+                launch.result()
+            print(f"restarted, s for the launcher and the node to start: {listen_time - start:.3g}")
+            cluster.report("restarted, s from listening until ALIVE", alive_time - listen_time, 3)
             time.sleep(5)
 
 
