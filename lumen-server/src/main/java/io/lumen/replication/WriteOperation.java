@@ -14,7 +14,6 @@ import io.lumen.protocol.Status;
 import io.lumen.storage.WriteResult;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,16 +34,15 @@ final class WriteOperation extends Operation {
   private final int recordCount;
   private Outcome @Nullable [] outcomes;
 
-  /** The index in the batch of each record that was sent on; null if all were. */
-  private int @Nullable [] sentIndexes;
-
   WriteOperation(NodeContext context, HomeGroup group, int recordCount, Callback callback) {
     super(context, group);
     this.recordCount = recordCount;
     this.callback = callback;
   }
 
-  /** {@code body} holds the records that {@code batch} indexes; {@code results} is scratch space. */
+  /**
+   * {@code body} holds the records that {@code batch} indexes; {@code results} is scratch space.
+   */
   void start(
       RecordBatch batch,
       ByteBuffer body,
@@ -56,13 +54,10 @@ final class WriteOperation extends Operation {
       for (int index = 0; index < recordCount; index++) {
         mergeResult(index, results[index]);
       }
-      if (refuseConflicts && Arrays.asList(results).subList(0, recordCount).contains(WriteResult.CONFLICT)) {
-        sentBody = dropConflicts(batch, results);
+      if (refuseConflicts
+          && Arrays.asList(results).subList(0, recordCount).contains(WriteResult.CONFLICT)) {
+        sentBody = replaceConflicts(batch, results);
       }
-    }
-    if (!sentBody.hasRemaining()) {
-      onQuorum();
-      return;
     }
     for (int homeIndex = 0; homeIndex < group.getHomeCount(); homeIndex++) {
       if (homeIndex != group.localIndex) {
@@ -73,14 +68,25 @@ final class WriteOperation extends Operation {
     context.committer.runWhenFlushed(0, () -> addVote(group.localIndex));
   }
 
-  private ByteBuffer dropConflicts(RecordBatch batch, WriteResult[] results) {
-    int[] indexes =
-        IntStream.range(0, recordCount).filter(it -> results[it] != WriteResult.CONFLICT).toArray();
-    sentIndexes = indexes;
+  /**
+   * Substitutes the stored version for each refused one, so that the refused value does not spread
+   * and the other homes can still report a higher sequence. If the frame has no room for the stored
+   * version, the refused one is sent, and either value may win.
+   */
+  private ByteBuffer replaceConflicts(RecordBatch batch, WriteResult[] results) {
     var sink = new ByteSink(batch.getByteCount());
-    for (int index : indexes) {
-      Records.appendCopy(sink, batch.getBuffer(), batch.getOffset(index));
-    }
+    int maxStartBytes = Frame.MAX_BODY_BYTES - Records.MAX_BYTES - batch.getByteCount();
+    context.store.lookUp(
+        batch,
+        (index, stored, offset, commit) -> {
+          if (stored != null
+              && results[index] == WriteResult.CONFLICT
+              && sink.getSize() <= maxStartBytes) {
+            Records.appendCopy(sink, stored, offset);
+          } else {
+            Records.appendCopy(sink, batch.getBuffer(), batch.getOffset(index));
+          }
+        });
     return sink.toBuffer();
   }
 
@@ -115,14 +121,13 @@ final class WriteOperation extends Operation {
 
   /** Reads an acknowledgement's exceptions: pairs of an int16 index and a result byte. */
   private void mergeResults(ByteSource exceptions) {
-    int sentCount = sentIndexes == null ? recordCount : sentIndexes.length;
     while (exceptions.hasRemaining()) {
       int index = exceptions.getUnsignedShort();
-      if (index >= sentCount) {
+      if (index >= recordCount) {
         throw new ProtocolException(
-            "Invalid acknowledgement: index=%d, recordCount=%d".formatted(index, sentCount));
+            "Invalid acknowledgement: index=%d, recordCount=%d".formatted(index, recordCount));
       }
-      mergeResult(sentIndexes == null ? index : sentIndexes[index], exceptions.getEnum(RESULTS));
+      mergeResult(index, exceptions.getEnum(RESULTS));
     }
   }
 
