@@ -12,9 +12,11 @@ final class CommitBuffer {
   private ByteBuffer buffer;
   private int payloadBytes;
 
-  CommitBuffer(Memory memory) {
-    this.memory = memory;
-    buffer = memory.allocate(Disk.BLOCK_BYTES, false);
+  /** Mapped memory is reserved at once, because only the 4 KiB pages in use become resident. */
+  CommitBuffer(StorageConfig config) {
+    memory = Memory.select(config);
+    int reservedBytes = CommitHeader.computeSize(2 * config.commitBufferBytes());
+    buffer = memory.allocate(config.isOffHeap() ? reservedBytes : Disk.BLOCK_BYTES, false);
   }
 
   int getPayloadBytes() {

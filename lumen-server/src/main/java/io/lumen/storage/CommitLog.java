@@ -60,8 +60,8 @@ final class CommitLog {
     openCommit = recovery.getCommit() + 1;
     pool = new SegmentPool(disk, segments, config, eventLoop, this::onSegmentsChanged);
     pool.allocateInitialSegments(endPosition);
-    openBuffer = new CommitBuffer(Memory.select(config));
-    sealedBuffer = new CommitBuffer(Memory.select(config));
+    openBuffer = new CommitBuffer(config);
+    sealedBuffer = new CommitBuffer(config);
   }
 
   void setListener(StorageListener listener) {
@@ -86,10 +86,6 @@ final class CommitLog {
 
   long getCommitStartNanos() {
     return commitStartNanos;
-  }
-
-  long getStartPosition() {
-    return startPosition;
   }
 
   long getEndPosition() {

@@ -50,7 +50,8 @@ final class DataDirectory {
     boolean isIntact = stored != null && lossReason == null;
     long diskId = stored != null && isIntact ? stored.diskId() : createId();
     long logId = recovery.getLogId() == LogReader.ANY_LOG_ID ? createId() : recovery.getLogId();
-    List<LogRange> damage = stored != null && isIntact ? stored.knownDamage() : recovery.getDamage();
+    List<LogRange> damage =
+        stored != null && isIntact ? stored.knownDamage() : recovery.getDamage();
     identity = new Identity(nodeName, rack, diskId, logId, disk.getFingerprint(), damage);
     if (!identity.equals(stored)) {
       identity.write(disk);

@@ -18,6 +18,17 @@ final class Entries {
   private static final int COMMIT_SHIFT = SlabAllocator.ADDRESS_BITS + 1;
   private static final long COMMIT_MASK = -1L >>> COMMIT_SHIFT;
 
+  /** Accepts the records that were last logged at least {@code minAge} commits ago. */
+  record AgeFilter(long openCommit, long minAge) {
+    static final AgeFilter ALL = new AgeFilter(0, 0);
+
+    /** Has one branch, because a separate one for empty slots is mispredicted half of the time. */
+    boolean accepts(long entry) {
+      long occupiedMask = (entry | -entry) >> (Long.SIZE - 1);
+      return ((getAge(entry, openCommit) + 1) & occupiedMask) > minAge;
+    }
+  }
+
   private Entries() {}
 
   static long create(long address, long commit) {
@@ -36,13 +47,12 @@ final class Entries {
     return entry & ADDRESS_MASK;
   }
 
-  /** Returns the commit that last logged the record, which is at most {@code openCommit}. */
-  static long getLoggedCommit(long entry, long openCommit) {
-    return openCommit - ((openCommit - (entry >>> COMMIT_SHIFT)) & COMMIT_MASK);
-  }
-
   /** Returns a commit number that makes the version durable. */
   static long getRequiredCommit(long entry, long openCommit) {
-    return (entry & COPIED_FLAG) != 0 ? 0 : getLoggedCommit(entry, openCommit);
+    return (entry & COPIED_FLAG) != 0 ? 0 : openCommit - getAge(entry, openCommit);
+  }
+
+  private static long getAge(long entry, long openCommit) {
+    return (openCommit - (entry >>> COMMIT_SHIFT)) & COMMIT_MASK;
   }
 }

@@ -320,6 +320,7 @@ public final class FileDisk implements Disk {
   }
 
   private static StorageException createException(String action, Path path, IOException cause) {
-    return new StorageException("Cannot %s: path=%s, cause=%s".formatted(action, path, cause), cause);
+    return new StorageException(
+        "Cannot %s: path=%s, cause=%s".formatted(action, path, cause), cause);
   }
 }

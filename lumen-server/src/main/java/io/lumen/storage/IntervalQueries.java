@@ -2,6 +2,7 @@ package io.lumen.storage;
 
 import io.lumen.protocol.Positions;
 import io.lumen.protocol.Records;
+import io.lumen.storage.Entries.AgeFilter;
 import io.lumen.storage.PartitionIndex.SlotVisitor;
 import java.nio.ByteBuffer;
 import java.util.Objects;
@@ -50,7 +51,7 @@ final class IntervalQueries {
             summary.recordBytes += index.getRecordBytes();
             summary.digest ^= index.getDigest();
           } else {
-            index.scan(partFrom, partTo, addRecord);
+            index.scan(partFrom, partTo, AgeFilter.ALL, addRecord);
           }
         });
     return summary;
@@ -63,7 +64,10 @@ final class IntervalQueries {
           visitor.visit(table.getBuffer(entry), RecordTable.getOffset(entry), commit);
           return true;
         };
-    visitParts(from, to, (index, partFrom, partTo) -> index.scan(partFrom, partTo, visitSlot));
+    visitParts(
+        from,
+        to,
+        (index, partFrom, partTo) -> index.scan(partFrom, partTo, AgeFilter.ALL, visitSlot));
   }
 
   /** Extends the interval by whole partitions, then by steps that halve when one does not fit. */
@@ -86,7 +90,8 @@ final class IntervalQueries {
       }
       Summary step = summarize(end, stepEnd);
       boolean fits =
-          recordCount + step.recordCount <= maxRecords && recordBytes + step.recordBytes <= maxBytes;
+          recordCount + step.recordCount <= maxRecords
+              && recordBytes + step.recordBytes <= maxBytes;
       if (fits) {
         recordCount += step.recordCount;
         recordBytes += step.recordBytes;

@@ -2,6 +2,7 @@ package io.lumen.storage;
 
 import io.lumen.protocol.Records;
 import io.lumen.storage.Checkpoints.Checkpoint;
+import io.lumen.storage.Entries.AgeFilter;
 import java.nio.ByteBuffer;
 import org.jspecify.annotations.Nullable;
 
@@ -17,8 +18,11 @@ import org.jspecify.annotations.Nullable;
  * reporting period is never copied. The log then stays below twice the live bytes.
  */
 final class LogCleaner {
-  /** Bounds the event loop's work per commit to about a millisecond. */
-  private static final int MAX_STEP_SLOTS = 1 << 19;
+  /** A large commit is cleaned for in steps, each after this many bytes, to keep pauses short. */
+  private static final int STEP_INTERVAL_BYTES = 128 << 10;
+
+  private static final int MAX_STEP_COPY_BYTES = 4 * STEP_INTERVAL_BYTES;
+  private static final int MAX_STEP_SLOTS = 1 << 17;
 
   private final RecordTable table;
   private final MetadataTable metadata;
@@ -31,6 +35,12 @@ final class LogCleaner {
 
   /** The number of written bytes over which the current pass is spread. */
   private long passBytes;
+
+  /** The start position that the open commit may carry. */
+  private long startPosition;
+
+  /** The size of the open commit after the last step. */
+  private int steppedBytes;
 
   private long copyBudgetBytes;
   private long copiedBytes;
@@ -47,6 +57,7 @@ final class LogCleaner {
     this.config = config;
     segments = recovery.getSegments();
     checkpoints = recovery.getCheckpoints();
+    startPosition = recovery.getStartPosition();
   }
 
   /** Returns how much of the log one pass normally retires. */
@@ -65,8 +76,24 @@ final class LogCleaner {
         && (sweep != null || findUrgentTarget() != null);
   }
 
-  /** Adds copies to the open commit, and returns the start position that this commit may carry. */
-  long advance() {
+  /** Reports that records joined the open commit, and may add copies to it. */
+  void onRecordsAppended() {
+    int payloadBytes = log.getOpenBuffer().getPayloadBytes();
+    if (payloadBytes - steppedBytes >= STEP_INTERVAL_BYTES && !log.isDiskFull()) {
+      runStep(payloadBytes - steppedBytes);
+      steppedBytes = log.getOpenBuffer().getPayloadBytes();
+    }
+  }
+
+  /** Adds the last copies to the open commit, and returns the start position that it may carry. */
+  long finishCommit() {
+    runStep(CommitHeader.computeSize(log.getOpenBuffer().getPayloadBytes()) - steppedBytes);
+    steppedBytes = 0;
+    return startPosition;
+  }
+
+  /** Sweeps the share of the table that corresponds to {@code writtenBytes}. */
+  private void runStep(int writtenBytes) {
     boolean isUrgent = isUrgent();
     if (isUrgent && sweep != null) {
       // A smaller target needs less space, and the part that was already swept satisfies it.
@@ -77,17 +104,17 @@ final class LogCleaner {
     }
     TableSweep currentSweep = sweep == null ? startPass(isUrgent) : sweep;
     if (currentSweep == null) {
-      return log.getStartPosition();
+      return;
     }
-    int commitBytes = CommitHeader.computeSize(log.getOpenBuffer().getPayloadBytes());
-    double share = isUrgent ? 1 : (double) commitBytes / passBytes;
-    copyBudgetBytes = config.commitBufferBytes() / 4;
-    if (!currentSweep.advance(Math.min((long) (table.getSlotCount() * share) + 1, MAX_STEP_SLOTS))) {
-      return log.getStartPosition();
+    double share = isUrgent ? 1 : (double) writtenBytes / passBytes;
+    copyBudgetBytes = Math.min(config.commitBufferBytes() / 4, MAX_STEP_COPY_BYTES);
+    long slotCount = Math.min((long) (table.getSlotCount() * share) + 1, MAX_STEP_SLOTS);
+    long minAge = log.getOpenCommit() - target.commit() + 1;
+    if (currentSweep.advance(slotCount, new AgeFilter(log.getOpenCommit(), minAge))) {
+      sweep = null;
+      metadata.markDirtyBefore(target.commit());
+      startPosition = target.position();
     }
-    sweep = null;
-    metadata.markDirtyBefore(target.commit());
-    return target.position();
   }
 
   private long getLiveBytes() {
@@ -97,7 +124,7 @@ final class LogCleaner {
   private @Nullable TableSweep startPass(boolean isUrgent) {
     long retainedBytes = Math.max(getLiveBytes() / 4 * 5, 2L * config.minSegmentBytes());
     long cleanableEnd = log.getEndPosition() - retainedBytes;
-    long cleanableBytes = cleanableEnd - log.getStartPosition();
+    long cleanableBytes = cleanableEnd - startPosition;
     long normalPassBytes = getPassBytes(getLiveBytes(), config);
     if (!isUrgent && cleanableBytes < normalPassBytes) {
       return null;
@@ -109,8 +136,9 @@ final class LogCleaner {
     }
     target = checkpoint;
     // A log that is too long, for example because restarts interrupted passes, is cleaned faster.
-    passBytes = Math.clamp(2 * normalPassBytes - cleanableBytes, normalPassBytes / 8, normalPassBytes);
-    sweep = new TableSweep(table, this::copyIfOld);
+    passBytes =
+        Math.clamp(2 * normalPassBytes - cleanableBytes, normalPassBytes / 8, normalPassBytes);
+    sweep = new TableSweep(table, this::copy);
     return sweep;
   }
 
@@ -119,7 +147,7 @@ final class LogCleaner {
    * finds the same target, and keeps the progress that its durable copies have made.
    */
   private @Nullable Checkpoint findTarget(long cleanableEnd, long maxBytes) {
-    Checkpoint limit = checkpoints.findAtOrAfter(log.getStartPosition() + maxBytes);
+    Checkpoint limit = checkpoints.findAtOrAfter(startPosition + maxBytes);
     return limit != null && limit.position() <= cleanableEnd
         ? limit
         : checkpoints.findAtOrBefore(cleanableEnd);
@@ -127,17 +155,11 @@ final class LogCleaner {
 
   /** Returns the checkpoint that frees the oldest segment, if the log has enough dead bytes. */
   private @Nullable Checkpoint findUrgentTarget() {
-    long logBytes = log.getEndPosition() - log.getStartPosition();
+    long logBytes = log.getEndPosition() - startPosition;
     long oldestEnd = segments.getFirst().end();
     boolean isWorthwhile =
-        oldestEnd > log.getStartPosition()
-            && logBytes > getLiveBytes() / 4 * 5 + config.minSegmentBytes();
+        oldestEnd > startPosition && logBytes > getLiveBytes() / 4 * 5 + config.minSegmentBytes();
     return isWorthwhile ? checkpoints.findAtOrAfter(oldestEnd) : null;
-  }
-
-  private boolean copyIfOld(PartitionIndex index, int slot, long entry) {
-    return Entries.getLoggedCommit(entry, log.getOpenCommit()) >= target.commit()
-        || copy(index, slot, entry);
   }
 
   private boolean copy(PartitionIndex index, int slot, long entry) {

@@ -104,7 +104,8 @@ final class LogReader implements AutoCloseable {
 
   /** Moves the window to {@code [from, to)}, and reads only what it did not end with before. */
   private void fillWindow(long from, long to) {
-    int keptBytes = from >= windowStart && from < windowEnd ? (int) (Math.min(windowEnd, to) - from) : 0;
+    int keptBytes =
+        from >= windowStart && from < windowEnd ? (int) (Math.min(windowEnd, to) - from) : 0;
     if (keptBytes > 0) {
       window.put(0, window, (int) (from - windowStart), keptBytes);
     }

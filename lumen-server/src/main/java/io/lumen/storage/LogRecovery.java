@@ -139,9 +139,7 @@ final class LogRecovery {
     for (int offset = 0; offset < header.recordBytes(); ) {
       offset = batch.wrapPrefix(payload, offset, header.recordBytes(), 0);
       for (int i = 0; i < batch.getCount(); i++) {
-        if (i % RecordTable.PREFETCH_COUNT == 0) {
-          table.prefetch(batch, i);
-        }
+        table.prefetch(batch, i);
         applyRecord(batch, i, header.commit());
       }
     }

@@ -1,7 +1,10 @@
 package io.lumen.storage;
 
 import io.lumen.protocol.Positions;
+import io.lumen.storage.Entries.AgeFilter;
+import java.lang.foreign.ValueLayout;
 import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 
 /**
  * The hash index of one partition: 16-byte slots of key hash and {@link Entries entry}.
@@ -17,6 +20,8 @@ final class PartitionIndex {
     boolean visit(PartitionIndex index, int slot, long entry);
   }
 
+  private static final ValueLayout.OfLong WORD =
+      ValueLayout.JAVA_LONG_UNALIGNED.withOrder(ByteOrder.LITTLE_ENDIAN);
   private static final int SLOT_BYTES = 16;
   private static final int ENTRY_OFFSET = 8;
   private static final int MIN_SLOT_BITS = 2;
@@ -27,6 +32,10 @@ final class PartitionIndex {
   private long address;
   private ByteBuffer buffer;
   private int baseOffset;
+
+  /** The first slot in the process's memory, which saves the buffer's checks; 0 on the heap. */
+  private long nativeAddress;
+
   private int slotBits;
   private int recordCount;
   private long recordBytes;
@@ -65,26 +74,30 @@ final class PartitionIndex {
     return (int) (keyHash >>> (Long.SIZE - slotBits));
   }
 
-  int getNextSlot(int slot) {
-    return (slot + 1) & (getSlotCount() - 1);
+  int wrapSlot(int slot) {
+    return slot & (getSlotCount() - 1);
+  }
+
+  long getNativeAddress(int slot) {
+    return nativeAddress + (long) slot * SLOT_BYTES;
   }
 
   long getKeyHash(int slot) {
-    return buffer.getLong(baseOffset + slot * SLOT_BYTES);
+    return getWord(slot * SLOT_BYTES);
   }
 
   long getEntry(int slot) {
-    return buffer.getLong(baseOffset + slot * SLOT_BYTES + ENTRY_OFFSET);
+    return getWord(slot * SLOT_BYTES + ENTRY_OFFSET);
   }
 
   void setEntry(int slot, long entry) {
-    buffer.putLong(baseOffset + slot * SLOT_BYTES + ENTRY_OFFSET, entry);
+    setWord(slot * SLOT_BYTES + ENTRY_OFFSET, entry);
   }
 
   /** Returns the first slot from {@code slot} on that is empty or holds {@code keyHash}. */
   int probe(int slot, long keyHash) {
     while (getKeyHash(slot) != keyHash && getEntry(slot) != Entries.NONE) {
-      slot = getNextSlot(slot);
+      slot = wrapSlot(slot + 1);
     }
     return slot;
   }
@@ -100,8 +113,12 @@ final class PartitionIndex {
     digest ^= digestChange;
   }
 
-  boolean isOverloaded() {
-    return recordCount > getSlotCount() / 4 * 3;
+  /**
+   * The highest load is 5/8 to 3/4, depending on the partition. Partitions fill at the same rate,
+   * and would otherwise all ask for new memory at the same moment.
+   */
+  boolean isOverloaded(int partition) {
+    return recordCount > (long) getSlotCount() * (192 - partition % 32) / 256;
   }
 
   boolean canGrow() {
@@ -131,7 +148,7 @@ final class PartitionIndex {
         long keyHash = oldBuffer.getLong(offset);
         int slot = getHomeSlot(keyHash);
         while (getEntry(slot) != Entries.NONE) {
-          slot = getNextSlot(slot);
+          slot = wrapSlot(slot + 1);
         }
         setSlot(slot, keyHash, entry);
       }
@@ -141,29 +158,44 @@ final class PartitionIndex {
 
   /**
    * Visits the keys whose position, relative to the start of the partition, is in the non-empty
-   * interval {@code [from, to)}. Returns false if the visitor stopped the scan.
+   * interval {@code [from, to)} and whose entry passes the filter. Returns false if the visitor
+   * stopped the scan.
    */
-  boolean scan(long from, long to, SlotVisitor visitor) {
+  boolean scan(long from, long to, AgeFilter filter, SlotVisitor visitor) {
     int firstSlot = (int) (from >>> (Positions.HASH_BITS - slotBits));
     int lastHomeSlot = (int) ((to - 1) >>> (Positions.HASH_BITS - slotBits));
     int slotCount = getSlotCount();
     for (int unwrappedSlot = firstSlot; unwrappedSlot < firstSlot + slotCount; unwrappedSlot++) {
       int slot = unwrappedSlot & (slotCount - 1);
       long entry = getEntry(slot);
-      if (entry != Entries.NONE) {
+      if (filter.accepts(entry)) {
         long position = Positions.compute(0, getKeyHash(slot));
         if (position >= from && position < to && !visitor.visit(this, slot, entry)) {
           return false;
         }
-      } else if (unwrappedSlot >= lastHomeSlot) {
+      } else if (unwrappedSlot >= lastHomeSlot && entry == Entries.NONE) {
         break;
       }
     }
     return true;
   }
 
+  private long getWord(int offset) {
+    return nativeAddress != 0
+        ? Memory.ADDRESS_SPACE.get(WORD, nativeAddress + offset)
+        : buffer.getLong(baseOffset + offset);
+  }
+
+  private void setWord(int offset, long value) {
+    if (nativeAddress != 0) {
+      Memory.ADDRESS_SPACE.set(WORD, nativeAddress + offset, value);
+    } else {
+      buffer.putLong(baseOffset + offset, value);
+    }
+  }
+
   private void setSlot(int slot, long keyHash, long entry) {
-    buffer.putLong(baseOffset + slot * SLOT_BYTES, keyHash);
+    setWord(slot * SLOT_BYTES, keyHash);
     setEntry(slot, entry);
   }
 
@@ -172,6 +204,7 @@ final class PartitionIndex {
     address = allocator.allocate(SLOT_BYTES << newSlotBits);
     buffer = allocator.getBuffer(address);
     baseOffset = SlabAllocator.getOffset(address);
+    nativeAddress = allocator.isOffHeap() ? allocator.getNativeAddress(address) : 0;
     for (int slot = 0; slot < getSlotCount(); slot++) {
       setSlot(slot, 0, Entries.NONE);
     }

@@ -150,7 +150,7 @@ public final class RecordStore implements AutoCloseable {
     if (log.isCommitInFlight() || log.isStopped() || !hasUncommittedData()) {
       return;
     }
-    long startPosition = cleaner.advance();
+    long startPosition = cleaner.finishCommit();
     int recordBytes = getUncommittedBytes();
     metadata.appendDirtyValues(log.getOpenBuffer(), log.getOpenCommit());
     uncommittedRecordCount = 0;
@@ -187,9 +187,7 @@ public final class RecordStore implements AutoCloseable {
     int rejectedCount = 0;
     int runStart = 0;
     for (int i = 0; i < count; i++) {
-      if (i % RecordTable.PREFETCH_COUNT == 0) {
-        table.prefetch(batch, i);
-      }
+      table.prefetch(batch, i);
       PartitionIndex index = table.getOrCreateIndex(batch.getPartition(i));
       int slot = table.findSlot(index, batch, i);
       long entry = index.getEntry(slot);
@@ -211,15 +209,14 @@ public final class RecordStore implements AutoCloseable {
       }
     }
     appendRun(batch, runStart, count);
+    cleaner.onRecordsAppended();
     return rejectedCount;
   }
 
   /** Visits the stored version of each key, in the order of the batch. */
   public void lookUp(RecordBatch keys, LookupVisitor visitor) {
     for (int i = 0; i < keys.getCount(); i++) {
-      if (i % RecordTable.PREFETCH_COUNT == 0) {
-        table.prefetch(keys, i);
-      }
+      table.prefetch(keys, i);
       long entry = table.findEntry(keys, i);
       if (entry == Entries.NONE) {
         visitor.visit(i, null, 0, 0);

@@ -13,18 +13,10 @@ import org.jspecify.annotations.Nullable;
  * in slab chunks that are overwritten in place while their size class stays the same.
  */
 final class RecordTable {
-  /** The number of keys whose cache misses {@link #prefetch} overlaps. */
-  static final int PREFETCH_COUNT = 32;
-
-  private static final int CACHE_LINE_BYTES = 64;
-
-  /** Beyond this, the hardware prefetcher follows the copy by itself. */
-  private static final int MAX_PREFETCH_BYTES = 256;
-
   private final SlabAllocator allocator;
   private final @Nullable PartitionIndex[] indexes = new PartitionIndex[Partitions.COUNT];
   private final BitSet usedPartitions = new BitSet(Partitions.COUNT);
-  private final long[] prefetchedAddresses = new long[PREFETCH_COUNT];
+  private final @Nullable Prefetcher prefetcher;
   private long recordCount;
   private long recordBytes;
   private long slotCount;
@@ -32,17 +24,15 @@ final class RecordTable {
   /** A partition whose index is overloaded and cannot grow, or -1. */
   private int fullPartition = -1;
 
-  /** Java has no prefetch instruction; storing the loaded values keeps the loads in the code. */
-  @SuppressWarnings("UnusedVariable")
-  private long prefetchSink;
-
   RecordTable(SlabAllocator allocator) {
     this.allocator = allocator;
+    prefetcher = allocator.isOffHeap() ? new Prefetcher(this, allocator) : null;
   }
 
   /** Returns the contribution of one version to a digest. Nodes compare it, so it is protocol. */
   static long computeDigest(long keyHash, ByteBuffer buffer, int offset) {
-    long keyAndSequence = mixBits(keyHash + Records.getSequence(buffer, offset) * 0x9E3779B97F4A7C15L);
+    long keyAndSequence =
+        mixBits(keyHash + Records.getSequence(buffer, offset) * 0x9E3779B97F4A7C15L);
     return mixBits(keyAndSequence ^ Records.getValueHash(buffer, offset));
   }
 
@@ -79,41 +69,11 @@ final class RecordTable {
     return SlabAllocator.getOffset(Entries.getAddress(entry));
   }
 
-  /**
-   * Loads the slots and records of up to {@link #PREFETCH_COUNT} keys from {@code start} into the
-   * cache. Each loop's loads are independent of each other, so their misses overlap.
-   */
-  void prefetch(RecordBatch batch, int start) {
-    int end = Math.min(start + PREFETCH_COUNT, batch.getCount());
-    long sum = 0;
-    for (int i = start; i < end; i++) {
-      PartitionIndex index = indexes[batch.getPartition(i)];
-      if (index != null) {
-        sum += index.getEntry(index.getHomeSlot(batch.getKeyHash(i)));
-      }
+  /** Called before each key {@code i} of a batch in turn; now and then loads the next ones. */
+  void prefetch(RecordBatch batch, int i) {
+    if (i % Prefetcher.KEY_COUNT == 0 && prefetcher != null) {
+      prefetcher.prefetch(batch, i);
     }
-    for (int i = start; i < end; i++) {
-      PartitionIndex index = indexes[batch.getPartition(i)];
-      long keyHash = batch.getKeyHash(i);
-      prefetchedAddresses[i - start] =
-          index == null
-              ? Entries.NONE
-              : index.getEntry(index.probe(index.getHomeSlot(keyHash), keyHash));
-    }
-    for (int i = start; i < end; i++) {
-      long entry = prefetchedAddresses[i - start];
-      if (entry != Entries.NONE) {
-        ByteBuffer buffer = getBuffer(entry);
-        int offset = getOffset(entry);
-        int size = Math.min(batch.getOffset(i + 1) - batch.getOffset(i), MAX_PREFETCH_BYTES);
-        int lastOffset = Math.min(offset + size, buffer.capacity()) - 1;
-        for (; offset < lastOffset; offset += CACHE_LINE_BYTES) {
-          sum += buffer.get(offset);
-        }
-        sum += buffer.get(lastOffset);
-      }
-    }
-    prefetchSink = sum;
   }
 
   /** Returns the entry for the key of record {@code i}, or {@link Entries#NONE}. */
@@ -122,17 +82,20 @@ final class RecordTable {
     return index == null ? Entries.NONE : index.getEntry(findSlot(index, batch, i));
   }
 
-  /** Returns the slot that holds the key of record {@code i}, or the empty slot where it belongs. */
+  /**
+   * Returns the slot that holds the key of record {@code i}, or the empty slot where it belongs.
+   */
   int findSlot(PartitionIndex index, RecordBatch batch, int i) {
     long keyHash = batch.getKeyHash(i);
     int slot = index.probe(index.getHomeSlot(keyHash), keyHash);
     while (true) {
       long entry = index.getEntry(slot);
       if (entry == Entries.NONE
-          || hasSameKey(getBuffer(entry), getOffset(entry), batch.getBuffer(), batch.getOffset(i))) {
+          || hasSameKey(
+              getBuffer(entry), getOffset(entry), batch.getBuffer(), batch.getOffset(i))) {
         return slot;
       }
-      slot = index.probe(index.getNextSlot(slot), keyHash);
+      slot = index.probe(index.wrapSlot(slot + 1), keyHash);
     }
   }
 
@@ -148,7 +111,7 @@ final class RecordTable {
       long entry = findEntry(batch, i);
       if (entry == Entries.NONE
           || batch.getOffset(i + 1) - batch.getOffset(i)
-              > SlabAllocator.getChunkBytes(Records.getSize(getBuffer(entry), getOffset(entry)))) {
+              > allocator.getChunkBytesAt(Entries.getAddress(entry))) {
         return false;
       }
     }
@@ -182,7 +145,7 @@ final class RecordTable {
       oldSize = Records.getSize(getBuffer(address), getOffset(address));
       digestChange ^= computeDigest(keyHash, getBuffer(address), getOffset(address));
       if (size != oldSize
-          && SlabAllocator.getChunkBytes(size) != SlabAllocator.getChunkBytes(oldSize)) {
+          && SlabAllocator.getChunkBytes(size) != allocator.getChunkBytesAt(address)) {
         allocator.free(address);
         address = allocator.allocate(size);
       }
@@ -236,7 +199,7 @@ final class RecordTable {
   private void insert(int partition, PartitionIndex index, int slot, long keyHash, long entry) {
     index.insert(slot, keyHash, entry);
     recordCount++;
-    if (index.isOverloaded()) {
+    if (index.isOverloaded(partition)) {
       if (index.canGrow()) {
         slotCount += index.getSlotCount();
         index.grow(allocator);

@@ -46,7 +46,10 @@ final class SegmentPool {
     this.eventLoop = eventLoop;
     this.listener = listener;
     largestSegmentBytes =
-        segments.getAll().stream().mapToLong(Segment::getSize).max().orElse(config.minSegmentBytes());
+        segments.getAll().stream()
+            .mapToLong(Segment::getSize)
+            .max()
+            .orElse(config.minSegmentBytes());
   }
 
   /** Returns the space that only cleaning and metadata may use: enough to empty one segment. */

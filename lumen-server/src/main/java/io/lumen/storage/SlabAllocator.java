@@ -1,5 +1,6 @@
 package io.lumen.storage;
 
+import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -71,11 +72,14 @@ final class SlabAllocator {
 
   private final Memory memory;
   private final int pageBytes;
+  private final @Nullable HugePageSupply hugePages;
   private final @Nullable SizeClass[] classesByIndex = new SizeClass[CLASS_COUNT];
   private final List<SizeClass> usedClasses = new ArrayList<>();
   private final ArrayDeque<Integer> freePageIndexes = new ArrayDeque<>();
   private Page[] pages = new Page[16];
   private ByteBuffer[] buffers = new ByteBuffer[16];
+  private long[] nativeAddresses = new long[16];
+  private int[] chunkSizes = new int[16];
   private int nextPageIndex = 1;
 
   /** One released page, so that a class that alternates around a page boundary does not remap. */
@@ -86,6 +90,7 @@ final class SlabAllocator {
   SlabAllocator(Memory memory, int pageBytes) {
     this.memory = memory;
     this.pageBytes = pageBytes;
+    hugePages = isOffHeap() && pageBytes == Memory.HUGE_PAGE_BYTES ? new HugePageSupply() : null;
   }
 
   /** Returns the size of the chunk that holds {@code sizeBytes}. */
@@ -100,6 +105,19 @@ final class SlabAllocator {
 
   ByteBuffer getBuffer(long address) {
     return buffers[getPageIndex(address)];
+  }
+
+  boolean isOffHeap() {
+    return memory == Memory.MAPPED;
+  }
+
+  /** Returns where the chunk is in the process's memory, if {@link #isOffHeap}. */
+  long getNativeAddress(long address) {
+    return nativeAddresses[getPageIndex(address)] + getOffset(address);
+  }
+
+  int getChunkBytesAt(long address) {
+    return chunkSizes[getPageIndex(address)];
   }
 
   /** Returns the bytes that were ever allocated in the current pages. */
@@ -178,6 +196,9 @@ final class SlabAllocator {
     if (spareBuffer != null) {
       memory.free(spareBuffer);
     }
+    if (hugePages != null) {
+      hugePages.close();
+    }
     usedClasses.clear();
     spareBuffer = null;
     buffers = new ByteBuffer[0];
@@ -213,20 +234,32 @@ final class SlabAllocator {
     if (index == pages.length) {
       pages = Arrays.copyOf(pages, 2 * index);
       buffers = Arrays.copyOf(buffers, 2 * index);
+      nativeAddresses = Arrays.copyOf(nativeAddresses, 2 * index);
+      chunkSizes = Arrays.copyOf(chunkSizes, 2 * index);
     }
-    if (spareBuffer != null && sizeClass.chunkBytes <= pageBytes) {
-      buffers[index] = spareBuffer;
-      spareBuffer = null;
-    } else {
-      // A huge page is resident as a whole, which would waste memory on a rarely used class.
-      boolean useHugePages = !sizeClass.pages.isEmpty() || sizeClass.chunksPerPage == 1;
-      buffers[index] = memory.allocate(Math.max(pageBytes, sizeClass.chunkBytes), useHugePages);
-    }
+    buffers[index] = acquireBuffer(sizeClass);
+    nativeAddresses[index] = MemorySegment.ofBuffer(buffers[index]).address();
+    chunkSizes[index] = sizeClass.chunkBytes;
     Page page = new Page(index, sizeClass);
     pages[index] = page;
     sizeClass.pages.add(page);
     sizeClass.availablePages.addFirst(page);
     return page;
+  }
+
+  private ByteBuffer acquireBuffer(SizeClass sizeClass) {
+    if (sizeClass.chunkBytes > pageBytes) {
+      return memory.allocate(sizeClass.chunkBytes, true);
+    }
+    ByteBuffer spare = spareBuffer;
+    if (spare != null) {
+      spareBuffer = null;
+      return spare;
+    }
+    // A huge page is resident as a whole, which would waste memory on a rarely used class.
+    return hugePages == null || sizeClass.pages.isEmpty()
+        ? memory.allocate(pageBytes, false)
+        : hugePages.takePage(touchedBytes);
   }
 
   private void releasePage(Page page) {

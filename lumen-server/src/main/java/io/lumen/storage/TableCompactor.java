@@ -1,5 +1,6 @@
 package io.lumen.storage;
 
+import io.lumen.storage.Entries.AgeFilter;
 import org.jspecify.annotations.Nullable;
 
 /** Releases the sparse pages that changed value sizes and dropped partitions leave behind. */
@@ -20,7 +21,7 @@ final class TableCompactor {
     if (sweep == null && allocator.startEvacuation()) {
       sweep = new TableSweep(table, this::evacuateSlot);
     }
-    if (sweep != null && sweep.advance(STEP_SLOTS)) {
+    if (sweep != null && sweep.advance(STEP_SLOTS, AgeFilter.ALL)) {
       sweep = null;
     }
   }

@@ -1,6 +1,7 @@
 package io.lumen.storage;
 
 import io.lumen.protocol.Positions;
+import io.lumen.storage.Entries.AgeFilter;
 import io.lumen.storage.PartitionIndex.SlotVisitor;
 import java.util.Objects;
 
@@ -29,7 +30,7 @@ final class TableSweep {
    * Scans about {@code slotCount} more slots, and returns whether the pass is complete. If the
    * visitor stops a step, the next call repeats that step.
    */
-  boolean advance(long slotCount) {
+  boolean advance(long slotCount, AgeFilter filter) {
     slotBudget = Math.min(slotBudget, 0) + slotCount;
     while (true) {
       int partition = table.findUsedPartition(Positions.getPartition(cursor));
@@ -43,7 +44,7 @@ final class TableSweep {
       long start = Positions.getStart(partition);
       long from = Math.max(cursor - start, 0);
       long to = Math.min(from + STEP_SLOTS * index.getPositionsPerSlot(), Positions.getStart(1));
-      if (!index.scan(from, to, visitor)) {
+      if (!index.scan(from, to, filter, visitor)) {
         return false;
       }
       cursor = start + to;

@@ -23,7 +23,8 @@ public final class BlockingScheduler implements Scheduler {
 
   @Override
   public void schedule(long delayNanos, Runnable task) {
-    CompletableFuture.delayedExecutor(delayNanos, TimeUnit.NANOSECONDS, this::execute).execute(task);
+    CompletableFuture.delayedExecutor(delayNanos, TimeUnit.NANOSECONDS, this::execute)
+        .execute(task);
   }
 
   /** Runs the tasks that are ready, without waiting. */

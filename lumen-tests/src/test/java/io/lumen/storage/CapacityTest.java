@@ -95,7 +95,8 @@ class CapacityTest {
 
     assertThat(harness.store.getMemoryBytes()).isBetween(250L << 10, 258L << 10);
     assertThat(harness.store.hasCapacity(1000, true)).isFalse();
-    assertThat(harness.store.hasCapacity(createBatch(createReadings(0, 50, 2, 900)), true)).isFalse();
+    assertThat(harness.store.hasCapacity(createBatch(createReadings(0, 50, 2, 900)), true))
+        .isFalse();
     harness.writeDurably(createReadings(0, meterCount, 2, 200));
     harness.assertContent();
   }

@@ -25,6 +25,13 @@ import org.junit.jupiter.params.provider.MethodSource;
 class CrashRecoveryTest {
   private static final int SEED_COUNT = Integer.getInteger("lumen.storage.seeds", 40);
 
+  private static final StorageConfig MAPPED_CONFIG =
+      new StorageConfig(64 << 20, 16 << 10, true, 1 << 20, 128 << 10, 1 << 20, false);
+
+  static LongStream getMappedSeeds() {
+    return LongStream.range(0, SEED_COUNT / 8);
+  }
+
   static LongStream getSeeds() {
     return LongStream.range(0, SEED_COUNT);
   }
@@ -32,12 +39,19 @@ class CrashRecoveryTest {
   @ParameterizedTest
   @MethodSource("getSeeds")
   void recoversExactlyOneCommitUnderRandomFaults(long seed) {
-    new RandomExecution(seed).run();
+    new RandomExecution(seed, StorageConfig.TINY, 40).run();
+  }
+
+  /** Covers the native table, and commits that are large enough to be cleaned for in steps. */
+  @ParameterizedTest
+  @MethodSource("getMappedSeeds")
+  void recoversExactlyOneCommitWithMappedMemory(long seed) {
+    new RandomExecution(seed, MAPPED_CONFIG, 600).run();
   }
 
   @Test
   void randomExecutionDetectsIgnoredFsync() {
-    RandomExecution execution = new RandomExecution(0);
+    RandomExecution execution = new RandomExecution(0, StorageConfig.TINY, 40);
     execution.harness.disk.setFsyncIgnored(true);
 
     assertThatThrownBy(execution::run).isInstanceOf(AssertionError.class);
@@ -92,16 +106,18 @@ class CrashRecoveryTest {
 
     private final StoreHarness harness;
     private final RandomGenerator random;
+    private final int batchSizeBound;
     private final int keyCount;
     private final long diskId;
     private final Map<String, ByteBuffer> metadata = new TreeMap<>();
     private final Map<Long, State> statesByCommit = new HashMap<>();
     private long maxSequence;
 
-    RandomExecution(long seed) {
-      harness = new StoreHarness(seed);
+    RandomExecution(long seed, StorageConfig config, int batchSizeBound) {
+      this.batchSizeBound = batchSizeBound;
+      harness = new StoreHarness(seed, config);
       random = harness.random;
-      keyCount = 1 << random.nextInt(2, 11);
+      keyCount = (batchSizeBound / 40) << random.nextInt(2, 11);
       diskId = harness.store.getDiskId();
       statesByCommit.put(0L, new State(Map.of(), Map.of()));
     }
@@ -126,12 +142,13 @@ class CrashRecoveryTest {
         }
       }
       restart();
+      harness.store.close();
     }
 
     private List<Version> createRandomVersions() {
       List<Version> versions = new ArrayList<>();
       maxSequence++;
-      for (int count = random.nextInt(1, 40); count > 0; count--) {
+      for (int count = random.nextInt(1, batchSizeBound); count > 0; count--) {
         int meter = random.nextInt(random.nextInt(keyCount) + 1);
         String key = (meter % 2 == 0 ? "{tag}" : "") + meter;
         int maxLength = random.nextInt(2000) == 0 ? Limits.MAX_VALUE_BYTES : 400;
@@ -169,7 +186,8 @@ class CrashRecoveryTest {
           Positions.END,
           (buffer, offset, commit) -> {
             Version version = Version.decode(buffer, offset);
-            assertThat(commit <= durableCommit).isEqualTo(version.equals(durable.get(version.key())));
+            assertThat(commit <= durableCommit)
+                .isEqualTo(version.equals(durable.get(version.key())));
             assertThat(commit).isLessThanOrEqualTo(harness.store.getPendingCommit());
           });
     }
@@ -184,6 +202,7 @@ class CrashRecoveryTest {
         default -> harness.disk.crash();
       }
       long durableCommit = harness.store.getDurableCommit();
+      harness.store.close(); // Releases the memory. The ended process cannot change the disk.
       harness.reopen();
 
       long commit = harness.store.getRecoveredCommit();

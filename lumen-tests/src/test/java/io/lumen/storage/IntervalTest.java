@@ -42,7 +42,10 @@ class IntervalTest {
       long to = positions.get(last) + harness.random.nextInt(2);
       var expected = versionsByPosition.subMap(from, to).values();
 
-      assertThat(TestRecords.readInterval(store, from, to).values().stream().map(Version::computePosition).sorted())
+      assertThat(
+              TestRecords.readInterval(store, from, to).values().stream()
+                  .map(Version::computePosition)
+                  .sorted())
           .containsExactlyElementsOf(versionsByPosition.subMap(from, to).keySet());
       assertThat(store.countRecords(from, to)).isEqualTo(expected.size());
       long digest = store.getDigest(0, from) ^ store.getDigest(from, to);
@@ -76,7 +79,9 @@ class IntervalTest {
         assertThat(versions).hasSizeLessThanOrEqualTo(limit[0]);
         assertThat(byteCount <= limit[1] || versions.size() == 1).isTrue();
         assertThat(
-                end == Positions.END || versions.size() > limit[0] * 0.8 || byteCount > limit[1] / 2)
+                end == Positions.END
+                    || versions.size() > limit[0] * 0.8
+                    || byteCount > limit[1] / 2)
             .as("nearly full: recordCount=%d, byteCount=%d", versions.size(), byteCount)
             .isTrue();
       }

@@ -76,7 +76,8 @@ final class StoreHarness implements Scheduler, StorageListener {
   /** Writes and commits the versions in small batches, waiting for capacity where necessary. */
   void writeDurably(List<Version> versions) {
     for (int start = 0; start < versions.size(); start += BATCH_RECORDS) {
-      List<Version> batch = versions.subList(start, Math.min(start + BATCH_RECORDS, versions.size()));
+      List<Version> batch =
+          versions.subList(start, Math.min(start + BATCH_RECORDS, versions.size()));
       for (int attempt = 0; !tryWrite(batch, false); attempt++) {
         assertThat(attempt).as("attempts without capacity").isLessThan(1000);
         store.startCommit();

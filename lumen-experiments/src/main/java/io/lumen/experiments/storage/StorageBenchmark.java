@@ -57,7 +57,7 @@ public final class StorageBenchmark implements Callable<Integer> {
   @Option(names = "--cycles", description = "Measured writes, in multiples of --keys.")
   double cycles = 4;
 
-  @Option(names = "--rate", description = "Writes per second after the warm-up; 0 saturates.")
+  @Option(names = "--rate", description = "Writes per second; 0 saturates.")
   double rate;
 
   @Option(names = "--commit-interval-ms")
@@ -82,8 +82,8 @@ public final class StorageBenchmark implements Callable<Integer> {
     try (Engine engine = openEngine()) {
       System.out.printf("open: %.3f s%n", (System.nanoTime() - openStartNanos) / 1e9);
       if (!isRestart) {
-        runWrites("insert", engine, workload, 1, 0);
-        runWrites("warm-up", engine, workload, warmUpCycles, 0);
+        runWrites("insert", engine, workload, 1, rate);
+        runWrites("warm-up", engine, workload, warmUpCycles, rate);
         runWrites("overwrite", engine, workload, cycles, rate);
         runReads(engine, workload);
       }
@@ -125,12 +125,14 @@ public final class StorageBenchmark implements Callable<Integer> {
     long inputCpuNanos = 0;
     long indexCpuNanos = 0;
     long callerCpuNanos = 0;
+    long maxBatchCpuNanos = 0;
     long allocatedBytes = 0;
     long count = 0;
     for (; count < cycleCount * keyCount; count += batchSize) {
       long generateStart = THREADS.getCurrentThreadCpuTime();
       if (writesPerSecond > 0) {
-        LockSupport.parkNanos(startNanos + (long) (count * 1e9 / writesPerSecond) - System.nanoTime());
+        LockSupport.parkNanos(
+            startNanos + (long) (count * 1e9 / writesPerSecond) - System.nanoTime());
       }
       ByteBuffer frame = workload.createWrites();
       long indexStart = THREADS.getCurrentThreadCpuTime();
@@ -146,7 +148,9 @@ public final class StorageBenchmark implements Callable<Integer> {
       }
       pauses.recordValue(System.nanoTime() - pauseStartNanos);
       allocatedBytes += THREADS.getCurrentThreadAllocatedBytes();
-      callerCpuNanos += THREADS.getCurrentThreadCpuTime() - writeStart;
+      long batchCpuNanos = THREADS.getCurrentThreadCpuTime() - writeStart;
+      callerCpuNanos += batchCpuNanos;
+      maxBatchCpuNanos = Math.max(maxBatchCpuNanos, batchCpuNanos);
       indexCpuNanos += writeStart - indexStart;
       inputCpuNanos += writeStart - generateStart;
     }
@@ -155,7 +159,7 @@ public final class StorageBenchmark implements Callable<Integer> {
     System.out.printf(
         "%s: %.0f k writes/s; CPU ns per write: total %.0f, caller %.0f, indexing (not in total)"
             + " %.0f; write amplification %.2f; heap bytes per write %.2f;"
-            + " pause ms: p99.99 %.2f, max %.2f%n",
+            + " pause ms: p99.99 %.2f, max %.2f, max CPU %.2f%n",
         phase,
         recordCount * 1e6 / (System.nanoTime() - startNanos),
         (SYSTEM.getProcessCpuTime() - processCpuNanos - inputCpuNanos) / recordCount,
@@ -164,7 +168,8 @@ public final class StorageBenchmark implements Callable<Integer> {
         (readProcessValue("io", "write_bytes:") - diskBytes) / recordCount / Workload.RECORD_BYTES,
         allocatedBytes / recordCount,
         pauses.getValueAtPercentile(99.99) / 1e6,
-        pauses.getMaxValue() / 1e6);
+        pauses.getMaxValue() / 1e6,
+        maxBatchCpuNanos / 1e6);
   }
 
   private void runReads(Engine engine, Workload workload) throws IOException {

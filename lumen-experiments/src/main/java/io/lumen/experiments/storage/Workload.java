@@ -59,7 +59,14 @@ final class Workload {
     for (int meter : batchMeters) {
       int valueOffset = getValueOffset(meter);
       Records.append(
-          sink, formatKey(meter), 0, key.limit(), sequences[meter], values, valueOffset, VALUE_BYTES);
+          sink,
+          formatKey(meter),
+          0,
+          key.limit(),
+          sequences[meter],
+          values,
+          valueOffset,
+          VALUE_BYTES);
     }
     return frame.clear().put(sink.toBuffer()).flip();
   }
@@ -79,7 +86,8 @@ final class Workload {
     int meter = batchMeters[index];
     if (buffer == null
         || Records.getSequence(buffer, offset) != sequences[meter]
-        || buffer.slice(offset + RECORD_BYTES - VALUE_BYTES, VALUE_BYTES)
+        || buffer
+                .slice(offset + RECORD_BYTES - VALUE_BYTES, VALUE_BYTES)
                 .mismatch(values.slice(getValueOffset(meter), VALUE_BYTES))
             >= 0) {
       throw new IllegalStateException("Wrong answer: meter=" + meter);
