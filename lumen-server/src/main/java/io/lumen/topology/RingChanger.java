@@ -156,7 +156,7 @@ public final class RingChanger {
         removalRequests.remove(name);
         call.reply(Status.OK);
       } else {
-        call.refuse("the ring has no node of that name: epoch=" + ring.getEpoch());
+        call.refuse("the ring of epoch %d has no node named '%s'".formatted(ring.getEpoch(), name));
       }
     } else if (member != null
         && ring.getMembers().stream().filter(it -> it.rack().equals(member.rack())).count() == 1) {
