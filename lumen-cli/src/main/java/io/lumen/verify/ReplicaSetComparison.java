@@ -181,6 +181,7 @@ final class ReplicaSetComparison {
   }
 
   /** Clears the suspects on which every home has caught up, and returns the others. */
+  @SuppressWarnings("ByteBufferBackingArray") // Each key wraps an array of its own.
   private List<Difference> inspectSuspects() {
     List<Difference> remaining = new ArrayList<>();
     for (List<ByteBuffer> keys : splitList(suspects.keySet(), RecordBatch.MAX_RECORDS)) {

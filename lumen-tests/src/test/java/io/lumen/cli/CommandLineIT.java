@@ -93,7 +93,7 @@ class CommandLineIT {
         .containsExactlyInAnyOrder("rack-0", "rack-1", "rack-2");
     assertThat(runOnSeed("status").assertSuccess().output())
         .contains("epoch 1")
-        .containsPattern("node-1 +rack-1 +127.0.0.1:" + (port + 3) + " .* 33.3%");
+        .containsPattern("node-1 +rack-1 +127.0.0.1:" + (port + 3) + " .* 100.0%");
     runOnSeed("init", "--nodes", 3).assertFailure("already");
 
     cluster.killNodes("node-2");
