@@ -1,0 +1,35 @@
+package io.lumen.bench;
+
+import io.lumen.client.ClientOptions;
+import io.lumen.client.LumenClient;
+import io.lumen.client.RecordList;
+import io.lumen.protocol.Outcome;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/** Load through the Java client. It never blocks, because blocking would close the loop. */
+public final class ClientTransport implements Transport {
+  private final LumenClient client;
+
+  /** Connects to the cluster. */
+  public ClientTransport(ClientOptions options) {
+    client =
+        LumenClient.connect(options.withBackpressure(LoadWorker.MAX_PENDING_BYTES, Duration.ZERO));
+  }
+
+  @Override
+  public CompletableFuture<List<Outcome>> write(RecordList records) {
+    return client.putAllAsync(records);
+  }
+
+  @Override
+  public CompletableFuture<RecordList> read(RecordList keys) {
+    return client.getAllAsync(keys);
+  }
+
+  @Override
+  public void close() {
+    client.close();
+  }
+}

@@ -1,0 +1,272 @@
+package io.lumen.bench;
+
+import io.lumen.client.LumenException;
+import io.lumen.client.RecordList;
+import io.lumen.protocol.Limits;
+import io.lumen.protocol.Outcome;
+import io.lumen.protocol.Partitions;
+import io.lumen.protocol.Records;
+import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
+import java.util.PriorityQueue;
+import java.util.Queue;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Batches, sends, retries and checks the operations of one range of meters. One thread owns all its
+ * state; the transport's thread only stamps an answer with its time and queues it.
+ */
+final class LoadWorker {
+  /** Beyond this many unanswered bytes, requests fail as OVERLOADED without being sent. */
+  static final int MAX_PENDING_BYTES = 128 << 20;
+
+  private static final int MAX_WINDOW_BYTES = 16 << 20;
+  private static final int MAX_BATCH_BYTES = 1 << 20;
+  private static final int MAX_SPARE_BATCHES = 1024;
+  private static final long FIRST_BACKOFF_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
+  private static final int MAX_BACKOFF_DOUBLINGS = 6;
+  private static final long DRAIN_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
+
+  private final int clientIndex;
+  private final Workload workload;
+  private final MeterLedger ledger;
+  private final MeterFleet fleet;
+  private final MeterData data;
+  private final Transport transport;
+  private final int[] routes;
+  private final List<BatchListener> listeners;
+  private final Violations violations;
+  private final SplittableRandom backoffRandom;
+
+  /** Indexed by twice the route, plus 1 for writes. */
+  private final @Nullable LoadBatch[] openBatches;
+
+  private final List<Integer> openIndexes = new ArrayList<>();
+  private final ArrayDeque<LoadBatch> spareBatches = new ArrayDeque<>();
+  private final Queue<LoadBatch> completions = new ConcurrentLinkedQueue<>();
+  private final Queue<LoadBatch> retries =
+      new PriorityQueue<>((left, right) -> Long.signum(left.sendNanos - right.sendNanos));
+
+  /** Operations that were generated and have no final result yet. */
+  private long pendingCount;
+
+  /** {@code routes} maps each partition to a small index; a batch has one route. */
+  LoadWorker(
+      int clientIndex,
+      Workload workload,
+      MeterLedger ledger,
+      Transport transport,
+      int[] routes,
+      List<BatchListener> listeners,
+      Violations violations) {
+    this.clientIndex = clientIndex;
+    this.workload = workload;
+    this.ledger = ledger;
+    this.transport = transport;
+    this.routes = routes;
+    this.listeners = listeners;
+    this.violations = violations;
+    fleet = new MeterFleet(workload, ledger);
+    data = new MeterData(Limits.MAX_VALUE_BYTES);
+    backoffRandom = new SplittableRandom(workload.randomSeed + clientIndex);
+    openBatches = new LoadBatch[2 * (Arrays.stream(routes).max().orElseThrow() + 1)];
+  }
+
+  /** Returns how many more records fit in the window of a saturating run. */
+  long getWindowSpace() {
+    return Math.min(workload.windowRecords, MAX_WINDOW_BYTES / getRecordBytes()) - pendingCount;
+  }
+
+  private int getRecordBytes() {
+    return Records.HEADER_BYTES + workload.valueSize;
+  }
+
+  void addWrite(long dueNanos, double elapsedSeconds) {
+    int slot = fleet.chooseWrite(elapsedSeconds);
+    add(slot, fleet.getSequence(), dueNanos);
+  }
+
+  void addRead(long dueNanos) {
+    add(fleet.chooseRead(), Records.ABSENT, dueNanos);
+  }
+
+  private void add(int slot, long sequence, long dueNanos) {
+    boolean isWrite = sequence != Records.ABSENT;
+    int meter = ledger.getRange().getMeter(slot);
+    int keyLength = data.encodeKey(meter);
+    int partition = Partitions.compute(data.getKey(), 0, keyLength);
+    int batchIndex = 2 * routes[partition] + (isWrite ? 1 : 0);
+    LoadBatch batch = openBatches[batchIndex];
+    if (batch == null) {
+      batch = createBatch(isWrite, partition, 0);
+      openBatches[batchIndex] = batch;
+      openIndexes.add(batchIndex);
+    }
+    append(batch, meter, keyLength, sequence);
+    batch.trackLastRecord(slot, dueNanos);
+    pendingCount++;
+    int recordCount = batch.records.size();
+    if (recordCount == workload.batchSize || recordCount * getRecordBytes() >= MAX_BATCH_BYTES) {
+      openBatches[batchIndex] = null;
+      send(batch);
+    }
+  }
+
+  private void append(LoadBatch batch, int meter, int keyLength, long sequence) {
+    if (batch.isWrite) {
+      ByteBuffer value = data.encodeValue(meter, sequence, workload.valueSize);
+      batch.records.add(data.getKey(), 0, keyLength, sequence, value, 0, workload.valueSize);
+    } else {
+      batch.records.addKey(data.getKey(), 0, keyLength);
+    }
+  }
+
+  private LoadBatch createBatch(boolean isWrite, int partition, int attemptIndex) {
+    LoadBatch batch = spareBatches.isEmpty() ? new LoadBatch() : spareBatches.pop();
+    batch.records.clear();
+    batch.clientIndex = clientIndex;
+    batch.isWrite = isWrite;
+    batch.partition = partition;
+    batch.attemptIndex = attemptIndex;
+    return batch;
+  }
+
+  /** Sends the batches that are not full. */
+  void flush() {
+    for (int batchIndex : openIndexes) {
+      LoadBatch batch = openBatches[batchIndex];
+      if (batch != null) {
+        openBatches[batchIndex] = null;
+        send(batch);
+      }
+    }
+    openIndexes.clear();
+  }
+
+  @SuppressWarnings("FutureReturnValueIgnored") // The callback only stores the result.
+  private void send(LoadBatch batch) {
+    for (int index = 0; index < batch.records.size(); index++) {
+      int slot = batch.slots[index];
+      batch.lowerBounds[index] =
+          batch.isWrite ? ledger.getAcknowledged(slot) : ledger.getHighWaterMark(slot);
+    }
+    batch.sendNanos = System.nanoTime();
+    listeners.forEach(listener -> listener.onSend(batch));
+    CompletableFuture<?> result =
+        batch.isWrite
+            ? transport.write(batch.records).thenAccept(outcomes -> batch.outcomes = outcomes)
+            : transport.read(batch.records).thenAccept(answers -> batch.answers = answers);
+    result.whenComplete(
+        (_, failure) -> {
+          batch.completionNanos = System.nanoTime();
+          batch.failure = failure;
+          completions.add(batch);
+        });
+  }
+
+  /** Checks the answers that have arrived, and sends the retries that are due. */
+  void poll() {
+    for (LoadBatch batch = completions.poll(); batch != null; batch = completions.poll()) {
+      complete(batch);
+    }
+    while (!retries.isEmpty() && retries.element().sendNanos - System.nanoTime() <= 0) {
+      send(retries.remove());
+    }
+  }
+
+  /** Sends what is left, and waits for every answer. */
+  void drain() {
+    flush();
+    for (poll(); pendingCount > 0; poll()) {
+      LockSupport.parkNanos(DRAIN_POLL_NANOS);
+    }
+  }
+
+  private void complete(LoadBatch batch) {
+    int recordCount = batch.records.size();
+    if (batch.failure != null) {
+      if (!(LumenException.unwrap(batch.failure) instanceof LumenException cause)) {
+        throw new IllegalStateException("The transport failed", batch.failure);
+      }
+      batch.outcomes = Collections.nCopies(recordCount, cause.getOutcome());
+    } else if (!batch.isWrite) {
+      batch.outcomes = Collections.nCopies(recordCount, Outcome.SAVED);
+    }
+    if (batch.isWrite) {
+      checkWrites(batch);
+    } else if (batch.failure == null) {
+      checkReads(batch);
+    }
+    batch.isLastAttempt =
+        batch.attemptIndex == workload.retryLimit
+            || pendingCount * getRecordBytes() > MAX_PENDING_BYTES;
+    listeners.forEach(listener -> listener.onCompletion(batch));
+    pendingCount -= recordCount;
+    if (!batch.isLastAttempt) {
+      scheduleRetry(batch);
+    }
+    batch.answers = null;
+    if (spareBatches.size() < MAX_SPARE_BATCHES) {
+      spareBatches.push(batch);
+    }
+  }
+
+  private void checkWrites(LoadBatch batch) {
+    for (int index = 0; index < batch.records.size(); index++) {
+      int slot = batch.slots[index];
+      long sequence = batch.records.getSequence(index);
+      String violation =
+          ledger.checkWrite(slot, sequence, batch.lowerBounds[index], batch.getOutcome(index));
+      if (violation != null) {
+        violations.add("write", ledger.getRange().getMeter(slot), sequence, violation);
+      }
+    }
+  }
+
+  private void checkReads(LoadBatch batch) {
+    RecordList answers = batch.getAnswers();
+    for (int index = 0; index < batch.records.size(); index++) {
+      int slot = batch.slots[index];
+      String violation =
+          ledger.checkRead(
+              slot, batch.lowerBounds[index], answers.getBuffer(), answers.getOffset(index));
+      if (violation != null) {
+        int meter = ledger.getRange().getMeter(slot);
+        violations.add("read", meter, answers.getSequence(index), violation);
+      }
+    }
+  }
+
+  private void scheduleRetry(LoadBatch failed) {
+    LoadBatch retry = null;
+    for (int index = 0; index < failed.records.size(); index++) {
+      if (failed.isFinal(index)) {
+        continue;
+      }
+      if (retry == null) {
+        retry = createBatch(failed.isWrite, failed.partition, failed.attemptIndex + 1);
+      }
+      int slot = failed.slots[index];
+      int meter = ledger.getRange().getMeter(slot);
+      long sequence = failed.records.getSequence(index);
+      ledger.recordRepeat(slot, sequence);
+      append(retry, meter, data.encodeKey(meter), sequence);
+      retry.trackLastRecord(slot, failed.scheduledNanos[index]);
+      pendingCount++;
+    }
+    if (retry != null) {
+      long backoff = FIRST_BACKOFF_NANOS << Math.min(failed.attemptIndex, MAX_BACKOFF_DOUBLINGS);
+      retry.sendNanos = failed.completionNanos + backoffRandom.nextLong(backoff / 2, backoff);
+      retries.add(retry);
+    }
+  }
+}
