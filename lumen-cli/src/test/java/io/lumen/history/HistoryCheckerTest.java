@@ -1,0 +1,132 @@
+package io.lumen.history;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.lumen.history.Operation.Kind;
+import io.lumen.protocol.Outcome;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class HistoryCheckerTest {
+  /** Each operation is "start end kind sequence valueHash outcome". */
+  @ParameterizedTest(name = "{0}")
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          concurrent read is old     |         | 0 1 write 1 a SAVED; 2 5 write 2 b SAVED; 4 6 read 1 a OK
+          concurrent read is new     |         | 2 9 write 2 b SAVED; 1 3 read 2 b OK
+          timeout appears late       |         | 0 1 write 1 a TIMEOUT; 2 3 read -1 0 OK; 8 9 read 1 a OK
+          refusal is retried         |         | 0 1 write 1 a UNAVAILABLE; 2 3 write 1 a SAVED; 4 5 read 1 a OK
+          failed read says nothing   |         | 0 1 write 1 a SAVED; 2 3 read -1 0 TIMEOUT
+          duplicate and stale write  |         | 0 1 write 2 a SAVED; 2 3 write 2 a SAVED; 4 5 write 1 b SUPERSEDED
+          real conflict              |         | 0 1 write 1 a SAVED; 2 3 write 1 b CONFLICT; 4 5 read 1 b OK
+          equal replicas             |         | 0 1 write 1 a SAVED; 2 3 inspect 1 0 OK; 2 3 inspect 1 0 OK
+          lost on every replica      | P2      | 0 1 write 1 a SAVED; 2 3 inspect -1 0 OK; 2 3 inspect -1 0 OK
+          stale read                 | P3      | 0 1 write 1 a SAVED; 2 3 write 2 b SAVED; 4 5 read 1 a OK
+          missing key                | P3      | 0 1 write 1 a SAVED; 2 3 read -1 0 OK
+          version is unread          | P4      | 0 1 write 1 a TIMEOUT; 2 3 read 1 a OK; 4 5 read -1 0 OK
+          late write overwrites      | P3 P5   | 0 1 write 2 b SAVED; 2 3 write 1 a TIMEOUT; 4 5 read 1 a OK
+          unavailable write appears  | P6      | 0 1 write 1 a UNAVAILABLE; 2 3 read 1 a OK
+          overloaded write is stored | P6      | 0 1 write 1 a OVERLOADED; 2 3 inspect 1 0 OK
+          replicas differ            | P8      | 0 1 write 1 a SAVED; 2 3 inspect 1 0 OK; 2 3 inspect -1 0 OK
+          replica is unreachable     | P8      | 0 1 write 1 a SAVED; 2 3 inspect 1 0 OK; 2 3 inspect 1 0 TIMEOUT
+          corrupt value              | VALUE   | 0 1 write 1 a SAVED; 2 3 read 1 b OK
+          read precedes its write    | VALUE   | 0 1 read 1 a OK; 2 3 write 1 a SAVED
+          stale write is saved       | OUTCOME | 0 1 write 2 b SAVED; 2 3 write 1 a SAVED
+          newest write is superseded | OUTCOME | 0 1 write 1 a SUPERSEDED; 2 3 write 2 b SAVED
+          refusal supersedes         | OUTCOME | 0 1 write 2 b UNAVAILABLE; 2 3 write 1 a SUPERSEDED
+          duplicate conflicts        | OUTCOME | 0 1 write 1 a SAVED; 2 3 write 1 a CONFLICT
+          """)
+  void reportsExactlyTheViolatedRules(String name, String expectedRules, String history) {
+    assertThat(findViolatedRules(parseHistory(history).checkRules(0, false)))
+        .isEqualTo(expectedRules == null ? "" : expectedRules);
+  }
+
+  @Test
+  void failsWhenTooFewRequestsSucceed() {
+    HistoryChecker checker =
+        parseHistory("0 1 write 1 a SAVED; 2 3 write 2 b TIMEOUT; 4 5 read 1 a OK");
+
+    assertThat(findViolatedRules(checker.checkRules(50, false))).isEmpty();
+    assertThat(findViolatedRules(checker.checkRules(51, false))).isEqualTo("AVAILABILITY");
+    assertThat(findViolatedRules(new HistoryChecker().checkRules(1, false)))
+        .isEqualTo("AVAILABILITY");
+  }
+
+  @Test
+  void acceptsOlderVersionsOnlyWithExistingData() {
+    HistoryChecker checker = parseHistory("0 1 read 4 c OK; 2 3 write 5 a SAVED");
+
+    assertThat(findViolatedRules(checker.checkRules(0, true))).isEmpty();
+    assertThat(findViolatedRules(checker.checkRules(0, false))).isEqualTo("VALUE");
+  }
+
+  @Test
+  void namesTheLineOfASyntaxError(@TempDir Path directory) throws IOException {
+    Path file = Files.writeString(directory.resolve("history.tsv"), "# comment\n1\t2\n");
+
+    assertThatThrownBy(() -> new HistoryChecker().addFile(file))
+        .hasMessageContaining("line 2: expected 8 tab-separated fields");
+  }
+
+  @Property(tries = 200, seed = "1")
+  void acceptsEveryLinearizableHistory(@ForAll long seed) {
+    var random = new Random(seed);
+    List<Operation> operations = new ArrayList<>();
+    long stored = -1;
+    for (int instant = 0; instant < 200; instant++) {
+      boolean isWrite = random.nextBoolean();
+      long sequence = isWrite ? instant / 4 + random.nextInt(5) : stored;
+      Outcome outcome = sequence < stored ? Outcome.SUPERSEDED : Outcome.SAVED;
+      stored = Math.max(stored, sequence);
+      operations.add(
+          new Operation(
+              instant - random.nextInt(20),
+              instant + random.nextInt(20),
+              "client",
+              isWrite ? Kind.WRITE : Kind.READ,
+              "key",
+              sequence,
+              (int) -sequence,
+              outcome));
+    }
+    Collections.shuffle(operations, random);
+    var checker = new HistoryChecker();
+    operations.forEach(operation -> checker.add(Operation.parse(operation.format())));
+
+    assertThat(checker.checkRules(100, false).examples()).isEmpty();
+  }
+
+  private static HistoryChecker parseHistory(String history) {
+    var checker = new HistoryChecker();
+    for (String operation : history.split("; ", -1)) {
+      Object[] fields = operation.split(" ", -1);
+      checker.add(Operation.parse("%s\t%s\tclient\t%s\tkey\t%s\t%s\t%s".formatted(fields)));
+    }
+    return checker;
+  }
+
+  private static String findViolatedRules(HistoryChecker.Verdict verdict) {
+    return String.join(
+        " ",
+        verdict.violationCounts().entrySet().stream()
+            .filter(entry -> entry.getValue() > 0)
+            .map(Map.Entry::getKey)
+            .map(Rule::name)
+            .toList());
+  }
+}
