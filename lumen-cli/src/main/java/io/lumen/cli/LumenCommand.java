@@ -34,6 +34,7 @@ import picocli.CommandLine.UnmatchedArgumentException;
       "  lumen get meter-1"
     },
     subcommands = {
+      DemoCommand.class,
       NodeCommand.class,
       InitCommand.class,
       ClusterCommand.class,
@@ -47,6 +48,9 @@ import picocli.CommandLine.UnmatchedArgumentException;
       RemoveCommand.class,
       RecoverCommand.class,
       CredentialsCommand.class,
+      BenchCommand.class,
+      FaultTestCommand.class,
+      CheckHistoryCommand.class,
     })
 public final class LumenCommand {
   @Option(

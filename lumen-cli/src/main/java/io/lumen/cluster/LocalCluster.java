@@ -58,6 +58,7 @@ public final class LocalCluster implements AutoCloseable {
   private final ClusterOptions options;
   private final Thread exitHook = new Thread(this::killOnExit, "lumen-cluster-exit");
   private volatile boolean isExiting;
+  private volatile boolean isTemporary;
   private volatile Consumer<String> progress = message -> {};
   private volatile Duration timeout = DEFAULT_TIMEOUT;
 
@@ -72,7 +73,17 @@ public final class LocalCluster implements AutoCloseable {
    * vote. If that fails, the nodes are killed.
    */
   public static LocalCluster start(Path directory, ClusterOptions options) {
+    return start(create(directory, options));
+  }
+
+  /** As {@link #start}, but the directory is deleted when the cluster ends. */
+  public static LocalCluster startTemporary(Path directory, ClusterOptions options) {
     LocalCluster cluster = create(directory, options);
+    cluster.isTemporary = true;
+    return start(cluster);
+  }
+
+  private static LocalCluster start(LocalCluster cluster) {
     Runtime.getRuntime().addShutdownHook(cluster.exitHook);
     try {
       cluster.startNodes();
@@ -385,15 +396,18 @@ public final class LocalCluster implements AutoCloseable {
     if (file.exists()) {
       // The update waits for a start in progress to record its pids.
       file.update(content -> content);
-      killNodes();
+      close();
     }
   }
 
-  /** Kills every node and keeps the data. It may be called from a shutdown hook. */
+  /** Kills every node and keeps the data unless it is temporary. Safe in a shutdown hook. */
   @Override
-  public void close() {
+  public synchronized void close() {
     if (file.exists()) {
       killNodes();
+      if (isTemporary) {
+        deleteTree(directory);
+      }
     }
   }
 }

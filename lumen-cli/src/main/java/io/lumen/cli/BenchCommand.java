@@ -1,0 +1,220 @@
+package io.lumen.cli;
+
+import io.lumen.bench.BatchListener;
+import io.lumen.bench.ClientTransport;
+import io.lumen.bench.FaultLatency;
+import io.lumen.bench.FaultSchedule;
+import io.lumen.bench.HighWaterMarks;
+import io.lumen.bench.LoadRun;
+import io.lumen.bench.LoadSchedule;
+import io.lumen.bench.NodeTimeline;
+import io.lumen.bench.ResourceUsage;
+import io.lumen.bench.RespTransport;
+import io.lumen.bench.TraceWriter;
+import io.lumen.bench.Transport;
+import io.lumen.bench.Violations;
+import io.lumen.bench.Workload;
+import io.lumen.client.AdminClient;
+import io.lumen.client.ClientOptions;
+import io.lumen.cluster.LocalCluster;
+import io.lumen.history.HistoryRecorder;
+import io.lumen.ring.Ring;
+import java.io.IOException;
+import java.io.Writer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+@Command(
+    name = "bench",
+    description = {
+      "Run open-loop meter load, and check every answer.",
+      "Writes the keys meter-00000000 and up, with sequences above any meter's own: never use it"
+          + " on keys that matter. Exits non-zero on a wrong answer."
+    },
+    sortOptions = false,
+    abbreviateSynopsis = true,
+    showDefaultValues = true,
+    footer = {
+      "%nExamples:",
+      "  lumen bench --meters 1000000 --write-rate 66000 --duration 60 --warmup 5",
+      "  lumen bench --cluster-directory data --write-rate 0 --fault pause --duration 60 --json"
+    })
+final class BenchCommand implements Callable<Integer> {
+  private static final Duration VERIFY_RETRY_TIMEOUT = Duration.ofMinutes(2);
+
+  enum Protocol {
+    JAVA,
+    RESP,
+    RESP_SEED
+  }
+
+  @Mixin Workload workload;
+  @Mixin ConnectionOptions connection;
+
+  @Option(
+      names = "--protocol",
+      paramLabel = "NAME",
+      description = "java, resp (cluster-aware), or resp_seed (all through the first seed).")
+  Protocol protocol = Protocol.JAVA;
+
+  @Option(names = "--linger", paramLabel = "DURATION", description = "The Java client's linger.")
+  @Nullable Duration linger;
+
+  @Option(
+      names = "--cluster-directory",
+      paramLabel = "D",
+      description = "A local cluster: it supplies the seeds, and its CPU and disk use is reported.")
+  @Nullable Path clusterDirectory;
+
+  @Mixin FaultSchedule faults;
+
+  @Option(
+      names = "--fault-window",
+      paramLabel = "NAME,START,END",
+      description = "Report latency for a fault that something else injects, in Unix seconds.")
+  List<String> faultWindows = new ArrayList<>();
+
+  @Option(
+      names = "--node-latency",
+      paramLabel = "FILE",
+      description = "Write the p99 of each node's keys for each second.")
+  @Nullable Path nodeLatencyFile;
+
+  @Option(
+      names = "--trace",
+      paramLabel = "FILE",
+      description = "Write each operation as it is sent.")
+  @Nullable Path traceFile;
+
+  @Option(
+      names = "--history",
+      paramLabel = "FILE",
+      description = "Write the input of check-history.")
+  @Nullable Path historyFile;
+
+  @Option(names = "--verify", description = "Read every meter back after the load.")
+  boolean isVerifying;
+
+  @Option(
+      names = "--save-marks",
+      paramLabel = "FILE",
+      description = "Save each meter's highest acknowledged or read sequence.")
+  @Nullable Path savedMarksFile;
+
+  @Option(
+      names = "--verify-marks",
+      paramLabel = "FILE",
+      description = "Run no load; check that every meter has at least its saved sequence.")
+  @Nullable Path verifiedMarksFile;
+
+  @Mixin Output output;
+
+  private final Map<String, Object> report = new LinkedHashMap<>();
+
+  @Override
+  public Integer call() throws IOException {
+    workload.validate();
+    faults.validate();
+    if (faults.kind != FaultSchedule.Kind.NONE && clusterDirectory == null) {
+      throw new CommandException("--fault requires --cluster-directory");
+    }
+    LocalCluster cluster = clusterDirectory == null ? null : LocalCluster.open(clusterDirectory);
+    ClientOptions base =
+        cluster == null ? connection.getClientOptions() : cluster.getClientOptions();
+    ClientOptions options = linger == null ? base : base.withLinger(linger);
+    if (protocol != Protocol.JAVA && options.credentials() != null) {
+      throw new CommandException(
+          "--protocol " + protocol + " supports only nodes with no credentials");
+    }
+    var violations = new Violations();
+    if (verifiedMarksFile != null) {
+      verifyMarks(HighWaterMarks.load(verifiedMarksFile), options, violations);
+    } else {
+      Ring ring;
+      try (var admin = new AdminClient(options)) {
+        ring = admin.getTopology().ring();
+      }
+      try (var run = new LoadRun(workload, ring, () -> createTransport(options))) {
+        violations = run.getViolations();
+        runLoad(run, ring, options, cluster);
+        if (isVerifying) {
+          verifyMarks(run.getHighWaterMarks(), options, violations);
+        }
+      }
+    }
+    report.put("wrong_answer_count", violations.getCount());
+    Reports.printReport(output, report);
+    Reports.failOnViolations(
+        output, "wrong answers", violations.getCount(), violations.getExamples());
+    return 0;
+  }
+
+  private void runLoad(
+      LoadRun run, Ring ring, ClientOptions options, @Nullable LocalCluster cluster)
+      throws IOException {
+    var usage = new ResourceUsage(() -> cluster == null ? List.of() : cluster.getNodes());
+    try (Writer trace = openOutput(traceFile);
+        Writer nodeLatency = openOutput(nodeLatencyFile);
+        Writer history = openOutput(historyFile);
+        var marks = savedMarksFile == null ? null : Files.newOutputStream(savedMarksFile)) {
+      LoadSchedule schedule = run.createSchedule(options.timeout());
+      var faultLatency = new FaultLatency(ring, schedule);
+      faultWindows.forEach(faultLatency::addWindow);
+      List<BatchListener> listeners = new ArrayList<>(List.of(faultLatency));
+      if (trace != null) {
+        listeners.add(new TraceWriter(trace, schedule, workload.valueSize));
+      }
+      if (nodeLatency != null) {
+        listeners.add(new NodeTimeline(nodeLatency, ring, schedule));
+      }
+      if (history != null) {
+        listeners.add(new HistoryRecorder(history));
+      }
+      usage.startSampling(schedule);
+      CompletableFuture<Integer> injection =
+          LoadRun.runInThread(
+              "faults",
+              () ->
+                  cluster == null
+                      ? 0
+                      : faults.injectFaults(
+                          cluster, schedule, faultLatency, output::printProgress));
+      run.runLoad(schedule, listeners, progress -> output.printProgress(progress.format()));
+      if (marks != null) {
+        run.getHighWaterMarks().save(marks);
+      }
+      injection.join();
+      report.putAll(run.createReport());
+      usage.describe(workload, run.getMeasured().getWrites().getSuccessCount(), report);
+      faultLatency.describe(report);
+    }
+  }
+
+  private static @Nullable Writer openOutput(@Nullable Path file) throws IOException {
+    return file == null ? null : Files.newBufferedWriter(file);
+  }
+
+  private void verifyMarks(HighWaterMarks marks, ClientOptions options, Violations violations) {
+    output.printProgress("reading every meter back");
+    try (Transport transport = createTransport(options)) {
+      report.put("verified_meter_count", marks.verify(transport, VERIFY_RETRY_TIMEOUT, violations));
+    }
+  }
+
+  private Transport createTransport(ClientOptions options) {
+    return protocol == Protocol.JAVA
+        ? new ClientTransport(options)
+        : new RespTransport(options.seeds(), protocol == Protocol.RESP, options.timeout());
+  }
+}
