@@ -170,6 +170,11 @@ public final class MembershipCluster {
         .sum();
   }
 
+  /** Returns the datagram bytes that all nodes have sent in their current runs. */
+  public long sumSentBytes() {
+    return nodes.stream().mapToLong(node -> node.getMembership().getSentByteCount()).sum();
+  }
+
   /** Returns a random non-zero disk, run or cluster ID. */
   public long drawId() {
     long id = random.nextLong();

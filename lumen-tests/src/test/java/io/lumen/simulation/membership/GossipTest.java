@@ -183,16 +183,10 @@ class GossipTest {
   private static long measureBytesPerNodeSecond(int nodeCount) {
     MembershipCluster cluster = MembershipCluster.createRunning(SEED, nodeCount);
     int seconds = 20;
-    long startByteCount = sumSentBytes(cluster);
+    long startByteCount = cluster.sumSentBytes();
     cluster.runFor(Duration.ofSeconds(seconds));
-    long rate = (sumSentBytes(cluster) - startByteCount) / nodeCount / seconds;
+    long rate = (cluster.sumSentBytes() - startByteCount) / nodeCount / seconds;
     Scenarios.report("bytes per node-second at " + nodeCount + " nodes", rate);
     return rate;
-  }
-
-  private static long sumSentBytes(MembershipCluster cluster) {
-    return cluster.getNodes().stream()
-        .mapToLong(node -> node.getMembership().getSentByteCount())
-        .sum();
   }
 }
