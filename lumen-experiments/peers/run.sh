@@ -18,6 +18,7 @@ target_directory=$source_directory/target
 export JAVA_HOME=${JAVA_17_HOME:-/usr/lib/jvm/java-17-openjdk-amd64}
 data_directory=$(mktemp -d)
 server_pids=()
+driver_options=()
 
 # With job control, each server leads a process group, which includes the children that it forks.
 set -m
@@ -52,6 +53,7 @@ start_valkey() {
   local server=$target_directory/valkey/bin/valkey-server replica_options=() index
   [[ -x $server ]] ||
     micromamba create -y -q -p "$target_directory/valkey" -c conda-forge valkey-server=9.1.0
+  export JE_MALLOC_CONF=thp:always # Transparent huge pages for the heap.
   for index in 0 1 2; do
     # shellcheck disable=SC2086 # SERVER_OPTIONS holds several words.
     start_server $index "$server" "$source_directory/valkey.conf" --port $((12100 + index)) \
@@ -64,6 +66,7 @@ start_valkey() {
 
 start_cassandra() {
   local library=$target_directory/cassandra index directory
+  driver_options=(--batch-size 1000 --workers 16 --warmup 60)
   mvn -q -B -f "$source_directory/cassandra/pom.xml" dependency:copy-dependencies \
     -DincludeScope=runtime -DoutputDirectory="$library" >&2
   for index in 0 1 2; do
@@ -93,4 +96,5 @@ mkdir "$data_directory"/{0,1,2}
 set +m
 "$JAVA_HOME/bin/java" -Xmx2g -XX:+UseParallelGC -XX:ActiveProcessorCount=3 \
   -cp "$target_directory/classes:$target_directory/dependency/*" \
-  io.lumen.experiments.peers.PeerBenchmark "$peer" "${server_pids[@]/#/--server-pid=}" "$@"
+  io.lumen.experiments.peers.PeerBenchmark "$peer" "${server_pids[@]/#/--server-pid=}" \
+  "${driver_options[@]}" "$@"

@@ -49,10 +49,10 @@ public final class PeerBenchmark implements Callable<Integer> {
   private int durationSeconds = 60;
 
   @Option(names = "--workers", description = "Batches in flight")
-  private int workerCount = 16;
+  private int workerCount = 64;
 
   @Option(names = "--batch-size", description = "Writes per pipeline, or rows per partition")
-  private int batchSize = 2_000;
+  private int batchSize = 500;
 
   @Option(names = "--command-size", description = "Keys per Valkey write command")
   private int commandSize = 100;
@@ -67,7 +67,8 @@ public final class PeerBenchmark implements Callable<Integer> {
   private volatile boolean isStopping;
 
   public static void main(String[] arguments) {
-    System.exit(new CommandLine(new PeerBenchmark()).execute(arguments));
+    CommandLine commandLine = new CommandLine(new PeerBenchmark());
+    System.exit(commandLine.setOverwrittenOptionsAllowed(true).execute(arguments));
   }
 
   @Override

@@ -15,7 +15,7 @@ final class ValkeyPeer implements Peer {
   private static final int PRIMARY_PORT = 12_100;
   private static final int TIMEOUT_MILLIS = 60_000;
 
-  /** Takes the arguments of MSET, and writes the records whose sequence is higher. */
+  /** Writes each record of ARGV whose sequence is higher than the stored one. */
   private static final String CHECKED_WRITE_SCRIPT =
       """
       local stored = server.call('MGET', unpack(KEYS))
