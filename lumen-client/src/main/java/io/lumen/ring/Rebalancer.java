@@ -122,7 +122,9 @@ final class Rebalancer {
         int excess = node.load - rack.maxRecipientLoad;
         Segment segment = findClosestSegment(node, excess);
         giveAwayPartitions(
-            segment, Math.min(segment.size, node.load - (int) rack.meanLoad + rack.tolerance), node);
+            segment,
+            Math.min(segment.size, node.load - (int) rack.meanLoad + rack.tolerance),
+            node);
       }
     }
   }
@@ -157,7 +159,8 @@ final class Rebalancer {
     int lowestLoad = Collections.min(rack.nodes, BY_LOAD).load;
     int capacity = rack.maxRecipientLoad - lowestLoad;
     // A split aims at the middle of the tolerated interval, so that it leaves no tiny remainder.
-    int movedCount = count <= capacity ? count : capacity - Math.min(capacity / 2, 2 * rack.tolerance);
+    int movedCount =
+        count <= capacity ? count : capacity - Math.min(capacity / 2, 2 * rack.tolerance);
     Node bestRecipient = donor;
     double lowestCost = Double.POSITIVE_INFINITY;
     for (Node candidate : rack.nodes) {

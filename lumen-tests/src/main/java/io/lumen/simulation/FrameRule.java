@@ -7,9 +7,9 @@ import java.util.function.UnaryOperator;
 
 /**
  * Holds, drops or rewrites matching frames from one address to another, when they arrive. It
- * applies from {@link SimulatedNetwork#addRule} until {@link SimulatedNetwork#removeRule}, whichever
- * side opened the connection. The first matching rule wins. The predicate may be evaluated more
- * than once for a frame.
+ * applies from {@link SimulatedNetwork#addRule} until {@link SimulatedNetwork#removeRule},
+ * whichever side opened the connection. The first matching rule wins. The predicate may be
+ * evaluated more than once for a frame.
  */
 public final class FrameRule {
   enum Action {

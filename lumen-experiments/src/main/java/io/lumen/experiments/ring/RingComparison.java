@@ -47,7 +47,8 @@ public final class RingComparison {
     long coldNanos = steps.removeLast().elapsedNanos();
     System.out.printf("First call in this JVM, 1,000 nodes: %.0f ms%n", coldNanos / 1e6);
     for (int rackSize : new int[] {3, 30, 100, 333}) {
-      System.out.printf("Fresh, %d nodes: %s%n", 3 * rackSize, createDriver(rackSize).measureRing());
+      System.out.printf(
+          "Fresh, %d nodes: %s%n", 3 * rackSize, createDriver(rackSize).measureRing());
     }
     System.out.println(
         "| Sequence | Steps | Max load | Min load | Max co-replicas | Final mean co-replicas"
@@ -98,7 +99,8 @@ public final class RingComparison {
         steps.stream().mapToDouble(Step::movedCount).sum()
             / steps.stream().mapToDouble(Step::idealCount).sum(),
         findMax(step -> step.movedCount() / Math.max(1, step.idealCount())),
-        100.0 * steps.stream().filter(step -> step.unchangedRackMovedCount() > 0).count()
+        100.0
+            * steps.stream().filter(step -> step.unchangedRackMovedCount() > 0).count()
             / steps.size(),
         findMax(step -> step.elapsedNanos() / 1e6));
     steps.clear();

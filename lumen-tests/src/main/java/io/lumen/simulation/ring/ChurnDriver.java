@@ -59,7 +59,8 @@ public final class ChurnDriver {
     this.random = new SplittableRandom(seed);
     this.reallocator = reallocator;
     this.observer = observer;
-    rackSizes.forEach(size -> nodesByRack.add(new ArrayList<>(random.longs(size).boxed().toList())));
+    rackSizes.forEach(
+        size -> nodesByRack.add(new ArrayList<>(random.longs(size).boxed().toList())));
     owners = allocator.apply(nodesByRack);
   }
 

@@ -78,7 +78,8 @@ public final class PeerBenchmark implements Callable<Integer> {
       throw new IllegalArgumentException(
           "--workers=%d, --batch-size=%d, --command-size=%d and --duration=%d must be positive, and"
                   .formatted(workerCount, batchSize, commandSize, durationSeconds)
-              + " one batch per worker must fit in --meters=" + meterCount);
+              + " one batch per worker must fit in --meters="
+              + meterCount);
     }
     model = new MeterModel(meterCount);
     List<Peer> peers = connectWorkers();

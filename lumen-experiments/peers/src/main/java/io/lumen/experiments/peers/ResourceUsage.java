@@ -21,7 +21,9 @@ record ResourceUsage(double elapsed, double serverCpu, double clientCpu, double 
     for (long pid : serverPids) {
       serverCpu += readCpuSeconds(pid);
       serverCpu +=
-          ProcessHandle.of(pid).orElseThrow().children()
+          ProcessHandle.of(pid)
+              .orElseThrow()
+              .children()
               .flatMap(child -> child.info().totalCpuDuration().stream())
               .mapToDouble(duration -> duration.toMillis() / 1e3)
               .sum();
@@ -44,7 +46,9 @@ record ResourceUsage(double elapsed, double serverCpu, double clientCpu, double 
   private static double readCpuSeconds(long pid) {
     String stat = readFile("/proc/" + pid + "/stat");
     String[] fields = stat.substring(stat.lastIndexOf(')') + 2).split(" ");
-    return Arrays.stream(fields, USER_TIME_INDEX, USER_TIME_INDEX + 4).mapToLong(Long::parseLong).sum()
+    return Arrays.stream(fields, USER_TIME_INDEX, USER_TIME_INDEX + 4)
+            .mapToLong(Long::parseLong)
+            .sum()
         / TICKS_PER_SECOND;
   }
 

@@ -46,7 +46,8 @@ final class ValkeyPeer implements Peer {
       List<Response<?>> writes = new ArrayList<>();
       for (int start = 0; start < records.length; start += commandSize) {
         int end = Math.min(records.length, start + commandSize);
-        writes.add(sendWrite(pipeline, firstMeter + start, Arrays.copyOfRange(records, start, end)));
+        writes.add(
+            sendWrite(pipeline, firstMeter + start, Arrays.copyOfRange(records, start, end)));
       }
       Response<List<byte[]>> read =
           readMeters.length == 0 ? null : pipeline.mget(encodeKeys(readMeters));
