@@ -83,6 +83,11 @@ final class WriteOperation extends Operation {
               && results[index] == WriteResult.CONFLICT
               && sink.getSize() <= maxStartBytes) {
             Records.appendCopy(sink, stored, offset);
+            // A later record of this batch may have replaced the version that was in conflict.
+            if (Records.getSequence(stored, offset)
+                > Records.getSequence(batch.getBuffer(), batch.getOffset(index))) {
+              mergeResult(index, WriteResult.SUPERSEDED);
+            }
           } else {
             Records.appendCopy(sink, batch.getBuffer(), batch.getOffset(index));
           }
