@@ -29,6 +29,8 @@ final class Census {
   /** The members in whose place another disk answers, or that are down and have a candidate. */
   private final Set<Long> supersededDiskIds = new HashSet<>();
 
+  private final List<String> unreachedNames = new ArrayList<>();
+
   /** {@code isReachable} tells whether a disk has answered a handshake on an open connection. */
   Census(Ring ring, MembershipView view, long nowNanos, LongPredicate isReachable) {
     this.ring = ring;
@@ -39,9 +41,12 @@ final class Census {
           && node.state() != NodeState.DOWN
           && ring.getRacks().contains(node.rack())
           && !ring.wasRemoved(node.diskId())
-          && !candidates.containsKey(node.name())
-          && isReachable.test(node.diskId())) {
-        addCandidate(node);
+          && !candidates.containsKey(node.name())) {
+        if (isReachable.test(node.diskId())) {
+          addCandidate(node);
+        } else {
+          unreachedNames.add(node.name());
+        }
       }
     }
   }
@@ -58,6 +63,11 @@ final class Census {
     if (namesakes.stream().allMatch(this::isSuperseded)) {
       candidates.put(node.name(), new Member(node.name(), node.rack(), node.diskId()));
     }
+  }
+
+  /** Returns the live nodes outside the ring that have not answered a handshake yet. */
+  List<String> getUnreachedNames() {
+    return unreachedNames;
   }
 
   List<Member> getCandidates() {
@@ -79,7 +89,9 @@ final class Census {
 
   /** Returns whether the member has been down for at least this long, or is known to be gone. */
   boolean isGone(Member member, long minDownNanos) {
-    return member.transition() == Transition.LOST || isSuperseded(member) || isDown(member, minDownNanos);
+    return member.transition() == Transition.LOST
+        || isSuperseded(member)
+        || isDown(member, minDownNanos);
   }
 
   boolean isDown(Member member, long minDownNanos) {
@@ -97,7 +109,9 @@ final class Census {
   /** Returns the old homes that are gone, if they leave the replica set without a quorum. */
   List<Member> findMissingQuorum(ReplicaSet set, long minDownNanos) {
     List<Member> gone =
-        set.homes().subList(0, Ring.RACK_COUNT).stream().filter(it -> isGone(it, minDownNanos)).toList();
+        set.homes().subList(0, Ring.RACK_COUNT).stream()
+            .filter(it -> isGone(it, minDownNanos))
+            .toList();
     return Ring.RACK_COUNT - gone.size() < ReplicaSet.QUORUM_SIZE ? gone : List.of();
   }
 

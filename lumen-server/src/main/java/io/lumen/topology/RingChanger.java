@@ -76,7 +76,9 @@ public final class RingChanger {
     if (ring == null || proposer.isBusy() || nowNanos - nextPlanNanos < 0) {
       return;
     }
-    removalRequests.values().removeIf(requestNanos -> nowNanos - requestNanos > REQUEST_LIFETIME_NANOS);
+    removalRequests
+        .values()
+        .removeIf(requestNanos -> nowNanos - requestNanos > REQUEST_LIFETIME_NANOS);
     int rank = removalRequests.isEmpty() ? findRank(ring) : 0;
     Plan plan = rank == PROPOSER_COUNT ? Plan.NONE : planNext(ring, nowNanos);
     Ring next = plan.ring();
@@ -111,7 +113,8 @@ public final class RingChanger {
   private Plan planNext(Ring ring, long nowNanos) {
     var planner = new Planner(ring, takeCensus(ring));
     return ring.isStable()
-        ? planner.planStable(removalRequests.keySet(), evictionDelayNanos, attemptCount++ & Integer.MAX_VALUE)
+        ? planner.planStable(
+            removalRequests.keySet(), evictionDelayNanos, attemptCount++ & Integer.MAX_VALUE)
         : planner.planJoint(nowNanos - ringSinceNanos);
   }
 
@@ -160,7 +163,8 @@ public final class RingChanger {
       }
     } else if (member != null
         && ring.getMembers().stream().filter(it -> it.rack().equals(member.rack())).count() == 1) {
-      call.refuse("%s is the last node of rack %s; add another first".formatted(name, member.rack()));
+      call.refuse(
+          "%s is the last node of rack %s; add another first".formatted(name, member.rack()));
     } else {
       removalRequests.put(name, context.scheduler.getNanos());
       call.reply(Frame.encodeText(obstacle.isEmpty() ? "agreeing on the next epoch" : obstacle));
@@ -179,8 +183,13 @@ public final class RingChanger {
 
   private String advanceRecovery(Ring ring) {
     Census census = takeCensus(ring);
+    if (!census.getUnreachedNames().isEmpty()) {
+      // Each may show that a member's disk is lost, and may hold records for the merge.
+      return "connecting to " + String.join(", ", census.getUnreachedNames());
+    }
     List<Member> acceptors = ring.getAcceptors();
-    boolean canChoose = 2 * acceptors.stream().filter(it -> !census.isGone(it, 0)).count() > acceptors.size();
+    boolean canChoose =
+        2 * acceptors.stream().filter(it -> !census.isGone(it, 0)).count() > acceptors.size();
     if (!ring.isStable() && canChoose) {
       return "waiting for the ring change of epoch " + ring.getEpoch();
     }
