@@ -158,12 +158,13 @@ final class DiskLosses {
     lostDiskIds.entrySet().removeIf(entry -> isRepaired(entry.getKey(), entry.getValue(), ring));
     Set<SimulatedNode> lostNodes = new HashSet<>(lostDiskIds.keySet());
     lostNodes.add(node);
-    long otherRackMemberCount = 2 * (Ring.RACK_COUNT - 1);
+    // The margin covers the members that an eviction may take out meanwhile.
+
     boolean keepsMajority =
         lostNodes.size() == 1
             || (cluster.getOperator().isIdle()
                 && ring.isStable()
-                && ring.getMembers().size() > 2 * lostNodes.size() + otherRackMemberCount);
+                && ring.getMembers().size() > 2 * lostNodes.size() + 2);
     return keepsMajority && lostNodes.stream().allMatch(it -> it.getRack().equals(node.getRack()));
   }
 

@@ -48,17 +48,14 @@ public final class Operator {
     repeat(
         FrameType.REMOVE,
         Frame.encodeText(node.getName()),
-        reply -> isComplete(reply) && isRemoved(node),
+        // A machine that was destroyed before its join was final is unknown, which is a refusal.
+        reply -> (isComplete(reply) || node.isRetired()) && isRemoved(node),
         node::retire);
   }
 
-  /** Asks for a recovery until a node has nothing left to wait for, and all nodes vote. */
+  /** Asks for a recovery until a node has nothing left to wait for. */
   public void recover() {
-    repeat(
-        FrameType.RECOVER,
-        Frame.EMPTY_BODY,
-        reply -> isComplete(reply) && cluster.getRings().getLatest().getEpoch() > 1,
-        () -> {});
+    repeat(FrameType.RECOVER, Frame.EMPTY_BODY, Operator::isComplete, () -> {});
   }
 
   public boolean isIdle() {

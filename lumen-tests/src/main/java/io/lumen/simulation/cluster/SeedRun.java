@@ -24,6 +24,9 @@ import org.jspecify.annotations.Nullable;
 public final class SeedRun {
   private static final int[] NODE_COUNTS = {3, 3, 3, 4, 4, 4, 5, 5, 6, 6, 7, 9, 12};
 
+  /** Every seed that is a multiple of this begins with two lost disks and a recovery. */
+  private static final int RECOVERY_SEED_INTERVAL = 10;
+
   /** The result of a seed; {@code failure} is null if it passed. */
   public record Result(
       long seed, @Nullable Throwable failure, long traceHash, Map<String, Long> counters) {}
@@ -67,10 +70,17 @@ public final class SeedRun {
     Simulation simulation = cluster.getSimulation();
     cluster.getReplicas().startSampling();
     workload.start();
-    injectFaults(EnumSet.allOf(Fault.class), SECONDS.toNanos(random.nextInt(10, 40)));
+    if (simulation.getSeed() % RECOVERY_SEED_INTERVAL == 0) {
+      injectFaults(EnumSet.range(Fault.LOSSY_NETWORK, Fault.FULL_DISK), random.nextInt(2, 10));
+      new RecoveryScenario(cluster, workload).run();
+      workload.start();
+    }
+    injectFaults(EnumSet.allOf(Fault.class), random.nextInt(10, 40));
     simulation.runFor(random.nextLong(SECONDS.toNanos(1)));
-    workload.stop();
+    workload.drain();
     cluster.waitUntilSettled();
+    counters.put(
+        "seeds that needed repair", cluster.getReplicas().findDifference() == null ? 0L : 1L);
     cluster.getReplicas().waitUntilConverged();
     // Any connection that a fault has left hanging expires within this time.
     simulation.runFor(SECONDS.toNanos(6));
@@ -80,10 +90,14 @@ public final class SeedRun {
     collectCounters();
   }
 
-  private void injectFaults(Set<Fault> faults, long durationNanos) {
+  private void injectFaults(Set<Fault> faults, int durationSeconds) {
     var injector = new FaultInjector(cluster, workload, faults);
     injector.start();
-    cluster.getSimulation().runFor(durationNanos);
+    cluster.getSimulation().runFor(SECONDS.toNanos(durationSeconds));
+    if (random.nextBoolean()) {
+      // The differences that the last faults have left are then for repair alone to find.
+      workload.stop();
+    }
     injector.stop();
     injector
         .getCounts()

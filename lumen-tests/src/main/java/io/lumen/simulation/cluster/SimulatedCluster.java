@@ -17,6 +17,7 @@ import io.lumen.simulation.SimulatedThread;
 import io.lumen.simulation.Simulation;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -105,6 +106,13 @@ public final class SimulatedCluster {
       simulation.runFor(POLL_NANOS);
     }
     return true;
+  }
+
+  /** Runs until a request is answered, and returns the answer. */
+  public <T> T join(CompletableFuture<T> future) {
+    boolean isAnswered = simulation.runUntil(future::isDone, SETTLE_TIMEOUT_NANOS);
+    Invariant.LIVENESS.check(isAnswered, "a request has no answer");
+    return future.join();
   }
 
   public void waitUntilSettled() {

@@ -12,7 +12,6 @@ import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.concurrent.CompletableFuture;
 import java.util.random.RandomGenerator;
 
 /**
@@ -64,9 +63,14 @@ public final class Workload {
     scheduleRequest();
   }
 
-  /** Sends nothing more, and runs until every request that was sent has passed its deadline. */
+  /** Sends nothing more. */
   public void stop() {
     isRunning = false;
+  }
+
+  /** Sends nothing more, and runs until every request that was sent has passed its deadline. */
+  public void drain() {
+    stop();
     cluster.getSimulation().runFor(RouterConfig.DEFAULT.timeoutNanos() + SECONDS.toNanos(1));
   }
 
@@ -99,6 +103,9 @@ public final class Workload {
 
   /** Reads a few meters while their new versions are on some homes only, or not yet durable. */
   void raceReadsWithWrite() {
+    if (!isRunning) {
+      return;
+    }
     List<Meter> meters = chooseMeters(liveMeters);
     write(meters);
     for (int remaining = random.nextInt(1, 4); remaining > 0; remaining--) {
@@ -175,21 +182,17 @@ public final class Workload {
     cluster.getRunningNodes().forEach(node -> gateways.add(node.getGateway()));
     long errorCount = requests.getErrorCount();
     for (Gateway gateway : gateways) {
-      join(requests.read(gateway, meters));
+      cluster.join(requests.read(gateway, meters));
       Invariant.LIVENESS.check(
           requests.getErrorCount() == errorCount, "a read through %s failed", gateway);
     }
     boolean isScanned =
-        join(requests.scan(chooseGateway(), new PartitionRange(0, Partitions.COUNT - 1), 50));
+        cluster.join(
+            requests.scan(chooseGateway(), new PartitionRange(0, Partitions.COUNT - 1), 50));
     Invariant.LIVENESS.check(isScanned, "a scan failed");
     List<Version> versions = meters.stream().map(meter -> meter.createNextVersion(16)).toList();
-    List<Outcome> outcomes = join(requests.write(chooseGateway(), versions));
+    List<Outcome> outcomes = cluster.join(requests.write(chooseGateway(), versions));
     Invariant.LIVENESS.check(
         outcomes.stream().allMatch(Outcome.SAVED::equals), "new readings got %s", outcomes);
-  }
-
-  private <T> T join(CompletableFuture<T> future) {
-    cluster.waitUntil("a request is answered", future::isDone);
-    return future.join();
   }
 }

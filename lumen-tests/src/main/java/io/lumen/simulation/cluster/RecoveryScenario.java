@@ -1,0 +1,110 @@
+package io.lumen.simulation.cluster;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.lumen.ring.Member;
+import io.lumen.ring.Ring;
+import io.lumen.simulation.SimulatedDisk;
+import io.lumen.simulation.Simulation;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.random.RandomGenerator;
+
+/**
+ * Loses two homes of one partition at once, which is outside the promises. The partition must stay
+ * unavailable until an operator recovers it, and must then have whatever the remaining disks held.
+ */
+final class RecoveryScenario {
+  /** Long enough for a silent machine to be DOWN, and for any automatic change to be tried. */
+  private static final int MIN_OUTAGE_SECONDS = 12;
+
+  private final SimulatedCluster cluster;
+  private final Workload workload;
+  private final RandomGenerator random;
+
+  RecoveryScenario(SimulatedCluster cluster, Workload workload) {
+    this.cluster = cluster;
+    this.workload = workload;
+    random = cluster.getSimulation().createRandom();
+  }
+
+  void run() {
+    cluster.waitUntilSettled();
+    Meter meter = cluster.getMeters().getAll().getFirst();
+    List<Member> lostHomes = new ArrayList<>(cluster.getHomes(meter));
+    lostHomes.remove(random.nextInt(lostHomes.size()));
+    loseDisks(lostHomes.stream().map(cluster::getNode).toList());
+    cluster.getSimulation().runFor(SECONDS.toNanos(MIN_OUTAGE_SECONDS + random.nextInt(20)));
+    List<Long> sequences =
+        cluster.join(cluster.getRequests().read(cluster.getClients().getFirst(), List.of(meter)));
+    Invariant.P9.check(
+        sequences.getFirst() == CheckedRequests.FAILED, "%s was read with two homes lost", meter);
+    workload.drain();
+    acceptLoss(lostHomes);
+    cluster.trace("the operator recovers %s", lostHomes);
+    cluster.getOperator().recover();
+    if (random.nextBoolean()) {
+      interruptRecovery();
+    }
+    cluster.waitUntilSettled();
+    cluster.getDurability().checkAll(Invariant.P2, "after the recovery");
+  }
+
+  private void loseDisks(List<SimulatedNode> nodes) {
+    List<SimulatedDisk.Snapshot> copies =
+        nodes.stream().map(it -> it.getDisk().takeSnapshot()).toList();
+    cluster.getSimulation().runFor(random.nextLong(SECONDS.toNanos(2)));
+    for (SimulatedNode node : nodes) {
+      SimulatedDisk.Snapshot copy = copies.get(nodes.indexOf(node));
+      boolean isCopy = random.nextBoolean();
+      cluster.trace("%s loses its disk: isCopy=%s", node, isCopy);
+      cluster
+          .getDurability()
+          .loseDisk(node, isCopy ? disk -> disk.restoreAsCopy(copy) : SimulatedDisk::erase);
+      if (!isCopy && random.nextInt(3) == 0) {
+        node.retire();
+        cluster.addNode(node.getRack());
+      }
+    }
+    cluster.getNodes().forEach(SimulatedNode::start);
+  }
+
+  /** Requires of each key that lost its quorum only what the disks of its homes still hold. */
+  private void acceptLoss(List<Member> lostHomes) {
+    Map<SimulatedNode, StoreContent> contents = new HashMap<>();
+    for (Meter meter : cluster.getMeters().getAll()) {
+      List<Member> homes = cluster.getHomes(meter);
+      if (homes.stream().filter(home -> isLost(home, lostHomes)).count() > 1) {
+        meter.acceptLossAbove(
+            homes.stream()
+                .map(
+                    home ->
+                        contents.computeIfAbsent(
+                            cluster.getNode(home), cluster.getDurability()::recover))
+                .mapToLong(content -> content.getSequence(meter))
+                .max()
+                .orElseThrow());
+      }
+    }
+  }
+
+  private static boolean isLost(Member home, List<Member> lostHomes) {
+    return lostHomes.stream().anyMatch(lost -> lost.diskId() == home.diskId());
+  }
+
+  private void interruptRecovery() {
+    Simulation simulation = cluster.getSimulation();
+    simulation.runUntil(
+        () -> cluster.getRings().getLatest().getKind() == Ring.Kind.RECOVERY, SECONDS.toNanos(60));
+    simulation.runFor(random.nextLong(MILLISECONDS.toNanos(200)));
+    List<SimulatedNode> nodes = cluster.getRunningNodes();
+    SimulatedNode node = nodes.get(random.nextInt(nodes.size()));
+    cluster.trace("%s loses power during the recovery", node);
+    node.powerOff();
+    simulation.runFor(random.nextLong(SECONDS.toNanos(2)));
+    node.start();
+  }
+}
