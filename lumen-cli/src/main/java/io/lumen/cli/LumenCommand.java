@@ -12,6 +12,7 @@ import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.ITypeConverter;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.ParseResult;
@@ -53,22 +54,37 @@ import picocli.CommandLine.UnmatchedArgumentException;
       CheckHistoryCommand.class,
     })
 public final class LumenCommand {
-  @Option(
-      names = {"-h", "--help"},
-      usageHelp = true,
-      scope = ScopeType.INHERIT,
-      description = "Show this help.")
-  boolean isHelpRequested;
+  /** The root's options, and by itself a root with no subcommand. */
+  @Command(name = "lumen")
+  static final class RootOptions {
+    @Option(
+        names = {"-h", "--help"},
+        usageHelp = true,
+        scope = ScopeType.INHERIT,
+        description = "Show this help.")
+    boolean isHelpRequested;
+  }
+
+  @Mixin RootOptions rootOptions;
 
   private LumenCommand() {}
 
   public static void main(String[] arguments) {
-    System.exit(createCommandLine().execute(arguments));
+    // Modelling the other commands would cost each node start-up time, and memory for its lifetime.
+    CommandLine parser =
+        arguments.length > 0 && arguments[0].equals("node")
+            ? configureParser(new CommandLine(new RootOptions()).addSubcommand(new NodeCommand()))
+            : createCommandLine();
+    System.exit(parser.execute(arguments));
   }
 
   /** Returns the configured parser; tests redirect its output and call {@code execute}. */
   public static CommandLine createCommandLine() {
-    return new CommandLine(new LumenCommand())
+    return configureParser(new CommandLine(new LumenCommand()));
+  }
+
+  private static CommandLine configureParser(CommandLine parser) {
+    return parser
         .setExpandAtFiles(false)
         .setCaseInsensitiveEnumValuesAllowed(true)
         .setUsageHelpWidth(100)
