@@ -37,6 +37,10 @@ public final class NettyConnection extends ByteToMessageDecoder implements Conne
   private Role role = Role.NONE;
   private @Nullable ByteBuf output;
   private long queuedBytes;
+
+  /** What the incomplete frame lacks, or 0 if there is none or its size is not known yet. */
+  private int missingBytes;
+
   private boolean isClosed;
   private String closeReason = "closed by the remote end";
 
@@ -62,13 +66,32 @@ public final class NettyConnection extends ByteToMessageDecoder implements Conne
     return role;
   }
 
+  /**
+   * The decoder copies all input behind an incomplete frame. So it first gets only the rest of that
+   * frame, and then the other frames, which it can decode where they are.
+   */
+  @Override
+  public void channelRead(ChannelHandlerContext context, Object message) throws Exception {
+    ByteBuf input = (ByteBuf) message;
+    try {
+      if (missingBytes > 0 && missingBytes < input.readableBytes()) {
+        super.channelRead(context, input.readRetainedSlice(missingBytes));
+      }
+      super.channelRead(context, input.retain());
+    } finally {
+      input.release();
+    }
+  }
+
   @Override
   protected void decode(ChannelHandlerContext context, ByteBuf input, List<Object> unused) {
     ByteBuffer bytes = input.nioBuffer().order(ByteOrder.LITTLE_ENDIAN);
     int offset = 0;
+    missingBytes = 0;
     while (!isClosed && bytes.limit() - offset >= Frame.HEADER_BYTES) {
       int size = Frame.readSize(bytes, offset, Frame.MAX_BODY_BYTES);
       if (size > bytes.limit() - offset) {
+        missingBytes = size - (bytes.limit() - offset);
         break;
       }
       input.skipBytes(size);
