@@ -297,7 +297,10 @@ public final class Node implements StatusSource {
     @Override
     public void onLinkEstablished(Link link) {
       if (links.getCoReplicaDiskIds().contains(link.getDiskId())) {
-        repair.onGap();
+        // A link that is older than the catch-up has lost nothing that the catch-up will not fetch.
+        if (context.isVotingEverywhere()) {
+          repair.onGap();
+        }
         scheduler.execute(
             () -> {
               verifyDisk();

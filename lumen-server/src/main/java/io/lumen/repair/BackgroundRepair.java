@@ -29,10 +29,16 @@ public final class BackgroundRepair {
 
   private static final long MAX_STALL_NANOS = 5 * SECOND_NANOS;
   private static final long BYTES_PER_SECOND = 16 << 20;
-  private static final long MIN_SCANNED_RECORDS_PER_SECOND = 100_000;
 
-  /** The scan budget grows with the data, so that a full scan takes no longer than this. */
-  private static final long FULL_SCAN_SECONDS = 60;
+  /** The scan budget grows with the data, so that a routine full scan takes no longer than this. */
+  private static final long FULL_SCAN_SECONDS = 100;
+
+  private static final long MIN_SCANNED_RECORDS_PER_SECOND = 20_000;
+
+  /** After a gap, differences are likely to be real, and are worth more scanning. */
+  private static final int GAP_SCAN_SPEEDUP = 10;
+
+  private static final long GAP_SPEEDUP_NANOS = 60 * SECOND_NANOS;
 
   private static final int BUSY_SLOWDOWN = 4;
 
@@ -44,6 +50,7 @@ public final class BackgroundRepair {
   private long nextRoundNanos;
   private long resumeNanos;
   private long latestResumeNanos;
+  private long speedupEndNanos;
 
   private record Pairing(ReplicaSet replicaSet, Member source) {}
 
@@ -53,6 +60,7 @@ public final class BackgroundRepair {
     this.roundIntervalNanos = roundIntervalNanos;
     resumeNanos = context.scheduler.getNanos();
     latestResumeNanos = resumeNanos - MAX_GAP_DELAY_NANOS;
+    speedupEndNanos = resumeNanos;
     nextRoundNanos = resumeNanos + roundIntervalNanos;
   }
 
@@ -63,6 +71,7 @@ public final class BackgroundRepair {
       latestResumeNanos = nowNanos + MAX_GAP_DELAY_NANOS;
     }
     resumeNanos = nowNanos + Math.min(GAP_DELAY_NANOS, latestResumeNanos - nowNanos);
+    speedupEndNanos = resumeNanos + GAP_SPEEDUP_NANOS;
   }
 
   /** Starts the round again, with the replica sets of the new ring. */
@@ -129,6 +138,7 @@ public final class BackgroundRepair {
     }
     long scanRate =
         Math.max(MIN_SCANNED_RECORDS_PER_SECOND, context.store.getRecordCount() / FULL_SCAN_SECONDS);
+    scanRate *= context.scheduler.getNanos() - speedupEndNanos < 0 ? GAP_SCAN_SPEEDUP : 1;
     long delayNanos =
         Math.max(
             step.byteCount() * SECOND_NANOS / BYTES_PER_SECOND,
