@@ -25,8 +25,10 @@ class ArchitectureTest {
   private static final List<List<String>> LAYERS =
       List.of(
           List.of("protocol"),
+          List.of("security", "metrics"),
           List.of("ring", "network"),
           List.of("client", "storage", "membership"),
+          List.of("access"),
           List.of("peer", "status", "transport"),
           List.of("replication", "repair", "topology", "resp", "http"),
           List.of("node"),

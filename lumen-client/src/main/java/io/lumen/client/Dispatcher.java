@@ -13,6 +13,7 @@ import io.lumen.ring.ReplicaSet;
 import io.lumen.ring.Ring;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
@@ -37,6 +38,7 @@ final class Dispatcher {
   private List<Batch> batches = new ArrayList<>();
   private List<Batch> spareBatches = new ArrayList<>();
   private int activeCount;
+  private @Nullable String refusalReason;
   private boolean isTickScheduled;
 
   /** While a batch is regrouped: whether its earlier attempts may have been applied. */
@@ -198,7 +200,8 @@ final class Dispatcher {
     switch (status) {
       case TOO_LARGE -> split(batch);
       case STALE_EPOCH, UNKNOWN_EPOCH -> batch.isRetryable = true;
-      case NOT_VOTING, UNAVAILABLE, REFUSED -> links.recordRefusal(link);
+      case NOT_VOTING, UNAVAILABLE -> links.recordRefusal(link);
+      case REFUSED -> refusalReason = Objects.requireNonNull(reply).decodeText();
       case OVERLOADED -> {
         batch.refusal = Outcome.OVERLOADED;
         links.recordRefusal(link);
@@ -227,6 +230,11 @@ final class Dispatcher {
     markDone(batch);
     batch.content.finishAll(batch.mayHaveApplied() ? Outcome.TIMEOUT : batch.refusal);
     getBatcher(batch.type).recycle(batch.content);
+  }
+
+  /** Returns why a node last refused a batch outright, which it does only for lack of a role. */
+  @Nullable String getRefusalReason() {
+    return refusalReason;
   }
 
   private void markDone(Batch batch) {

@@ -150,7 +150,7 @@ public final class LumenClient implements AutoCloseable {
     }
     return submitBounded(
         records.getByteCount(),
-        () -> router.write(records).thenApply(Arrays::asList),
+        () -> router.write(records).thenApply(this::checkPermitted),
         () ->
             CompletableFuture.completedFuture(
                 Collections.nCopies(records.size(), Outcome.OVERLOADED)));
@@ -227,6 +227,15 @@ public final class LumenClient implements AutoCloseable {
   public List<Location> locate(byte[] key) {
     return eventLoop.await(
         () -> submitBounded(0, () -> router.locate(key), LumenClient::refuseRead));
+  }
+
+  /** A token that may not write is a configuration error, which no outcome describes. */
+  private List<Outcome> checkPermitted(Outcome[] outcomes) {
+    String reason = router.getRefusalReason();
+    if (reason != null && Arrays.stream(outcomes).allMatch(Outcome.UNAVAILABLE::equals)) {
+      throw new AdminClient.RefusedException(reason);
+    }
+    return Arrays.asList(outcomes);
   }
 
   private static <T> CompletableFuture<T> refuseRead() {

@@ -10,8 +10,12 @@ import org.jspecify.annotations.Nullable;
  * @param failures the failure of each key that has one, by index
  */
 public record ReadResult(RecordList records, Map<Integer, LumenException> failures) {
-  /** Once the records exceed this size, the remaining keys fail as OVERLOADED. */
-  public static final int MAX_BYTES = 32 << 20;
+  /**
+   * Once the records exceed this size, the remaining keys fail as OVERLOADED: 32 MiB, or less on a
+   * small heap, because a growing result briefly takes three times its size.
+   */
+  public static final int MAX_BYTES =
+      (int) Math.min(32 << 20, Runtime.getRuntime().maxMemory() / 16);
 
   static final String TOO_LARGE_DETAIL =
       "the result exceeds %d bytes; read fewer keys in one request".formatted(MAX_BYTES);

@@ -125,6 +125,10 @@ public final class Router {
     return pendingBytes == 0;
   }
 
+  @Nullable String getRefusalReason() {
+    return dispatcher.getRefusalReason();
+  }
+
   private long computeDeadline() {
     return scheduler.getNanos() + config.timeoutNanos();
   }

@@ -4,13 +4,13 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.lumen.network.Scheduler;
+import io.lumen.protocol.Role;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
-import io.netty.channel.socket.ChannelInputShutdownEvent;
 import io.netty.channel.socket.DuplexChannel;
 import io.netty.handler.codec.TooLongFrameException;
 import io.netty.handler.codec.http.DefaultFullHttpResponse;
@@ -66,11 +66,12 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   private final Scheduler scheduler;
   private final BiFunction<HttpRequest, String, Route> routeSelector;
   private final MemoryBudget.Account account;
-  private final Queue<Object> queuedInput = new ArrayDeque<>();
+  private final InputQueue input = new InputQueue(this::processInput);
+  private final Queue<Object> decodedInput = new ArrayDeque<>();
   private @Nullable Exchange exchange;
   private State state = State.RECEIVING;
   private long deadlineNanos;
-  private boolean isInputClosed;
+
   private boolean isProcessing;
 
   /** {@code routeSelector} takes a request and its path, and throws to refuse it. */
@@ -87,31 +88,14 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     scheduler.schedule(CHECK_INTERVAL_NANOS, this::checkDeadline);
   }
 
-  /** Returns the handler to put before the decoder: a request's first byte starts its timeout. */
-  ChannelInboundHandlerAdapter createInputObserver() {
-    return new ChannelInboundHandlerAdapter() {
-      @Override
-      public void channelRead(ChannelHandlerContext context, Object bytes) {
-        if (state == State.IDLE) {
-          enterState(State.RECEIVING);
-        }
-        context.fireChannelRead(bytes);
-      }
-    };
+  /** Returns the handler to put before the decoder. */
+  InputQueue getInputQueue() {
+    return input;
   }
 
   @Override
   public void channelRead(ChannelHandlerContext context, Object message) {
-    queuedInput.add(message);
-    processInput();
-  }
-
-  @Override
-  public void userEventTriggered(ChannelHandlerContext context, Object event) {
-    if (event instanceof ChannelInputShutdownEvent) {
-      isInputClosed = true;
-      processInput();
-    }
+    decodedInput.add(message);
   }
 
   private void processInput() {
@@ -119,22 +103,42 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
       return;
     }
     isProcessing = true;
-    while (state != State.RESPONDING && !queuedInput.isEmpty()) {
-      Object message = queuedInput.remove();
-      try {
-        if (state != State.DRAINING) {
-          receiveMessage((HttpObject) message);
-        }
-      } catch (RuntimeException e) {
-        refuseRequest(Response.forFailure(e));
-      } finally {
-        ReferenceCountUtil.release(message);
+    while (state != State.RESPONDING && hasInput()) {
+      if (state == State.DRAINING) {
+        discardInput();
+      } else if (state == State.IDLE) {
+        enterState(State.RECEIVING);
+      } else if (decodedInput.isEmpty()) {
+        input.decodeSlice();
+      } else {
+        processMessage((HttpObject) decodedInput.remove());
       }
     }
     isProcessing = false;
-    channel.config().setAutoRead(queuedInput.isEmpty());
-    if (isInputClosed && state != State.RESPONDING) {
+    // Reading again after the end of the input would close the channel before the last response.
+    channel.config().setAutoRead(!hasInput() && !input.isShutDown());
+    if (input.isShutDown() && state != State.RESPONDING) {
       channel.close();
+    }
+  }
+
+  private boolean hasInput() {
+    return !decodedInput.isEmpty() || !input.isEmpty();
+  }
+
+  private void discardInput() {
+    input.discardAll();
+    decodedInput.forEach(ReferenceCountUtil::release);
+    decodedInput.clear();
+  }
+
+  private void processMessage(HttpObject message) {
+    try {
+      receiveMessage(message);
+    } catch (RuntimeException e) {
+      refuseRequest(Response.forFailure(e));
+    } finally {
+      ReferenceCountUtil.release(message);
     }
   }
 
@@ -156,7 +160,6 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   }
 
   private void receiveHead(HttpRequest head) {
-    enterState(State.RECEIVING);
     String path = new QueryStringDecoder(head.uri()).rawPath();
     long bodyBytes = HttpUtil.getContentLength(head, 0L);
     Route route;
@@ -166,9 +169,10 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
       if (bodyBytes > 0 || HttpUtil.isTransferEncodingChunked(head)) {
         throw e;
       }
-      enterState(State.RESPONDING);
-      sendResponse(head, e.getResponse());
-      return;
+      // Without a body the connection stays usable, so the refusal is an ordinary response.
+      route =
+          new Route(
+              head.method(), path, Role.NONE, 0, request -> CompletableFuture.failedFuture(e));
     }
     checkBodySize(route, bodyBytes);
     exchange = new Exchange(head, path, route, Unpooled.buffer(0));
@@ -267,8 +271,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
       account.releaseAll();
     }
     exchange = null;
-    queuedInput.forEach(ReferenceCountUtil::release);
-    queuedInput.clear();
+    discardInput();
   }
 
   @Override

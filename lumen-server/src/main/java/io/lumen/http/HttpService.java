@@ -7,7 +7,6 @@ import io.lumen.status.StatusHistory;
 import io.lumen.status.StatusSource;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelOption;
-import io.netty.handler.codec.http.HttpDecoderConfig;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpRequest;
@@ -30,18 +29,16 @@ import org.jspecify.annotations.Nullable;
  * worker thread that exists only while there are metrics to format or large JSON bodies to convert.
  */
 public final class HttpService {
-  private static final int MAX_CHUNK_BYTES = 64 << 10;
 
   /** A body is on the heap about four times: as received, as an array, as records, in batches. */
-  private static final int HEAP_BYTES_PER_BUDGET_BYTE = 8;
+  private static final long BUDGET_BYTES = Runtime.getRuntime().maxMemory() / 8;
 
   private final Router router;
   private final StatusSource node;
   private final Scheduler scheduler;
   private final AccessControl access;
   private final StatusHistory history;
-  private final MemoryBudget budget =
-      new MemoryBudget(Runtime.getRuntime().maxMemory() / HEAP_BYTES_PER_BUDGET_BYTE);
+  private final MemoryBudget budget = new MemoryBudget(BUDGET_BYTES);
   private @Nullable List<Route> routes;
 
   /** Call it on the node's event loop. */
@@ -67,8 +64,8 @@ public final class HttpService {
     channel
         .pipeline()
         .addLast(
-            connection.createInputObserver(),
-            new HttpRequestDecoder(new HttpDecoderConfig().setMaxChunkSize(MAX_CHUNK_BYTES)),
+            connection.getInputQueue(),
+            new HttpRequestDecoder(),
             new HttpResponseEncoder(),
             connection);
   }
@@ -83,7 +80,12 @@ public final class HttpService {
               0, 1, 1, TimeUnit.MINUTES, new LinkedBlockingQueue<>(), threadFactory);
       routes =
           Stream.concat(
-                  new RecordApi(router, scheduler::execute, worker).createRoutes().stream(),
+                  new RecordApi(
+                          router,
+                          new ReadLimiter(BUDGET_BYTES, scheduler::execute),
+                          scheduler::execute,
+                          worker)
+                      .createRoutes().stream(),
                   new OperatorApi(node, history, scheduler::execute, worker)
                       .createRoutes().stream())
               .toList();

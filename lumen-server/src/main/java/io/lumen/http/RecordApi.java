@@ -10,6 +10,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import io.lumen.client.RecordList;
 import io.lumen.client.Router;
 import io.lumen.http.Route.Request;
+import io.lumen.protocol.Limits;
 import io.lumen.protocol.Outcome;
 import io.lumen.protocol.Partitions;
 import io.lumen.protocol.Records;
@@ -35,11 +36,13 @@ final class RecordApi {
   private static final int MAX_INLINE_JSON_BYTES = 64 << 10;
 
   private final Router router;
+  private final ReadLimiter readLimiter;
   private final Executor eventLoop;
   private final Executor worker;
 
-  RecordApi(Router router, Executor eventLoop, Executor worker) {
+  RecordApi(Router router, ReadLimiter readLimiter, Executor eventLoop, Executor worker) {
     this.router = router;
+    this.readLimiter = readLimiter;
     this.eventLoop = eventLoop;
     this.worker = worker;
   }
@@ -82,7 +85,8 @@ final class RecordApi {
 
   private CompletableFuture<Response> getBatch(Request request) {
     return parseBody(request, RecordJson::parseKeys)
-        .thenComposeAsync(router::read, eventLoop)
+        .thenComposeAsync(
+            keys -> readLimiter.submitRead(keys.size(), () -> router.read(keys)), eventLoop)
         .thenComposeAsync(records -> encodeRecords(request, records, json -> {}), eventLoop);
   }
 
@@ -101,8 +105,8 @@ final class RecordApi {
             toInt(query.takeNumber("first_partition", 0)),
             toInt(query.takeNumber("last_partition", Partitions.COUNT - 1)));
     query.checkAllTaken();
-    return router
-        .scan(cursor, partitions, count)
+    return readLimiter
+        .submitRead(Limits.MAX_REQUEST_RECORDS, () -> router.scan(cursor, partitions, count))
         .thenCompose(
             page ->
                 encodeRecords(

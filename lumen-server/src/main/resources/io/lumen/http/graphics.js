@@ -1,6 +1,8 @@
 // Elements and SVG graphics of the status page. Text is only ever added as text nodes.
 
 const PARTITION_COUNT = 16384;
+const MAX_SEPARATED_SETS = 64;
+const MIN_ARC_PARTITIONS = 40;
 const MAX_PLOTTED_PHI = 12;
 const compactNumber = new Intl.NumberFormat('en', { notation: 'compact', maximumSignificantDigits: 3 });
 
@@ -87,29 +89,39 @@ export function createTimeline(diskId, { samples, endTime, millis }) {
     createLine(points, ''));
 }
 
-function describeArc(radius, [first, last], gap) {
+function describeArc(radius, start, end) {
   const toPoint = (partition) => {
     const angle = (2 * Math.PI * partition) / PARTITION_COUNT;
     return `${(radius * Math.sin(angle)).toFixed(2)} ${(-radius * Math.cos(angle)).toFixed(2)}`;
   };
-  const end = last + 1 - Math.min(gap, (last - first) / 2);
   // Two halves, because one SVG arc cannot be a full circle.
   const arc = `A${radius} ${radius} 0 0 1 `;
-  return `M${toPoint(first)}${arc}${toPoint((first + end) / 2)}${arc}${toPoint(end)}`;
+  return `M${toPoint(start)}${arc}${toPoint((start + end) / 2)}${arc}${toPoint(end)}`;
 }
 
-/** Returns one circle per rack, in which each arc has the color of its home's state. */
-export function createRing(ring, nodesByDiskId, isHighlighted) {
-  const gap = ring.replica_sets.length <= 64 ? 28 : 0;
+/**
+ * Returns one circle per rack, in which each arc has the color of its home's state. In a large ring
+ * an arc is narrower than a pixel, so normal arcs merge into a background and the others are widened.
+ */
+export function createRing(ring, nodesByDiskId, highlightedNodes) {
+  const isLarge = ring.replica_sets.length > MAX_SEPARATED_SETS;
+  const isFiltered = highlightedNodes.size < nodesByDiskId.size;
+  const backgroundClass = isFiltered ? 'ALIVE dimmed' : 'ALIVE';
+  const toRadius = (rackIndex) => 128 - 24 * rackIndex;
   const commandsByClass = new Map();
   const addArcs = (className, radius, ranges) => {
     if (!commandsByClass.has(className)) commandsByClass.set(className, []);
-    commandsByClass.get(className).push(...ranges.map((range) => describeArc(radius, range, gap)));
+    for (const [first, last] of ranges) {
+      const end = Math.max(first + MIN_ARC_PARTITIONS, last + 1 - (isLarge ? 0 : MIN_ARC_PARTITIONS));
+      commandsByClass.get(className).push(describeArc(radius, first, end));
+    }
   };
+  if (isLarge) [0, 1, 2].forEach((rackIndex) => addArcs(backgroundClass, toRadius(rackIndex), [[0, PARTITION_COUNT]]));
   for (const set of ring.replica_sets) {
     set.homes.forEach((diskId, rackIndex) => {
       const node = nodesByDiskId.get(diskId);
-      if (node) addArcs(node.state + (isHighlighted(node) ? '' : ' dimmed'), 128 - 24 * rackIndex, set.ranges);
+      const className = (node?.state ?? 'SUSPECT') + (highlightedNodes.has(node) ? '' : ' dimmed');
+      if (!isLarge || className !== backgroundClass) addArcs(className, toRadius(rackIndex), set.ranges);
     });
     if (set.incoming_homes.length > 0) addArcs('moving', 145, set.ranges);
   }

@@ -150,14 +150,13 @@ function filterNodes(nodes, filter) {
 export function renderPage(status, ring, samples, filter) {
   const nodesByDiskId = new Map(status.nodes.map((node) => [node.disk_id, node]));
   const matchingNodes = filterNodes(status.nodes, filter);
-  const highlighted = new Set(matchingNodes);
   const endTime = samples.at(-1)?.time ?? 0;
   const timeWindow = { samples, endTime, millis: Math.max(30000, endTime - (samples[0]?.time ?? 0)) };
   const changes = findChanges(samples);
   const rackNames = ring.replica_sets[0]?.homes.map((diskId) => nodesByDiskId.get(diskId)?.rack);
   renderHeader(status);
   renderProgress(status, ring, nodesByDiskId);
-  setContent('ring', createRing(ring, nodesByDiskId, (node) => highlighted.has(node)));
+  setContent('ring', createRing(ring, nodesByDiskId, new Set(matchingNodes)));
   setContent('ring-caption', rackNames ? `Homes from outside to inside: ${rackNames.join(', ')}.` : '',
     status.moving_partitions > 0 ? ' Blue marks the partitions that move.' : '');
   renderRacks(status.nodes);

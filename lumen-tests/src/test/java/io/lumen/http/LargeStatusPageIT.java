@@ -24,7 +24,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** The status page in Chromium, on synthetic responses of a 1,000-node cluster. */
-class LargeStatusPageTest {
+class LargeStatusPageIT {
   private static final String MARKUP = "<img src=x onerror=alert(1)>";
   private static final int SAMPLE_COUNT = 300;
 

@@ -1,0 +1,71 @@
+package io.lumen.http;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.socket.ChannelInputShutdownEvent;
+import java.util.ArrayDeque;
+import java.util.Objects;
+import java.util.Queue;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Holds a connection's input before the HTTP decoder, and passes it on in small slices on demand.
+ * Decoded requests take about 30 times the memory of their bytes, so a pipeline waits undecoded.
+ */
+final class InputQueue extends ChannelInboundHandlerAdapter {
+  private static final int SLICE_BYTES = 4 << 10;
+
+  private final Queue<ByteBuf> buffers = new ArrayDeque<>();
+  private final Runnable listener;
+  private @Nullable ChannelHandlerContext context;
+  private boolean isShutDown;
+
+  /** {@code listener} runs when input arrives or ends. */
+  InputQueue(Runnable listener) {
+    this.listener = listener;
+  }
+
+  boolean isEmpty() {
+    return buffers.isEmpty();
+  }
+
+  /** Returns whether the client has closed its sending side. */
+  boolean isShutDown() {
+    return isShutDown;
+  }
+
+  /** Passes one slice to the decoder. The queue must not be empty. */
+  void decodeSlice() {
+    ByteBuf buffer = buffers.element();
+    ByteBuf slice =
+        buffer.readableBytes() <= SLICE_BYTES
+            ? buffers.remove()
+            : buffer.readRetainedSlice(SLICE_BYTES);
+    Objects.requireNonNull(context).fireChannelRead(slice);
+  }
+
+  void discardAll() {
+    buffers.forEach(ByteBuf::release);
+    buffers.clear();
+  }
+
+  @Override
+  public void channelRead(ChannelHandlerContext readContext, Object bytes) {
+    context = readContext;
+    buffers.add((ByteBuf) bytes);
+    listener.run();
+  }
+
+  /** Not passed on: a decoder that has produced nothing would ask for more input. */
+  @Override
+  public void channelReadComplete(ChannelHandlerContext unused) {}
+
+  @Override
+  public void userEventTriggered(ChannelHandlerContext unused, Object event) {
+    if (event instanceof ChannelInputShutdownEvent) {
+      isShutDown = true;
+      listener.run();
+    }
+  }
+}

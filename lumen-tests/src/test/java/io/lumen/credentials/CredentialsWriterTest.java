@@ -1,0 +1,102 @@
+package io.lumen.credentials;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.lumen.access.AccessControl;
+import io.lumen.protocol.Role;
+import java.io.InputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.security.cert.CertificateFactory;
+import java.security.cert.X509Certificate;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class CredentialsWriterTest {
+  @TempDir Path directory;
+
+  private static CredentialsWriter createWriter(Path output, String... hosts) {
+    return new CredentialsWriter(output, List.of(hosts), Duration.ofDays(1));
+  }
+
+  private static X509Certificate readCertificate(Path file) throws Exception {
+    try (InputStream input = Files.newInputStream(file)) {
+      return (X509Certificate) CertificateFactory.getInstance("X.509").generateCertificate(input);
+    }
+  }
+
+  @BeforeEach
+  void createCluster() throws Exception {
+    createWriter(directory).createCluster();
+  }
+
+  @Test
+  void onlyTheOwnerHasAccess() throws Exception {
+    try (Stream<Path> paths = Files.walk(directory)) {
+      assertThat(paths)
+          .hasSize(9)
+          .allSatisfy(
+              path ->
+                  assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(path)))
+                      .endsWith("------"));
+    }
+  }
+
+  @Test
+  void neverOverwritesCredentials() throws Exception {
+    String secret = Files.readString(directory.resolve("cluster.secret"));
+    assertThatThrownBy(() -> createWriter(directory).createCluster())
+        .hasMessageContaining("new or empty");
+    assertThat(directory.resolve("cluster.secret")).hasContent(secret);
+  }
+
+  @Test
+  void issuedDirectoryServesANodeAndLacksTheAuthorityKey(@TempDir Path issued) throws Exception {
+    createWriter(issued, "*.example.com", "10.0.1.7/23").issueForNode(directory);
+
+    X509Certificate certificate = readCertificate(issued.resolve("node.crt"));
+    certificate.verify(readCertificate(directory.resolve("ca.crt")).getPublicKey());
+    assertThat(certificate.getSubjectAlternativeNames().stream().map(name -> (String) name.get(1)))
+        .hasSize(4 + 1 + 512)
+        .contains("node.lumen.internal", "*.example.com", "10.0.0.0", "10.0.1.255");
+    assertThat(issued.resolve("ca.key")).doesNotExist();
+    String token = Files.readString(directory.resolve("write.token")).strip();
+    assertThat(AccessControl.load(issued, false).authenticateToken(token)).isEqualTo(Role.WRITE);
+  }
+
+  @Test
+  void nodeAcceptsEveryLineOfATokenFile() throws Exception {
+    Files.writeString(
+        directory.resolve("read.token"),
+        "\r\n" + "n".repeat(32) + "\r\n",
+        StandardOpenOption.APPEND);
+    AccessControl access = AccessControl.load(directory, true);
+    assertThat(access.authenticateToken("n".repeat(32))).isEqualTo(Role.READ);
+    assertThat(access.authenticateToken("n".repeat(31))).isEqualTo(Role.NONE);
+    assertThat(access.authenticateToken(null)).isEqualTo(Role.NONE);
+  }
+
+  @Test
+  void errorsNameTheFileOrHostButNoSecret() throws Exception {
+    assertThatThrownBy(() -> createWriter(directory, "10.0.0.0/8"))
+        .hasMessageContaining("10.0.0.0/8");
+    assertThatThrownBy(() -> createWriter(directory, "host:7400"))
+        .hasMessageContaining("host:7400");
+    Files.delete(directory.resolve("node.key"));
+    assertThatThrownBy(() -> AccessControl.load(directory, false)).hasMessageContaining("node.key");
+    Files.writeString(directory.resolve("admin.token"), "hunter2");
+    assertThatThrownBy(() -> AccessControl.load(directory, true))
+        .hasMessageContaining("admin.token")
+        .hasMessageNotContaining("hunter2");
+    Files.writeString(directory.resolve("read.token"), "\n");
+    assertThatThrownBy(() -> AccessControl.load(directory, true))
+        .hasMessageContaining("read.token is empty");
+  }
+}
