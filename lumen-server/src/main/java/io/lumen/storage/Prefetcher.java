@@ -68,7 +68,7 @@ final class Prefetcher {
         long first = allocator.getNativeAddress(address);
         long last = first + Math.min(allocator.getChunkBytesAt(address), MAX_RECORD_BYTES) - 1;
         for (int line = 0; line < LOADS_PER_RECORD; line++) {
-          addresses[count++] = Math.min(first + line * CACHE_LINE_BYTES, last);
+          addresses[count++] = Math.min(first + (long) line * CACHE_LINE_BYTES, last);
         }
       }
     }
