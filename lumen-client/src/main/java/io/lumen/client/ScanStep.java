@@ -9,14 +9,11 @@ import io.lumen.protocol.Limits;
 import io.lumen.protocol.Outcome;
 import io.lumen.protocol.Partitions;
 import io.lumen.protocol.Positions;
-import io.lumen.protocol.Records;
 import io.lumen.protocol.Status;
 import io.lumen.ring.PartitionRange;
 import io.lumen.ring.ReplicaSet;
 import io.lumen.ring.Ring;
 import java.nio.ByteBuffer;
-import java.util.LinkedHashMap;
-import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -36,7 +33,10 @@ final class ScanStep {
   private final Directory directory;
   private final CoordinatorLinks links;
   private final long deadlineNanos;
-  private final CompletableFuture<ScanPage> future = new CompletableFuture<>();
+
+  /** Holds no page, because a timer and a slow home's request keep this step reachable. */
+  private final CompletableFuture<KeyUnion> listed = new CompletableFuture<>();
+
   private long from;
   private long scanEnd;
   private int count;
@@ -74,21 +74,33 @@ final class ScanStep {
     }
     count = Math.min(requestedCount, MAX_COUNT);
     listKeys();
-    return future;
+    return listed.thenCompose(this::readKeys);
+  }
+
+  private CompletableFuture<ScanPage> readKeys(KeyUnion union) {
+    long cursor = union.getEnd() == scanEnd ? 0 : union.getEnd();
+    return router
+        .read(union.takeKeys())
+        .thenApply(
+            records -> {
+              records.removeAbsent();
+              return new ScanPage(records, cursor);
+            });
   }
 
   private void listKeys() {
     Ring ring = directory.getRing();
     if (ring == null) {
-      future.completeExceptionally(new LumenException(Outcome.UNAVAILABLE));
+      listed.completeExceptionally(new LumenException(Outcome.UNAVAILABLE));
       return;
     }
     int partition = Positions.getPartition(from);
     ReplicaSet replicaSet = ring.getReplicaSet(partition);
     PartitionRange range =
         replicaSet.ranges().stream().filter(it -> it.last() >= partition).findFirst().orElseThrow();
-    var listing = new Listing(replicaSet, Math.min(scanEnd, range.getEndPosition()));
-    ByteBuffer body = new ByteSink().putLong(from).putLong(listing.end).putInt(count).toBuffer();
+    long end = Math.min(scanEnd, range.getEndPosition());
+    var listing = new Listing(replicaSet, end);
+    ByteBuffer body = new ByteSink().putLong(from).putLong(end).putInt(count).toBuffer();
     for (int index = 0; index < replicaSet.homes().size(); index++) {
       int homeIndex = index;
       links.call(
@@ -104,15 +116,14 @@ final class ScanStep {
   /** One round of LIST_VERSIONS requests. */
   private final class Listing {
     final ReplicaSet replicaSet;
-    final Map<ByteBuffer, Long> positionsByKey = new LinkedHashMap<>();
-    long end;
+    final KeyUnion union;
     int answeredMask;
     int failedMask;
     boolean isDone;
 
     Listing(ReplicaSet replicaSet, long end) {
       this.replicaSet = replicaSet;
-      this.end = end;
+      union = new KeyUnion(end);
     }
 
     void addReply(int homeIndex, @Nullable Frame reply) {
@@ -129,20 +140,11 @@ final class ScanStep {
       var source = new ByteSource(reply.body());
       long replyEnd = source.getLong();
       Positions.checkInterval(from, replyEnd);
-      ByteBuffer versions = source.getRemainder();
-      for (int offset = 0; offset < versions.limit(); ) {
-        int size = Records.checkRecord(versions, offset, versions.limit(), 0);
-        positionsByKey.put(
-            ByteBuffer.wrap(Records.copyKey(versions, offset)),
-            Positions.compute(
-                Records.computePartition(versions, offset), Records.hashKey(versions, offset)));
-        offset += size;
-      }
-      end = Math.min(end, replyEnd);
+      union.addList(source.getRemainder(), replyEnd);
       answeredMask |= 1 << homeIndex;
       if (replicaSet.isQuorum(answeredMask)) {
         isDone = true;
-        readKeys();
+        listed.complete(union);
       }
     }
 
@@ -155,32 +157,8 @@ final class ScanStep {
       if (scheduler.getNanos() - deadlineNanos < 0) {
         scheduler.schedule(RETRY_DELAY_NANOS, ScanStep.this::listKeys);
       } else {
-        future.completeExceptionally(new LumenException(Outcome.UNAVAILABLE));
+        listed.completeExceptionally(new LumenException(Outcome.UNAVAILABLE));
       }
-    }
-
-    @SuppressWarnings("FutureReturnValueIgnored") // Both results are passed on.
-    void readKeys() {
-      var keys = new RecordList();
-      positionsByKey.forEach(
-          (key, position) -> {
-            if (position < end) {
-              keys.addKey(key.array());
-            }
-          });
-      positionsByKey.clear();
-      long cursor = end == scanEnd ? 0 : end;
-      router
-          .read(keys)
-          .whenComplete(
-              (records, failure) -> {
-                if (failure == null) {
-                  records.removeAbsent();
-                  future.complete(new ScanPage(records, cursor));
-                } else {
-                  future.completeExceptionally(failure);
-                }
-              });
     }
   }
 }

@@ -1,0 +1,74 @@
+package io.lumen.client;
+
+import io.lumen.protocol.ByteSink;
+import io.lumen.protocol.Positions;
+import io.lumen.protocol.ProtocolException;
+import io.lumen.protocol.Records;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Merges the key lists of several homes, with no object per key. */
+final class KeyUnion {
+  /** One home's version entries, which cover the positions before {@code end}. */
+  private record KeyList(ByteBuffer versions, long end) {}
+
+  private final List<KeyList> lists = new ArrayList<>();
+  private int entryCount;
+  private long end;
+
+  KeyUnion(long requestedEnd) {
+    end = requestedEnd;
+  }
+
+  /** Copies a list, or throws {@link ProtocolException} if it is malformed. */
+  void addList(ByteBuffer versions, long listEnd) {
+    ByteBuffer copy = new ByteSink(versions.remaining()).put(versions).toBuffer();
+    for (int offset = 0; offset < copy.limit(); entryCount++) {
+      offset += Records.checkRecord(copy, offset, copy.limit(), 0);
+    }
+    lists.add(new KeyList(copy, listEnd));
+    end = Math.min(end, listEnd);
+  }
+
+  /** Returns the position before which every list is complete. */
+  long getEnd() {
+    return end;
+  }
+
+  /** Returns each key before {@link #getEnd} once, and frees the lists. */
+  RecordList takeKeys() {
+    var keys = new RecordList(entryCount, lists.getFirst().versions().limit());
+    // Open addressing, at most half full. A slot holds an index of keys plus 1, or 0 when free.
+    int[] slots = new int[Integer.highestOneBit(entryCount + 1) << 2];
+    for (KeyList list : lists) {
+      ByteBuffer versions = list.versions();
+      for (int offset = 0; offset < versions.limit(); offset += Records.getSize(versions, offset)) {
+        long keyHash = Records.hashKey(versions, offset);
+        int slot = findSlot(slots, keys, versions, offset, keyHash);
+        if (slots[slot] == 0
+            && (list.end() == end
+                || Positions.compute(Records.computePartition(versions, offset), keyHash) < end)) {
+          keys.addKey(
+              versions, offset + Records.HEADER_BYTES, Records.getKeyLength(versions, offset));
+          slots[slot] = keys.size();
+        }
+      }
+    }
+    lists.clear();
+    return keys;
+  }
+
+  /** Returns the slot that holds the entry's key, or the free slot where it belongs. */
+  private static int findSlot(
+      int[] slots, RecordList keys, ByteBuffer versions, int offset, long keyHash) {
+    int mask = slots.length - 1;
+    int slot = (int) keyHash & mask;
+    while (slots[slot] != 0
+        && !Records.haveSameKey(
+            keys.getBuffer(), keys.getOffset(slots[slot] - 1), versions, offset)) {
+      slot = (slot + 1) & mask;
+    }
+    return slot;
+  }
+}
