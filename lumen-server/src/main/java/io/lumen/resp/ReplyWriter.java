@@ -120,14 +120,17 @@ final class ReplyWriter {
     ByteBuffer source = records.getBuffer();
     int offset = records.getOffset(index);
     return writeBulk(
-        source.array(), offset + Records.HEADER_BYTES, Records.getKeyLength(source, offset));
+        source.array(),
+        source.arrayOffset() + offset + Records.HEADER_BYTES,
+        Records.getKeyLength(source, offset));
   }
 
   ReplyWriter writeValue(RecordList records, int index) {
     ByteBuffer source = records.getBuffer();
     int offset = records.getOffset(index);
     int valueOffset = offset + Records.HEADER_BYTES + Records.getKeyLength(source, offset);
-    return writeBulk(source.array(), valueOffset, Records.getValueLength(source, offset));
+    return writeBulk(
+        source.array(), source.arrayOffset() + valueOffset, Records.getValueLength(source, offset));
   }
 
   private ReplyWriter writeHeader(char type, long value) {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.code_intelligence.jazzer.Jazzer;
 import io.lumen.http.RecordJsonFuzzTarget;
 import io.lumen.membership.DatagramFuzzTarget;
+import io.lumen.resp.RespFuzzTarget;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -23,6 +24,7 @@ class FuzzTest {
         WireTargets.RecordTarget.class,
         WireTargets.RingTarget.class,
         DatagramFuzzTarget.class,
+        RespFuzzTarget.class,
         RecordJsonFuzzTarget.class
       })
   void parserAcceptsCorrectlyOrRejectsCleanly(

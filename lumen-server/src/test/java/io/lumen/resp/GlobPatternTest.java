@@ -11,7 +11,7 @@ import net.jqwik.api.Property;
 import net.jqwik.api.Provide;
 
 class GlobPatternTest {
-  private record Element(String glob, String regex) {}
+  record Element(String glob, String regex) {}
 
   @Provide
   Arbitrary<List<Element>> providePatterns() {
