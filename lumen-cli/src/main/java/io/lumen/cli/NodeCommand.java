@@ -147,6 +147,8 @@ final class NodeCommand implements Callable<Integer> {
             bindHost == null ? host : bindHost, credentials.directory, credentials.isPlaintext);
     NodeProcess node = NodeProcess.start(config, listener, dataDirectory);
     Runtime.getRuntime().addShutdownHook(new Thread(node::close, "lumen-shutdown"));
+    // Promote the objects of start-up now, or the first collections under load would copy them.
+    System.gc();
     String reason = node.awaitStop();
     if (reason != null) {
       throw new CommandException(reason);

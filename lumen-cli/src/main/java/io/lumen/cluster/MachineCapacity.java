@@ -11,10 +11,10 @@ import java.util.regex.Pattern;
 
 /** What this machine has left for new node processes. */
 record MachineCapacity(long memoryMebibytes, long threadCount, long diskMebibytes) {
-  /** What one idle node takes, rounded up from the figures in journal/small-profile.md. */
-  private static final MachineCapacity SMALL_NODE = new MachineCapacity(80, 20, 16);
+  /** What one idle node takes besides shared pages, rounded up from the figures in journal/small-profile.md. */
+  private static final MachineCapacity SMALL_NODE = new MachineCapacity(50, 17, 10);
 
-  private static final MachineCapacity DEFAULT_NODE = new MachineCapacity(256, 24, 160);
+  private static final MachineCapacity DEFAULT_NODE = new MachineCapacity(192, 24, 160);
   private static final int MEBIBYTE_SHIFT = 20;
 
   /** Throws {@link ClusterException} unless the machine has the resources and ports for nodes. */
