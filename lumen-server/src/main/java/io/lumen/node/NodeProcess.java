@@ -128,7 +128,12 @@ public final class NodeProcess implements AutoCloseable {
       storage = storage.withMemoryLimitBytes(config.memoryLimitBytes());
     }
     FileDisk disk = FileDisk.open(dataDirectory, scheduler);
-    return RecordStore.open(disk, storage, config.name(), config.rack(), random, scheduler);
+    RecordStore opened =
+        RecordStore.open(disk, storage, config.name(), config.rack(), random, scheduler);
+    if (opened.getLossReason() != null) {
+      LOG.warn("Taking a new disk ID. {}", opened.getLossReason());
+    }
+    return opened;
   }
 
   /** A broken invariant may have left any state behind; the log on disk is what can be trusted. */

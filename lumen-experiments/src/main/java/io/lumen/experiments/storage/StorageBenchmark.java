@@ -150,7 +150,9 @@ public final class StorageBenchmark implements Callable<Integer> {
       allocatedBytes += THREADS.getCurrentThreadAllocatedBytes();
       long batchCpuNanos = THREADS.getCurrentThreadCpuTime() - writeStart;
       callerCpuNanos += batchCpuNanos;
-      maxBatchCpuNanos = Math.max(maxBatchCpuNanos, batchCpuNanos);
+      if (count > 0) { // The first batch loads classes and links method handles.
+        maxBatchCpuNanos = Math.max(maxBatchCpuNanos, batchCpuNanos);
+      }
       indexCpuNanos += writeStart - indexStart;
       inputCpuNanos += writeStart - generateStart;
     }
