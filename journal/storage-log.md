@@ -33,6 +33,7 @@ bytes. One run each, with preallocation included in the disk size:
 |---|---|---|
 | `--keys 2000000`, periodic | 1.04 | 2.28 |
 | `--keys 400000`, periodic | 1.04 | 3.50 |
+| `--keys 40000000 --warm-up-cycles 0.7 --cycles 0.7`, periodic (about one cleaning pass) | 1.08 | 1.99 |
 | `--keys 1000000 --order uniform` | 1.51 | 2.72 |
 | `--keys 1000000 --order zipf` | 1.65 | 2.87 |
 
@@ -40,12 +41,15 @@ Random writers miss the 1.3 goal, because a third of their records outlive the r
 more log would trade disk space and restart time for it. Meters are periodic, so we did not.
 
 Opening 400,000 records (`--restart`) took 0.98 s at a load average of 15, and 1.12, 1.38 and 1.48 s
-at 83. An empty small-profile store adds about 8 MB to the process and settles at 8 MB of disk.
+at 83. Opening 40 M records took 105 s at a load average of 165; reading, indexing and applying
+share one thread. A small-profile store with 2,400 records adds 8 MB to the process and uses 8 MB of
+disk. The highest rate seen was 460 MB/s, limited by the thread that also generates the load, so the
+goal of 700 MB/s per node is not shown.
 
 ## What the tests found
 
 `CrashRecoveryTest` checks that every restart recovers exactly the state of one commit. It found
-nothing, and fails as it should when fsync is ignored. `CapacityTest` found two defects:
+nothing in 675 seeds (`-Dlumen.storage.seeds=600`), and fails as it should when fsync is ignored. `CapacityTest` found two defects:
 
 - A pass always aimed at the newest cleanable checkpoint. After a restart its own copies had become
   cleanable, so with cold data and frequent restarts no pass finished and the log kept growing. A pass

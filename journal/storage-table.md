@@ -12,7 +12,7 @@ of slots. A 16-byte slot holds the key hash, the record's address and 28 bits of
 so records need no header, and cleaning reads only indexes. Records are in size-class slabs. Sparse
 pages are evacuated when that frees an eighth of the memory.
 
-The table takes 274 to 286 bytes per 234-byte record from 400,000 to 40 M records. At 8 M records the
+The table takes 267 to 286 bytes per 234-byte record from 400,000 to 40 M records. At 8 M records the
 whole process grew by 288 bytes per record. The event loop allocates under 1 heap byte per write.
 
 ## The floor
@@ -69,7 +69,8 @@ Longest event loop CPU time of one batch while inserting (`--keys 7000000 --rate
 | Huge pages faulted in ahead by other threads | 18.7 ms | 555 |
 | Also: commit buffers in 4 KiB pages instead of doubling, index growth at a load that differs by partition, cleaning in steps | 8.7 ms | 537 |
 
-The three changes of the last row were not separated. Elapsed pauses reached 200 ms at a load average
+The three changes of the last row were not separated. A saturated run to 40 M records still had
+batches of 18 ms of CPU, whose cause we did not find. Elapsed pauses reached 200 ms at a load average
 of 146, and say nothing about the table; they need a quiet machine. Inserts faster than the host
 supplies memory (about 200 MB/s here) still wait for it.
 
