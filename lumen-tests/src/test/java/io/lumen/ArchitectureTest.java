@@ -66,7 +66,9 @@ class ArchitectureTest {
   @Test
   void toolsReachNodesOnlyThroughTheClient() {
     noClasses()
-        .that(resideInAnyPackage(toPatterns(Stream.of("backup", "cluster", "verify", "bench", "history"))))
+        .that(
+            resideInAnyPackage(
+                toPatterns(Stream.of("backup", "cluster", "verify", "bench", "history"))))
         .should()
         .dependOnClassesThat(
             resideInAnyPackage(

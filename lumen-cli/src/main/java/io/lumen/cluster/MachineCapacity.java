@@ -11,7 +11,10 @@ import java.util.regex.Pattern;
 
 /** What this machine has left for new node processes. */
 record MachineCapacity(long memoryMebibytes, long threadCount, long diskMebibytes) {
-  /** What one idle node takes besides shared pages, rounded up from the figures in journal/small-profile.md. */
+  /**
+   * What one idle node takes besides shared pages, rounded up from the figures in
+   * journal/jvm-options.md.
+   */
   private static final MachineCapacity SMALL_NODE = new MachineCapacity(50, 17, 10);
 
   private static final MachineCapacity DEFAULT_NODE = new MachineCapacity(192, 24, 160);
