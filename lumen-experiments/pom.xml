@@ -7,5 +7,6 @@
   <dependencies>
     <dependency><groupId>io.lumen</groupId><artifactId>lumen-tests</artifactId><version>${project.version}</version></dependency>
     <dependency><groupId>org.rocksdb</groupId><artifactId>rocksdbjni</artifactId><version>11.8.1</version><classifier>linux64</classifier></dependency>
+    <dependency><groupId>redis.clients</groupId><artifactId>jedis</artifactId><version>8.0.2</version></dependency>
   </dependencies>
 </project>

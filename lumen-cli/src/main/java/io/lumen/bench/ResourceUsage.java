@@ -29,12 +29,14 @@ public final class ResourceUsage {
   private record Counter(long pid, String name) {}
 
   private final Supplier<List<LocalNode>> nodes;
+  private final NodeMetricsClient metricsClient;
   private final Map<Counter, Double> firstValues = new ConcurrentHashMap<>();
   private final Map<Counter, Double> lastValues = new ConcurrentHashMap<>();
   private CompletableFuture<?> sampling = CompletableFuture.completedFuture(null);
 
   /** {@code nodes} supplies the local nodes with their current pids; there may be none. */
-  public ResourceUsage(Supplier<List<LocalNode>> nodes) {
+  public ResourceUsage(Supplier<List<LocalNode>> nodes, NodeMetricsClient metricsClient) {
+    this.metricsClient = metricsClient;
     this.nodes = nodes;
     // A node's first scrape loads classes, which must not count as the cost of the load.
     sampleMetrics(new HashMap<>());
@@ -101,7 +103,7 @@ public final class ResourceUsage {
 
   private void sampleMetrics(Map<Counter, Double> values) {
     nodes.get().parallelStream()
-        .map(node -> Map.entry(node.pid(), NodeMetricsClient.fetchMetrics(node)))
+        .map(node -> Map.entry(node.pid(), metricsClient.fetchMetrics(node)))
         .forEachOrdered(
             sample ->
                 sample

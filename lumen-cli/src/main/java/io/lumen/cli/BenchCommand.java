@@ -7,6 +7,7 @@ import io.lumen.bench.FaultSchedule;
 import io.lumen.bench.HighWaterMarks;
 import io.lumen.bench.LoadRun;
 import io.lumen.bench.LoadSchedule;
+import io.lumen.bench.NodeMetricsClient;
 import io.lumen.bench.NodeTimeline;
 import io.lumen.bench.ResourceUsage;
 import io.lumen.bench.RespTransport;
@@ -163,7 +164,10 @@ final class BenchCommand implements Callable<Integer> {
   private void runLoad(
       LoadRun run, Ring ring, ClientOptions options, @Nullable LocalCluster cluster)
       throws IOException {
-    var usage = new ResourceUsage(() -> cluster == null ? List.of() : cluster.getNodes());
+    var usage =
+        new ResourceUsage(
+            () -> cluster == null ? List.of() : cluster.getNodes(),
+            new NodeMetricsClient(cluster == null ? null : cluster.getOptions()));
     try (Writer trace = openOutput(traceFile);
         Writer nodeLatency = openOutput(nodeLatencyFile);
         Writer history = openOutput(historyFile);

@@ -4,22 +4,17 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import io.lumen.bench.NodeMetricsClient;
 import io.lumen.cluster.LocalNode;
 import java.io.IOException;
-import java.io.InputStream;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpHeaders;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import java.security.GeneralSecurityException;
-import java.security.KeyStore;
-import java.security.cert.CertificateFactory;
 import java.time.Duration;
 import javax.net.ssl.SSLContext;
-import javax.net.ssl.TrustManagerFactory;
 
 /** The JDK's HTTP client, which verifies host names, aimed at one node. */
 record NodeHttpClient(HttpClient client, String baseUrl) {
@@ -40,18 +35,8 @@ record NodeHttpClient(HttpClient client, String baseUrl) {
     return new NodeHttpClient(startClient().build(), "http://127.0.0.1:" + node.httpPort());
   }
 
-  static NodeHttpClient forTls(LocalNode node, Path authorityCertificate)
-      throws IOException, GeneralSecurityException {
-    KeyStore store = KeyStore.getInstance(KeyStore.getDefaultType());
-    store.load(null, null);
-    try (InputStream input = Files.newInputStream(authorityCertificate)) {
-      store.setCertificateEntry(
-          "ca", CertificateFactory.getInstance("X.509").generateCertificate(input));
-    }
-    var trust = TrustManagerFactory.getInstance(TrustManagerFactory.getDefaultAlgorithm());
-    trust.init(store);
-    SSLContext tls = SSLContext.getInstance("TLS");
-    tls.init(null, trust.getTrustManagers(), null);
+  static NodeHttpClient forTls(LocalNode node, Path authorityCertificate) throws IOException {
+    SSLContext tls = NodeMetricsClient.createTlsContext(authorityCertificate);
     return new NodeHttpClient(
         startClient().sslContext(tls).build(), "https://127.0.0.1:" + node.httpPort());
   }

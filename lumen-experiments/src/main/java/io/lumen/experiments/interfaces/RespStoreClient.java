@@ -1,0 +1,94 @@
+package io.lumen.experiments.interfaces;
+
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
+import io.lumen.client.Reading;
+import io.lumen.cluster.LocalNode;
+import io.lumen.ring.PartitionRange;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import redis.clients.jedis.Jedis;
+import redis.clients.jedis.exceptions.JedisDataException;
+
+/** One Jedis connection to one node, without pipelining. */
+final class RespStoreClient implements StoreClient {
+  private static final int TIMEOUT_MILLIS = 30_000;
+
+  private final Jedis jedis;
+
+  RespStoreClient(LocalNode node) {
+    jedis = new Jedis(node.host(), node.respPort(), TIMEOUT_MILLIS);
+  }
+
+  @Override
+  public void putReadings(List<Reading> readings) throws IOException {
+    List<byte[]> arguments = new ArrayList<>();
+    readings.forEach(
+        each -> arguments.addAll(List.of(each.key(), encodeText(each.sequence()), each.value())));
+    for (Object outcome : sendForEach("PUT", readings.size(), arguments)) {
+      if (!decodeText(outcome).equals("SAVED")) {
+        throw new IOException(decodeText(outcome));
+      }
+    }
+  }
+
+  @Override
+  public List<Reading> getReadings(List<byte[]> keys) throws IOException {
+    List<?> replies = sendForEach("GET", keys.size(), keys);
+    return IntStream.range(0, keys.size())
+        .mapToObj(index -> toReading(keys.get(index), (List<?>) replies.get(index)))
+        .toList();
+  }
+
+  @Override
+  public Page scanPage(long cursor, PartitionRange partitions, int count) throws IOException {
+    List<byte[]> arguments =
+        Stream.<Object>of(
+                cursor, "PARTITIONS", partitions.first(), partitions.last(), "COUNT", count)
+            .map(RespStoreClient::encodeText)
+            .toList();
+    List<?> reply = (List<?>) sendCommand("METER.SCAN", arguments);
+    List<Reading> readings = new ArrayList<>();
+    for (Object record : (List<?>) reply.get(1)) {
+      List<?> fields = (List<?>) record;
+      readings.add(toReading((byte[]) fields.getFirst(), fields.subList(1, 3)));
+    }
+    return new Page(readings, Long.parseLong(decodeText(reply.getFirst())));
+  }
+
+  private List<?> sendForEach(String verb, int recordCount, List<byte[]> arguments)
+      throws IOException {
+    return recordCount == 1
+        ? List.of(sendCommand("METER." + verb, arguments))
+        : (List<?>) sendCommand("METER.M" + verb, arguments);
+  }
+
+  private Object sendCommand(String name, List<byte[]> arguments) throws IOException {
+    try {
+      return jedis.sendCommand(() -> encodeText(name), arguments.toArray(byte[][]::new));
+    } catch (JedisDataException e) {
+      throw new IOException(e);
+    }
+  }
+
+  private static Reading toReading(byte[] key, List<?> version) {
+    return new Reading(
+        key, Long.parseLong(decodeText(version.getFirst())), (byte[]) version.get(1));
+  }
+
+  private static byte[] encodeText(Object value) {
+    return value.toString().getBytes(US_ASCII);
+  }
+
+  private static String decodeText(Object reply) {
+    return new String((byte[]) reply, US_ASCII);
+  }
+
+  @Override
+  public void close() {
+    jedis.close();
+  }
+}
