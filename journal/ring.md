@@ -71,6 +71,10 @@ rounding remainder; rounding each range by itself would give a node between 48 a
 | Churn at 300, always removing the least loaded | 2,000 | 1.22 | 16 | 7.7 | 432 | 0.99 | 1.1 | 0 |
 | Each rack of 100 to 200, 50 and 100 | 900 | 1.25 | 23 | 7.9 | 449 | 0.99 | 1.3 | 0 |
 
+A separate sweep chained the sequences of `ChurnDriver` for 20 seeds, with all five choices of the
+removed node and from 6 to 750 initial nodes (76,314 steps). Max load was 1.25, the most co-replicas
+30, moved/ideal 1.00, and no step touched another rack. The worst single step moved 3.3 times its ideal.
+
 At 1,000 nodes the slowest of 2,000 calls took 7 to 26 ms, depending on the machine's load. The first
 call in a new JVM took 45 to 57 ms (six runs), and 97 ms once while seven other JVMs were starting.
 
