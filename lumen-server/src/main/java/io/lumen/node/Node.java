@@ -97,9 +97,16 @@ public final class Node implements StatusSource {
             environment.random().split());
     context =
         new NodeContext(
-            scheduler, store, profile.commitPace, runId, membership::getView, environment.removedSafeguards());
-    Network network = new LoopbackNetwork(environment.network(), scheduler, config.address(), this::createSession);
-    witnesses = new Witnesses(store);
+            scheduler,
+            store,
+            profile.commitPace,
+            runId,
+            membership::getView,
+            environment.removedSafeguards());
+    Network network =
+        new LoopbackNetwork(
+            environment.network(), scheduler, config.address(), this::createSession);
+    witnesses = new Witnesses(store, membership::getWitnessedCommit);
     links = new PeerLinks(context, network, witnesses, events);
     startupCheck = new StartupCheck(context, links);
     coordinator = new Coordinator(context, links, profile.maxQueuedBytes);
@@ -107,7 +114,12 @@ public final class Node implements StatusSource {
     repair = new BackgroundRepair(context, links, profile.repairIntervalNanos);
     ringKeeper = new RingKeeper(context, network, links, this::onRingChanged);
     ringChanger =
-        new RingChanger(context, links, ringKeeper, environment.random().split(), config.evictionDelay().toNanos());
+        new RingChanger(
+            context,
+            links,
+            ringKeeper,
+            environment.random().split(),
+            config.evictionDelay().toNanos());
     handlers =
         new RequestHandlers(
             coordinator,
@@ -118,7 +130,8 @@ public final class Node implements StatusSource {
             ringChanger,
             this);
     var routerConfig =
-        new RouterConfig(RouterConfig.DEFAULT.timeoutNanos(), ROUTER_LINGER_NANOS, 2L * profile.maxQueuedBytes);
+        new RouterConfig(
+            RouterConfig.DEFAULT.timeoutNanos(), ROUTER_LINGER_NANOS, 2L * profile.maxQueuedBytes);
     router = new Router(scheduler, network, context, routerConfig, context::getDiskId);
   }
 
@@ -163,7 +176,8 @@ public final class Node implements StatusSource {
     coordinator.probeHomes();
     ringChanger.tick(nowNanos);
     repair.tick(nowNanos);
-    String refusal = isStopping ? null : Eligibility.findRefusal(context, links, config.name(), config.rack());
+    String refusal =
+        isStopping ? null : Eligibility.findRefusal(context, links, config.name(), config.rack());
     if (refusal != null) {
       isStopping = true;
       scheduler.schedule(STOP_DELAY_NANOS, () -> environment.stopHandler().accept(refusal));
@@ -174,7 +188,7 @@ public final class Node implements StatusSource {
     Ring ring = context.getRing();
     if (ring != null && context.isVerified()) {
       KnownAddresses.storeIfChanged(context, links.getCoReplicaDiskIds());
-      witnesses.observeHeartbeats(membership::getWitnessedCommit);
+
       witnesses.persist(ring);
       context.committer.requestCommit();
     }
@@ -220,9 +234,18 @@ public final class Node implements StatusSource {
 
   private void publishState() {
     var state =
-        new LocalState(context.getDiskId(), context.runId, context.getRing(), isVoting(), catchUp.getCopiedEpoch());
+        new LocalState(
+            context.getDiskId(),
+            context.runId,
+            context.getRing(),
+            isVoting(),
+            catchUp.getCopiedEpoch());
     if (state.voting() != publishedState.voting()) {
-      LOG.info("Node {} {} voting: epoch={}", config.name(), state.voting() ? "is" : "is not", context.getEpoch());
+      LOG.info(
+          "Node {} {} voting: epoch={}",
+          config.name(),
+          state.voting() ? "is" : "is not",
+          context.getEpoch());
     }
     if (!state.equals(publishedState)) {
       publishedState = state;

@@ -19,6 +19,7 @@ public final class Witnesses {
   private static final String METADATA_KEY = "witnesses";
 
   private final RecordStore store;
+  private final LongBinaryOperator heartbeatCommits;
   private final Map<Long, Entry> entries = new LinkedHashMap<>();
   private boolean hasChanged;
   private long persistedCommit;
@@ -31,11 +32,14 @@ public final class Witnesses {
     long admittedRunId;
   }
 
-  public Witnesses(RecordStore store) {
+  /** {@code heartbeatCommits} maps a disk ID and a run ID to the highest commit in a heartbeat. */
+  public Witnesses(RecordStore store, LongBinaryOperator heartbeatCommits) {
     this.store = store;
+    this.heartbeatCommits = heartbeatCommits;
     persistedCommit = store.getRecoveredCommit();
     byte[] stored = store.getMetadata(METADATA_KEY);
-    for (var source = new ByteSource(stored == null ? new byte[0] : stored); source.hasRemaining(); ) {
+    for (var source = new ByteSource(stored == null ? new byte[0] : stored);
+        source.hasRemaining(); ) {
       Entry entry = getEntry(source.getLong());
       entry.runId = source.getLong();
       entry.commit = source.getLong();
@@ -45,6 +49,7 @@ public final class Witnesses {
   /** Returns whether the sender recovered less than an earlier run of its disk had made durable. */
   public boolean isRolledBack(Hello hello) {
     Entry entry = getEntry(hello.diskId());
+    observeHeartbeats(hello.diskId(), entry);
     if (entry.runId != hello.runId() && entry.commit > hello.recoveredCommit()) {
       return true;
     }
@@ -58,14 +63,8 @@ public final class Witnesses {
     update(getEntry(hello.diskId()), hello.runId(), durableCommit);
   }
 
-  /** Records the commits that heartbeats carried; the function takes a disk ID and a run ID. */
-  public void observeHeartbeats(LongBinaryOperator witnessedCommits) {
-    entries.forEach(
-        (diskId, entry) ->
-            update(
-                entry,
-                entry.admittedRunId,
-                witnessedCommits.applyAsLong(diskId, entry.admittedRunId)));
+  private void observeHeartbeats(long diskId, Entry entry) {
+    update(entry, entry.admittedRunId, heartbeatCommits.applyAsLong(diskId, entry.admittedRunId));
   }
 
   private void update(Entry entry, long runId, long commit) {
@@ -85,12 +84,14 @@ public final class Witnesses {
    * Otherwise idle neighbours would commit forever, each to record the other's commit.
    */
   public void persist(Ring ring) {
+    entries.forEach(this::observeHeartbeats);
     if (!hasChanged || store.getPendingCommit() <= persistedCommit) {
       return;
     }
     entries.keySet().removeIf(diskId -> ring.findMember(diskId) == null);
     var sink = new ByteSink();
-    entries.forEach((diskId, entry) -> sink.putLong(diskId).putLong(entry.runId).putLong(entry.commit));
+    entries.forEach(
+        (diskId, entry) -> sink.putLong(diskId).putLong(entry.runId).putLong(entry.commit));
     store.putMetadata(METADATA_KEY, sink.toArray());
     persistedCommit = store.getPendingCommit();
     hasChanged = false;
