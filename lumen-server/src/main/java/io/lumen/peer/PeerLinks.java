@@ -32,6 +32,8 @@ public final class PeerLinks implements LinkOwner {
   private final Map<Long, Link> links = new LinkedHashMap<>();
   private final Set<Long> coReplicaDiskIds = new LinkedHashSet<>();
 
+  private int highestReplyEpoch;
+
   public PeerLinks(
       NodeContext context, Network network, Witnesses witnesses, PeerListener listener) {
     this.context = context;
@@ -42,7 +44,13 @@ public final class PeerLinks implements LinkOwner {
 
   /** Returns the link to a disk. A co-replica's link stays the same object. */
   public Link getLink(long diskId) {
-    return links.computeIfAbsent(diskId, unused -> new Link(context.scheduler, network, this, diskId));
+    return links.computeIfAbsent(
+        diskId, unused -> new Link(context.scheduler, network, this, diskId));
+  }
+
+  /** Returns whether a peer has replied with a newer epoch than this node's. */
+  boolean isRingOutdated() {
+    return highestReplyEpoch > context.getEpoch();
   }
 
   public Set<Long> getCoReplicaDiskIds() {
@@ -127,6 +135,7 @@ public final class PeerLinks implements LinkOwner {
       witnesses.observe(remote, reply.durableCommit());
     }
     if (reply.epoch() > context.getEpoch()) {
+      highestReplyEpoch = Math.max(highestReplyEpoch, reply.epoch());
       listener.onNewerEpoch(link.getDiskId());
     }
   }

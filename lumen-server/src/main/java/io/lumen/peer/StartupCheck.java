@@ -34,8 +34,9 @@ public final class StartupCheck {
       hasAnswer = answerCount > 0;
       firstAnswerNanos = nowNanos;
     }
-    if (!hasAnswer
-        || (answerCount < witnesses.size() && nowNanos - firstAnswerNanos < WITNESS_TIMEOUT_NANOS)) {
+    // A newer ring may name further witnesses, such as a new home that copied from this disk.
+    boolean haveAllAnswered = answerCount == witnesses.size() && !links.isRingOutdated();
+    if (!hasAnswer || (!haveAllAnswered && nowNanos - firstAnswerNanos < WITNESS_TIMEOUT_NANOS)) {
       return false;
     }
     hasAnswer = false;
