@@ -58,7 +58,9 @@ final class Planner {
       for (Member home : findCopyingHomes(ring, set)) {
         if (!census.hasCopied(home)) {
           copying.add(home);
-          isStuck |= census.isGone(home, ABORT_DOWN_NANOS) || !findMissingSources(ring, set, ABORT_DOWN_NANOS).isEmpty();
+          isStuck |=
+              census.isGone(home, ABORT_DOWN_NANOS)
+                  || !findMissingSources(ring, set, ABORT_DOWN_NANOS).isEmpty();
         }
       }
     }
@@ -67,7 +69,8 @@ final class Planner {
     }
     return isStuck
         ? Plan.propose(RingChanges.abort(ring))
-        : Plan.waitFor("%s copying for epoch %d", Census.joinNames(List.copyOf(copying)), ring.getEpoch());
+        : Plan.waitFor(
+            "%s copying for epoch %d", Census.joinNames(List.copyOf(copying)), ring.getEpoch());
   }
 
   /**
@@ -110,25 +113,34 @@ final class Planner {
         : begin(changes.get(attemptCount % changes.size()), ring.getEpoch() + 1, Ring.Kind.JOINT);
   }
 
-  /** Returns the members to evict: none while so many are down that it looks like a partition. */
-  private Map<Long, Transition> findEvictions(long evictionDelayNanos) {
-    Map<Long, Transition> evictions = new LinkedHashMap<>();
+  /** Returns whether so many members are down that it looks like a partition or a power cut. */
+  boolean isEvictionSuspended() {
     List<Member> down = ring.getMembers().stream().filter(it -> census.isDown(it, 0)).toList();
     long evictedCount =
-        ring.getFormerMembers().stream().filter(it -> it.transition() == Transition.EVICTING).count();
+        ring.getFormerMembers().stream()
+            .filter(it -> it.transition() == Transition.EVICTING)
+            .count();
     long nodeCount = ring.getMembers().size() + evictedCount;
     boolean isRackDown =
         !down.isEmpty() && ring.getRacks().stream().anyMatch(rack -> !hasOtherMember(rack, down));
-    if (!isRackDown && down.size() + evictedCount <= Math.max(1, nodeCount * MAX_DOWN_PERCENT / 100)) {
-      down.stream()
-          .filter(member -> census.isDown(member, evictionDelayNanos) && !census.isSuperseded(member))
+    return isRackDown
+        || down.size() + evictedCount > Math.max(1, nodeCount * MAX_DOWN_PERCENT / 100);
+  }
+
+  private Map<Long, Transition> findEvictions(long evictionDelayNanos) {
+    Map<Long, Transition> evictions = new LinkedHashMap<>();
+    if (!isEvictionSuspended()) {
+      ring.getMembers().stream()
+          .filter(
+              member -> census.isDown(member, evictionDelayNanos) && !census.isSuperseded(member))
           .forEach(member -> evictions.put(member.diskId(), Transition.EVICTING));
     }
     return evictions;
   }
 
   private boolean hasOtherMember(String rack, List<Member> excluded) {
-    return ring.getMembers().stream().anyMatch(it -> it.rack().equals(rack) && !excluded.contains(it));
+    return ring.getMembers().stream()
+        .anyMatch(it -> it.rack().equals(rack) && !excluded.contains(it));
   }
 
   /** Returns the members whose loss has left some partition without a quorum. */
@@ -139,7 +151,9 @@ final class Planner {
         .toList();
   }
 
-  /** Gives up the lost members of a stable ring, in favour of their replacements if they have any. */
+  /**
+   * Gives up the lost members of a stable ring, in favour of their replacements if they have any.
+   */
   Plan planRecovery(int epoch) {
     List<Member> lost = findLostMembers();
     Map<Long, Transition> leaving = new LinkedHashMap<>();
@@ -152,7 +166,9 @@ final class Planner {
         leaving.put(namesake.diskId(), Transition.LOST);
       }
     }
-    return lost.isEmpty() ? Plan.NONE : begin(new Change(joining, leaving), epoch, Ring.Kind.RECOVERY);
+    return lost.isEmpty()
+        ? Plan.NONE
+        : begin(new Change(joining, leaving), epoch, Ring.Kind.RECOVERY);
   }
 
   private static Change combine(List<Change> changes) {
@@ -168,7 +184,8 @@ final class Planner {
     List<Member> leaving =
         ring.getMembers().stream().filter(it -> change.leaving().containsKey(it.diskId())).toList();
     for (String rack : ring.getRacks()) {
-      if (!hasOtherMember(rack, leaving) && change.joining().stream().noneMatch(it -> it.rack().equals(rack))) {
+      if (!hasOtherMember(rack, leaving)
+          && change.joining().stream().noneMatch(it -> it.rack().equals(rack))) {
         return Plan.waitFor("rack %s would have no node; start another node in it", rack);
       }
     }
@@ -204,7 +221,9 @@ final class Planner {
 
   private static List<Member> findCopyingHomes(Ring joint, ReplicaSet set) {
     return set.isMoving()
-        ? set.homes().stream().filter(home -> joint.mustCopy(set, set.findHome(home.diskId()))).toList()
+        ? set.homes().stream()
+            .filter(home -> joint.mustCopy(set, set.findHome(home.diskId())))
+            .toList()
         : List.of();
   }
 }

@@ -47,6 +47,10 @@ public final class RingChanger {
   private long ringSinceNanos;
   private long lastIdleNanos;
   private long nextPlanNanos;
+
+  /** The last time at which eviction was suspended, or this node did not check it. */
+  private long evictionSuspendedNanos;
+
   private int attemptCount;
   private String obstacle = "";
 
@@ -61,6 +65,7 @@ public final class RingChanger {
     this.keeper = keeper;
     this.evictionDelayNanos = evictionDelayNanos;
     proposer = new Proposer(context, links, keeper, random);
+    evictionSuspendedNanos = context.scheduler.getNanos();
   }
 
   public void onRingChanged() {
@@ -80,6 +85,9 @@ public final class RingChanger {
         .values()
         .removeIf(requestNanos -> nowNanos - requestNanos > REQUEST_LIFETIME_NANOS);
     int rank = removalRequests.isEmpty() ? findRank(ring) : 0;
+    if (rank == PROPOSER_COUNT) {
+      evictionSuspendedNanos = nowNanos;
+    }
     Plan plan = rank == PROPOSER_COUNT ? Plan.NONE : planNext(ring, nowNanos);
     Ring next = plan.ring();
     if (!plan.obstacle().isEmpty() && !plan.obstacle().equals(obstacle) && rank == 0) {
@@ -112,9 +120,17 @@ public final class RingChanger {
 
   private Plan planNext(Ring ring, long nowNanos) {
     var planner = new Planner(ring, takeCensus(ring));
+    if (planner.isEvictionSuspended()) {
+      evictionSuspendedNanos = nowNanos;
+    }
+    // The delay starts again when a mass outage ends, or the last node to return would be evicted.
+    long minDownNanos =
+        nowNanos - evictionSuspendedNanos < evictionDelayNanos
+            ? Long.MAX_VALUE
+            : evictionDelayNanos;
     return ring.isStable()
         ? planner.planStable(
-            removalRequests.keySet(), evictionDelayNanos, attemptCount++ & Integer.MAX_VALUE)
+            removalRequests.keySet(), minDownNanos, attemptCount++ & Integer.MAX_VALUE)
         : planner.planJoint(nowNanos - ringSinceNanos);
   }
 
