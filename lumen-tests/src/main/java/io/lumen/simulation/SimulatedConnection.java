@@ -73,6 +73,10 @@ final class SimulatedConnection implements Connection {
     closeWithReason("Closed locally");
   }
 
+  long getUnacknowledgedBytes() {
+    return sentBytes - consumedBytes;
+  }
+
   SimulatedHost getLocalHost() {
     return process.getHost();
   }

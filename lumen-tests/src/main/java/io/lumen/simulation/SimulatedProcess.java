@@ -99,6 +99,11 @@ public final class SimulatedProcess {
     return connections.size();
   }
 
+  /** Returns the bytes that were sent on the open connections and that no peer has read yet. */
+  public long getUnacknowledgedBytes() {
+    return connections.stream().mapToLong(SimulatedConnection::getUnacknowledgedBytes).sum();
+  }
+
   public TrafficCounter getSentFrames() {
     return sentFrames;
   }

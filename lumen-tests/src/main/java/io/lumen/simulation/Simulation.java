@@ -59,6 +59,11 @@ public final class Simulation {
     return eventCount;
   }
 
+  /** Returns how many events, timers included, are waiting. */
+  public int getQueuedEventCount() {
+    return delayedEvents.size() + immediateTasks.size();
+  }
+
   /** Returns a hash of every event's time, every task's thread and every delivered message. */
   public long getTraceHash() {
     return traceHash;

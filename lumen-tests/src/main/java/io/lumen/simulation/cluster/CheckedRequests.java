@@ -253,7 +253,7 @@ public final class CheckedRequests {
       this.range = range;
       this.pageSize = pageSize;
       for (Meter meter : cluster.getMeters().getAll()) {
-        if (meter.partition >= range.first() && meter.partition <= range.last()) {
+        if (meter.isIn(range)) {
           unseenMeters.put(meter, new ReadAttempt(meter));
         }
       }

@@ -134,7 +134,10 @@ final class DiskLosses {
             .dropWhile(ring -> ring.findMember(diskId) == null)
             .toList();
     for (SimulatedNode witness : cluster.getRunningNodes()) {
-      if (witness.getRun().witnessedCommits.getOrDefault(diskId, 0L) > restored.commit()
+      long heardCommit =
+          witness.getNode().getMembership().getWitnessedCommit(diskId, node.getContext().runId);
+      long requestCommit = witness.getRun().witnessedCommits.getOrDefault(diskId, 0L);
+      if (Math.max(heardCommit, requestCommit) > restored.commit()
           && !rings.isEmpty()
           && rings.stream().allMatch(ring -> areCoReplicas(ring, diskId, witness.getDiskId()))) {
         return true;

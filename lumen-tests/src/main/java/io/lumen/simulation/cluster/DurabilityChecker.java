@@ -73,9 +73,8 @@ public final class DurabilityChecker {
     damage.accept(node.getDisk());
   }
 
-  /** Returns the highest commit that was destroyed under this disk ID, or 0. */
-  long getLostCommit(long diskId) {
-    return getLostContents(diskId).stream().mapToLong(StoreContent::commit).max().orElse(0);
+  boolean wasLost(long diskId) {
+    return lostContentsByDiskId.containsKey(diskId);
   }
 
   /** Checks that two homes durably hold {@code sequence} or a higher one. */

@@ -8,6 +8,7 @@ import io.lumen.network.Address;
 import io.lumen.protocol.Frame;
 import io.lumen.protocol.FrameType;
 import io.lumen.ring.Member;
+import io.lumen.ring.ReplicaSet;
 import io.lumen.ring.Ring;
 import io.lumen.simulation.FrameRule;
 import io.lumen.simulation.NetworkConditions;
@@ -23,7 +24,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
-import java.util.stream.Stream;
 
 /**
  * Injects overlapping faults from a random subset of the kinds, and ends each after a random time.
@@ -48,6 +48,8 @@ final class FaultInjector implements NodeListener {
           FrameType.LIST_VERSIONS,
           FrameType.FETCH_RECORDS);
   private static final int MAX_NODES = 13;
+  private static final int BURST_SIZE = 12;
+  private static final long BURST_NANOS = MILLISECONDS.toNanos(1200);
   private static final int MAX_ADDRESS_CHANGES = 2;
   private static final long MIN_DURATION_NANOS = MILLISECONDS.toNanos(5);
   private static final long MAX_DURATION_NANOS = SECONDS.toNanos(12);
@@ -57,6 +59,7 @@ final class FaultInjector implements NodeListener {
   private final SimulatedNetwork network;
   private final RandomGenerator random;
   private final Workload workload;
+  private final FrameHolds holds;
   private final DiskLosses diskLosses;
   private final long meanGapNanos;
 
@@ -69,11 +72,13 @@ final class FaultInjector implements NodeListener {
   private final List<Address> vacatedAddresses = new ArrayList<>();
   private final Set<SimulatedNode> removedNodes = new HashSet<>();
   private final Map<Fault, Long> counts = new EnumMap<>(Fault.class);
+  private int lastEpoch;
   private boolean isRunning;
 
   FaultInjector(SimulatedCluster cluster, Workload workload, Set<Fault> allowedFaults) {
     this.cluster = cluster;
     this.workload = workload;
+    holds = new FrameHolds(cluster);
     simulation = cluster.getSimulation();
     network = cluster.getNetwork();
     random = simulation.createRandom();
@@ -144,6 +149,44 @@ final class FaultInjector implements NodeListener {
     }
   }
 
+  /** Strikes in the task in which the first node learns of a joint epoch. */
+  @Override
+  public void onTask(SimulatedNode node) {
+    Ring ring = cluster.getRings().getLatest();
+    if (ring.getEpoch() > lastEpoch) {
+      lastEpoch = ring.getEpoch();
+      List<ReplicaSet> moving =
+          ring.getReplicaSets().stream().filter(ReplicaSet::isMoving).toList();
+      if (isRunning
+          && !moving.isEmpty()
+          && !diskLosses.isAwaitingWitness()
+          && random.nextBoolean()) {
+        delayHomes(choose(moving));
+      }
+    }
+  }
+
+  /** Keeps writes from some homes of a moving replica set, and the new ring from others. */
+  private void delayHomes(ReplicaSet set) {
+    List<FrameRule> rules = new ArrayList<>();
+    for (int homeIndex = 0; homeIndex < set.homes().size(); homeIndex++) {
+      SimulatedNode home = cluster.getNode(set.homes().get(homeIndex));
+      boolean isLeaving = (set.newHomeMask() & 1 << homeIndex) == 0;
+      if (random.nextInt(4) < (isLeaving ? 3 : 0)) {
+        rules.addAll(holds.withholdRings(home));
+      } else if (random.nextInt(4) < (isLeaving ? 1 : ReplicaSet.isOldHome(homeIndex) ? 2 : 3)) {
+        rules.addAll(holds.holdInbound(home, FrameType.REPLICATE));
+      }
+    }
+    counts.merge(Fault.HELD_FRAMES, 1L, Long::sum);
+    scheduleEnd(random.nextLong(3 * BURST_NANOS), () -> holds.release(rules));
+    for (int remaining = BURST_SIZE; remaining > 0; remaining--) {
+      SimulatedNode coordinator = cluster.getNode(choose(set.homes()));
+      simulation.schedule(
+          drawDurationNanos() % BURST_NANOS, () -> workload.writeThrough(coordinator, set));
+    }
+  }
+
   private void inject(SimulatedNode node) {
     if (!isRunning || node.isRetired() || diskLosses.isAwaitingWitness()) {
       return;
@@ -167,11 +210,14 @@ final class FaultInjector implements NodeListener {
       case LOSSY_NETWORK -> degradeNetwork();
       case CONNECTION_RESET -> node.getProcess().resetConnections();
       case HELD_FRAMES -> holdFrames(node);
-      case ISOLATION -> partition(victim, getAddresses(), false);
-      case PARTITION -> partition(chooseAddresses(), getAddresses(), false);
+      case ISOLATION -> partition(victim, cluster.getAddresses(), false);
+      case PARTITION -> partition(chooseAddresses(), cluster.getAddresses(), false);
       case ONE_WAY_PARTITION -> {
         boolean isOutbound = random.nextBoolean();
-        partition(isOutbound ? victim : getAddresses(), isOutbound ? getAddresses() : victim, true);
+        partition(
+            isOutbound ? victim : cluster.getAddresses(),
+            isOutbound ? cluster.getAddresses() : victim,
+            true);
       }
       case BROKEN_LINK -> partition(victim, List.of(chooseCoReplica(node)), random.nextBoolean());
       case PAUSE -> {
@@ -237,16 +283,12 @@ final class FaultInjector implements NodeListener {
               case 1 -> DATA_TYPES;
               default -> List.of(FrameType.REPLICATE, FrameType.ACKNOWLEDGE, FrameType.REPLY);
             });
-    boolean isOutbound = random.nextBoolean();
-    List<FrameRule> rules = new ArrayList<>();
-    for (Address peer : random.nextBoolean() ? getAddresses() : List.of(chooseCoReplica(node))) {
-      Address source = isOutbound ? node.getAddress() : peer;
-      Address destination = isOutbound ? peer : node.getAddress();
-      rules.add(
-          network.addRule(FrameRule.holdFrames(source, destination, it -> it.type() == type)));
-    }
-    cluster.trace("holding %s: isOutbound=%s, peerCount=%d", type, isOutbound, rules.size());
-    scheduleEnd(() -> rules.forEach(network::removeRule));
+    List<Address> own = List.of(node.getAddress());
+    List<Address> peers =
+        random.nextBoolean() ? cluster.getAddresses() : List.of(chooseCoReplica(node));
+    List<FrameRule> rules =
+        random.nextBoolean() ? holds.hold(own, peers, type) : holds.hold(peers, own, type);
+    scheduleEnd(() -> holds.release(rules));
   }
 
   private void partition(List<Address> sources, List<Address> others, boolean isOneWay) {
@@ -364,22 +406,15 @@ final class FaultInjector implements NodeListener {
     return (long) (MIN_DURATION_NANOS * StrictMath.pow(ratio, exponent));
   }
 
-  private List<Address> getAddresses() {
-    return Stream.concat(
-            cluster.getActiveNodes().stream().map(SimulatedNode::getAddress),
-            cluster.getClients().stream().map(Gateway::getAddress))
-        .toList();
-  }
-
   private List<Address> chooseAddresses() {
-    return getAddresses().stream().filter(address -> random.nextBoolean()).toList();
+    return cluster.getAddresses().stream().filter(address -> random.nextBoolean()).toList();
   }
 
   private Address chooseCoReplica(SimulatedNode node) {
     List<Member> members =
         List.copyOf(cluster.getRings().getLatest().findCoReplicas(node.getDiskId()));
     return members.isEmpty()
-        ? choose(getAddresses())
+        ? choose(cluster.getAddresses())
         : cluster.getNode(choose(members)).getAddress();
   }
 

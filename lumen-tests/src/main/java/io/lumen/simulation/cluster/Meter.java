@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.lumen.protocol.Partitions;
 import io.lumen.protocol.Records;
+import io.lumen.ring.PartitionRange;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
@@ -39,6 +40,10 @@ public final class Meter {
     lastSequence = Math.max(lastSequence, sequence);
     versions.add(new Version(this, sequence, value));
     return versions.getLast();
+  }
+
+  boolean isIn(PartitionRange range) {
+    return partition >= range.first() && partition <= range.last();
   }
 
   /** Creates the version that follows the highest one. */

@@ -69,6 +69,10 @@ final class RecoveryScenario {
         cluster.addNode(node.getRack());
       }
     }
+    if (random.nextBoolean()) {
+      // The remaining home then has no witness and no source until the recovery.
+      cluster.getNodes().forEach(SimulatedNode::powerOff);
+    }
     cluster.getNodes().forEach(SimulatedNode::start);
   }
 

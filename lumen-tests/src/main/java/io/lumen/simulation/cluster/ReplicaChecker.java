@@ -107,6 +107,12 @@ public final class ReplicaChecker implements NodeListener {
   private void checkMonotonicity(SimulatedNode node) {
     var sample = new Sample(node.getRun(), node.getContext().getEpoch(), inspect(node));
     Sample previous = samples.put(node, sample);
+    if (previous != null && previous.content().diskId() != node.getDiskId()) {
+      Invariant.P2.check(
+          cluster.getDurability().wasLost(previous.content().diskId()),
+          "%s has given up an undamaged disk",
+          node);
+    }
     if (previous == null || !previous.run().equals(sample.run())) {
       return;
     }

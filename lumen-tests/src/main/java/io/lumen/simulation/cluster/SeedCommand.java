@@ -59,10 +59,33 @@ public final class SeedCommand implements Callable<Integer> {
     }
   }
 
-  @Override
-  public Integer call() {
+  @Command(
+      name = "pauses",
+      mixinStandardHelpOptions = true,
+      showDefaultValues = true,
+      description = "Pauses one node after another under load, and exits with 1 if that does harm.")
+  int runPauses(
+      @Option(names = "--nodes", defaultValue = "30", description = "The number of nodes.")
+          int nodeCount,
+      @Option(
+              names = "--pauses",
+              defaultValue = "200",
+              description = "The number of 2 s pauses; a tenth as many of 5 s follow.")
+          int pauseCount) {
+    configureLogging();
+    PauseScenario.Report report = PauseScenario.run(firstSeed, nodeCount, pauseCount);
+    System.out.println(report);
+    return report.isHarmless() ? 0 : 1;
+  }
+
+  private void configureLogging() {
     System.setProperty("org.slf4j.simpleLogger.defaultLogLevel", isTraced ? "info" : "off");
     System.setProperty("org.slf4j.simpleLogger.showDateTime", "false");
+  }
+
+  @Override
+  public Integer call() {
+    configureLogging();
     long startNanos = System.nanoTime();
     Map<String, Long> totals = new TreeMap<>();
     List<Long> failedSeeds = new ArrayList<>();
@@ -86,8 +109,11 @@ public final class SeedCommand implements Callable<Integer> {
         });
     totals.forEach((name, count) -> System.out.printf("%,15d %s%n", count, name));
     System.out.printf(
-        "%d of %d seeds failed, in %.1f s%n",
-        failedSeeds.size(), seedCount, (System.nanoTime() - startNanos) / 1e9);
+        "%d of %d seeds failed, in %.1f s and %d CPU-seconds%n",
+        failedSeeds.size(),
+        seedCount,
+        (System.nanoTime() - startNanos) / 1e9,
+        ProcessHandle.current().info().totalCpuDuration().orElseThrow().toSeconds());
     if (!failedSeeds.isEmpty()) {
       System.out.printf(
           "Replay with: scripts/simulate --first %d --mutation %s --trace%n",

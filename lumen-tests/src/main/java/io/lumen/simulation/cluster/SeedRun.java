@@ -57,13 +57,17 @@ public final class SeedRun {
 
   /** Runs a seed. The same arguments always give the same execution. */
   public static Result run(long seed, Mutation mutation, boolean isTraced) {
+    SeedRun run = null;
+    Throwable failure = null;
     try {
-      var run = new SeedRun(seed, mutation, isTraced);
+      run = new SeedRun(seed, mutation, isTraced);
       run.execute();
-      return new Result(seed, null, run.cluster.getSimulation().getTraceHash(), run.counters);
-    } catch (RuntimeException | AssertionError failure) {
-      return new Result(seed, failure, 0, Map.of());
+    } catch (RuntimeException | AssertionError e) {
+      failure = e;
     }
+    return run == null
+        ? new Result(seed, failure, 0, Map.of())
+        : new Result(seed, failure, run.cluster.getSimulation().getTraceHash(), run.counters);
   }
 
   private void execute() {

@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Production nodes and clients on one simulated network, with the checks that observe them. */
@@ -150,6 +151,14 @@ public final class SimulatedCluster {
     if (settings.isTraced()) {
       System.err.printf("%11.6f %s%n", simulation.getNanos() / 1e9, format.formatted(arguments));
     }
+  }
+
+  /** Returns the addresses of the nodes and the clients. */
+  public List<Address> getAddresses() {
+    return Stream.concat(
+            getActiveNodes().stream().map(SimulatedNode::getAddress),
+            clients.stream().map(Gateway::getAddress))
+        .toList();
   }
 
   List<Address> getSeeds() {

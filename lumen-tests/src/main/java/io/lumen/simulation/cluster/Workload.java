@@ -8,6 +8,7 @@ import io.lumen.protocol.Limits;
 import io.lumen.protocol.Outcome;
 import io.lumen.protocol.Partitions;
 import io.lumen.ring.PartitionRange;
+import io.lumen.ring.ReplicaSet;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -111,6 +112,18 @@ public final class Workload {
     for (int remaining = random.nextInt(1, 4); remaining > 0; remaining--) {
       long delayNanos = random.nextLong(MILLISECONDS.toNanos(random.nextBoolean() ? 3 : 50));
       cluster.getSimulation().schedule(delayNanos, () -> read(meters));
+    }
+  }
+
+  /** Writes one meter of the replica set, possibly a silent one, through the node's own router. */
+  void writeThrough(SimulatedNode node, ReplicaSet set) {
+    List<Meter> meters =
+        cluster.getMeters().getAll().stream()
+            .filter(meter -> set.ranges().stream().anyMatch(meter::isIn))
+            .toList();
+    if (isRunning && node.isRunning() && !meters.isEmpty()) {
+      Meter meter = meters.get(random.nextInt(meters.size()));
+      cluster.getRequests().write(node.getGateway(), List.of(chooseVersion(meter)));
     }
   }
 

@@ -1,0 +1,47 @@
+package io.lumen.simulation.cluster;
+
+import io.lumen.network.Address;
+import io.lumen.protocol.FrameType;
+import io.lumen.simulation.FrameRule;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Stalls connections at their next frame of one type, as a long retransmission would. */
+final class FrameHolds {
+  private final SimulatedCluster cluster;
+
+  FrameHolds(SimulatedCluster cluster) {
+    this.cluster = cluster;
+  }
+
+  List<FrameRule> hold(List<Address> sources, List<Address> destinations, FrameType type) {
+    cluster.trace("holding %s from %s to %s", type, sources, destinations);
+    List<FrameRule> rules = new ArrayList<>();
+    for (Address source : sources) {
+      for (Address destination : destinations) {
+        rules.add(FrameRule.holdFrames(source, destination, frame -> frame.type() == type));
+      }
+    }
+    rules.forEach(cluster.getNetwork()::addRule);
+    return rules;
+  }
+
+  List<FrameRule> hold(SimulatedNode source, SimulatedNode destination, FrameType type) {
+    return hold(List.of(source.getAddress()), List.of(destination.getAddress()), type);
+  }
+
+  List<FrameRule> holdInbound(SimulatedNode node, FrameType type) {
+    return hold(cluster.getAddresses(), List.of(node.getAddress()), type);
+  }
+
+  /** Keeps the node from learning any ring that another node sees chosen. */
+  List<FrameRule> withholdRings(SimulatedNode node) {
+    List<FrameRule> rules = holdInbound(node, FrameType.ANNOUNCE_RING);
+    rules.addAll(hold(List.of(node.getAddress()), cluster.getAddresses(), FrameType.GET_TOPOLOGY));
+    return rules;
+  }
+
+  void release(List<FrameRule> rules) {
+    rules.forEach(cluster.getNetwork()::removeRule);
+  }
+}

@@ -1,0 +1,58 @@
+package io.lumen.simulation.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+
+class SeedsTest {
+  private static final int SEED_COUNT = 200;
+  private static final int THREAD_COUNT = 2;
+
+  @Test
+  void seedsKeepEveryInvariantAndReachEveryFault() {
+    Map<String, Long> totals = new TreeMap<>();
+
+    SeedCommand.runSeeds(
+        LongStream.rangeClosed(1, SEED_COUNT),
+        THREAD_COUNT,
+        seed -> SeedRun.run(seed, Mutation.NONE, false),
+        result -> {
+          assertThat(result.failure())
+              .as("scripts/simulate --first %d --trace", result.seed())
+              .isNull();
+          result.counters().forEach((name, count) -> totals.merge(name, count, Long::sum));
+        });
+
+    assertThat(Fault.values())
+        .allSatisfy(fault -> assertThat(totals).containsKey("fault " + fault));
+    assertThat(totals)
+        .containsKeys("epoch RECOVERY", "member EVICTING", "member LOST", "member REMOVING");
+    assertThat(totals).allSatisfy((name, count) -> assertThat(count).as(name).isPositive());
+  }
+
+  @Test
+  void seedReplaysExactly() {
+    Set<Long> traceHashes = new HashSet<>();
+    for (long seed = 6; seed <= 10; seed++) {
+      SeedRun.Result first = SeedRun.run(seed, Mutation.NONE, false);
+
+      assertThat(SeedRun.run(seed, Mutation.NONE, false)).isEqualTo(first);
+      assertThat(traceHashes.add(first.traceHash())).isTrue();
+    }
+  }
+
+  @Test
+  void failingSeedReplaysExactly() {
+    SeedRun.Result first = SeedRun.run(1, Mutation.NO_DURABLE_ONLY_READS, false);
+    SeedRun.Result second = SeedRun.run(1, Mutation.NO_DURABLE_ONLY_READS, false);
+
+    assertThat(first.failure()).isInstanceOf(Invariant.Violation.class);
+    assertThat(second.failure()).hasMessage(first.failure().getMessage());
+    assertThat(second.traceHash()).isEqualTo(first.traceHash()).isNotZero();
+  }
+}
