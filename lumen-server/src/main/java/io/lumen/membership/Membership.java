@@ -220,7 +220,7 @@ public final class Membership {
         detector.onHeartbeat(sender, heartbeat);
         antiEntropy.onViewDigest(record.address(), heartbeat.viewDigest());
       }
-      case Update update -> update.records().forEach(each -> merger.merge(each, update.origin()));
+      case Update update -> merger.mergeUpdate(record.address(), update);
       case SyncRequest request -> antiEntropy.onSyncRequest(record.address(), request);
       case ProbeRequest request -> detector.onProbeRequest(sender, request);
       case ProbeReport report -> detector.onProbeReport(sender, report);

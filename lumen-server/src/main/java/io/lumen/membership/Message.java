@@ -34,7 +34,7 @@ sealed interface Message {
     RUMOR,
     /** The answer to a {@link SyncRequest}; of any age, and not passed on. */
     SYNC,
-    /** A record about the receiver that it may have to refute. Never answered. */
+    /** A record about the receiver that it may have to refute. Never answered by another one. */
     CORRECTION
   }
 }

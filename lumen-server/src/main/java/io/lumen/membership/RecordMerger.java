@@ -1,8 +1,11 @@
 package io.lumen.membership;
 
 import io.lumen.membership.Message.Origin;
+import io.lumen.membership.Message.Update;
 import io.lumen.membership.NodeRecord.Status;
+import io.lumen.network.Address;
 import io.lumen.network.Scheduler;
+import java.util.List;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -50,8 +53,21 @@ final class RecordMerger {
     return peer == null || record.supersedes(peer.record) ? apply(record, true) : peer;
   }
 
-  /** Merges a record about a third node, or about this one. */
-  void merge(NodeRecord record, Origin origin) {
+  /** Merges records about third nodes, or about this one. */
+  void mergeUpdate(Address sender, Update update) {
+    for (NodeRecord record : update.records()) {
+      merge(record, update.origin());
+      // The sender may be waiting for this refutation. After a partition, hundreds of them are
+      // gossiped at once, and a rumor can arrive later than the sender's timeout.
+      if (update.origin() == Origin.CORRECTION
+          && record.diskId() == localNode.getRecord().diskId()
+          && localNode.getRecord().supersedes(record)) {
+        outbox.send(sender, new Update(Origin.SYNC, List.of()));
+      }
+    }
+  }
+
+  private void merge(NodeRecord record, Origin origin) {
     Peer peer = table.find(record.diskId());
     if (peer == null) {
       // Accepting an unknown DOWN node would bring back what this node has forgotten.
