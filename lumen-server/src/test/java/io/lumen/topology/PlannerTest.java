@@ -1,0 +1,122 @@
+package io.lumen.topology;
+
+import static java.util.concurrent.TimeUnit.MINUTES;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.lumen.membership.MembershipView;
+import io.lumen.membership.NodeInfo;
+import io.lumen.membership.NodeState;
+import io.lumen.network.Address;
+import io.lumen.ring.Member;
+import io.lumen.ring.Ring;
+import io.lumen.ring.RingChanges;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/**
+ * The brakes on eviction. Node {@code i} is in rack {@code i % 3} and has disk ID {@code i + 1}.
+ */
+class PlannerTest {
+  private static final long DELAY_NANOS = MINUTES.toNanos(5);
+
+  private final Map<Integer, NodeState> states = new HashMap<>();
+
+  @Test
+  void evictsNodeOnlyAfterDelay() {
+    Ring ring = createRing(9);
+    states.put(4, NodeState.DOWN);
+
+    assertThat(plan(ring, DELAY_NANOS - 1)).isEqualTo(Planner.Plan.NONE);
+    assertThat(findEvicted(ring)).containsExactly("node-4");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"9,1,1", "9,2,0", "39,2,0", "40,2,2", "60,3,3", "60,4,0"})
+  void evictsAtMostOneNodeOrFivePercent(int nodeCount, int downCount, int expectedCount) {
+    IntStream.range(0, downCount).forEach(index -> states.put(3 * index, NodeState.DOWN));
+
+    assertThat(findEvicted(createRing(nodeCount))).hasSize(expectedCount);
+  }
+
+  @Test
+  void keepsLastNodeOfRack() {
+    states.put(1, NodeState.DOWN);
+
+    assertThat(findEvicted(createRing(4))).isEmpty();
+  }
+
+  @Test
+  void evictedNodeCountsUntilItIsRemoved() {
+    states.put(0, NodeState.DOWN);
+    Ring afterEviction = RingChanges.finish(plan(createRing(9), DELAY_NANOS).ring());
+    states.put(1, NodeState.DOWN);
+
+    assertThat(findEvicted(afterEviction)).isEmpty();
+    assertThat(findEvicted(RingChanges.removeEvicted(afterEviction, "node-0")))
+        .containsExactly("node-1");
+  }
+
+  @Test
+  void movesNothingOntoBusyNode() {
+    states.put(0, NodeState.DOWN);
+    states.put(3, NodeState.BUSY);
+
+    Planner.Plan plan = plan(createRing(6), DELAY_NANOS);
+
+    assertThat(plan.ring()).isNull();
+    assertThat(plan.obstacle()).contains("node-3");
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"BUSY", "SUSPECT"})
+  void keepsNodeThatIsNotDown(NodeState state) {
+    states.put(0, state);
+
+    assertThat(findEvicted(createRing(9))).isEmpty();
+  }
+
+  private static Ring createRing(int nodeCount) {
+    return RingChanges.create(
+        IntStream.range(0, nodeCount)
+            .mapToObj(index -> new Member("node-" + index, "rack-" + index % 3, index + 1))
+            .toList());
+  }
+
+  private List<String> findEvicted(Ring ring) {
+    Ring next = plan(ring, DELAY_NANOS).ring();
+    return next == null
+        ? List.of()
+        : next.getMembers().stream()
+            .filter(member -> member.transition() == Member.Transition.EVICTING)
+            .map(Member::name)
+            .toList();
+  }
+
+  /** Plans when every member has been in its state for {@code elapsedNanos}. */
+  private Planner.Plan plan(Ring ring, long elapsedNanos) {
+    var view = new MembershipView.Builder();
+ ring.getMembers().forEach(member -> view.put(describe(member)));
+    return new Planner(ring, new Census(ring, view.build(), elapsedNanos, diskId -> true))
+        .planStable(List.of(), DELAY_NANOS, 0);
+  }
+
+  private NodeInfo describe(Member member) {
+    NodeState state = states.getOrDefault((int) member.diskId() - 1, NodeState.ALIVE);
+    return new NodeInfo(
+        member.name(),
+        member.rack(),
+        member.diskId(),
+        new Address(member.name(), 7400),
+        state,
+        true,
+        0,
+        0,
+        "");
+  }
+}
