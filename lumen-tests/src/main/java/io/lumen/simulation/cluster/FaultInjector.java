@@ -232,6 +232,11 @@ final class FaultInjector implements NodeListener {
         node.kill();
         scheduleEnd(node::start);
       }
+      case GRACEFUL_STOP -> {
+        node.getRun().eventLoop.execute(node.getNode()::drain);
+        node.getNode().getMembership().announceShutdown();
+        scheduleEnd(() -> { node.kill(); node.start(); });
+      }
       case POWER_CUT -> cutPower(List.of(node));
       case CLUSTER_POWER_CUT -> cutPower(cluster.getActiveNodes());
       case LONG_OUTAGE -> {

@@ -28,7 +28,9 @@ import org.jspecify.annotations.Nullable;
 
 /** One named node: its disk, and the production {@link Node} of its present run, if any. */
 public final class SimulatedNode {
-  /** One start of the node's process. */
+  private static final long SUPERVISOR_DELAY_NANOS = SECONDS.toNanos(1);
+
+/** One start of the node's process. */
   static final class Run {
     final Node node;
     final SimulatedProcess process;
@@ -130,8 +132,8 @@ public final class SimulatedNode {
     boolean wasRemoved = ring != null && ring.wasRemoved(getDiskId());
     Invariant.LIVENESS.check(
         wasRemoved || reason.contains("Input/output error"), "%s stopped: %s", name, reason);
-    isRetired |= wasRemoved;
-    kill();
+    isRetired |= wasRemoved; kill();
+ cluster.getSimulation().schedule(SUPERVISOR_DELAY_NANOS, this::start);
   }
 
   /** Ends the process as SIGKILL does, which keeps its unsynced writes. */
