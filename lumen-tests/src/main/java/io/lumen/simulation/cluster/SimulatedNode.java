@@ -1,5 +1,7 @@
 package io.lumen.simulation.cluster;
 
+import static java.util.concurrent.TimeUnit.SECONDS;
+
 import static java.util.Objects.requireNonNull;
 
 import io.lumen.network.Address;
