@@ -101,7 +101,7 @@ class PlannerTest {
   /** Plans when every member has been in its state for {@code elapsedNanos}. */
   private Planner.Plan plan(Ring ring, long elapsedNanos) {
     var view = new MembershipView.Builder();
- ring.getMembers().forEach(member -> view.put(describe(member)));
+    ring.getMembers().forEach(member -> view.put(describe(member)));
     return new Planner(ring, new Census(ring, view.build(), elapsedNanos, diskId -> true))
         .planStable(List.of(), DELAY_NANOS, 0);
   }

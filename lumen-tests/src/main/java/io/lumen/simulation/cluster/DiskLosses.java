@@ -88,9 +88,10 @@ final class DiskLosses {
       return false;
     }
     faultTerminator.run();
- if (!hasWitness(node, after)) {
- // Ending a graceful stop has restarted the witness.
- return false; }
+    if (!hasWitness(node, after)) {
+      // Ending a graceful stop has restarted the witness.
+      return false;
+    }
     lose(node, replacement);
     node.start();
     rolledBackNode = node;

@@ -235,7 +235,11 @@ final class FaultInjector implements NodeListener {
       case GRACEFUL_STOP -> {
         node.getRun().eventLoop.execute(node.getNode()::drain);
         node.getNode().getMembership().announceShutdown();
-        scheduleEnd(() -> { node.kill(); node.start(); });
+        scheduleEnd(
+            () -> {
+              node.kill();
+              node.start();
+            });
       }
       case POWER_CUT -> cutPower(List.of(node));
       case CLUSTER_POWER_CUT -> cutPower(cluster.getActiveNodes());

@@ -1,8 +1,7 @@
 package io.lumen.simulation.cluster;
 
-import static java.util.concurrent.TimeUnit.SECONDS;
-
 import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.lumen.network.Address;
 import io.lumen.network.Connection;
@@ -32,7 +31,7 @@ import org.jspecify.annotations.Nullable;
 public final class SimulatedNode {
   private static final long SUPERVISOR_DELAY_NANOS = SECONDS.toNanos(1);
 
-/** One start of the node's process. */
+  /** One start of the node's process. */
   static final class Run {
     final Node node;
     final SimulatedProcess process;
@@ -134,8 +133,9 @@ public final class SimulatedNode {
     boolean wasRemoved = ring != null && ring.wasRemoved(getDiskId());
     Invariant.LIVENESS.check(
         wasRemoved || reason.contains("Input/output error"), "%s stopped: %s", name, reason);
-    isRetired |= wasRemoved; kill();
- cluster.getSimulation().schedule(SUPERVISOR_DELAY_NANOS, this::start);
+    isRetired |= wasRemoved;
+    kill();
+    cluster.getSimulation().schedule(SUPERVISOR_DELAY_NANOS, this::start);
   }
 
   /** Ends the process as SIGKILL does, which keeps its unsynced writes. */
