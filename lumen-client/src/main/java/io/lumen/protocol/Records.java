@@ -26,10 +26,10 @@ public final class Records {
   /** The sequence of a key that was never written; lower than every real sequence. */
   public static final long ABSENT = -1;
 
-  private static final int SEQUENCE_OFFSET = 4;
-  private static final int VALUE_HASH_OFFSET = 12;
+  public static final int SEQUENCE_OFFSET = 4;
+  public static final int VALUE_HASH_OFFSET = 12;
   private static final int KEY_LENGTH_BITS = 9;
-  private static final int KEY_LENGTH_MASK = (1 << KEY_LENGTH_BITS) - 1;
+  public static final int KEY_LENGTH_MASK = (1 << KEY_LENGTH_BITS) - 1;
 
   /** Part of the stored format: it orders conflicting versions and scan cursors. */
   private static final Hasher64 HASHER = Hashing.xxh3_64();
@@ -105,12 +105,17 @@ public final class Records {
 
   public static boolean haveSameKey(
       ByteBuffer left, int leftOffset, ByteBuffer right, int rightOffset) {
-    int end = HEADER_BYTES + getKeyLength(left, leftOffset);
-    if (end != HEADER_BYTES + getKeyLength(right, rightOffset)) {
+    int length = getKeyLength(left, leftOffset);
+    if (length != getKeyLength(right, rightOffset)) {
       return false;
     }
-    for (int index = HEADER_BYTES; index < end; index++) {
-      if (left.get(leftOffset + index) != right.get(rightOffset + index)) {
+    // Words are read backwards from the end of the key. The last one may start in the header, whose
+    // bytes are its low ones and are shifted out.
+    for (; length > 0; length -= Long.BYTES) {
+      int wordOffset = HEADER_BYTES + length - Long.BYTES;
+      long difference =
+          left.getLong(leftOffset + wordOffset) ^ right.getLong(rightOffset + wordOffset);
+      if (difference >>> (Byte.SIZE * Math.max(0, Long.BYTES - length)) != 0) {
         return false;
       }
     }

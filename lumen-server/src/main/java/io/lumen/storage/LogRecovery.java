@@ -138,8 +138,9 @@ final class LogRecovery {
   private void applyCommit(CommitHeader header, ByteBuffer payload, RecordBatch batch) {
     for (int offset = 0; offset < header.recordBytes(); ) {
       offset = batch.wrapPrefix(payload, offset, header.recordBytes(), 0);
-      for (int i = 0; i < batch.getCount(); i++) {
-        table.prefetch(batch, i);
+      for (int i = table.overwrite(batch, 0, header.commit());
+          i < batch.getCount();
+          i = table.overwrite(batch, i + 1, header.commit())) {
         applyRecord(batch, i, header.commit());
       }
     }

@@ -34,10 +34,6 @@ enum Memory {
     }
   };
 
-  /** All native memory, indexed by address, without bounds or lifetime checks. */
-  @SuppressWarnings("restricted")
-  static final MemorySegment ADDRESS_SPACE = MemorySegment.NULL.reinterpret(Long.MAX_VALUE);
-
   static final int HUGE_PAGE_BYTES = 2 << 20;
 
   static Memory select(StorageConfig config) {

@@ -2,9 +2,8 @@ package io.lumen.storage;
 
 import io.lumen.protocol.Positions;
 import io.lumen.storage.Entries.AgeFilter;
-import java.lang.foreign.ValueLayout;
 import java.nio.ByteBuffer;
-import java.nio.ByteOrder;
+import org.agrona.UnsafeApi;
 
 /**
  * The hash index of one partition: 16-byte slots of key hash and {@link Entries entry}.
@@ -20,15 +19,15 @@ final class PartitionIndex {
     boolean visit(PartitionIndex index, int slot, long entry);
   }
 
-  private static final ValueLayout.OfLong WORD =
-      ValueLayout.JAVA_LONG_UNALIGNED.withOrder(ByteOrder.LITTLE_ENDIAN);
-  private static final int SLOT_BYTES = 16;
-  private static final int ENTRY_OFFSET = 8;
+  static final int SLOT_BYTES = 16;
+  static final int ENTRY_OFFSET = 8;
   private static final int MIN_SLOT_BITS = 2;
 
   /** The largest index that fits in one buffer. */
   private static final int MAX_SLOT_BITS = 26;
 
+  private final PartitionSummaries summaries;
+  private final int partition;
   private long address;
   private ByteBuffer buffer;
   private int baseOffset;
@@ -39,9 +38,10 @@ final class PartitionIndex {
   private int slotBits;
   private int recordCount;
   private long recordBytes;
-  private long digest;
 
-  PartitionIndex(SlabAllocator allocator) {
+  PartitionIndex(SlabAllocator allocator, PartitionSummaries summaries, int partition) {
+    this.summaries = summaries;
+    this.partition = partition;
     allocateSlots(allocator, MIN_SLOT_BITS);
   }
 
@@ -62,7 +62,7 @@ final class PartitionIndex {
   }
 
   long getDigest() {
-    return digest;
+    return summaries.getDigest(partition);
   }
 
   /** Returns how many positions share one home slot. */
@@ -76,10 +76,6 @@ final class PartitionIndex {
 
   int wrapSlot(int slot) {
     return slot & (getSlotCount() - 1);
-  }
-
-  long getNativeAddress(int slot) {
-    return nativeAddress + (long) slot * SLOT_BYTES;
   }
 
   long getKeyHash(int slot) {
@@ -110,14 +106,14 @@ final class PartitionIndex {
 
   void updateSummary(int addedBytes, long digestChange) {
     recordBytes += addedBytes;
-    digest ^= digestChange;
+    summaries.changeDigest(partition, digestChange);
   }
 
   /**
    * The highest load is 5/8 to 3/4, depending on the partition. Partitions fill at the same rate,
    * and would otherwise all ask for new memory at the same moment.
    */
-  boolean isOverloaded(int partition) {
+  boolean isOverloaded() {
     return recordCount > (long) getSlotCount() * (192 - partition % 32) / 256;
   }
 
@@ -182,13 +178,13 @@ final class PartitionIndex {
 
   private long getWord(int offset) {
     return nativeAddress != 0
-        ? Memory.ADDRESS_SPACE.get(WORD, nativeAddress + offset)
+        ? UnsafeApi.getLong(nativeAddress + offset)
         : buffer.getLong(baseOffset + offset);
   }
 
   private void setWord(int offset, long value) {
     if (nativeAddress != 0) {
-      Memory.ADDRESS_SPACE.set(WORD, nativeAddress + offset, value);
+      UnsafeApi.putLong(nativeAddress + offset, value);
     } else {
       buffer.putLong(baseOffset + offset, value);
     }
@@ -205,6 +201,7 @@ final class PartitionIndex {
     buffer = allocator.getBuffer(address);
     baseOffset = SlabAllocator.getOffset(address);
     nativeAddress = allocator.isOffHeap() ? allocator.getNativeAddress(address) : 0;
+    summaries.setSlots(partition, nativeAddress, slotBits);
     for (int slot = 0; slot < getSlotCount(); slot++) {
       setSlot(slot, 0, Entries.NONE);
     }

@@ -187,14 +187,19 @@ public final class RecordStore implements AutoCloseable {
     int rejectedCount = 0;
     int runStart = 0;
     for (int i = 0; i < count; i++) {
-      table.prefetch(batch, i);
+      for (int end = table.overwrite(batch, i, commit); i < end; i++) {
+        if (results[i] != WriteResult.APPLIED) { // Skips the garbage collector's write barrier.
+          results[i] = WriteResult.APPLIED;
+        }
+      }
+      if (i == count) {
+        break;
+      }
       PartitionIndex index = table.getOrCreateIndex(batch.getPartition(i));
       int slot = table.findSlot(index, batch, i);
       long entry = index.getEntry(slot);
       WriteResult result = entry == Entries.NONE ? WriteResult.APPLIED : classify(batch, i, entry);
-      if (results[i] != result) { // Skips the garbage collector's write barrier.
-        results[i] = result;
-      }
+      results[i] = result;
       if (result == WriteResult.APPLIED
           || (result == WriteResult.CONFLICT
               && !refuseConflicts
@@ -216,8 +221,7 @@ public final class RecordStore implements AutoCloseable {
   /** Visits the stored version of each key, in the order of the batch. */
   public void lookUp(RecordBatch keys, LookupVisitor visitor) {
     for (int i = 0; i < keys.getCount(); i++) {
-      table.prefetch(keys, i);
-      long entry = table.findEntry(keys, i);
+      long entry = table.findNextEntry(keys, i);
       if (entry == Entries.NONE) {
         visitor.visit(i, null, 0, 0);
       } else {

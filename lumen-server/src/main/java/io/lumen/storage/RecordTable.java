@@ -16,7 +16,8 @@ final class RecordTable {
   private final SlabAllocator allocator;
   private final @Nullable PartitionIndex[] indexes = new PartitionIndex[Partitions.COUNT];
   private final BitSet usedPartitions = new BitSet(Partitions.COUNT);
-  private final @Nullable Prefetcher prefetcher;
+  private final PartitionSummaries summaries = new PartitionSummaries();
+  private final @Nullable FastPath fastPath;
   private long recordCount;
   private long recordBytes;
   private long slotCount;
@@ -26,14 +27,16 @@ final class RecordTable {
 
   RecordTable(SlabAllocator allocator) {
     this.allocator = allocator;
-    prefetcher = allocator.isOffHeap() ? new Prefetcher(this, allocator) : null;
+    fastPath = allocator.isOffHeap() ? new FastPath(this, allocator, summaries) : null;
   }
 
   /** Returns the contribution of one version to a digest. Nodes compare it, so it is protocol. */
   static long computeDigest(long keyHash, ByteBuffer buffer, int offset) {
-    long keyAndSequence =
-        mixBits(keyHash + Records.getSequence(buffer, offset) * 0x9E3779B97F4A7C15L);
-    return mixBits(keyAndSequence ^ Records.getValueHash(buffer, offset));
+    return computeDigest(keyHash, Records.getSequence(buffer, offset), Records.getValueHash(buffer, offset));
+  }
+
+  static long computeDigest(long keyHash, long sequence, long valueHash) {
+    return mixBits(mixBits(keyHash + sequence * 0x9E3779B97F4A7C15L) ^ valueHash);
   }
 
   long getRecordCount() {
@@ -69,11 +72,21 @@ final class RecordTable {
     return SlabAllocator.getOffset(Entries.getAddress(entry));
   }
 
-  /** Called before each key {@code i} of a batch in turn; now and then loads the next ones. */
-  void prefetch(RecordBatch batch, int i) {
-    if (i % Prefetcher.KEY_COUNT == 0 && prefetcher != null) {
-      prefetcher.prefetch(batch, i);
+  /** Like {@link #findEntry}, but faster for all keys of a batch in turn. */
+  long findNextEntry(RecordBatch keys, int i) {
+    if (fastPath != null) {
+      long entry = fastPath.findCandidate(keys, i);
+      if (entry == Entries.NONE
+          || Records.haveSameKey(getBuffer(entry), getOffset(entry), keys.getBuffer(), keys.getOffset(i))) {
+        return entry;
+      }
     }
+    return findEntry(keys, i);
+  }
+
+  /** Stores the plain overwrites from {@code start} on, and returns the index after them. */
+  int overwrite(RecordBatch batch, int start, long commit) {
+    return fastPath == null ? start : fastPath.overwrite(batch, start, commit);
   }
 
   /** Returns the entry for the key of record {@code i}, or {@link Entries#NONE}. */
@@ -91,7 +104,7 @@ final class RecordTable {
     while (true) {
       long entry = index.getEntry(slot);
       if (entry == Entries.NONE
-          || hasSameKey(
+          || Records.haveSameKey(
               getBuffer(entry), getOffset(entry), batch.getBuffer(), batch.getOffset(i))) {
         return slot;
       }
@@ -121,7 +134,7 @@ final class RecordTable {
   PartitionIndex getOrCreateIndex(int partition) {
     PartitionIndex index = indexes[partition];
     if (index == null) {
-      index = new PartitionIndex(allocator);
+      index = new PartitionIndex(allocator, summaries, partition);
       indexes[partition] = index;
       usedPartitions.set(partition);
       slotCount += index.getSlotCount();
@@ -183,6 +196,7 @@ final class RecordTable {
     recordBytes -= index.getRecordBytes();
     slotCount -= index.getSlotCount();
     indexes[partition] = null;
+    summaries.clear(partition);
     usedPartitions.clear(partition);
     if (partition == fullPartition) {
       fullPartition = -1;
@@ -191,6 +205,7 @@ final class RecordTable {
 
   /** Releases the memory, and every reference to it. */
   void close() {
+    usedPartitions.stream().forEach(summaries::clear);
     usedPartitions.clear();
     Arrays.fill(indexes, null);
     allocator.close();
@@ -199,7 +214,7 @@ final class RecordTable {
   private void insert(int partition, PartitionIndex index, int slot, long keyHash, long entry) {
     index.insert(slot, keyHash, entry);
     recordCount++;
-    if (index.isOverloaded(partition)) {
+    if (index.isOverloaded()) {
       if (index.canGrow()) {
         slotCount += index.getSlotCount();
         index.grow(allocator);
@@ -207,25 +222,6 @@ final class RecordTable {
         fullPartition = partition;
       }
     }
-  }
-
-  private static boolean hasSameKey(
-      ByteBuffer left, int leftOffset, ByteBuffer right, int rightOffset) {
-    int length = Records.getKeyLength(left, leftOffset);
-    if (length != Records.getKeyLength(right, rightOffset)) {
-      return false;
-    }
-    // Words are read backwards from the end of the key. The last one may start in the header, whose
-    // bytes are its low ones and are shifted out.
-    for (; length > 0; length -= Long.BYTES) {
-      int wordOffset = Records.HEADER_BYTES + length - Long.BYTES;
-      long difference =
-          left.getLong(leftOffset + wordOffset) ^ right.getLong(rightOffset + wordOffset);
-      if (difference >>> (Byte.SIZE * Math.max(0, Long.BYTES - length)) != 0) {
-        return false;
-      }
-    }
-    return true;
   }
 
   /** The SplitMix64 finalizer: a bijection in which every input bit affects every output bit. */

@@ -1,0 +1,203 @@
+package io.lumen.storage;
+
+import static org.agrona.UnsafeApi.copyMemory;
+import static org.agrona.UnsafeApi.getByte;
+import static org.agrona.UnsafeApi.getInt;
+import static org.agrona.UnsafeApi.getLong;
+import static org.agrona.UnsafeApi.putLong;
+
+import io.lumen.protocol.RecordBatch;
+import io.lumen.protocol.Records;
+import org.agrona.BufferUtil;
+
+/**
+ * The table's fast path for nearly every write of a meter: a higher sequence, for a stored key, with
+ * the same size. It works on native addresses without bounds checks, and leaves every other case to
+ * {@link RecordTable#store}. See journal/speed.md.
+ *
+ * <p>Java has no prefetch instruction, and a load blocks the reorder buffer until it completes. So
+ * {@link #prefetch} first computes addresses, and then loads from them in a loop with nothing else
+ * in it, where their cache misses overlap.
+ *
+ * <p>Invariants: the batch was validated by {@link RecordBatch}; a prefetched slot address is used
+ * only while no index has grown; and a record is overwritten only by one of the same size.
+ */
+final class FastPath {
+  /** The number of keys that one prefetch covers. */
+  private static final int KEY_COUNT = 64;
+
+  private static final int CACHE_LINE_BYTES = 64;
+
+  /** A write reads only the stored header and key; its stores need not wait for the other lines. */
+  private static final int WRITE_PREFETCH_BYTES = 48;
+
+  /** Beyond this, the hardware prefetcher follows a read's copy by itself. */
+  private static final int READ_PREFETCH_BYTES = 4 * CACHE_LINE_BYTES;
+
+  private final RecordTable table;
+  private final SlabAllocator allocator;
+  private final PartitionSummaries summaries;
+
+  /** The slot with the hash of each prefetched key, or 0 if there is none. */
+  private final long[] slotAddresses = new long[KEY_COUNT];
+
+  private final long[] loadAddresses = new long[KEY_COUNT * countLines(READ_PREFETCH_BYTES)];
+  private int prefetchStart;
+  private int prefetchEnd;
+  private long prefetchedSlotCount;
+
+  /** Storing the loaded values keeps the compiler from removing the loads. */
+  @SuppressWarnings("UnusedVariable")
+  private int sink;
+
+  FastPath(RecordTable table, SlabAllocator allocator, PartitionSummaries summaries) {
+    this.table = table;
+    this.allocator = allocator;
+    this.summaries = summaries;
+  }
+
+  /**
+   * Overwrites the records from {@code start} on, up to the first that needs the general path, and
+   * returns that one's index. The calls for one batch start at 0 and ascend.
+   */
+  int overwrite(RecordBatch batch, int start, long commit) {
+    if (start == batch.getCount()) {
+      return start;
+    } else if (!batch.getBuffer().isDirect()) {
+      prefetchIfDue(batch, start, WRITE_PREFETCH_BYTES);
+      return start;
+    }
+    long batchAddress = BufferUtil.address(batch.getBuffer());
+    int index = start;
+    while (index < batch.getCount()) {
+      prefetchIfDue(batch, index, WRITE_PREFETCH_BYTES);
+      if (table.getSlotCount() != prefetchedSlotCount) {
+        break;
+      }
+      index = overwritePrefetched(batch, batchAddress, index, commit);
+      if (index < prefetchEnd) {
+        break;
+      }
+    }
+    return index;
+  }
+
+  private int overwritePrefetched(RecordBatch batch, long batchAddress, int start, long commit) {
+    for (int index = start; index < prefetchEnd; index++) {
+      long slot = slotAddresses[index - prefetchStart];
+      if (slot == 0) {
+        return index;
+      }
+      long chunk = Entries.getAddress(getLong(slot + PartitionIndex.ENTRY_OFFSET));
+      long stored = allocator.getNativeAddress(chunk);
+      long record = batchAddress + batch.getOffset(index);
+      int lengths = getInt(record);
+      long sequence = getLong(record + Records.SEQUENCE_OFFSET);
+      long storedSequence = getLong(stored + Records.SEQUENCE_OFFSET);
+      if (lengths != getInt(stored)
+          || sequence <= storedSequence
+          || !haveSameKey(record, stored, lengths & Records.KEY_LENGTH_MASK)) {
+        return index;
+      }
+      long keyHash = batch.getKeyHash(index);
+      summaries.changeDigest(
+          batch.getPartition(index),
+          RecordTable.computeDigest(keyHash, sequence, getLong(record + Records.VALUE_HASH_OFFSET))
+              ^ RecordTable.computeDigest(
+                  keyHash, storedSequence, getLong(stored + Records.VALUE_HASH_OFFSET)));
+      putLong(slot + PartitionIndex.ENTRY_OFFSET, Entries.create(chunk, commit));
+      copyMemory(record, stored, batch.getOffset(index + 1) - batch.getOffset(index));
+    }
+    return prefetchEnd;
+  }
+
+  /** Reads words backwards from the end of the key, and shifts header bytes out of the last one. */
+  private static boolean haveSameKey(long left, long right, int keyLength) {
+    long difference = 0;
+    int offset = Records.HEADER_BYTES + keyLength - Long.BYTES;
+    for (; offset > Records.HEADER_BYTES; offset -= Long.BYTES) {
+      difference |= getLong(left + offset) ^ getLong(right + offset);
+    }
+    long head = getLong(left + offset) ^ getLong(right + offset);
+    return (difference | head >>> (Byte.SIZE * (Records.HEADER_BYTES - offset))) == 0;
+  }
+
+  /**
+   * Returns the first entry with the hash of a key to read, or {@link Entries#NONE}. The calls for
+   * one batch start at 0 and ascend, with no write between them.
+   */
+  long findCandidate(RecordBatch keys, int index) {
+    prefetchIfDue(keys, index, READ_PREFETCH_BYTES);
+    long slot = slotAddresses[index - prefetchStart];
+    return slot == 0 ? Entries.NONE : getLong(slot + PartitionIndex.ENTRY_OFFSET);
+  }
+
+  private void prefetchIfDue(RecordBatch batch, int index, int recordBytes) {
+    if (index == 0 || index >= prefetchEnd) {
+      prefetch(batch, index, recordBytes);
+    }
+  }
+
+  private void prefetch(RecordBatch batch, int start, int recordBytes) {
+    prefetchStart = start;
+    prefetchEnd = Math.min(start + KEY_COUNT, batch.getCount());
+    prefetchedSlotCount = table.getSlotCount();
+    load(collectHomeSlots(batch));
+    load(collectRecords(batch, recordBytes));
+  }
+
+  private int collectHomeSlots(RecordBatch batch) {
+    int count = 0;
+    for (int index = prefetchStart; index < prefetchEnd; index++) {
+      long slots = summaries.getSlots(batch.getPartition(index));
+      if (slots != 0) {
+        loadAddresses[count++] = PartitionSummaries.getSlotAddress(slots, batch.getKeyHash(index), 0);
+      }
+    }
+    return count;
+  }
+
+  private int collectRecords(RecordBatch batch, int recordBytes) {
+    int lineCount = countLines(recordBytes);
+    int count = 0;
+    for (int index = prefetchStart; index < prefetchEnd; index++) {
+      long slot = findSlot(summaries.getSlots(batch.getPartition(index)), batch.getKeyHash(index));
+      slotAddresses[index - prefetchStart] = slot;
+      if (slot != 0) {
+        long chunk = Entries.getAddress(getLong(slot + PartitionIndex.ENTRY_OFFSET));
+        long first = allocator.getNativeAddress(chunk);
+        long last = first + Math.min(allocator.getChunkBytesAt(chunk), recordBytes) - 1;
+        for (int line = 0; line < lineCount; line++) {
+          loadAddresses[count++] = Math.min(first + (long) line * CACHE_LINE_BYTES, last);
+        }
+      }
+    }
+    return count;
+  }
+
+  /** Returns how many cache lines an unaligned range can touch. */
+  private static int countLines(int byteCount) {
+    return Math.ceilDiv(byteCount, CACHE_LINE_BYTES) + 1;
+  }
+
+  /** Returns the address of the first occupied slot with this key hash, or 0. */
+  private static long findSlot(long slots, long keyHash) {
+    for (int distance = 0; slots != 0; distance++) {
+      long slot = PartitionSummaries.getSlotAddress(slots, keyHash, distance);
+      if (getLong(slot + PartitionIndex.ENTRY_OFFSET) == Entries.NONE) {
+        break;
+      } else if (getLong(slot) == keyHash) {
+        return slot;
+      }
+    }
+    return 0;
+  }
+
+  private void load(int count) {
+    int sum = 0;
+    for (int index = 0; index < count; index++) {
+      sum += getByte(loadAddresses[index]);
+    }
+    sink = sum;
+  }
+}
