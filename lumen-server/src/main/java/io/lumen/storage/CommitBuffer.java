@@ -12,11 +12,12 @@ final class CommitBuffer {
   private ByteBuffer buffer;
   private int payloadBytes;
 
-  /** Mapped memory is reserved at once, because only the 4 KiB pages in use become resident. */
+  /** Mapped memory is reserved at once, because only the pages in use become resident. */
   CommitBuffer(StorageConfig config) {
     memory = Memory.select(config);
-    int reservedBytes = CommitHeader.computeSize(2 * config.commitBufferBytes());
-    buffer = memory.allocate(config.isOffHeap() ? reservedBytes : Disk.BLOCK_BYTES, false);
+    int reservedBytes = 2 * config.commitBufferBytes() + config.pageBytes();
+    boolean useHugePages = config.pageBytes() == Memory.HUGE_PAGE_BYTES;
+    buffer = memory.allocate(config.isOffHeap() ? reservedBytes : Disk.BLOCK_BYTES, useHugePages);
   }
 
   int getPayloadBytes() {
