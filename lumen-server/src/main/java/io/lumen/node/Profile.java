@@ -15,7 +15,7 @@ public enum Profile {
       StorageConfig.DEFAULT,
       MembershipConfig.DEFAULT,
       new Committer.Pace(MICROSECONDS.toNanos(50), MILLISECONDS.toNanos(5)),
-      32 << 20,
+      64 << 20,
       MILLISECONDS.toNanos(100),
       SECONDS.toNanos(15)),
 
