@@ -161,6 +161,10 @@ public final class Node implements StatusSource {
     publishState();
   }
 
+  public boolean isUnderSteadyLoad() {
+    return context.committer.isUnderSteadyLoad();
+  }
+
   public boolean isIdle() {
     return coordinator.isIdle() && router.isIdle();
   }

@@ -11,6 +11,7 @@ import io.lumen.resp.RespService;
 import io.lumen.storage.FileDisk;
 import io.lumen.storage.RecordStore;
 import io.lumen.storage.StorageConfig;
+import io.lumen.transport.EventLoopPacer;
 import io.lumen.transport.HeartbeatThread;
 import io.lumen.transport.TcpListeners;
 import io.netty.channel.EventLoop;
@@ -87,6 +88,7 @@ public final class NodeProcess implements AutoCloseable {
             Set.of());
     Node node = callOnEventLoop(() -> new Node(config, store, environment));
     runOnEventLoop(node::start);
+    EventLoopPacer.start(eventLoop, config.profile().pollIntervalNanos, node::isUnderSteadyLoad);
 
     openPorts(node, new TcpListeners(eventLoop, listener.bindHost()), address, access);
     heartbeat.setReceiver(node.getMembership()::onDatagram);

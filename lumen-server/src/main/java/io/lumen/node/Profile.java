@@ -15,6 +15,7 @@ public enum Profile {
       StorageConfig.DEFAULT,
       MembershipConfig.DEFAULT,
       new Committer.Pace(MICROSECONDS.toNanos(50), MILLISECONDS.toNanos(5)),
+      MILLISECONDS.toNanos(2),
       64 << 20,
       MILLISECONDS.toNanos(100),
       SECONDS.toNanos(15)),
@@ -24,6 +25,7 @@ public enum Profile {
       StorageConfig.SMALL,
       MembershipConfig.SMALL,
       new Committer.Pace(MILLISECONDS.toNanos(50), MILLISECONDS.toNanos(100)),
+      MILLISECONDS.toNanos(20),
       2 << 20,
       MILLISECONDS.toNanos(500),
       SECONDS.toNanos(60));
@@ -31,6 +33,7 @@ public enum Profile {
   final StorageConfig storage;
   final MembershipConfig membership;
   final Committer.Pace commitPace;
+  final long pollIntervalNanos;
   final int maxQueuedBytes;
   final long tickNanos;
   final long repairIntervalNanos;
@@ -39,12 +42,14 @@ public enum Profile {
       StorageConfig storage,
       MembershipConfig membership,
       Committer.Pace commitPace,
+      long pollIntervalNanos,
       int maxQueuedBytes,
       long tickNanos,
       long repairIntervalNanos) {
     this.storage = storage;
     this.membership = membership;
     this.commitPace = commitPace;
+    this.pollIntervalNanos = pollIntervalNanos;
     this.maxQueuedBytes = maxQueuedBytes;
     this.tickNanos = tickNanos;
     this.repairIntervalNanos = repairIntervalNanos;

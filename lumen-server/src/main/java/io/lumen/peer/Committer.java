@@ -20,6 +20,7 @@ public final class Committer {
   public record Pace(long nanosPerRecord, long maxIntervalNanos) {}
 
   private static final int UNPACED_BYTES = 4 << 20;
+  private static final int STEADY_LOAD_INTERVALS = 10;
   private static final int WAITER_OVERHEAD_BYTES = 256;
   private static final long MAX_WAITING_BYTES = 64 << 20;
 
@@ -33,6 +34,7 @@ public final class Committer {
   private long waitingBytes;
   private long startNanos;
   private long intervalNanos;
+  private long fullPaceNanos;
   private boolean isEnabled;
   private boolean isTimerSet;
 
@@ -48,6 +50,7 @@ public final class Committer {
     this.latencyMicros = latencyMicros;
     durableCommit = store.getDurableCommit();
     startNanos = scheduler.getNanos();
+    fullPaceNanos = startNanos - STEADY_LOAD_INTERVALS * pace.maxIntervalNanos();
   }
 
   /** While disabled, the commit number does not advance. */
@@ -58,6 +61,11 @@ public final class Committer {
 
   public long getDurableCommit() {
     return durableCommit;
+  }
+
+  /** Returns whether the recent commits were large enough to be paced at the longest interval. */
+  public boolean isUnderSteadyLoad() {
+    return scheduler.getNanos() - fullPaceNanos < STEADY_LOAD_INTERVALS * pace.maxIntervalNanos();
   }
 
   /** Returns whether so much is waiting for the disk that new requests must be refused. */
@@ -117,6 +125,7 @@ public final class Committer {
     startNanos = scheduler.getNanos();
     intervalNanos =
         Math.min(pace.maxIntervalNanos(), store.getUncommittedRecordCount() * pace.nanosPerRecord());
+    fullPaceNanos = intervalNanos == pace.maxIntervalNanos() ? startNanos : fullPaceNanos;
     store.startCommit();
   }
 
