@@ -39,7 +39,7 @@ import picocli.CommandLine.Option;
     },
     footer = {"%nExample:", "  lumen demo"})
 final class DemoCommand implements Callable<Integer> {
-  private static final int NODE_COUNT = 9;
+  private static final int CLUSTER_SIZE = 9;
   private static final int FLEET_WRITES_PER_NODE = 9000;
   private static final int WRITES_PER_CORE = 3000;
   private static final int REPORTING_PERIOD_SECONDS = 15;
@@ -66,10 +66,10 @@ final class DemoCommand implements Callable<Integer> {
   public Integer call() throws IOException {
     ClusterOptions options =
         port == 0
-            ? ClusterOptions.onFreePorts(NODE_COUNT)
-            : ClusterOptions.onPort(NODE_COUNT, port);
+            ? ClusterOptions.onFreePorts(CLUSTER_SIZE)
+            : ClusterOptions.onPort(CLUSTER_SIZE, port);
     Path directory = Files.createTempDirectory("lumen-demo-");
-    output.printProgress("Starting %d nodes in 3 racks, in %s".formatted(NODE_COUNT, directory));
+    output.printProgress("Starting %d nodes in 3 racks, in %s".formatted(CLUSTER_SIZE, directory));
     try (LocalCluster cluster = LocalCluster.startTemporary(directory, options);
         var admin = new AdminClient(cluster.getClientOptions())) {
       output.printProgress(
@@ -82,7 +82,7 @@ final class DemoCommand implements Callable<Integer> {
   private void runDemo(LocalCluster cluster, AdminClient admin) {
     var workload = new Workload();
     int coreCount = Runtime.getRuntime().availableProcessors();
-    workload.writeRate = Math.min(NODE_COUNT * FLEET_WRITES_PER_NODE, coreCount * WRITES_PER_CORE);
+    workload.writeRate = Math.min(CLUSTER_SIZE * FLEET_WRITES_PER_NODE, coreCount * WRITES_PER_CORE);
     workload.meterCount = (int) (workload.writeRate * REPORTING_PERIOD_SECONDS);
     workload.warmupSeconds = WARMUP_SECONDS;
     workload.durationSeconds = END_SECOND - WARMUP_SECONDS;

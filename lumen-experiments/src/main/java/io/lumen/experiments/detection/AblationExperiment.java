@@ -30,7 +30,7 @@ public final class AblationExperiment {
     CORROBORATION
   }
 
-  private static final int NODE_COUNT = 90;
+  private static final int CLUSTER_SIZE = 90;
   private static final int REPETITION_COUNT = 20;
 
   private AblationExperiment() {}
@@ -92,7 +92,7 @@ public final class AblationExperiment {
             1,
             config,
             probe -> mechanisms.contains(Mechanism.KERNEL_PROBE) ? probe : muteProbe(probe));
-    cluster.formRing(NODE_COUNT);
+    cluster.formRing(CLUSTER_SIZE);
     return cluster;
   }
 

@@ -18,7 +18,7 @@ import java.util.function.Supplier;
  * {@code -DpauseSeconds=5} changes the pause.
  */
 public final class CascadeExperiment {
-  private static final int NODE_COUNT = 300;
+  private static final int CLUSTER_SIZE = 300;
   private static final int PAUSED_INDEX = 150;
   private static final long SEED = 1;
   private static final Duration WARM_UP = Duration.ofSeconds(20);
@@ -47,7 +47,7 @@ public final class CascadeExperiment {
   private static String runNaive(double utilization, Mechanism mechanism) {
     // The cluster supplies only the ring and virtual time: its nodes are never started.
     MembershipCluster cluster = new MembershipCluster(SEED, MembershipConfig.DEFAULT);
-    List<MembershipNode> nodes = cluster.addNodes(NODE_COUNT);
+    List<MembershipNode> nodes = cluster.addNodes(CLUSTER_SIZE);
     LoadModel load =
         new LoadModel(
             cluster.getSimulation(),
@@ -65,7 +65,7 @@ public final class CascadeExperiment {
 
   private static String runShipped(
       double utilization, String reaction, Predicate<NodeState> isExcluded) {
-    MembershipCluster cluster = MembershipCluster.createRunning(SEED, NODE_COUNT);
+    MembershipCluster cluster = MembershipCluster.createRunning(SEED, CLUSTER_SIZE);
     List<MembershipNode> nodes = cluster.getNodes();
     LoadModel load =
         new LoadModel(
@@ -82,7 +82,7 @@ public final class CascadeExperiment {
     cluster.getSimulation().schedule(PAUSE.toNanos(), paused.getProcess()::resume);
     for (long poll = 0; poll < AFTERMATH.dividedBy(POLL_INTERVAL); poll++) {
       cluster.runFor(POLL_INTERVAL);
-      for (int nodeIndex = 0; nodeIndex < NODE_COUNT; nodeIndex++) {
+      for (int nodeIndex = 0; nodeIndex < CLUSTER_SIZE; nodeIndex++) {
         MembershipNode observer = nodes.get(load.getCoReplicas(nodeIndex)[0]);
         load.setExcluded(nodeIndex, isExcluded.test(observer.findState(nodes.get(nodeIndex))));
       }

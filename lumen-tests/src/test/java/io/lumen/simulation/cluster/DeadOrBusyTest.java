@@ -16,11 +16,11 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Whole nodes with the default settings, under load, while some are dead, cut off or paused. */
 class DeadOrBusyTest {
-  private static final int NODE_COUNT = 9;
+  private static final int CLUSTER_SIZE = 9;
 
   @Test
   void deadNodeIsEvictedAndRejoins() {
-    var cluster = new SimulatedCluster(1, NODE_COUNT, ClusterSettings.DEFAULT);
+    var cluster = new SimulatedCluster(1, CLUSTER_SIZE, ClusterSettings.DEFAULT);
     Workload workload = PauseScenario.startLoad(cluster);
     SimulatedNode dead = cluster.getNodes().getFirst();
     cluster.getSimulation().runFor(SECONDS.toNanos(10));
@@ -33,7 +33,7 @@ class DeadOrBusyTest {
     workload.drain();
 
     cluster.getReplicas().waitUntilConverged();
-    assertThat(cluster.getRings().getLatest().getMembers()).hasSize(NODE_COUNT - 1);
+    assertThat(cluster.getRings().getLatest().getMembers()).hasSize(CLUSTER_SIZE - 1);
     assertThat(cluster.getMeters().getAll())
         .allSatisfy(
             meter ->
@@ -54,7 +54,7 @@ class DeadOrBusyTest {
   @ParameterizedTest(name = "isPowerCut={0}")
   @ValueSource(booleans = {true, false})
   void lostRackEvictsNobodyAndKeepsEveryKeyAvailable(boolean isPowerCut) {
-    var cluster = new SimulatedCluster(2, NODE_COUNT, ClusterSettings.DEFAULT);
+    var cluster = new SimulatedCluster(2, CLUSTER_SIZE, ClusterSettings.DEFAULT);
     Workload workload = PauseScenario.startLoad(cluster);
     Map<Boolean, List<SimulatedNode>> nodes =
         cluster.getNodes().stream()
@@ -98,13 +98,13 @@ class DeadOrBusyTest {
       assertThat(node.getConnectionAttemptCount() - attemptCounts.get(node))
           .as("connection attempts per minute")
           .isLessThanOrEqualTo(60L * lostCount);
-      assertThat(process.getConnectionCount()).isLessThanOrEqualTo(3 * NODE_COUNT);
+      assertThat(process.getConnectionCount()).isLessThanOrEqualTo(3 * CLUSTER_SIZE);
       assertThat(process.getUnacknowledgedBytes()).isLessThan(64 << 10);
       assertThat(node.getNode().getStore().getUncommittedBytes()).isLessThan(16 << 10);
     }
     assertThat(cluster.getSimulation().getQueuedEventCount())
         .as("pending timers")
-        .isLessThan(100 * NODE_COUNT);
+        .isLessThan(100 * CLUSTER_SIZE);
   }
 
   @Test
@@ -117,7 +117,7 @@ class DeadOrBusyTest {
 
   @Test
   void flappingNodeRepairsOnlyDroppedWrites() {
-    var cluster = new SimulatedCluster(4, NODE_COUNT, ClusterSettings.DEFAULT);
+    var cluster = new SimulatedCluster(4, CLUSTER_SIZE, ClusterSettings.DEFAULT);
     Workload workload = PauseScenario.startLoad(cluster);
     List<Address> flapping = List.of(cluster.getNodes().get(1).getAddress());
 

@@ -32,7 +32,7 @@ class BusyNodeTest {
   @Test
   void showsEachOfManyRotatingPausesAsBusy() {
     for (int pauseIndex = 0; pauseIndex < 220; pauseIndex++) {
-      MembershipNode paused = cluster.getNodes().get(pauseIndex % Scenarios.NODE_COUNT);
+      MembershipNode paused = cluster.getNodes().get(pauseIndex % Scenarios.CLUSTER_SIZE);
       cluster.pauseNodes(List.of(paused), Duration.ofSeconds(pauseIndex < 200 ? 2 : 5));
 
       assertThat(cluster.selectNodes(node -> node.observes(paused)))

@@ -4,7 +4,7 @@ import static io.lumen.membership.NodeState.ALIVE;
 import static io.lumen.membership.NodeState.DOWN;
 import static io.lumen.membership.NodeState.SUSPECT;
 import static io.lumen.simulation.membership.MembershipCluster.getAddresses;
-import static io.lumen.simulation.membership.Scenarios.NODE_COUNT;
+import static io.lumen.simulation.membership.Scenarios.CLUSTER_SIZE;
 import static io.lumen.simulation.membership.Scenarios.assertWithin;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -152,7 +152,7 @@ class DeadNodeTest {
 
   @Test
   void healsAPartitionAcrossRacksWithoutImportingItsVerdicts() {
-    List<MembershipNode> minority = cluster.getNodes().subList(0, NODE_COUNT / 3);
+    List<MembershipNode> minority = cluster.getNodes().subList(0, CLUSTER_SIZE / 3);
     List<MembershipNode> majority = checkPartition("cross-rack partition", minority);
 
     assertThat(majority)
@@ -166,7 +166,7 @@ class DeadNodeTest {
 
     assertThat(cluster.getNodes().getFirst().findState(subject)).isEqualTo(SUSPECT);
     assertWithin("absent member is DOWN", cluster.waitUntilState(subject, DOWN), 20);
-    assertThat(cluster.countDownVerdicts()).isEqualTo(NODE_COUNT - 1);
+    assertThat(cluster.countDownVerdicts()).isEqualTo(CLUSTER_SIZE - 1);
     restartSubject();
     assertWithin("absent member is ALIVE", cluster.waitUntilState(subject, ALIVE), 3);
   }
@@ -193,7 +193,7 @@ class DeadNodeTest {
     recover.run();
     assertWithin(fault + " is ALIVE", cluster.waitUntilState(subject, ALIVE), 3);
     cluster.runFor(Duration.ofSeconds(10));
-    assertThat(cluster.countDownVerdicts()).as("one verdict per peer").isEqualTo(NODE_COUNT - 1);
+    assertThat(cluster.countDownVerdicts()).as("one verdict per peer").isEqualTo(CLUSTER_SIZE - 1);
   }
 
   private void checkHang(String fault, Consumer<LongSupplier> delaySetter) {

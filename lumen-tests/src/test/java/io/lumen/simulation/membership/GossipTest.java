@@ -1,7 +1,7 @@
 package io.lumen.simulation.membership;
 
 import static io.lumen.simulation.membership.MembershipCluster.getAddresses;
-import static io.lumen.simulation.membership.Scenarios.NODE_COUNT;
+import static io.lumen.simulation.membership.Scenarios.CLUSTER_SIZE;
 import static io.lumen.simulation.membership.Scenarios.SEED;
 import static io.lumen.simulation.membership.Scenarios.assertWithin;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -31,7 +31,7 @@ class GossipTest {
     MembershipCluster cluster =
         new MembershipCluster(
             SEED, isSmallProfile ? MembershipConfig.SMALL : MembershipConfig.DEFAULT);
-    cluster.startNodes(cluster.addNodes(NODE_COUNT));
+    cluster.startNodes(cluster.addNodes(CLUSTER_SIZE));
     assertWithin(profile + "all have met", cluster.waitUntilAllAlive().plusSeconds(1), 60);
     cluster.runFor(Duration.ofSeconds(20));
 
@@ -56,7 +56,7 @@ class GossipTest {
         profile + "killed after forming is DOWN",
         cluster.waitUntilState(origin, NodeState.DOWN),
         isSmallProfile ? 6 : 3);
-    assertThat(cluster.countDownVerdicts()).isEqualTo(NODE_COUNT - 1);
+    assertThat(cluster.countDownVerdicts()).isEqualTo(CLUSTER_SIZE - 1);
   }
 
   @Test
@@ -65,11 +65,11 @@ class GossipTest {
     cluster
         .getNetwork()
         .setConditions(NetworkConditions.HEALTHY.withLoss(0.1).withDuplication(0.1));
-    cluster.startNodes(cluster.addNodes(NODE_COUNT));
+    cluster.startNodes(cluster.addNodes(CLUSTER_SIZE));
 
     assertWithin(
         "all have met at 10% loss",
-        cluster.waitUntilEvery(node -> countKnownNodes(node) == NODE_COUNT).plusSeconds(1), 60);
+        cluster.waitUntilEvery(node -> countKnownNodes(node) == CLUSTER_SIZE).plusSeconds(1), 60);
     assertThat(cluster.countDownVerdicts()).isZero();
   }
 
@@ -92,7 +92,7 @@ class GossipTest {
   @Test
   void keepsTrafficPerNodeIndependentOfTheNodeCount() {
     long smallClusterRate = measureBytesPerNodeSecond(30);
-    long largeClusterRate = measureBytesPerNodeSecond(Math.max(NODE_COUNT, 120));
+    long largeClusterRate = measureBytesPerNodeSecond(Math.max(CLUSTER_SIZE, 120));
 
     assertThat(largeClusterRate).isPositive().isLessThanOrEqualTo(2 * smallClusterRate);
   }

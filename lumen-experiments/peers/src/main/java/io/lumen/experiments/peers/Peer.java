@@ -2,7 +2,7 @@ package io.lumen.experiments.peers;
 
 /** One worker's blocking connection to a store of three replicas. A failure is an exception. */
 interface Peer extends AutoCloseable {
-  int NODE_COUNT = 3;
+  int CLUSTER_SIZE = 3;
 
   /**
    * Writes consecutive meters, starting at {@code firstMeter}, and reads {@code readMeters}.

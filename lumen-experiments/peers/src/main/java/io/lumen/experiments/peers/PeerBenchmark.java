@@ -178,7 +178,7 @@ public final class PeerBenchmark implements Callable<Integer> {
   private double measureStaleFraction(Peer peer) {
     int[] meters = new SplittableRandom(0).ints(REPLICA_SAMPLE_SIZE, 0, meterCount).toArray();
     int maxStaleCount = 0;
-    for (int nodeIndex = 0; nodeIndex < Peer.NODE_COUNT; nodeIndex++) {
+    for (int nodeIndex = 0; nodeIndex < Peer.CLUSTER_SIZE; nodeIndex++) {
       byte[][] records = peer.readReplica(nodeIndex, meters);
       int staleCount = 0;
       for (int index = 0; index < meters.length; index++) {
