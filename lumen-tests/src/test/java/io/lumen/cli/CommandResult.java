@@ -15,9 +15,9 @@ import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 
 /** What one command printed and returned. */
-record CommandResult(int exitCode, String output, String errors) {
+public record CommandResult(int exitCode, String output, String errors) {
   /** Runs a {@code lumen} command in this JVM. */
-  static CommandResult runLumen(Object... arguments) {
+  public static CommandResult runLumen(Object... arguments) {
     var output = new StringWriter();
     var errors = new StringWriter();
     int exitCode =
@@ -28,11 +28,11 @@ record CommandResult(int exitCode, String output, String errors) {
     return new CommandResult(exitCode, output.toString(), errors.toString());
   }
 
-  static ProcessBuilder createProcess(Object... command) {
+  public static ProcessBuilder createProcess(Object... command) {
     return new ProcessBuilder(toStrings(command));
   }
 
-  static CommandResult runProcess(ProcessBuilder builder) throws IOException, InterruptedException {
+  public static CommandResult runProcess(ProcessBuilder builder) throws IOException, InterruptedException {
     Path output = Files.createTempFile("lumen-output", null);
     Path errors = Files.createTempFile("lumen-errors", null);
     Process process =
@@ -52,19 +52,19 @@ record CommandResult(int exitCode, String output, String errors) {
     return Stream.of(arguments).map(Object::toString).toArray(String[]::new);
   }
 
-  CommandResult assertSuccess() {
+  public CommandResult assertSuccess() {
     assertThat(exitCode).as("exit code of %s", this).isZero();
     return this;
   }
 
-  CommandResult assertFailure(String... messageParts) {
+  public CommandResult assertFailure(String... messageParts) {
     assertThat(exitCode).as("exit code of %s", this).isNotZero();
     assertThat(errors).contains(messageParts).doesNotContain("\tat ");
     return this;
   }
 
   /** Parses standard output, which must be one JSON object and nothing else. */
-  JsonNode parseJson() throws JsonProcessingException {
+  public JsonNode parseJson() throws JsonProcessingException {
     JsonNode json =
         new ObjectMapper().enable(DeserializationFeature.FAIL_ON_TRAILING_TOKENS).readTree(output);
     assertThat(json.isObject()).as("JSON object in %s", this).isTrue();

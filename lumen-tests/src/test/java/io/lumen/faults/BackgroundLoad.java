@@ -1,0 +1,74 @@
+package io.lumen.faults;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.lumen.bench.ClientTransport;
+import io.lumen.bench.LoadRun;
+import io.lumen.bench.LoadStatistics;
+import io.lumen.bench.Workload;
+import io.lumen.client.ClientOptions;
+import io.lumen.cluster.LocalCluster;
+import io.lumen.ring.Ring;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
+
+/** Light, checked load. Half of its meters go silent, so that later writes hide no loss. */
+final class BackgroundLoad implements AutoCloseable {
+  private static final int METER_COUNT = 2000;
+
+  private final ClientOptions options;
+  private final LoadRun run;
+  private final AtomicLong writeCount = new AtomicLong();
+  private final CompletableFuture<LoadStatistics> result;
+
+  /** Starts the load, and returns once every meter has been written. */
+  BackgroundLoad(LocalCluster cluster, Ring ring) {
+    var workload = new Workload();
+    workload.meterCount = METER_COUNT;
+    workload.writeRate = 1000;
+    workload.durationSeconds = 3600;
+    workload.silentPercent = 50;
+    workload.silentSpreadSeconds = 20;
+    options = cluster.getClientOptions();
+    run = new LoadRun(workload, ring, () -> new ClientTransport(options));
+    result =
+        LoadRun.runInThread(
+            "load",
+            () -> {
+              run.runLoad(
+                  run.createSchedule(options.timeout()),
+                  List.of(),
+                  second -> writeCount.addAndGet(second.interval().getWrites().getSuccessCount()));
+              return run.getMeasured();
+            });
+    waitForWrites();
+  }
+
+  /** Waits until about one more write for each meter has been acknowledged. */
+  void waitForWrites() {
+    long expectedCount = writeCount.get() + METER_COUNT;
+    ClusterTestBase.waitUntil(() -> writeCount.get() > expectedCount);
+  }
+
+  /** Stops the load, reads every meter back, and returns the number of failed requests. */
+  long stopAndVerify() {
+    run.stop();
+    LoadStatistics statistics = result.join();
+    try (var transport = new ClientTransport(options)) {
+      assertThat(
+              run.getHighWaterMarks()
+                  .verify(transport, ClusterTestBase.TIMEOUT, run.getViolations()))
+          .isPositive();
+    }
+    assertThat(run.getViolations().getExamples()).isEmpty();
+    return statistics.getErrorCount();
+  }
+
+  @Override
+  public void close() {
+    run.stop();
+    result.join();
+    run.close();
+  }
+}

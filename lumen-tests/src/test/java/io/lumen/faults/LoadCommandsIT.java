@@ -1,0 +1,128 @@
+package io.lumen.faults;
+
+import static io.lumen.cli.CommandResult.runLumen;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.lumen.cli.CommandResult;
+import io.lumen.cluster.FreePorts;
+import io.lumen.cluster.LocalCluster;
+import io.lumen.cluster.LocalNode;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+/** {@code bench}, {@code check-history} and {@code demo}, against real processes. */
+class LoadCommandsIT extends ClusterTestBase {
+  private CommandResult runBench(Object... options) {
+    Stream<Object> common =
+        Stream.of("bench", "--json", "--meters=500", "--write-rate=1000", "--duration=2");
+    return runCommand(Stream.concat(common, Stream.of(options)).toArray());
+  }
+
+  @Test
+  void benchChecksEveryProtocolOnExistingData() throws IOException {
+    startCluster(3);
+    Path trace = directory.resolve("trace.tsv");
+    Path history = directory.resolve("history.tsv");
+    for (String protocol : List.of("java", "resp", "resp_seed")) {
+      JsonNode report =
+          runBench(
+                  "--protocol",
+                  protocol,
+                  "--warmup=1",
+                  "--read-rate=100",
+                  "--verify",
+                  "--trace",
+                  trace,
+                  "--history",
+                  history)
+              .assertSuccess()
+              .parseJson();
+
+      assertThat(report.get("acknowledged_writes").asLong()).isEqualTo(3000);
+      assertThat(report.get("writes_per_second").asDouble()).isBetween(999.0, 1001.0);
+      assertThat(report.get("error_count").asLong()).isZero();
+      assertThat(report.get("verified_meter_count").asLong()).isEqualTo(500);
+      assertThat(Files.readAllLines(trace))
+          .hasSize(3300)
+          .allMatch(
+              line -> line.matches("\\d\\.\\d{6}\t(write|read)\tmeter-\\d{8}\t-?\\d+\t200\t0"));
+      runLumen("check-history", "--existing-data", history).assertSuccess();
+    }
+  }
+
+  @Test
+  void benchFailsOnAVersionThatItNeverSent() throws IOException {
+    startCluster(3);
+    Path marks = directory.resolve("marks");
+    runBench("--save-marks", marks).assertSuccess();
+    runBench("--verify-marks", marks).assertSuccess();
+
+    client.put("meter-00000007", Long.MAX_VALUE, toBytes("foreign"));
+
+    runBench("--verify-marks", marks).assertFailure("meter-00000007", "1 wrong answers");
+    assertThat(
+            runBench().assertFailure("SUPERSEDED").parseJson().get("wrong_answer_count").asLong())
+        .isPositive();
+  }
+
+  @Test
+  void benchReportsLatencyDuringAPauseAndServerUsage() throws IOException {
+    startCluster(3);
+    Path timeline = directory.resolve("nodes.tsv");
+
+    JsonNode report =
+        runBench(
+                "--cluster-directory",
+                cluster.getDirectory(),
+                "--fault=pause",
+                "--fault-period=2",
+                "--fault-duration=0.5",
+                "--node-latency",
+                timeline)
+            .assertSuccess()
+            .parseJson();
+
+    assertThat(report.get("fault_count").asLong()).isEqualTo(1);
+    // Every key is homed on the paused node: half a second of 1000 writes and 148 reads a second.
+    assertThat(report.get("fault_request_count").asLong()).isBetween(570L, 578L);
+    assertThat(
+            List.of(
+                "fault_coordinated_write_p99_ms", "writes_per_server_cpu_second", "fsync_mean_ms"))
+        .allMatch(name -> report.get(name).asDouble() > 0);
+    assertThat(Files.readString(timeline)).contains("\tnode-2\tcoordinated\t");
+  }
+
+  @Test
+  void demoEndsWithNoWrongAnswer() throws IOException {
+    CommandResult result = runLumen("demo").assertSuccess();
+
+    assertThat(result.errors()).contains("Paused node-4", "Killed node-8");
+    assertThat(result.output()).contains(" 0 wrong answers");
+  }
+
+  @Test
+  void demoCleansUpWhenItIsTerminated() throws Exception {
+    Path log = directory.resolve("demo.log");
+    ProcessBuilder builder = createLumenProcess("demo").redirectError(log.toFile());
+    builder.command().add(1, "-Djava.io.tmpdir=" + directory);
+    builder.command().add("--port=" + FreePorts.reserve(27));
+    Process demo = builder.start();
+    closeAfterTest(demo::destroy);
+    waitUntil(() -> Files.readString(log).contains("Paused node-4"));
+    Path clusterDirectory =
+        Path.of(Files.readString(log).replaceAll("(?s).*?racks, in (\\S+).*", "$1"));
+    List<LocalNode> nodes = LocalCluster.open(clusterDirectory).getNodes();
+
+    // The JVM handles SIGINT the same way, but a background shell would have it ignored.
+    demo.destroy();
+
+    demo.waitFor();
+    assertThat(nodes).hasSize(9).noneMatch(LocalNode::isRunning);
+    assertThat(clusterDirectory).doesNotExist();
+  }
+}
