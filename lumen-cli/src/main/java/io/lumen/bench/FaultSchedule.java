@@ -6,7 +6,10 @@ import java.util.List;
 import java.util.function.Consumer;
 import picocli.CommandLine.Option;
 
-/** One fault in each period of the measured interval, on each running local node in turn. */
+/**
+ * One fault in each period of the measured interval, on each running local node in turn, from the
+ * last to the first, which is the gateway of {@code --protocol resp_seed}.
+ */
 public final class FaultSchedule {
   private static final double MAX_SECONDS = 1e6;
 
@@ -59,7 +62,7 @@ public final class FaultSchedule {
       if (startNanos + durationNanos - schedule.endNanos() > 0) {
         break;
       }
-      String name = nodes.get(faultCount % nodes.size()).name();
+      String name = nodes.reversed().get(faultCount % nodes.size()).name();
       latency.addWindow(name, startNanos, startNanos + durationNanos);
       progress.accept("%s %s for %s s".formatted(kind, name, durationSeconds));
       injectFault(cluster, name, startNanos + durationNanos);

@@ -32,7 +32,8 @@ public record CommandResult(int exitCode, String output, String errors) {
     return new ProcessBuilder(toStrings(command));
   }
 
-  public static CommandResult runProcess(ProcessBuilder builder) throws IOException, InterruptedException {
+  public static CommandResult runProcess(ProcessBuilder builder)
+      throws IOException, InterruptedException {
     Path output = Files.createTempFile("lumen-output", null);
     Path errors = Files.createTempFile("lumen-errors", null);
     Process process =

@@ -1,0 +1,62 @@
+#!/usr/bin/env bash
+# Shared by the scenarios. Each takes a new directory and a first port, and leaves the logs there.
+# LUMEN names another launcher than the checkout's.
+set -euo pipefail
+
+directory=$(realpath -m "${1:?usage: $0 DIRECTORY [PORT]}")
+port=${2:-7400}
+checkout=$(realpath "$(dirname "${BASH_SOURCE[0]}")/../..")
+lumen=${LUMEN:-$checkout/bin/lumen}
+export LUMEN_SEED=127.1.0.1:$port
+
+# The fleet's operating point on 9 nodes: 400,000 records and 27,000 replica writes/s on each.
+# shellcheck disable=SC2034
+fleet_load=(--cluster-directory "$directory" --meters 1200000 --write-rate 81000)
+
+# Usage: start_cluster NODE_COUNT [PREFIX_COMMAND...]
+start_cluster() {
+  node_count=$1
+  shift
+  mkdir "$directory"
+  trap stop_cluster EXIT
+  "$@" "$lumen" cluster start --directory "$directory" --nodes "$node_count" --port "$port" \
+    --host-per-node >/dev/null 2>&1
+}
+
+stop_cluster() {
+  jobs -p | xargs -r kill
+  "$lumen" cluster stop --directory "$directory" >/dev/null 2>&1
+  rm -rf "$directory"/node-*/
+  echo "load average: $(</proc/loadavg)"
+}
+
+get_pid() {
+  grep -oP '"pid" *: *\K\d+' "$directory/cluster.json" | sed -n "$(($1 + 1))p"
+}
+
+kill_node() {
+  local pid
+  pid=$(get_pid "$1")
+  kill -KILL "$pid"
+  while [[ -e /proc/$pid/fd/0 ]]; do sleep 0.05; done
+  sleep 0.5
+}
+
+# Usage: fetch_path NODE_INDEX PATH
+fetch_path() {
+  curl --silent --fail --noproxy '*' "http://127.1.0.$(($1 + 1)):$((port + 3 * $1 + 2))$2"
+}
+
+# Prints the sum of a metric over the nodes that answer.
+sum_metric() {
+  for ((index = 0; index < node_count; index++)); do fetch_path "$index" /metrics || true; done |
+    awk -v name="$1" '$1 == name { sum += $2 } END { printf "%.0f\n", sum }'
+}
+
+# Usage: run_bench LABEL OPTION...; progress goes to DIRECTORY/LABEL.log.
+run_bench() {
+  local label=$1 report
+  shift
+  report=$("$lumen" bench --json "$@" 2>"$directory/$label.log")
+  echo "$label $report"
+}

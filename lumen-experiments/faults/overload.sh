@@ -1,0 +1,24 @@
+#!/usr/bin/env bash
+# Three nodes share the core named by SERVER_CORE, so that one bench can offer twice what they
+# sustain. Then: twice that load with retries, half of it, and half of it beside one hot key.
+# shellcheck source=/dev/null disable=SC2154
+source "$(dirname "$0")/common.sh"
+
+start_cluster 3 taskset --cpu-list "${SERVER_CORE:-0}"
+load=(--cluster-directory "$directory" --meters 1000000 --threads 4)
+run_bench warm-up "${load[@]}" --write-rate 0 --duration 30 >/dev/null
+report=$(run_bench peak "${load[@]}" --write-rate 0 --warmup 5 --duration 15)
+echo "$report"
+peak=$(grep -oP '"writes_per_second":\K\d+' <<<"$report")
+
+# The base load goes on throughout; a second process adds the rest for 20 s, on other keys.
+run_bench base "${load[@]}" --write-rate $((peak / 2)) --warmup 5 --duration 50 --retries 3 &
+sleep 15
+run_bench excess "${load[@]}" --first-meter 1000000 --write-rate $((peak * 3 / 2)) --duration 20 --retries 3
+wait $!
+cat "$directory/base.log"
+
+run_bench alone "${load[@]}" --write-rate $((peak / 4)) --warmup 5 --duration 15
+run_bench hot-key --meters 1 --first-meter 2000000 --write-rate $((peak / 8)) --read-rate $((peak / 8)) --duration 22 &
+run_bench beside-hot-key "${load[@]}" --write-rate $((peak / 4)) --warmup 5 --duration 15
+wait $!
