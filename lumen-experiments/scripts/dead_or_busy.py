@@ -189,11 +189,10 @@ def run_kills(cluster):
             os.kill(victim["pid"], signal.SIGKILL)
             cluster.report("killed, s until DOWN", cluster.wait_until_state(victim, "DOWN") - start, 3)
             start = time.monotonic()
-            with ThreadPoolExecutor(1) as pool:
-                launch = pool.submit(cluster.start, "--only", victim["name"], "--no-wait")
-                listen_time = wait_until_listening(victim)
-                alive_time = cluster.wait_until_state(victim, "ALIVE")
-                launch.result()
+            # The launcher binds the port briefly to check that it is free, so it must exit first.
+            cluster.start("--only", victim["name"], "--no-wait")
+            listen_time = wait_until_listening(victim)
+            alive_time = cluster.wait_until_state(victim, "ALIVE")
             print(f"restarted, s for the launcher and the node to start: {listen_time - start:.3g}")
             cluster.report("restarted, s from listening until ALIVE", alive_time - listen_time, 3)
             time.sleep(5)

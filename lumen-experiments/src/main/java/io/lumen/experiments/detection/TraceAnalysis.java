@@ -34,6 +34,9 @@ public final class TraceAnalysis {
   private static final int TIMEOUT_SAMPLE_PERIOD = 100;
   private static final double MAX_TIMEOUT_SECONDS = 60;
 
+  /** Skipped in each log: while the ring forms, observers change, and links stop and resume. */
+  private static final long FORMATION_NANOS = 10_000_000_000L;
+
   private TraceAnalysis() {}
 
   public static void main(String[] args) throws IOException {
@@ -74,6 +77,9 @@ public final class TraceAnalysis {
         Map<String, List<long[]>> arrivalsBySender = new HashMap<>();
         Matcher matcher = ARRIVAL.matcher(Files.readString(log));
         while (matcher.find()) {
+          if (Long.parseLong(matcher.group(3)) < FORMATION_NANOS) {
+            continue;
+          }
           arrivalsBySender
               .computeIfAbsent(matcher.group(1), _ -> new ArrayList<>())
               .add(new long[] {Long.parseLong(matcher.group(2)), Long.parseLong(matcher.group(3))});
@@ -101,7 +107,12 @@ public final class TraceAnalysis {
             .sorted()
             .toArray();
     System.err.printf("linkCount=%d, intervalCount=%d%n", links.size(), sorted.length);
-    for (double quantile : new double[] {0.5, 0.9, 0.99, 0.999, 0.9999, 1}) {
+    double mean = Arrays.stream(sorted).average().orElseThrow();
+    double variance =
+        Arrays.stream(sorted).map(each -> (each - mean) * (each - mean)).average().orElseThrow();
+    System.err.printf(
+        "meanMillis=%.1f, deviationMillis=%.1f%n", 1e3 * mean, 1e3 * Math.sqrt(variance));
+    for (double quantile : new double[] {0.5, 0.9, 0.99, 0.999, 0.9999, 0.99999, 1}) {
       double seconds = sorted[(int) (quantile * (sorted.length - 1))];
       System.err.printf("quantile=%s, intervalMillis=%.1f%n", quantile, 1e3 * seconds);
     }
