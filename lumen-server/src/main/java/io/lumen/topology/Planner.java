@@ -154,8 +154,12 @@ final class Planner {
   /**
    * Gives up the lost members of a stable ring, in favour of their replacements if they have any.
    */
-  Plan planRecovery(int epoch) {
+  Plan planRecovery(int epoch, boolean isForced) {
     List<Member> lost = findLostMembers();
+    if (lost.isEmpty() && isForced) {
+      // Every partition has a quorum, but Paxos has none, so no other change can replace them.
+      lost = ring.getMembers().stream().filter(member -> census.isGone(member, 0)).toList();
+    }
     Map<Long, Transition> leaving = new LinkedHashMap<>();
     lost.forEach(member -> leaving.put(member.diskId(), Transition.LOST));
     List<Member> joining = new ArrayList<>();

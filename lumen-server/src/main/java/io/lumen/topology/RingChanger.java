@@ -211,7 +211,7 @@ public final class RingChanger {
     }
     Ring stable = ring.isStable() ? ring : RingChanges.abort(ring);
     int epoch = ring.getEpoch() + (canChoose ? 1 : FORCED_EPOCH_STEP);
-    Plan plan = new Planner(stable, takeCensus(stable)).planRecovery(epoch);
+    Plan plan = new Planner(stable, takeCensus(stable)).planRecovery(epoch, !canChoose);
     Ring next = plan.ring();
     if (next == null) {
       return plan.obstacle();
