@@ -14,7 +14,6 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -26,17 +25,11 @@ public final class RemoteDirectory implements Directory, LinkOwner {
   private static final long MIN_REFRESH_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
   private static final long REFRESH_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(1500);
 
-  private static final int MAX_FORMER_ADDRESSES = 16;
-
   private final Scheduler scheduler;
   private final RandomGenerator random;
   private final List<Address> seeds;
   private final Link link;
   private final Map<Long, Topology.Endpoint> endpoints = new LinkedHashMap<>();
-
-  /** A node that has left the ring may rejoin, and then be the only one at a known address. */
-  private final List<Address> formerAddresses = new ArrayList<>();
-
   private @Nullable Ring ring;
   private Address source;
   private int failureCount;
@@ -130,22 +123,13 @@ public final class RemoteDirectory implements Directory, LinkOwner {
         });
   }
 
-  private void forgetFormerMembers(Ring newRing) {
-    for (long diskId : List.copyOf(endpoints.keySet())) {
-      if (newRing.findMember(diskId) == null) {
-        formerAddresses.add(Objects.requireNonNull(endpoints.remove(diskId)).address());
-      }
-    }
-    formerAddresses.subList(0, Math.max(0, formerAddresses.size() - MAX_FORMER_ADDRESSES)).clear();
-  }
-
   private void completeRefresh(@Nullable Frame reply) {
     isRefreshing = false;
     if (reply != null && reply.status() == Status.OK && reply.epoch() >= getEpoch()) {
       Topology topology = Topology.decode(reply.body(), ring);
       ring = topology.ring();
       endpoints.putAll(topology.endpoints());
-      forgetFormerMembers(topology.ring());
+      endpoints.keySet().removeIf(diskId -> topology.ring().findMember(diskId) == null);
       failureCount = 0;
       return;
     }
@@ -158,9 +142,6 @@ public final class RemoteDirectory implements Directory, LinkOwner {
     failureCount++;
     List<Address> candidates = new ArrayList<>(seeds);
     endpoints.values().forEach(endpoint -> candidates.add(endpoint.address()));
-    if (failureCount > Ring.RACK_COUNT) {
-      candidates.addAll(formerAddresses);
-    }
     source =
         candidates.get((ring == null ? failureCount : random.nextInt(1 << 30)) % candidates.size());
   }
