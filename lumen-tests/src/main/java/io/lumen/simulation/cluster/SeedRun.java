@@ -90,6 +90,10 @@ public final class SeedRun {
     simulation.runFor(SECONDS.toNanos(6));
     cluster.waitUntilSettled();
     cluster.getDurability().checkAll(Invariant.P2, "at the end");
+    long orphanCount = cluster.replaceOrphanedClients();
+    if (orphanCount > 0) {
+      counters.put("clients with no live address", orphanCount);
+    }
     workload.checkService();
     collectCounters();
   }

@@ -1,5 +1,6 @@
 package io.lumen.simulation.cluster;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.MINUTES;
 
@@ -16,9 +17,13 @@ import io.lumen.simulation.SimulatedProcess;
 import io.lumen.simulation.SimulatedThread;
 import io.lumen.simulation.Simulation;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -35,6 +40,7 @@ public final class SimulatedCluster {
   private final SimulatedNetwork network;
   private final List<SimulatedNode> nodes = new ArrayList<>();
   private final List<Gateway> clients = new ArrayList<>();
+  private final Map<Gateway, Supplier<List<Address>>> knownAddresses = new HashMap<>();
   private final List<NodeListener> listeners = new ArrayList<>();
   private final Meters meters = new Meters();
   private final RingHistory rings;
@@ -81,8 +87,35 @@ public final class SimulatedCluster {
     var directory = new RemoteDirectory(thread, endpoint, simulation.createRandom(), getSeeds());
     var router = new Router(thread, endpoint, directory, RouterConfig.DEFAULT, () -> 0);
     clients.add(new Gateway(router, thread));
+    List<Address> seeds = getSeeds();
+    knownAddresses.put(
+        clients.getLast(),
+        () ->
+            Stream.concat(
+                    seeds.stream(),
+                    requireNonNull(directory.getRing()).getMembers().stream()
+                        .map(it -> directory.findAddress(it.diskId())))
+                .toList());
     waitUntil("the client knows a ring", () -> directory.getRing() != null);
     return clients.getLast();
+  }
+
+  /**
+   * Replaces each client that cannot find the cluster, because no node runs at any of its seeds or
+   * at any address in its ring, and returns their number.
+   */
+  long replaceOrphanedClients() {
+    List<Address> live = getRunningNodes().stream().map(SimulatedNode::getAddress).toList();
+    List<Gateway> orphans =
+        clients.stream()
+            .filter(it -> Collections.disjoint(live, requireNonNull(knownAddresses.get(it)).get()))
+            .toList();
+    for (Gateway orphan : orphans) {
+      orphan.thread().getProcess().kill();
+      clients.remove(orphan);
+      addClient();
+    }
+    return orphans.size();
   }
 
   /** Returns an address that was never used. */
