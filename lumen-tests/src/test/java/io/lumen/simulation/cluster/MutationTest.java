@@ -24,6 +24,9 @@ class MutationTest {
             .findFirst();
 
     assertThat(detection).isPresent();
+    System.out.printf(
+        "%s is first detected by seed %d: %.20s%n",
+        mutation, detection.get().seed(), detection.get().failure().getMessage());
     assertThat(detection.get().failure())
         .isInstanceOfSatisfying(
             Invariant.Violation.class,
