@@ -16,16 +16,23 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Supplier;
 
 /** Writes the latest reading of every key once, scanning ranges of partitions in parallel. */
-public final class Exporter {
+public final class Exporter implements AutoCloseable {
   private static final int RANGE_BITS = 7;
   private static final int RANGE_COUNT = 1 << RANGE_BITS;
   private static final int PAGE_RECORDS = 2000;
 
-  private final LumenClient client;
+  /** One client's I/O thread handles about a million scanned records a second. */
+  private static final int MAX_CLIENTS = 4;
+
+  private final List<LumenClient> clients = new ArrayList<>();
+  private final Supplier<LumenClient> connector;
   private final RecordEncoder encoder;
   private final int parallelism;
   private final Duration retryTimeout;
@@ -34,8 +41,11 @@ public final class Exporter {
 
   /** A page that keeps failing for {@code retryTimeout} ends the export. */
   public Exporter(
-      LumenClient client, RecordEncoder encoder, int parallelism, Duration retryTimeout) {
-    this.client = client;
+      Supplier<LumenClient> connector,
+      RecordEncoder encoder,
+      int parallelism,
+      Duration retryTimeout) {
+    this.connector = connector;
     this.encoder = encoder;
     this.parallelism = parallelism;
     this.retryTimeout = retryTimeout;
@@ -76,13 +86,18 @@ public final class Exporter {
 
   /** Exports to a stream, and does not close it. */
   public void exportTo(OutputStream output) throws IOException {
+    while (clients.size() < Math.min(parallelism, MAX_CLIENTS)) {
+      clients.add(connector.get());
+    }
     encoder.writeHeader(output);
     try (var workers = new Workers(parallelism)) {
       int rangeSize = Partitions.COUNT / RANGE_COUNT;
       for (int index = 0; index < RANGE_COUNT; index++) {
         // Bit reversal puts concurrent ranges far apart on the ring, and so on different nodes.
         int first = (Integer.reverse(index) >>> (Integer.SIZE - RANGE_BITS)) * rangeSize;
-        workers.submit(() -> exportRange(new PartitionRange(first, first + rangeSize - 1), output));
+        var range = new PartitionRange(first, first + rangeSize - 1);
+        LumenClient client = clients.get(index % clients.size());
+        workers.submit(() -> exportRange(client, range, output));
       }
       workers.awaitAll();
     } catch (UncheckedIOException e) {
@@ -91,12 +106,17 @@ public final class Exporter {
     output.flush();
   }
 
-  private void exportRange(PartitionRange range, OutputStream output)
+  @Override
+  public void close() {
+    clients.forEach(LumenClient::close);
+  }
+
+  private void exportRange(LumenClient client, PartitionRange range, OutputStream output)
       throws IOException, InterruptedException {
     var lines = new ByteArrayOutputStream();
     long cursor = 0;
     do {
-      ScanPage page = scanPage(cursor, range);
+      ScanPage page = scanPage(client, cursor, range);
       lines.reset();
       encoder.writeRecords(page.records(), lines);
       synchronized (this) {
@@ -108,7 +128,8 @@ public final class Exporter {
     finishedRangeCount.incrementAndGet();
   }
 
-  private ScanPage scanPage(long cursor, PartitionRange range) throws InterruptedException {
+  private ScanPage scanPage(LumenClient client, long cursor, PartitionRange range)
+      throws InterruptedException {
     var backoff = new Backoff(retryTimeout);
     while (true) {
       try {

@@ -2,7 +2,6 @@ package io.lumen.cli;
 
 import io.lumen.backup.Exporter;
 import io.lumen.backup.RecordEncoder;
-import io.lumen.client.LumenClient;
 import java.io.FileDescriptor;
 import java.io.FileOutputStream;
 import java.io.IOException;
@@ -58,9 +57,10 @@ final class ExportCommand implements Callable<Integer> {
       throw new CommandException("--json needs a FILE; for JSON records, use --format jsonl");
     }
     var encoder = new RecordEncoder(transfer.chooseFormat(file), isForSpreadsheet);
-    try (LumenClient client = connection.connectClient()) {
+    try (var exporter =
+        new Exporter(connection::connectClient, encoder, parallelism, transfer.retryTimeout)) {
       long startNanos = System.nanoTime();
-      var exporter = new Exporter(client, encoder, parallelism, transfer.retryTimeout);
+
       TransferOptions.runWithProgress(
           output,
           () ->
