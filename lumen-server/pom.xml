@@ -15,4 +15,14 @@
     <dependency><groupId>org.hdrhistogram</groupId><artifactId>HdrHistogram</artifactId><version>2.2.2</version></dependency>
     <dependency><groupId>com.code-intelligence</groupId><artifactId>jazzer</artifactId><version>0.30.0</version><scope>test</scope></dependency>
   </dependencies>
+
+  <build>
+    <plugins>
+      <!-- HELLO and INFO report the manifest's Implementation-Version. -->
+      <plugin>
+        <artifactId>maven-jar-plugin</artifactId>
+        <configuration><archive><manifest><addDefaultImplementationEntries>true</addDefaultImplementationEntries></manifest></archive></configuration>
+      </plugin>
+    </plugins>
+  </build>
 </project>

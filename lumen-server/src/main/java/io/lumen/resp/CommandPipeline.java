@@ -86,19 +86,12 @@ final class CommandPipeline {
         || (!isWrite && groupReadKeyCount + recordCount > MAX_GROUP_READ_KEYS)) {
       sealGroup();
     }
-    int step = command.layout.argumentsPerRecord;
-    int level = 0;
-    for (int index = 0; index < arguments.getCount(); index += step) {
-      level = Math.max(level, keyOrder.findLevel(hashKey(arguments, index), group, isWrite));
-      if (isWrite) {
-        parseSequence(arguments, index);
-      }
-    }
+    int level = prepareRecords(arguments, isWrite);
     if (level > MAX_LEVEL) {
       return false;
     }
     Run run = findOpenRun(KeyOrder.createTag(group, level, isWrite));
-    for (int index = 0; index < arguments.getCount(); index += step) {
+    for (int index = 0; index < recordCount; index++) {
       addRecord(run, arguments, index, isWrite);
     }
     commandRuns.addLast(run);
@@ -135,32 +128,40 @@ final class CommandPipeline {
     }
   }
 
-  private static long hashKey(Arguments arguments, int keyIndex) {
-    return Records.hashKey(
-        arguments.getBuffer(), arguments.getOffset(keyIndex), arguments.getLength(keyIndex));
+  /** Hashes the keys and parses the sequences into scratch space; returns the command's level. */
+  private int prepareRecords(Arguments arguments, boolean isWrite) {
+    memory.keyHashes.clear();
+    memory.sequences.clear();
+    int level = 0;
+    for (int index = 0; index < arguments.getCount(); index += isWrite ? 3 : 1) {
+      long keyHash =
+          Records.hashKey(
+              arguments.getBuffer(), arguments.getOffset(index), arguments.getLength(index));
+      memory.keyHashes.addLong(keyHash);
+      level = Math.max(level, keyOrder.findLevel(keyHash, group, isWrite));
+      if (isWrite) {
+        memory.sequences.addLong(arguments.parseNumber(index + 1, "sequence", Long.MAX_VALUE));
+      }
+    }
+    return level;
   }
 
-  private static long parseSequence(Arguments arguments, int keyIndex) {
-    return arguments.parseNumber(keyIndex + 1, "sequence", Long.MAX_VALUE);
-  }
-
-  private void addRecord(Run run, Arguments arguments, int keyIndex, boolean isWrite) {
+  private void addRecord(Run run, Arguments arguments, int recordIndex, boolean isWrite) {
     ByteBuffer input = arguments.getBuffer();
-    int keyOffset = arguments.getOffset(keyIndex);
-    int keyLength = arguments.getLength(keyIndex);
     if (isWrite) {
+      int keyIndex = 3 * recordIndex;
       run.records.add(
           input,
-          keyOffset,
-          keyLength,
-          parseSequence(arguments, keyIndex),
+          arguments.getOffset(keyIndex),
+          arguments.getLength(keyIndex),
+          memory.sequences.getLong(recordIndex),
           input,
           arguments.getOffset(keyIndex + 2),
           arguments.getLength(keyIndex + 2));
     } else {
-      run.records.addKey(input, keyOffset, keyLength);
+      run.records.addKey(input, arguments.getOffset(recordIndex), arguments.getLength(recordIndex));
     }
-    long keyHash = hashKey(arguments, keyIndex);
+    long keyHash = memory.keyHashes.getLong(recordIndex);
     run.keyHashes.addLong(keyHash);
     keyOrder.recordAccess(keyHash, run.tag);
   }

@@ -10,10 +10,8 @@ import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.socket.ChannelInputShutdownEvent;
-import io.netty.handler.codec.ByteToMessageDecoder;
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.nio.ByteOrder;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -46,6 +44,7 @@ final class RespConnection extends ChannelInboundHandlerAdapter implements Share
   private final RespService service;
   private final SharedMemory memory;
   private final Channel channel;
+  private final InputBuffer input;
   private final ReplyWriter writer;
   private final Session session;
   private final RequestParser parser;
@@ -53,7 +52,6 @@ final class RespConnection extends ChannelInboundHandlerAdapter implements Share
   private final Runnable advanceTask = this::runScheduledAdvance;
 
   private CommandPipeline pipeline;
-  private ByteBuf input = Unpooled.EMPTY_BUFFER;
 
   /** The scan or locate in flight; the requests after it wait. */
   private @Nullable CompletableFuture<Consumer<ReplyWriter>> query;
@@ -76,6 +74,7 @@ final class RespConnection extends ChannelInboundHandlerAdapter implements Share
     this.session = session;
     this.writer = writer;
     memory = service.memory;
+    input = new InputBuffer(memory);
     parser = new RequestParser(session::findRefusal);
     pipeline = new CommandPipeline(service.backend, memory, advanceScheduler);
   }
@@ -83,12 +82,11 @@ final class RespConnection extends ChannelInboundHandlerAdapter implements Share
   @Override
   public void channelRead(ChannelHandlerContext context, Object message) {
     var received = (ByteBuf) message;
-    if (closingError != null) {
-      received.release();
-      return;
+    if (closingError == null) {
+      receivedByteCount += received.readableBytes();
+      input.append(received);
     }
-    receivedByteCount += received.readableBytes();
-    input = ByteToMessageDecoder.MERGE_CUMULATOR.cumulate(context.alloc(), input, received);
+    received.release();
     advance();
   }
 
@@ -148,8 +146,7 @@ final class RespConnection extends ChannelInboundHandlerAdapter implements Share
 
   private void beginClosing(String error) {
     closingError = error;
-    input.release();
-    input = Unpooled.EMPTY_BUFFER;
+    input.clear();
     memory.writeBudget.removeWaiter(advanceScheduler);
     memory.readBudget.removeWaiter(advanceScheduler);
   }
@@ -174,6 +171,9 @@ final class RespConnection extends ChannelInboundHandlerAdapter implements Share
     pipeline.writeReplies(writer);
     finishQuery();
     boolean needsInput = closingError == null && executeRequests();
+    input.shrink();
+    // The arguments must not keep a replaced buffer reachable.
+    parser.getArguments().bind(input.getBytes());
     pipeline.sealGroup();
     if (needsInput && isInputShutdown) {
       beginClosing("");
@@ -200,19 +200,12 @@ final class RespConnection extends ChannelInboundHandlerAdapter implements Share
 
   /** Executes the buffered requests; returns true if they are exhausted, false if one waits. */
   private boolean executeRequests() {
-    ByteBuffer view = input.nioBuffer().order(ByteOrder.LITTLE_ENDIAN);
-    boolean needsInput;
     try {
-      needsInput = executeRequests(view);
+      return executeRequests(input.getBytes());
     } catch (ProtocolException e) {
       beginClosing("ERR Protocol error: " + e.getMessage());
       return false;
     }
-    if (closingError == null && !input.skipBytes(view.position()).isReadable()) {
-      input.release();
-      input = Unpooled.EMPTY_BUFFER;
-    }
-    return needsInput;
   }
 
   private boolean executeRequests(ByteBuffer view) {
@@ -299,7 +292,7 @@ final class RespConnection extends ChannelInboundHandlerAdapter implements Share
     }
     long previousByteCount = bufferedByteCount;
     bufferedByteCount =
-        input.capacity() + writer.getUnsentByteCount() + pipeline.getRetainedByteCount();
+        input.getBytes().capacity() + writer.getUnsentByteCount() + pipeline.getRetainedByteCount();
     if (!isCheckScheduled && (bufferedByteCount > 0 || parser.isInsideRequest())) {
       isCheckScheduled = true;
       hasProgressed = !hasUnfinishedRequest();
@@ -310,7 +303,8 @@ final class RespConnection extends ChannelInboundHandlerAdapter implements Share
   }
 
   private boolean hasUnfinishedRequest() {
-    return channel.config().isAutoRead() && (input.isReadable() || parser.isInsideRequest());
+    return channel.config().isAutoRead()
+        && (input.getBytes().hasRemaining() || parser.isInsideRequest());
   }
 
   /** Runs once a period while the connection holds memory or an unfinished request. */

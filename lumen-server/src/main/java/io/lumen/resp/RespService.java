@@ -13,7 +13,7 @@ public final class RespService {
   private static final long MAX_MEMORY_BYTES = 256 << 20;
   private static final int HEAP_SHARE = 4;
   private static final int MIN_READ_BYTES = 2 << 10;
-  private static final int MAX_READ_BYTES = 256 << 10;
+  static final int MAX_READ_BYTES = 256 << 10;
   private static final int MAX_READS_PER_TURN = 4;
 
   final Backend backend;

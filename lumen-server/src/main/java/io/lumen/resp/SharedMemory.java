@@ -2,10 +2,12 @@ package io.lumen.resp;
 
 import io.lumen.client.ReadResult;
 import io.lumen.protocol.Records;
+import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.Set;
+import org.agrona.collections.LongArrayList;
 
 /**
  * Bounds the memory of all RESP connections of one node.
@@ -19,7 +21,7 @@ final class SharedMemory {
   private static final long MAX_WRITE_BYTES = 32 << 20;
   private static final int MAX_UNSENT_BYTES = 32 << 20;
   private static final int MAX_SPARE_RUN_BYTES = 256 << 10;
-  private static final int SPARE_RUN_SHARE = 16;
+  private static final int SPARE_SHARE = 16;
 
   /** A user of buffer memory. */
   interface Client {
@@ -32,9 +34,15 @@ final class SharedMemory {
   final Budget writeBudget;
   final Budget readBudget;
 
+  /** Scratch space for the key hashes and sequences of the command that is being added. */
+  final LongArrayList keyHashes = new LongArrayList();
+
+  final LongArrayList sequences = new LongArrayList();
+
   private final long maxByteCount;
   private final Set<Client> clients = new LinkedHashSet<>();
   private final ArrayDeque<Run> spareRuns = new ArrayDeque<>();
+  private final ArrayDeque<ByteBuffer> spareInputBuffers = new ArrayDeque<>();
   private long bufferedByteCount;
   private long evictionCount;
 
@@ -91,13 +99,27 @@ final class SharedMemory {
     }
   }
 
+  ByteBuffer takeInputBuffer() {
+    return spareInputBuffers.isEmpty()
+        ? InputBuffer.allocate(InputBuffer.STANDARD_BYTES)
+        : spareInputBuffers.pop();
+  }
+
+  void recycleInputBuffer(ByteBuffer buffer) {
+    if (buffer.hasArray()
+        && buffer.capacity() == InputBuffer.STANDARD_BYTES
+        && spareInputBuffers.size() <= maxByteCount / SPARE_SHARE / InputBuffer.STANDARD_BYTES) {
+      spareInputBuffers.push(buffer);
+    }
+  }
+
   Run takeRun() {
     return spareRuns.isEmpty() ? new Run() : spareRuns.pop();
   }
 
   void recycleRun(Run run) {
     if (run.records.getBuffer().capacity() <= MAX_SPARE_RUN_BYTES
-        && spareRuns.size() < maxByteCount / SPARE_RUN_SHARE / MAX_SPARE_RUN_BYTES) {
+        && spareRuns.size() < maxByteCount / SPARE_SHARE / MAX_SPARE_RUN_BYTES) {
       run.clear();
       spareRuns.push(run);
     }
