@@ -90,7 +90,8 @@ class DiskFaultIT extends ClusterTestBase {
     }
     assertThat(refused).isNotEmpty();
     assertThat(cluster.getNodes())
-        .anyMatch(node -> NodeMetricsClient.fetchMetrics(node).get("lumen_disk_full") == 1);
+        .anyMatch(
+            node -> new NodeMetricsClient(null).fetchMetrics(node).get("lumen_disk_full") == 1);
     assertKeysHave(1);
 
     cluster.killNodes();
