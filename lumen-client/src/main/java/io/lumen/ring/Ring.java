@@ -46,7 +46,7 @@ public final class Ring {
   private final Map<Long, Member> membersByDiskId = new HashMap<>();
   private final List<ReplicaSet> replicaSets = new ArrayList<>();
   private final short[] replicaSetIndexes = new short[Partitions.COUNT];
-  private final byte[] preferredHomes = new byte[Partitions.COUNT];
+  private final byte[] preferredHomes;
 
   Ring(
       long clusterId,
@@ -69,6 +69,7 @@ public final class Ring {
           .add(arc);
     }
     arcsByHomes.values().forEach(this::addReplicaSet);
+    preferredHomes = PreferredCoordinators.assign(replicaSets);
   }
 
   private void addReplicaSet(List<Arc> setArcs) {
@@ -89,15 +90,8 @@ public final class Ring {
       ranges.add(new PartitionRange(first, arc.range().last()));
     }
     int setIndex = replicaSets.size();
-    int partitionCount = ranges.stream().mapToInt(PartitionRange::getSize).sum();
-    int rank = 0;
     for (PartitionRange range : ranges) {
       Arrays.fill(replicaSetIndexes, range.first(), range.last() + 1, (short) setIndex);
-      for (int partition = range.first(); partition <= range.last(); partition++) {
-        // Each home coordinates a third; the rotation spreads the rounding error over the racks.
-        preferredHomes[partition] =
-            (byte) ((RACK_COUNT * rank++ / partitionCount + setIndex) % RACK_COUNT);
-      }
     }
     List<Member> homes = homeIndexes.stream().map(members::get).toList();
     replicaSets.add(new ReplicaSet(setIndex, homes, newHomeMask, changeEpoch, List.copyOf(ranges)));
