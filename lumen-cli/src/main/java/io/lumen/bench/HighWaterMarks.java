@@ -20,13 +20,14 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
 import java.util.function.IntToLongFunction;
+import java.util.function.IntUnaryOperator;
 
 /**
  * The highest sequence that was acknowledged or read for each meter of a run. No later read may
  * return less, whatever has crashed since.
  *
- * <p>The file is a magic number, a range count, and for each range its first meter, its meter count
- * and one 64-bit mark for each slot.
+ * <p>The file is a magic number, a range count, and for each range its meter count and then each
+ * slot's 32-bit meter number and 64-bit mark.
  */
 public final class HighWaterMarks {
   private static final long MAGIC = 0x4C554D454E484D31L; // "LUMENHM1"
@@ -34,7 +35,7 @@ public final class HighWaterMarks {
   private static final int MAX_PENDING_REQUESTS = 32;
   private static final long RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
 
-  private record Part(MeterRange range, IntToLongFunction marks) {}
+  private record Part(int count, IntUnaryOperator meters, IntToLongFunction marks) {}
 
   private record PendingRead(
       Part part, int[] slots, RecordList keys, CompletableFuture<RecordList> answers) {}
@@ -48,7 +49,7 @@ public final class HighWaterMarks {
   static HighWaterMarks of(List<MeterLedger> ledgers) {
     return new HighWaterMarks(
         ledgers.stream()
-            .map(ledger -> new Part(ledger.getRange(), ledger::getHighWaterMark))
+            .map(ledger -> new Part(ledger.getRange().count(), ledger.getRange()::getMeter, ledger::getHighWaterMark))
             .toList());
   }
 
@@ -61,15 +62,17 @@ public final class HighWaterMarks {
       }
       List<Part> parts = new ArrayList<>();
       for (int remainingCount = input.readInt(); remainingCount > 0; remainingCount--) {
-        var range = new MeterRange(input.readInt(), input.readInt());
-        if (range.count() < 0 || range.count() > fileSize / Long.BYTES) {
-          throw new IOException(file + " is truncated: meterCount=" + range.count());
+        int count = input.readInt();
+        if (count < 0 || count > fileSize / Long.BYTES) {
+          throw new IOException(file + " is truncated: meterCount=" + count);
         }
-        long[] marks = new long[range.count()];
+        int[] meters = new int[count];
+        long[] marks = new long[count];
         for (int slot = 0; slot < marks.length; slot++) {
+          meters[slot] = input.readInt();
           marks[slot] = input.readLong();
         }
-        parts.add(new Part(range, slot -> marks[slot]));
+        parts.add(new Part(count, slot -> meters[slot], slot -> marks[slot]));
       }
       return new HighWaterMarks(parts);
     }
@@ -81,9 +84,9 @@ public final class HighWaterMarks {
       output.writeLong(MAGIC);
       output.writeInt(parts.size());
       for (Part part : parts) {
-        output.writeInt(part.range().first());
-        output.writeInt(part.range().count());
-        for (int slot = 0; slot < part.range().count(); slot++) {
+        output.writeInt(part.count());
+        for (int slot = 0; slot < part.count(); slot++) {
+          output.writeInt(part.meters().applyAsInt(slot));
           output.writeLong(part.marks().applyAsLong(slot));
         }
       }
@@ -101,13 +104,13 @@ public final class HighWaterMarks {
     var pending = new ArrayDeque<PendingRead>();
     long checkedCount = 0;
     for (Part part : parts) {
-      for (int slot = 0; slot < part.range().count(); ) {
+      for (int slot = 0; slot < part.count(); ) {
         var keys = new RecordList();
         int[] slots = new int[KEYS_PER_REQUEST];
-        for (; slot < part.range().count() && keys.size() < slots.length; slot++) {
+        for (; slot < part.count() && keys.size() < slots.length; slot++) {
           if (part.marks().applyAsLong(slot) != Records.ABSENT) {
             slots[keys.size()] = slot;
-            keys.addKey(data.getKey(), 0, data.encodeKey(part.range().getMeter(slot)));
+            keys.addKey(data.getKey(), 0, data.encodeKey(part.meters().applyAsInt(slot)));
           }
         }
         checkedCount += keys.size();
@@ -129,7 +132,7 @@ public final class HighWaterMarks {
       Violations violations) {
     RecordList answers = awaitAnswers(read, transport, System.nanoTime() + retryTimeout.toNanos());
     for (int index = 0; index < read.keys().size(); index++) {
-      int meter = read.part().range().getMeter(read.slots()[index]);
+      int meter = read.part().meters().applyAsInt(read.slots()[index]);
       long mark = read.part().marks().applyAsLong(read.slots()[index]);
       String violation =
           MeterLedger.checkRecord(data, meter, mark, answers.getBuffer(), answers.getOffset(index));

@@ -50,6 +50,11 @@ public final class Workload {
   public int shareIndex = 0;
 
   @Option(
+      names = "--share-by-partition",
+      description = "Give each share an arc of the ring, so that it talks to few nodes.")
+  public boolean isSharedByPartition;
+
+  @Option(
       names = "--threads",
       paramLabel = "N",
       description = "Load threads, each with its own client; 0 chooses by the rate.")
@@ -138,7 +143,10 @@ public final class Workload {
   }
 
   MeterRange getShare() {
-    return new MeterRange(firstMeter, meterCount).getPart(shareIndex, shareCount);
+    var all = new MeterRange(firstMeter, meterCount);
+    return isSharedByPartition
+        ? all.getPartByPartition(shareIndex, shareCount)
+        : all.getPart(shareIndex, shareCount);
   }
 
   boolean isSaturating() {
