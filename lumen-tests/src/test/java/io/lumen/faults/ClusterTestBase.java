@@ -154,6 +154,7 @@ abstract class ClusterTestBase {
   List<Long> inspectHomes(byte[] key) {
     return await()
         .atMost(TIMEOUT)
+        .pollDelay(Duration.ZERO)
         .until(() -> client.locate(key), homes -> homes.stream().allMatch(Location::isReachable))
         .stream()
         .map(Location::sequence)
