@@ -4,10 +4,14 @@
 # shellcheck source=/dev/null disable=SC2154
 source "$(dirname "$0")/common.sh"
 
-start_cluster 3 taskset --cpu-list "${SERVER_CORE:-0}"
+start_cluster 3
 load=(--cluster-directory "$directory" --meters 1000000 --threads 4)
-run_bench warm-up "${load[@]}" --write-rate 0 --duration 30 >/dev/null
-report=$(run_bench peak "${load[@]}" --write-rate 0 --warmup 5 --duration 15)
+run_bench warm-up "${load[@]}" --write-rate 200000 --duration 40 >/dev/null
+# Only now, because the JIT compilers of three JVMs would need minutes on one core.
+for index in 0 1 2; do
+  taskset --all-tasks --cpu-list --pid "${SERVER_CORE:-0}" "$(get_pid "$index")" >/dev/null
+done
+report=$(run_bench peak "${load[@]}" --write-rate 0 --window 4096 --warmup 10 --duration 15)
 echo "$report"
 peak=$(grep -oP '"writes_per_second":\K\d+' <<<"$report")
 

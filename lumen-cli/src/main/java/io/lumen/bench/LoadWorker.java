@@ -33,6 +33,7 @@ final class LoadWorker {
   private static final int MAX_BATCH_BYTES = 1 << 20;
   private static final int MAX_SPARE_BATCHES = 1024;
   private static final long FIRST_BACKOFF_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
+  private static final long REFUSAL_BACKOFF_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
   private static final int MAX_BACKOFF_DOUBLINGS = 6;
   private static final long DRAIN_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
 
@@ -59,6 +60,8 @@ final class LoadWorker {
   /** Operations that were generated and have no final result yet. */
   private long pendingCount;
 
+  private long backoffEndNanos = System.nanoTime();
+
   /** {@code routes} maps each partition to a small index; a batch has one route. */
   LoadWorker(
       int clientIndex,
@@ -83,6 +86,10 @@ final class LoadWorker {
 
   /** Returns how many more records fit in the window of a saturating run. */
   long getWindowSpace() {
+    // A refusal frees its window at once; refilling it at once would be a busy loop of refusals.
+    if (System.nanoTime() - backoffEndNanos < 0) {
+      return 0;
+    }
     return Math.min(workload.windowRecords, MAX_WINDOW_BYTES / getRecordBytes()) - pendingCount;
   }
 
@@ -205,6 +212,9 @@ final class LoadWorker {
       checkWrites(batch);
     } else if (batch.failure == null) {
       checkReads(batch);
+    }
+    if (!batch.getOutcome(0).isAcknowledged()) {
+      backoffEndNanos = batch.completionNanos + REFUSAL_BACKOFF_NANOS;
     }
     batch.isLastAttempt =
         batch.attemptIndex == workload.retryLimit
