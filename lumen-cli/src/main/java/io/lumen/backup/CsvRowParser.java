@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  * decides the delimiter. Other columns, empty rows and repeated headers are skipped.
  */
 final class CsvRowParser implements RowParser {
-  private static final String DELIMITERS = ",;\t|";
+  private static final List<Character> DELIMITERS = List.of(',', ';', '\t', '|');
   private static final int HEADER_SEARCH_CHARS = 64 << 10;
   private static final int MAX_COLUMNS = 16_384;
   private static final List<Column> REQUIRED = List.of(Column.KEY, Column.SEQUENCE, Column.VALUE);
@@ -26,7 +26,7 @@ final class CsvRowParser implements RowParser {
   private record Header(int lineIndex, char delimiter, List<String> labels) {}
 
   private final CsvParser parser;
-  private final int skippedLineCount;
+  private final long skippedLineCount;
 
   /** What each cell of a row holds; null for a column that is not ours. */
   private final @Nullable Column[] columns;
@@ -60,9 +60,9 @@ final class CsvRowParser implements RowParser {
       count = reader.read(start);
     }
     reader.reset();
-    String[] lines = LINE_START.split(start.flip());
+    String[] lines = LINE_START.split(start.flip(), -1);
     for (int lineIndex = 0; lineIndex < lines.length; lineIndex++) {
-      for (char delimiter : DELIMITERS.toCharArray()) {
+      for (char delimiter : DELIMITERS) {
         List<String> labels =
             List.of(lines[lineIndex].replace("\"", "").split(Pattern.quote("" + delimiter)));
         if (labels.stream().map(Column::find).toList().containsAll(REQUIRED)) {
@@ -73,7 +73,7 @@ final class CsvRowParser implements RowParser {
     }
     throw new IllegalArgumentException(
         "the header must name the columns key, sequence and value, but the file starts with "
-            + Row.quote(lines.length == 0 ? "" : lines[0].strip()));
+            + Row.quote(lines[0].strip()));
   }
 
   @Override
