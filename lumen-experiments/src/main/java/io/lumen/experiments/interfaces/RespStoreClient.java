@@ -1,5 +1,6 @@
 package io.lumen.experiments.interfaces;
 
+import redis.clients.jedis.DefaultJedisClientConfig;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import io.lumen.client.Reading;
@@ -20,7 +21,7 @@ final class RespStoreClient implements StoreClient {
   private final Jedis jedis;
 
   RespStoreClient(LocalNode node) {
-    jedis = new Jedis(node.host(), node.respPort(), TIMEOUT_MILLIS);
+    jedis = new Jedis(node.host(), node.respPort(), DefaultJedisClientConfig.builder().timeoutMillis(TIMEOUT_MILLIS).autoNegotiateProtocol(false).build());
   }
 
   @Override
