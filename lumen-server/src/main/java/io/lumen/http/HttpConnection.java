@@ -5,9 +5,6 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.lumen.network.Scheduler;
 import io.lumen.protocol.Role;
-import io.netty.buffer.ByteBuf;
-import io.netty.buffer.ByteBufUtil;
-import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
@@ -59,8 +56,8 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     }
   }
 
-  /** The request that is being received or answered; {@code body} is on the heap. */
-  private record Exchange(HttpRequest head, String path, Route route, ByteBuf body) {}
+  /** The request that is being received. */
+  private record Exchange(HttpRequest head, String path, Route route, RequestBody body) {}
 
   private final Channel channel;
   private final Scheduler scheduler;
@@ -174,8 +171,8 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
           new Route(
               head.method(), path, Role.NONE, 0, request -> CompletableFuture.failedFuture(e));
     }
-    checkBodySize(route, bodyBytes);
-    exchange = new Exchange(head, path, route, Unpooled.buffer(0));
+    exchange =
+        new Exchange(head, path, route, new RequestBody(bodyBytes, route.maxBodyBytes(), account));
     if (HttpUtil.is100ContinueExpected(head)) {
       channel.writeAndFlush(
           new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.CONTINUE));
@@ -183,30 +180,17 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   }
 
   private void receiveContent(Exchange current, HttpContent content) {
-    ByteBuf body = current.body();
-    int byteCount = content.content().readableBytes();
-    checkBodySize(current.route(), (long) body.readableBytes() + byteCount);
-    account.reserve(byteCount);
-    body.writeBytes(content.content());
-    deadlineNanos += byteCount * NANOS_PER_BODY_BYTE;
+    deadlineNanos += content.content().readableBytes() * NANOS_PER_BODY_BYTE;
+    current.body().append(content.content());
     if (content instanceof LastHttpContent) {
       HttpRequest head = current.head();
-      var request = new Route.Request(head, current.path(), ByteBufUtil.getBytes(body), account);
+      var request = new Route.Request(head, current.path(), current.body().toArray(), account);
       exchange = null;
       enterState(State.RESPONDING);
       CompletableFuture.completedFuture(request)
           .thenCompose(current.route().handler())
           .exceptionally(Response::forFailure)
           .thenAcceptAsync(response -> sendResponse(head, response), channel.eventLoop());
-    }
-  }
-
-  private static void checkBodySize(Route route, long byteCount) {
-    if (byteCount > route.maxBodyBytes()) {
-      throw new HttpException(
-          HttpResponseStatus.REQUEST_ENTITY_TOO_LARGE,
-          "body must be at most %d bytes, but is %d bytes or more"
-              .formatted(route.maxBodyBytes(), byteCount));
     }
   }
 

@@ -17,6 +17,7 @@ import io.lumen.protocol.Records;
 import io.lumen.protocol.Role;
 import io.lumen.ring.PartitionRange;
 import io.lumen.status.JsonWriter;
+import io.netty.buffer.Unpooled;
 import io.netty.handler.codec.http.HttpHeaderValues;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.QueryStringDecoder;
@@ -70,7 +71,7 @@ final class RecordApi {
               return new Response(
                       HttpResponseStatus.OK,
                       HttpHeaderValues.APPLICATION_OCTET_STREAM,
-                      records.getValue(0))
+                      Unpooled.wrappedBuffer(RecordJson.sliceValue(records, 0)))
                   .setHeader(SEQUENCE_HEADER, sequence);
             });
   }
@@ -141,8 +142,7 @@ final class RecordApi {
           RecordJson.writeRecords(json, records);
         };
     return CompletableFuture.supplyAsync(
-        () -> Response.createJson(JsonWriter.encodeObject(byteCount, body)),
-        selectExecutor(byteCount));
+        () -> Response.encodeJson(byteCount, body), selectExecutor(byteCount));
   }
 
   private Executor selectExecutor(int jsonBytes) {

@@ -10,10 +10,13 @@ import io.lumen.client.RecordList;
 import io.lumen.protocol.Limits;
 import io.lumen.protocol.Records;
 import io.lumen.status.JsonWriter;
+import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
 import java.util.Base64;
 import org.jspecify.annotations.Nullable;
 
@@ -22,13 +25,17 @@ import org.jspecify.annotations.Nullable;
  * only 53 bits. Every parse method throws {@link IllegalArgumentException} for invalid input.
  */
 final class RecordJson {
+  private static final int EXPECTED_RECORD_COUNT = 128;
   private static final int MAX_FIELD_OVERHEAD_BYTES = 72;
 
   private final JsonParser parser;
-  private final RecordList records = new RecordList();
+  private final byte[] body;
+  private final RecordList records;
   private final boolean hasValues;
 
-  private RecordJson(JsonParser parser, boolean hasValues) {
+  private RecordJson(JsonParser parser, byte[] body, boolean hasValues) {
+    this.body = body;
+    records = new RecordList(EXPECTED_RECORD_COUNT, body.length);
     this.parser = parser;
     this.hasValues = hasValues;
   }
@@ -59,7 +66,7 @@ final class RecordJson {
 
   private static RecordList parseBody(byte[] body, String arrayName, boolean hasValues) {
     try (JsonParser parser = JsonWriter.FACTORY.createParser(body)) {
-      return new RecordJson(parser, hasValues).parseArray(arrayName);
+      return new RecordJson(parser, body, hasValues).parseArray(arrayName);
     } catch (JsonProcessingException e) {
       throw new IllegalArgumentException("invalid JSON: " + e.getOriginalMessage(), e);
     } catch (IOException e) {
@@ -131,16 +138,35 @@ final class RecordJson {
     if (previous != null || !parser.hasToken(JsonToken.VALUE_STRING)) {
       throw new IllegalArgumentException(field + " must be a string, given once and in one form");
     }
-    String text = parser.getText();
     if (field.endsWith("_base64")) {
-      return Base64.getDecoder().decode(text);
+      return decodeBase64();
     }
+    String text = parser.getText();
     byte[] bytes = text.getBytes(UTF_8);
     // getBytes replaces an unpaired surrogate with '?', which would name another key.
     if (!new String(bytes, UTF_8).equals(text)) {
       throw new IllegalArgumentException(field + " has an unpaired surrogate; use base64");
     }
     return bytes;
+  }
+
+  /** Decodes the current string from the body's own bytes, unless it has escape sequences. */
+  private byte[] decodeBase64() throws IOException {
+    ByteBuf bytes = Unpooled.wrappedBuffer(body);
+    int start = (int) parser.currentTokenLocation().getByteOffset() + 1;
+    // The start is 0 for UTF-16 input, which has no byte offsets.
+    int end = start == 0 ? -1 : bytes.indexOf(start, body.length, (byte) '"');
+    return end < 0 || bytes.indexOf(start, end, (byte) '\\') >= 0
+        ? Base64.getDecoder().decode(parser.getText())
+        : Base64.getDecoder().decode(Arrays.copyOfRange(body, start, end));
+  }
+
+  /** Returns a view of one record's value. */
+  static ByteBuffer sliceValue(RecordList records, int index) {
+    ByteBuffer buffer = records.getBuffer();
+    int offset = records.getOffset(index);
+    int valueLength = Records.getValueLength(buffer, offset);
+    return buffer.slice(offset + Records.getSize(buffer, offset) - valueLength, valueLength);
   }
 
   private static void require(boolean condition, String message) {
@@ -169,19 +195,19 @@ final class RecordJson {
         json.writeFieldName("key");
         json.writeUTF8String(key, 0, key.length);
       } else {
-        writeBase64(json, "key_base64", key);
+        writeBase64(json, "key_base64", ByteBuffer.wrap(key));
       }
       json.writeStringField("sequence", Long.toString(sequence));
-      writeBase64(json, "value_base64", records.getValue(index));
+      writeBase64(json, "value_base64", sliceValue(records, index));
       json.writeEndObject();
     }
     json.writeEndArray();
   }
 
-  private static void writeBase64(JsonGenerator json, String field, byte[] bytes)
+  private static void writeBase64(JsonGenerator json, String field, ByteBuffer bytes)
       throws IOException {
     // The JDK's encoder is vectorized; Jackson's is not.
-    byte[] encoded = Base64.getEncoder().encode(bytes);
+    byte[] encoded = Base64.getEncoder().encode(bytes).array();
     json.writeFieldName(field);
     json.writeRawUTF8String(encoded, 0, encoded.length);
   }

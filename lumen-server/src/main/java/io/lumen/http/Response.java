@@ -1,9 +1,13 @@
 package io.lumen.http;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.lumen.client.LumenException;
 import io.lumen.protocol.Outcome;
 import io.lumen.status.JsonWriter;
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
+import io.netty.buffer.ByteBufOutputStream;
 import io.netty.buffer.Unpooled;
 import io.netty.handler.codec.http.DefaultFullHttpResponse;
 import io.netty.handler.codec.http.FullHttpResponse;
@@ -22,17 +26,30 @@ final class Response {
   private static final AsciiString CONTENT_TYPE_OPTIONS = AsciiString.of("x-content-type-options");
   private static final AsciiString NO_SNIFF = AsciiString.of("nosniff");
 
+  private static final byte[] SAVED_BODY = "{\"outcome\":\"SAVED\"}".getBytes(UTF_8);
+
   private final FullHttpResponse message;
 
   Response(HttpResponseStatus status, CharSequence contentType, byte[] body) {
-    ByteBuf content = Unpooled.wrappedBuffer(body);
+    this(status, contentType, Unpooled.wrappedBuffer(body));
+  }
+
+  /** Takes ownership of {@code content}, which the write of the response releases. */
+  Response(HttpResponseStatus status, CharSequence contentType, ByteBuf content) {
     message = new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, status, content);
     message
         .headers()
         .add(HttpHeaderNames.CONTENT_TYPE, contentType)
-        .addInt(HttpHeaderNames.CONTENT_LENGTH, body.length)
+        .addInt(HttpHeaderNames.CONTENT_LENGTH, content.readableBytes())
         .add(HttpHeaderNames.CACHE_CONTROL, HttpHeaderValues.NO_STORE)
         .add(CONTENT_TYPE_OPTIONS, NO_SNIFF);
+  }
+
+  /** Encodes a large body straight into pooled direct memory, from which the kernel takes it. */
+  static Response encodeJson(int expectedBytes, JsonWriter body) {
+    ByteBuf content = ByteBufAllocator.DEFAULT.ioBuffer(expectedBytes);
+    JsonWriter.writeObject(new ByteBufOutputStream(content), body);
+    return new Response(HttpResponseStatus.OK, HttpHeaderValues.APPLICATION_JSON, content);
   }
 
   static Response createJson(byte[] body) {
@@ -54,7 +71,9 @@ final class Response {
   }
 
   static Response forOutcome(Outcome outcome) {
-    return forOutcome(outcome, outcome + " " + outcome.getDescription());
+    return outcome == Outcome.SAVED
+        ? createJson(SAVED_BODY)
+        : forOutcome(outcome, outcome + " " + outcome.getDescription());
   }
 
   private static Response forOutcome(Outcome outcome, String message) {

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonGenerator;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.io.UncheckedIOException;
 
 /** Writes the fields of one JSON object with Jackson's streaming API, which loads few classes. */
@@ -15,12 +16,13 @@ public interface JsonWriter {
 
   /** Returns the object as UTF-8. */
   static byte[] encodeObject(JsonWriter writer) {
-    return encodeObject(256, writer);
+    var output = new ByteArrayOutputStream();
+    writeObject(output, writer);
+    return output.toByteArray();
   }
 
-  /** Returns the object as UTF-8; {@code expectedBytes} sizes the buffer. */
-  static byte[] encodeObject(int expectedBytes, JsonWriter writer) {
-    var output = new ByteArrayOutputStream(expectedBytes);
+  /** Writes the object as UTF-8 to a stream in memory. */
+  static void writeObject(OutputStream output, JsonWriter writer) {
     try (JsonGenerator json = FACTORY.createGenerator(output)) {
       json.writeStartObject();
       writer.writeFields(json);
@@ -28,6 +30,5 @@ public interface JsonWriter {
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
-    return output.toByteArray();
   }
 }

@@ -94,6 +94,19 @@ class HttpApiIT {
   }
 
   @Test
+  void base64MayHaveEscapedSlashesAndTheBodyMayBeChunked() throws Exception {
+    String body =
+        "{\"records\":[{\"key_base64\":\"\\/wE=\",\"sequence\":1,\"value_base64\":\"Pz8\\/\"}]}";
+    String request =
+        "POST /v1/meters:batchPut HTTP/1.1\r\nTransfer-Encoding: chunked\r\n\r\n%x\r\n%s\r\n0\r\n\r\n";
+    assertThat(
+            RawSocket.exchangeText(
+                cluster.getNode("node-0").httpPort(), request.formatted(body.length(), body)))
+        .contains("SAVED");
+    assertThat(http.get("/v1/meters/%FF%01").getText()).isEqualTo("???");
+  }
+
+  @Test
   void scanReturnsEveryKeyOfTheLargestBatchOnce() throws Exception {
     JsonNode outcomes =
         http.post("/v1/meters:batchPut", createBatch("scan-", 10_000)).getJson().get("outcomes");

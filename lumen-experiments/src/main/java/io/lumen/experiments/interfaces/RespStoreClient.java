@@ -1,6 +1,5 @@
 package io.lumen.experiments.interfaces;
 
-import redis.clients.jedis.DefaultJedisClientConfig;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import io.lumen.client.Reading;
@@ -11,6 +10,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import redis.clients.jedis.DefaultJedisClientConfig;
 import redis.clients.jedis.Jedis;
 import redis.clients.jedis.exceptions.JedisDataException;
 
@@ -21,7 +21,14 @@ final class RespStoreClient implements StoreClient {
   private final Jedis jedis;
 
   RespStoreClient(LocalNode node) {
-    jedis = new Jedis(node.host(), node.respPort(), DefaultJedisClientConfig.builder().timeoutMillis(TIMEOUT_MILLIS).autoNegotiateProtocol(false).build());
+    jedis =
+        new Jedis(
+            node.host(),
+            node.respPort(),
+            DefaultJedisClientConfig.builder()
+                .timeoutMillis(TIMEOUT_MILLIS)
+                .autoNegotiateProtocol(false)
+                .build());
   }
 
   @Override
