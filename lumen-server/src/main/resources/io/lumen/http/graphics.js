@@ -83,7 +83,7 @@ export function createTimeline(diskId, { samples, endTime, millis }) {
     const phi = sample.peers[diskId]?.phi;
     return [toX(sample.time), phi == null ? null : height - 2 - Math.min(1, phi / MAX_PLOTTED_PHI) * (height - 4)];
   });
-  return createShape('svg', { viewBox: `0 0 ${width} ${height}` },
+  return createShape('svg', { viewBox: `0 0 ${width} ${height}`, preserveAspectRatio: 'none' },
     spans.map(({ state, start, end }) =>
       createShape('rect', { class: state, x: start, width: Math.max(2, end - start), height })),
     createLine(points, ''));
