@@ -89,9 +89,9 @@ class DiskFaultIT extends ClusterTestBase {
       }
     }
     assertThat(refused).isNotEmpty();
+    var metrics = new NodeMetricsClient(cluster.getOptions());
     assertThat(cluster.getNodes())
-        .anyMatch(
-            node -> new NodeMetricsClient(null).fetchMetrics(node).get("lumen_disk_full") == 1);
+        .anyMatch(node -> metrics.fetchMetrics(node).get("lumen_disk_full") == 1);
     assertKeysHave(1);
 
     cluster.killNodes();
