@@ -143,10 +143,12 @@ public final class BackgroundRepair {
         Math.max(
             step.byteCount() * SECOND_NANOS / BYTES_PER_SECOND,
             step.scannedRecordCount() * SECOND_NANOS / scanRate);
+    // In large partitions, the many steps between two levels already separate them in time.
+    long minDelayNanos = step.scannedRecordCount() >= Pull.MAX_SCANNED_RECORDS ? 0 : MIN_STEP_NANOS;
     boolean isBusy =
         context.isSuspected(current.getLink().getDiskId()) || context.isSuspected(context.getDiskId());
     context.scheduler.schedule(
-        Math.max(MIN_STEP_NANOS, delayNanos) * (isBusy ? BUSY_SLOWDOWN : 1), () -> step(current));
+        Math.max(minDelayNanos, delayNanos) * (isBusy ? BUSY_SLOWDOWN : 1), () -> step(current));
   }
 
   private void cancelPull() {

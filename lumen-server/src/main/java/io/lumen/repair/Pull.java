@@ -42,7 +42,7 @@ final class Pull {
   /** The same, in an interval all of whose children differ. */
   private static final int DENSE_LEAF_RECORDS = 512;
 
-  private static final int MAX_SCANNED_RECORDS = 20_000;
+  static final int MAX_SCANNED_RECORDS = 20_000;
   private static final int MAX_LISTED_RECORDS = RepairSource.MAX_FETCH_RECORDS / 2;
   private static final int MAX_LISTED_BYTES = RepairSource.MAX_FETCH_BYTES / 2;
 
