@@ -49,7 +49,12 @@ public final class HighWaterMarks {
   static HighWaterMarks of(List<MeterLedger> ledgers) {
     return new HighWaterMarks(
         ledgers.stream()
-            .map(ledger -> new Part(ledger.getRange().count(), ledger.getRange()::getMeter, ledger::getHighWaterMark))
+            .map(
+                ledger ->
+                    new Part(
+                        ledger.getRange().count(),
+                        ledger.getRange()::getMeter,
+                        ledger::getHighWaterMark))
             .toList());
   }
 

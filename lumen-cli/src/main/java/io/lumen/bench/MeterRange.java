@@ -5,8 +5,9 @@ import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
 
 /**
- * Consecutive entries of a list of meter numbers. A meter's <em>slot</em> is its position in the reporting cycle: the
- * load generator's state is indexed by slot, so it is read sequentially while keys are scattered.
+ * Consecutive entries of a list of meter numbers. A meter's <em>slot</em> is its position in the
+ * reporting cycle: the load generator's state is indexed by slot, so it is read sequentially while
+ * keys are scattered.
  */
 record MeterRange(int first, int count, IntUnaryOperator meters) {
   /** A prime above every count, so multiplication by it permutes the range. */
@@ -25,7 +26,9 @@ record MeterRange(int first, int count, IntUnaryOperator meters) {
             .map(meters)
             .filter(
                 meter ->
-                    (long) Partitions.compute(data.getKey(), 0, data.encodeKey(meter)) * partCount / Partitions.COUNT
+                    (long) Partitions.compute(data.getKey(), 0, data.encodeKey(meter))
+                            * partCount
+                            / Partitions.COUNT
                         == partIndex)
             .toArray();
     return new MeterRange(0, selected.length, index -> selected[index]);

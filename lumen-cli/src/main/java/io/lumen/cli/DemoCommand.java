@@ -82,7 +82,8 @@ final class DemoCommand implements Callable<Integer> {
   private void runDemo(LocalCluster cluster, AdminClient admin) {
     var workload = new Workload();
     int coreCount = Runtime.getRuntime().availableProcessors();
-    workload.writeRate = Math.min(CLUSTER_SIZE * FLEET_WRITES_PER_NODE, coreCount * WRITES_PER_CORE);
+    workload.writeRate =
+        Math.min(CLUSTER_SIZE * FLEET_WRITES_PER_NODE, coreCount * WRITES_PER_CORE);
     workload.meterCount = (int) (workload.writeRate * REPORTING_PERIOD_SECONDS);
     workload.warmupSeconds = WARMUP_SECONDS;
     workload.durationSeconds = END_SECOND - WARMUP_SECONDS;

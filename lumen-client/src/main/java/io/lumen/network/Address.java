@@ -11,7 +11,9 @@ public record Address(String host, int port) {
   public static Address parse(String text) {
     int colon = text.lastIndexOf(':');
     String portText = text.substring(colon + 1);
-    if (colon < 1 || !portText.matches("[1-9][0-9]{0,4}") || Integer.parseInt(portText) > MAX_PORT) {
+    if (colon < 1
+        || !portText.matches("[1-9][0-9]{0,4}")
+        || Integer.parseInt(portText) > MAX_PORT) {
       throw new IllegalArgumentException(
           "address must be HOST:PORT with a port from 1 to %d, but is '%s'"
               .formatted(MAX_PORT, text));

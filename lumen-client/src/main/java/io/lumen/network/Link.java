@@ -63,7 +63,8 @@ public final class Link {
         });
     scheduler.schedule(
         timeoutNanos,
-        () -> close("no reply within %d ms".formatted(TimeUnit.NANOSECONDS.toMillis(timeoutNanos))));
+        () ->
+            close("no reply within %d ms".formatted(TimeUnit.NANOSECONDS.toMillis(timeoutNanos))));
   }
 
   public long getDiskId() {
@@ -167,7 +168,8 @@ public final class Link {
   public void expire(long nowNanos) {
     if (Math.max(getOldestRequestAgeNanos(nowNanos), getConnectingNanos(nowNanos))
         > REQUEST_TIMEOUT_NANOS) {
-      close("no reply within %d s".formatted(TimeUnit.NANOSECONDS.toSeconds(REQUEST_TIMEOUT_NANOS)));
+      close(
+          "no reply within %d s".formatted(TimeUnit.NANOSECONDS.toSeconds(REQUEST_TIMEOUT_NANOS)));
     }
   }
 
@@ -221,7 +223,13 @@ public final class Link {
       if (connection != null) {
         connection.send(
             new Frame(
-                type, Status.OK, id, owner.getEpoch(), requiredEpoch, owner.getDurableCommit(), body));
+                type,
+                Status.OK,
+                id,
+                owner.getEpoch(),
+                requiredEpoch,
+                owner.getDurableCommit(),
+                body));
       }
     }
 
@@ -261,7 +269,13 @@ public final class Link {
       }
       var plain =
           new Frame(
-              FrameType.ACKNOWLEDGE, Status.OK, 0, frame.epoch(), 0, frame.durableCommit(), Frame.EMPTY_BODY);
+              FrameType.ACKNOWLEDGE,
+              Status.OK,
+              0,
+              frame.epoch(),
+              0,
+              frame.durableCommit(),
+              Frame.EMPTY_BODY);
       long id = Math.max(acknowledgedId, pending.getOldestId());
       for (; id < frame.requestId() && attempt == this; id++) {
         ReplyHandler handler = pending.hasType(id, FrameType.REPLICATE) ? pending.remove(id) : null;

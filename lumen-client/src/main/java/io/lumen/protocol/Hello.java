@@ -31,7 +31,11 @@ public record Hello(
               .formatted(magic, version, PROTOCOL_VERSION));
     }
     return new Hello(
-        source.getLong(), source.getLong(), source.getLong(), source.getLong(), source.getBoolean());
+        source.getLong(),
+        source.getLong(),
+        source.getLong(),
+        source.getLong(),
+        source.getBoolean());
   }
 
   public ByteBuffer encode() {

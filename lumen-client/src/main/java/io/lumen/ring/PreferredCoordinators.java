@@ -11,9 +11,9 @@ import java.util.Map;
  * taken from few replica sets, because it sends a stream of messages to the other homes of each set
  * that it coordinates. See journal/fleet.md.
  *
- * <p>The shares are the edges of a graph between sets and nodes, and start as a third of each set at
- * each home. Shifting shares around a cycle keeps every total and empties one edge; this is repeated
- * until the graph is a forest.
+ * <p>The shares are the edges of a graph between sets and nodes, and start as a third of each set
+ * at each home. Shifting shares around a cycle keeps every total and empties one edge; this is
+ * repeated until the graph is a forest.
  */
 final class PreferredCoordinators {
   private static final int NONE = -1;

@@ -35,7 +35,8 @@ public final class Ring {
    * @param oldHomes indexes of members, in rack order
    * @param newHomes the same after the change in progress
    */
-  record Arc(PartitionRange range, List<Integer> oldHomes, List<Integer> newHomes, int changeEpoch) {}
+  record Arc(
+      PartitionRange range, List<Integer> oldHomes, List<Integer> newHomes, int changeEpoch) {}
 
   private final long clusterId;
   private final int epoch;
@@ -130,7 +131,9 @@ public final class Ring {
         .anyMatch(it -> it.diskId() == diskId && it.transition() == Member.Transition.REMOVING);
   }
 
-  /** Returns whether the node of this name was evicted, and has neither rejoined nor been removed. */
+  /**
+   * Returns whether the node of this name was evicted, and has neither rejoined nor been removed.
+   */
   public boolean isEvicted(String name) {
     return formerMembers.stream()
         .anyMatch(it -> it.name().equals(name) && it.transition() == Member.Transition.EVICTING);

@@ -76,7 +76,8 @@ public final class RingChanges {
     long[][] oldOwners = getOwners(stable, false);
     long[][] newOwners = getOwners(stable, false);
     for (long[] rackOwners : newOwners) {
-      Arrays.setAll(rackOwners, index -> replacements.getOrDefault(rackOwners[index], rackOwners[index]));
+      Arrays.setAll(
+          rackOwners, index -> replacements.getOrDefault(rackOwners[index], rackOwners[index]));
     }
     if (joining.size() + leaving.size() > 2 * replacements.size()) {
       List<Member> remaining = members.stream().filter(member -> !member.isLeaving()).toList();

@@ -32,7 +32,8 @@ class PreferredCoordinatorsTest {
 
     for (int diskId = 1; diskId <= nodeCount; diskId++) {
       double roundingError = ring.findReplicaSets(diskId).size();
-      assertThat((double) coordinatedCounts[diskId]).isCloseTo(homeCounts[diskId] / 3.0, within(roundingError));
+      assertThat((double) coordinatedCounts[diskId])
+          .isCloseTo(homeCounts[diskId] / 3.0, within(roundingError));
     }
     assertThat(routes.size()).isLessThan(ring.getReplicaSets().size() + nodeCount);
   }

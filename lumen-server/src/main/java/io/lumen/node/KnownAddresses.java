@@ -19,7 +19,8 @@ final class KnownAddresses {
   static List<Address> load(RecordStore store) {
     List<Address> addresses = new ArrayList<>();
     byte[] stored = store.getMetadata(METADATA_KEY);
-    for (var source = new ByteSource(stored == null ? new byte[0] : stored); source.hasRemaining(); ) {
+    for (var source = new ByteSource(stored == null ? new byte[0] : stored);
+        source.hasRemaining(); ) {
       addresses.add(Address.decode(source));
     }
     return addresses;

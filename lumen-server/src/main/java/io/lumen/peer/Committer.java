@@ -83,7 +83,9 @@ public final class Committer {
     runWhenDurable(store.getPendingCommit(), heldBytes, action);
   }
 
-  /** Runs the action, which retains {@code heldBytes}, perhaps at once, when a commit is durable. */
+  /**
+   * Runs the action, which retains {@code heldBytes}, perhaps at once, when a commit is durable.
+   */
   public void runWhenDurable(long commit, int heldBytes, Runnable action) {
     if (commit <= durableCommit) {
       action.run();
@@ -124,7 +126,8 @@ public final class Committer {
   private void startCommit() {
     startNanos = scheduler.getNanos();
     intervalNanos =
-        Math.min(pace.maxIntervalNanos(), store.getUncommittedRecordCount() * pace.nanosPerRecord());
+        Math.min(
+            pace.maxIntervalNanos(), store.getUncommittedRecordCount() * pace.nanosPerRecord());
     fullPaceNanos = intervalNanos == pace.maxIntervalNanos() ? startNanos : fullPaceNanos;
     store.startCommit();
   }

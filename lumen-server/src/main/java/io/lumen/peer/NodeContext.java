@@ -140,7 +140,10 @@ public final class NodeContext implements Directory {
   /** Returns whether this node is a full member and votes on all its partitions. */
   public boolean isVotingEverywhere() {
     Member self = findSelf();
-    return self != null && !self.isJoining() && isVerified && votingSets.cardinality() == ownSets.size();
+    return self != null
+        && !self.isJoining()
+        && isVerified
+        && votingSets.cardinality() == ownSets.size();
   }
 
   private void updateVotingSets() {

@@ -137,7 +137,8 @@ public final class BackgroundRepair {
       return;
     }
     long scanRate =
-        Math.max(MIN_SCANNED_RECORDS_PER_SECOND, context.store.getRecordCount() / FULL_SCAN_SECONDS);
+        Math.max(
+            MIN_SCANNED_RECORDS_PER_SECOND, context.store.getRecordCount() / FULL_SCAN_SECONDS);
     scanRate *= context.scheduler.getNanos() - speedupEndNanos < 0 ? GAP_SCAN_SPEEDUP : 1;
     long delayNanos =
         Math.max(
@@ -146,7 +147,8 @@ public final class BackgroundRepair {
     // In large partitions, the many steps between two levels already separate them in time.
     long minDelayNanos = step.scannedRecordCount() >= Pull.MAX_SCANNED_RECORDS ? 0 : MIN_STEP_NANOS;
     boolean isBusy =
-        context.isSuspected(current.getLink().getDiskId()) || context.isSuspected(context.getDiskId());
+        context.isSuspected(current.getLink().getDiskId())
+            || context.isSuspected(context.getDiskId());
     context.scheduler.schedule(
         Math.max(minDelayNanos, delayNanos) * (isBusy ? BUSY_SLOWDOWN : 1), () -> step(current));
   }

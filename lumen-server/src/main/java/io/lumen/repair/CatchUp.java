@@ -86,7 +86,8 @@ public final class CatchUp {
 
   private List<Member> findSources(ReplicaSet set, int homeCount) {
     return set.homes().subList(0, homeCount).stream()
-        .filter(it -> it.diskId() != context.getDiskId() && it.transition() != Member.Transition.LOST)
+        .filter(
+            it -> it.diskId() != context.getDiskId() && it.transition() != Member.Transition.LOST)
         .toList();
   }
 
@@ -149,11 +150,13 @@ public final class CatchUp {
 
     boolean isComplete() {
       return pulls.stream().filter(Pull::isComplete).count() >= requiredCount
-          && (isCopy || (pulls.size() == sources.size() && areAllCompleteOrStalled(SKIP_SOURCE_NANOS)));
+          && (isCopy
+              || (pulls.size() == sources.size() && areAllCompleteOrStalled(SKIP_SOURCE_NANOS)));
     }
 
     boolean areAllCompleteOrStalled(long stallNanos) {
-      return pulls.stream().allMatch(pull -> pull.isComplete() || pull.getStallNanos() > stallNanos);
+      return pulls.stream()
+          .allMatch(pull -> pull.isComplete() || pull.getStallNanos() > stallNanos);
     }
 
     void finish() {

@@ -64,7 +64,8 @@ final class Pull {
     progressNanos = context.scheduler.getNanos();
     replicaSet
         .ranges()
-        .forEach(it -> intervalsToCompare.add(new Interval(it.getStartPosition(), it.getEndPosition())));
+        .forEach(
+            it -> intervalsToCompare.add(new Interval(it.getStartPosition(), it.getEndPosition())));
   }
 
   Link getLink() {
@@ -92,7 +93,8 @@ final class Pull {
     boolean isFetch = !intervalsToFetch.isEmpty();
     var request = new ByteSink();
     List<Interval> intervals = new ArrayList<>();
-    long scannedCount = isFetch ? buildFetch(request, intervals) : buildComparison(request, intervals);
+    long scannedCount =
+        isFetch ? buildFetch(request, intervals) : buildComparison(request, intervals);
     isWaiting = true;
     context.statistics.repairBytesSent += Frame.HEADER_BYTES + request.getSize();
     int requestBytes = request.getSize();
@@ -175,7 +177,8 @@ final class Pull {
       }
       intervals.add(new Interval(from, end));
       int start = request.putLong(from).putLong(end).putInt(0).getSize();
-      store.visit(from, end, (buffer, offset, commit) -> Records.appendVersion(request, buffer, offset));
+      store.visit(
+          from, end, (buffer, offset, commit) -> Records.appendVersion(request, buffer, offset));
       request.getBuffer().putInt(start - Integer.BYTES, request.getSize() - start);
       listedCount += store.countRecords(from, end);
     }

@@ -111,7 +111,8 @@ public final class RepairSource {
     Status status = context.checkFence(frame, from, to);
     Ring ring = context.getRing();
     if (status == Status.OK && ring != null) {
-      int homeIndex = ring.getReplicaSet(Positions.getPartition(from)).findHome(context.getDiskId());
+      int homeIndex =
+          ring.getReplicaSet(Positions.getPartition(from)).findHome(context.getDiskId());
       boolean isSource = ReplicaSet.isOldHome(homeIndex) || ring.getKind() == Ring.Kind.RECOVERY;
       if (!context.isVerified() || !isSource) {
         status = Status.NOT_VOTING;

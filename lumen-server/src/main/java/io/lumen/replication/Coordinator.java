@@ -223,7 +223,8 @@ public final class Coordinator {
   void release(ReadSnapshot snapshot) {
     snapshotBytes -= snapshot.getChargedBytes();
     if (spareSnapshots.size() < MAX_SPARE_SNAPSHOTS
-        && snapshot.getChargedBytes() <= Math.min(MAX_SPARE_SNAPSHOT_BYTES, maxQueuedBytes / MAX_SPARE_SNAPSHOTS)) {
+        && snapshot.getChargedBytes()
+            <= Math.min(MAX_SPARE_SNAPSHOT_BYTES, maxQueuedBytes / MAX_SPARE_SNAPSHOTS)) {
       spareSnapshots.push(snapshot);
     }
   }

@@ -39,12 +39,16 @@ final class HomeGroup {
   private long lastQuorumNanos;
 
   HomeGroup(
-      NodeContext context, PeerLinks peerLinks, ReplicaSet replicaSet, Runnable confirmationListener) {
+      NodeContext context,
+      PeerLinks peerLinks,
+      ReplicaSet replicaSet,
+      Runnable confirmationListener) {
     this.context = context;
     this.replicaSet = replicaSet;
     this.confirmationListener = confirmationListener;
     localIndex = replicaSet.findHome(context.getDiskId());
-    links = replicaSet.homes().stream().map(it -> peerLinks.getLink(it.diskId())).toArray(Link[]::new);
+    links =
+        replicaSet.homes().stream().map(it -> peerLinks.getLink(it.diskId())).toArray(Link[]::new);
     confirmedMask = 1 << localIndex;
     lastQuorumNanos = context.scheduler.getNanos();
   }

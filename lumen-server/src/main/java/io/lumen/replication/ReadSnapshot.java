@@ -89,7 +89,8 @@ final class ReadSnapshot {
     for (var source = new ByteSource(reply); source.hasRemaining(); ) {
       int index = source.getUnsignedShort();
       if (index >= count) {
-        throw new ProtocolException("Invalid difference: index=%d, keyCount=%d".formatted(index, count));
+        throw new ProtocolException(
+            "Invalid difference: index=%d, keyCount=%d".formatted(index, count));
       }
       ByteBuffer known = differences.getOrDefault(index, Frame.EMPTY_BODY);
       if (source.getBoolean()) {

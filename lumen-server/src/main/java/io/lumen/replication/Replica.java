@@ -91,7 +91,8 @@ public final class Replica {
     }
     ByteBuffer differences = new ByteSink(output.getSize()).put(output.toBuffer()).toBuffer();
     long commit = context.lacks(Safeguard.DURABLE_ONLY_READS) ? 0 : requiredCommit;
-    context.committer.runWhenDurable(commit, differences.remaining(), () -> call.reply(differences));
+    context.committer.runWhenDurable(
+        commit, differences.remaining(), () -> call.reply(differences));
   }
 
   private void compareVersion(int index, @Nullable ByteBuffer stored, int offset, long commit) {
@@ -138,7 +139,8 @@ public final class Replica {
     }
     long end = context.store.limitInterval(from, to, count, MAX_LISTED_BYTES);
     output.clear().putLong(end);
-    context.store.visit(from, end, (buffer, offset, commit) -> Records.appendVersion(output, buffer, offset));
+    context.store.visit(
+        from, end, (buffer, offset, commit) -> Records.appendVersion(output, buffer, offset));
     call.reply(output.toBuffer());
   }
 

@@ -11,9 +11,9 @@ import io.lumen.protocol.Records;
 import org.agrona.BufferUtil;
 
 /**
- * The table's fast path for nearly every write of a meter: a higher sequence, for a stored key, with
- * the same size. It works on native addresses without bounds checks, and leaves every other case to
- * {@link RecordTable#store}. See journal/speed.md.
+ * The table's fast path for nearly every write of a meter: a higher sequence, for a stored key,
+ * with the same size. It works on native addresses without bounds checks, and leaves every other
+ * case to {@link RecordTable#store}. See journal/speed.md.
  *
  * <p>Java has no prefetch instruction, and a load blocks the reorder buffer until it completes. So
  * {@link #prefetch} first computes addresses, and then loads from them in a loop with nothing else
@@ -151,7 +151,8 @@ final class FastPath {
     for (int index = prefetchStart; index < prefetchEnd; index++) {
       long slots = summaries.getSlots(batch.getPartition(index));
       if (slots != 0) {
-        loadAddresses[count++] = PartitionSummaries.getSlotAddress(slots, batch.getKeyHash(index), 0);
+        loadAddresses[count++] =
+            PartitionSummaries.getSlotAddress(slots, batch.getKeyHash(index), 0);
       }
     }
     return count;

@@ -19,7 +19,8 @@ final class PartitionSummaries {
   }
 
   void setSlots(int partition, long nativeAddress, int slotBits) {
-    words[2 * partition] = nativeAddress == 0 ? 0 : nativeAddress | (long) slotBits << SLOT_BITS_SHIFT;
+    words[2 * partition] =
+        nativeAddress == 0 ? 0 : nativeAddress | (long) slotBits << SLOT_BITS_SHIFT;
   }
 
   /** Returns the native address of the slot {@code distance} after the key's home slot. */

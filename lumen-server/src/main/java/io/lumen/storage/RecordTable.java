@@ -32,7 +32,8 @@ final class RecordTable {
 
   /** Returns the contribution of one version to a digest. Nodes compare it, so it is protocol. */
   static long computeDigest(long keyHash, ByteBuffer buffer, int offset) {
-    return computeDigest(keyHash, Records.getSequence(buffer, offset), Records.getValueHash(buffer, offset));
+    return computeDigest(
+        keyHash, Records.getSequence(buffer, offset), Records.getValueHash(buffer, offset));
   }
 
   static long computeDigest(long keyHash, long sequence, long valueHash) {
@@ -77,7 +78,8 @@ final class RecordTable {
     if (fastPath != null) {
       long entry = fastPath.findCandidate(keys, i);
       if (entry == Entries.NONE
-          || Records.haveSameKey(getBuffer(entry), getOffset(entry), keys.getBuffer(), keys.getOffset(i))) {
+          || Records.haveSameKey(
+              getBuffer(entry), getOffset(entry), keys.getBuffer(), keys.getOffset(i))) {
         return entry;
       }
     }

@@ -45,7 +45,8 @@ public final class Acceptor {
       state = AcceptorState.createEmpty(epoch);
     }
     boolean isPrepare = frame.type() == FrameType.PREPARE;
-    boolean isGranted = isPrepare ? ballot > state.promisedBallot() : ballot >= state.promisedBallot();
+    boolean isGranted =
+        isPrepare ? ballot > state.promisedBallot() : ballot >= state.promisedBallot();
     if (isGranted) {
       state =
           isPrepare
@@ -54,7 +55,9 @@ public final class Acceptor {
       context.store.putMetadata(METADATA_KEY, state.encode(new ByteSink()).toArray());
     }
     AcceptorState reported =
-        isPrepare && isGranted ? state : new AcceptorState(epoch, state.promisedBallot(), 0, new byte[0]);
+        isPrepare && isGranted
+            ? state
+            : new AcceptorState(epoch, state.promisedBallot(), 0, new byte[0]);
     ByteSink reply = reported.encode(new ByteSink().putBoolean(isGranted));
     context.committer.runWhenFlushed(reply.getSize(), () -> call.reply(reply.toBuffer()));
   }

@@ -17,10 +17,14 @@ record AcceptorState(int epoch, long promisedBallot, long acceptedBallot, byte[]
   }
 
   static AcceptorState decode(ByteSource source) {
-    return new AcceptorState(source.getInt(), source.getLong(), source.getLong(), source.getBytes());
+    return new AcceptorState(
+        source.getInt(), source.getLong(), source.getLong(), source.getBytes());
   }
 
   ByteSink encode(ByteSink sink) {
-    return sink.putInt(epoch).putLong(promisedBallot).putLong(acceptedBallot).putBytes(acceptedRing);
+    return sink.putInt(epoch)
+        .putLong(promisedBallot)
+        .putLong(acceptedBallot)
+        .putBytes(acceptedRing);
   }
 }

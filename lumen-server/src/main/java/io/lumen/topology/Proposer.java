@@ -54,8 +54,11 @@ final class Proposer {
   void propose(Ring current, Ring next) {
     List<Member> acceptors = current.getAcceptors();
     busyUntilNanos =
-        context.scheduler.getNanos() + MIN_TIMEOUT_NANOS + acceptors.size() * TIMEOUT_NANOS_PER_ACCEPTOR;
-    new Phase(FrameType.PREPARE, acceptors, next.getEpoch(), ++highestBallot, RingCodec.encode(next))
+        context.scheduler.getNanos()
+            + MIN_TIMEOUT_NANOS
+            + acceptors.size() * TIMEOUT_NANOS_PER_ACCEPTOR;
+    new Phase(
+            FrameType.PREPARE, acceptors, next.getEpoch(), ++highestBallot, RingCodec.encode(next))
         .start();
   }
 
@@ -92,11 +95,14 @@ final class Proposer {
         return;
       }
       int majority = acceptors.size() / 2 + 1;
-      if (reply != null && reply.status() == Status.OK && mergeState(new ByteSource(reply.body()))) {
+      if (reply != null
+          && reply.status() == Status.OK
+          && mergeState(new ByteSource(reply.body()))) {
         if (++grantCount == majority) {
           succeed();
         }
-      } else if (++failureCount > acceptors.size() - majority || (reply != null && highestBallot > ballot)) {
+      } else if (++failureCount > acceptors.size() - majority
+          || (reply != null && highestBallot > ballot)) {
         phase = null;
         busyUntilNanos = context.scheduler.getNanos() + random.nextLong(MAX_BACKOFF_NANOS);
       }

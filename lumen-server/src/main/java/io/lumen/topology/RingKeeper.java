@@ -44,7 +44,8 @@ public final class RingKeeper {
   private final Consumer<Ring> listener;
   private long nextFetchNanos;
 
-  public RingKeeper(NodeContext context, Network network, PeerLinks links, Consumer<Ring> listener) {
+  public RingKeeper(
+      NodeContext context, Network network, PeerLinks links, Consumer<Ring> listener) {
     this.context = context;
     this.network = network;
     this.links = links;
@@ -64,7 +65,8 @@ public final class RingKeeper {
   public void adopt(Ring ring) {
     Ring current = context.getRing();
     if (current == null
-        || (ring.getClusterId() == current.getClusterId() && ring.getEpoch() > current.getEpoch())) {
+        || (ring.getClusterId() == current.getClusterId()
+            && ring.getEpoch() > current.getEpoch())) {
       context.store.putMetadata(METADATA_KEY, RingCodec.encode(ring));
       context.committer.requestCommit();
       apply(ring);
@@ -114,7 +116,8 @@ public final class RingKeeper {
     ByteBuffer body = ByteBuffer.wrap(RingCodec.encode(ring));
     adopt(ring);
     // A lost announcement does no harm: gossip carries the epoch, and the node then fetches it.
-    recipients.forEach(diskId -> links.call(diskId, FrameType.ANNOUNCE_RING, body, (link, reply) -> {}));
+    recipients.forEach(
+        diskId -> links.call(diskId, FrameType.ANNOUNCE_RING, body, (link, reply) -> {}));
   }
 
   public void handleAnnouncement(Call call, Frame frame) {

@@ -10,8 +10,8 @@ import java.util.function.BooleanSupplier;
 /**
  * Under steady load, makes an event loop poll its sockets at a fixed interval instead of waking for
  * each message. A wake-up costs more than the few records that it would handle, and everything that
- * one turn sends to a peer leaves in one packet. A lightly loaded loop is not paced, and a saturated
- * one never has time left to sleep.
+ * one turn sends to a peer leaves in one packet. A lightly loaded loop is not paced, and a
+ * saturated one never has time left to sleep.
  */
 public final class EventLoopPacer {
   private static final long CHECK_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(250);

@@ -34,7 +34,8 @@ class FastPathTest {
       for (int round = 0; round < BATCH_COUNT; round++) {
         RecordBatch batch = createBatch(random, round);
         boolean refuseConflicts = random.nextBoolean();
-        assertThat(write(fast, batch, refuseConflicts)).isEqualTo(write(general, batch, refuseConflicts));
+        assertThat(write(fast, batch, refuseConflicts))
+            .isEqualTo(write(general, batch, refuseConflicts));
         RecordBatch keys = createBatch(random, round);
         assertThat(lookUp(fast, keys)).isEqualTo(lookUp(general, keys));
         assertThat(fast.getDigest(0, Positions.END)).isEqualTo(general.getDigest(0, Positions.END));
@@ -47,7 +48,12 @@ class FastPathTest {
   private RecordStore open(String name, StorageConfig config) {
     var scheduler = new BlockingScheduler();
     return RecordStore.open(
-        FileDisk.open(directory.resolve(name), scheduler), config, name, "rack", new SplittableRandom(0), scheduler);
+        FileDisk.open(directory.resolve(name), scheduler),
+        config,
+        name,
+        "rack",
+        new SplittableRandom(0),
+        scheduler);
   }
 
   /** Short keys and long keys of few partitions, so that indexes grow in the middle of a batch. */
@@ -55,17 +61,21 @@ class FastPathTest {
     var records = new RecordList();
     for (int remaining = random.nextInt(1, 300); remaining > 0; remaining--) {
       int number = random.nextInt(KEY_COUNT);
-      String key = number % 2 == 0 ? "" + number : "{" + number % 7 + "}" + "k".repeat(number % 23) + number;
+      String key =
+          number % 2 == 0 ? "" + number : "{" + number % 7 + "}" + "k".repeat(number % 23) + number;
       byte[] value = new byte[random.nextInt(10) == 0 ? random.nextInt(80) : 40];
       random.nextBytes(value);
-      records.add(key.getBytes(StandardCharsets.UTF_8), Math.max(0, round - random.nextInt(30)), value);
+      records.add(
+          key.getBytes(StandardCharsets.UTF_8), Math.max(0, round - random.nextInt(30)), value);
     }
     ByteBuffer direct = ByteBuffer.allocateDirect(records.getByteCount() + 3);
     direct.put(3, records.getBuffer(), 0, records.getByteCount());
-    return new RecordBatch().wrapRecords(direct.slice(3, records.getByteCount()).order(ByteOrder.LITTLE_ENDIAN));
+    return new RecordBatch()
+        .wrapRecords(direct.slice(3, records.getByteCount()).order(ByteOrder.LITTLE_ENDIAN));
   }
 
-  private static List<WriteResult> write(RecordStore store, RecordBatch batch, boolean refuseConflicts) {
+  private static List<WriteResult> write(
+      RecordStore store, RecordBatch batch, boolean refuseConflicts) {
     var results = new WriteResult[batch.getCount()];
     store.write(batch, refuseConflicts, results);
     return List.of(results);
@@ -77,7 +87,10 @@ class FastPathTest {
         keys,
         (index, buffer, offset, commit) -> {
           int size = buffer == null ? 0 : Records.getSize(buffer, offset);
-          found.add(buffer == null ? ByteBuffer.allocate(0) : ByteBuffer.allocate(size).put(0, buffer, offset, size));
+          found.add(
+              buffer == null
+                  ? ByteBuffer.allocate(0)
+                  : ByteBuffer.allocate(size).put(0, buffer, offset, size));
         });
     return found;
   }
