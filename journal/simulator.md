@@ -1,0 +1,97 @@
+# The cluster simulator
+
+The replication, repair and ring-change code had never run when the simulator was written, and the
+simulator's author wrote none of it. docs/simulator.md says how to use it.
+
+All figures are from a shared 32-core AMD EPYC VM whose load average was 50 to 160, so a process
+with 11 threads got two to four cores. Compare CPU-seconds, not wall time.
+
+## How to know what is durable
+
+| Option | Verdict |
+|---|---|
+| Ask the node for its durable commit | Rejected without a run: it believes the code under test, and cannot see a skipped fsync. |
+| Check only what clients see | Kept as P3 and P4, but weak alone. A write on one disk shows only if that disk is then lost before any repair or overwrite. |
+| Parse commits as the disk syncs them | Rejected without a run: a second reader of the format, blind to cleaning and recovery bugs. |
+| Run real recovery on a copy of the synced blocks | Chosen. Blocks are immutable, so the copy is cheap. It takes 27 to 30% of a seed's CPU (Flight Recorder, two profiles). |
+
+The first idea was to accept a quorum in any epoch that was current during the request. A simpler
+and stronger invariant holds: at every moment, an acknowledged or read sequence is durable on two
+old homes of the *latest* ring that any node has adopted. A destroyed disk counts with what it held.
+Checked at each acknowledgement, read and new epoch, it reports a bad ring change in the task that
+finalizes it, with no need for a second fault to expose it.
+
+## Does it detect a missing rule?
+
+`scripts/simulate --count N --mutation NAME`; `MutationTest` finds the first seed again on every
+build, and checks that this seed passes with the rule in place. Seeds shift whenever the protocol's
+timing changes.
+
+| Rule removed | First detecting seed, and check | Share of seeds that failed, in earlier runs |
+|---|---|---|
+| Fsync before acknowledgement | 1, P1 | 24 of 24 |
+| Read write-back | 1, P4 | 19 of 24 |
+| Durable-only reads | 1, P4 | 24 of 24 |
+| Copying from two sources | 3, P2 | 12 of 150 |
+| Epoch fence | 72, P1 | 3 of 100 |
+| Joint quorum | 10, P2 | 18 of 200 |
+
+Uniformly random faults were not enough. The first generator detected neither a missing fence nor a
+missing joint quorum in 150 seeds each: a joint epoch lasts about 200 ms, and the damage needs two
+particular homes to miss a write inside it.
+
+| Generator | No epoch fence | No joint quorum |
+|---|---|---|
+| Random faults, some triggered by Paxos and copy messages | 0 of 150 | 0 of 150 |
+| Also at half of the joint epochs: keep the ring from the leaving home and writes from others | 1 of 200 | 18 of 200 |
+| Also 12 writes to that replica set through its own homes, over 1.2 s | 3 of 100 | not counted |
+
+In the first seeds, load also went on after the faults and could overwrite the differences.
+Now half of the seeds stop the load first, and 14% of all seeds need background repair to converge.
+
+## Bugs found
+
+No seed broke P1 to P9 with all rules in place. Seeds found the first three bugs. Reading the code
+against the invariants found three more, each confirmed by a scripted test that failed before the
+fix, and a scripted execution found the fifth in the table.
+
+| Execution | Cause | Fix |
+|---|---|---|
+| Seed 95, and 4 more of the first 600: `CONFLICT` although a higher sequence was acknowledged before | A lagging coordinator dropped the conflicting record and asked nobody. | It replicates its stored version in that place. |
+| Seed 1199: the same, after that fix | A later record of the same batch had replaced the stored version, so no home reported anything higher. | That case is `SUPERSEDED` at the coordinator. |
+| Seeds 1160 and 1440: `recover` reports success and does nothing | A node's first census has no candidates, because its links to them are still opening. It could also have dropped a copied directory from the merge. | Recovery waits for those handshakes. |
+| A coordinator is rolled back, and only heartbeats had carried its last commit | Heartbeats reached the witness table every 2 s, and never after the next run's handshake. | The handshake reads them first. |
+| A source is rolled back to before the joint epoch | It asked only the co-replicas of its old ring, and was verified before the new home could answer. | A reply with a newer epoch makes it wait for that ring's witnesses. |
+| A rack is down for 10 minutes, and its machines return 20 s apart: 4 epochs instead of 0 | The brake released while the last machine was still `DOWN` for over 5 minutes. | The eviction delay starts again when the brake releases. |
+| Four nodes lose both disks of one rack: the third copy never returns | Every partition had a quorum, so `recover` saw nothing lost, but Paxos had no majority. | A forced recovery then gives up the members that are gone. |
+
+## Failures that were the simulator's
+
+- Seeds 308 and 526 removed a destroyed joiner whose join was then aborted. The cluster rightly
+  refused the unknown name, and the simulated operator asked forever.
+- Seed 3954, the only failure in the first 5,500 seeds of a long run: a client never served again.
+  The wrong guess was that it had forgotten the addresses of aborted joiners. A fallback on former
+  members' addresses changed nothing and was reverted. In fact all its seeds and all members of its
+  last ring had moved or been removed, the last two within 3 s. The final service check now replaces
+  a client in exactly that state, and counts it.
+
+## Runs
+
+Seeds 1 to 10,000 at commit b843ef2 (`--count 10000 --threads 11`): 0 failed, in 755 s and 3,227
+CPU-seconds. That is 0.32 CPU-seconds a seed, or 4.5 minutes on 12 free cores (extrapolated). They
+covered 119 hours of virtual time, 11.5 M written records, 13.3 M keys read, 25,831 joint epochs,
+1,000 recoveries, 700 evictions, 7,238 power cuts of all nodes, and 12,625 erased, corrupt, copied or
+rolled-back disks. One client had no live address. `SeedsTest` runs 200 seeds on two threads in 72 s.
+
+`scripts/simulate pauses --nodes 1000 --pauses 200` at commit 043a259, 538 CPU-seconds and about 7 GB: 200 pauses of
+2 s and 20 of 5 s, 31,637 saved writes and 39,149 keys read, with 0 client errors, 0 `DOWN` verdicts,
+0 ring changes, 0 dropped replica writes and 0 repaired records. The load is light: about 30 requests
+a second over the whole cluster.
+
+## Still open
+
+- Two nodes that are each asked to `recover` without a Paxos majority, and that do not hear each
+  other, force the same epoch number. If their views differ, that epoch has two rings. This is from
+  reading; no test does it.
+- A rollback is tested only with a healthy network, and so never with a late witness.
+- A blocked ring change allocates its ring anew at each retry: 7 to 10% of the seeds' CPU.
