@@ -29,6 +29,8 @@ final class CoordinatorLinks implements LinkOwner {
     SLOW,
     /** Its first connection is being opened. */
     CONNECTING,
+    /** Its window is full. Requests wait here, where they can still be refused at no cost. */
+    FULL,
     /** It has a long backlog; more requests would only wait. */
     CONGESTED,
     UNREACHABLE
@@ -49,6 +51,7 @@ final class CoordinatorLinks implements LinkOwner {
   private final Runnable establishedListener;
   private final Map<Long, Link> links = new LinkedHashMap<>();
   private final Map<Long, Long> refusalNanos = new HashMap<>();
+  private final Map<Long, SendWindow> windows = new HashMap<>();
 
   CoordinatorLinks(
       Scheduler scheduler,
@@ -93,6 +96,9 @@ final class CoordinatorLinks implements LinkOwner {
     if (ageNanos > CONGESTED_AGE_NANOS) {
       return Rank.CONGESTED;
     }
+    if (getWindow(home).isFull()) {
+      return Rank.FULL;
+    }
     if (ageNanos > lateNanos
         || directory.isSuspected(home.diskId())
         || hasRefused(home, nowNanos)) {
@@ -110,6 +116,28 @@ final class CoordinatorLinks implements LinkOwner {
     refusalNanos.put(link.getDiskId(), scheduler.getNanos());
   }
 
+  /** Sends a batch on the home's established link, and counts it against the window. */
+  void send(Member home, FrameType type, int requiredEpoch, ByteBuffer body, ReplyHandler handler) {
+    int byteCount = body.remaining();
+    long sendNanos = scheduler.getNanos();
+    SendWindow window = getWindow(home);
+    window.recordSend(byteCount);
+    getLink(home)
+        .send(
+            type,
+            requiredEpoch,
+            body,
+            (link, reply) -> {
+              // A handler that rejects its reply is called again, so the count follows it.
+              handler.onReply(link, reply);
+              window.recordReply(byteCount, scheduler.getNanos() - sendNanos);
+            });
+  }
+
+  private SendWindow getWindow(Member home) {
+    return windows.computeIfAbsent(home.diskId(), _ -> new SendWindow());
+  }
+
   /** Sends a request to one home, connecting first if necessary. */
   void call(Member home, FrameType type, int requiredEpoch, ByteBuffer body, ReplyHandler handler) {
     getLink(home).call(directory.findAddress(home.diskId()), type, requiredEpoch, body, handler);
@@ -122,6 +150,7 @@ final class CoordinatorLinks implements LinkOwner {
       link.expire(nowNanos);
       if (link.getIdleNanos(nowNanos) > IDLE_TIMEOUT_NANOS) {
         links.remove(link.getDiskId());
+        windows.remove(link.getDiskId());
         link.close("idle");
       }
     }

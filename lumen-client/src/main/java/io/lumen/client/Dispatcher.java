@@ -29,6 +29,9 @@ final class Dispatcher {
   private static final long TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(3);
   private static final long RETRY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
 
+  /** A batch that finds every window full for this long is refused; a shorter stall only delays. */
+  private static final long MAX_WINDOW_WAIT_NANOS = TimeUnit.SECONDS.toNanos(1);
+
   private final Scheduler scheduler;
   private final Directory directory;
   private final CoordinatorLinks links;
@@ -144,10 +147,11 @@ final class Dispatcher {
       }
     }
     if (bestRank.compareTo(Rank.SLOW) > 0) {
-      if (bestRank == Rank.CONGESTED && batch.triedMask == 0) {
+      if (bestRank == Rank.FULL || (bestRank == Rank.CONGESTED && batch.triedMask == 0)) {
         batch.refusal = Outcome.OVERLOADED;
       }
-      return bestRank == Rank.CONNECTING;
+      return bestRank == Rank.CONNECTING
+          || (bestRank == Rank.FULL && nowNanos - batch.nextRoundNanos < MAX_WINDOW_WAIT_NANOS);
     }
     long waitedNanos = nowNanos - batch.lastSendNanos;
     if (batch.outstandingMask == 0
@@ -162,13 +166,12 @@ final class Dispatcher {
     batch.triedMask |= 1 << homeIndex;
     batch.outstandingMask |= 1 << homeIndex;
     batch.lastSendNanos = nowNanos;
-    links
-        .getLink(replicaSet.homes().get(homeIndex))
-        .send(
-            batch.type,
-            replicaSet.changeEpoch(),
-            batch.content.getBody(),
-            (link, reply) -> handleReply(batch, homeIndex, nowNanos, link, reply));
+    links.send(
+        replicaSet.homes().get(homeIndex),
+        batch.type,
+        replicaSet.changeEpoch(),
+        batch.content.getBody(),
+        (link, reply) -> handleReply(batch, homeIndex, nowNanos, link, reply));
   }
 
   /** Every home was tried: gives up if all refused for good, or else starts another round. */

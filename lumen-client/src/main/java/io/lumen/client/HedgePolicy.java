@@ -9,6 +9,10 @@ import java.util.concurrent.TimeUnit;
 public final class HedgePolicy {
   private static final long MIN_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
   private static final long MAX_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+
+  /** Longer than the queues of an overloaded cluster, which must not be asked three times. */
+  private static final long UNBUDGETED_DELAY_NANOS = TimeUnit.SECONDS.toNanos(2);
+
   private static final int DELAY_PER_MEAN_LATENCY = 2;
   private static final int SMOOTHING_DIVISOR = 64;
 
@@ -33,12 +37,12 @@ public final class HedgePolicy {
   }
 
   /**
-   * Takes a hedge out of the budget, if it is there. A request that has waited for the maximum
-   * delay needs none, so an empty budget delays a request but never fails it.
+   * Takes a hedge out of the budget, if it is there. A request that has waited for 2 s needs none,
+   * so an empty budget delays a request but never fails it.
    */
   public boolean tryHedge(long waitedNanos, int byteCount) {
     if (waitedNanos < getDelayNanos()
-        || (budgetBytes < byteCount && waitedNanos < MAX_DELAY_NANOS)) {
+        || (budgetBytes < byteCount && waitedNanos < UNBUDGETED_DELAY_NANOS)) {
       return false;
     }
     budgetBytes = Math.max(0, budgetBytes - byteCount);

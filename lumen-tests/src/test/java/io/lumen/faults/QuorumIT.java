@@ -7,6 +7,7 @@ import io.lumen.client.LumenException;
 import io.lumen.client.Reading;
 import io.lumen.protocol.Outcome;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -109,6 +110,26 @@ class QuorumIT extends ClusterTestBase {
     assertThat(client.get(key)).contains(new Reading(key, 5, toBytes("five")));
     assertThat(client.put(key, 6, toBytes("six"))).isEqualTo(Outcome.SAVED);
     assertThat(client.put(key, 5, toBytes("other"))).isEqualTo(Outcome.SUPERSEDED);
+  }
+
+  @Test
+  void writesBeyondEveryWindowAreRefusedUnsent() {
+    writeKeys(1);
+    cluster.pauseNodes();
+    // 30 MB exceed the three windows of 8 MiB, but not the client's own limit.
+    for (int request = 0; request < 2; request++) {
+      List<Reading> backlog =
+          IntStream.range(0, 1000)
+              .mapToObj(index -> new Reading("backlog-" + index, 1, new byte[15_000]))
+              .toList();
+      var _ = client.putAllAsync(backlog);
+    }
+
+    assertThat(client.putAll(createReadings(2))).containsOnly(Outcome.OVERLOADED);
+
+    cluster.resumeNodes();
+    assertKeysHave(1);
+    writeKeys(3);
   }
 
   @Test

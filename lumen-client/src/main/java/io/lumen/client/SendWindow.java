@@ -1,0 +1,32 @@
+package io.lumen.client;
+
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Limits the bytes that one coordinator has not answered, so that overload queues in the router,
+ * where a refusal costs nothing, and not in the nodes, which would work on expired requests. The
+ * limit halves in a round trip of slow replies, and grows by a quarter in one of fast replies.
+ */
+final class SendWindow {
+  static final long MIN_BYTES = 512 << 10;
+  static final long MAX_BYTES = 8 << 20;
+
+  private static final long SLOW_REPLY_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+
+  private long limitBytes = MAX_BYTES;
+  private long unansweredBytes;
+
+  boolean isFull() {
+    return unansweredBytes >= limitBytes;
+  }
+
+  void recordSend(int byteCount) {
+    unansweredBytes += byteCount;
+  }
+
+  void recordReply(int byteCount, long latencyNanos) {
+    unansweredBytes -= byteCount;
+    long step = latencyNanos > SLOW_REPLY_NANOS ? -byteCount / 2 : byteCount / 4;
+    limitBytes = Math.clamp(limitBytes + step, MIN_BYTES, MAX_BYTES);
+  }
+}
