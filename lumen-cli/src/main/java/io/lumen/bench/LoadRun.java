@@ -49,6 +49,11 @@ public final class LoadRun implements AutoCloseable {
   private final LoadStatistics measured = new LoadStatistics();
   private volatile boolean isStopped;
 
+  /**
+   * Successes that arrive over a second late lengthen the interval, or they would inflate rates.
+   */
+  private double extraSeconds;
+
   /** Allocates the ledgers and connects. {@code ring} only groups records into requests. */
   public LoadRun(Workload workload, Ring ring, Supplier<Transport> transportFactory) {
     workload.validate();
@@ -122,6 +127,9 @@ public final class LoadRun implements AutoCloseable {
       lastNanos = nowNanos;
     }
     listeners.forEach(BatchListener::onEnd);
+    for (StatisticsRecorder recorder : recorders) {
+      extraSeconds = Math.max(extraSeconds, recorder.getOverrunNanos() / 1e9 - 1);
+    }
     results.forEach(result -> measured.add(result.join()));
     recorders.forEach(recorder -> recorder.collect(warmup, measured, new LoadStatistics()));
   }
@@ -164,8 +172,8 @@ public final class LoadRun implements AutoCloseable {
     long writeCount = measured.getWrites().getSuccessCount();
     long readCount = measured.getReads().getSuccessCount();
     report.put("acknowledged_writes", writeCount + warmup.getWrites().getSuccessCount());
-    report.put("writes_per_second", writeCount / workload.durationSeconds);
-    report.put("reads_per_second", readCount / workload.durationSeconds);
+    report.put("writes_per_second", writeCount / (workload.durationSeconds + extraSeconds));
+    report.put("reads_per_second", readCount / (workload.durationSeconds + extraSeconds));
     measured.describeLatency("", report);
     report.put("error_count", measured.getErrorCount());
     for (Outcome outcome : List.of(Outcome.UNAVAILABLE, Outcome.OVERLOADED, Outcome.TIMEOUT)) {

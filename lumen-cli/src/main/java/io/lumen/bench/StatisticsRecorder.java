@@ -5,6 +5,7 @@ final class StatisticsRecorder implements BatchListener {
   private final LoadSchedule schedule;
   private LoadStatistics warmup = new LoadStatistics();
   private LoadStatistics measured = new LoadStatistics();
+  private long overrunNanos;
 
   StatisticsRecorder(LoadSchedule schedule) {
     this.schedule = schedule;
@@ -17,6 +18,14 @@ final class StatisticsRecorder implements BatchListener {
       warmup.record(batch, schedule.startNanos(), schedule.measureNanos(), timeoutNanos);
     }
     measured.record(batch, schedule.measureNanos(), batch.completionNanos + 1, timeoutNanos);
+    if (batch.getOutcome(0).isAcknowledged()) {
+      overrunNanos = Math.max(overrunNanos, batch.completionNanos - schedule.endNanos());
+    }
+  }
+
+  /** Returns how long after the end of the schedule the last success arrived, or 0. */
+  synchronized long getOverrunNanos() {
+    return overrunNanos;
   }
 
   /** Moves what was recorded since the last call to the totals and to {@code interval}. */
