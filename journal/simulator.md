@@ -83,6 +83,9 @@ covered 119 hours of virtual time, 11.5 M written records, 13.3 M keys read, 25,
 1,000 recoveries, 700 evictions, 7,238 power cuts of all nodes, and 12,625 erased, corrupt, copied or
 rolled-back disks. One client had no live address. `SeedsTest` runs 200 seeds on two threads in 72 s.
 
+After two further changes to routing and repair, seeds 10,001 to 11,000 passed at commit 491b3e0,
+and 11,001 to 14,000 at 6361f06.
+
 `scripts/simulate pauses --nodes 1000 --pauses 200` at commit 043a259, 538 CPU-seconds and about 7 GB: 200 pauses of
 2 s and 20 of 5 s, 31,637 saved writes and 39,149 keys read, with 0 client errors, 0 `DOWN` verdicts,
 0 ring changes, 0 dropped replica writes and 0 repaired records. The load is light: about 30 requests
