@@ -33,6 +33,7 @@ final class ClientEventLoop implements AutoCloseable {
   }
 
   /** Starts an asynchronous operation on the I/O thread. */
+  @SuppressWarnings("FutureReturnValueIgnored") // thenCompose unwraps the nested future.
   <T> CompletableFuture<T> submit(Supplier<CompletableFuture<T>> operation) {
     if (eventLoop.isShuttingDown()) {
       throw new IllegalStateException("The client is closed");

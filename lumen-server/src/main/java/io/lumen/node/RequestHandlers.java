@@ -41,7 +41,7 @@ record RequestHandlers(
       case GET_STATUS -> call.reply(Frame.encodeText(StatusJson.render(status)));
       case GET_READINESS ->
           call.reply(Frame.encodeText(status.isVoting() ? "" : status.getActivity()));
-      case HELLO, REPLY, ACKNOWLEDGE ->
+      case HELLO, REPLY, ACKNOWLEDGE, AUTHENTICATE ->
           throw new ProtocolException("Not a request: " + frame.type());
     }
   }

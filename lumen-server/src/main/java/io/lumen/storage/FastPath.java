@@ -183,15 +183,17 @@ final class FastPath {
 
   /** Returns the address of the first occupied slot with this key hash, or 0. */
   private static long findSlot(long slots, long keyHash) {
-    for (int distance = 0; slots != 0; distance++) {
+    if (slots == 0) {
+      return 0;
+    }
+    for (int distance = 0; ; distance++) {
       long slot = PartitionSummaries.getSlotAddress(slots, keyHash, distance);
       if (getLong(slot + PartitionIndex.ENTRY_OFFSET) == Entries.NONE) {
-        break;
+        return 0;
       } else if (getLong(slot) == keyHash) {
         return slot;
       }
     }
-    return 0;
   }
 
   private void load(int count) {
