@@ -4,6 +4,7 @@ import io.lumen.protocol.Frame;
 import io.lumen.protocol.ProtocolException;
 import io.lumen.protocol.Role;
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.codec.ByteToMessageDecoder;
@@ -26,7 +27,7 @@ public final class NettyConnection extends ByteToMessageDecoder implements Conne
 
   private static final int OUTPUT_CHUNK_BYTES = 16 << 10;
 
-  /** An accepted connection is not read while this many bytes of its replies are queued. */
+  /** An accepted connection is neither read nor decoded while more reply bytes are queued. */
   private static final int MAX_QUEUED_REPLY_BYTES = 4 << 20;
 
   private final Channel channel;
@@ -83,12 +84,20 @@ public final class NettyConnection extends ByteToMessageDecoder implements Conne
     }
   }
 
+  /** The superclass takes a decoder with no output to need more input, and overrides autoRead. */
+  @Override
+  public void channelReadComplete(ChannelHandlerContext context) throws Exception {
+    if (!isReplyQueueFull()) {
+      super.channelReadComplete(context);
+    }
+  }
+
   @Override
   protected void decode(ChannelHandlerContext context, ByteBuf input, List<Object> unused) {
     ByteBuffer bytes = input.nioBuffer().order(ByteOrder.LITTLE_ENDIAN);
     int offset = 0;
     missingBytes = 0;
-    while (!isClosed && bytes.limit() - offset >= Frame.HEADER_BYTES) {
+    while (!isClosed && !isReplyQueueFull() && bytes.limit() - offset >= Frame.HEADER_BYTES) {
       int size = Frame.readSize(bytes, offset, Frame.MAX_BODY_BYTES);
       if (size > bytes.limit() - offset) {
         missingBytes = size - (bytes.limit() - offset);
@@ -145,10 +154,29 @@ public final class NettyConnection extends ByteToMessageDecoder implements Conne
   }
 
   private void addQueuedBytes(int delta) {
-    boolean wasFull = queuedBytes > MAX_QUEUED_REPLY_BYTES;
+    boolean wasFull = isReplyQueueFull();
     queuedBytes += delta;
-    if (isAccepted && wasFull != queuedBytes > MAX_QUEUED_REPLY_BYTES) {
+    if (wasFull != isReplyQueueFull()) {
       channel.config().setAutoRead(wasFull);
+      if (wasFull) {
+        channel.eventLoop().execute(this::decodeBufferedFrames);
+      }
+    }
+  }
+
+  private boolean isReplyQueueFull() {
+    return isAccepted && queuedBytes > MAX_QUEUED_REPLY_BYTES;
+  }
+
+  private void decodeBufferedFrames() {
+    if (isClosed) {
+      return;
+    }
+    ChannelHandlerContext context = channel.pipeline().context(this);
+    try {
+      super.channelRead(context, Unpooled.EMPTY_BUFFER);
+    } catch (Exception | Error e) {
+      exceptionCaught(context, e);
     }
   }
 
