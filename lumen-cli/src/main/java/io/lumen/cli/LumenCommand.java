@@ -22,7 +22,7 @@ import picocli.CommandLine.UnmatchedArgumentException;
 
 /**
  * The root of the command line. A subcommand fails by throwing: the message goes to standard error,
- * and the exit code is 1, or 2 for wrong usage.
+ * and the exit code is 1, 2 for wrong usage, or that of the {@link CommandException}.
  */
 @Command(
     name = "lumen",
@@ -119,7 +119,7 @@ public final class LumenCommand {
     if (System.getenv("LUMEN_DEBUG") != null) {
       failure.printStackTrace(command.getErr());
     }
-    return ExitCode.SOFTWARE;
+    return failure instanceof CommandException e ? e.exitCode : ExitCode.SOFTWARE;
   }
 
   static String describeFailure(Throwable failure) {

@@ -15,6 +15,8 @@ import java.util.concurrent.Callable;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.ExitCode;
+import io.lumen.node.StopReason;
 import picocli.CommandLine.ITypeConverter;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
@@ -39,6 +41,9 @@ import picocli.CommandLine.Spec;
 final class NodeCommand implements Callable<Integer> {
   private static final Pattern LABEL = Pattern.compile("[A-Za-z0-9][A-Za-z0-9._-]{0,62}");
   private static final int MAX_PEER_PORT = 65_533;
+
+  /** Tells a supervisor not to restart the node; packaging/lumen.service relies on it. */
+  private static final int REFUSED_EXIT_CODE = 3;
 
   static final class ByteCountConverter implements ITypeConverter<Long> {
     @Override
@@ -149,9 +154,9 @@ final class NodeCommand implements Callable<Integer> {
     Runtime.getRuntime().addShutdownHook(new Thread(node::close, "lumen-shutdown"));
     // Promote the objects of start-up now, or the first collections under load would copy them.
     System.gc();
-    String reason = node.awaitStop();
+    StopReason reason = node.awaitStop();
     if (reason != null) {
-      throw new CommandException(reason);
+      throw new CommandException(reason.message(), reason.isRefusal() ? REFUSED_EXIT_CODE : ExitCode.SOFTWARE);
     }
     return 0;
   }

@@ -184,7 +184,7 @@ public final class Node implements StatusSource {
         isStopping ? null : Eligibility.findRefusal(context, links, config.name(), config.rack());
     if (refusal != null) {
       isStopping = true;
-      scheduler.schedule(STOP_DELAY_NANOS, () -> environment.stopHandler().accept(refusal));
+      scheduler.schedule(STOP_DELAY_NANOS, () -> environment.stopHandler().accept(new StopReason(refusal, true)));
     }
   }
 
@@ -318,7 +318,7 @@ public final class Node implements StatusSource {
     @Override
     public void onFailure(Throwable failure) {
       LOG.error("The commit log failed", failure);
-      environment.stopHandler().accept("The commit log failed: " + failure.getMessage());
+      environment.stopHandler().accept(new StopReason("The commit log failed: " + failure.getMessage(), false));
     }
 
     @Override

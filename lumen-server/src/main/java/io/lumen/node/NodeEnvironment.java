@@ -22,5 +22,5 @@ public record NodeEnvironment(
     DatagramSender datagramSender,
     KernelProbe kernelProbe,
     SplittableGenerator random,
-    Consumer<String> stopHandler,
+    Consumer<StopReason> stopHandler,
     Set<Safeguard> removedSafeguards) {}

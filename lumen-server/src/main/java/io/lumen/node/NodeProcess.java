@@ -42,7 +42,7 @@ public final class NodeProcess implements AutoCloseable {
 
   private final EventLoop eventLoop = NettyNetwork.startEventLoop("lumen-event-loop");
   private final Scheduler scheduler = new NettyScheduler(eventLoop);
-  private final CompletableFuture<Optional<String>> stopReason = new CompletableFuture<>();
+  private final CompletableFuture<Optional<StopReason>> stopReason = new CompletableFuture<>();
 
   /** Run last to first by {@link #close}. */
   private final ArrayDeque<Runnable> closeActions = new ArrayDeque<>();
@@ -174,7 +174,7 @@ public final class NodeProcess implements AutoCloseable {
   }
 
   /** Blocks until the node stops; returns why if it stopped by itself, and null after close. */
-  public @Nullable String awaitStop() {
+  public @Nullable StopReason awaitStop() {
     return stopReason.join().orElse(null);
   }
 

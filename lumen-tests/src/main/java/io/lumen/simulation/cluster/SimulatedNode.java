@@ -111,7 +111,7 @@ public final class SimulatedNode {
             udp,
             udp,
             random,
-            this::handleStop,
+            reason -> handleStop(reason.message()),
             settings.mutation().getRemovedSafeguards());
     var started =
         new Run(
