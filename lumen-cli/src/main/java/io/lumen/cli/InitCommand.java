@@ -28,7 +28,7 @@ final class InitCommand implements Runnable {
       throw new CommandException("--nodes must be at least 3, but is " + nodeCount);
     }
     try (AdminClient admin = connection.connectAdmin()) {
-      waitOptions.repeatRequest(output, () -> requestRing(admin));
+      waitOptions.pollRequest(output, () -> requestRing(admin));
     }
     output.printResult(
         Output.createObject().put("node_count", nodeCount),

@@ -22,9 +22,13 @@ final class WaitOptions {
    * once; after a first answer, they may be restarting.
    */
   void repeatRequest(Output output, Supplier<String> request) {
-    if (request.get().isEmpty()) {
-      return;
+    if (!request.get().isEmpty()) {
+      pollRequest(output, request);
     }
+  }
+
+  /** Repeats a request until it returns an empty state, also while no seed has started yet. */
+  void pollRequest(Output output, Supplier<String> request) {
     new ProgressPoller(POLL_INTERVAL, timeout, output::printProgress)
         .pollUntilDone(
             () -> {

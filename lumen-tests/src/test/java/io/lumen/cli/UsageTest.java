@@ -84,7 +84,7 @@ class UsageTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"status", "verify", "init --nodes 3", "remove node-1", "get meter-1"})
+  @ValueSource(strings = {"status", "verify", "remove node-1", "get meter-1"})
   void namesUnreachableSeed(String line) {
     String seed = "127.0.0.1:" + FreePorts.reserve(1);
 
@@ -92,6 +92,15 @@ class UsageTest {
 
     assertThat(result.assertFailure(seed, "refused").errors()).hasLineCount(1);
     assertThat(result.output()).isEmpty();
+  }
+
+  @Test
+  void waitsForTheSeedOfANewClusterUntilTheTimeout() {
+    String seed = "127.0.0.1:" + FreePorts.reserve(1);
+
+    CommandResult result = runLine("init --nodes 3 --timeout 1s --json --seed " + seed);
+
+    assertThat(result.assertFailure("no progress for 1 s", seed, "refused").output()).isEmpty();
   }
 
   @Test
