@@ -29,6 +29,7 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import org.slf4j.event.Level;
 
 /** Runs a {@link Node} on real threads, sockets and files. */
 public final class NodeProcess implements AutoCloseable {
@@ -133,7 +134,7 @@ public final class NodeProcess implements AutoCloseable {
     RecordStore opened =
         RecordStore.open(disk, storage, config.name(), config.rack(), random, scheduler);
     if (opened.getLossReason() != null) {
-      LOG.warn("Taking a new disk ID. {}", opened.getLossReason());
+      LOG.atLevel(opened.wasEmpty() ? Level.INFO : Level.WARN).log("Taking a new disk ID. {}", opened.getLossReason());
     }
     return opened;
   }

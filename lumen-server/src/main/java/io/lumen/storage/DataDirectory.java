@@ -18,6 +18,7 @@ final class DataDirectory {
   private final Disk disk;
   private final RandomGenerator random;
   private final @Nullable String lossReason;
+  private final boolean wasEmpty;
   private Identity identity;
 
   /** Checks the directory's owner, replays the log through {@code recovery}, and repairs it. */
@@ -33,12 +34,12 @@ final class DataDirectory {
     Map<String, Long> files = disk.listFiles();
     boolean hasIdentityFile = files.containsKey(Identity.FILE_NAME);
     boolean isCleanlyStopped = files.containsKey(CLEAN_STOP_FILE_NAME);
+    wasEmpty = !hasIdentityFile && recovery.getSegments().isEmpty();
     Identity stored = hasIdentityFile ? Identity.read(disk) : null;
     if (stored == null) {
-      boolean isEmpty = !hasIdentityFile && recovery.getSegments().isEmpty();
       lossReason =
-          (isEmpty ? "The data directory is empty: path=" : "Missing or damaged file: path=")
-              + disk.getPath(isEmpty ? "" : Identity.FILE_NAME);
+          (wasEmpty ? "The data directory is empty: path=" : "Missing or damaged file: path=")
+              + disk.getPath(wasEmpty ? "" : Identity.FILE_NAME);
       recovery.replay(LogReader.ANY_LOG_ID);
     } else {
       checkOwner("name", stored.nodeName(), nodeName);
@@ -68,6 +69,10 @@ final class DataDirectory {
 
   @Nullable String getLossReason() {
     return lossReason;
+  }
+
+  boolean wasEmpty() {
+    return wasEmpty;
   }
 
   void replaceDiskId() {

@@ -102,6 +102,11 @@ public final class RecordStore implements AutoCloseable {
     return directory.getLossReason();
   }
 
+  /** Returns whether {@link #open} found neither an identity nor a log, as on a first start. */
+  public boolean wasEmpty() {
+    return directory.wasEmpty();
+  }
+
   /** Takes a new disk ID durably. Records, metadata and the commit number stay. */
   public void replaceDiskId() {
     directory.replaceDiskId();

@@ -216,6 +216,7 @@ class DamagedDirectoryTest {
   private void assertLostOnce(String reason, int recordCount) {
     harness.reopen();
     assertThat(harness.store.getLossReason()).contains(reason);
+    assertThat(harness.store.wasEmpty()).isEqualTo(reason.equals("empty"));
     assertThat(harness.store.getRecordCount()).isEqualTo(recordCount);
     assertNewIdentityIsStable();
   }
