@@ -12,15 +12,7 @@ public record ClusterSettings(Duration evictionDelay, Mutation mutation, boolean
   public static final ClusterSettings DEFAULT =
       new ClusterSettings(NodeConfig.DEFAULT_EVICTION_DELAY, Mutation.NONE, false);
 
-  public ClusterSettings withEvictionDelay(Duration delay) {
-    return new ClusterSettings(delay, mutation, isTraced);
-  }
-
   public ClusterSettings withMutation(Mutation newMutation) {
     return new ClusterSettings(evictionDelay, newMutation, isTraced);
-  }
-
-  public ClusterSettings withTrace(boolean isEnabled) {
-    return new ClusterSettings(evictionDelay, mutation, isEnabled);
   }
 }
