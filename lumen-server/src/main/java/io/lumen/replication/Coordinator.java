@@ -116,7 +116,7 @@ public final class Coordinator {
       return false;
     }
     return isWrite
-        ? context.store.hasCapacity(batch, true) && group.hasWriteCapacity(maxQueuedBytes)
+        ? context.store.hasCapacity(batch, true) && group.hasWriteCapacity()
         : snapshotBytes < maxQueuedBytes;
   }
 
@@ -161,7 +161,7 @@ public final class Coordinator {
       HomeGroup group, ByteBuffer body, boolean refuseConflicts, WriteOperation.Callback callback) {
     var operation = new WriteOperation(context, group, batch.getCount(), callback);
     track(operation);
-    operation.start(batch, body, refuseConflicts, results, maxQueuedBytes);
+    operation.start(batch, body, refuseConflicts, results);
   }
 
   @SuppressWarnings("EnumOrdinal") // Ordinals are the wire codes.
@@ -214,10 +214,6 @@ public final class Coordinator {
     }
     context.statistics.writeBackCount += batch.wrapRecords(records).getCount();
     startWrite(group, records, false, callback);
-  }
-
-  boolean canSend(Link link) {
-    return link.isEstablished() && link.getQueuedBytes() <= maxQueuedBytes;
   }
 
   void release(ReadSnapshot snapshot) {
@@ -298,7 +294,7 @@ public final class Coordinator {
     Map<Integer, HomeGroup> newGroups = new LinkedHashMap<>();
     for (ReplicaSet set : context.getOwnSets()) {
       if (ReplicaSet.isOldHome(set.findHome(context.getDiskId()))) {
-        var group = new HomeGroup(context, links, set, this::scheduleRetry);
+        var group = new HomeGroup(context, links, set, maxQueuedBytes, this::scheduleRetry);
         groups.values().forEach(group::inheritIfUnchanged);
         newGroups.put(set.index(), group);
       }

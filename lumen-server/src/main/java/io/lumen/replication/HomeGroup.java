@@ -29,6 +29,7 @@ final class HomeGroup {
 
   private final NodeContext context;
   private final Runnable confirmationListener;
+  private final long maxQueuedBytes;
 
   /** Indexed like the homes. The link at {@link #localIndex} is never used. */
   private final Link[] links;
@@ -42,7 +43,9 @@ final class HomeGroup {
       NodeContext context,
       PeerLinks peerLinks,
       ReplicaSet replicaSet,
+      long maxQueuedBytes,
       Runnable confirmationListener) {
+    this.maxQueuedBytes = maxQueuedBytes;
     this.context = context;
     this.replicaSet = replicaSet;
     this.confirmationListener = confirmationListener;
@@ -79,6 +82,11 @@ final class HomeGroup {
     return links[homeIndex];
   }
 
+  /** Returns whether the link to a home is established and has room for a request. */
+  boolean canSend(int homeIndex) {
+    return links[homeIndex].isEstablished() && links[homeIndex].getQueuedBytes() <= maxQueuedBytes;
+  }
+
   boolean isQuorum(int mask) {
     return context.lacks(Safeguard.JOINT_QUORUM)
         ? Integer.bitCount(mask & ReplicaSet.OLD_HOME_MASK) >= ReplicaSet.QUORUM_SIZE
@@ -94,7 +102,7 @@ final class HomeGroup {
   }
 
   /** Returns whether a quorum of the voting homes has room for writes, on its disk and its link. */
-  boolean hasWriteCapacity(long maxQueuedBytes) {
+  boolean hasWriteCapacity() {
     int mask = confirmedMask & ~fullMask;
     for (int index = 0; index < links.length; index++) {
       if (index != localIndex && links[index].getQueuedBytes() > maxQueuedBytes) {

@@ -107,7 +107,7 @@ final class ReadOperation extends Operation {
   private boolean ask(int homeIndex) {
     askedMask |= 1 << homeIndex;
     Link link = group.getLink(homeIndex);
-    if (!coordinator.canSend(link)) {
+    if (!group.canSend(homeIndex)) {
       excludeHome(homeIndex);
       return false;
     }

@@ -47,8 +47,7 @@ final class WriteOperation extends Operation {
       RecordBatch batch,
       ByteBuffer body,
       boolean refuseConflicts,
-      WriteResult[] results,
-      long maxQueuedBytes) {
+      WriteResult[] results) {
     ByteBuffer sentBody = body;
     if (context.store.write(batch, refuseConflicts, results) > 0) {
       for (int index = 0; index < recordCount; index++) {
@@ -61,7 +60,7 @@ final class WriteOperation extends Operation {
     }
     for (int homeIndex = 0; homeIndex < group.getHomeCount(); homeIndex++) {
       if (homeIndex != group.localIndex) {
-        replicate(homeIndex, sentBody, maxQueuedBytes);
+        replicate(homeIndex, sentBody);
       }
     }
     // A duplicate or superseded record waits too: the version that is stored may not be durable.
@@ -95,9 +94,9 @@ final class WriteOperation extends Operation {
     return sink.toBuffer();
   }
 
-  private void replicate(int homeIndex, ByteBuffer body, long maxQueuedBytes) {
+  private void replicate(int homeIndex, ByteBuffer body) {
     Link link = group.getLink(homeIndex);
-    if (link.isEstablished() && link.getQueuedBytes() <= maxQueuedBytes) {
+    if (group.canSend(homeIndex)) {
       link.send(FrameType.REPLICATE, group.replicaSet.changeEpoch(), body, this);
       context.statistics.replicationBytesSent += Frame.HEADER_BYTES + body.remaining();
     } else {
