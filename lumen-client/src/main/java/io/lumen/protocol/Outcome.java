@@ -1,6 +1,9 @@
 package io.lumen.protocol;
 
-/** The result of writing one record. The last three are also the ways in which a read fails. */
+/**
+ * The result of writing one record. The last three are also the ways in which a read fails.
+ * Ordinals are wire codes: append only.
+ */
 public enum Outcome {
   /** This sequence or a higher one is durable on two homes. A duplicate is saved too. */
   SAVED("durable on 2 home replicas"),

@@ -1,6 +1,6 @@
 package io.lumen.membership;
 
-/** How a node appears to this one. Ordinals are sent to clients: append only. */
+/** How a node appears to this one. */
 public enum NodeState {
   ALIVE,
   /** It reports lag, or its heartbeats are late but its kernel accepts connections. */

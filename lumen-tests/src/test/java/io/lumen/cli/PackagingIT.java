@@ -22,7 +22,7 @@ import org.junit.jupiter.api.io.TempDir;
 class PackagingIT {
   private static final Path CHECKOUT = Path.of(System.getProperty("lumen.checkout")).normalize();
   private static final String VERSION = System.getProperty("lumen.version");
-  private static final int PORT = FreePorts.reserve(12);
+  private static final int PORT = FreePorts.reserve(15);
   private static final String SEED = "127.0.0.1:" + PORT;
 
   @TempDir static Path directory;
@@ -98,6 +98,17 @@ class PackagingIT {
     } finally {
       node.destroyForcibly().waitFor();
     }
+  }
+
+  @Test
+  void exitsWithACodeThatTheServiceDoesNotRestartWhenRefused() throws Exception {
+    ProcessBuilder node =
+        createLauncher("node", "--name", "refused", "--rack", "rack-9", "--profile", "small", "--data-directory", "refused", "--port", PORT + 12, "--seeds", SEED);
+
+    CommandResult result = runProcess(node).assertFailure("Rack rack-9 is not one of");
+
+    assertThat(result.exitCode()).isEqualTo(3);
+    assertThat(installation.resolve("etc/lumen.service")).content().contains("RestartPreventExitStatus=2 3");
   }
 
   @Test

@@ -1,0 +1,36 @@
+package io.lumen;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Pins the enums whose ordinals are sent or stored. A new constant goes at the end of its row. */
+class WireCodesTest {
+  @ParameterizedTest
+  @CsvSource(
+      textBlock =
+          """
+          protocol.FrameType, HELLO REPLY ACKNOWLEDGE GET_TOPOLOGY WRITE READ LIST_VERSIONS \
+              INSPECT GET_STATUS GET_DIGESTS INITIALIZE REMOVE RECOVER REPLICATE COMPARE_VERSIONS \
+              PROBE FETCH_RECORDS ANNOUNCE_RING PREPARE ACCEPT GET_READINESS AUTHENTICATE
+          protocol.Status, OK STALE_EPOCH UNKNOWN_EPOCH NOT_VOTING UNAVAILABLE OVERLOADED \
+              INDETERMINATE TOO_LARGE REFUSED
+          protocol.Outcome, SAVED SUPERSEDED CONFLICT UNAVAILABLE OVERLOADED TIMEOUT
+          storage.WriteResult, APPLIED DUPLICATE SUPERSEDED CONFLICT
+          ring.Ring$Kind, STABLE JOINT RECOVERY
+          ring.Member$Transition, NONE JOINING REMOVING EVICTING LOST
+          membership.Evidence, HEARD INCONCLUSIVE PAUSED FROZEN UNREACHABLE REFUSED
+          membership.Message$Origin, RUMOR SYNC CORRECTION
+          membership.NodeRecord$Status, ALIVE LAGGING STOPPED STALLED DISK_RETIRED REFUSED \
+              UNREACHABLE NO_PROGRESS
+          """)
+  void keepsTheOrderOfConstants(String className, String expectedNames)
+      throws ClassNotFoundException {
+    Object[] constants = Class.forName("io.lumen." + className).getEnumConstants();
+
+    assertThat(constants)
+        .extracting(constant -> ((Enum<?>) constant).name())
+        .containsExactly(expectedNames.split(" +", -1));
+  }
+}
