@@ -5,6 +5,7 @@ import io.lumen.node.ListenerConfig;
 import io.lumen.node.NodeConfig;
 import io.lumen.node.NodeProcess;
 import io.lumen.node.Profile;
+import io.lumen.node.StopReason;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.UnknownHostException;
@@ -16,7 +17,6 @@ import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
-import io.lumen.node.StopReason;
 import picocli.CommandLine.ITypeConverter;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
@@ -156,7 +156,8 @@ final class NodeCommand implements Callable<Integer> {
     System.gc();
     StopReason reason = node.awaitStop();
     if (reason != null) {
-      throw new CommandException(reason.message(), reason.isRefusal() ? REFUSED_EXIT_CODE : ExitCode.SOFTWARE);
+      throw new CommandException(
+          reason.message(), reason.isRefusal() ? REFUSED_EXIT_CODE : ExitCode.SOFTWARE);
     }
     return 0;
   }

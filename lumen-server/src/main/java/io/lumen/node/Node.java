@@ -184,7 +184,8 @@ public final class Node implements StatusSource {
         isStopping ? null : Eligibility.findRefusal(context, links, config.name(), config.rack());
     if (refusal != null) {
       isStopping = true;
-      scheduler.schedule(STOP_DELAY_NANOS, () -> environment.stopHandler().accept(new StopReason(refusal, true)));
+      scheduler.schedule(
+          STOP_DELAY_NANOS, () -> environment.stopHandler().accept(new StopReason(refusal, true)));
     }
   }
 
@@ -318,7 +319,9 @@ public final class Node implements StatusSource {
     @Override
     public void onFailure(Throwable failure) {
       LOG.error("The commit log failed", failure);
-      environment.stopHandler().accept(new StopReason("The commit log failed: " + failure.getMessage(), false));
+      environment
+          .stopHandler()
+          .accept(new StopReason("The commit log failed: " + failure.getMessage(), false));
     }
 
     @Override

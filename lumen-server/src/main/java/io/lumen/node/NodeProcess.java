@@ -134,7 +134,8 @@ public final class NodeProcess implements AutoCloseable {
     RecordStore opened =
         RecordStore.open(disk, storage, config.name(), config.rack(), random, scheduler);
     if (opened.getLossReason() != null) {
-      LOG.atLevel(opened.wasEmpty() ? Level.INFO : Level.WARN).log("Taking a new disk ID. {}", opened.getLossReason());
+      LOG.atLevel(opened.wasEmpty() ? Level.INFO : Level.WARN)
+          .log("Taking a new disk ID. {}", opened.getLossReason());
     }
     return opened;
   }

@@ -43,11 +43,7 @@ final class WriteOperation extends Operation {
   /**
    * {@code body} holds the records that {@code batch} indexes; {@code results} is scratch space.
    */
-  void start(
-      RecordBatch batch,
-      ByteBuffer body,
-      boolean refuseConflicts,
-      WriteResult[] results) {
+  void start(RecordBatch batch, ByteBuffer body, boolean refuseConflicts, WriteResult[] results) {
     ByteBuffer sentBody = body;
     if (context.store.write(batch, refuseConflicts, results) > 0) {
       for (int index = 0; index < recordCount; index++) {

@@ -1,6 +1,9 @@
 package io.lumen.storage;
 
-/** How a written record compared with the stored version of its key. Ordinals are wire codes: append only. */
+/**
+ * How a written record compared with the stored version of its key. Ordinals are wire codes: append
+ * only.
+ */
 public enum WriteResult {
   /** The key was absent or had a lower sequence. */
   APPLIED,

@@ -103,12 +103,27 @@ class PackagingIT {
   @Test
   void exitsWithACodeThatTheServiceDoesNotRestartWhenRefused() throws Exception {
     ProcessBuilder node =
-        createLauncher("node", "--name", "refused", "--rack", "rack-9", "--profile", "small", "--data-directory", "refused", "--port", PORT + 12, "--seeds", SEED);
+        createLauncher(
+            "node",
+            "--name",
+            "refused",
+            "--rack",
+            "rack-9",
+            "--profile",
+            "small",
+            "--data-directory",
+            "refused",
+            "--port",
+            PORT + 12,
+            "--seeds",
+            SEED);
 
     CommandResult result = runProcess(node).assertFailure("Rack rack-9 is not one of");
 
     assertThat(result.exitCode()).isEqualTo(3);
-    assertThat(installation.resolve("etc/lumen.service")).content().contains("RestartPreventExitStatus=2 3");
+    assertThat(installation.resolve("etc/lumen.service"))
+        .content()
+        .contains("RestartPreventExitStatus=2 3");
   }
 
   @Test
