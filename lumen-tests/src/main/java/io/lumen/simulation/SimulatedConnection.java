@@ -209,6 +209,7 @@ final class SimulatedConnection implements Connection {
     return true;
   }
 
+  @SuppressWarnings("ByteBufferBackingArray") // The sender allocated the buffer for this frame.
   private void receiveFrame(ByteBuffer bytes) {
     if (isClosed) {
       return;

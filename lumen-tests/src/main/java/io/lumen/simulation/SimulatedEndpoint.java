@@ -132,7 +132,8 @@ public final class SimulatedEndpoint implements Network, DatagramSender, KernelP
     scheduleIfAlive(
         roundTripNanos,
         () -> {
-          boolean isLost = network.drawLoss() || network.drawLoss();
+          boolean isSynLost = network.drawLoss();
+          boolean isLost = isSynLost || network.drawLoss();
           if (!isLost && host.canReach(remoteHost) && remoteHost.canReach(host)) {
             callback.accept(remoteHost.acceptor == null ? Result.REFUSED : Result.ACCEPTED);
           } else {

@@ -143,6 +143,7 @@ public final class SimulatedNetwork {
   }
 
   /** Mixes a delivered message into the trace hash. */
+  @SuppressWarnings("ByteBufferBackingArray") // Each message has an array of its own.
   void recordTrace(ByteBuffer message) {
     checksum.reset();
     checksum.update(message.array());
