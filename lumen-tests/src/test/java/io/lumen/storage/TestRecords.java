@@ -48,7 +48,11 @@ final class TestRecords {
   }
 
   static Version createVersion(String key, long sequence, byte[] value) {
-    ByteBuffer keyBuffer = ByteBuffer.wrap(key.getBytes(UTF_8));
+    return createVersion(key.getBytes(UTF_8), sequence, value);
+  }
+
+  static Version createVersion(byte[] key, long sequence, byte[] value) {
+    ByteBuffer keyBuffer = ByteBuffer.wrap(key);
     ByteBuffer valueBuffer = ByteBuffer.wrap(value).order(ByteOrder.LITTLE_ENDIAN);
     ByteSink sink = new ByteSink();
     Records.append(sink, keyBuffer, 0, keyBuffer.limit(), sequence, valueBuffer, 0, value.length);

@@ -1,0 +1,108 @@
+package io.lumen.storage;
+
+import static io.lumen.storage.TestRecords.createVersion;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.tuple;
+
+import io.lumen.cli.CommandResult;
+import io.lumen.protocol.ByteSource;
+import io.lumen.protocol.Positions;
+import io.lumen.ring.Member;
+import io.lumen.ring.Ring;
+import io.lumen.ring.RingCodec;
+import io.lumen.simulation.BlockingScheduler;
+import io.lumen.storage.TestRecords.Version;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/**
+ * Opens a data directory of format version 1. Never regenerate the fixture: a change that fails
+ * this test needs a new format version.
+ *
+ * <p>It is node-0 of three nodes with the small profile, stopped cleanly after node-2's disk was
+ * replaced and the log was cleaned and recycled.
+ */
+class FormatFixtureTest {
+  private static final long DISK_ID = 0x1a6fc4c41764ce9bL;
+  private static final int[] VALUE_LENGTHS = {0, 1, 17, 200, 1000, 4096};
+
+  @TempDir Path directory;
+
+  @BeforeEach
+  void extractFixture() throws Exception {
+    Path archive = Path.of(getClass().getResource("/data-directory-format-1.tar.gz").toURI());
+    CommandResult result =
+        CommandResult.runProcess(
+            CommandResult.createProcess("tar", "-xzf", archive, "-C", directory));
+    assertThat(result.exitCode()).as(result.errors()).isZero();
+  }
+
+  @Test
+  void copyTakesNewDiskIdAndKeepsEverything() {
+    try (RecordStore store = openStore(StorageConfig.SMALL)) {
+      assertThat(store.getDiskId()).isNotEqualTo(DISK_ID);
+      assertThat(store.getLossReason()).contains("copy");
+      assertContentIsComplete(store);
+    }
+  }
+
+  @Test
+  void declaredMoveKeepsDiskIdAndEverything() {
+    try (RecordStore store = openStore(StorageConfig.DEFAULT.withMovedDirectory(true))) {
+      assertThat(store.getDiskId()).isEqualTo(DISK_ID);
+      assertThat(store.getLossReason()).isNull();
+      assertContentIsComplete(store);
+    }
+  }
+
+  private RecordStore openStore(StorageConfig config) {
+    var scheduler = new BlockingScheduler();
+    Disk disk = FileDisk.open(directory, scheduler);
+    return RecordStore.open(disk, config, "node-0", "rack-0", new SplittableRandom(1), scheduler);
+  }
+
+  private static void assertContentIsComplete(RecordStore store) {
+    List<Version> actual = new ArrayList<>();
+    store.visit(
+        0, Positions.END, (buffer, offset, _) -> actual.add(Version.decode(buffer, offset)));
+    assertThat(actual).containsExactlyInAnyOrderElementsOf(createExpectedVersions());
+
+    Ring ring = RingCodec.decode(new ByteSource(store.getMetadata("ring")));
+    assertThat(ring.getClusterId()).isEqualTo(0x4da4aeee38fa1273L);
+    assertThat(ring.getEpoch()).isEqualTo(3);
+    assertThat(ring.isStable()).isTrue();
+    assertThat(ring.getMembers())
+        .extracting(Member::name, Member::rack, Member::diskId)
+        .containsExactlyInAnyOrder(
+            tuple("node-0", "rack-0", DISK_ID),
+            tuple("node-1", "rack-1", 0x03e66e31f6757076L),
+            tuple("node-2", "rack-2", 0xd45c6d5b38c5b1c8L));
+    assertThat(List.of("paxos", "witnesses", "addresses"))
+        .allSatisfy(key -> assertThat(store.getMetadata(key)).as(key).isNotEmpty());
+  }
+
+  private static List<Version> createExpectedVersions() {
+    List<Version> versions = new ArrayList<>();
+    for (int meter = 0; meter < 600; meter++) {
+      int sequence = meter < 300 ? 30 : 1;
+      byte[] value = createBytes(VALUE_LENGTHS[meter % VALUE_LENGTHS.length], meter + sequence);
+      versions.add(createVersion("meter-" + meter, sequence, value));
+    }
+    versions.add(createVersion(new byte[1], 0, createBytes(65_536, 0)));
+    versions.add(createVersion(createBytes(256, 0), Long.MAX_VALUE, createBytes(200, 1)));
+    return versions;
+  }
+
+  private static byte[] createBytes(int length, int firstByte) {
+    byte[] bytes = new byte[length];
+    for (int index = 0; index < length; index++) {
+      bytes[index] = (byte) (firstByte + 7 * index);
+    }
+    return bytes;
+  }
+}
