@@ -1,0 +1,207 @@
+#!/usr/bin/env python3
+"""Checks a recorded history against the promises. Usage: checker.py DIRECTORY"""
+
+import json
+import sys
+from bisect import bisect_left
+from collections import Counter, defaultdict
+from itertools import accumulate
+from pathlib import Path
+from typing import Any, NamedTuple
+
+from history import (
+    ABSENT,
+    CORRUPT_VARIANT,
+    NO_REPLY,
+    Entry,
+    compute_partition,
+    read_history,
+)
+
+ACKNOWLEDGED = ("SAVED", "SUPERSEDED")
+REFUSED = ("UNAVAILABLE", "OVERLOADED")
+READ_FAILURES = (*REFUSED, "TIMEOUT", NO_REPLY)
+WRITE_OUTCOMES = (*ACKNOWLEDGED, *READ_FAILURES, "CONFLICT")
+MIN_SUCCESS_FRACTION = 0.5
+
+
+class Write(NamedTuple):
+    start: float
+    end: float
+    sequence: int
+    variant: int
+    outcome: str
+
+
+class PrefixMaximum:
+    """The highest sequence among (time, sequence) events before a given time."""
+
+    def __init__(self, events: list[tuple[float, int]]) -> None:
+        events.sort()
+        self.times = [event_time for event_time, _ in events]
+        self.maxima = [ABSENT, *accumulate((s for _, s in events), max)]
+
+    def get_before(self, end: float) -> int:
+        return self.maxima[bisect_left(self.times, end)]
+
+
+class KeyHistory:
+    def __init__(self, writes: list[Write], reads: list[tuple[float, int]]) -> None:
+        self.writes_by_sequence: dict[int, list[Write]] = defaultdict(list)
+        for write in writes:
+            self.writes_by_sequence[write.sequence].append(write)
+        self.acknowledged = PrefixMaximum(
+            [(w.end, w.sequence) for w in writes if w.outcome in ACKNOWLEDGED]
+        )
+        self.sent = PrefixMaximum(
+            [(w.start, w.sequence) for w in writes if w.outcome not in REFUSED]
+        )
+        self.returned = PrefixMaximum(reads)
+
+    def get_possible_variants(self, sequence: int, end: float) -> set[int]:
+        """Returns the variants of `sequence` that may be stored at time `end`."""
+        writes = self.writes_by_sequence.get(sequence, [])
+        return {w.variant for w in writes if w.start < end and w.outcome not in REFUSED}
+
+
+class Checker:
+    def __init__(self, entries: list[Entry]) -> None:
+        self.entries = entries
+        self.check_counts: Counter[str] = Counter()
+        self.violations: dict[str, list[str]] = defaultdict(list)
+        self.outcome_counts: Counter[str] = Counter()
+        self.no_quorum_intervals = [e for e in entries if e["type"] == "no_quorum"]
+        writes, reads = defaultdict(list), defaultdict(list)
+        for entry in entries:
+            start, end = entry["start"], entry["end"]
+            if entry["type"] == "write":
+                pairs = zip(entry["versions"], entry["outcomes"], strict=True)
+                for (key, sequence, variant), outcome in pairs:
+                    writes[key].append(Write(start, end, sequence, variant, outcome))
+            elif entry["type"] == "read":
+                for key, sequence, _ in entry["versions"]:
+                    reads[key].append((end, sequence))
+        self.keys = defaultdict(lambda: KeyHistory([], []))
+        self.keys.update({k: KeyHistory(writes[k], reads[k]) for k in writes})
+        self.partitions = {key: compute_partition(key) for key in writes}
+
+    def check_rule(self, rule: str, is_met: bool, entry: Entry, *details: Any) -> None:
+        self.check_counts[rule] += 1
+        if not is_met:
+            interval = f"{entry['start']:.3f}-{entry['end']:.3f}"
+            self.violations[rule].append(f"{entry.get('client')} {interval} {details}")
+
+    def check_quorum(self, entry: Entry, is_success: bool) -> None:
+        for interval in self.no_quorum_intervals:
+            if interval["start"] < entry["start"] and entry["end"] < interval["end"]:
+                self.check_rule("P1/P6 success without quorum", not is_success, entry)
+
+    def check_write(self, entry: Entry) -> None:
+        pairs = zip(entry["versions"], entry["outcomes"])
+        for (key, sequence, variant), outcome in pairs:
+            history, details = self.keys[key], (entry, key, sequence, outcome)
+            self.outcome_counts[f"write {outcome}"] += 1
+            self.check_rule("unknown outcome", outcome in WRITE_OUTCOMES, *details)
+            self.check_quorum(entry, outcome in ACKNOWLEDGED)
+            if history.acknowledged.get_before(entry["start"]) > sequence:
+                self.check_rule("P5 stale write SAVED", outcome != "SAVED", *details)
+            if outcome == "SUPERSEDED":
+                has_higher = history.sent.get_before(entry["end"]) > sequence
+                self.check_rule("unfounded SUPERSEDED", has_higher, *details)
+            if outcome == "CONFLICT":
+                others = history.get_possible_variants(sequence, entry["end"])
+                self.check_rule("unfounded CONFLICT", others != {variant}, *details)
+            if outcome in REFUSED:
+                self.check_counts["refused writes"] += 1
+
+    def check_read(self, entry: Entry) -> None:
+        for key, sequence, variant in entry["versions"]:
+            history, details = self.keys[key], (entry, key, sequence)
+            self.outcome_counts["read OK"] += 1
+            self.check_quorum(entry, True)
+            expected = history.acknowledged.get_before(entry["start"])
+            self.check_rule("P2/P3 stale", sequence >= expected, *details, expected)
+            expected = history.returned.get_before(entry["start"])
+            self.check_rule("P4 regression", sequence >= expected, *details, expected)
+            self.check_rule("P7 corrupt value", variant != CORRUPT_VARIANT, *details)
+            if sequence != ABSENT and variant != CORRUPT_VARIANT:
+                variants = history.get_possible_variants(sequence, entry["end"])
+                self.check_rule("P6 refused write read", variant in variants, *details)
+
+    def check_failed_read(self, entry: Entry) -> None:
+        outcome = entry["outcome"]
+        self.outcome_counts[f"read request {outcome}"] += 1
+        self.check_rule("unknown outcome", outcome in READ_FAILURES, entry, outcome)
+        self.check_quorum(entry, False)
+
+    def check_scan(self, entry: Entry) -> None:
+        keys = set(entry["keys"])
+        expected = {
+            k for k, p in self.partitions.items() if p <= entry["last_partition"]
+        }
+        self.check_rule("scan duplicate", len(keys) == len(entry["keys"]), entry)
+        self.check_rule("scan out of range", keys <= expected, entry)
+        missing_keys = [
+            key
+            for key in expected - keys
+            if self.keys[key].acknowledged.get_before(entry["start"]) != ABSENT
+            or self.keys[key].returned.get_before(entry["start"]) != ABSENT
+        ]
+        self.check_rule("scan omission", not missing_keys, entry, missing_keys[:5])
+
+    def check_locate(self, entry: Entry) -> None:
+        """Applies P8 if `is_final`, and P9 to `ready_node`, started at `restart`."""
+        for key, homes in entry["homes"].items():
+            history, details = self.keys[key], (entry, key, homes)
+            for sequence in set(homes.values()) - {None, ABSENT}:
+                variants = history.get_possible_variants(sequence, entry["end"])
+                self.check_rule("P6 refused write stored", bool(variants), *details)
+            if entry.get("is_final"):
+                sequences = set(homes.values())
+                is_equal = len(homes) == 3 and len(sequences) == 1
+                self.check_rule(
+                    "P8 unequal", is_equal and sequences != {None}, *details
+                )
+            if homes.get(entry.get("ready_node")) is not None:
+                expected = history.acknowledged.get_before(entry["restart"])
+                is_current = homes[entry["ready_node"]] >= expected
+                self.check_rule("P9 ready but behind", is_current, *details, expected)
+
+    def check_history(self) -> dict[str, Any]:
+        checks = {
+            "write": self.check_write,
+            "read": self.check_read,
+            "failed_read": self.check_failed_read,
+            "scan": self.check_scan,
+            "locate": self.check_locate,
+        }
+        for entry in self.entries:
+            if entry["type"] in checks:
+                checks[entry["type"]](entry)
+            elif entry["type"] == "driver_failure":
+                self.check_rule("driver failure", False, entry, entry["message"])
+        counts = self.outcome_counts
+        write_count = sum(n for name, n in counts.items() if name.startswith("write"))
+        success_count = counts["write SAVED"] + counts["write SUPERSEDED"]
+        if success_count <= MIN_SUCCESS_FRACTION * write_count or not counts["read OK"]:
+            self.violations["too few successes"].append(
+                f"{success_count}/{write_count}"
+            )
+        return {
+            "key_count": len(self.partitions),
+            "outcomes": dict(sorted(counts.items())),
+            "checks": dict(sorted(self.check_counts.items())),
+            "violation_counts": {r: len(v) for r, v in self.violations.items()},
+            "violation_examples": {r: v[:5] for r, v in self.violations.items()},
+        }
+
+
+def check_directory(directory: Path) -> int:
+    """Prints the report, and returns the exit code."""
+    report = Checker(read_history(directory)).check_history()
+    print(json.dumps(report, indent=1))
+    return 1 if report["violation_counts"] else 0
+
+
+if __name__ == "__main__":
+    sys.exit(check_directory(Path(sys.argv[1])))

@@ -1,0 +1,173 @@
+"""Node processes on separate loopback addresses, with their disks and packet filter."""
+
+import shutil
+import signal
+import subprocess
+import time
+from collections.abc import Callable, Iterable
+from contextlib import closing
+from pathlib import Path
+
+from clients import Endpoint, HttpClient
+
+PORT = 7400
+RECOVERY_TIMEOUT_SECONDS = 120
+
+
+def wait_until(condition: Callable[[], bool], description: str) -> None:
+    deadline = time.monotonic() + RECOVERY_TIMEOUT_SECONDS
+    while not condition():
+        if time.monotonic() > deadline:
+            raise TimeoutError(f"no {description} in {RECOVERY_TIMEOUT_SECONDS} s")
+        time.sleep(0.05)
+
+
+def get_endpoint(index: int) -> Endpoint:
+    return Endpoint(f"127.1.0.{index + 1}", PORT)
+
+
+def get_health_status(index: int) -> int | None:
+    try:
+        with closing(HttpClient(get_endpoint(index), 2)) as client:
+            return client.send_request("GET", "/health/ready")[0]
+    except OSError:
+        return None
+
+
+def is_ready(index: int) -> bool:
+    return get_health_status(index) == 200
+
+
+def format_addresses(indexes: Iterable[int]) -> str:
+    return "{" + ",".join(get_endpoint(index).host for index in indexes) + "}"
+
+
+class LocalCluster:
+    """Node `index` is in rack `index % 3`. Requires a private network namespace."""
+
+    def __init__(self, installation: Path, directory: Path, node_count: int) -> None:
+        if len(subprocess.check_output(["ip", "-o", "link", "show", "up"])) > 0:
+            raise RuntimeError("a network link is up; run this under `unshare --net`")
+        subprocess.run(["ip", "link", "set", "lo", "up"], check=True)
+        self.launcher = installation / "bin/lumen"
+        self.directory = directory
+        self.members = list(range(node_count))
+        self.processes: dict[int, subprocess.Popen[bytes]] = {}
+
+    def get_rack(self, rack_index: int) -> list[int]:
+        return [index for index in self.members if index % 3 == rack_index % 3]
+
+    def get_data_directory(self, index: int) -> Path:
+        return self.directory / f"node-{index}"
+
+    def format_seeds(self) -> str:
+        return ",".join(f"{get_endpoint(index).host}:{PORT}" for index in self.members)
+
+    def run_command(self, *arguments: str) -> None:
+        command = [self.launcher, *arguments, f"--seed={self.format_seeds()}"]
+        result = subprocess.run(command, capture_output=True, text=True, check=False)
+        if result.returncode != 0:
+            raise RuntimeError(f"lumen {arguments}: {result.stdout}{result.stderr}")
+
+    def start_nodes(self, indexes: Iterable[int]) -> None:
+        for index in indexes:
+            command = [
+                self.launcher,
+                "node",
+                f"--name=node-{index}",
+                f"--rack=rack-{index % 3}",
+                f"--data-directory={self.get_data_directory(index)}",
+                f"--host={get_endpoint(index).host}",
+                f"--seeds={self.format_seeds()}",
+                "--eviction-delay=15s",
+            ]
+            with (self.directory / f"node-{index}.log").open("a") as log:
+                self.processes[index] = subprocess.Popen(
+                    command, stdout=log, stderr=log
+                )
+
+    def initialize_ring(self) -> None:
+        self.start_nodes(self.members)
+        wait_until(lambda: set(map(get_health_status, self.members)) == {503}, "start")
+        self.run_command("init", f"--nodes={len(self.members)}")
+        wait_until(self.is_stable, "stable ring")
+
+    def signal_nodes(self, indexes: Iterable[int], number: signal.Signals) -> None:
+        """Returns when the processes have exited or stopped, if `number` does that."""
+        processes = [self.processes[index] for index in indexes]
+        for process in processes:
+            process.send_signal(number)
+        if number == signal.SIGSTOP:
+            time.sleep(0.3)
+        elif number != signal.SIGCONT:
+            for process in processes:
+                process.wait(RECOVERY_TIMEOUT_SECONDS)
+
+    def is_stable(self) -> bool:
+        """Returns whether all members are ready, and agree on a ring of themselves."""
+        expected = sorted(f"node-{index}" for index in self.members)
+        for index in self.members:
+            if (exit_code := self.processes[index].poll()) is not None:
+                raise RuntimeError(f"node-{index} exited with exit_code={exit_code}")
+            if not is_ready(index):
+                return False
+            with closing(HttpClient(get_endpoint(index))) as client:
+                status = client.request_json("/v1/status")
+            names = sorted(n["name"] for n in status["nodes"] if n["voting"])
+            if status["ring_kind"] != "STABLE" or names != expected:
+                return False
+        return True
+
+    def drop_packets(
+        self, sources: list[int], destinations: list[int], percent: int = 100
+    ) -> None:
+        """Drops on input, so that the sender's system call succeeds."""
+        rule = (
+            f"ip saddr {format_addresses(sources)} "
+            f"ip daddr {format_addresses(destinations)} "
+            f"numgen random mod 100 <= {percent - 1} drop"
+        )
+        chain = f"chain input {{ type filter hook input priority 0; {rule}; }}"
+        script = f"table ip faults {{ {chain}; }}\n"
+        subprocess.run(["nft", "-f", "-"], input=script, text=True, check=True)
+
+    def isolate_nodes(self, indexes: list[int]) -> None:
+        """Clients still reach both sides."""
+        others = [index for index in self.members if index not in indexes]
+        self.drop_packets(indexes, others)
+        self.drop_packets(others, indexes)
+
+    def heal_network(self) -> None:
+        subprocess.run(["nft", "delete", "table", "ip", "faults"], check=True)
+
+    def take_snapshot(self, index: int) -> None:
+        self.signal_nodes([index], signal.SIGSTOP)
+        shutil.copytree(self.get_data_directory(index), self.directory / "snapshot")
+        self.signal_nodes([index], signal.SIGCONT)
+
+    def erase_disk(self, index: int) -> None:
+        shutil.rmtree(self.get_data_directory(index))
+
+    def restore_copy(self, index: int) -> None:
+        self.erase_disk(index)
+        (self.directory / "snapshot").rename(self.get_data_directory(index))
+
+    def restore_in_place(self, index: int) -> None:
+        """Keeps the inodes and birth times, like a block-level rollback."""
+        snapshot, target = self.directory / "snapshot", self.get_data_directory(index)
+        for path in target.iterdir():
+            if not (snapshot / path.name).exists():
+                path.unlink()
+        for path in snapshot.iterdir():
+            shutil.copyfile(path, target / path.name)
+        shutil.rmtree(snapshot)
+
+    def corrupt_disk(self, index: int) -> None:
+        """Inverts one byte in every MiB of every segment."""
+        for path in self.get_data_directory(index).glob("segment-*.log"):
+            with path.open("r+b") as file:
+                for offset in range(60, path.stat().st_size, 1 << 20):
+                    file.seek(offset)
+                    inverted = bytes([file.read(1)[0] ^ 0xFF])
+                    file.seek(offset)
+                    file.write(inverted)

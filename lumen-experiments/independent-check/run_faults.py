@@ -1,0 +1,260 @@
+#!/usr/bin/env python3
+"""Injects each fault once under load, and checks the history.
+
+Run it as root under `unshare --net`.
+"""
+
+import argparse
+import itertools
+import random
+import sys
+import time
+import traceback
+from collections.abc import Callable
+from contextlib import closing, suppress
+from functools import partial
+from pathlib import Path
+from signal import SIGCONT, SIGKILL, SIGSTOP, SIGTERM, Signals
+
+from checker import check_directory
+from clients import HttpClient, RespClient, ServerError
+from history import Recorder
+from local_cluster import LocalCluster, get_endpoint, is_ready, wait_until
+from workload import Target, audit_cluster, run_java_adapter, run_load
+
+JOIN_COUNT = 3
+DiskFault = Callable[[int], None]
+
+
+class Faults:
+    """Each fault takes the index of a member, and undoes itself before it returns."""
+
+    def __init__(self, cluster: LocalCluster, recorder: Recorder) -> None:
+        self.cluster = cluster
+        self.recorder = recorder
+        self.next_indexes = itertools.count(len(cluster.members))
+        self.marker_keys: list[str] = []
+
+    def write_markers(self, index: int) -> None:
+        """Writes new keys that nothing overwrites, through node `index`."""
+        keys = [f"marker-{len(self.marker_keys) + offset}" for offset in range(200)]
+        self.marker_keys += keys
+        with suppress(OSError, ServerError), closing(self.connect_to(index)) as client:
+            self.recorder.write_versions(client, [(key, 1, 0) for key in keys])
+
+    def connect_to(self, index: int) -> RespClient:
+        return RespClient(get_endpoint(index), 30)
+
+    def inspect_when_ready(self, index: int, restart: float) -> None:
+        wait_until(lambda: is_ready(index), f"readiness of node-{index}")
+        with closing(self.connect_to(index)) as client:
+            keys = self.marker_keys[-1000:]
+            name = f"node-{index}"
+            self.recorder.locate_keys(client, keys, ready_node=name, restart=restart)
+
+    def start_and_inspect(self, index: int) -> None:
+        restart = time.monotonic()
+        self.cluster.start_nodes([index])
+        self.inspect_when_ready(index, restart)
+
+    def record_no_quorum(self, duration: float) -> None:
+        start = time.monotonic()
+        time.sleep(duration)
+        self.recorder.append_entry("no_quorum", start)
+
+    def restart_node(self, number: Signals, downtime: float, index: int) -> None:
+        self.cluster.signal_nodes([index], number)
+        self.write_markers(self.cluster.get_rack(index + 1)[0])
+        time.sleep(downtime)
+        self.start_and_inspect(index)
+
+    def pause_node(self, duration: float, index: int) -> None:
+        self.cluster.signal_nodes([index], SIGSTOP)
+        time.sleep(duration)
+        self.cluster.signal_nodes([index], SIGCONT)
+
+    def isolate_node(self, index: int) -> None:
+        self.cluster.isolate_nodes([index])
+        time.sleep(9)
+        self.cluster.heal_network()
+
+    def isolate_racks_in_turn(self, index: int) -> None:
+        for rack_index in range(index, index + 3):
+            self.cluster.isolate_nodes(self.cluster.get_rack(rack_index))
+            time.sleep(3)
+            self.cluster.heal_network()
+
+    def drop_one_way(self, index: int) -> None:
+        self.cluster.drop_packets([index], self.cluster.get_rack(index + 1))
+        self.cluster.drop_packets(self.cluster.get_rack(index + 2), [index])
+        time.sleep(6)
+        self.cluster.heal_network()
+
+    def lose_packets(self, _: int) -> None:
+        self.cluster.drop_packets(self.cluster.members, self.cluster.members, 15)
+        time.sleep(6)
+        self.cluster.heal_network()
+
+    def isolate_all_racks(self, index: int) -> None:
+        self.cluster.isolate_nodes(self.cluster.get_rack(index))
+        self.cluster.isolate_nodes(self.cluster.get_rack(index + 1))
+        self.record_no_quorum(8)
+        self.cluster.heal_network()
+
+    def stop_two_racks(self, number: Signals, index: int) -> None:
+        indexes = self.cluster.get_rack(index) + self.cluster.get_rack(index + 1)
+        self.cluster.signal_nodes(indexes, number)
+        self.record_no_quorum(6)
+        if number == SIGSTOP:
+            self.cluster.signal_nodes(indexes, SIGCONT)
+        else:
+            self.cluster.start_nodes(indexes)
+
+    def kill_all_and_erase(self, index: int) -> None:
+        """The others must serve before the erased node returns."""
+        self.write_markers(index)
+        self.cluster.signal_nodes(self.cluster.members, SIGKILL)
+        self.cluster.erase_disk(index)
+        others = [other for other in self.cluster.members if other != index]
+        self.cluster.start_nodes(others)
+        wait_until(lambda: all(map(is_ready, others)), f"readiness of {others}")
+        time.sleep(2)
+        self.start_and_inspect(index)
+
+    def damage_disk(self, damage: DiskFault, hides_copy: bool, index: int) -> None:
+        """With `hides_copy`, only a paused rack has the newest writes at the restart.
+
+        The damaged node and the rack that missed those writes must not form a quorum.
+        """
+        cluster = self.cluster
+        current_rack, stale_rack = (
+            cluster.get_rack(index + 1),
+            cluster.get_rack(index + 2),
+        )
+        if damage in (cluster.restore_copy, cluster.restore_in_place):
+            cluster.take_snapshot(index)
+            time.sleep(2)
+        if hides_copy:
+            cluster.isolate_nodes(stale_rack)
+        self.write_markers(index)
+        time.sleep(1)
+        cluster.signal_nodes([index], SIGKILL)
+        damage(index)
+        if not hides_copy:
+            self.start_and_inspect(index)
+            return
+        cluster.signal_nodes(current_rack, SIGSTOP)
+        cluster.heal_network()
+        restart = time.monotonic()
+        cluster.start_nodes([index])
+        while time.monotonic() < restart + 9:
+            time.sleep(0.2)
+            with suppress(OSError, ServerError):
+                endpoint = get_endpoint(random.choice([index, *stale_rack]))
+                with closing(RespClient(endpoint, 0.5)) as client:
+                    key = random.choice(self.marker_keys[-200:])
+                    self.recorder.read_keys(client, [key])
+        cluster.signal_nodes(current_rack, SIGCONT)
+        self.inspect_when_ready(index, restart)
+
+    def join_nodes(self, index: int) -> None:
+        """Adds one node to each rack, and kills a member and a new node meanwhile."""
+        self.write_markers(index)
+        indexes = [next(self.next_indexes) for _ in range(JOIN_COUNT)]
+        restart = time.monotonic()
+        self.cluster.start_nodes(indexes)
+        self.cluster.members += indexes
+        with closing(HttpClient(get_endpoint(index))) as client:
+            epoch = client.request_json("/v1/status")["epoch"]
+            wait_until(
+                lambda: client.request_json("/v1/status")["epoch"] > epoch, "new epoch"
+            )
+        self.cluster.signal_nodes([index, indexes[0]], SIGKILL)
+        self.cluster.start_nodes([index, indexes[0]])
+        for new_index in indexes:
+            self.inspect_when_ready(new_index, restart)
+
+    def remove_node(self, is_dead: bool, _: int) -> None:
+        index = max(map(self.cluster.get_rack, range(3)), key=len)[0]
+        if is_dead:
+            self.cluster.signal_nodes([index], SIGKILL)
+        self.cluster.members.remove(index)
+        self.cluster.run_command("remove", f"node-{index}")
+        self.cluster.processes[index].wait(60)
+
+    def list_faults(self) -> dict[str, Callable[[int], None]]:
+        cluster = self.cluster
+        faults = {
+            "kill": partial(self.restart_node, SIGKILL, 2),
+            "terminate": partial(self.restart_node, SIGTERM, 0),
+            "pause-2s": partial(self.pause_node, 2),
+            "pause-7s": partial(self.pause_node, 7),
+            "isolate-node": self.isolate_node,
+            "one-way-links": self.drop_one_way,
+            "packet-loss": self.lose_packets,
+            "isolate-all-racks": self.isolate_all_racks,
+            "pause-two-racks": partial(self.stop_two_racks, SIGSTOP),
+            "kill-two-racks": partial(self.stop_two_racks, SIGKILL),
+            "kill-all-and-erase": self.kill_all_and_erase,
+            "corrupt": partial(self.damage_disk, cluster.corrupt_disk, False),
+            "rollback": partial(self.damage_disk, cluster.restore_in_place, False),
+        }
+        for damage in (
+            cluster.erase_disk,
+            cluster.restore_copy,
+            cluster.restore_in_place,
+        ):
+            name = damage.__name__.replace("_", "-") + "-with-hidden-copy"
+            faults[name] = partial(self.damage_disk, damage, True)
+        return faults | {
+            "join": self.join_nodes,
+            "evict-and-rejoin": partial(self.restart_node, SIGKILL, 20),
+            "remove-live": partial(self.remove_node, False),
+            "remove-dead": partial(self.remove_node, True),
+            "isolate-racks-in-turn": self.isolate_racks_in_turn,
+        }
+
+
+def inject_faults(faults: Faults, names: list[str], seed: int) -> None:
+    generator, cluster = random.Random(seed), faults.cluster
+    available_faults = faults.list_faults()
+    for name in names or available_faults:
+        time.sleep(1.5)
+        index, start = generator.choice(cluster.members), time.monotonic()
+        print(f"{time.strftime('%T')} {start:.1f} {name} node-{index}", end=": ")
+        available_faults[name](index)
+        wait_until(cluster.is_stable, "stable ring")
+        faults.recorder.append_entry("fault", start, name=name, node=index)
+        print(f"stable after {time.monotonic() - start:.1f} s")
+
+
+def main() -> int:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--installation", type=Path, required=True)
+    parser.add_argument("--output-directory", type=Path, required=True)
+    parser.add_argument("--nodes", type=int, default=6)
+    parser.add_argument("--seed", type=int, default=1)
+    parser.add_argument("faults", nargs="*", help="default: all")
+    options = parser.parse_args()
+    directory = options.output_directory
+    directory.mkdir(parents=True)
+    cluster = LocalCluster(options.installation, directory, options.nodes)
+    endpoints = [get_endpoint(index) for index in range(options.nodes + JOIN_COUNT)]
+    target = Target(options.installation, directory, endpoints)
+    recorder = Recorder(directory, "driver")
+    try:
+        cluster.initialize_ring()
+        with run_java_adapter(target):
+            with run_load(target):
+                inject_faults(Faults(cluster, recorder), options.faults, options.seed)
+            audit_cluster(target, get_endpoint(cluster.members[0]))
+        cluster.run_command("verify")
+    except Exception:
+        recorder.append_entry("driver_failure", 0, message=traceback.format_exc())
+    finally:
+        cluster.signal_nodes(cluster.processes, SIGKILL)
+    return check_directory(directory)
+
+
+if __name__ == "__main__":
+    sys.exit(main())

@@ -1,0 +1,95 @@
+"""Plants one violation at a time in a correct history. Run: python3 -m unittest"""
+
+import unittest
+from typing import Any
+
+from checker import Checker
+from history import ABSENT, LAST_PARTITION, Entry, create_value, identify_version
+
+
+def create_entry(entry_type: str, start: float, **fields: Any) -> Entry:
+    return {"type": entry_type, "start": start, "end": start + 1} | fields
+
+
+def create_write(start: float, sequence: int, outcome: str, variant: int = 0) -> Entry:
+    versions = [("key", sequence, variant)]
+    return create_entry("write", start, versions=versions, outcomes=[outcome])
+
+
+def create_read(start: float, sequence: int, variant: int = 0) -> Entry:
+    return create_entry("read", start, versions=[("key", sequence, variant)])
+
+
+def create_locate(sequences: list[int | None], **fields: Any) -> Entry:
+    return create_entry(
+        "locate", 50, homes={"key": dict(zip("abc", sequences))}, **fields
+    )
+
+
+def create_scan(keys: list[str]) -> Entry:
+    return create_entry("scan", 50, keys=keys, last_partition=LAST_PARTITION)
+
+
+CORRECT_HISTORY = [
+    create_write(0, 1, "SAVED"),
+    create_write(2, 2, "SAVED"),
+    create_read(2.5, 1),
+    create_write(4, 1, "SUPERSEDED"),
+    create_write(6, 2, "SAVED"),
+    create_write(8, 2, "CONFLICT", variant=1),
+    create_write(10, 3, "TIMEOUT"),
+    create_write(12, 4, "UNAVAILABLE"),
+    create_entry("no_quorum", 9, end=14),
+    create_write(15, 2, "SAVED"),
+    create_read(20, 2),
+    create_read(30, 3),
+    create_locate([3, 3, 3], is_final=True),
+    create_locate([2, 3, None], ready_node="a", restart=40),
+    create_scan(["key"]),
+]
+PLANTED_VIOLATIONS = [
+    ("P2/P3 stale", create_read(3.1, 1)),
+    ("P2/P3 stale", create_read(1.1, ABSENT)),
+    ("P4 regression", create_read(40, 2)),
+    ("P5 stale write SAVED", create_write(40, 1, "SAVED")),
+    ("P6 refused write read", create_read(40, 4)),
+    ("P6 refused write read", create_read(40, 9)),
+    ("P6 refused write read", create_read(40, 3, variant=1)),
+    ("P6 refused write stored", create_locate([3, 3, 4])),
+    ("P1/P6 success without quorum", create_write(11, 2, "SAVED")),
+    ("P1/P6 success without quorum", create_read(11, 2)),
+    ("P7 corrupt value", create_read(40, 3, variant=-1)),
+    ("P8 unequal", create_locate([3, 3, 2], is_final=True)),
+    ("P8 unequal", create_locate([None, None, None], is_final=True)),
+    ("P9 ready but behind", create_locate([1, 3, 3], ready_node="a", restart=40)),
+    ("unfounded SUPERSEDED", create_write(40, 3, "SUPERSEDED")),
+    ("unfounded CONFLICT", create_write(40, 3, "CONFLICT")),
+    ("unknown outcome", create_write(40, 3, "ERR")),
+    ("scan omission", create_scan([])),
+    ("scan duplicate", create_scan(["key", "key"])),
+    ("scan out of range", create_scan(["key", "other"])),
+]
+
+
+def find_violated_rules(entries: list[Entry]) -> list[str]:
+    return list(Checker(entries).check_history()["violation_counts"])
+
+
+class CheckerTest(unittest.TestCase):
+    def test_accepts_correct_history(self) -> None:
+        self.assertEqual(find_violated_rules(CORRECT_HISTORY), [])
+
+    def test_reports_each_planted_violation(self) -> None:
+        for rule, entry in PLANTED_VIOLATIONS:
+            with self.subTest(entry=entry):
+                self.assertEqual(find_violated_rules([*CORRECT_HISTORY, entry]), [rule])
+
+    def test_rejects_history_without_successes(self) -> None:
+        entries = [create_write(0, 1, "TIMEOUT")]
+        self.assertEqual(find_violated_rules(entries), ["too few successes"])
+
+    def test_detects_changed_value(self) -> None:
+        value = create_value("key", 1, 0)
+        self.assertEqual(identify_version("key", (1, value)), ("key", 1, 0))
+        self.assertEqual(identify_version("key", (1, value[:-1])), ("key", 1, -1))
+        self.assertEqual(identify_version("key", (2, value)), ("key", 2, -1))

@@ -1,0 +1,298 @@
+"""Checks the documented commands, limits, status codes and roles on a TLS cluster.
+
+Run: INSTALLATION=UNPACKED_TARBALL FIRST_PORT=7400 python3 -m unittest test_interface
+"""
+
+import json
+import os
+import random
+import signal
+import subprocess
+import tempfile
+import time
+import unittest
+from contextlib import closing
+from dataclasses import replace
+from pathlib import Path
+from typing import Any
+
+from clients import Endpoint, HttpClient, RespClient, ServerError
+from history import compute_partition
+
+MAX_SEQUENCE = 2**63 - 1
+
+
+@unittest.skipUnless("INSTALLATION" in os.environ, "INSTALLATION is not set")
+class InterfaceTest(unittest.TestCase):
+    @classmethod
+    def setUpClass(cls) -> None:
+        cls.directory = Path(cls.enterClassContext(tempfile.TemporaryDirectory()))
+        port = int(os.environ.get("FIRST_PORT", "7400"))
+        cls.endpoint = Endpoint("127.0.0.1", port, cls.directory / "credentials")
+        cls.run_lumen("credentials create")
+        cls.addClassCleanup(cls.run_lumen, "cluster stop --directory data")
+        cls.run_lumen(f"cluster start --directory data --port {port}")
+
+    @classmethod
+    def run_lumen(cls, arguments: str, exit_code: int = 0, **variables: str) -> str:
+        """Returns standard output on success, and standard error on failure."""
+        environment = {
+            "LUMEN_SEED": f"127.0.0.1:{cls.endpoint.port}",
+            "LUMEN_CREDENTIALS": str(cls.endpoint.credentials),
+        } | variables
+        result = subprocess.run(
+            [f"{os.environ['INSTALLATION']}/bin/lumen", *arguments.split()],
+            cwd=cls.directory,
+            env=os.environ | {name: v for name, v in environment.items() if v},
+            capture_output=True,
+            text=True,
+            timeout=180,
+            check=False,
+        )
+        if result.returncode != exit_code:
+            raise AssertionError(f"expected exit_code={exit_code}: {result}")
+        return result.stderr if exit_code else result.stdout
+
+    def setUp(self) -> None:
+        self.resp = self.enterContext(closing(RespClient(self.endpoint)))
+
+    def send_request(
+        self, *arguments: Any, role: str | None = "write", **headers: str
+    ) -> Any:
+        with closing(HttpClient(replace(self.endpoint, role=role))) as client:
+            return client.send_request(*arguments, **headers)
+
+    def put_http(self, key: str, sequence: Any, value: bytes, **options: Any) -> int:
+        path, header = f"/v1/meters/{key}", str(sequence)
+        return self.send_request("PUT", path, value, Lumen_Sequence=header, **options)[
+            0
+        ]
+
+    def assert_reply(self, expected: Any, *command: Any) -> None:
+        self.assertEqual(self.resp.call_command(*command), expected)
+
+    def assert_error(self, pattern: str, *command: Any) -> None:
+        self.assertRaisesRegex(ServerError, pattern, self.resp.call_command, *command)
+
+    def read_nodes(self) -> list[dict[str, Any]]:
+        return json.loads((self.directory / "data/cluster.json").read_text())["nodes"]
+
+    def test_resp_outcomes(self) -> None:
+        self.assert_reply(None, "METER.GET", "a")
+        self.assert_reply("SAVED", "METER.PUT", "a", 5, "x")
+        self.assert_reply("SAVED", "METER.PUT", "a", 5, "x")
+        self.assert_reply("SUPERSEDED", "METER.PUT", "a", 4, "y")
+        time.sleep(1)
+        self.assert_error("^CONFLICT", "METER.PUT", "a", 5, "y")
+        outcomes = ["CONFLICT", "SUPERSEDED", "SAVED"]
+        self.assert_reply(outcomes, "METER.MPUT", "a", 5, "z", "a", 1, "z", "b", 0, "")
+        self.assert_reply([[b"5", b"x"], None, [b"0", b""]], "METER.MGET", *"acb")
+        self.assert_reply([b"x", None, b""], "MGET", *"acb")
+        self.assert_reply(2, "EXISTS", *"acb")
+        homes = {"node-0": 5, "node-1": 5, "node-2": 5}
+        self.assertEqual(self.resp.locate_keys(["a"]), [homes])
+        self.assertEqual(self.resp.call_command("HELLO", 3)[b"proto"], 3)
+        self.assert_reply(None, "GET", "c")
+        self.assert_reply(compute_partition("tag"), "CLUSTER", "KEYSLOT", "x{tag}y")
+
+    def test_resp_limits(self) -> None:
+        key, value = b"\xff" * 256, os.urandom(65536)
+        self.assert_reply("SAVED", "METER.PUT", key, MAX_SEQUENCE, value)
+        self.assert_reply([str(MAX_SEQUENCE).encode(), value], "METER.GET", key)
+        self.assert_error("^ERR(?=.*256)(?=.*257)", "METER.PUT", key + b"x", 1, "")
+        self.assert_error("^ERR", "METER.PUT", "", 1, "")
+        self.assert_error("^ERR.*65,?537", "METER.PUT", "limit", 1, value + b"x")
+        for sequence in (-1, MAX_SEQUENCE + 1, 2**64 + 1, "1.0", "", "x"):
+            self.assert_error("^ERR", "METER.MPUT", "limit", 1, "", "z", sequence, "")
+        self.assert_error("^ERR", "METER.MPUT", *("limit", 1, "") * 10001)
+        self.assert_error("^ERR", "METER.MPUT", *("limit", 1, value) * 257)
+        self.assert_reply(None, "METER.GET", "limit")
+        keys = [f"batch-{index}" for index in range(10000)]
+        outcomes = self.resp.put_records([(key, 1, b"v") for key in keys])
+        self.assertEqual(outcomes, ["SAVED"] * 10000)
+        self.assertEqual(self.resp.get_versions(keys), [(1, b"v")] * 10000)
+        outcomes = self.resp.put_records([(key, 2, value) for key in keys[:254]])
+        self.assertEqual(outcomes, ["SAVED"] * 254)
+        self.assertEqual(self.resp.get_versions(keys[:254]), [(2, value)] * 254)
+        self.assert_error("^ERR", "METER.SCAN", 0, "PARTITIONS", 0, 16384)
+
+    def test_resp_rejects_other_writes(self) -> None:
+        self.assert_error("METER.PUT", "SET", "multi", "x")
+        self.assert_error("METER.PUT", "DEL", "multi")
+        commands = [("MULTI",), ("METER.PUT", "multi", 1, "x"), ("EXEC",)]
+        for reply in self.resp.call_pipeline(commands):
+            self.assertIsInstance(reply, ServerError)
+        self.assert_reply(None, "METER.GET", "multi")
+
+    def test_pipeline_keeps_order_per_key(self) -> None:
+        commands, expected = [], []
+        generator = random.Random(1)
+        for sequence in range(1, 500):
+            key = f"pipeline-{generator.randrange(3)}"
+            commands += [("METER.PUT", key, sequence, sequence), ("GET", key)]
+            expected += ["SAVED", str(sequence).encode()]
+        self.assertEqual(self.resp.call_pipeline(commands), expected)
+
+    def test_redis_scan_returns_each_key_once(self) -> None:
+        expected = [f"scan-{index:04}" for index in range(3000)]
+        self.resp.put_records([(key, 1, b"") for key in expected])
+        cursor, keys = None, []
+        while cursor != b"0":
+            cursor, page = self.resp.call_command(
+                "SCAN", cursor or 0, "MATCH", "scan-*"
+            )
+            keys += [key.decode() for key in page]
+        self.assertEqual(sorted(keys), expected)
+
+    def test_http_status_codes(self) -> None:
+        self.assertEqual(self.send_request("GET", "/v1/meters/%FF%00+")[0], 404)
+        self.assertEqual(self.put_http("%FF%00+", 7, b"\0\xff"), 200)
+        self.assert_reply([b"7", b"\0\xff"], "METER.GET", b"\xff\0+")
+        status, headers, body = self.send_request("GET", "/v1/meters/%FF%00+")
+        self.assertEqual(
+            (status, headers["Lumen-Sequence"], body), (200, "7", b"\0\xff")
+        )
+        time.sleep(1)
+        self.assertEqual(self.put_http("%FF%00+", 7, b"other"), 409)
+        for sequence in (-1, MAX_SEQUENCE + 1, "x"):
+            self.assertEqual(self.put_http("http", sequence, b""), 400)
+        self.assertEqual(self.put_http("k" * 257, 1, b""), 400)
+        self.assertEqual(self.put_http("http", 1, bytes(65537)), 413)
+        self.assertEqual(self.send_request("PUT", "/v1/meters/http", b"x")[0], 400)
+        record = {"key": "http", "sequence": 1, "value": ""}
+        for records in ([record, record | {"sequence": -1}], [record] * 10001):
+            status, _, _ = self.send_request(
+                "POST",
+                "/v1/meters:batchPut",
+                json.dumps({"records": records}),
+                Content_Type="application/json",
+            )
+            self.assertIn(status, (400, 413))
+        self.assert_reply(None, "METER.GET", "http")
+
+    def test_status_and_metrics(self) -> None:
+        http_status = json.loads(self.send_request("GET", "/v1/status")[2])
+        for status in (http_status, json.loads(self.run_lumen("status --json"))):
+            self.assertLessEqual({"cluster_id", "epoch", "nodes"}, status.keys())
+            for node in status["nodes"]:
+                self.assertLessEqual(
+                    {"name", "rack", "state", "phi", "voting"}, set(node)
+                )
+        metrics = self.send_request("GET", "/metrics")[2].decode()
+        for name in (
+            "repair_bytes_total",
+            "repair_records_total",
+            "down_verdicts_total",
+            "replica_writes_dropped_total",
+            "ring_epoch",
+        ):
+            self.assertIn(f"\nlumen_{name} ", metrics)
+        for index, node in enumerate(self.read_nodes()):
+            ports = [node[f"{name}_port"] for name in ("peer", "resp", "http")]
+            self.assertEqual(
+                ports, [self.endpoint.port + 3 * index + i for i in range(3)]
+            )
+            self.assertEqual(
+                (node["name"], node["rack"]), (f"node-{index}", f"rack-{index}")
+            )
+            self.assertTrue(Path(node["data_directory"], "identity").exists())
+
+    def test_roles(self) -> None:
+        for path in ("/", "/health/ready", "/v1/openapi.yaml"):
+            self.assertEqual(self.send_request("GET", path, role=None)[0], 200)
+        for path in (
+            "/v1/status",
+            "/metrics",
+            "/v1/ring",
+            "/v1/meters",
+            "/v1/meters/a",
+        ):
+            self.assertEqual(self.send_request("GET", path, role=None)[0], 401)
+        self.assertEqual(self.put_http("role", 1, b"", role=None), 401)
+        self.assertEqual(self.put_http("role", 1, b"", role="read"), 403)
+        for role in (None, "read"):
+            with closing(RespClient(replace(self.endpoint, role=role))) as client:
+                commands = [("METER.PUT", "role", 1, ""), ("METER.GET", "role")]
+                write_reply, read_reply = client.call_pipeline(commands)
+                self.assertIsInstance(write_reply, ServerError)
+                self.assertEqual(isinstance(read_reply, ServerError), role is None)
+        reader = self.directory / "reader"
+        reader.mkdir(0o700)
+        for name in ("ca.crt", "read.token"):
+            os.link(self.endpoint.credentials / name, reader / name)
+        for command in ("put role 1 x", "remove node-1", "recover --accept-data-loss"):
+            self.assertIn("role", self.run_lumen(f"{command} --credentials reader", 1))
+        self.assert_reply(None, "METER.GET", "role")
+        for path in self.endpoint.credentials.iterdir():
+            self.assertEqual(path.stat().st_mode & 0o077, 0, path)
+
+    def test_node_requires_credentials_off_loopback(self) -> None:
+        options = f"--port {self.endpoint.port + 30} --bind 0.0.0.0"
+        command = f"node --name n --rack r --data-directory open {options}"
+        self.assertIn("credentials", self.run_lumen(command, 1, LUMEN_CREDENTIALS=""))
+
+    def test_writes_fail_without_quorum(self) -> None:
+        pids = [node["pid"] for node in self.read_nodes()[1:]]
+        for pid in pids:
+            os.kill(pid, signal.SIGKILL)
+        time.sleep(2)
+        try:
+            self.assert_error("^UNAVAILABLE", "METER.PUT", "refused", 1, "x")
+            self.assert_error("^(UNAVAILABLE|TIMEOUT)", "METER.MGET", "a", "b")
+            self.assertEqual(self.put_http("refused", 2, b"x"), 503)
+            self.run_lumen("put refused 3 x", 1)
+            self.run_lumen("verify", 1)
+            homes = {"node-0": -1, "node-1": None, "node-2": None}
+            self.assertEqual(self.resp.locate_keys(["refused"]), [homes])
+        finally:
+            self.run_lumen("cluster start --directory data")
+        self.assert_reply(None, "METER.GET", "refused")
+
+    def test_commands(self) -> None:
+        self.assertEqual(self.run_lumen("put cli 42 7.5"), "SAVED\n")
+        self.assertEqual(self.run_lumen("put cli 41 7.5"), "SUPERSEDED\n")
+        self.assertEqual(
+            self.run_lumen("get cli no"), "cli\t42\t7.5\nno\t(not found)\n"
+        )
+        self.assertIsInstance(json.loads(self.run_lumen("locate cli --json")), dict)
+        self.assertTrue(json.loads(self.run_lumen("verify --json"))["equal"])
+        self.assertIn("nobody", self.run_lumen("remove nobody", 1))
+        self.run_lumen("init --nodes 3", 1)
+        commands = "demo node init status locate put get import export verify remove"
+        for command in [*commands.split(), "recover", "bench", "cluster start"]:
+            self.assertIn("Example", self.run_lumen(f"{command} --help"))
+
+    def test_bench_reports_documented_fields(self) -> None:
+        command = "bench --meters 1000 --write-rate 500 --duration 2 --warmup 1 --json"
+        report = json.loads(self.run_lumen(command))
+        expected = {"acknowledged_writes", "writes_per_second", "reads_per_second"}
+        for operation in ("write", "read"):
+            expected |= {f"{operation}_{p}_ms" for p in ("p50", "p99", "p999", "max")}
+        self.assertLessEqual(expected | {"error_count"}, report.keys())
+        self.assertEqual(report["wrong_answer_count"], 0)
+
+    def test_backup_restores_binary_records(self) -> None:
+        texts = [
+            b"007",
+            b"=1+1",
+            b"'a",
+            b' a,"b";\r\n',
+            b"\xff\0",
+            b"key",
+            "é".encode(),
+        ]
+        records = [(text, MAX_SEQUENCE, text) for text in texts] + [(b" ", 0, b"")]
+        self.assertEqual(set(self.resp.put_records(records)), {"SAVED"})
+        for index, extension in enumerate(("csv", "jsonl")):
+            endpoint = replace(self.endpoint, port=self.endpoint.port + 10 + 10 * index)
+            self.run_lumen(f"export backup.{extension}")
+            self.addCleanup(self.run_lumen, f"cluster stop --directory {extension}")
+            self.run_lumen(
+                f"cluster start --directory {extension} --port {endpoint.port}"
+            )
+            self.run_lumen(
+                f"import backup.{extension} --seed 127.0.0.1:{endpoint.port}"
+            )
+            with closing(RespClient(endpoint)) as client:
+                versions = client.get_versions([key for key, _, _ in records])
+            self.assertEqual(versions, [record[1:] for record in records])

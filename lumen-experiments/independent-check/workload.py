@@ -1,0 +1,245 @@
+#!/usr/bin/env python3
+"""Records load through RESP, HTTP and the Java client, then audits and checks it.
+
+The load runs until the file `stop` appears in the output directory. Active keys are
+read and overwritten throughout. A silent key is written a few times and, unless its
+partition is scanned, never read before the audit has inspected its replicas.
+"""
+
+import argparse
+import itertools
+import multiprocessing
+import random
+import subprocess
+import sys
+import time
+import traceback
+from collections import Counter
+from collections.abc import Callable, Iterator
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import closing, contextmanager
+from dataclasses import dataclass
+from pathlib import Path
+
+from checker import check_directory
+from clients import Client, Endpoint, HttpClient, JavaClient, RespClient, ServerError
+from history import LAST_PARTITION, Recorder, VersionId, read_history
+
+PROTOCOLS = ("resp", "http", "java")
+WRITER_COUNT = 6
+READER_COUNT = 6
+ACTIVE_KEYS_PER_WRITER = 100
+SILENT_KEY_WINDOW = 8
+LAST_SCANNED_PARTITION = 1023
+REQUEST_INTERVAL_SECONDS = 0.04
+CONVERGENCE_TIMEOUT_SECONDS = 600
+Operation = Callable[[Client], object]
+
+
+@dataclass(frozen=True)
+class Target:
+    installation: Path
+    output_directory: Path
+    endpoints: list[Endpoint]
+
+    def open_client(self, protocol: str, endpoint: Endpoint, timeout: float) -> Client:
+        if protocol == "java":
+            return JavaClient(self.output_directory / "adapter.socket")
+        return (RespClient if protocol == "resp" else HttpClient)(endpoint, timeout)
+
+
+def choose_active_key(
+    generator: random.Random, protocol: str, writer_index: int
+) -> str:
+    """Returns a key with a log-uniform index, so that a few keys are hot."""
+    index = int(ACTIVE_KEYS_PER_WRITER ** generator.random())
+    return f"active-{protocol}-{writer_index}-{index}"
+
+
+def generate_batches(protocol: str, writer_index: int) -> Iterator[list[VersionId]]:
+    """Yields new, duplicate, stale and conflicting versions, one per key and batch."""
+    generator = random.Random(f"{protocol} {writer_index}")
+    sequences: Counter[str] = Counter()
+    for batch_index in itertools.count():
+        keys = [choose_active_key(generator, protocol, writer_index) for _ in range(12)]
+        for offset in generator.sample(range(SILENT_KEY_WINDOW), 3):
+            keys.append(f"silent-{protocol}-{writer_index}-{batch_index // 2 + offset}")
+        keys = sorted(set(keys))
+        batch = []
+        for key in generator.sample(keys, generator.choice((1, len(keys), len(keys)))):
+            selector = generator.random()
+            if selector < 0.85 or key not in sequences:
+                sequences[key] += 2
+                batch.append((key, sequences[key], 0))
+            elif selector < 0.93:
+                batch.append((key, max(0, sequences[key] - generator.randint(1, 4)), 0))
+            else:
+                batch.append((key, sequences[key], int(selector > 0.98)))
+        yield batch
+
+
+class ProtocolLoad:
+    """The writer, reader and scanner threads of one protocol."""
+
+    def __init__(self, target: Target, protocol: str) -> None:
+        self.target = target
+        self.protocol = protocol
+        self.recorder = Recorder(target.output_directory, protocol)
+        self.in_flight: list[Endpoint] = []
+
+    def repeat_operation(self, operation: Operation, interval: float) -> None:
+        """Prefers nodes with few requests in flight, so a pause blocks few threads."""
+        clients: dict[Endpoint, Client] = {}
+        endpoints = self.target.endpoints[: 1 if self.protocol == "java" else None]
+        while not (self.target.output_directory / "stop").exists():
+            endpoint = min(random.choices(endpoints, k=3), key=self.in_flight.count)
+            self.in_flight.append(endpoint)
+            try:
+                if endpoint not in clients:
+                    timeout = random.choice((1, 8))
+                    client = self.target.open_client(self.protocol, endpoint, timeout)
+                    clients[endpoint] = client
+                operation(clients[endpoint])
+            except ServerError:
+                pass  # The recorder has the outcome, and the connection stays usable.
+            except OSError:
+                if endpoint in clients:
+                    clients.pop(endpoint).close()
+            except Exception:
+                message = traceback.format_exc()
+                self.recorder.append_entry("driver_failure", 0, message=message)
+                raise
+            self.in_flight.remove(endpoint)
+            time.sleep(random.uniform(0, 2 * interval))
+
+    def run_writer(self, writer_index: int) -> None:
+        batches = generate_batches(self.protocol, writer_index)
+        self.repeat_operation(
+            lambda client: self.recorder.write_versions(client, next(batches)),
+            REQUEST_INTERVAL_SECONDS,
+        )
+
+    def read_active_keys(self, client: Client) -> None:
+        generator = random.Random()
+        keys = [
+            choose_active_key(
+                generator,
+                generator.choice(PROTOCOLS),
+                generator.randrange(WRITER_COUNT),
+            )
+            for _ in range(generator.choice((1, 4, 24)))
+        ]
+        self.recorder.read_keys(client, keys)
+
+    def scan_range(self, client: Client) -> None:
+        self.recorder.scan_partitions(client, LAST_SCANNED_PARTITION)
+
+
+def run_protocol(target: Target, protocol: str) -> None:
+    load = ProtocolLoad(target, protocol)
+    with ThreadPoolExecutor(WRITER_COUNT + READER_COUNT + 1) as executor:
+        for writer_index in range(WRITER_COUNT):
+            executor.submit(load.run_writer, writer_index)
+        for _ in range(READER_COUNT):
+            executor.submit(
+                load.repeat_operation, load.read_active_keys, REQUEST_INTERVAL_SECONDS
+            )
+        executor.submit(load.repeat_operation, load.scan_range, 2)
+
+
+@contextmanager
+def run_java_adapter(target: Target) -> Iterator[None]:
+    find_jdk = target.installation / "bin/find-jdk"
+    java_home = subprocess.check_output([find_jdk], text=True).strip()
+    credentials = target.endpoints[0].credentials
+    command = [
+        f"{java_home}/bin/java",
+        "--enable-native-access=ALL-UNNAMED",
+        "-Xmx512m",
+        f"--class-path={target.installation}/lib/*",
+        Path(__file__).with_name("JavaClientAdapter.java"),
+        target.output_directory / "adapter.socket",
+        ",".join(f"{e.host}:{e.port}" for e in target.endpoints[:3]),
+        *([credentials] if credentials else []),
+    ]
+    with subprocess.Popen(command, stdout=subprocess.PIPE, text=True) as process:
+        try:
+            if (line := process.stdout.readline()) != "listening\n":
+                raise RuntimeError(f"JavaClientAdapter did not start: line={line!r}")
+            yield
+        finally:
+            process.kill()
+
+
+@contextmanager
+def run_load(target: Target) -> Iterator[None]:
+    processes = [
+        multiprocessing.Process(target=run_protocol, args=(target, protocol))
+        for protocol in PROTOCOLS
+    ]
+    for process in processes:
+        process.start()
+    try:
+        yield
+    finally:
+        (target.output_directory / "stop").touch()
+        for process in processes:
+            process.join()
+
+
+def split_keys(keys: list[str]) -> list[list[str]]:
+    return [keys[index : index + 500] for index in range(0, len(keys), 500)]
+
+
+def find_unequal_keys(client: RespClient, keys: list[str]) -> list[str]:
+    return [
+        key
+        for chunk in split_keys(keys)
+        for key, homes in zip(chunk, client.locate_keys(chunk))
+        if len(homes) != 3 or len(set(homes.values())) != 1 or None in homes.values()
+    ]
+
+
+def audit_cluster(target: Target, endpoint: Endpoint) -> None:
+    """Waits for convergence without reading, then reads and scans every key."""
+    start = time.monotonic()
+    writes = [e for e in read_history(target.output_directory) if e["type"] == "write"]
+    keys = sorted({key for entry in writes for key, _, _ in entry["versions"]})
+    recorder = Recorder(target.output_directory, "audit")
+    with closing(RespClient(endpoint, 60)) as client:
+        unequal_keys = keys
+        while unequal_keys and time.monotonic() - start < CONVERGENCE_TIMEOUT_SECONDS:
+            unequal_keys = find_unequal_keys(client, unequal_keys)
+            elapsed = time.monotonic() - start
+            print(f"audit {elapsed:.0f} s: {len(unequal_keys)} of {len(keys)} unequal")
+            time.sleep(3 if unequal_keys else 0)
+        for chunk in split_keys(keys):
+            recorder.locate_keys(client, chunk, is_final=True)
+        for chunk in split_keys(keys):
+            recorder.read_keys(client, chunk)
+    for protocol in PROTOCOLS:
+        with closing(target.open_client(protocol, endpoint, 60)) as client:
+            recorder.scan_partitions(client, LAST_PARTITION)
+
+
+def main() -> int:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--installation", type=Path, required=True)
+    parser.add_argument("--output-directory", type=Path, required=True)
+    parser.add_argument("--credentials", type=Path)
+    parser.add_argument("nodes", nargs="+", metavar="HOST:PORT", help="peer addresses")
+    options = parser.parse_args()
+    addresses = [node.split(":") for node in options.nodes]
+    endpoints = [Endpoint(h, int(port), options.credentials) for h, port in addresses]
+    options.output_directory.mkdir(parents=True)
+    target = Target(options.installation, options.output_directory, endpoints)
+    with run_java_adapter(target):
+        with run_load(target):
+            while not (target.output_directory / "stop").exists():
+                time.sleep(0.2)
+        audit_cluster(target, endpoints[0])
+    return check_directory(target.output_directory)
+
+
+if __name__ == "__main__":
+    sys.exit(main())
