@@ -133,7 +133,12 @@ public final class Coordinator {
   private void hold(Call call, Frame frame, HomeGroup group, long arrivalNanos) {
     long nowNanos = context.scheduler.getNanos();
     if (Math.max(group.getOutageNanos(nowNanos), nowNanos - arrivalNanos) > MAX_HOLD_NANOS) {
-      refuse(call, frame, Status.UNAVAILABLE);
+      if (group.isWaitingForRing(nowNanos)) {
+        // The homes are reachable, so the router should retry until its deadline.
+        call.reply(Status.UNKNOWN_EPOCH);
+      } else {
+        refuse(call, frame, Status.UNAVAILABLE);
+      }
     } else if (heldBytes.getOrDefault(group, 0L) > maxQueuedBytes) {
       refuse(call, frame, Status.OVERLOADED);
     } else {

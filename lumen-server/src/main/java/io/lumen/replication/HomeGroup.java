@@ -37,6 +37,10 @@ final class HomeGroup {
   private int confirmedMask;
   private int fullMask;
   private int probingMask;
+
+  /** The homes whose last reply showed that one of the two sides lacks the newest ring. */
+  private int skewedMask;
+
   private long lastQuorumNanos;
 
   HomeGroup(
@@ -101,6 +105,17 @@ final class HomeGroup {
     return isQuorum(confirmedMask);
   }
 
+  /** Returns whether there would be a quorum if every home that answers had the same ring. */
+  boolean isWaitingForRing(long nowNanos) {
+    int mask = confirmedMask;
+    for (int index = 0; index < links.length; index++) {
+      boolean isAnswering =
+          links[index].isEstablished() && links[index].getSilenceNanos(nowNanos) <= UNRESPONSIVE_NANOS;
+      mask |= isAnswering ? skewedMask & 1 << index : 0;
+    }
+    return isQuorum(mask);
+  }
+
   /** Returns whether a quorum of the voting homes has room for writes, on its disk and its link. */
   boolean hasWriteCapacity() {
     int mask = confirmedMask & ~fullMask;
@@ -127,6 +142,8 @@ final class HomeGroup {
     int bit = 1 << homeIndex;
     Status status = reply == null ? Status.UNAVAILABLE : reply.status();
     fullMask = status == Status.OVERLOADED ? fullMask | bit : fullMask & ~bit;
+    boolean isSkewed = status == Status.UNKNOWN_EPOCH || status == Status.STALE_EPOCH;
+    skewedMask = isSkewed ? skewedMask | bit : skewedMask & ~bit;
     if (status != Status.OK && status != Status.OVERLOADED) {
       unconfirm(homeIndex);
     } else if ((confirmedMask & bit) == 0 && links[homeIndex].isEstablished()) {
