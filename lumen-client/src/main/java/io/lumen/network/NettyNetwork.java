@@ -11,7 +11,9 @@ import io.netty.channel.EventLoop;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.epoll.EpollIoHandler;
 import io.netty.channel.epoll.EpollSocketChannel;
+import io.netty.util.NetUtil;
 import io.netty.util.concurrent.DefaultThreadFactory;
+import java.net.InetSocketAddress;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -64,10 +66,24 @@ public final class NettyNetwork implements Network {
 
   @Override
   public void connect(Address address, ConnectionHandler handler) {
-    scheduler.execute(() -> startConnecting(address, handler));
+    Runnable resolveAndConnect =
+        () -> {
+          var target = new InetSocketAddress(address.host(), address.port());
+          scheduler.execute(() -> startConnecting(target, handler));
+        };
+    if (NetUtil.isValidIpV4Address(address.host()) || NetUtil.isValidIpV6Address(address.host())) {
+      resolveAndConnect.run();
+    } else {
+      // A name lookup blocks, for seconds if the name server is gone.
+      Thread.startVirtualThread(resolveAndConnect);
+    }
   }
 
-  private void startConnecting(Address address, ConnectionHandler handler) {
+  private void startConnecting(InetSocketAddress target, ConnectionHandler handler) {
+    if (target.isUnresolved()) {
+      handler.onClosed("unknown host " + target.getHostString());
+      return;
+    }
     var initializer =
         new ChannelInitializer<Channel>() {
           @Override
@@ -79,7 +95,7 @@ public final class NettyNetwork implements Network {
           }
         };
     ChannelFuture connecting =
-        bootstrap.clone().handler(initializer).connect(address.host(), address.port());
+        bootstrap.clone().handler(initializer).connect(target);
     connecting.addListener(
         future -> {
           if (!future.isSuccess()) {
