@@ -42,6 +42,9 @@ final class Pull {
   /** The same, in an interval all of whose children differ. */
   private static final int DENSE_LEAF_RECORDS = 512;
 
+  /** Leaves wait for this many others, so that few differences do not cost a round trip each. */
+  private static final int MIN_FETCH_INTERVALS = 64;
+
   static final int MAX_SCANNED_RECORDS = 20_000;
   private static final int MAX_LISTED_RECORDS = RepairSource.MAX_FETCH_RECORDS / 2;
   private static final int MAX_LISTED_BYTES = RepairSource.MAX_FETCH_BYTES / 2;
@@ -90,7 +93,7 @@ final class Pull {
     if (isWaiting || isCancelled || isComplete() || !link.isEstablished()) {
       return;
     }
-    boolean isFetch = !intervalsToFetch.isEmpty();
+    boolean isFetch = intervalsToCompare.isEmpty() || intervalsToFetch.size() >= MIN_FETCH_INTERVALS;
     var request = new ByteSink();
     List<Interval> intervals = new ArrayList<>();
     long scannedCount =
