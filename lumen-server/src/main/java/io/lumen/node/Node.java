@@ -139,9 +139,13 @@ public final class Node implements StatusSource {
     context.store.setListener(events);
     membership.addSeeds(KnownAddresses.load(context.store));
     ringKeeper.load();
-    environment.heartbeatLoop().execute(membership::start);
     scheduler.repeat(config.profile().tickNanos, this::tick);
     scheduler.repeat(PERSIST_INTERVAL_NANOS, this::persistPeers);
+  }
+
+  /** Announces this node. Its ports must be open, or a peer's probe would find it dead. */
+  public void startGossip() {
+    environment.heartbeatLoop().execute(membership::start);
   }
 
   /** Returns the handler for a connection that the peer port has accepted. */

@@ -93,6 +93,7 @@ public final class NodeProcess implements AutoCloseable {
 
     openPorts(node, new TcpListeners(eventLoop, listener.bindHost()), address, access);
     heartbeat.setReceiver(node.getMembership()::onDatagram);
+    node.startGossip();
     closeActions.push(() -> handOver(node));
     LOG.info(
         "Node {} is listening on {}: rack={}, diskId={}, recordCount={}",

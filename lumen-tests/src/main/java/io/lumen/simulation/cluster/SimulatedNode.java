@@ -121,6 +121,7 @@ public final class SimulatedNode {
         "%s starts: address=%s, diskId=%016x, commit=%d",
         name, address, store.getDiskId(), store.getRecoveredCommit());
     started.node.start();
+    started.node.startGossip();
     eventLoop.setTaskListener(() -> cluster.getListeners().forEach(each -> each.onTask(this)));
     tcp.listen(() -> new ObservedSession(started));
     udp.receiveDatagrams(started.node.getMembership()::onDatagram);
