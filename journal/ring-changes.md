@@ -18,6 +18,7 @@ Problem: gossip cannot make two concurrent changes agree, and the data path must
   so any proposer can use them, however late.
 - **The cluster ID is a hash of the first members' disk IDs**, so two concurrent `init` commands
   create the same ring instead of splitting the nodes between two clusters.
-- **Recovery** uses Paxos while a majority of acceptors is left. Otherwise it forces an epoch 1,000
-  higher, which outranks whatever the lost acceptors may have chosen. Lost disks keep their records
+- **Recovery** uses Paxos while a majority of acceptors is left. Otherwise it forces an epoch that is
+  higher by a random 1,000 to 1,000,000, which outranks whatever the lost acceptors may have chosen. The
+  step was a constant at first, which let two operators force different rings with the same epoch. Lost disks keep their records
   when they take a new ID, so that the recovery can merge them.

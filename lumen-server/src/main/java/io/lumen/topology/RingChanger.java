@@ -33,12 +33,16 @@ public final class RingChanger {
   private static final long BLOCKED_RETRY_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   /** Puts a forced epoch above any that the lost acceptors may have chosen. */
-  private static final int FORCED_EPOCH_STEP = 1000;
+  private static final int MIN_FORCED_EPOCH_STEP = 1000;
+
+  /** The step is random, so that two rings forced at once differ in epoch, and the higher wins. */
+  private static final int MAX_FORCED_EPOCH_STEP = 1_000_000;
 
   private final NodeContext context;
   private final PeerLinks links;
   private final RingKeeper keeper;
   private final Proposer proposer;
+  private final RandomGenerator random;
   private final long evictionDelayNanos;
 
   /** The time of the last request to remove each name. */
@@ -64,6 +68,7 @@ public final class RingChanger {
     this.links = links;
     this.keeper = keeper;
     this.evictionDelayNanos = evictionDelayNanos;
+    this.random = random;
     proposer = new Proposer(context, links, keeper, random);
     evictionSuspendedNanos = context.scheduler.getNanos();
   }
@@ -210,7 +215,8 @@ public final class RingChanger {
       return "waiting for the ring change of epoch " + ring.getEpoch();
     }
     Ring stable = ring.isStable() ? ring : RingChanges.abort(ring);
-    int epoch = ring.getEpoch() + (canChoose ? 1 : FORCED_EPOCH_STEP);
+    int epoch =
+        ring.getEpoch() + (canChoose ? 1 : random.nextInt(MIN_FORCED_EPOCH_STEP, MAX_FORCED_EPOCH_STEP));
     Plan plan = new Planner(stable, takeCensus(stable)).planRecovery(epoch, !canChoose);
     Ring next = plan.ring();
     if (next == null) {
