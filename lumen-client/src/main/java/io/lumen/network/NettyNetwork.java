@@ -94,8 +94,7 @@ public final class NettyNetwork implements Network {
             initializeChannel(channel, handler, false);
           }
         };
-    ChannelFuture connecting =
-        bootstrap.clone().handler(initializer).connect(target);
+    ChannelFuture connecting = bootstrap.clone().handler(initializer).connect(target);
     connecting.addListener(
         future -> {
           if (!future.isSuccess()) {

@@ -93,7 +93,8 @@ final class Pull {
     if (isWaiting || isCancelled || isComplete() || !link.isEstablished()) {
       return;
     }
-    boolean isFetch = intervalsToCompare.isEmpty() || intervalsToFetch.size() >= MIN_FETCH_INTERVALS;
+    boolean isFetch =
+        intervalsToCompare.isEmpty() || intervalsToFetch.size() >= MIN_FETCH_INTERVALS;
     var request = new ByteSink();
     List<Interval> intervals = new ArrayList<>();
     long scannedCount =

@@ -110,7 +110,8 @@ final class HomeGroup {
     int mask = confirmedMask;
     for (int index = 0; index < links.length; index++) {
       boolean isAnswering =
-          links[index].isEstablished() && links[index].getSilenceNanos(nowNanos) <= UNRESPONSIVE_NANOS;
+          links[index].isEstablished()
+              && links[index].getSilenceNanos(nowNanos) <= UNRESPONSIVE_NANOS;
       mask |= isAnswering ? skewedMask & 1 << index : 0;
     }
     return isQuorum(mask);

@@ -216,7 +216,8 @@ public final class RingChanger {
     }
     Ring stable = ring.isStable() ? ring : RingChanges.abort(ring);
     int epoch =
-        ring.getEpoch() + (canChoose ? 1 : random.nextInt(MIN_FORCED_EPOCH_STEP, MAX_FORCED_EPOCH_STEP));
+        ring.getEpoch()
+            + (canChoose ? 1 : random.nextInt(MIN_FORCED_EPOCH_STEP, MAX_FORCED_EPOCH_STEP));
     Plan plan = new Planner(stable, takeCensus(stable)).planRecovery(epoch, !canChoose);
     Ring next = plan.ring();
     if (next == null) {
