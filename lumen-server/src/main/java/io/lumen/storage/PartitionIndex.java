@@ -162,6 +162,7 @@ final class PartitionIndex {
     int lastHomeSlot = (int) ((to - 1) >>> (Positions.HASH_BITS - slotBits));
     int slotCount = getSlotCount();
     for (int unwrappedSlot = firstSlot; unwrappedSlot < firstSlot + slotCount; unwrappedSlot++) {
+      unwrappedSlot = skipRejectedSlots(unwrappedSlot, lastHomeSlot, filter);
       int slot = unwrappedSlot & (slotCount - 1);
       long entry = getEntry(slot);
       if (filter.accepts(entry)) {
@@ -174,6 +175,15 @@ final class PartitionIndex {
       }
     }
     return true;
+  }
+
+  /** A loop with no call in it, so that the compiler keeps the fields in registers. */
+  private int skipRejectedSlots(int startSlot, int endSlot, AgeFilter filter) {
+    int slot = startSlot;
+    while (slot < endSlot && !filter.accepts(getEntry(slot))) {
+      slot++;
+    }
+    return slot;
   }
 
   private long getWord(int offset) {
