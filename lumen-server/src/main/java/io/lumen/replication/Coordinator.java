@@ -17,6 +17,7 @@ import io.lumen.ring.ReplicaSet;
 import io.lumen.ring.Ring;
 import io.lumen.storage.WriteResult;
 import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -38,9 +39,14 @@ public final class Coordinator {
   private static final long OPERATION_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(5);
   private static final long MAX_HOLD_NANOS = TimeUnit.MILLISECONDS.toNanos(900);
   private static final int MAX_OPERATIONS = 1 << 16;
-  private static final int MAX_SPARE_SNAPSHOTS = 32;
-  private static final int MAX_SPARE_SNAPSHOT_BYTES = 1 << 20;
   private static final int HELD_OVERHEAD_BYTES = 256;
+  private static final Outcome[] OUTCOMES = Outcome.values();
+
+  /** Spare snapshots may hold this fraction of {@link #maxQueuedBytes}. */
+  private static final int SPARE_SNAPSHOT_DIVISOR = 4;
+
+  /** Scratch space for {@link #writeBack}, which keeps no reference to its records. */
+  final ByteSink writeBackRecords = new ByteSink();
 
   private final NodeContext context;
   private final PeerLinks links;
@@ -60,6 +66,7 @@ public final class Coordinator {
   private Map<Integer, HomeGroup> groups = new LinkedHashMap<>();
 
   private long snapshotBytes;
+  private long spareSnapshotBytes;
   private boolean isTickScheduled;
   private boolean isDraining;
 
@@ -169,9 +176,8 @@ public final class Coordinator {
     operation.start(batch, body, refuseConflicts, results);
   }
 
-  @SuppressWarnings("EnumOrdinal") // Ordinals are the wire codes.
   private void answerWrite(
-      Call call, Status status, Outcome @Nullable [] outcomes, int recordCount, long arrivalNanos) {
+      Call call, Status status, byte @Nullable [] outcomes, int recordCount, long arrivalNanos) {
     NodeStatistics statistics = context.statistics;
     if (status != Status.OK) {
       statistics.addWrites(Outcome.TIMEOUT, recordCount);
@@ -185,21 +191,19 @@ public final class Coordinator {
       call.reply(Status.OK);
       return;
     }
-    var reply = new ByteSink(recordCount);
     int savedCount = recordCount;
-    for (Outcome outcome : outcomes) {
-      reply.putByte(outcome.ordinal());
-      if (outcome != Outcome.SAVED) {
-        statistics.addWrites(outcome, 1);
+    for (byte code : outcomes) {
+      if (OUTCOMES[code] != Outcome.SAVED) {
+        statistics.addWrites(OUTCOMES[code], 1);
         savedCount--;
       }
     }
     statistics.addWrites(Outcome.SAVED, savedCount);
-    call.reply(reply.toBuffer());
+    call.reply(ByteBuffer.wrap(outcomes).order(ByteOrder.LITTLE_ENDIAN));
   }
 
   private void startRead(Call call, HomeGroup group) {
-    ReadSnapshot snapshot = spareSnapshots.isEmpty() ? new ReadSnapshot() : spareSnapshots.pop();
+    ReadSnapshot snapshot = acquireSnapshot();
     snapshot.load(context.store, batch);
     snapshotBytes += snapshot.getChargedBytes();
     var operation = new ReadOperation(context, group, this, call, snapshot, hedgePolicy);
@@ -221,11 +225,20 @@ public final class Coordinator {
     startWrite(group, records, false, callback);
   }
 
+  private ReadSnapshot acquireSnapshot() {
+    ReadSnapshot snapshot = spareSnapshots.poll();
+    if (snapshot == null) {
+      return new ReadSnapshot();
+    }
+    spareSnapshotBytes -= snapshot.getCapacityBytes();
+    return snapshot;
+  }
+
   void release(ReadSnapshot snapshot) {
     snapshotBytes -= snapshot.getChargedBytes();
-    if (spareSnapshots.size() < MAX_SPARE_SNAPSHOTS
-        && snapshot.getChargedBytes()
-            <= Math.min(MAX_SPARE_SNAPSHOT_BYTES, maxQueuedBytes / MAX_SPARE_SNAPSHOTS)) {
+    long newSpareBytes = spareSnapshotBytes + snapshot.getCapacityBytes();
+    if (newSpareBytes <= maxQueuedBytes / SPARE_SNAPSHOT_DIVISOR) {
+      spareSnapshotBytes = newSpareBytes;
       spareSnapshots.push(snapshot);
     }
   }

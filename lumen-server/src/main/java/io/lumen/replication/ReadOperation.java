@@ -148,7 +148,7 @@ final class ReadOperation extends Operation {
   void onQuorum() {
     hedgePolicy.recordSuccess(
         context.scheduler.getNanos() - startNanos, snapshot.getVersions().remaining());
-    ByteBuffer writeBack = snapshot.resolveDifferences();
+    ByteBuffer writeBack = snapshot.resolveDifferences(coordinator.writeBackRecords);
     if (snapshot.isTooLarge()) {
       abort(Status.TOO_LARGE);
     } else if (writeBack == null || context.lacks(Safeguard.READ_WRITE_BACK)) {

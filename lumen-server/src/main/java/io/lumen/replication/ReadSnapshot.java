@@ -8,7 +8,7 @@ import io.lumen.protocol.RecordBatch;
 import io.lumen.protocol.Records;
 import io.lumen.storage.RecordStore;
 import java.nio.ByteBuffer;
-import java.util.TreeMap;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,11 +22,21 @@ final class ReadSnapshot {
   /** The limit on the values of one read; a record more than this still fits in a frame. */
   static final int MAX_BYTES = Frame.MAX_BODY_BYTES / 4;
 
+  /** Every voter has the coordinator's version. */
+  private static final int SAME = -1;
+
+  /** A voter has an older version, and none has a newer one. */
+  private static final int OLDER = -2;
+
   private final ByteSink records = new ByteSink(1024);
   private final ByteSink versions = new ByteSink(256);
 
-  /** By key index: the newest record that a voter reported, or an empty buffer for an older one. */
-  private final TreeMap<Integer, ByteBuffer> differences = new TreeMap<>();
+  private final ByteSink newerRecords = new ByteSink(0);
+
+  /** By key index: an offset in {@link #newerRecords}, {@link #SAME} or {@link #OLDER}. */
+  private int[] differences = new int[0];
+
+  private boolean hasDifferences;
 
   private int count;
   private int chargedBytes;
@@ -35,7 +45,8 @@ final class ReadSnapshot {
   void load(RecordStore store, RecordBatch keys) {
     records.clear();
     versions.clear();
-    differences.clear();
+    newerRecords.clear();
+    hasDifferences = false;
     count = keys.getCount();
     requiredCommit = 0;
     store.lookUp(
@@ -53,7 +64,15 @@ final class ReadSnapshot {
           }
           Records.appendVersion(versions, records.getBuffer(), start);
         });
-    chargedBytes = records.getBuffer().capacity() + versions.getBuffer().capacity();
+    chargedBytes = getCapacityBytes();
+  }
+
+  /** Returns the memory that the snapshot holds now. */
+  int getCapacityBytes() {
+    return records.getBuffer().capacity()
+        + versions.getBuffer().capacity()
+        + newerRecords.getBuffer().capacity()
+        + differences.length * Integer.BYTES;
   }
 
   int getCount() {
@@ -86,44 +105,51 @@ final class ReadSnapshot {
     if (!reply.hasRemaining()) {
       return;
     }
+    if (!hasDifferences) {
+      hasDifferences = true;
+      differences = differences.length < count ? new int[2 * count] : differences;
+      Arrays.fill(differences, 0, count, SAME);
+    }
     for (var source = new ByteSource(reply); source.hasRemaining(); ) {
       int index = source.getUnsignedShort();
       if (index >= count) {
         throw new ProtocolException(
             "Invalid difference: index=%d, keyCount=%d".formatted(index, count));
       }
-      ByteBuffer known = differences.getOrDefault(index, Frame.EMPTY_BODY);
+      int known = differences[index];
       if (source.getBoolean()) {
         ByteBuffer record = source.getRecord();
-        if (!known.hasRemaining() || Records.compareVersions(record, 0, known, 0) > 0) {
-          known = new ByteSink(record.remaining()).put(record).toBuffer();
+        if (known < 0 || Records.compareVersions(record, 0, newerRecords.getBuffer(), known) > 0) {
+          differences[index] = newerRecords.getSize();
+          newerRecords.put(record);
         }
+      } else if (known == SAME) {
+        differences[index] = OLDER;
       }
-      differences.put(index, known);
     }
   }
 
   /**
    * Replaces each record by the newest version that any voter holds, and returns those on which the
-   * voters disagreed, or null if there are none.
+   * voters disagreed, as a view of {@code writeBack}, or null if there are none.
    */
-  @Nullable ByteBuffer resolveDifferences() {
-    if (differences.isEmpty()) {
+  @Nullable ByteBuffer resolveDifferences(ByteSink writeBack) {
+    if (!hasDifferences) {
       return null;
     }
-    var writeBack = new ByteSink();
+    writeBack.clear();
     // The version entries are no longer needed, so their buffer holds the local records meanwhile.
     ByteBuffer local = versions.clear().put(records.toBuffer()).getBuffer();
     records.clear();
     for (int index = 0, offset = 0; index < count && !isTooLarge(); index++) {
-      ByteBuffer difference = differences.get(index);
+      int difference = differences[index];
       int start = records.getSize();
-      if (difference != null && difference.hasRemaining()) {
-        records.put(difference);
+      if (difference >= 0) {
+        Records.appendCopy(records, newerRecords.getBuffer(), difference);
       } else {
         Records.appendCopy(records, local, offset);
       }
-      if (difference != null) {
+      if (difference != SAME) {
         Records.appendCopy(writeBack, records.getBuffer(), start);
       }
       offset += Records.getSize(local, offset);

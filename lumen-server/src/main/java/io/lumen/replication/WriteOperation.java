@@ -24,15 +24,15 @@ import org.jspecify.annotations.Nullable;
 final class WriteOperation extends Operation {
   /** Receives the end of a write. */
   interface Callback {
-    /** {@code outcomes} is null if the status is not OK, or if every record was saved. */
-    void onWritten(Status status, Outcome @Nullable [] outcomes);
+    /** {@code outcomes} holds wire codes; it is null unless OK, and if every record was saved. */
+    void onWritten(Status status, byte @Nullable [] outcomes);
   }
 
   private static final WriteResult[] RESULTS = WriteResult.values();
 
   private final Callback callback;
   private final int recordCount;
-  private Outcome @Nullable [] outcomes;
+  private byte @Nullable [] outcomes;
 
   WriteOperation(NodeContext context, HomeGroup group, int recordCount, Callback callback) {
     super(context, group);
@@ -46,11 +46,12 @@ final class WriteOperation extends Operation {
   void start(RecordBatch batch, ByteBuffer body, boolean refuseConflicts, WriteResult[] results) {
     ByteBuffer sentBody = body;
     if (context.store.write(batch, refuseConflicts, results) > 0) {
+      boolean hasConflict = false;
       for (int index = 0; index < recordCount; index++) {
         mergeResult(index, results[index]);
+        hasConflict |= results[index] == WriteResult.CONFLICT;
       }
-      if (refuseConflicts
-          && Arrays.asList(results).subList(0, recordCount).contains(WriteResult.CONFLICT)) {
+      if (refuseConflicts && hasConflict) {
         sentBody = replaceConflicts(batch, results);
       }
     }
@@ -132,16 +133,18 @@ final class WriteOperation extends Operation {
   }
 
   /** A higher sequence at any voter takes precedence over a conflict at another. */
+  @SuppressWarnings("EnumOrdinal") // Ordinals are the wire codes.
   private void mergeResult(int index, WriteResult result) {
     if (result != WriteResult.SUPERSEDED && result != WriteResult.CONFLICT) {
       return;
     }
     if (outcomes == null) {
-      outcomes = new Outcome[recordCount];
-      Arrays.fill(outcomes, Outcome.SAVED);
+      outcomes = new byte[recordCount];
+      Arrays.fill(outcomes, (byte) Outcome.SAVED.ordinal());
     }
-    if (outcomes[index] != Outcome.SUPERSEDED) {
-      outcomes[index] = result == WriteResult.SUPERSEDED ? Outcome.SUPERSEDED : Outcome.CONFLICT;
+    if (outcomes[index] != Outcome.SUPERSEDED.ordinal()) {
+      Outcome outcome = result == WriteResult.SUPERSEDED ? Outcome.SUPERSEDED : Outcome.CONFLICT;
+      outcomes[index] = (byte) outcome.ordinal();
     }
   }
 
