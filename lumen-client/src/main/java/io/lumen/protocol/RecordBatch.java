@@ -38,16 +38,29 @@ public final class RecordBatch {
     buffer = source;
     int offset = start;
     int index = 0;
-    for (; offset < limit && index < MAX_RECORDS; index++) {
+    while (offset < limit && index < MAX_RECORDS) {
       int size = Records.checkRecord(source, offset, limit, minSequence);
-      offsets[index] = offset;
-      partitions[index] = Records.computePartition(source, offset);
-      keyHashes[index] = Records.hashKey(source, offset);
-      offset += size;
+      int runStart = offset;
+      // In a run of equal sizes, no offset depends on a load, so the cache misses overlap.
+      do {
+        offsets[index++] = offset;
+        offset += size;
+      } while (index < MAX_RECORDS
+          && size <= limit - offset
+          && Records.haveSameLengths(source, runStart, offset)
+          && Records.getSequence(source, offset) >= minSequence);
     }
     offsets[index] = offset;
     count = index;
+    hashKeys();
     return offset;
+  }
+
+  private void hashKeys() {
+    for (int index = 0; index < count; index++) {
+      partitions[index] = Records.computePartition(buffer, offsets[index]);
+      keyHashes[index] = Records.hashKey(buffer, offsets[index]);
+    }
   }
 
   private RecordBatch wrapAll(ByteBuffer source, long minSequence) {

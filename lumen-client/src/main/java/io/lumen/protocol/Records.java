@@ -68,6 +68,10 @@ public final class Records {
     return HEADER_BYTES + (lengths & KEY_LENGTH_MASK) + (lengths >>> KEY_LENGTH_BITS);
   }
 
+  static boolean haveSameLengths(ByteBuffer buffer, int leftOffset, int rightOffset) {
+    return buffer.getInt(leftOffset) == buffer.getInt(rightOffset);
+  }
+
   public static long getSequence(ByteBuffer buffer, int offset) {
     return buffer.getLong(offset + SEQUENCE_OFFSET);
   }
