@@ -11,7 +11,9 @@ import java.util.Arrays;
 
 /** The records of one frame, and the request that each came from. Instances are reused. */
 final class BatchContent {
-  private static final int MAX_BYTES = 240 << 10;
+  /** Half of a read: a larger frame would usually span two reads, and be copied together. */
+  private static final int MAX_BYTES = 60 << 10;
+
   private static final Outcome[] OUTCOMES = Outcome.values();
 
   private final ByteSink body = new ByteSink(512);

@@ -13,6 +13,9 @@ public interface Connection {
     return Role.PEER;
   }
 
+  /** Under overload, reads this accepted connection's input ahead of that of ordinary ones. */
+  default void prioritize() {}
+
   /** Returns the bytes that were sent but that the kernel has not accepted yet. */
   long getQueuedBytes();
 

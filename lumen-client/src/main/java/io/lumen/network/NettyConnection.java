@@ -5,6 +5,7 @@ import io.lumen.protocol.ProtocolException;
 import io.lumen.protocol.Role;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
+import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.codec.ByteToMessageDecoder;
@@ -18,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A {@link Connection} on a Netty channel. Frames are decoded in place, and the frames sent during
- * one turn of the event loop leave in one system call.
+ * one turn of the event loop leave in one system call, unless they fill {@link #FLUSH_BYTES} sooner.
  */
 @SuppressWarnings("FutureReturnValueIgnored") // A failed write or close ends in channelInactive.
 public final class NettyConnection extends ByteToMessageDecoder implements Connection {
@@ -27,6 +28,14 @@ public final class NettyConnection extends ByteToMessageDecoder implements Conne
 
   private static final int OUTPUT_CHUNK_BYTES = 16 << 10;
 
+  /** Reads and flushes of this size stay in the L2 cache between the kernel and the table. */
+  private static final int MAX_READ_BYTES = 128 << 10;
+
+  private static final int FLUSH_BYTES = 96 << 10;
+  private static final int MIN_READ_BYTES = 16 << 10;
+  private static final int ORDINARY_READS_PER_TURN = 4;
+  private static final int PRIORITY_READS_PER_TURN = 32;
+
   /** An accepted connection is neither read nor decoded while more reply bytes are queued. */
   private static final int MAX_QUEUED_REPLY_BYTES = 4 << 20;
 
@@ -34,10 +43,13 @@ public final class NettyConnection extends ByteToMessageDecoder implements Conne
   private final ConnectionHandler handler;
   private final boolean isAccepted;
   private final Runnable flushTask = this::flush;
+  private final AdaptiveRecvByteBufAllocator readSizer =
+      new AdaptiveRecvByteBufAllocator(MIN_READ_BYTES, MIN_READ_BYTES, MAX_READ_BYTES);
   private @Nullable PartialFrameLimiter partialFrameLimiter;
   private Role role = Role.NONE;
   private @Nullable ByteBuf output;
   private long queuedBytes;
+  private int unflushedBytes;
 
   /** What the incomplete frame lacks, or 0 if there is none or its size is not known yet. */
   private int missingBytes;
@@ -50,6 +62,13 @@ public final class NettyConnection extends ByteToMessageDecoder implements Conne
     this.channel = channel;
     this.handler = handler;
     this.isAccepted = isAccepted;
+    readSizer.maxMessagesPerRead(isAccepted ? ORDINARY_READS_PER_TURN : PRIORITY_READS_PER_TURN);
+    channel.config().setRecvByteBufAllocator(readSizer);
+  }
+
+  @Override
+  public void prioritize() {
+    readSizer.maxMessagesPerRead(PRIORITY_READS_PER_TURN);
   }
 
   @Override
@@ -134,12 +153,17 @@ public final class NettyConnection extends ByteToMessageDecoder implements Conne
     frame.encode(chunk.nioBuffer(chunk.writerIndex(), size).order(ByteOrder.LITTLE_ENDIAN), 0);
     chunk.writerIndex(chunk.writerIndex() + size);
     addQueuedBytes(size);
+    unflushedBytes += size;
+    if (unflushedBytes >= FLUSH_BYTES) {
+      flush();
+    }
   }
 
   private void flush() {
     ByteBuf chunk = output;
     if (chunk != null) {
       output = null;
+      unflushedBytes = 0;
       writeChunk(chunk);
       channel.flush();
     }

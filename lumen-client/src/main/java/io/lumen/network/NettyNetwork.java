@@ -2,7 +2,6 @@ package io.lumen.network;
 
 import io.lumen.security.Credentials;
 import io.netty.bootstrap.Bootstrap;
-import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelInitializer;
@@ -19,9 +18,6 @@ import org.jspecify.annotations.Nullable;
 
 /** The TCP {@link Network} of one event loop. */
 public final class NettyNetwork implements Network {
-  private static final int MIN_READ_BYTES = 16 << 10;
-  private static final int MAX_READ_BYTES = 512 << 10;
-
   private final NettyScheduler scheduler;
   private final Bootstrap bootstrap;
   private final @Nullable Credentials credentials;
@@ -57,10 +53,6 @@ public final class NettyNetwork implements Network {
   /** Makes the channel carry frames to and from {@code handler}. */
   public static void initializeChannel(
       Channel channel, ConnectionHandler handler, boolean isAccepted) {
-    channel
-        .config()
-        .setRecvByteBufAllocator(
-            new AdaptiveRecvByteBufAllocator(MIN_READ_BYTES, MIN_READ_BYTES, MAX_READ_BYTES));
     channel.pipeline().addLast(new NettyConnection(channel, handler, isAccepted));
   }
 

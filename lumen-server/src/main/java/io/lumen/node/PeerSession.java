@@ -96,6 +96,10 @@ final class PeerSession implements ConnectionHandler {
       boolean isRolledBack = isNode && witnesses.isRolledBack(hello);
       call.reply(context.getHello(isRolledBack).encode());
       remote = hello;
+      if (isNode) {
+        // Finishing other coordinators' writes comes before admitting more from clients.
+        call.connection().prioritize();
+      }
       if (isRolledBack) {
         close();
       }
