@@ -20,12 +20,14 @@ import org.jspecify.annotations.Nullable;
  * a quorum.
  */
 final class ReadOperation extends Operation {
+  private static final ReadSnapshot RELEASED = new ReadSnapshot();
+
   private final Coordinator coordinator;
   private final Call call;
   private final HedgePolicy hedgePolicy;
 
-  /** Belongs to another operation once this one is done. */
-  private final ReadSnapshot snapshot;
+  /** {@link #RELEASED} once done: a slow link may reference this operation for seconds longer. */
+  private ReadSnapshot snapshot;
 
   private final int keyCount;
   private int askedMask;
@@ -173,13 +175,18 @@ final class ReadOperation extends Operation {
     long latencyMicros = (context.scheduler.getNanos() - startNanos) / 1000;
     context.statistics.readLatencyMicros.recordValueWithCount(latencyMicros, keyCount);
     call.reply(snapshot.getRecords());
-    coordinator.release(snapshot);
+    releaseSnapshot();
   }
 
   @Override
   void onFailure(Status status) {
     context.statistics.failedReadCount += status == Status.TOO_LARGE ? 0 : keyCount;
     call.reply(status);
+    releaseSnapshot();
+  }
+
+  private void releaseSnapshot() {
     coordinator.release(snapshot);
+    snapshot = RELEASED;
   }
 }
