@@ -18,7 +18,9 @@ class RingChangeIT extends ClusterTestBase {
   enum DiskLoss {
     ERASED,
     OLD_COPY,
-    ROLLED_BACK
+    ROLLED_BACK,
+    /** Killed right after its commit, which then has no witness if it coordinated every batch. */
+    ROLLED_BACK_AT_ONCE
   }
 
   @ParameterizedTest
@@ -35,6 +37,10 @@ class RingChangeIT extends ClusterTestBase {
     // Sequence 2 is on node-0 and node-1 only; node-1 then loses it.
     cluster.killNodes("node-2");
     writeKeys(2);
+    if (loss == DiskLoss.ROLLED_BACK) {
+      // Whichever node coordinates this read, a frame carries node-1's commit number to node-0.
+      assertKeysHave(2);
+    }
     cluster.killNodes("node-1");
     switch (loss) {
       case ERASED -> cluster.eraseNode("node-1");
@@ -42,13 +48,15 @@ class RingChangeIT extends ClusterTestBase {
         cluster.eraseNode("node-1");
         DataDirectories.copyFiles(copy, data);
       }
-      case ROLLED_BACK -> DataDirectories.rollBackFiles(copy, data);
+      case ROLLED_BACK, ROLLED_BACK_AT_ONCE -> DataDirectories.rollBackFiles(copy, data);
     }
 
     startAndWait();
 
     waitForMembers("node-0", "node-1", "node-2");
-    assertThat(getDiskId("node-1")).isNotEqualTo(oldDiskId);
+    if (loss != DiskLoss.ROLLED_BACK_AT_ONCE) {
+      assertThat(getDiskId("node-1")).isNotEqualTo(oldDiskId);
+    }
     assertEveryHomeHas(2);
     cluster.killNodes("node-0");
     assertKeysHave(2);
