@@ -100,7 +100,7 @@ simulated node reads them before it publishes a view. It matters when the input 
 `lumen-experiments/scripts/dead_or_busy.py`, 30 nodes. Pauses overlap in pairs within one rack. The machine
 was oversubscribed by other work: a load average of 80 to 200, with 2 to 3 cores of steal time. The
 detection times are in `docs/failure-detection.md`. No run had a false verdict or a wrong answer, and the
-`DOWN` lines in the logs of the kill and silence run were exactly one per victim and peer.
+`DOWN` lines in the logs of the kill and silence run were exactly one per target and peer.
 
 | Scenario | Client errors at 30,000 writes/s | At 9,000 writes/s |
 |---|---|---|

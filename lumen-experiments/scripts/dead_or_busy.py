@@ -51,7 +51,7 @@ class Cluster:
 
     def sum_metric(self, name):
         pattern = re.compile(rf"^{name} (\S+)$", re.MULTILINE)
-        return sum(float(pattern.search(fetch(node, "/metrics"))[1]) for node in self.read_nodes())
+        return sum(float(pattern.search(fetch_page(node, "/metrics"))[1]) for node in self.read_nodes())
 
     def wait_until_state(self, subject, state):
         """Returns the monotonic time at which the last other node showed the subject in state."""
@@ -59,7 +59,7 @@ class Cluster:
         def wait_on_node(node):
             deadline = time.monotonic() + WAIT_TIMEOUT_SECONDS
             while time.monotonic() < deadline:
-                entries = json.loads(fetch(node, "/v1/status"))["nodes"]
+                entries = json.loads(fetch_page(node, "/v1/status"))["nodes"]
                 if any(each["name"] == subject["name"] and each["state"] == state for each in entries):
                     return time.monotonic()
                 time.sleep(POLL_SECONDS)
@@ -69,7 +69,7 @@ class Cluster:
         with ThreadPoolExecutor(len(others)) as pool:
             return max(pool.map(wait_on_node, others))
 
-    def report(self, measurement, value, limit):
+    def report_measurement(self, measurement, value, limit):
         self.miss_count += value > limit
         print(f"{measurement}: {value:.3g} (limit {limit}){' MISS' * (value > limit)}", flush=True)
 
@@ -80,7 +80,7 @@ class Cluster:
         yield
         time.sleep(3)
         for metric, initial_value in zip(metrics, initial_values):
-            self.report(f"{fault}, increase of {metric}", self.sum_metric(metric) - initial_value, 0)
+            self.report_measurement(f"{fault}, increase of {metric}", self.sum_metric(metric) - initial_value, 0)
 
     @contextlib.contextmanager
     def apply_load(self, fault, seconds):
@@ -93,11 +93,11 @@ class Cluster:
             yield
             result = json.loads(bench.communicate()[0])
         print(f"{fault}, load: {json.dumps(result)}", flush=True)
-        self.report(f"{fault}, wrong answers", result["wrong_answer_count"], 0)
-        self.report(f"{fault}, client errors", result["error_count"], 0)
+        self.report_measurement(f"{fault}, wrong answers", result["wrong_answer_count"], 0)
+        self.report_measurement(f"{fault}, client errors", result["error_count"], 0)
 
 
-def fetch(node, path):
+def fetch_page(node, path):
     opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
     with opener.open(f"http://{node['host']}:{node['http_port']}{path}", timeout=20) as response:
         return response.read().decode()
@@ -162,7 +162,7 @@ def run_links(cluster):
     observer_hosts = [
         node["host"]
         for node in others
-        for entry in json.loads(fetch(node, "/v1/status"))["nodes"]
+        for entry in json.loads(fetch_page(node, "/v1/status"))["nodes"]
         if entry["name"] == subject["name"] and node["rack"] != subject["rack"]
         if entry["phi"] is not None
     ]
@@ -184,36 +184,36 @@ def run_links(cluster):
 
 def run_kills(cluster):
     with cluster.apply_load("kills", 70):
-        for victim in cluster.read_nodes()[3:8]:
+        for target in cluster.read_nodes()[3:8]:
             start = time.monotonic()
-            os.kill(victim["pid"], signal.SIGKILL)
-            cluster.report("killed, s until DOWN", cluster.wait_until_state(victim, "DOWN") - start, 3)
+            os.kill(target["pid"], signal.SIGKILL)
+            cluster.report_measurement("killed, s until DOWN", cluster.wait_until_state(target, "DOWN") - start, 3)
             start = time.monotonic()
             # The launcher binds the port briefly to check that it is free, so it must exit first.
-            cluster.start("--only", victim["name"], "--no-wait")
-            listen_time = wait_until_listening(victim)
-            alive_time = cluster.wait_until_state(victim, "ALIVE")
+            cluster.start("--only", target["name"], "--no-wait")
+            listen_time = wait_until_listening(target)
+            alive_time = cluster.wait_until_state(target, "ALIVE")
             print(f"restarted, s for the launcher and the node to start: {listen_time - start:.3g}")
-            cluster.report("restarted, s from listening until ALIVE", alive_time - listen_time, 3)
+            cluster.report_measurement("restarted, s from listening until ALIVE", alive_time - listen_time, 3)
             time.sleep(5)
 
 
-def measure_outage(cluster, fault, victim, fault_context, limit_seconds):
+def measure_outage(cluster, fault, target, fault_context, limit_seconds):
     with fault_context:
         start = time.monotonic()
-        down_time = cluster.wait_until_state(victim, "DOWN")
-        cluster.report(f"{fault}, s until DOWN", down_time - start, limit_seconds)
+        down_time = cluster.wait_until_state(target, "DOWN")
+        cluster.report_measurement(f"{fault}, s until DOWN", down_time - start, limit_seconds)
     start = time.monotonic()
-    cluster.report(f"{fault}, s until ALIVE", cluster.wait_until_state(victim, "ALIVE") - start, 3)
+    cluster.report_measurement(f"{fault}, s until ALIVE", cluster.wait_until_state(target, "ALIVE") - start, 3)
     time.sleep(5)
 
 
 def run_outages(cluster):
     nodes = cluster.read_nodes()
     with cluster.apply_load("silent and frozen nodes", 90):
-        for victim in nodes[8:11]:
-            silence = drop_packets(f"ip saddr {victim['host']}", f"ip daddr {victim['host']}")
-            measure_outage(cluster, "silent machine", victim, silence, 10)
+        for target in nodes[8:11]:
+            silence = drop_packets(f"ip saddr {target['host']}", f"ip daddr {target['host']}")
+            measure_outage(cluster, "silent machine", target, silence, 10)
         measure_outage(cluster, "frozen process", nodes[11], pause_nodes([nodes[11]]), 40)
 
 

@@ -19,7 +19,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A {@link Connection} on a Netty channel. Frames are decoded in place, and the frames sent during
- * one turn of the event loop leave in one system call, unless they fill {@link #FLUSH_BYTES} sooner.
+ * one turn of the event loop leave in one system call, unless they fill {@link #FLUSH_BYTES}
+ * sooner.
  */
 @SuppressWarnings("FutureReturnValueIgnored") // A failed write or close ends in channelInactive.
 public final class NettyConnection extends ByteToMessageDecoder implements Connection {

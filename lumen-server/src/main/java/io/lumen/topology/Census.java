@@ -52,15 +52,15 @@ final class Census {
   }
 
   private void addCandidate(NodeInfo node) {
-    List<Member> namesakes =
+    List<Member> sameNameMembers =
         ring.getMembers().stream().filter(member -> member.name().equals(node.name())).toList();
-    for (Member namesake : namesakes) {
-      NodeInfo old = view.find(namesake.diskId());
+    for (Member sameNameMember : sameNameMembers) {
+      NodeInfo old = view.find(sameNameMember.diskId());
       if (old != null && (old.state() == NodeState.DOWN || old.address().equals(node.address()))) {
-        supersededDiskIds.add(namesake.diskId());
+        supersededDiskIds.add(sameNameMember.diskId());
       }
     }
-    if (namesakes.stream().allMatch(this::isSuperseded)) {
+    if (sameNameMembers.stream().allMatch(this::isSuperseded)) {
       candidates.put(node.name(), new Member(node.name(), node.rack(), node.diskId()));
     }
   }

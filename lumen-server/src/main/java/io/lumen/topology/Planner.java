@@ -92,11 +92,12 @@ final class Planner {
       changes.add(new Change(List.of(), removed));
     }
     for (Member candidate : census.getCandidates()) {
-      Member namesake = census.findMember(candidate.name());
-      if (namesake == null) {
+      Member sameNameMember = census.findMember(candidate.name());
+      if (sameNameMember == null) {
         changes.add(new Change(List.of(candidate), Map.of()));
-      } else if (!removed.containsKey(namesake.diskId())) {
-        changes.add(new Change(List.of(candidate), Map.of(namesake.diskId(), Transition.LOST)));
+      } else if (!removed.containsKey(sameNameMember.diskId())) {
+        changes.add(
+            new Change(List.of(candidate), Map.of(sameNameMember.diskId(), Transition.LOST)));
       }
     }
     Map<Long, Transition> evicted = findEvictions(evictionDelayNanos);
@@ -164,10 +165,10 @@ final class Planner {
     lost.forEach(member -> leaving.put(member.diskId(), Transition.LOST));
     List<Member> joining = new ArrayList<>();
     for (Member candidate : census.getCandidates()) {
-      Member namesake = census.findMember(candidate.name());
+      Member sameNameMember = census.findMember(candidate.name());
       joining.add(candidate);
-      if (namesake != null) {
-        leaving.put(namesake.diskId(), Transition.LOST);
+      if (sameNameMember != null) {
+        leaving.put(sameNameMember.diskId(), Transition.LOST);
       }
     }
     return lost.isEmpty()

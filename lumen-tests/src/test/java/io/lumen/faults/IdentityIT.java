@@ -19,7 +19,7 @@ class IdentityIT extends ClusterTestBase {
   private static final String NAME = "node-1";
 
   /** Prepares another process named node-1, which has the cluster's nodes as its seeds. */
-  private LocalCluster createNamesake(int port) {
+  private LocalCluster createNodeWithSameName(int port) {
     var share = new ClusterOptions.Share(1, 3, cluster.getClientOptions().seeds(), null);
     var options =
         new ClusterOptions(
@@ -30,7 +30,7 @@ class IdentityIT extends ClusterTestBase {
             ClusterOptions.DEFAULT_PROFILE,
             share,
             List.of());
-    return closeAfterTest(LocalCluster.create(directory.resolve("namesake"), options));
+    return closeAfterTest(LocalCluster.create(directory.resolve("same-name"), options));
   }
 
   private static Path getDataPath(LocalCluster owner) {
@@ -41,7 +41,7 @@ class IdentityIT extends ClusterTestBase {
   void refusesASecondProcessOnOneDirectory() throws IOException {
     startCluster(3);
     writeKeys(1);
-    LocalCluster second = createNamesake(FreePorts.reserve(3));
+    LocalCluster second = createNodeWithSameName(FreePorts.reserve(3));
     Files.createSymbolicLink(getDataPath(second), getDataPath(cluster));
 
     assertThatThrownBy(second::startNodes)
@@ -58,7 +58,7 @@ class IdentityIT extends ClusterTestBase {
     long diskId = getDiskId(NAME);
     cluster.killNodes(NAME);
     writeKeys(1);
-    LocalCluster moved = createNamesake(FreePorts.reserve(3));
+    LocalCluster moved = createNodeWithSameName(FreePorts.reserve(3));
     Files.move(getDataPath(cluster), getDataPath(moved));
 
     moved.startNodes();
@@ -75,7 +75,7 @@ class IdentityIT extends ClusterTestBase {
   void refusesASecondProcessWithALiveNodesName() {
     startCluster(3);
     BackgroundLoad load = startLoad();
-    LocalCluster second = createNamesake(FreePorts.reserve(3));
+    LocalCluster second = createNodeWithSameName(FreePorts.reserve(3));
 
     second.startNodes();
 
@@ -93,7 +93,7 @@ class IdentityIT extends ClusterTestBase {
         LocalCluster.start(directory.resolve("other"), ClusterOptions.onFreePorts(3));
     other.close();
     cluster.killNodes(NAME);
-    LocalCluster foreign = createNamesake(cluster.getNode(NAME).peerPort());
+    LocalCluster foreign = createNodeWithSameName(cluster.getNode(NAME).peerPort());
     Files.move(getDataPath(other), getDataPath(foreign));
 
     foreign.startNodes();

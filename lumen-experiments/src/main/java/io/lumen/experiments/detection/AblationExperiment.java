@@ -148,9 +148,9 @@ public final class AblationExperiment {
   private static long measureDetectionMillis(
       Set<Mechanism> mechanisms, Consumer<SimulatedProcess> fault) {
     MembershipCluster cluster = createCluster(mechanisms);
-    MembershipNode victim = cluster.drawNode();
-    fault.accept(victim.getProcess());
-    return cluster.waitUntilState(victim, NodeState.DOWN).toMillis();
+    MembershipNode target = cluster.drawNode();
+    fault.accept(target.getProcess());
+    return cluster.waitUntilState(target, NodeState.DOWN).toMillis();
   }
 
   private static void pauseNode(MembershipCluster cluster, MembershipNode node, int seconds) {

@@ -2,8 +2,8 @@ package io.lumen.experiments.ring;
 
 import io.lumen.ring.TokenAllocator;
 import io.lumen.simulation.ring.ChurnDriver;
+import io.lumen.simulation.ring.ChurnDriver.RemovalPolicy;
 import io.lumen.simulation.ring.ChurnDriver.Step;
-import io.lumen.simulation.ring.ChurnDriver.Victim;
 import io.lumen.simulation.ring.RingMetrics;
 import java.util.ArrayList;
 import java.util.List;
@@ -43,7 +43,7 @@ public final class RingComparison {
   }
 
   private void printTables() {
-    createDriver(333).resize(1_000, Victim.RANDOM);
+    createDriver(333).resize(1_000, RemovalPolicy.RANDOM);
     long coldNanos = steps.removeLast().elapsedNanos();
     System.out.printf("First call in this JVM, 1,000 nodes: %.0f ms%n", coldNanos / 1e6);
     for (int rackSize : new int[] {3, 30, 100, 333}) {
@@ -55,23 +55,24 @@ public final class RingComparison {
             + " | Final ranges | Moved/ideal | Worst step | Steps that touch another rack"
             + " | Slowest call, ms |");
     ChurnDriver driver = createDriver(1);
-    driver.resize(1_000, Victim.RANDOM);
+    driver.resize(1_000, RemovalPolicy.RANDOM);
     printRow("Grow 3 to 1,000");
-    driver.churn(1_000, Victim.RANDOM);
+    driver.churn(1_000, RemovalPolicy.RANDOM);
     printRow("then churn");
-    driver.resize(300, Victim.RANDOM);
+    driver.resize(300, RemovalPolicy.RANDOM);
     printRow("then shrink to 300");
-    driver.churn(1_000, Victim.RANDOM);
+    driver.churn(1_000, RemovalPolicy.RANDOM);
     printRow("then churn");
-    driver.resize(3, Victim.RANDOM);
+    driver.resize(3, RemovalPolicy.RANDOM);
     printRow("then shrink to 3");
     for (int rackSize : new int[] {3, 15, 100}) {
-      for (Victim victim : List.of(Victim.RANDOM, Victim.OLDEST, Victim.LEAST_LOADED)) {
-        createDriver(rackSize).churn(1_000, victim);
-        printRow("Churn at %d, %s".formatted(3 * rackSize, victim));
+      for (RemovalPolicy removalPolicy :
+          List.of(RemovalPolicy.RANDOM, RemovalPolicy.OLDEST, RemovalPolicy.LEAST_LOADED)) {
+        createDriver(rackSize).churn(1_000, removalPolicy);
+        printRow("Churn at %d, %s".formatted(3 * rackSize, removalPolicy));
       }
     }
-    createDriver(100).skewRacks(Victim.RANDOM);
+    createDriver(100).skewRacks(RemovalPolicy.RANDOM);
     printRow("Each rack of 100 to 200, 50, 100");
     driver = createDriver(333);
     for (int rackSize : new int[] {300, 150, 20, 1, 333}) {

@@ -138,14 +138,14 @@ final class FaultInjector implements NodeListener {
   public void onRequest(SimulatedNode node, long senderDiskId, Frame request) {
     if (isRunning && armedTypes.contains(request.type()) && random.nextInt(3) == 0) {
       armedTypes.remove(request.type());
-      SimulatedNode victim =
+      SimulatedNode target =
           random.nextBoolean()
               ? node
               : cluster.getRunningNodes().stream()
                   .filter(sender -> sender.getDiskId() == senderDiskId)
                   .findFirst()
                   .orElse(choose(cluster.getActiveNodes()));
-      simulation.schedule(random.nextLong(MILLISECONDS.toNanos(3)), () -> inject(victim));
+      simulation.schedule(random.nextLong(MILLISECONDS.toNanos(3)), () -> inject(target));
     }
   }
 
@@ -205,21 +205,21 @@ final class FaultInjector implements NodeListener {
   /** Returns false if the fault is not possible now. */
   private boolean apply(Fault fault, SimulatedNode node) {
     SimulatedDisk disk = node.getDisk();
-    List<Address> victim = List.of(node.getAddress());
+    List<Address> target = List.of(node.getAddress());
     switch (fault) {
       case LOSSY_NETWORK -> degradeNetwork();
       case CONNECTION_RESET -> node.getProcess().resetConnections();
       case HELD_FRAMES -> holdFrames(node);
-      case ISOLATION -> partition(victim, cluster.getAddresses(), false);
+      case ISOLATION -> partition(target, cluster.getAddresses(), false);
       case PARTITION -> partition(chooseAddresses(), cluster.getAddresses(), false);
       case ONE_WAY_PARTITION -> {
         boolean isOutbound = random.nextBoolean();
         partition(
-            isOutbound ? victim : cluster.getAddresses(),
-            isOutbound ? cluster.getAddresses() : victim,
+            isOutbound ? target : cluster.getAddresses(),
+            isOutbound ? cluster.getAddresses() : target,
             true);
       }
-      case BROKEN_LINK -> partition(victim, List.of(chooseCoReplica(node)), random.nextBoolean());
+      case BROKEN_LINK -> partition(target, List.of(chooseCoReplica(node)), random.nextBoolean());
       case PAUSE -> {
         node.getProcess().pause();
         scheduleEnd(node.getProcess()::resume);

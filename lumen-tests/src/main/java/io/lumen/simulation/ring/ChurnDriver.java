@@ -20,7 +20,7 @@ import java.util.stream.IntStream;
  */
 public final class ChurnDriver {
   /** Which node of a rack is removed. */
-  public enum Victim {
+  public enum RemovalPolicy {
     RANDOM,
     OLDEST,
     NEWEST,
@@ -69,37 +69,37 @@ public final class ChurnDriver {
   }
 
   /** Adds or removes one node at a time, in random racks, until there are {@code nodeCount}. */
-  public void resize(int nodeCount, Victim victim) {
+  public void resize(int nodeCount, RemovalPolicy removalPolicy) {
     if (nodeCount < Ring.RACK_COUNT) {
       throw new IllegalArgumentException("nodeCount must be at least 3, but is " + nodeCount);
     }
     while (getNodeCount() != nodeCount) {
-      tryChange(random.nextInt(Ring.RACK_COUNT), getNodeCount() < nodeCount, victim);
+      tryChange(random.nextInt(Ring.RACK_COUNT), getNodeCount() < nodeCount, removalPolicy);
     }
   }
 
   /** Alternates a removal and a join, {@code pairCount} times. */
-  public void churn(int pairCount, Victim victim) {
+  public void churn(int pairCount, RemovalPolicy removalPolicy) {
     int nodeCount = getNodeCount();
     for (int index = 0; index < pairCount; index++) {
-      resize(nodeCount - 1, victim);
-      resize(nodeCount, victim);
+      resize(nodeCount - 1, removalPolicy);
+      resize(nodeCount, removalPolicy);
     }
   }
 
   /** Grows one rack to twice the size of the others, then shrinks it to half; for each rack. */
-  public void skewRacks(Victim victim) {
+  public void skewRacks(RemovalPolicy removalPolicy) {
     for (int rack = 0; rack < Ring.RACK_COUNT; rack++) {
       int initialSize = nodesByRack.get(rack).size();
       boolean isJoin = true;
       while (isJoin) {
-        isJoin = tryChange(rack, true, victim);
+        isJoin = tryChange(rack, true, removalPolicy);
       }
       while (!isJoin) {
-        isJoin = !tryChange(rack, false, victim);
+        isJoin = !tryChange(rack, false, removalPolicy);
       }
       while (isJoin && nodesByRack.get(rack).size() < initialSize) {
-        isJoin = tryChange(rack, true, victim);
+        isJoin = tryChange(rack, true, removalPolicy);
       }
     }
   }
@@ -110,7 +110,7 @@ public final class ChurnDriver {
       List<Long> nodes = nodesByRack.get(rack);
       int survivorCount = Math.clamp(nodes.size() - (long) removalCount, 0, rackSizes.get(rack));
       while (nodes.size() > survivorCount) {
-        removeNode(rack, Victim.RANDOM);
+        removeNode(rack, RemovalPolicy.RANDOM);
       }
       while (nodes.size() < rackSizes.get(rack)) {
         addNode(rack);
@@ -124,7 +124,7 @@ public final class ChurnDriver {
   }
 
   /** Returns false, with no change, if rack sizes would differ by more than a factor of 2. */
-  private boolean tryChange(int rack, boolean isJoin, Victim victim) {
+  private boolean tryChange(int rack, boolean isJoin, RemovalPolicy removalPolicy) {
     List<Integer> sizes = new ArrayList<>(nodesByRack.stream().map(List::size).toList());
     sizes.set(rack, sizes.get(rack) + (isJoin ? 1 : -1));
     if (Collections.max(sizes) > 2 * Collections.min(sizes)) {
@@ -133,7 +133,7 @@ public final class ChurnDriver {
     if (isJoin) {
       addNode(rack);
     } else {
-      removeNode(rack, victim);
+      removeNode(rack, removalPolicy);
     }
     reallocate();
     return true;
@@ -144,7 +144,7 @@ public final class ChurnDriver {
     joinCounts[rack]++;
   }
 
-  private void removeNode(int rack, Victim victim) {
+  private void removeNode(int rack, RemovalPolicy removalPolicy) {
     List<Long> nodes = nodesByRack.get(rack);
     Map<Long, Integer> loads = new HashMap<>();
     for (long owner : owners[rack]) {
@@ -152,7 +152,7 @@ public final class ChurnDriver {
     }
     Comparator<Long> byLoad = Comparator.comparingInt(node -> loads.getOrDefault(node, 0));
     Long node =
-        switch (victim) {
+        switch (removalPolicy) {
           case RANDOM -> nodes.get(random.nextInt(nodes.size()));
           case OLDEST -> nodes.getFirst();
           case NEWEST -> nodes.getLast();

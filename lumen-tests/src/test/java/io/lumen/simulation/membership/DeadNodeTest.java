@@ -114,9 +114,9 @@ class DeadNodeTest {
     cluster.runFor(Duration.ofSeconds(70));
     assertThat(survivor.getMembership().getDownVerdictCount()).isEqualTo(rack.size());
 
-    MembershipNode victim = cluster.getNodes().get(2);
-    victim.getProcess().kill();
-    assertWithin("killed with a rack gone is DOWN", cluster.waitUntilState(victim, DOWN), 3);
+    MembershipNode target = cluster.getNodes().get(2);
+    target.getProcess().kill();
+    assertWithin("killed with a rack gone is DOWN", cluster.waitUntilState(target, DOWN), 3);
   }
 
   @Test
@@ -134,10 +134,10 @@ class DeadNodeTest {
 
   @Test
   void detectsTwoKilledRacksWithoutCorroboration() {
-    List<MembershipNode> victims = cluster.selectNodes(node -> !node.getRack().equals("rack-2"));
-    victims.forEach(node -> node.getProcess().kill());
+    List<MembershipNode> targets = cluster.selectNodes(node -> !node.getRack().equals("rack-2"));
+    targets.forEach(node -> node.getProcess().kill());
 
-    assertWithin("two killed racks are DOWN", waitUntilDown(cluster.getNodes(), victims), 10);
+    assertWithin("two killed racks are DOWN", waitUntilDown(cluster.getNodes(), targets), 10);
   }
 
   @Test
@@ -217,11 +217,11 @@ class DeadNodeTest {
     return majority;
   }
 
-  private Duration waitUntilDown(List<MembershipNode> observers, List<MembershipNode> victims) {
+  private Duration waitUntilDown(List<MembershipNode> observers, List<MembershipNode> targets) {
     return cluster.waitUntilEvery(
         node ->
             !observers.contains(node)
-                || victims.stream().allMatch(victim -> node.findState(victim) == DOWN));
+                || targets.stream().allMatch(target -> node.findState(target) == DOWN));
   }
 
   private Duration waitUntilReplaced(long oldDiskId) {

@@ -26,13 +26,13 @@ class RandomFaultTest {
       @ForAll @IntRange(min = 3, max = 12) int nodeCount,
       @ForAll boolean isSilent) {
     MembershipCluster cluster = MembershipCluster.createRunning(seed, nodeCount);
-    MembershipNode victim = cluster.drawNode();
-    stopNode(victim, isSilent);
+    MembershipNode target = cluster.drawNode();
+    stopNode(target, isSilent);
 
-    assertThat(cluster.waitUntilState(victim, DOWN))
+    assertThat(cluster.waitUntilState(target, DOWN))
         .isLessThan(Duration.ofSeconds(isSilent ? 10 : 3));
-    victim.start(cluster.getSeeds());
-    assertThat(cluster.waitUntilState(victim, ALIVE)).isLessThan(Duration.ofSeconds(3));
+    target.start(cluster.getSeeds());
+    assertThat(cluster.waitUntilState(target, ALIVE)).isLessThan(Duration.ofSeconds(3));
     assertThat(cluster.countDownVerdicts()).isEqualTo(nodeCount - 1);
   }
 
@@ -40,11 +40,11 @@ class RandomFaultTest {
   void showsTwoDeathsToTheLoneSurvivorOfThree(@ForAll long seed, @ForAll boolean isSilent) {
     MembershipCluster cluster = MembershipCluster.createRunning(seed, 3);
     MembershipNode survivor = cluster.drawNode();
-    List<MembershipNode> victims = cluster.selectNodes(node -> node != survivor);
-    victims.forEach(victim -> stopNode(victim, isSilent));
+    List<MembershipNode> targets = cluster.selectNodes(node -> node != survivor);
+    targets.forEach(target -> stopNode(target, isSilent));
     cluster.runFor(Duration.ofSeconds(3));
 
-    assertThat(victims).extracting(survivor::findState).containsOnly(isSilent ? SUSPECT : DOWN);
+    assertThat(targets).extracting(survivor::findState).containsOnly(isSilent ? SUSPECT : DOWN);
   }
 
   @Property(tries = 25, seed = "3", shrinking = ShrinkingMode.OFF)

@@ -5,8 +5,8 @@ import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException
 
 import io.lumen.protocol.Partitions;
 import io.lumen.ring.TokenAllocator;
+import io.lumen.simulation.ring.ChurnDriver.RemovalPolicy;
 import io.lumen.simulation.ring.ChurnDriver.Step;
-import io.lumen.simulation.ring.ChurnDriver.Victim;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -83,22 +83,22 @@ class TokenAllocatorTest {
   @Test
   void growsToThousandNodesAndShrinksBack() {
     ChurnDriver driver = createDriver(1);
-    driver.resize(1_000, Victim.RANDOM);
-    driver.churn(100, Victim.RANDOM);
-    driver.resize(3, Victim.RANDOM);
+    driver.resize(1_000, RemovalPolicy.RANDOM);
+    driver.churn(100, RemovalPolicy.RANDOM);
+    driver.resize(3, RemovalPolicy.RANDOM);
     assertStepsMeetBoundsAndMoveLittle();
     assertThat(driver.measureRing().rangeCount()).isEqualTo(1);
   }
 
   @ParameterizedTest
-  @EnumSource(Victim.class)
-  void meetsBoundsUnderAdversarialChurn(Victim victim) {
+  @EnumSource(RemovalPolicy.class)
+  void meetsBoundsUnderAdversarialChurn(RemovalPolicy removalPolicy) {
     ChurnDriver driver = createDriver(20);
-    driver.skewRacks(victim);
-    driver.churn(150, victim);
-    driver.resize(9, victim);
-    driver.churn(50, victim);
-    driver.skewRacks(victim);
+    driver.skewRacks(removalPolicy);
+    driver.churn(150, removalPolicy);
+    driver.resize(9, removalPolicy);
+    driver.churn(50, removalPolicy);
+    driver.skewRacks(removalPolicy);
     assertStepsMeetBoundsAndMoveLittle();
   }
 
