@@ -1,0 +1,68 @@
+# Design review
+
+A model that wrote none of the code read it from the socket to the disk and back, and ran the whole
+build for the first time. The machine had 32 cores and was shared, with a load average of 10 to 90.
+
+## What was read
+
+| Path | Classes, in order |
+|---|---|
+| A write | `RespConnection` or `HttpConnection`, `Router`, `Batcher`, `Dispatcher`, `Link`, `NettyConnection`, `PeerSession`, `Coordinator`, `WriteOperation`, `Replica`, `RecordStore`, `Committer`, `CommitLog`, `Acknowledgements` |
+| A read | The same up to `Coordinator`, then `ReadSnapshot`, `ReadOperation`, `Replica`, and the write-back |
+| Around them | The witnesses, catch-up and repair, Paxos, log recovery and cleaning, scans |
+
+The reading found no wrong answer. It did not cover `membership`, the planner, the token allocator,
+the table's index and slabs, or most of `lumen-cli`; those had only the searches below and the lint.
+
+## Defects
+
+| Finding | Cause | Change |
+|---|---|---|
+| A peer-port client that reads no replies could exhaust a node's direct memory. A read token was enough. | The connection turned `autoRead` off at 4 MiB of queued replies. But Netty's `ByteToMessageDecoder` requests another read whenever a decoder emits nothing, and this one never emits. Also, one read can hold thousands of 32-byte requests with large replies. | Reading and decoding both stop at the bound, and resume below it. In `NettyConnectionTest` the old code read all 8,192 requests, which is 256 MiB of replies; the new code queues under 5 MiB. |
+| An `AUTHENTICATE` frame after `HELLO` got neither a reply nor a close. | A missing case of a `switch`, found by Error Prone. | It closes the connection. |
+| The systemd unit restarted a removed node forever. | A refusal and a failure both exited with 1. | A refusal exits with 3, which the unit does not restart. |
+| `lumen init` failed at once if the seed was still starting. | It shared the rule of `remove` and `recover`, for which a silent seed is a mistake. | It waits until `--timeout`. |
+| Every first start logged a warning. | An empty directory counted as a lost one. | It is logged at INFO. |
+| Nothing would have noticed a reordered enum, although nine enums' ordinals are sent or stored. | | `WireCodesTest` pins them, and `docs/formats.md` lists those of the peer protocol and the ring. |
+
+## A fault test that was wrong
+
+`RingChangeIT.lostDiskCopiesBeforeItVotes(ROLLED_BACK)` failed in the first whole run: the node kept
+its disk ID. It then failed in 2 of 10 repetitions, so the machine's load was not the cause.
+
+The first guess, that one node was the preferred coordinator of all keys, was wrong: all three were.
+A trace of the witness table in a failing run showed the cause. The restarted node lived for about
+0.3 s. The survivor had not yet reopened its own link to it (the backoff is up to 0.5 s), so only the
+restarted node could coordinate. Its `REPLICATE` frames carry the commit number from before the write,
+and it was killed before any later frame or heartbeat. The survivor held commit 4, which is what the
+old copy recovered. That is the documented exclusion, a rollback that no node witnessed. No data was
+lost, because a starting node catches up from both other homes.
+
+The test now has two cases. One reads the keys before the kill, which makes the survivor a witness,
+and keeps every assertion. The other keeps the old timing and every assertion about the data.
+
+The exclusion is therefore wider than it sounds: a coordinator's last commit has no witness until its
+next frame or heartbeat, even in a healthy cluster. Closing that gap would cost a further message
+between the fsync and the answer of every write.
+
+## Structure
+
+- **Logic written twice.** A search for equal runs of six lines gave 165 pairs. Of the 40 largest, 39
+  share only their shape (options, constructors), and one is a parameter list. Reading found one real
+  copy, the test of whether a link has room, which is now `HomeGroup.canSend`.
+- **Dead code.** A count of each declared name's uses found three unused methods and a field, all in
+  the simulator. They are gone.
+- **Files with two jobs.** None was split. The largest are the simulator's `FaultInjector` (433 lines)
+  and `LocalCluster` (413).
+- **Plumbing.** No replacement by a library was worth making. `ByteSink` and `ByteSource` resemble
+  Netty's `ByteBuf`, but need no reference counting and turn malformed input into `ProtocolException`.
+- **Names and documents.** "Victim" and "namesake" became technical terms. The architecture page had an
+  outdated rule for preferred coordinators, and lacked five packages.
+
+## Left as it is
+
+- A node trusts the value hash that a client with a write token sends. Two values under one hash and
+  one sequence would not converge.
+- Host names are resolved in two ways: with a cache for datagrams, and for each attempt for TCP.
+- A link waits out its backoff even when the peer has just connected in the other direction.
+- JavaScript gets only a syntax check, because Debian 12's ESLint predates optional chaining.
