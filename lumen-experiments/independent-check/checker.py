@@ -97,7 +97,7 @@ class Checker:
                 self.check_rule("P1/P6 success without quorum", not is_success, entry)
 
     def check_write(self, entry: Entry) -> None:
-        pairs = zip(entry["versions"], entry["outcomes"])
+        pairs = zip(entry["versions"], entry["outcomes"], strict=True)
         for (key, sequence, variant), outcome in pairs:
             history, details = self.keys[key], (entry, key, sequence, outcome)
             self.outcome_counts[f"write {outcome}"] += 1
@@ -167,6 +167,18 @@ class Checker:
                 is_current = homes[entry["ready_node"]] >= expected
                 self.check_rule("P9 ready but behind", is_current, *details, expected)
 
+    def count_java_failures(self) -> dict[str, Counter[str]]:
+        """Counts by fault and outcome. Only the Java client changes nodes by itself."""
+        faults = [entry for entry in self.entries if entry["type"] == "fault"]
+        counts: dict[str, Counter[str]] = defaultdict(Counter)
+        for entry in self.entries:
+            outcomes = entry.get("outcomes", [entry.get("outcome")])
+            failures = [outcome for outcome in outcomes if outcome in READ_FAILURES]
+            if failures and entry.get("client") == "java":
+                names = [f["name"] for f in faults if f["start"] < entry["end"]]
+                counts[names[-1] if names else "no fault"].update(failures)
+        return counts
+
     def check_history(self) -> dict[str, Any]:
         checks = {
             "write": self.check_write,
@@ -190,6 +202,7 @@ class Checker:
         return {
             "key_count": len(self.partitions),
             "outcomes": dict(sorted(counts.items())),
+            "java_failures": self.count_java_failures(),
             "checks": dict(sorted(self.check_counts.items())),
             "violation_counts": {r: len(v) for r, v in self.violations.items()},
             "violation_examples": {r: v[:5] for r, v in self.violations.items()},

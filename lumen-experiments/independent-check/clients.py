@@ -12,7 +12,7 @@ from urllib.parse import quote
 
 Record = tuple[str, int, bytes]
 Version = tuple[int, bytes] | None
-FAILURE_OUTCOMES = ("CONFLICT", "UNAVAILABLE", "OVERLOADED", "TIMEOUT")
+HTTP_OUTCOMES = {409: "CONFLICT", 429: "OVERLOADED", 503: "UNAVAILABLE", 504: "TIMEOUT"}
 SERVER_NAME = "node.lumen.internal"
 
 
@@ -217,7 +217,7 @@ def parse_json_record(row: dict[str, str]) -> Record:
 def parse_json_response(status: int, data: bytes) -> Any:
     if status == 200:
         return json.loads(data)
-    outcome = dict(zip((409, 503, 429, 504), FAILURE_OUTCOMES)).get(status)
+    outcome = HTTP_OUTCOMES.get(status)
     if outcome is None or json.loads(data).get("outcome") != outcome:
         raise ServerError(f"HTTP_{status} {data!r}")
     raise ServerError(outcome)

@@ -60,6 +60,9 @@ class LocalCluster:
     def get_data_directory(self, index: int) -> Path:
         return self.directory / f"node-{index}"
 
+    def get_snapshot_directory(self, index: int) -> Path:
+        return self.directory / f"snapshot-{index}"
+
     def format_seeds(self) -> str:
         return ",".join(f"{get_endpoint(index).host}:{PORT}" for index in self.members)
 
@@ -140,21 +143,26 @@ class LocalCluster:
     def heal_network(self) -> None:
         subprocess.run(["nft", "delete", "table", "ip", "faults"], check=True)
 
-    def take_snapshot(self, index: int) -> None:
-        self.signal_nodes([index], signal.SIGSTOP)
-        shutil.copytree(self.get_data_directory(index), self.directory / "snapshot")
-        self.signal_nodes([index], signal.SIGCONT)
+    def take_snapshots(self, indexes: list[int]) -> None:
+        self.signal_nodes(indexes, signal.SIGSTOP)
+        for index in indexes:
+            source = self.get_data_directory(index)
+            shutil.copytree(source, self.get_snapshot_directory(index))
+        self.signal_nodes(indexes, signal.SIGCONT)
 
     def erase_disk(self, index: int) -> None:
         shutil.rmtree(self.get_data_directory(index))
 
     def restore_copy(self, index: int) -> None:
         self.erase_disk(index)
-        (self.directory / "snapshot").rename(self.get_data_directory(index))
+        self.get_snapshot_directory(index).rename(self.get_data_directory(index))
 
     def restore_in_place(self, index: int) -> None:
         """Keeps the inodes and birth times, like a block-level rollback."""
-        snapshot, target = self.directory / "snapshot", self.get_data_directory(index)
+        snapshot, target = (
+            self.get_snapshot_directory(index),
+            self.get_data_directory(index),
+        )
         for path in target.iterdir():
             if not (snapshot / path.name).exists():
                 path.unlink()

@@ -84,6 +84,12 @@ class Faults:
             time.sleep(3)
             self.cluster.heal_network()
 
+    def isolate_rack(self, index: int) -> None:
+        """Outlasts the connections, so that repair and not TCP delivers the writes."""
+        self.cluster.isolate_nodes(self.cluster.get_rack(index))
+        time.sleep(25)
+        self.cluster.heal_network()
+
     def drop_one_way(self, index: int) -> None:
         self.cluster.drop_packets([index], self.cluster.get_rack(index + 1))
         self.cluster.drop_packets(self.cluster.get_rack(index + 2), [index])
@@ -132,7 +138,7 @@ class Faults:
             cluster.get_rack(index + 2),
         )
         if damage in (cluster.restore_copy, cluster.restore_in_place):
-            cluster.take_snapshot(index)
+            cluster.take_snapshots([index])
             time.sleep(2)
         if hides_copy:
             cluster.isolate_nodes(stale_rack)
@@ -157,6 +163,33 @@ class Faults:
         cluster.signal_nodes(current_rack, SIGCONT)
         self.inspect_when_ready(index, restart)
 
+    def wait_for_next_epoch(self, index: int) -> None:
+        with closing(HttpClient(get_endpoint(index))) as client:
+            epoch = client.request_json("/v1/status")["epoch"]
+            wait_until(
+                lambda: client.request_json("/v1/status")["epoch"] > epoch, "new epoch"
+            )
+
+    def interrupt_replacement(self, fault: Callable[[int], None], index: int) -> None:
+        """Erases a disk, and applies `fault` when the replacement's epoch begins."""
+        self.write_markers(index)
+        self.cluster.signal_nodes([index], SIGKILL)
+        self.cluster.erase_disk(index)
+        restart = time.monotonic()
+        self.cluster.start_nodes([index])
+        self.wait_for_next_epoch(self.cluster.get_rack(index + 1)[0])
+        fault(index)
+        self.inspect_when_ready(index, restart)
+
+    def roll_back_all(self, _: int) -> None:
+        """The negative control: no witness remains, so acknowledged writes are lost."""
+        self.cluster.take_snapshots(self.cluster.members)
+        time.sleep(3)
+        self.cluster.signal_nodes(self.cluster.members, SIGKILL)
+        for index in self.cluster.members:
+            self.cluster.restore_in_place(index)
+        self.cluster.start_nodes(self.cluster.members)
+
     def join_nodes(self, index: int) -> None:
         """Adds one node to each rack, and kills a member and a new node meanwhile."""
         self.write_markers(index)
@@ -164,11 +197,7 @@ class Faults:
         restart = time.monotonic()
         self.cluster.start_nodes(indexes)
         self.cluster.members += indexes
-        with closing(HttpClient(get_endpoint(index))) as client:
-            epoch = client.request_json("/v1/status")["epoch"]
-            wait_until(
-                lambda: client.request_json("/v1/status")["epoch"] > epoch, "new epoch"
-            )
+        self.wait_for_next_epoch(index)
         self.cluster.signal_nodes([index, indexes[0]], SIGKILL)
         self.cluster.start_nodes([index, indexes[0]])
         for new_index in indexes:
@@ -209,16 +238,25 @@ class Faults:
         return faults | {
             "join": self.join_nodes,
             "evict-and-rejoin": partial(self.restart_node, SIGKILL, 20),
+            "partition-during-replacement": partial(
+                self.interrupt_replacement, self.isolate_racks_in_turn
+            ),
+            "kill-all-and-erase-during-replacement": partial(
+                self.interrupt_replacement, self.kill_all_and_erase
+            ),
             "remove-live": partial(self.remove_node, False),
             "remove-dead": partial(self.remove_node, True),
             "isolate-racks-in-turn": self.isolate_racks_in_turn,
+            "isolate-rack": self.isolate_rack,
         }
 
 
 def inject_faults(faults: Faults, names: list[str], seed: int) -> None:
     generator, cluster = random.Random(seed), faults.cluster
     available_faults = faults.list_faults()
-    for name in names or available_faults:
+    names = names or list(available_faults)
+    available_faults["negative-control"] = faults.roll_back_all
+    for name in names:
         time.sleep(1.5)
         index, start = generator.choice(cluster.members), time.monotonic()
         print(f"{time.strftime('%T')} {start:.1f} {name} node-{index}", end=": ")
@@ -234,7 +272,7 @@ def main() -> int:
     parser.add_argument("--output-directory", type=Path, required=True)
     parser.add_argument("--nodes", type=int, default=6)
     parser.add_argument("--seed", type=int, default=1)
-    parser.add_argument("faults", nargs="*", help="default: all")
+    parser.add_argument("faults", nargs="*", help="default: all but negative-control")
     options = parser.parse_args()
     directory = options.output_directory
     directory.mkdir(parents=True)

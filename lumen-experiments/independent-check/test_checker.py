@@ -22,7 +22,7 @@ def create_read(start: float, sequence: int, variant: int = 0) -> Entry:
 
 def create_locate(sequences: list[int | None], **fields: Any) -> Entry:
     return create_entry(
-        "locate", 50, homes={"key": dict(zip("abc", sequences))}, **fields
+        "locate", 50, homes={"key": dict(zip("abc", sequences, strict=True))}, **fields
     )
 
 

@@ -6,12 +6,14 @@ Run: INSTALLATION=UNPACKED_TARBALL FIRST_PORT=7400 python3 -m unittest test_inte
 import json
 import os
 import random
+import shutil
 import signal
 import subprocess
 import tempfile
 import time
 import unittest
-from contextlib import closing
+from collections.abc import Iterator
+from contextlib import closing, contextmanager
 from dataclasses import replace
 from pathlib import Path
 from typing import Any
@@ -73,6 +75,19 @@ class InterfaceTest(unittest.TestCase):
 
     def assert_error(self, pattern: str, *command: Any) -> None:
         self.assertRaisesRegex(ServerError, pattern, self.resp.call_command, *command)
+
+    @contextmanager
+    def run_second_cluster(
+        self, name: str, options: str = ""
+    ) -> Iterator[tuple[RespClient, str]]:
+        """Yields a client of node-0, and the --seed option."""
+        port = self.endpoint.port + 10
+        try:
+            self.run_lumen(f"cluster start --directory {name} --port {port} {options}")
+            with closing(RespClient(replace(self.endpoint, port=port))) as client:
+                yield client, f"--seed 127.0.0.1:{port}"
+        finally:
+            self.run_lumen(f"cluster stop --directory {name}")
 
     def read_nodes(self) -> list[dict[str, Any]]:
         return json.loads((self.directory / "data/cluster.json").read_text())["nodes"]
@@ -283,16 +298,41 @@ class InterfaceTest(unittest.TestCase):
         ]
         records = [(text, MAX_SEQUENCE, text) for text in texts] + [(b" ", 0, b"")]
         self.assertEqual(set(self.resp.put_records(records)), {"SAVED"})
-        for index, extension in enumerate(("csv", "jsonl")):
-            endpoint = replace(self.endpoint, port=self.endpoint.port + 10 + 10 * index)
+        for extension in ("csv", "jsonl"):
             self.run_lumen(f"export backup.{extension}")
-            self.addCleanup(self.run_lumen, f"cluster stop --directory {extension}")
-            self.run_lumen(
-                f"cluster start --directory {extension} --port {endpoint.port}"
-            )
-            self.run_lumen(
-                f"import backup.{extension} --seed 127.0.0.1:{endpoint.port}"
-            )
-            with closing(RespClient(endpoint)) as client:
+            with self.run_second_cluster(extension) as (client, seed_option):
+                self.run_lumen(f"import backup.{extension} {seed_option}")
                 versions = client.get_versions([key for key, _, _ in records])
             self.assertEqual(versions, [record[1:] for record in records])
+
+    def test_overloaded_write_never_appears(self) -> None:
+        option = "--node-option=--memory-limit=64m"
+        with self.run_second_cluster("full", option) as (client, _):
+            value, outcomes = bytes(60000), {}
+            for batch_index in range(150):
+                records = [(f"{batch_index}-{i}", 1, value) for i in range(10)]
+                keys = [key for key, _, _ in records]
+                outcomes.update(zip(keys, client.put_records(records), strict=True))
+            self.assertLessEqual({"SAVED", "OVERLOADED"}, set(outcomes.values()))
+            for key, outcome in outcomes.items():
+                (homes,) = client.locate_keys([key])
+                if outcome == "OVERLOADED":
+                    self.assertEqual(set(homes.values()), {-1})
+                elif outcome == "SAVED":
+                    self.assertGreaterEqual(list(homes.values()).count(1), 2)
+                    self.assertEqual(client.get_versions([key]), [(1, value)])
+
+    def test_two_lost_disks_require_recover(self) -> None:
+        with self.run_second_cluster("lost") as (client, seed_option):
+            client.put_records([("key", 1, b"x")])
+            time.sleep(1)
+            self.run_lumen("cluster stop --directory lost --only node-1 --only node-2")
+            for name in ("node-1", "node-2"):
+                shutil.rmtree(self.directory / "lost" / name)
+            self.run_lumen("cluster start --directory lost --no-wait")
+            time.sleep(8)
+            self.assertRaises(ServerError, client.get_versions, ["key"])
+            self.assertEqual(client.put_records([("key", 2, b"")]), ["UNAVAILABLE"])
+            self.run_lumen(f"recover --accept-data-loss {seed_option}")
+            self.run_lumen("cluster start --directory lost")
+            self.assertEqual(client.get_versions(["key"]), [(1, b"x")])

@@ -195,7 +195,7 @@ def find_unequal_keys(client: RespClient, keys: list[str]) -> list[str]:
     return [
         key
         for chunk in split_keys(keys)
-        for key, homes in zip(chunk, client.locate_keys(chunk))
+        for key, homes in zip(chunk, client.locate_keys(chunk), strict=True)
         if len(homes) != 3 or len(set(homes.values())) != 1 or None in homes.values()
     ]
 
