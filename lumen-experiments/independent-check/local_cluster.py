@@ -112,6 +112,7 @@ class LocalCluster:
         for index in self.members:
             if (exit_code := self.processes[index].poll()) is not None:
                 raise RuntimeError(f"node-{index} exited with exit_code={exit_code}")
+        for index in self.members:
             if not is_ready(index):
                 return False
             with closing(HttpClient(get_endpoint(index))) as client:
