@@ -9,9 +9,9 @@ build for the first time. The machine had 32 cores and was shared, with a load a
 |---|---|
 | A write | `RespConnection` or `HttpConnection`, `Router`, `Batcher`, `Dispatcher`, `Link`, `NettyConnection`, `PeerSession`, `Coordinator`, `WriteOperation`, `Replica`, `RecordStore`, `Committer`, `CommitLog`, `Acknowledgements` |
 | A read | The same up to `Coordinator`, then `ReadSnapshot`, `ReadOperation`, `Replica`, and the write-back |
-| Around them | The witnesses, catch-up and repair, Paxos, log recovery and cleaning, scans |
+| Around them | The witnesses, catch-up and repair, Paxos and the planner, the Java client, log recovery and cleaning, scans |
 
-The reading found no wrong answer. It did not cover `membership`, the planner, the token allocator,
+The reading found no wrong answer. It did not cover `membership`, the token allocator,
 the table's index and slabs, or most of `lumen-cli`; those had only the searches below and the lint.
 
 ## Defects
