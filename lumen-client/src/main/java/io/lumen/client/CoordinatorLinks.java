@@ -31,6 +31,8 @@ final class CoordinatorLinks implements LinkOwner {
     CONNECTING,
     /** Its window is full. Requests wait here, where they can still be refused at no cost. */
     FULL,
+    /** Its window is full, and its replies have been slow for a while. */
+    OVERLOADED,
     /** It has a long backlog; more requests would only wait. */
     CONGESTED,
     UNREACHABLE
@@ -97,7 +99,7 @@ final class CoordinatorLinks implements LinkOwner {
       return Rank.CONGESTED;
     }
     if (getWindow(home).isFull()) {
-      return Rank.FULL;
+      return getWindow(home).isOverloaded(nowNanos) ? Rank.OVERLOADED : Rank.FULL;
     }
     if (ageNanos > lateNanos
         || directory.isSuspected(home.diskId())
@@ -130,7 +132,7 @@ final class CoordinatorLinks implements LinkOwner {
             (link, reply) -> {
               // A handler that rejects its reply is called again, so the count follows it.
               handler.onReply(link, reply);
-              window.recordReply(byteCount, scheduler.getNanos() - sendNanos);
+              window.recordReply(byteCount, scheduler.getNanos() - sendNanos, scheduler.getNanos());
             });
   }
 

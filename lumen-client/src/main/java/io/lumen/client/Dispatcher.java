@@ -32,6 +32,9 @@ final class Dispatcher {
   /** A batch that finds every window full for this long is refused; a shorter stall only delays. */
   private static final long MAX_WINDOW_WAIT_NANOS = TimeUnit.SECONDS.toNanos(1);
 
+  /** Under lasting overload it waits only long enough to keep the windows full. */
+  private static final long OVERLOAD_WAIT_NANOS = TimeUnit.MILLISECONDS.toNanos(30);
+
   private final Scheduler scheduler;
   private final Directory directory;
   private final CoordinatorLinks links;
@@ -147,11 +150,12 @@ final class Dispatcher {
       }
     }
     if (bestRank.compareTo(Rank.SLOW) > 0) {
-      if (bestRank == Rank.FULL || (bestRank == Rank.CONGESTED && batch.triedMask == 0)) {
+      boolean isFull = bestRank == Rank.FULL || bestRank == Rank.OVERLOADED;
+      if (isFull || (bestRank == Rank.CONGESTED && batch.triedMask == 0)) {
         batch.refusal = Outcome.OVERLOADED;
       }
-      return bestRank == Rank.CONNECTING
-          || (bestRank == Rank.FULL && nowNanos - batch.nextRoundNanos < MAX_WINDOW_WAIT_NANOS);
+      long maxWaitNanos = bestRank == Rank.FULL ? MAX_WINDOW_WAIT_NANOS : OVERLOAD_WAIT_NANOS;
+      return bestRank == Rank.CONNECTING || (isFull && nowNanos - batch.nextRoundNanos < maxWaitNanos);
     }
     long waitedNanos = nowNanos - batch.lastSendNanos;
     if (batch.outstandingMask == 0

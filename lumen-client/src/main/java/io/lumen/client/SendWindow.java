@@ -13,18 +13,37 @@ final class SendWindow {
 
   private static final long SLOW_REPLY_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
 
+  /** Slow replies that keep coming for this long, with no longer gap, are overload, not a stall. */
+  private static final long OVERLOAD_NANOS = TimeUnit.SECONDS.toNanos(1);
+
   private long limitBytes = MAX_BYTES;
+  private boolean hasSlowReply;
+  private long firstSlowNanos;
+  private long lastSlowNanos;
   private long unansweredBytes;
 
   boolean isFull() {
     return unansweredBytes >= limitBytes;
   }
 
+  boolean isOverloaded(long nowNanos) {
+    return hasRecentSlowReply(nowNanos) && lastSlowNanos - firstSlowNanos > OVERLOAD_NANOS;
+  }
+
+  private boolean hasRecentSlowReply(long nowNanos) {
+    return hasSlowReply && nowNanos - lastSlowNanos < OVERLOAD_NANOS;
+  }
+
   void recordSend(int byteCount) {
     unansweredBytes += byteCount;
   }
 
-  void recordReply(int byteCount, long latencyNanos) {
+  void recordReply(int byteCount, long latencyNanos, long nowNanos) {
+    if (latencyNanos > SLOW_REPLY_NANOS) {
+      firstSlowNanos = hasRecentSlowReply(nowNanos) ? firstSlowNanos : nowNanos;
+      lastSlowNanos = nowNanos;
+      hasSlowReply = true;
+    }
     unansweredBytes -= byteCount;
     long step = latencyNanos > SLOW_REPLY_NANOS ? -byteCount / 2 : byteCount / 4;
     limitBytes = Math.clamp(limitBytes + step, MIN_BYTES, MAX_BYTES);
