@@ -25,7 +25,7 @@ public enum Profile {
       StorageConfig.SMALL,
       MembershipConfig.SMALL,
       new Committer.Pace(MILLISECONDS.toNanos(50), MILLISECONDS.toNanos(100)),
-      MILLISECONDS.toNanos(20),
+      MILLISECONDS.toNanos(50),
       2 << 20,
       MILLISECONDS.toNanos(500),
       SECONDS.toNanos(60));
