@@ -155,7 +155,8 @@ final class Dispatcher {
         batch.refusal = Outcome.OVERLOADED;
       }
       long maxWaitNanos = bestRank == Rank.FULL ? MAX_WINDOW_WAIT_NANOS : OVERLOAD_WAIT_NANOS;
-      return bestRank == Rank.CONNECTING || (isFull && nowNanos - batch.nextRoundNanos < maxWaitNanos);
+      return bestRank == Rank.CONNECTING
+          || (isFull && nowNanos - batch.nextRoundNanos < maxWaitNanos);
     }
     long waitedNanos = nowNanos - batch.lastSendNanos;
     if (batch.outstandingMask == 0
