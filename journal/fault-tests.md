@@ -122,5 +122,37 @@ and the change of the hedge was not measured by itself.
 The routers re-rank every waiting batch every 3 ms, and each `bench` process used up to 4 cores. A
 queue for each link, and refusing at once while a window is at its minimum, are the next things to try.
 
+**Refusing quickly.** A link whose replies have been slow for over 1 s now counts as overloaded, and a
+batch waits only 30 ms for its window. One run each on separate, otherwise idle 8-core VMs, whose peaks
+differ by a factor of 2; goodput is the mean of the per-second samples:
+
+| Router | Peak | Goodput | Base load's p99, from 8 s into the overload | Normal again after |
+|---|---|---|---|---|
+| Waiting 1 s | 505,000 | about 50% | 5 to 7 s, with errors | over 6 s |
+| Waiting 30 ms | 220,000 | about 65% | 0.3 to 0.6 s | about 2 s |
+| The same, with the excess load's keys written before | 294,000 | 75% | 0.1 to 0.8 s | 1 s |
+
+The third row changes the scenario, not the product: the excess load had been inserting new keys, which
+costs more than the overwrites of the peak that it was compared with. **80% is still missed.** On the one
+server core, C2 took 8% and the log cleaner 8%, and the generator of the excess load was itself saturated
+(5.5 cores), so its own latencies say little. A queue for each link is still untried.
+
 **One hot key** with 40,000 writes/s and 40,000 reads/s did not slow 81,000 writes/s to other keys:
 their median and p99 were 11.8 and 42 ms beside it, and 12.0 and 67 ms without it.
+
+## Restarts and stalls on an idle machine
+
+The misses above for a restart (4.8 to 6.5 s) and a paused node (38 ms) came from the shared machine. On
+an otherwise idle 8-core VM, with the same scripts, an intact node voted after 3.8, 4.2 and 3.0 s and an
+erased one after 5.3, 5.2 and 5.3 s. For the affected node's keys, with 0 errors in each case:
+
+| Node | Write p99 | Read p99 | As preferred coordinator |
+|---|---|---|---|
+| Healthy | 12.7 ms | 8.1 ms | 12.7, 8.2 |
+| fsync takes 500 ms | 13.3 | 7.9 | 13.6, 8.1 |
+| fsync hangs | 13.6 | 8.6 | 13.5, 8.6 |
+| Paused for 2 s | 14.0 | 8.4 | 14.3, 8.6 |
+| Killed | 14.6 | 8.8 | 15.2, 9.3 |
+| Paused, through RESP on a healthy node | 40.1 | 41.2 | 40.1, 40.4 |
+
+RESP is slower because replies leave in order, so every command waits for the slowest one before it.

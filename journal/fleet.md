@@ -79,4 +79,5 @@ work on pauses in `speed.md`. **A bound of 10 ms on event loop pauses during gro
 
 A quarter of the size first, 250 small nodes on 8 cores (`scripts/many-nodes D 250 120`): all voting
 after 141 s, 72 MiB each, 0 errors, 0 false verdicts, but the machine was saturated (0.028 core per node)
-and p99 was 2.9 s. The small profile now polls every 50 ms instead of 20 ms.
+and p99 was 2.9 s. The small profile now polls every 50 ms instead of 20 ms: on the same machine,
+all voted after 122 s and p99 was 1.1 s, again with 0 errors and 0 false verdicts.

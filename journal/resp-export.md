@@ -49,3 +49,9 @@ spreadsheet writes that form after it has rounded the number.
 
 A strict decoder reports invalid bytes a buffer ahead of the parser, and so on the wrong line. The
 decoder therefore inserts an unpaired surrogate, and the cell that holds it is rejected.
+
+## On an idle machine
+
+On an 8-core VM with nothing else, the figures are those in `docs/backup.md`: over 1 M records/s alone,
+and a write p99 under 25 ms at `--parallelism 4`, but not both at once, because exporter, load generator
+and nodes together need more than 8 cores. To a file on that VM's disk it ran at 0.50 and 0.63 M records/s.

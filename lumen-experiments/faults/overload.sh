@@ -6,7 +6,8 @@ source "$(dirname "$0")/common.sh"
 
 start_cluster 3
 load=(--cluster-directory "$directory" --meters 1000000 --threads 4)
-run_bench warm-up "${load[@]}" --write-rate 200000 --duration 40 >/dev/null
+# Both ranges of keys, so that the excess load overwrites records as the peak does.
+run_bench warm-up "${load[@]:0:2}" --meters 2000000 --threads 4 --write-rate 200000 --duration 40 >/dev/null
 # Only now, because the JIT compilers of three JVMs would need minutes on one core.
 for index in 0 1 2; do
   taskset --all-tasks --cpu-list --pid "${SERVER_CORE:-0}" "$(get_pid "$index")" >/dev/null
