@@ -44,7 +44,12 @@ class LoadCommandsIT extends ClusterTestBase {
               .parseJson();
 
       assertThat(report.get("acknowledged_writes").asLong()).isEqualTo(3000);
-      assertThat(report.get("writes_per_second").asDouble()).isBetween(1.0, 1001.0);
+      // Only the part of a latency above 1 s may lengthen the measured interval of 2 s.
+      double maxLatencyMillis =
+          Math.max(report.get("write_max_ms").asDouble(), report.get("read_max_ms").asDouble());
+      double maxIntervalSeconds = 2 + Math.max(0, maxLatencyMillis / 1000 - 1);
+      assertThat(report.get("writes_per_second").asDouble())
+          .isBetween(1998 / maxIntervalSeconds, 1001.0);
       assertThat(report.get("error_count").asLong()).isZero();
       assertThat(report.get("verified_meter_count").asLong()).isEqualTo(500);
       assertThat(Files.readAllLines(trace))
