@@ -33,6 +33,8 @@ class SeedsTest {
     assertThat(totals)
         .containsKeys("epoch RECOVERY", "member EVICTING", "member LOST", "member REMOVING");
     assertThat(totals).allSatisfy((name, count) -> assertThat(count).as(name).isPositive());
+    // About 1 seed in 10,000 has such a client. More suggests that clients lose addresses.
+    assertThat(totals.getOrDefault("clients with no live address", 0L)).isLessThanOrEqualTo(1);
   }
 
   @Test
