@@ -1,0 +1,40 @@
+# Review of changes to fault tests
+
+A fault test may be replaced only if it was wrong, and only by one as strict. A reviewer who wrote
+none of the changes went through the history up to 189a6aa: every commit that modified `lumen-tests`,
+`bench` or `history`. The history checker and its limits are unchanged since 52cd402.
+
+No change hides a lost write or a wrong answer. Two were less strict than necessary, and are tightened.
+
+| Commit | Change | Verdict |
+|---|---|---|
+| b236ac8 | `bench` lengthens its interval for late successes, and `LoadCommandsIT` accepts 1 write/s instead of 999. | The first is right. **The bound was too weak**: it is 999 again, less only what the run's maximum latency explains. Successes up to 1 s late still inflate a rate, by at most 1 s over the duration. |
+| b843ef2 | A simulated client that knows no live address is replaced. | The old check was wrong; see below. **The exemption had no limit**, and trusts the client's own address table. `SeedsTest` now allows one such client in its 200 seeds. |
+| bbfbb95 | The rollback test reads before the kill, to create a witness. | The old test was wrong: it required detection of an unwitnessed rollback, which the promises exclude. The witnessed case keeps every assertion, and its read cannot repair the third home, which is down. The old timing remains, with every assertion about data. |
+| e5986be | No initial poll delay when inspecting homes | Stricter: repair has less time. |
+| 912cfa9 | A saturating run backs off after a refusal. The overload script pins its nodes later, and measures the peak with a window of 4,096 instead of 16,384. | Sound. The overload itself and `fault-test` have fixed rates and never back off. The peak, and so the offered load, rose from 29,000 to 244,000 writes/s. The smaller window was not measured by itself. |
+| 01abcde | `bench` faults its nodes from last to first. | Sound, but a run with fewer faults than nodes never faults the gateway of `resp_seed`. The figure that uses this says "one healthy node". |
+| f46e569 | Removing a destroyed node is complete on any reply, once the ring omits it. | The old operator was wrong: it repeated a rightly refused request forever. |
+| f46e569 | The operator accepts the first success of `recover`; two disks may be lost in smaller rings; half of the seeds stop writing when the faults end. | Stricter. |
+| 14afa55 | Heartbeats count as witnesses; faults aim at joint epochs; an undamaged disk must keep its ID. | Stricter. |
+| 043a259 | A rollback is skipped if ending a graceful stop restarts its witness. A node whose disk failed restarts after 1 s. | Sound. The skip concerns only the fault added in that commit, and stopping for any other reason still fails the seed. |
+| 0a1eca0, 78e053e, fafa414 | Further cases and assertions | Stricter; the old seeds keep their parameters. |
+| 0e39716 | `status` must show 100.0%, not 33.3%. | Right: each of three nodes holds every key. |
+| The others | Formatting, names, interfaces and new options | No limit, timing, workload or seed changes. |
+
+## Seed 3954
+
+Replayed at b843ef2 with `scripts/simulate --first 3954 --count 1 --trace`. Of the four first nodes,
+one had changed its address, and the other three were removed at 39.5, 41.9 and 42.1 s and powered
+off. Their successors entered the ring at 39.7 s. A client needs 1 s until its next poll, and 1.5 s
+more to give up on a node that does not answer, so it can miss that overlap of 2.3 s. After it,
+nothing answers at any address that the client was ever given.
+
+This is a limit of the product, although of no promise: such a client returns errors until it is
+recreated with a live seed. Keep at least one seed address in service.
+
+## Runs
+
+`LoadCommandsIT#benchChecksEveryProtocolOnExistingData`, the four cases of
+`RingChangeIT#lostDiskCopiesBeforeItVotes`, and `SeedsTest` each ran once with the tightened checks,
+on 4 cores of a shared 32-core machine, and passed. The other verdicts are from reading the diffs.
