@@ -21,12 +21,14 @@ import java.util.function.LongSupplier;
 
 /** A router's links to the nodes, and its ranking of them as coordinators. */
 final class CoordinatorLinks implements LinkOwner {
-  /** How good a home is as a coordinator, best first. Only the first three can be sent to. */
+  /** How good a home is as a coordinator, best first. Only the first four can be sent to. */
   enum Rank {
     LOCAL,
     HEALTHY,
     /** Its replies are late, it has just refused a request, or the directory suspects it. */
     SLOW,
+    /** Its replies are late and it sends nothing at all, so any home that answers is better. */
+    SILENT,
     /** Its first connection is being opened. */
     CONNECTING,
     /** Its window is full. Requests wait here, where they can still be refused at no cost. */
@@ -100,6 +102,9 @@ final class CoordinatorLinks implements LinkOwner {
     }
     if (getWindow(home).isFull()) {
       return getWindow(home).isOverloaded(nowNanos) ? Rank.OVERLOADED : Rank.FULL;
+    }
+    if (link.getSilenceNanos(nowNanos) > lateNanos) {
+      return Rank.SILENT;
     }
     if (ageNanos > lateNanos
         || directory.isSuspected(home.diskId())

@@ -149,7 +149,7 @@ final class Dispatcher {
         }
       }
     }
-    if (bestRank.compareTo(Rank.SLOW) > 0) {
+    if (bestRank.compareTo(Rank.SILENT) > 0) {
       boolean isFull = bestRank == Rank.FULL || bestRank == Rank.OVERLOADED;
       if (isFull || (bestRank == Rank.CONGESTED && batch.triedMask == 0)) {
         batch.refusal = Outcome.OVERLOADED;
