@@ -146,8 +146,9 @@ public final class BackgroundRepair {
             step.scannedRecordCount() * SECOND_NANOS / scanRate);
     // In large partitions, the many steps between two levels already separate them in time.
     long minDelayNanos = step.scannedRecordCount() >= Pull.MAX_SCANNED_RECORDS ? 0 : MIN_STEP_NANOS;
+    // While any co-replica is stalled, this node carries a part of its load.
     boolean isBusy =
-        context.isSuspected(current.getLink().getDiskId())
+        links.getCoReplicaDiskIds().stream().anyMatch(context::isSuspected)
             || context.isSuspected(context.getDiskId());
     context.scheduler.schedule(
         Math.max(minDelayNanos, delayNanos) * (isBusy ? BUSY_SLOWDOWN : 1), () -> step(current));
