@@ -13,7 +13,7 @@ export LUMEN_SEED=127.1.0.1:$port
 # shellcheck disable=SC2034
 fleet_load=(--cluster-directory "$directory" --meters 1200000 --write-rate 81000)
 
-# Usage: start_cluster NODE_COUNT [PREFIX_COMMAND...]
+# Usage: start_cluster SIZE [PREFIX_COMMAND...]
 start_cluster() {
   node_count=$1
   shift
@@ -42,7 +42,7 @@ kill_node() {
   sleep 0.5
 }
 
-# Usage: fetch_path NODE_INDEX PATH
+# Usage: fetch_path INDEX PATH
 fetch_path() {
   curl --silent --fail --noproxy '*' "http://127.1.0.$(($1 + 1)):$((port + 3 * $1 + 2))$2"
 }

@@ -4,7 +4,7 @@
 # shellcheck source=/dev/null disable=SC2154
 source "$(dirname "$0")/common.sh"
 
-# Usage: measure_fsync_delay LABEL NODE_INDEX DELAY_MILLIS SECONDS
+# Usage: measure_fsync_delay LABEL INDEX DELAY_MILLIS SECONDS
 measure_fsync_delay() {
   local start=$((EPOCHSECONDS + 15)) control_file
   control_file=$directory/$(get_pid "$2")
