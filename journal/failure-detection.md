@@ -121,3 +121,11 @@ nodes. Nearly all of that is starting two JVMs, which took up to 15 s under this
 start apart, and applies the limit from the moment the node listens. One later run reported 5.1 s even so, while the
 nodes' logs show 0.14 s from listening until `ALIVE` on the last node. The script was polling the port while the launcher
 still ran, and the launcher binds it briefly to check that it is free. It now waits for the launcher to exit.
+
+## On an idle machine
+
+`dead_or_busy.py --write-rate 18000` on an otherwise idle 8-core VM, 30 nodes: every scenario had 0
+client errors and 0 wrong answers, and the pauses, broken links and 10% loss caused no verdict and no ring
+change. Until `DOWN` everywhere: 0.66 to 1.19 s after a kill, 6.2 to 6.3 s for a silent machine, 30.2 s for
+a frozen process. Until `ALIVE`: 0.10 to 1.07 s. Write p99 was 21 ms during the 5 s pauses. It was 399 ms
+over the 2 s pauses, which come first and have no warm-up, so they include the cold start of 30 JVMs.

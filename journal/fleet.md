@@ -81,3 +81,9 @@ A quarter of the size first, 250 small nodes on 8 cores (`scripts/many-nodes D 2
 after 141 s, 72 MiB each, 0 errors, 0 false verdicts, but the machine was saturated (0.028 core per node)
 and p99 was 2.9 s. The small profile now polls every 50 ms instead of 20 ms: on the same machine,
 all voted after 122 s and p99 was 1.1 s, again with 0 errors and 0 false verdicts.
+
+## The steady hour
+
+It ran on the code of the commit "Poll at a fixed interval under steady load". All twelve samples were
+flat; a node used 0.20 core. The cold start had 27,606 errors in its warm-up, while ten JVMs compiled on
+8 cores. The power cuts on nine machines used the same code.
