@@ -72,3 +72,5 @@ remaining cost is requests in flight, and page faults on heap that is touched fo
 The three ran at the same time, and each had failed requests (4% to 8%), so queues were at their
 fullest. The 10 ms target is therefore not shown: repeat this on a quiet machine, and at 1 M writes/s,
 where a small young generation may promote enough to need full collections.
+
+The repeat on a quiet machine, and the inlining limits, are in [speed.md](speed.md).
