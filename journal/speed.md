@@ -119,3 +119,7 @@ The guess that first-touch page faults of the 64 MiB link queues explain it was 
 The last row's three changes were not separated, and no gain is shown for the last two. Its failures
 probably come from the quick refusal. No profile of a surviving node during a pause exists yet; that is
 the next step. Live heap reaches 110 to 150 MB then, and collections take up to 47 ms.
+
+On a fresh machine, 900,000 and 500,000 writes/s gave 518 and 186 ms, at only 0.65 and 0.48 core per
+node. So it is not plain overload. The 64 MiB link queue overflows in every one of these runs and in none
+of the 9-node runs that pass, which makes its growth the first suspect.
