@@ -19,7 +19,9 @@ from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing, contextmanager
 from dataclasses import dataclass
+from functools import partial
 from pathlib import Path
+from typing import TypeVar
 
 from checker import check_directory
 from clients import Client, Endpoint, HttpClient, JavaClient, RespClient, ServerError
@@ -33,6 +35,9 @@ SILENT_KEY_WINDOW = 8
 LAST_SCANNED_PARTITION = 1023
 REQUEST_INTERVAL_SECONDS = 0.04
 CONVERGENCE_TIMEOUT_SECONDS = 600
+CHUNK_KEY_COUNT = 250
+AUDIT_CONNECTION_COUNT = 32
+T = TypeVar("T")
 Operation = Callable[[Client], object]
 
 
@@ -187,15 +192,23 @@ def run_load(target: Target) -> Iterator[None]:
             process.join()
 
 
-def split_keys(keys: list[str]) -> list[list[str]]:
-    return [keys[index : index + 500] for index in range(0, len(keys), 500)]
+def map_key_chunks(
+    endpoint: Endpoint, keys: list[str], function: Callable[[RespClient, list[str]], T]
+) -> list[T]:
+    """Uses many connections, because each one runs one METER.LOCATE at a time."""
+
+    def process_chunk(first_index: int) -> T:
+        with closing(RespClient(endpoint, 60)) as client:
+            return function(client, keys[first_index:][:CHUNK_KEY_COUNT])
+
+    with ThreadPoolExecutor(AUDIT_CONNECTION_COUNT) as executor:
+        return list(executor.map(process_chunk, range(0, len(keys), CHUNK_KEY_COUNT)))
 
 
 def find_unequal_keys(client: RespClient, keys: list[str]) -> list[str]:
     return [
         key
-        for chunk in split_keys(keys)
-        for key, homes in zip(chunk, client.locate_keys(chunk), strict=True)
+        for key, homes in zip(keys, client.locate_keys(keys), strict=True)
         if len(homes) != 3 or len(set(homes.values())) != 1 or None in homes.values()
     ]
 
@@ -206,17 +219,15 @@ def audit_cluster(target: Target, endpoint: Endpoint) -> None:
     writes = [e for e in read_history(target.output_directory) if e["type"] == "write"]
     keys = sorted({key for entry in writes for key, _, _ in entry["versions"]})
     recorder = Recorder(target.output_directory, "audit")
-    with closing(RespClient(endpoint, 60)) as client:
-        unequal_keys = keys
-        while unequal_keys and time.monotonic() - start < CONVERGENCE_TIMEOUT_SECONDS:
-            unequal_keys = find_unequal_keys(client, unequal_keys)
-            elapsed = time.monotonic() - start
-            print(f"audit {elapsed:.0f} s: {len(unequal_keys)} of {len(keys)} unequal")
-            time.sleep(3 if unequal_keys else 0)
-        for chunk in split_keys(keys):
-            recorder.locate_keys(client, chunk, is_final=True)
-        for chunk in split_keys(keys):
-            recorder.read_keys(client, chunk)
+    unequal_keys = keys
+    while unequal_keys and time.monotonic() - start < CONVERGENCE_TIMEOUT_SECONDS:
+        chunks = map_key_chunks(endpoint, unequal_keys, find_unequal_keys)
+        unequal_keys = [key for chunk in chunks for key in chunk]
+        elapsed = time.monotonic() - start
+        print(f"audit {elapsed:.0f} s: {len(unequal_keys)} of {len(keys)} unequal")
+        time.sleep(3 if unequal_keys else 0)
+    map_key_chunks(endpoint, keys, partial(recorder.locate_keys, is_final=True))
+    map_key_chunks(endpoint, keys, recorder.read_keys)
     for protocol in PROTOCOLS:
         with closing(target.open_client(protocol, endpoint, 60)) as client:
             recorder.scan_partitions(client, LAST_PARTITION)
