@@ -66,3 +66,20 @@ between the fsync and the answer of every write.
 - Host names are resolved in two ways: with a cache for datagrams, and for each attempt for TCP.
 - A link waits out its backoff even when the peer has just connected in the other direction.
 - JavaScript gets only a syntax check, because Debian 12's ESLint predates optional chaining.
+
+## The whole build
+
+`bash .ci/run` from a fresh clone, with Maven on JDK 17. "Two cores" is `taskset -c`, which does not
+keep other processes off those cores.
+
+| Commit | Cores | Time | Result |
+|---|---|---|---|
+| `b647771` | 2 | 21 min 24 s | 570 tests pass |
+| `3eb267b` | 2 | 25 min 7 s | 1 of 573 fails |
+| `da42180`, the same code as `3eb267b` | 32 | 6 min 18 s | 573 tests pass |
+
+The failure was `RingChangeIT.joinsAndRemovesConcurrentlyUnderLoad`: 308 requests failed where none
+may, with no wrong answer. The 32-core build ran at the same time (load average up to 63), and the class
+took 318 s instead of 112 s. Three runs of that test on two cores of the idle machine passed, in 31 to
+46 s against 70 s. Starvation is the likely cause but is not proved: the outcomes of the failed requests
+were not kept, and the router's overload refusal changed between the two commits. The test is unchanged.
