@@ -25,9 +25,12 @@
       <directory>${project.basedir}/..</directory>
       <outputDirectory/>
       <includes>
+        <include>CHANGELOG.md</include>
+        <include>CONTRIBUTING.md</include>
         <include>LICENSE</include>
         <include>README.md</include>
         <include>docs/**</include>
+        <include>journal/**</include>
         <include>monitoring/**</include>
       </includes>
     </fileSet>

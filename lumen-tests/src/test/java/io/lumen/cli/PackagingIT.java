@@ -66,6 +66,11 @@ class PackagingIT {
   }
 
   @Test
+  void relativeLinksOfTheManualResolve() throws IOException {
+    assertThat(MarkdownLinks.findBrokenLinks(installation)).isEmpty();
+  }
+
+  @Test
   void runsNodeFromExampleConfigurationAndVariables() throws Exception {
     Path config =
         Files.copy(installation.resolve("etc/lumen.conf"), directory.resolve("node.conf"));
