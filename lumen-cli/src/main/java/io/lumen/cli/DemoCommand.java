@@ -35,7 +35,9 @@ import picocli.CommandLine.Option;
     name = "demo",
     description = {
       "Start 9 local nodes, run meter load, pause one node and kill another.",
-      "Checks every answer, and leaves nothing behind. The load follows the number of cores."
+      "Checks every answer, and leaves nothing behind. The load follows the number of cores.",
+      "Fails on a wrong answer, if over 0.1%% of the requests after the warm-up fail, or if a node"
+          + " does not vote again."
     },
     footer = {"%nExample:", "  lumen demo"})
 final class DemoCommand implements Callable<Integer> {
@@ -43,6 +45,7 @@ final class DemoCommand implements Callable<Integer> {
   private static final int FLEET_WRITES_PER_NODE = 9000;
   private static final int WRITES_PER_CORE = 3000;
   private static final int REPORTING_PERIOD_SECONDS = 15;
+  private static final int MIN_REQUESTS_PER_ERROR = 1000;
   private static final String PAUSED_NODE = "node-4";
   private static final String KILLED_NODE = "node-8";
 
@@ -115,6 +118,30 @@ final class DemoCommand implements Callable<Integer> {
       output.printResult(json, () -> formatSummary(json, run.getMeasured()));
       Reports.failOnViolations(
           output, "wrong answers", violations.getCount(), violations.getExamples());
+      checkErrorRate(json, run.getMeasured().getSuccessCount());
+    }
+    cluster.waitUntilVoting();
+    output.printProgress("All %d nodes vote again".formatted(CLUSTER_SIZE));
+  }
+
+  /**
+   * Throws if no request succeeded or over 0.1% failed. Failing every request that the paused node
+   * should have coordinated would be about 1%.
+   */
+  static void checkErrorRate(JsonNode report, long successCount) {
+    long errorCount = report.path("error_count").asLong();
+    long requestCount = successCount + errorCount;
+    if (successCount == 0 || errorCount * MIN_REQUESTS_PER_ERROR > requestCount) {
+      throw new CommandException(
+          String.format(
+              Locale.ROOT,
+              "%,d of %,d requests failed (%,d UNAVAILABLE, %,d OVERLOADED, %,d TIMEOUT), but at most"
+                  + " 0.1%% may. Check whether other processes saturate the CPU or the disk.",
+              errorCount,
+              requestCount,
+              report.path("unavailable_count").asLong(),
+              report.path("overloaded_count").asLong(),
+              report.path("timeout_count").asLong()));
     }
   }
 

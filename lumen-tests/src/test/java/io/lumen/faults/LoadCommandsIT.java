@@ -106,7 +106,8 @@ class LoadCommandsIT extends ClusterTestBase {
   void demoEndsWithNoWrongAnswer() throws IOException {
     CommandResult result = runLumen("demo").assertSuccess();
 
-    assertThat(result.errors()).contains("Paused node-4", "Killed node-8");
+    assertThat(result.errors())
+        .contains("Paused node-4", "Killed node-8", "All 9 nodes vote again");
     assertThat(result.output()).contains(" 0 wrong answers");
   }
 
