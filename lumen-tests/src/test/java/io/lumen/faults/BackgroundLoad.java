@@ -12,9 +12,12 @@ import io.lumen.ring.Ring;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Light, checked load. Half of its meters go silent, so that later writes hide no loss. */
 final class BackgroundLoad implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(BackgroundLoad.class);
   private static final int METER_COUNT = 2000;
 
   private final ClientOptions options;
@@ -36,13 +39,18 @@ final class BackgroundLoad implements AutoCloseable {
         LoadRun.runInThread(
             "load",
             () -> {
-              run.runLoad(
-                  run.createSchedule(options.timeout()),
-                  List.of(),
-                  second -> writeCount.addAndGet(second.interval().getWrites().getSuccessCount()));
+              run.runLoad(run.createSchedule(options.timeout()), List.of(), this::recordProgress);
               return run.getMeasured();
             });
     waitForWrites();
+  }
+
+  /** Logs each second with a failed request, to be compared with the nodes' logs. */
+  private void recordProgress(LoadRun.Progress progress) {
+    writeCount.addAndGet(progress.interval().getWrites().getSuccessCount());
+    if (progress.interval().getErrorCount() > 0) {
+      LOG.warn("{}", progress.format());
+    }
   }
 
   /** Waits until about one more write for each meter has been acknowledged. */
@@ -55,6 +63,9 @@ final class BackgroundLoad implements AutoCloseable {
   long stopAndVerify() {
     run.stop();
     LoadStatistics statistics = result.join();
+    if (statistics.getErrorCount() > 0) {
+      LOG.warn("Requests failed: {}", run.createReport());
+    }
     try (var transport = new ClientTransport(options)) {
       assertThat(
               run.getHighWaterMarks()

@@ -27,6 +27,7 @@ import java.util.concurrent.Callable;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 
 /** A cluster of real processes and a client, which end with the test. */
@@ -34,7 +35,10 @@ abstract class ClusterTestBase {
   static final Duration TIMEOUT = Duration.ofMinutes(2);
   static final int KEY_COUNT = 1000;
 
-  @TempDir Path directory;
+  /** Kept after a failure, for the nodes' logs. */
+  @TempDir(cleanup = CleanupMode.ON_SUCCESS)
+  Path directory;
+
   LocalCluster cluster;
   LumenClient client;
 
