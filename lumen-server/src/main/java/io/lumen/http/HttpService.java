@@ -5,6 +5,7 @@ import io.lumen.client.Router;
 import io.lumen.network.Scheduler;
 import io.lumen.status.StatusHistory;
 import io.lumen.status.StatusSource;
+import io.lumen.transport.SlicingWriter;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelOption;
 import io.netty.handler.codec.http.HttpHeaderNames;
@@ -34,6 +35,7 @@ public final class HttpService {
   private static final long BUDGET_BYTES = Runtime.getRuntime().maxMemory() / 8;
 
   private final Router router;
+  private final SlicingWriter writer;
   private final StatusSource node;
   private final Scheduler scheduler;
   private final AccessControl access;
@@ -42,10 +44,16 @@ public final class HttpService {
   private @Nullable List<Route> routes;
 
   /** Call it on the node's event loop. */
-  public HttpService(Router router, StatusSource node, Scheduler scheduler, AccessControl access) {
+  public HttpService(
+      Router router,
+      SlicingWriter writer,
+      StatusSource node,
+      Scheduler scheduler,
+      AccessControl access) {
     this.access = access;
     history = new StatusHistory(node, scheduler);
     this.router = router;
+    this.writer = writer;
     this.node = node;
     this.scheduler = scheduler;
   }
@@ -82,6 +90,7 @@ public final class HttpService {
           Stream.concat(
                   new RecordApi(
                           router,
+                          writer,
                           new ReadLimiter(BUDGET_BYTES, scheduler::execute),
                           scheduler::execute,
                           worker)

@@ -17,6 +17,7 @@ import io.lumen.protocol.Records;
 import io.lumen.protocol.Role;
 import io.lumen.ring.PartitionRange;
 import io.lumen.status.JsonWriter;
+import io.lumen.transport.SlicingWriter;
 import io.netty.buffer.Unpooled;
 import io.netty.handler.codec.http.HttpHeaderValues;
 import io.netty.handler.codec.http.HttpResponseStatus;
@@ -37,12 +38,19 @@ final class RecordApi {
   private static final int MAX_INLINE_JSON_BYTES = 64 << 10;
 
   private final Router router;
+  private final SlicingWriter writer;
   private final ReadLimiter readLimiter;
   private final Executor eventLoop;
   private final Executor worker;
 
-  RecordApi(Router router, ReadLimiter readLimiter, Executor eventLoop, Executor worker) {
+  RecordApi(
+      Router router,
+      SlicingWriter writer,
+      ReadLimiter readLimiter,
+      Executor eventLoop,
+      Executor worker) {
     this.router = router;
+    this.writer = writer;
     this.readLimiter = readLimiter;
     this.eventLoop = eventLoop;
     this.worker = worker;
@@ -93,7 +101,7 @@ final class RecordApi {
 
   private CompletableFuture<Response> putBatch(Request request) {
     return parseBody(request, RecordJson::parseRecords)
-        .thenComposeAsync(router::write, eventLoop)
+        .thenComposeAsync(writer::write, eventLoop)
         .thenApply(RecordApi::encodeOutcomes);
   }
 

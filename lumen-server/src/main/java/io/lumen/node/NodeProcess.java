@@ -13,6 +13,7 @@ import io.lumen.storage.RecordStore;
 import io.lumen.storage.StorageConfig;
 import io.lumen.transport.EventLoopPacer;
 import io.lumen.transport.HeartbeatThread;
+import io.lumen.transport.SlicingWriter;
 import io.lumen.transport.TcpListeners;
 import io.netty.channel.EventLoop;
 import java.io.IOException;
@@ -91,7 +92,8 @@ public final class NodeProcess implements AutoCloseable {
     runOnEventLoop(node::start);
     EventLoopPacer.start(eventLoop, config.profile().pollIntervalNanos, node::isUnderSteadyLoad);
 
-    openPorts(node, new TcpListeners(eventLoop, listener.bindHost()), address, access);
+    openPorts(
+        node, config.profile(), new TcpListeners(eventLoop, listener.bindHost()), address, access);
     heartbeat.setReceiver(node.getMembership()::onDatagram);
     node.startGossip();
     closeActions.push(() -> handOver(node));
@@ -104,11 +106,19 @@ public final class NodeProcess implements AutoCloseable {
         callOnEventLoop(store::getRecordCount));
   }
 
-  private void openPorts(Node node, TcpListeners listeners, Address address, AccessControl access)
+  private void openPorts(
+      Node node, Profile profile, TcpListeners listeners, Address address, AccessControl access)
       throws IOException {
+    var writer =
+        new SlicingWriter(
+            node.getRouter()::write,
+            profile.maxSliceBytes,
+            task -> scheduler.schedule(profile.commitPace.maxIntervalNanos(), task));
     var resp =
-        callOnEventLoop(() -> new RespService(node.getRouter(), node, access::authenticateToken));
-    var http = callOnEventLoop(() -> new HttpService(node.getRouter(), node, scheduler, access));
+        callOnEventLoop(
+            () -> new RespService(node.getRouter(), writer, node, access::authenticateToken));
+    var http =
+        callOnEventLoop(() -> new HttpService(node.getRouter(), writer, node, scheduler, access));
     listeners.listen(
         address.getRespPort(),
         channel -> {

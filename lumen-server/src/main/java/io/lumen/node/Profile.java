@@ -17,6 +17,7 @@ public enum Profile {
       new Committer.Pace(MICROSECONDS.toNanos(50), MILLISECONDS.toNanos(5)),
       MILLISECONDS.toNanos(2),
       64 << 20,
+      Integer.MAX_VALUE,
       MILLISECONDS.toNanos(100),
       SECONDS.toNanos(15)),
 
@@ -27,6 +28,7 @@ public enum Profile {
       new Committer.Pace(MILLISECONDS.toNanos(50), MILLISECONDS.toNanos(100)),
       MILLISECONDS.toNanos(50),
       2 << 20,
+      384 << 10,
       MILLISECONDS.toNanos(500),
       SECONDS.toNanos(60));
 
@@ -35,6 +37,10 @@ public enum Profile {
   final Committer.Pace commitPace;
   final long pollIntervalNanos;
   final int maxQueuedBytes;
+
+  /** RESP and HTTP write larger requests in slices; below the commit buffer's share for clients. */
+  final int maxSliceBytes;
+
   final long tickNanos;
   final long repairIntervalNanos;
 
@@ -44,6 +50,7 @@ public enum Profile {
       Committer.Pace commitPace,
       long pollIntervalNanos,
       int maxQueuedBytes,
+      int maxSliceBytes,
       long tickNanos,
       long repairIntervalNanos) {
     this.storage = storage;
@@ -51,6 +58,7 @@ public enum Profile {
     this.commitPace = commitPace;
     this.pollIntervalNanos = pollIntervalNanos;
     this.maxQueuedBytes = maxQueuedBytes;
+    this.maxSliceBytes = maxSliceBytes;
     this.tickNanos = tickNanos;
     this.repairIntervalNanos = repairIntervalNanos;
   }

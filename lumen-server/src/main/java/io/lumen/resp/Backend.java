@@ -7,6 +7,7 @@ import io.lumen.client.Router;
 import io.lumen.client.ScanPage;
 import io.lumen.protocol.Outcome;
 import io.lumen.ring.PartitionRange;
+import io.lumen.transport.SlicingWriter;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
@@ -21,10 +22,10 @@ interface Backend {
   CompletableFuture<List<Location>> locate(byte[] key);
 
   /** The production backend. */
-  record Routed(Router router) implements Backend {
+  record Routed(Router router, SlicingWriter writer) implements Backend {
     @Override
     public CompletableFuture<Outcome[]> write(RecordList records) {
-      return router.write(records);
+      return writer.write(records);
     }
 
     @Override

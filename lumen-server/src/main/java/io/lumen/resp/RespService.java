@@ -3,6 +3,7 @@ package io.lumen.resp;
 import io.lumen.client.Directory;
 import io.lumen.client.Router;
 import io.lumen.status.StatusSource;
+import io.lumen.transport.SlicingWriter;
 import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelOption;
@@ -23,14 +24,10 @@ public final class RespService {
   final ClusterCommands clusterCommands;
   private long lastSessionId;
 
-  /** Creates a service that gives every connection full access. */
-  public RespService(Router router, StatusSource node) {
-    this(router, node, Authenticator.OPEN);
-  }
-
-  public RespService(Router router, StatusSource node, Authenticator authenticator) {
+  public RespService(
+      Router router, SlicingWriter writer, StatusSource node, Authenticator authenticator) {
     this(
-        new Backend.Routed(router),
+        new Backend.Routed(router, writer),
         node.getName(),
         node.getDirectory(),
         authenticator,
