@@ -156,6 +156,12 @@ public final class Membership {
     return peer == null ? 0 : peer.getWitnessedCommit(runId);
   }
 
+  /** Returns the highest durable commit in a direct datagram from any run but that one, or 0. */
+  public long getHighestCommitOfOtherRuns(long diskId, long runId) {
+    Peer peer = table.find(diskId);
+    return peer == null ? 0 : peer.getHighestCommitOfOtherRuns(runId);
+  }
+
   /** Returns how many times this node saw a peer become DOWN. */
   public long getDownVerdictCount() {
     return table.getDownVerdictCount();

@@ -20,9 +20,11 @@ final class Peer {
   boolean hasDeferredVerdict;
   volatile double phi = Double.NaN;
 
-  // Two runs are kept, so that a delayed datagram of the last run cannot displace the current one.
+  /** The run that was heard last, which a delayed datagram can make an old one. */
   private volatile WitnessedCommit latestRun = NO_COMMIT;
-  private volatile WitnessedCommit previousRun = NO_COMMIT;
+
+  /** Of the other runs, the one with the highest commit. */
+  private volatile WitnessedCommit otherRun = NO_COMMIT;
 
   Peer(NodeRecord record) {
     this.record = record;
@@ -31,15 +33,23 @@ final class Peer {
   void witnessCommit(long runId, long commit) {
     WitnessedCommit highest =
         new WitnessedCommit(runId, Math.max(commit, getWitnessedCommit(runId)));
-    if (latestRun.runId() != runId) {
-      previousRun = latestRun;
+    if (latestRun.runId() != runId
+        && (otherRun.runId() == runId || latestRun.commit() >= otherRun.commit())) {
+      otherRun = latestRun;
     }
     latestRun = highest;
   }
 
   long getWitnessedCommit(long runId) {
     WitnessedCommit latest = latestRun;
-    WitnessedCommit candidate = latest.runId() == runId ? latest : previousRun;
+    WitnessedCommit candidate = latest.runId() == runId ? latest : otherRun;
     return candidate.runId() == runId ? candidate.commit() : 0;
+  }
+
+  long getHighestCommitOfOtherRuns(long runId) {
+    WitnessedCommit latest = latestRun;
+    WitnessedCommit other = otherRun;
+    return Math.max(
+        latest.runId() == runId ? 0 : latest.commit(), other.runId() == runId ? 0 : other.commit());
   }
 }

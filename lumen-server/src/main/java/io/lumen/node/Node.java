@@ -106,7 +106,7 @@ public final class Node implements StatusSource {
     Network network =
         new LoopbackNetwork(
             environment.network(), scheduler, config.address(), this::createSession);
-    witnesses = new Witnesses(store, membership::getWitnessedCommit);
+    witnesses = new Witnesses(store, membership);
     links = new PeerLinks(context, network, witnesses, events);
     startupCheck = new StartupCheck(context, links);
     coordinator = new Coordinator(context, links, profile.maxQueuedBytes);

@@ -1,5 +1,6 @@
 package io.lumen.peer;
 
+import io.lumen.membership.Membership;
 import io.lumen.protocol.ByteSink;
 import io.lumen.protocol.ByteSource;
 import io.lumen.protocol.Hello;
@@ -7,7 +8,6 @@ import io.lumen.ring.Ring;
 import io.lumen.storage.RecordStore;
 import java.util.LinkedHashMap;
 import java.util.Map;
-import java.util.function.LongBinaryOperator;
 
 /**
  * The highest durable commit that this node has seen from each other disk, and from which run.
@@ -19,7 +19,7 @@ public final class Witnesses {
   private static final String METADATA_KEY = "witnesses";
 
   private final RecordStore store;
-  private final LongBinaryOperator heartbeatCommits;
+  private final Membership membership;
   private final Map<Long, Entry> entries = new LinkedHashMap<>();
   private boolean hasChanged;
   private long persistedCommit;
@@ -32,10 +32,10 @@ public final class Witnesses {
     long admittedRunId;
   }
 
-  /** {@code heartbeatCommits} maps a disk ID and a run ID to the highest commit in a heartbeat. */
-  public Witnesses(RecordStore store, LongBinaryOperator heartbeatCommits) {
+  /** {@code membership} supplies the commits that heartbeats have carried. */
+  public Witnesses(RecordStore store, Membership membership) {
     this.store = store;
-    this.heartbeatCommits = heartbeatCommits;
+    this.membership = membership;
     persistedCommit = store.getRecoveredCommit();
     byte[] stored = store.getMetadata(METADATA_KEY);
     for (var source = new ByteSource(stored == null ? new byte[0] : stored);
@@ -50,7 +50,12 @@ public final class Witnesses {
   public boolean isRolledBack(Hello hello) {
     Entry entry = getEntry(hello.diskId());
     observeHeartbeats(hello.diskId(), entry);
-    if (entry.runId != hello.runId() && entry.commit > hello.recoveredCommit()) {
+    // Heartbeats are evidence even if their run never completed a handshake with this node.
+    long earlierCommit =
+        Math.max(
+            entry.runId == hello.runId() ? 0 : entry.commit,
+            membership.getHighestCommitOfOtherRuns(hello.diskId(), hello.runId()));
+    if (earlierCommit > hello.recoveredCommit()) {
       return true;
     }
     entry.admittedRunId = hello.runId();
@@ -64,7 +69,7 @@ public final class Witnesses {
   }
 
   private void observeHeartbeats(long diskId, Entry entry) {
-    update(entry, entry.admittedRunId, heartbeatCommits.applyAsLong(diskId, entry.admittedRunId));
+    update(entry, entry.admittedRunId, membership.getWitnessedCommit(diskId, entry.admittedRunId));
   }
 
   private void update(Entry entry, long runId, long commit) {

@@ -293,11 +293,32 @@ class ExecutionsTest {
   void rollbackThatOnlyHeartbeatsWitnessedIsDetected() {
     SimulatedDisk.Snapshot snapshot = a.getDisk().takeSnapshot();
     script.writeExcluding(a);
-    script.runUntil(
-        () ->
-            b.getNode().getMembership().getWitnessedCommit(a.getDiskId(), a.getContext().runId)
-                == a.getNode().getStore().getDurableCommit());
+    script.runUntil(() -> hasHeardLastCommit(b, a));
 
     script.restoreAndExpectNewDiskId(a, snapshot);
+  }
+
+  @Test
+  void heartbeatsWitnessARunThatNeverCompletedAHandshake() {
+    SimulatedDisk.Snapshot snapshot = a.getDisk().takeSnapshot();
+    script.writeExcluding(a);
+    List<FrameRule> rules =
+        script.holds.hold(cluster.getAddresses(), cluster.getAddresses(), FrameType.HELLO);
+    List.of(b, c).forEach(SimulatedNode::kill);
+    List.of(b, c).forEach(SimulatedNode::start);
+    script.runUntil(() -> hasHeardLastCommit(b, a));
+    a.powerOff();
+    List.of(b, c).forEach(node -> node.getProcess().resetConnections(a.getAddress()));
+    script.holds.release(rules);
+
+    script.restoreAndExpectNewDiskId(a, snapshot);
+  }
+
+  private static boolean hasHeardLastCommit(SimulatedNode witness, SimulatedNode node) {
+    return witness
+            .getNode()
+            .getMembership()
+            .getWitnessedCommit(node.getDiskId(), node.getContext().runId)
+        == node.getNode().getStore().getDurableCommit();
   }
 }

@@ -115,6 +115,14 @@ class GossipTest {
     assertThat(witness.getWitnessedCommit(subject.getDiskId(), subject.getState().runId()))
         .isEqualTo(40);
     assertThat(witness.getWitnessedCommit(subject.getDiskId(), 12_345)).isZero();
+
+    subject.getProcess().kill();
+    subject.start(cluster.getSeeds());
+    cluster.runFor(Duration.ofSeconds(1));
+
+    assertThat(witness.getHighestCommitOfOtherRuns(subject.getDiskId(), subject.getState().runId()))
+        .isEqualTo(900);
+    assertThat(witness.getHighestCommitOfOtherRuns(subject.getDiskId(), firstRunId)).isEqualTo(40);
   }
 
   @Test
