@@ -24,6 +24,15 @@ final class HomeGroup {
   /** A home that has left a request unanswered for this long no longer counts as reachable. */
   private static final long UNRESPONSIVE_NANOS = TimeUnit.SECONDS.toNanos(1);
 
+  /**
+   * A home that answers nothing for this long is stalled, not lagging, and its link queues only a
+   * fraction of the bound. A long queue would cost this node page faults while it carries the
+   * stalled home's load, and would then keep that home behind for as long again.
+   */
+  private static final long STALL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
+  private static final int STALLED_QUEUE_DIVISOR = 8;
+
   final ReplicaSet replicaSet;
   final int localIndex;
 
@@ -88,7 +97,14 @@ final class HomeGroup {
 
   /** Returns whether the link to a home is established and has room for a request. */
   boolean canSend(int homeIndex) {
-    return links[homeIndex].isEstablished() && links[homeIndex].getQueuedBytes() <= maxQueuedBytes;
+    return links[homeIndex].isEstablished() && !isQueueFull(links[homeIndex]);
+  }
+
+  private boolean isQueueFull(Link link) {
+    long queuedBytes = link.getQueuedBytes();
+    return queuedBytes > maxQueuedBytes
+        || (queuedBytes > maxQueuedBytes / STALLED_QUEUE_DIVISOR
+            && link.getSilenceNanos(context.scheduler.getNanos()) > STALL_NANOS);
   }
 
   boolean isQuorum(int mask) {
@@ -121,7 +137,7 @@ final class HomeGroup {
   boolean hasWriteCapacity() {
     int mask = confirmedMask & ~fullMask;
     for (int index = 0; index < links.length; index++) {
-      if (index != localIndex && links[index].getQueuedBytes() > maxQueuedBytes) {
+      if (index != localIndex && isQueueFull(links[index])) {
         mask &= ~(1 << index);
       }
     }
