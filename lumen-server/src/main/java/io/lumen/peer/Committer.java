@@ -19,7 +19,9 @@ public final class Committer {
   /** The interval is the last commit's record count times the first value, up to the second. */
   public record Pace(long nanosPerRecord, long maxIntervalNanos) {}
 
-  private static final int UNPACED_BYTES = 4 << 20;
+  /** A commit of this size costs little more than its records do, so waiting gains nothing. */
+  private static final int UNPACED_BYTES = 512 << 10;
+
   private static final int STEADY_LOAD_INTERVALS = 10;
   private static final int WAITER_OVERHEAD_BYTES = 256;
   private static final long MAX_WAITING_BYTES = 64 << 20;
