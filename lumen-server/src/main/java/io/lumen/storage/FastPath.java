@@ -91,24 +91,39 @@ final class FastPath {
       long chunk = Entries.getAddress(getLong(slot + PartitionIndex.ENTRY_OFFSET));
       long stored = allocator.getNativeAddress(chunk);
       long record = batchAddress + batch.getOffset(index);
-      int lengths = getInt(record);
-      long sequence = getLong(record + Records.SEQUENCE_OFFSET);
-      long storedSequence = getLong(stored + Records.SEQUENCE_OFFSET);
-      if (lengths != getInt(stored)
-          || sequence <= storedSequence
-          || !haveSameKey(record, stored, lengths & Records.KEY_LENGTH_MASK)) {
+      if (getLong(record + Records.SEQUENCE_OFFSET) <= getLong(stored + Records.SEQUENCE_OFFSET)
+          || !tryReplace(batch, index, record, stored, slot, commit)) {
         return index;
       }
-      long keyHash = batch.getKeyHash(index);
-      summaries.changeDigest(
-          batch.getPartition(index),
-          RecordTable.computeDigest(keyHash, sequence, getLong(record + Records.VALUE_HASH_OFFSET))
-              ^ RecordTable.computeDigest(
-                  keyHash, storedSequence, getLong(stored + Records.VALUE_HASH_OFFSET)));
-      putLong(slot + PartitionIndex.ENTRY_OFFSET, Entries.create(chunk, commit));
-      copyMemory(record, stored, batch.getOffset(index + 1) - batch.getOffset(index));
     }
     return prefetchEnd;
+  }
+
+  /**
+   * Replaces a record by one with a higher sequence. The JIT compiler profiles the caller while the
+   * table is first filled, when this is never reached, and would inline none of these calls there.
+   */
+  private boolean tryReplace(
+      RecordBatch batch, int index, long record, long stored, long slot, long commit) {
+    int lengths = getInt(record);
+    if (lengths != getInt(stored)
+        || !haveSameKey(record, stored, lengths & Records.KEY_LENGTH_MASK)) {
+      return false;
+    }
+    long keyHash = batch.getKeyHash(index);
+    summaries.changeDigest(
+        batch.getPartition(index), computeDigest(keyHash, record) ^ computeDigest(keyHash, stored));
+    long entryAddress = slot + PartitionIndex.ENTRY_OFFSET;
+    putLong(entryAddress, Entries.create(Entries.getAddress(getLong(entryAddress)), commit));
+    copyMemory(record, stored, batch.getOffset(index + 1) - batch.getOffset(index));
+    return true;
+  }
+
+  private static long computeDigest(long keyHash, long record) {
+    return RecordTable.computeDigest(
+        keyHash,
+        getLong(record + Records.SEQUENCE_OFFSET),
+        getLong(record + Records.VALUE_HASH_OFFSET));
   }
 
   /** Reads words backwards from the end of the key, and shifts header bytes out of the last one. */
@@ -128,8 +143,18 @@ final class FastPath {
    */
   long findCandidate(RecordBatch keys, int index) {
     prefetchIfDue(keys, index, READ_PREFETCH_BYTES);
+    return getPrefetchedEntry(index);
+  }
+
+  /**
+   * Returns the first entry with the hash of the record at which {@link #overwrite} stopped, or
+   * {@link Entries#NONE} if it is not known.
+   */
+  long getPrefetchedEntry(int index) {
     long slot = slotAddresses[index - prefetchStart];
-    return slot == 0 ? Entries.NONE : getLong(slot + PartitionIndex.ENTRY_OFFSET);
+    return slot == 0 || table.getSlotCount() != prefetchedSlotCount
+        ? Entries.NONE
+        : getLong(slot + PartitionIndex.ENTRY_OFFSET);
   }
 
   private void prefetchIfDue(RecordBatch batch, int index, int recordBytes) {

@@ -200,16 +200,15 @@ public final class RecordStore implements AutoCloseable {
       if (i == count) {
         break;
       }
-      PartitionIndex index = table.getOrCreateIndex(batch.getPartition(i));
-      int slot = table.findSlot(index, batch, i);
-      long entry = index.getEntry(slot);
+      long entry = table.findEntryAfterOverwrite(batch, i);
       WriteResult result = entry == Entries.NONE ? WriteResult.APPLIED : classify(batch, i, entry);
       results[i] = result;
       if (result == WriteResult.APPLIED
           || (result == WriteResult.CONFLICT
               && !refuseConflicts
               && table.compareVersions(batch, i, entry) > 0)) {
-        table.store(index, slot, batch, i, commit);
+        PartitionIndex index = table.getOrCreateIndex(batch.getPartition(i));
+        table.store(index, table.findSlot(index, batch, i), batch, i, commit);
       } else {
         appendRun(batch, runStart, i);
         runStart = i + 1;

@@ -77,13 +77,22 @@ final class RecordTable {
   long findNextEntry(RecordBatch keys, int i) {
     if (fastPath != null) {
       long entry = fastPath.findCandidate(keys, i);
-      if (entry == Entries.NONE
-          || Records.haveSameKey(
-              getBuffer(entry), getOffset(entry), keys.getBuffer(), keys.getOffset(i))) {
+      if (entry == Entries.NONE || hasKey(entry, keys, i)) {
         return entry;
       }
     }
     return findEntry(keys, i);
+  }
+
+  /** Like {@link #findEntry}, but faster for the record at which {@link #overwrite} stopped. */
+  long findEntryAfterOverwrite(RecordBatch batch, int i) {
+    long entry = fastPath == null ? Entries.NONE : fastPath.getPrefetchedEntry(i);
+    return entry != Entries.NONE && hasKey(entry, batch, i) ? entry : findEntry(batch, i);
+  }
+
+  private boolean hasKey(long entry, RecordBatch batch, int i) {
+    return Records.haveSameKey(
+        getBuffer(entry), getOffset(entry), batch.getBuffer(), batch.getOffset(i));
   }
 
   /** Stores the plain overwrites from {@code start} on, and returns the index after them. */
@@ -105,9 +114,7 @@ final class RecordTable {
     int slot = index.probe(index.getHomeSlot(keyHash), keyHash);
     while (true) {
       long entry = index.getEntry(slot);
-      if (entry == Entries.NONE
-          || Records.haveSameKey(
-              getBuffer(entry), getOffset(entry), batch.getBuffer(), batch.getOffset(i))) {
+      if (entry == Entries.NONE || hasKey(entry, batch, i)) {
         return slot;
       }
       slot = index.probe(index.wrapSlot(slot + 1), keyHash);

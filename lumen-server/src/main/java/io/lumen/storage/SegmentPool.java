@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class SegmentPool {
   private static final long FULL_DISK_RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
-  private static final int SEGMENTS_PER_LIVE_DATA = 32;
+  private static final int SEGMENTS_PER_LIVE_DATA = 12;
 
   private final Disk disk;
   private final Segments segments;
