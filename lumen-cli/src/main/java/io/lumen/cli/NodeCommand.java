@@ -1,5 +1,7 @@
 package io.lumen.cli;
 
+import static java.util.Objects.requireNonNull;
+
 import io.lumen.network.Address;
 import io.lumen.node.ListenerConfig;
 import io.lumen.node.NodeConfig;
@@ -150,6 +152,11 @@ final class NodeCommand implements Callable<Integer> {
     var listener =
         new ListenerConfig(
             bindHost == null ? host : bindHost, credentials.directory, credentials.isPlaintext);
+    try {
+      listener.checkExposure();
+    } catch (IllegalArgumentException e) {
+      throw new CommandException(requireNonNull(e.getMessage()), ExitCode.USAGE);
+    }
     NodeProcess node = NodeProcess.start(config, listener, dataDirectory);
     Runtime.getRuntime().addShutdownHook(new Thread(node::close, "lumen-shutdown"));
     // Promote the objects of start-up now, or the first collections under load would copy them.

@@ -16,16 +16,19 @@ import org.jspecify.annotations.Nullable;
 public record ListenerConfig(
     String bindHost, @Nullable Path credentialsDirectory, boolean isPlaintext) {
   /** Throws {@link IllegalArgumentException} if the ports would be open to other machines. */
-  AccessControl loadAccessControl() throws UnknownHostException {
-    if (credentialsDirectory != null) {
-      return AccessControl.load(credentialsDirectory, isPlaintext);
-    }
-    if (!InetAddress.getByName(bindHost).isLoopbackAddress()) {
+  public void checkExposure() throws UnknownHostException {
+    if (credentialsDirectory == null && !InetAddress.getByName(bindHost).isLoopbackAddress()) {
       throw new IllegalArgumentException(
           ("%s is not a loopback address, so the node requires --credentials DIRECTORY;"
                   + " see 'lumen credentials create --help'")
               .formatted(bindHost));
     }
-    return AccessControl.OPEN;
+  }
+
+  AccessControl loadAccessControl() throws UnknownHostException {
+    checkExposure();
+    return credentialsDirectory == null
+        ? AccessControl.OPEN
+        : AccessControl.load(credentialsDirectory, isPlaintext);
   }
 }

@@ -132,6 +132,15 @@ class PackagingIT {
   }
 
   @Test
+  void exitsWithACodeThatTheServiceDoesNotRestartWithoutCredentials() throws Exception {
+    Path config = installation.resolve("etc/lumen.conf");
+    ProcessBuilder node =
+        createLauncher("node", "--config", config, "--data-directory=exposed", "--bind=0.0.0.0");
+
+    assertThat(runProcess(node).assertFailure("requires --credentials").exitCode()).isEqualTo(2);
+  }
+
+  @Test
   void buildsAndRunsProjectThatDependsOnClient() throws Exception {
     Path repository = directory.resolve("repository");
     copyArtifact(CHECKOUT.resolve("pom.xml"), repository, "lumen-parent", ".pom");
