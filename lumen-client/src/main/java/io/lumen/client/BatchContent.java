@@ -1,6 +1,5 @@
 package io.lumen.client;
 
-import io.lumen.protocol.ByteSink;
 import io.lumen.protocol.ByteSource;
 import io.lumen.protocol.Outcome;
 import io.lumen.protocol.ProtocolException;
@@ -8,18 +7,29 @@ import io.lumen.protocol.RecordBatch;
 import io.lumen.protocol.Records;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.function.IntFunction;
 
-/** The records of one frame, and the request that each came from. Instances are reused. */
+/**
+ * The records of one frame, as references into the requests that they came from. A request's
+ * records stay unchanged until its last batch is done, so a batch needs no copy of them. Instances
+ * are reused.
+ */
 final class BatchContent {
   /** Half of a read: a larger frame would usually span two reads, and be copied together. */
   private static final int MAX_BYTES = 60 << 10;
 
   private static final Outcome[] OUTCOMES = Outcome.values();
 
-  private final ByteSink body = new ByteSink(512);
+  private final IntFunction<ByteBuffer> bodyBuffers;
   private Request[] requests = new Request[4];
   private int[] indexes = new int[4];
   private int count;
+  private int byteCount;
+
+  /** {@code bodyBuffers} returns a buffer of the given size, whose memory batches may share. */
+  BatchContent(IntFunction<ByteBuffer> bodyBuffers) {
+    this.bodyBuffers = bodyBuffers;
+  }
 
   void add(Request request, int index) {
     if (count == indexes.length) {
@@ -28,17 +38,17 @@ final class BatchContent {
     }
     requests[count] = request;
     indexes[count++] = index;
-    Records.appendCopy(body, request.records.getBuffer(), request.records.getOffset(index));
+    byteCount += Records.getSize(request.records.getBuffer(), request.records.getOffset(index));
   }
 
   void clear() {
     Arrays.fill(requests, 0, count, null);
     count = 0;
-    body.clear();
+    byteCount = 0;
   }
 
   boolean isFull() {
-    return count == RecordBatch.MAX_RECORDS || body.getSize() >= MAX_BYTES;
+    return count == RecordBatch.MAX_RECORDS || byteCount >= MAX_BYTES;
   }
 
   int getCount() {
@@ -46,11 +56,28 @@ final class BatchContent {
   }
 
   int getByteCount() {
-    return body.getSize();
+    return byteCount;
   }
 
+  /** Gathers the records into a buffer that is valid until the next call on any batch. */
   ByteBuffer getBody() {
-    return body.toBuffer();
+    ByteBuffer body = bodyBuffers.apply(byteCount);
+    for (int slot = 0, bodyOffset = 0; slot < count; ) {
+      Request request = requests[slot];
+      RecordList records = request.records;
+      int start = records.getOffset(indexes[slot]);
+      int end = start;
+      // Adjacent records take one copy.
+      do {
+        end += Records.getSize(records.getBuffer(), end);
+        slot++;
+      } while (slot < count
+          && requests[slot] == request
+          && records.getOffset(indexes[slot]) == end);
+      body.put(bodyOffset, records.getBuffer(), start, end - start);
+      bodyOffset += end - start;
+    }
+    return body;
   }
 
   Request getRequest(int slot) {

@@ -1,8 +1,11 @@
 package io.lumen.client;
 
+import io.lumen.protocol.Frame;
 import io.lumen.protocol.FrameType;
 import io.lumen.protocol.Records;
 import io.lumen.ring.Ring;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -11,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Groups the records of one frame type by replica set and preferred coordinator. */
 final class Batcher {
-  private static final int MAX_SPARE_CONTENTS = 64;
+  private static final int MAX_SPARE_CONTENTS = 256;
 
   private final FrameType type;
   private final Consumer<Batch> sender;
@@ -24,6 +27,9 @@ final class Batcher {
   private @Nullable Batch[] openBatches = new Batch[0];
 
   private @Nullable Ring ring;
+
+  /** Shared by all batches, so it stays in the cache. Direct, as a local table's fast path needs. */
+  private ByteBuffer bodyBuffer = Frame.EMPTY_BODY;
 
   Batcher(FrameType type, Consumer<Batch> sender) {
     this.type = type;
@@ -44,7 +50,7 @@ final class Batcher {
             + currentRing.getPreferredHome(partition);
     Batch batch = openBatches[route];
     if (batch == null) {
-      BatchContent content = spareContents.isEmpty() ? new BatchContent() : spareContents.pop();
+      BatchContent content = spareContents.isEmpty() ? new BatchContent(this::getBodyBuffer) : spareContents.pop();
       batch = new Batch(type, currentRing, partition, request.deadlineNanos, content);
       openBatches[route] = batch;
       openRoutes.add(route);
@@ -66,6 +72,13 @@ final class Batcher {
         sender.accept(batch);
       }
     }
+  }
+
+  private ByteBuffer getBodyBuffer(int byteCount) {
+    if (byteCount > bodyBuffer.capacity()) {
+      bodyBuffer = ByteBuffer.allocateDirect(2 * byteCount);
+    }
+    return bodyBuffer.slice(0, byteCount).order(ByteOrder.LITTLE_ENDIAN);
   }
 
   void recycle(BatchContent content) {

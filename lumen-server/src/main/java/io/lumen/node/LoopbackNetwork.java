@@ -3,15 +3,23 @@ package io.lumen.node;
 import io.lumen.network.Address;
 import io.lumen.network.Connection;
 import io.lumen.network.ConnectionHandler;
+import io.lumen.network.NettyScheduler;
 import io.lumen.network.Network;
 import io.lumen.network.Scheduler;
 import io.lumen.protocol.ByteSink;
 import io.lumen.protocol.Frame;
+import io.lumen.protocol.FrameType;
 import java.util.Objects;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** A network on which a node reaches its own peer port in memory, with no system call. */
+/**
+ * A network on which a node reaches its own peer port in memory, with no system call.
+ *
+ * <p>The Router's WRITE and READ requests are delivered within {@code send}, without a copy and
+ * while their records are in the cache. That reenters nothing: only the Router sends them, their
+ * handlers never call it, and every other frame, replies included, waits for a task of its own.
+ */
 record LoopbackNetwork(
     Network network, Scheduler scheduler, Address ownAddress, Supplier<ConnectionHandler> acceptor)
     implements Network {
@@ -23,8 +31,8 @@ record LoopbackNetwork(
       network.connect(address, handler);
       return;
     }
-    var clientEnd = new End(scheduler, handler);
-    var serverEnd = new End(scheduler, acceptor.get());
+    var clientEnd = new End(scheduler, handler, true);
+    var serverEnd = new End(scheduler, acceptor.get(), false);
     clientEnd.otherEnd = serverEnd;
     serverEnd.otherEnd = clientEnd;
     scheduler.execute(
@@ -37,12 +45,14 @@ record LoopbackNetwork(
   private static final class End implements Connection {
     final Scheduler scheduler;
     final ConnectionHandler handler;
+    final boolean isClient;
     @Nullable End otherEnd;
     ByteSink output = new ByteSink();
     ByteSink spareOutput = new ByteSink();
     boolean isClosed;
 
-    End(Scheduler scheduler, ConnectionHandler handler) {
+    End(Scheduler scheduler, ConnectionHandler handler, boolean isClient) {
+      this.isClient = isClient;
       this.scheduler = scheduler;
       this.handler = handler;
     }
@@ -53,10 +63,27 @@ record LoopbackNetwork(
         return;
       }
       if (output.getSize() == 0) {
+        if (isClient && (frame.type() == FrameType.WRITE || frame.type() == FrameType.READ)) {
+          deliverNow(frame);
+          return;
+        }
         scheduler.execute(this::deliver);
       }
       int offset = output.reserve(frame.getSize());
       frame.encode(output.getBuffer(), offset);
+    }
+
+    void deliverNow(Frame frame) {
+      End receiver = Objects.requireNonNull(otherEnd);
+      try {
+        if (!receiver.isClosed) {
+          receiver.handler.onFrame(frame);
+        }
+      } catch (RuntimeException | Error e) {
+        // A broken invariant must stop the node, but the RESP and HTTP ports would catch it.
+        NettyScheduler.reportUncaught(e);
+        throw e;
+      }
     }
 
     void deliver() {
