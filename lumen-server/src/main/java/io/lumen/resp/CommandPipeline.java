@@ -134,10 +134,10 @@ final class CommandPipeline {
     memory.sequences.clear();
     int level = 0;
     for (int index = 0; index < arguments.getCount(); index += isWrite ? 3 : 1) {
-      long keyHash =
-          Records.hashKey(
+      int keyHash =
+          (int) Records.hashKey(
               arguments.getBuffer(), arguments.getOffset(index), arguments.getLength(index));
-      memory.keyHashes.addLong(keyHash);
+      memory.keyHashes.addInt(keyHash);
       level = Math.max(level, keyOrder.findLevel(keyHash, group, isWrite));
       if (isWrite) {
         memory.sequences.addLong(arguments.parseNumber(index + 1, "sequence", Long.MAX_VALUE));
@@ -161,9 +161,7 @@ final class CommandPipeline {
     } else {
       run.records.addKey(input, arguments.getOffset(recordIndex), arguments.getLength(recordIndex));
     }
-    long keyHash = memory.keyHashes.getLong(recordIndex);
-    run.keyHashes.addLong(keyHash);
-    keyOrder.recordAccess(keyHash, run.tag);
+    keyOrder.recordAccess(memory.keyHashes.getInt(recordIndex), run.tag);
   }
 
   private Run findOpenRun(long tag) {
@@ -213,14 +211,15 @@ final class CommandPipeline {
       commandRuns.removeFirst();
       int entry = commandEntries.pollInt();
       Command command = Command.getByOrdinal(entry & ((1 << COMMAND_BITS) - 1));
-      if (run.writeReply(command, entry >>> COMMAND_BITS, writer)) {
+      int recordCount = entry >>> COMMAND_BITS;
+      keyOrder.forgetOldest(recordCount);
+      if (run.writeReply(command, recordCount, writer)) {
         retireRun(run);
       }
     }
   }
 
   private void retireRun(Run run) {
-    keyOrder.forgetRun(run);
     if (KeyOrder.isWrite(run.tag)) {
       reservedWriteBytes -= run.reservedByteCount;
       memory.writeBudget.release(run.reservedByteCount);

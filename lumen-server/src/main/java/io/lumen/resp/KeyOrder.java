@@ -1,7 +1,5 @@
 package io.lumen.resp;
 
-import org.agrona.collections.Long2LongHashMap;
-
 /**
  * Orders the unanswered commands of one connection that share a key, and no others.
  *
@@ -11,14 +9,41 @@ import org.agrona.collections.Long2LongHashMap;
  * nor do two writes of one run, because a request keeps the order of its records.
  *
  * <p>A <em>tag</em> packs a run's group (high 32 bits), level, and direction (lowest bit). Keys are
- * known by a 64-bit hash; a collision only delays a command.
+ * known by a 32-bit hash; a collision only delays a command.
+ *
+ * <p>Commands are answered in order, so their accesses form a queue, in which each has a serial
+ * number. A bucket holds the serial of its newest access, and each access links to the one before
+ * it in its bucket. Nothing is ever deleted: a search ends at a serial that has left the queue. A
+ * stale serial that wraps around into the queue leads only to accesses with other hashes.
  */
 final class KeyOrder {
-  private static final long NO_TAG = -1;
-  private static final int MAX_IDLE_CAPACITY = 64;
+  private static final int INITIAL_CAPACITY = 4;
+  private static final int MAX_IDLE_CAPACITY = 32;
 
-  /** The tag of each key's last unanswered command. */
-  private final Long2LongHashMap tagsByKeyHash = new Long2LongHashMap(NO_TAG);
+  /** Most buckets are then empty, which makes the search's one branch predictable. */
+  private static final int BUCKETS_PER_ACCESS = 4;
+
+  private static final int BYTES_PER_ACCESS = Long.BYTES + (2 + BUCKETS_PER_ACCESS) * Integer.BYTES;
+
+  // Indexed by the serial modulo the capacity.
+  private int[] keyHashes = new int[INITIAL_CAPACITY];
+  private long[] tags = new long[INITIAL_CAPACITY];
+
+  /** How much lower the serial of the bucket's previous access is, or 0 if there is none. */
+  private int[] linkDistances = new int[INITIAL_CAPACITY];
+
+  private int[] buckets = new int[INITIAL_CAPACITY * BUCKETS_PER_ACCESS];
+  private int oldestSerial;
+  private int accessCount;
+
+  KeyOrder() {
+    this(1);
+  }
+
+  /** {@code firstSerial} lets a test reach the wraparound. */
+  KeyOrder(int firstSerial) {
+    oldestSerial = firstSerial;
+  }
 
   static long createTag(int group, int level, boolean isWrite) {
     return (long) group << Integer.SIZE | (long) level << 1 | (isWrite ? 1 : 0);
@@ -33,37 +58,79 @@ final class KeyOrder {
   }
 
   /** Returns the lowest level at which a command of {@code group} may access the key. */
-  int findLevel(long keyHash, int group, boolean isWrite) {
-    long last = tagsByKeyHash.get(keyHash);
-    if (last == NO_TAG) {
-      return 0;
+  int findLevel(int keyHash, int group, boolean isWrite) {
+    int serial = buckets[keyHash & (buckets.length - 1)];
+    while (isQueued(serial)) {
+      int index = serial & (tags.length - 1);
+      if (keyHashes[index] == keyHash) {
+        long last = tags[index];
+        boolean isSameGroup = (int) (last >>> Integer.SIZE) == group;
+        boolean mayShareLevel = isWrite(last) == isWrite && (!isWrite || isSameGroup);
+        return getLevel(last) + (mayShareLevel ? 0 : 1);
+      } else if (linkDistances[index] == 0) {
+        break;
+      }
+      serial -= linkDistances[index];
     }
-    boolean isSameGroup = (int) (last >>> Integer.SIZE) == group;
-    boolean mayShareLevel = isWrite(last) == isWrite && (!isWrite || isSameGroup);
-    return getLevel(last) + (mayShareLevel ? 0 : 1);
+    return 0;
   }
 
-  void recordAccess(long keyHash, long tag) {
-    tagsByKeyHash.put(keyHash, tag);
+  private boolean isQueued(int serial) {
+    return Integer.compareUnsigned(serial - oldestSerial, accessCount) < 0;
   }
 
-  /** Forgets the keys that the run accessed last. All its commands have been answered. */
-  void forgetRun(Run run) {
-    for (int index = 0; index < run.keyHashes.size(); index++) {
-      long keyHash = run.keyHashes.getLong(index);
-      long last = tagsByKeyHash.remove(keyHash);
-      if (last != run.tag && last != NO_TAG) {
-        tagsByKeyHash.put(keyHash, last);
+  void recordAccess(int keyHash, long tag) {
+    if (accessCount == tags.length) {
+      grow();
+    }
+    int serial = oldestSerial + accessCount;
+    int bucket = keyHash & (buckets.length - 1);
+    int previous = buckets[bucket];
+    int distance = 0;
+    if (isQueued(previous)) {
+      int previousIndex = previous & (tags.length - 1);
+      if (keyHashes[previousIndex] != keyHash) {
+        distance = serial - previous;
+      } else if (linkDistances[previousIndex] != 0) {
+        // The link skips the superseded access, so that a hot key does not lengthen its chain.
+        distance = Math.min(serial - previous + linkDistances[previousIndex], accessCount + 1);
       }
     }
+    int index = serial & (tags.length - 1);
+    keyHashes[index] = keyHash;
+    tags[index] = tag;
+    linkDistances[index] = distance;
+    buckets[bucket] = serial;
+    accessCount++;
+  }
+
+  private void grow() {
+    int[] oldKeyHashes = keyHashes;
+    long[] oldTags = tags;
+    int capacity = 2 * oldTags.length;
+    keyHashes = new int[capacity];
+    tags = new long[capacity];
+    linkDistances = new int[capacity];
+    buckets = new int[capacity * BUCKETS_PER_ACCESS];
+    accessCount = 0;
+    while (accessCount < oldTags.length) {
+      int index = (oldestSerial + accessCount) & (oldTags.length - 1);
+      recordAccess(oldKeyHashes[index], oldTags[index]);
+    }
+  }
+
+  /** Forgets the {@code count} oldest accesses, whose command has been answered. */
+  void forgetOldest(int count) {
+    oldestSerial += count;
+    accessCount -= count;
   }
 
   long getMemoryByteCount() {
-    return 2L * Long.BYTES * tagsByKeyHash.capacity();
+    return (long) BYTES_PER_ACCESS * tags.length;
   }
 
   /** Returns whether the table has grown enough to be worth freeing when the client is idle. */
   boolean isLarge() {
-    return tagsByKeyHash.capacity() > MAX_IDLE_CAPACITY;
+    return tags.length > MAX_IDLE_CAPACITY;
   }
 }

@@ -6,7 +6,6 @@ import io.lumen.client.RecordList;
 import io.lumen.protocol.Outcome;
 import io.lumen.protocol.Records;
 import java.util.Objects;
-import org.agrona.collections.LongArrayList;
 import org.jspecify.annotations.Nullable;
 
 /** The records of several commands that go to the Router as one request, and their replies. */
@@ -14,7 +13,6 @@ final class Run {
   private static final Outcome[] NO_OUTCOMES = {};
 
   final RecordList records = new RecordList();
-  final LongArrayList keyHashes = new LongArrayList();
 
   /** The run's group, level and direction; see {@link KeyOrder}. */
   long tag;
@@ -123,7 +121,6 @@ final class Run {
   /** Empties the run and keeps its memory. */
   void clear() {
     records.clear();
-    keyHashes.clear();
     reservedByteCount = 0;
     isStarted = false;
     isDone = false;

@@ -7,6 +7,7 @@ import java.util.ArrayDeque;
 import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.Set;
+import org.agrona.collections.IntArrayList;
 import org.agrona.collections.LongArrayList;
 
 /**
@@ -35,7 +36,7 @@ final class SharedMemory {
   final Budget readBudget;
 
   /** Scratch space for the key hashes and sequences of the command that is being added. */
-  final LongArrayList keyHashes = new LongArrayList();
+  final IntArrayList keyHashes = new IntArrayList();
 
   final LongArrayList sequences = new LongArrayList();
 
