@@ -4,6 +4,7 @@ import com.dynatrace.hash4j.hashing.ByteAccess;
 import com.dynatrace.hash4j.hashing.Hasher64;
 import com.dynatrace.hash4j.hashing.Hashing;
 import java.nio.ByteBuffer;
+import java.util.Objects;
 
 /**
  * The one record encoding, shared by the client, the wire, the table and the log.
@@ -99,7 +100,16 @@ public final class Records {
 
   /** Returns the same hash for a key in a range of a little-endian buffer. */
   public static long hashKey(ByteBuffer buffer, int keyOffset, int keyLength) {
-    return HASHER.hashBytesToLong(buffer, keyOffset, keyLength, BUFFER_ACCESS);
+    return hashRange(buffer, keyOffset, keyLength);
+  }
+
+  /** The hasher reads an array several times faster than a buffer. */
+  private static long hashRange(ByteBuffer buffer, int offset, int length) {
+    if (!buffer.hasArray()) {
+      return HASHER.hashBytesToLong(buffer, offset, length, BUFFER_ACCESS);
+    }
+    Objects.checkFromIndexSize(offset, length, buffer.limit());
+    return HASHER.hashBytesToLong(buffer.array(), buffer.arrayOffset() + offset, length);
   }
 
   /** Returns the partition of the record's key. */
@@ -145,10 +155,7 @@ public final class Records {
       ByteBuffer value,
       int valueOffset,
       int valueLength) {
-    long valueHash =
-        sequence == ABSENT
-            ? 0
-            : HASHER.hashBytesToLong(value, valueOffset, valueLength, BUFFER_ACCESS);
+    long valueHash = sequence == ABSENT ? 0 : hashRange(value, valueOffset, valueLength);
     sink.putInt(keyLength | valueLength << KEY_LENGTH_BITS).putLong(sequence).putLong(valueHash);
     sink.put(key, keyOffset, keyLength).put(value, valueOffset, valueLength);
   }
