@@ -31,8 +31,25 @@ public final class RecordList {
    * Creates an empty list with room for this many records and encoded bytes; it grows by itself.
    */
   public RecordList(int recordCapacity, int byteCapacity) {
-    bytes = new ByteSink(byteCapacity);
+    this(recordCapacity, new ByteSink(byteCapacity));
+  }
+
+  private RecordList(int recordCapacity, ByteSink bytes) {
+    this.bytes = bytes;
     offsets = new int[Math.max(1, recordCapacity)];
+  }
+
+  /**
+   * Creates an empty list whose memory {@link #release} returns to a pool. An earlier result of
+   * {@link #getBuffer} must not be used once such a list has grown.
+   */
+  public static RecordList createPooled(int recordCapacity, int byteCapacity) {
+    return new RecordList(recordCapacity, new ByteSink(byteCapacity, true));
+  }
+
+  /** Grows the list, if necessary, so that {@code byteCount} more encoded bytes fit. */
+  public void ensureSpace(int byteCount) {
+    bytes.ensureSpace(byteCount);
   }
 
   /** Adds a record to write, copying the key and the value. */
@@ -90,6 +107,15 @@ public final class RecordList {
   public void clear() {
     size = 0;
     bytes.clear();
+  }
+
+  /**
+   * Removes all records and gives up their memory; no result of {@link #getBuffer} may be used
+   * afterwards. The call is optional. It lets later requests reuse the memory of a read's result.
+   */
+  public void release() {
+    size = 0;
+    bytes.release();
   }
 
   /** Returns a copy of the key at {@code index}. */

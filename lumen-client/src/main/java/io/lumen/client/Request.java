@@ -72,7 +72,7 @@ abstract sealed class Request {
 
     Read(RecordList keys, long deadlineNanos) {
       super(keys, deadlineNanos);
-      result = new RecordList(keys.size(), keys.size() * TYPICAL_RECORD_BYTES);
+      result = RecordList.createPooled(keys.size(), keys.size() * TYPICAL_RECORD_BYTES);
     }
 
     void setResult(int index, ByteBuffer source, int offset) {

@@ -7,6 +7,7 @@ import java.nio.ByteOrder;
 
 /** A growable little-endian output buffer. {@link ByteSource} reads its variable-length fields. */
 public final class ByteSink {
+  private final boolean isPooled;
   private ByteBuffer buffer;
   private int size;
 
@@ -15,7 +16,19 @@ public final class ByteSink {
   }
 
   public ByteSink(int initialCapacity) {
-    buffer = ByteBuffer.allocate(initialCapacity).order(ByteOrder.LITTLE_ENDIAN);
+    this(initialCapacity, false);
+  }
+
+  /** A pooled sink recycles its buffer when it grows, so no view of it may be in use then. */
+  public ByteSink(int initialCapacity, boolean isPooled) {
+    this.isPooled = isPooled;
+    buffer = allocate(initialCapacity);
+  }
+
+  private ByteBuffer allocate(int capacity) {
+    return isPooled
+        ? BufferPool.take(capacity)
+        : ByteBuffer.allocate(capacity).order(ByteOrder.LITTLE_ENDIAN);
   }
 
   public int getSize() {
@@ -41,6 +54,12 @@ public final class ByteSink {
   public ByteSink clear() {
     size = 0;
     return this;
+  }
+
+  /** Clears the sink and gives up its memory, which a pooled sink returns to {@link BufferPool}. */
+  public void release() {
+    size = 0;
+    replaceBuffer(Frame.EMPTY_BODY);
   }
 
   public ByteSink putByte(int value) {
@@ -95,11 +114,26 @@ public final class ByteSink {
   /** Appends {@code length} bytes that the caller fills in, and returns their offset. */
   public int reserve(int length) {
     int offset = size;
-    size = Math.addExact(offset, length);
-    if (size > buffer.capacity()) {
-      ByteBuffer larger = ByteBuffer.allocate(Math.max(size, 2 * buffer.capacity()));
-      buffer = larger.order(ByteOrder.LITTLE_ENDIAN).put(0, buffer, 0, offset);
-    }
+    ensureSpace(length);
+    size += length;
     return offset;
+  }
+
+  /** Grows the sink, if necessary, so that {@code length} more bytes fit. */
+  public void ensureSpace(int length) {
+    if (length > buffer.capacity() - size) {
+      grow(Math.addExact(size, length));
+    }
+  }
+
+  private void grow(int minCapacity) {
+    replaceBuffer(allocate(Math.max(minCapacity, 2 * buffer.capacity())).put(0, buffer, 0, size));
+  }
+
+  private void replaceBuffer(ByteBuffer replacement) {
+    if (isPooled) {
+      BufferPool.recycle(buffer);
+    }
+    buffer = replacement;
   }
 }

@@ -23,8 +23,6 @@ import org.jspecify.annotations.Nullable;
 record LoopbackNetwork(
     Network network, Scheduler scheduler, Address ownAddress, Supplier<ConnectionHandler> acceptor)
     implements Network {
-  private static final int MAX_RETAINED_BYTES = 1 << 20;
-
   @Override
   public void connect(Address address, ConnectionHandler handler) {
     if (!address.equals(ownAddress)) {
@@ -47,8 +45,7 @@ record LoopbackNetwork(
     final ConnectionHandler handler;
     final boolean isClient;
     @Nullable End otherEnd;
-    ByteSink output = new ByteSink();
-    ByteSink spareOutput = new ByteSink();
+    ByteSink output = new ByteSink(0, true);
     boolean isClosed;
 
     End(Scheduler scheduler, ConnectionHandler handler, boolean isClient) {
@@ -88,14 +85,14 @@ record LoopbackNetwork(
 
     void deliver() {
       ByteSink frames = output;
-      output = spareOutput;
+      output = new ByteSink(0, true);
       End receiver = Objects.requireNonNull(otherEnd);
       for (int offset = 0; offset < frames.getSize() && !receiver.isClosed; ) {
         Frame frame = Frame.decode(frames.getBuffer(), offset);
         offset += frame.getSize();
         receiver.handler.onFrame(frame);
       }
-      spareOutput = frames.getSize() > MAX_RETAINED_BYTES ? new ByteSink() : frames.clear();
+      frames.release();
     }
 
     @Override

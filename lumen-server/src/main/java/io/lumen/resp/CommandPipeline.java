@@ -14,8 +14,8 @@ import org.agrona.collections.IntArrayQueue;
  * no object per command.
  */
 final class CommandPipeline {
-  private static final int MAX_GROUP_RECORDS = 1024;
-  private static final int MAX_GROUP_BYTES = 120 << 10;
+  static final int MAX_GROUP_RECORDS = 1024;
+  private static final int MAX_GROUP_BYTES = 128 << 10;
 
   /** This many of the largest records still fit in the result of one read. */
   private static final int MAX_GROUP_READ_KEYS = 500;
@@ -81,8 +81,9 @@ final class CommandPipeline {
     if (!hasCapacity(isWrite, recordCount)) {
       return false;
     }
+    int encodedByteCount = payloadByteCount + recordCount * Records.HEADER_BYTES;
     if (groupRecordCount + recordCount > MAX_GROUP_RECORDS
-        || groupByteCount + payloadByteCount > MAX_GROUP_BYTES
+        || groupByteCount + encodedByteCount > MAX_GROUP_BYTES
         || (!isWrite && groupReadKeyCount + recordCount > MAX_GROUP_READ_KEYS)) {
       sealGroup();
     }
@@ -91,13 +92,14 @@ final class CommandPipeline {
       return false;
     }
     Run run = findOpenRun(KeyOrder.createTag(group, level, isWrite));
+    run.records.ensureSpace(encodedByteCount);
     for (int index = 0; index < recordCount; index++) {
       addRecord(run, arguments, index, isWrite);
     }
     commandRuns.addLast(run);
     commandEntries.addInt(recordCount << COMMAND_BITS | command.ordinal());
     groupRecordCount += recordCount;
-    groupByteCount += payloadByteCount;
+    groupByteCount += encodedByteCount;
     groupReadKeyCount += isWrite ? 0 : recordCount;
     reserve(
         run,

@@ -1,34 +1,26 @@
 package io.lumen.resp;
 
+import io.lumen.protocol.BufferPool;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 
 /**
- * One connection's unconsumed input. A read is copied into a reused standard buffer, behind the
- * incomplete command that the last read left; between reads a connection keeps only that remainder.
+ * One connection's unconsumed input. A read is copied into a pooled buffer, behind the incomplete
+ * command that the last read left; between reads a connection keeps only that remainder.
  */
 final class InputBuffer {
-  /** Holds the largest socket read and the largest single-record command. */
-  static final int STANDARD_BYTES = RespService.MAX_READ_BYTES + (68 << 10);
+  /** A small heap could not hold several of the largest requests, so they move off-heap. */
+  private static final int MAX_HEAP_BYTES = BufferPool.MAX_SPARE_BYTES / 16;
 
   private static final int SHRINK_FACTOR = 8;
 
-  private final SharedMemory memory;
-  private final ByteBuffer empty = allocate(0);
+  private final ByteBuffer empty = BufferPool.take(0);
   private ByteBuffer bytes = empty;
 
-  /** The memory of a request that outgrew the standard buffer. A small heap could not hold it. */
+  /** The memory of a request beyond {@link #MAX_HEAP_BYTES}. */
   private ByteBuf offHeap = Unpooled.EMPTY_BUFFER;
-
-  InputBuffer(SharedMemory memory) {
-    this.memory = memory;
-  }
-
-  static ByteBuffer allocate(int capacity) {
-    return ByteBuffer.allocate(capacity).order(ByteOrder.LITTLE_ENDIAN);
-  }
 
   /** Returns the buffer whose remaining bytes are the input; the parser advances its position. */
   ByteBuffer getBytes() {
@@ -50,8 +42,8 @@ final class InputBuffer {
   }
 
   private void grow(int requiredCapacity) {
-    if (requiredCapacity <= STANDARD_BYTES) {
-      moveTo(memory.takeInputBuffer());
+    if (requiredCapacity <= MAX_HEAP_BYTES) {
+      moveTo(BufferPool.take(requiredCapacity));
     } else {
       ByteBuf larger = Unpooled.directBuffer(requiredCapacity + requiredCapacity / 2);
       moveTo(larger.nioBuffer(0, larger.capacity()).order(ByteOrder.LITTLE_ENDIAN));
@@ -63,8 +55,8 @@ final class InputBuffer {
   void shrink() {
     if (!bytes.hasRemaining() && bytes.capacity() > 0) {
       moveTo(empty);
-    } else if (bytes.remaining() < Math.min(bytes.capacity(), STANDARD_BYTES) / SHRINK_FACTOR) {
-      moveTo(allocate(bytes.remaining()));
+    } else if (bytes.remaining() < Math.min(bytes.capacity(), MAX_HEAP_BYTES) / SHRINK_FACTOR) {
+      moveTo(BufferPool.take(bytes.remaining()));
     }
   }
 
@@ -74,10 +66,11 @@ final class InputBuffer {
   }
 
   private void moveTo(ByteBuffer target) {
-
     ByteBuffer previous = bytes;
     bytes = target.clear().put(previous).flip();
-    memory.recycleInputBuffer(previous);
+    if (previous.hasArray()) {
+      BufferPool.recycle(previous);
+    }
     offHeap.release();
     offHeap = Unpooled.EMPTY_BUFFER;
   }

@@ -77,12 +77,14 @@ final class QueryCommands {
       writer.writeArrayHeader(3).writeKey(records, index);
       writer.writeDecimal(records.getSequence(index)).writeValue(records, index);
     }
+    records.release();
   }
 
   private static void writeKeys(ScanPage page, Predicate<byte[]> filter, ReplyWriter writer) {
     RecordList records = page.records();
     List<byte[]> keys =
         IntStream.range(0, records.size()).mapToObj(records::getKey).filter(filter).toList();
+    records.release();
     writer.writeArrayHeader(2).writeDecimal(page.cursor()).writeArrayHeader(keys.size());
     keys.forEach(writer::writeBulk);
   }

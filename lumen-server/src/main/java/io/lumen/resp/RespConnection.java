@@ -44,7 +44,7 @@ final class RespConnection extends ChannelInboundHandlerAdapter implements Share
   private final RespService service;
   private final SharedMemory memory;
   private final Channel channel;
-  private final InputBuffer input;
+  private final InputBuffer input = new InputBuffer();
   private final ReplyWriter writer;
   private final Session session;
   private final RequestParser parser;
@@ -74,7 +74,6 @@ final class RespConnection extends ChannelInboundHandlerAdapter implements Share
     this.session = session;
     this.writer = writer;
     memory = service.memory;
-    input = new InputBuffer(memory);
     parser = new RequestParser(session::findRefusal);
     pipeline = new CommandPipeline(service.backend, memory, advanceScheduler);
   }

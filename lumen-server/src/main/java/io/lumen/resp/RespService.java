@@ -14,8 +14,11 @@ public final class RespService {
   private static final long MAX_MEMORY_BYTES = 256 << 20;
   private static final int HEAP_SHARE = 4;
   private static final int MIN_READ_BYTES = 2 << 10;
-  static final int MAX_READ_BYTES = 256 << 10;
-  private static final int MAX_READS_PER_TURN = 4;
+
+  /** A read of this size stays in the L2 cache until its records are in the table. */
+  private static final int MAX_READ_BYTES = 128 << 10;
+
+  private static final int MAX_READS_PER_TURN = 8;
 
   final Backend backend;
   final String nodeName;

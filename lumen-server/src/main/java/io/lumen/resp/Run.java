@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 final class Run {
   private static final Outcome[] NO_OUTCOMES = {};
 
-  final RecordList records = new RecordList();
+  final RecordList records = RecordList.createPooled(1, 0);
 
   /** The run's group, level and direction; see {@link KeyOrder}. */
   long tag;
@@ -118,9 +118,12 @@ final class Run {
     }
   }
 
-  /** Empties the run and keeps its memory. */
+  /** Empties the run and recycles the buffers of its records and its result. */
   void clear() {
-    records.clear();
+    records.release();
+    if (result != null) {
+      result.records().release();
+    }
     reservedByteCount = 0;
     isStarted = false;
     isDone = false;

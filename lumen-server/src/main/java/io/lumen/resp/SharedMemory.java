@@ -2,7 +2,6 @@ package io.lumen.resp;
 
 import io.lumen.client.ReadResult;
 import io.lumen.protocol.Records;
-import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.Comparator;
 import java.util.LinkedHashSet;
@@ -21,8 +20,7 @@ final class SharedMemory {
   private static final int MAX_CONNECTIONS = 10_000;
   private static final long MAX_WRITE_BYTES = 32 << 20;
   private static final int MAX_UNSENT_BYTES = 32 << 20;
-  private static final int MAX_SPARE_RUN_BYTES = 256 << 10;
-  private static final int SPARE_SHARE = 16;
+  private static final int MAX_SPARE_RUNS = 256;
 
   /** A user of buffer memory. */
   interface Client {
@@ -43,7 +41,6 @@ final class SharedMemory {
   private final long maxByteCount;
   private final Set<Client> clients = new LinkedHashSet<>();
   private final ArrayDeque<Run> spareRuns = new ArrayDeque<>();
-  private final ArrayDeque<ByteBuffer> spareInputBuffers = new ArrayDeque<>();
   private long bufferedByteCount;
   private long evictionCount;
 
@@ -100,28 +97,14 @@ final class SharedMemory {
     }
   }
 
-  ByteBuffer takeInputBuffer() {
-    return spareInputBuffers.isEmpty()
-        ? InputBuffer.allocate(InputBuffer.STANDARD_BYTES)
-        : spareInputBuffers.pop();
-  }
-
-  void recycleInputBuffer(ByteBuffer buffer) {
-    if (buffer.hasArray()
-        && buffer.capacity() == InputBuffer.STANDARD_BYTES
-        && spareInputBuffers.size() <= maxByteCount / SPARE_SHARE / InputBuffer.STANDARD_BYTES) {
-      spareInputBuffers.push(buffer);
-    }
-  }
-
   Run takeRun() {
     return spareRuns.isEmpty() ? new Run() : spareRuns.pop();
   }
 
   void recycleRun(Run run) {
-    if (run.records.getBuffer().capacity() <= MAX_SPARE_RUN_BYTES
-        && spareRuns.size() < maxByteCount / SPARE_SHARE / MAX_SPARE_RUN_BYTES) {
-      run.clear();
+    boolean isSmall = run.records.size() <= CommandPipeline.MAX_GROUP_RECORDS;
+    run.clear();
+    if (isSmall && spareRuns.size() < MAX_SPARE_RUNS) {
       spareRuns.push(run);
     }
   }
