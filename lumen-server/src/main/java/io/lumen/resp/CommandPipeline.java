@@ -70,6 +70,11 @@ final class CommandPipeline {
     return keyOrder.isLarge() ? keyOrder.getMemoryByteCount() : 0;
   }
 
+  /** Announces that {@code inputByteCount} bytes of commands are about to be added. */
+  void prefetch(int inputByteCount) {
+    keyOrder.prefetch(inputByteCount);
+  }
+
   /**
    * Adds a command, or returns false if it has to wait for {@code onProgress}.
    *

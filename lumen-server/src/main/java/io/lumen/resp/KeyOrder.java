@@ -19,6 +19,7 @@ package io.lumen.resp;
 final class KeyOrder {
   private static final int INITIAL_CAPACITY = 4;
   private static final int MAX_IDLE_CAPACITY = 32;
+  private static final int INTS_PER_CACHE_LINE = 16;
 
   /** Most buckets are then empty, which makes the search's one branch predictable. */
   private static final int BUCKETS_PER_ACCESS = 4;
@@ -35,6 +36,10 @@ final class KeyOrder {
   private int[] buckets = new int[INITIAL_CAPACITY * BUCKETS_PER_ACCESS];
   private int oldestSerial;
   private int accessCount;
+
+  /** Storing the loaded values keeps the compiler from removing the loads. */
+  @SuppressWarnings("UnusedVariable")
+  private int sink;
 
   KeyOrder() {
     this(1);
@@ -55,6 +60,25 @@ final class KeyOrder {
 
   static boolean isWrite(long tag) {
     return (tag & 1) != 0;
+  }
+
+  /**
+   * Loads the index into the cache if {@code inputByteCount} bytes of commands will repay that.
+   * Other work evicts it between a connection's turns, and a sequential load is far
+   * cheaper for each cache line than the miss of one search.
+   */
+  void prefetch(int inputByteCount) {
+    if (inputByteCount >= buckets.length) {
+      sink = loadLines(buckets) + loadLines(keyHashes) + loadLines(linkDistances);
+    }
+  }
+
+  private static int loadLines(int[] values) {
+    int sum = 0;
+    for (int index = 0; index < values.length; index += INTS_PER_CACHE_LINE) {
+      sum += values[index];
+    }
+    return sum;
   }
 
   /** Returns the lowest level at which a command of {@code group} may access the key. */

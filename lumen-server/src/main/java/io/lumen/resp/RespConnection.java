@@ -83,6 +83,7 @@ final class RespConnection extends ChannelInboundHandlerAdapter implements Share
     var received = (ByteBuf) message;
     if (closingError == null) {
       receivedByteCount += received.readableBytes();
+      pipeline.prefetch(received.readableBytes());
       input.append(received);
     }
     received.release();
