@@ -52,7 +52,7 @@ enum Command {
     }
   }
 
-  private static final int MAX_SEQUENCE_BYTES = 32;
+  static final int MAX_SEQUENCE_BYTES = 32;
   private static final Command[] ALL = values();
 
   final Role requiredRole;

@@ -69,7 +69,7 @@ final class RequestParser {
         } else if (remainingCount > 0) {
           hasProgressed = parseElements(input);
         } else if (input.get(input.position()) == '*') {
-          hasProgressed = parseArrayHeader(input);
+          hasProgressed = parsePut(input) || parseArrayHeader(input);
         } else {
           hasProgressed = parseInline(input);
         }
@@ -122,6 +122,19 @@ final class RequestParser {
   private void consumeParsedBytes(ByteBuffer input) {
     input.position(input.position() + parsedByteCount);
     parsedByteCount = 0;
+  }
+
+  private boolean parsePut(ByteBuffer input) {
+    int size = PutFastPath.parse(input, arguments);
+    if (size == PutFastPath.NO_MATCH) {
+      return false;
+    }
+    parsedByteCount = size;
+    payloadByteCount = (long) arguments.getLength(0) + arguments.getLength(2);
+    if (admit(Command.METER_PUT)) {
+      result = Result.COMMAND;
+    }
+    return true;
   }
 
   private boolean parseArrayHeader(ByteBuffer input) {
@@ -184,6 +197,10 @@ final class RequestParser {
       }
       throw new IllegalArgumentException(UnsupportedCommands.explain(name));
     }
+    return admit(found);
+  }
+
+  private boolean admit(Command found) {
     String refusal = admission.apply(found);
     if (refusal != null) {
       reject(refusal);
