@@ -41,11 +41,11 @@ abstract sealed class Request {
     final CompletableFuture<Outcome[]> future = new CompletableFuture<>();
     private final Outcome[] outcomes;
 
-    Write(RecordList records, long deadlineNanos) {
+    Write(RecordList records, Outcome[] outcomes, long deadlineNanos) {
       super(records, deadlineNanos);
-      outcomes = new Outcome[records.size()];
+      this.outcomes = outcomes;
       // Filled once, so that the common outcome costs no reference store per record.
-      Arrays.fill(outcomes, Outcome.SAVED);
+      Arrays.fill(outcomes, 0, records.size(), Outcome.SAVED);
     }
 
     @Override

@@ -54,7 +54,12 @@ public final class Router {
 
   /** Writes the records; the future has one outcome for each, and never fails. */
   public CompletableFuture<Outcome[]> write(RecordList records) {
-    var request = new Request.Write(records, computeDeadline());
+    return write(records, new Outcome[records.size()]);
+  }
+
+  /** As {@link #write(RecordList)}, into the first elements of the caller's {@code outcomes}. */
+  public CompletableFuture<Outcome[]> write(RecordList records, Outcome[] outcomes) {
+    var request = new Request.Write(records, outcomes, computeDeadline());
     return submit(FrameType.WRITE, request, request.future);
   }
 

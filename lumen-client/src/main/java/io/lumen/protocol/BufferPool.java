@@ -18,7 +18,9 @@ public final class BufferPool {
   public static final int MAX_SPARE_BYTES =
       (int) Math.min(64 << 20, Runtime.getRuntime().maxMemory() / 16);
 
-  private static final int MIN_CAPACITY = 1 << 10;
+  /** Smaller buffers are allocated exactly, and not reused. */
+  static final int MIN_CAPACITY = 1 << 10;
+
   private static final int MAX_CAPACITY = Integer.highestOneBit(MAX_SPARE_BYTES / 4);
 
   /** Indexed by the binary logarithm of the capacity. It is also the lock. */

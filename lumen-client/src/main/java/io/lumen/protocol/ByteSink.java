@@ -127,7 +127,8 @@ public final class ByteSink {
   }
 
   private void grow(int minCapacity) {
-    replaceBuffer(allocate(Math.max(minCapacity, 2 * buffer.capacity())).put(0, buffer, 0, size));
+    int capacity = Math.max(2 * buffer.capacity(), isPooled ? BufferPool.MIN_CAPACITY : 0);
+    replaceBuffer(allocate(Math.max(minCapacity, capacity)).put(0, buffer, 0, size));
   }
 
   private void replaceBuffer(ByteBuffer replacement) {

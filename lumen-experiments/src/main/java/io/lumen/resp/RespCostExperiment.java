@@ -104,9 +104,8 @@ public final class RespCostExperiment implements Backend {
   }
 
   @Override
-  public CompletableFuture<Outcome[]> write(RecordList records) {
-    var outcomes = new Outcome[records.size()];
-    Arrays.fill(outcomes, Outcome.SAVED);
+  public CompletableFuture<Outcome[]> write(RecordList records, Outcome[] outcomes) {
+    Arrays.fill(outcomes, 0, records.size(), Outcome.SAVED);
     var future = new CompletableFuture<Outcome[]>();
     completions.add(() -> future.complete(outcomes));
     return future;

@@ -13,7 +13,8 @@ import java.util.concurrent.CompletableFuture;
 
 /** The {@link Router} operations that commands use; tests complete them in any order. */
 interface Backend {
-  CompletableFuture<Outcome[]> write(RecordList records);
+  /** The future has {@code outcomes} or another array, which begins with the records' outcomes. */
+  CompletableFuture<Outcome[]> write(RecordList records, Outcome[] outcomes);
 
   CompletableFuture<ReadResult> readEach(RecordList keys);
 
@@ -24,8 +25,8 @@ interface Backend {
   /** The production backend. */
   record Routed(Router router, SlicingWriter writer) implements Backend {
     @Override
-    public CompletableFuture<Outcome[]> write(RecordList records) {
-      return writer.write(records);
+    public CompletableFuture<Outcome[]> write(RecordList records, Outcome[] outcomes) {
+      return writer.fitsOneSlice(records) ? router.write(records, outcomes) : writer.write(records);
     }
 
     @Override

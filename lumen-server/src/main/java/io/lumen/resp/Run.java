@@ -10,8 +10,6 @@ import org.jspecify.annotations.Nullable;
 
 /** The records of several commands that go to the Router as one request, and their replies. */
 final class Run {
-  private static final Outcome[] NO_OUTCOMES = {};
-
   final RecordList records = RecordList.createPooled(1, 0);
 
   /** The run's group, level and direction; see {@link KeyOrder}. */
@@ -22,7 +20,7 @@ final class Run {
 
   boolean isStarted;
   boolean isDone;
-  private Outcome[] outcomes = NO_OUTCOMES;
+  private Outcome[] outcomes = {};
   private @Nullable ReadResult result;
   private int repliedCount;
 
@@ -31,9 +29,10 @@ final class Run {
   void start(Backend backend, Runnable onDone) {
     isStarted = true;
     if (KeyOrder.isWrite(tag)) {
-      backend
-          .write(records)
-          .thenAccept(
+      if (outcomes.length < records.size()) {
+        outcomes = new Outcome[2 * Integer.highestOneBit(records.size())];
+      }
+      backend.write(records, outcomes).thenAccept(
               written -> {
                 outcomes = written;
                 finish(onDone);
@@ -127,7 +126,6 @@ final class Run {
     reservedByteCount = 0;
     isStarted = false;
     isDone = false;
-    outcomes = NO_OUTCOMES;
     result = null;
     repliedCount = 0;
   }

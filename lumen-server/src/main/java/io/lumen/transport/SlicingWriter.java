@@ -36,9 +36,13 @@ public final class SlicingWriter {
     this.retryExecutor = retryExecutor;
   }
 
+  public boolean fitsOneSlice(RecordList records) {
+    return records.getByteCount() <= maxSliceBytes;
+  }
+
   /** Writes the records; the future has one outcome for each, and never fails. */
   public CompletableFuture<Outcome[]> write(RecordList records) {
-    return records.getByteCount() <= maxSliceBytes
+    return fitsOneSlice(records)
         ? target.apply(records)
         : new SlicedWrite(records).writeRemainder();
   }

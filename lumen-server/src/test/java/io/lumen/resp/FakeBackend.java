@@ -34,11 +34,12 @@ final class FakeBackend implements Backend {
   }
 
   @Override
-  public CompletableFuture<Outcome[]> write(RecordList records) {
+  public CompletableFuture<Outcome[]> write(RecordList records, Outcome[] outcomes) {
     return defer(
         () -> {
-          var outcomes = new Outcome[records.size()];
-          Arrays.setAll(outcomes, index -> apply(records, index));
+          for (int index = 0; index < records.size(); index++) {
+            outcomes[index] = apply(records, index);
+          }
           return outcomes;
         });
   }
