@@ -184,7 +184,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     current.body().append(content.content());
     if (content instanceof LastHttpContent) {
       HttpRequest head = current.head();
-      var request = new Route.Request(head, current.path(), current.body().toArray(), account);
+      var request = new Route.Request(head, current.path(), current.body().getBytes(), account);
       exchange = null;
       enterState(State.RESPONDING);
       CompletableFuture.completedFuture(request)

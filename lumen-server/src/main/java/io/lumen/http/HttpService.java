@@ -31,7 +31,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class HttpService {
 
-  /** A body is on the heap about four times: as received, as an array, as records, in batches. */
+  /** A body is on the heap up to four times: as bytes and as records, each rounded up. */
   private static final long BUDGET_BYTES = Runtime.getRuntime().maxMemory() / 8;
 
   private final Router router;

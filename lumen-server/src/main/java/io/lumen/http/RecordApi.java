@@ -10,6 +10,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import io.lumen.client.RecordList;
 import io.lumen.client.Router;
 import io.lumen.http.Route.Request;
+import io.lumen.protocol.ByteSink;
 import io.lumen.protocol.Limits;
 import io.lumen.protocol.Outcome;
 import io.lumen.protocol.Partitions;
@@ -18,11 +19,13 @@ import io.lumen.protocol.Role;
 import io.lumen.ring.PartitionRange;
 import io.lumen.status.JsonWriter;
 import io.lumen.transport.SlicingWriter;
-import io.netty.buffer.Unpooled;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
 import io.netty.handler.codec.http.HttpHeaderValues;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.QueryStringDecoder;
 import io.netty.util.AsciiString;
+import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -76,10 +79,11 @@ final class RecordApi {
                 return Response.createError(HttpResponseStatus.NOT_FOUND, "key was never written");
               }
               request.account().reserve(records.getByteCount());
+              ByteBuffer value = RecordJson.sliceValue(records, 0);
+              ByteBuf content = ByteBufAllocator.DEFAULT.ioBuffer(value.remaining()).writeBytes(value);
+              records.release();
               return new Response(
-                      HttpResponseStatus.OK,
-                      HttpHeaderValues.APPLICATION_OCTET_STREAM,
-                      Unpooled.wrappedBuffer(RecordJson.sliceValue(records, 0)))
+                      HttpResponseStatus.OK, HttpHeaderValues.APPLICATION_OCTET_STREAM, content)
                   .setHeader(SEQUENCE_HEADER, sequence);
             });
   }
@@ -87,9 +91,17 @@ final class RecordApi {
   private CompletableFuture<Response> putRecord(Request request) {
     String header = String.join(",", request.head().headers().getAll(SEQUENCE_HEADER));
     long sequence = RecordJson.parseNonNegative("header Lumen-Sequence", header);
-    return router
-        .write(new RecordList().add(decodeKey(request), sequence, request.body()))
-        .thenApply(outcomes -> Response.forOutcome(outcomes[0]));
+    byte[] key = decodeKey(request);
+    ByteSink value = request.body();
+    RecordList records =
+        RecordList.createPooled(1, Records.HEADER_BYTES + key.length + value.getSize())
+            .add(ByteBuffer.wrap(key), 0, key.length, sequence, value.getBuffer(), 0, value.getSize());
+    value.release();
+    return writeAndRelease(records).thenApply(outcomes -> Response.forOutcome(outcomes[0]));
+  }
+
+  private CompletableFuture<Outcome[]> writeAndRelease(RecordList records) {
+    return writer.write(records).whenComplete((outcomes, failure) -> records.release());
   }
 
   private CompletableFuture<Response> getBatch(Request request) {
@@ -101,7 +113,7 @@ final class RecordApi {
 
   private CompletableFuture<Response> putBatch(Request request) {
     return parseBody(request, RecordJson::parseRecords)
-        .thenComposeAsync(writer::write, eventLoop)
+        .thenComposeAsync(this::writeAndRelease, eventLoop)
         .thenApply(RecordApi::encodeOutcomes);
   }
 
@@ -135,9 +147,14 @@ final class RecordApi {
   }
 
   private CompletableFuture<RecordList> parseBody(
-      Request request, Function<byte[], RecordList> parser) {
+      Request request, Function<ByteSink, RecordList> parser) {
     return CompletableFuture.supplyAsync(
-        () -> parser.apply(request.body()), selectExecutor(request.body().length));
+        () -> {
+          RecordList records = parser.apply(request.body());
+          request.body().release();
+          return records;
+        },
+        selectExecutor(request.body().getSize()));
   }
 
   private CompletableFuture<Response> encodeRecords(
@@ -148,6 +165,7 @@ final class RecordApi {
         json -> {
           otherFields.writeFields(json);
           RecordJson.writeRecords(json, records);
+          records.release();
         };
     return CompletableFuture.supplyAsync(
         () -> Response.encodeJson(byteCount, body), selectExecutor(byteCount));

@@ -7,6 +7,7 @@ import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.core.JsonToken;
 import io.lumen.client.RecordList;
+import io.lumen.protocol.ByteSink;
 import io.lumen.protocol.Limits;
 import io.lumen.protocol.Records;
 import io.lumen.status.JsonWriter;
@@ -16,7 +17,6 @@ import io.netty.buffer.Unpooled;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.util.Arrays;
 import java.util.Base64;
 import org.jspecify.annotations.Nullable;
 
@@ -29,24 +29,24 @@ final class RecordJson {
   private static final int MAX_FIELD_OVERHEAD_BYTES = 72;
 
   private final JsonParser parser;
-  private final byte[] body;
+  private final ByteSink body;
   private final RecordList records;
   private final boolean hasValues;
 
-  private RecordJson(JsonParser parser, byte[] body, boolean hasValues) {
+  private RecordJson(JsonParser parser, ByteSink body, boolean hasValues) {
     this.body = body;
-    records = new RecordList(EXPECTED_RECORD_COUNT, body.length);
+    records = RecordList.createPooled(EXPECTED_RECORD_COUNT, body.getSize());
     this.parser = parser;
     this.hasValues = hasValues;
   }
 
   /** Parses {@code {"records": [{"key": ..., "sequence": ..., "value": ...}]}}. */
-  static RecordList parseRecords(byte[] body) {
+  static RecordList parseRecords(ByteSink body) {
     return parseBody(body, "records", true);
   }
 
   /** Parses {@code {"keys": ["text", {"key_base64": ...}]}}. */
-  static RecordList parseKeys(byte[] body) {
+  static RecordList parseKeys(ByteSink body) {
     return parseBody(body, "keys", false);
   }
 
@@ -64,8 +64,8 @@ final class RecordJson {
         "%s must be an integer from 0 to %d, but is '%s'".formatted(name, Long.MAX_VALUE, text));
   }
 
-  private static RecordList parseBody(byte[] body, String arrayName, boolean hasValues) {
-    try (JsonParser parser = JsonWriter.FACTORY.createParser(body)) {
+  private static RecordList parseBody(ByteSink body, String arrayName, boolean hasValues) {
+    try (JsonParser parser = JsonWriter.FACTORY.createParser(body.getBuffer().array(), 0, body.getSize())) {
       return new RecordJson(parser, body, hasValues).parseArray(arrayName);
     } catch (JsonProcessingException e) {
       throw new IllegalArgumentException("invalid JSON: " + e.getOriginalMessage(), e);
@@ -152,13 +152,13 @@ final class RecordJson {
 
   /** Decodes the current string from the body's own bytes, unless it has escape sequences. */
   private byte[] decodeBase64() throws IOException {
-    ByteBuf bytes = Unpooled.wrappedBuffer(body);
+    ByteBuf bytes = Unpooled.wrappedBuffer(body.getBuffer().array());
     int start = (int) parser.currentTokenLocation().getByteOffset() + 1;
     // The start is 0 for UTF-16 input, which has no byte offsets.
-    int end = start == 0 ? -1 : bytes.indexOf(start, body.length, (byte) '"');
+    int end = start == 0 ? -1 : bytes.indexOf(start, body.getSize(), (byte) '"');
     return end < 0 || bytes.indexOf(start, end, (byte) '\\') >= 0
         ? Base64.getDecoder().decode(parser.getText())
-        : Base64.getDecoder().decode(Arrays.copyOfRange(body, start, end));
+        : Base64.getDecoder().decode(body.getBuffer().slice(start, end - start)).array();
   }
 
   /** Returns a view of one record's value. */

@@ -1,8 +1,8 @@
 package io.lumen.http;
 
+import io.lumen.protocol.ByteSink;
 import io.netty.buffer.ByteBuf;
 import io.netty.handler.codec.http.HttpResponseStatus;
-import java.util.Arrays;
 
 /**
  * Collects a request's body. Memory follows the bytes that have arrived, not those announced, but
@@ -14,8 +14,8 @@ final class RequestBody {
   private final int maxBytes;
   private final int expectedBytes;
   private final MemoryBudget.Account account;
-  private byte[] bytes = new byte[0];
-  private int size;
+  private final ByteSink bytes = new ByteSink(0, true);
+  private int reservedBytes;
 
   /** {@code announcedBytes} is 0 for a chunked body. Throws if it exceeds {@code maxBytes}. */
   RequestBody(long announcedBytes, int maxBytes, MemoryBudget.Account account) {
@@ -26,19 +26,22 @@ final class RequestBody {
   }
 
   void append(ByteBuf content) {
-    int newSize = size + content.readableBytes();
+    int length = content.readableBytes();
+    int newSize = bytes.getSize() + length;
     checkSize(newSize);
-    if (newSize > bytes.length) {
+    if (newSize > reservedBytes) {
       int capacity = Math.max(newSize, Math.min(expectedBytes, GROWTH_FACTOR * newSize));
-      account.reserve(capacity - bytes.length);
-      bytes = Arrays.copyOf(bytes, capacity);
+      account.reserve(capacity - reservedBytes);
+      reservedBytes = capacity;
+      bytes.ensureSpace(capacity - bytes.getSize());
     }
-    content.readBytes(bytes, size, newSize - size);
-    size = newSize;
+    int offset = bytes.reserve(length);
+    content.readBytes(bytes.getBuffer().array(), offset, length);
   }
 
-  byte[] toArray() {
-    return size == bytes.length ? bytes : Arrays.copyOf(bytes, size);
+  /** Returns the body in pooled memory, which its reader may release. */
+  ByteSink getBytes() {
+    return bytes;
   }
 
   private void checkSize(long byteCount) {

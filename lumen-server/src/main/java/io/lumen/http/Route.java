@@ -1,5 +1,6 @@
 package io.lumen.http;
 
+import io.lumen.protocol.ByteSink;
 import io.lumen.protocol.Role;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpRequest;
@@ -21,8 +22,7 @@ record Route(
   static final String KEY_PARAMETER = "{key}";
 
   /** A complete request. A handler reserves a large response in {@code account} beforehand. */
-  @SuppressWarnings("ArrayRecordComponent") // The body is never compared.
-  record Request(HttpRequest head, String path, byte[] body, MemoryBudget.Account account) {}
+  record Request(HttpRequest head, String path, ByteSink body, MemoryBudget.Account account) {}
 
   boolean matchesPath(String requestPath) {
     return path.endsWith(KEY_PARAMETER)

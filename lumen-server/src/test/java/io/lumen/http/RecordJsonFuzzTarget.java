@@ -5,7 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lumen.client.RecordList;
 import io.lumen.fuzz.FuzzTarget;
+import io.lumen.protocol.ByteSink;
 import io.lumen.status.JsonWriter;
+import java.nio.ByteBuffer;
 import java.util.List;
 
 /** Records that parse come back unchanged from the JSON of a response. */
@@ -21,11 +23,11 @@ public final class RecordJsonFuzzTarget implements FuzzTarget {
 
   @Override
   public void parseInput(byte[] input) {
-    RecordList records = RecordJson.parseRecords(input);
+    RecordList records = parseRecords(input);
     RecordList copy;
     try {
       copy =
-          RecordJson.parseRecords(
+          parseRecords(
               JsonWriter.encodeObject(json -> RecordJson.writeRecords(json, records)));
     } catch (IllegalArgumentException e) {
       throw new AssertionError("The JSON of a response does not parse", e);
@@ -34,6 +36,10 @@ public final class RecordJsonFuzzTarget implements FuzzTarget {
     for (int index = 0; index < records.size(); index++) {
       assertThat(copy.getReading(index)).isEqualTo(records.getReading(index));
     }
+  }
+
+  private static RecordList parseRecords(byte[] json) {
+    return RecordJson.parseRecords(new ByteSink().put(ByteBuffer.wrap(json)));
   }
 
   @Override
