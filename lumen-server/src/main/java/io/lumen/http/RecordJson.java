@@ -11,10 +11,10 @@ import io.lumen.protocol.ByteSink;
 import io.lumen.protocol.Limits;
 import io.lumen.protocol.Records;
 import io.lumen.status.JsonWriter;
-import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.netty.handler.codec.http.HttpResponseStatus;
+import io.netty.util.internal.SWARUtil;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.Base64;
@@ -27,6 +27,7 @@ import org.jspecify.annotations.Nullable;
 final class RecordJson {
   private static final int EXPECTED_RECORD_COUNT = 128;
   private static final int MAX_FIELD_OVERHEAD_BYTES = 72;
+  private static final long QUOTES = SWARUtil.compilePattern((byte) '"');
 
   private final JsonParser parser;
   private final ByteSink body;
@@ -152,13 +153,31 @@ final class RecordJson {
 
   /** Decodes the current string from the body's own bytes, unless it has escape sequences. */
   private byte[] decodeBase64() throws IOException {
-    ByteBuf bytes = Unpooled.wrappedBuffer(body.getBuffer().array());
     int start = (int) parser.currentTokenLocation().getByteOffset() + 1;
     // The start is 0 for UTF-16 input, which has no byte offsets.
-    int end = start == 0 ? -1 : bytes.indexOf(start, body.getSize(), (byte) '"');
-    return end < 0 || bytes.indexOf(start, end, (byte) '\\') >= 0
-        ? Base64.getDecoder().decode(parser.getText())
-        : Base64.getDecoder().decode(body.getBuffer().slice(start, end - start)).array();
+    if (start > 0) {
+      try {
+        ByteBuffer text = body.getBuffer().slice(start, findQuote(start) - start);
+        return Base64.getDecoder().decode(text).array();
+      } catch (IllegalArgumentException e) {
+        // A backslash is not base64. Any other cause is reported by the second attempt.
+      }
+    }
+    return Base64.getDecoder().decode(parser.getText());
+  }
+
+  /** Returns the offset of the first quotation mark from {@code start} on, or the body's size. */
+  private int findQuote(int start) {
+    ByteBuffer bytes = body.getBuffer();
+    int offset = start;
+    while (offset <= body.getSize() - Long.BYTES
+        && SWARUtil.applyPattern(bytes.getLong(offset), QUOTES) == 0) {
+      offset += Long.BYTES;
+    }
+    while (offset < body.getSize() && bytes.get(offset) != '"') {
+      offset++;
+    }
+    return offset;
   }
 
   /** Returns a view of one record's value. */
