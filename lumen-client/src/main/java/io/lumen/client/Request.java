@@ -1,6 +1,7 @@
 package io.lumen.client;
 
 import io.lumen.protocol.Outcome;
+import io.lumen.protocol.Records;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -12,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 abstract sealed class Request {
   final RecordList records;
   final long deadlineNanos;
-  private int remainingCount;
+  int remainingCount;
 
   Request(RecordList records, long deadlineNanos) {
     this.records = records;
@@ -64,6 +65,7 @@ abstract sealed class Request {
 
   static final class Read extends Request {
     private static final int TYPICAL_RECORD_BYTES = 256;
+    private static final int MAX_ESTIMATED_BYTES = ReadResult.MAX_BYTES / 8;
 
     final CompletableFuture<ReadResult> future = new CompletableFuture<>();
     private final RecordList result;
@@ -79,6 +81,11 @@ abstract sealed class Request {
       if (result.getByteCount() > ReadResult.MAX_BYTES) {
         fail(index, Outcome.OVERLOADED, ReadResult.TOO_LARGE_DETAIL);
       } else {
+        int size = Records.getSize(source, offset);
+        if (size > result.getBuffer().capacity() - result.getByteCount()) {
+          // The other records are probably as large; doubling would copy the result once more.
+          result.ensureSpace(Math.min(remainingCount * size, MAX_ESTIMATED_BYTES));
+        }
         result.set(index, source, offset);
         countRecord();
       }
