@@ -1,6 +1,7 @@
 package io.lumen.bench;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
+import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.lumen.client.LumenException;
 import io.lumen.protocol.Limits;
@@ -9,6 +10,7 @@ import java.io.BufferedInputStream;
 import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.OutputStream;
 import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.time.Duration;
@@ -21,6 +23,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.atomic.AtomicLong;
 import org.agrona.CloseHelper;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One pipelined RESP2 connection, with a thread that writes and a thread that reads. It does not
@@ -44,15 +47,37 @@ final class RespConnection implements AutoCloseable {
   private final AtomicLong pendingBytes = new AtomicLong();
   private final StringBuilder line = new StringBuilder();
   private final InputStream input;
+  private final OutputStream output;
   private final Thread reader;
 
   /** Connects; {@code timeout} bounds that, and each wait for a reply. */
-  RespConnection(InetSocketAddress address, Duration timeout) throws IOException {
-    socket.setTcpNoDelay(true);
-    socket.setSoTimeout((int) timeout.toMillis());
-    socket.connect(address, (int) timeout.toMillis());
-    input = new BufferedInputStream(socket.getInputStream(), BUFFER_BYTES);
+  RespConnection(InetSocketAddress address, Duration timeout, @Nullable RespCredentials credentials)
+      throws IOException {
+    try {
+      socket.setTcpNoDelay(true);
+      socket.setSoTimeout((int) timeout.toMillis());
+      socket.connect(address, (int) timeout.toMillis());
+      Socket secured = credentials == null ? socket : credentials.secureSocket(socket);
+      input = new BufferedInputStream(secured.getInputStream(), BUFFER_BYTES);
+      output = secured.getOutputStream();
+      if (credentials != null) {
+        authenticate(credentials.token);
+      }
+    } catch (IOException e) {
+      CloseHelper.quietClose(socket);
+      throw e;
+    }
     reader = Thread.ofPlatform().daemon().name("resp-" + address).start(this::readReplies);
+  }
+
+  private void authenticate(String token) throws IOException {
+    String command =
+        "*2\r\n$4\r\nAUTH\r\n$%d\r\n%s\r\n".formatted(token.getBytes(UTF_8).length, token);
+    output.write(command.getBytes(UTF_8));
+    String reply = toText(readReply());
+    if (!reply.equals("OK")) {
+      throw new IOException("AUTH failed: " + reply);
+    }
   }
 
   boolean isOpen() {
@@ -71,7 +96,7 @@ final class RespConnection implements AutoCloseable {
     writer.execute(
         () -> {
           try {
-            socket.getOutputStream().write(commands);
+            output.write(commands);
           } catch (IOException e) {
             close();
           }

@@ -26,6 +26,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Load as a stock client sends it: one pipelined {@code METER.PUT} or {@code METER.GET} for each
@@ -46,15 +47,18 @@ public final class RespTransport implements Transport {
   private final List<InetSocketAddress> seeds;
   private final boolean isClusterAware;
   private final Duration timeout;
+  private final @Nullable RespCredentials credentials;
   private final Map<InetSocketAddress, RespConnection> connections = new ConcurrentHashMap<>();
   private final ScheduledExecutorService refresher =
       Executors.newSingleThreadScheduledExecutor(Thread.ofPlatform().daemon().factory());
   private final ByteSink commands = new ByteSink();
   private volatile InetSocketAddress[] slotOwners = new InetSocketAddress[Partitions.COUNT];
+  private String lastFailure = "";
 
   /** Connects to the RESP ports of the nodes with these peer addresses. */
   @SuppressWarnings("FutureReturnValueIgnored") // The refresh handles its failures.
-  public RespTransport(List<Address> peerSeeds, boolean isClusterAware, Duration timeout) {
+  public RespTransport(List<Address> peerSeeds, boolean isClusterAware, Duration timeout, @Nullable RespCredentials credentials) {
+    this.credentials = credentials;
     seeds =
         peerSeeds.stream()
             .map(seed -> new InetSocketAddress(seed.host(), seed.getRespPort()))
@@ -64,7 +68,7 @@ public final class RespTransport implements Transport {
     Arrays.fill(slotOwners, seeds.getFirst());
     refresh();
     if (connections.isEmpty()) {
-      throw new LumenException(Outcome.UNAVAILABLE, "no RESP port accepts connections: " + seeds);
+      throw new LumenException(Outcome.UNAVAILABLE, "no RESP port of %s accepts connections: %s".formatted(seeds, lastFailure));
     }
     refresher.scheduleWithFixedDelay(
         this::refresh, REFRESH_SECONDS, REFRESH_SECONDS, TimeUnit.SECONDS);
@@ -99,8 +103,9 @@ public final class RespTransport implements Transport {
   private void connect(InetSocketAddress address) {
     if (findConnection(address).isEmpty()) {
       try {
-        connections.put(address, new RespConnection(address, timeout));
+        connections.put(address, new RespConnection(address, timeout, credentials));
       } catch (IOException e) {
+        lastFailure = String.valueOf(e.getMessage());
         connections.remove(address);
       }
     }

@@ -10,6 +10,7 @@ import io.lumen.bench.LoadSchedule;
 import io.lumen.bench.NodeMetricsClient;
 import io.lumen.bench.NodeTimeline;
 import io.lumen.bench.ResourceUsage;
+import io.lumen.bench.RespCredentials;
 import io.lumen.bench.RespTransport;
 import io.lumen.bench.TraceWriter;
 import io.lumen.bench.Transport;
@@ -122,6 +123,7 @@ final class BenchCommand implements Callable<Integer> {
   @Mixin Output output;
 
   private final Map<String, Object> report = new LinkedHashMap<>();
+  private @Nullable RespCredentials respCredentials;
 
   @Override
   public Integer call() throws IOException {
@@ -134,9 +136,8 @@ final class BenchCommand implements Callable<Integer> {
     ClientOptions base =
         cluster == null ? connection.getClientOptions() : cluster.getClientOptions();
     ClientOptions options = linger == null ? base : base.withLinger(linger);
-    if (protocol != Protocol.JAVA && options.credentials() != null) {
-      throw new CommandException(
-          "--protocol " + protocol + " supports only nodes with no credentials");
+    if (protocol != Protocol.JAVA) {
+      respCredentials = loadRespCredentials(cluster);
     }
     var violations = new Violations();
     if (verifiedMarksFile != null) {
@@ -216,9 +217,20 @@ final class BenchCommand implements Callable<Integer> {
     }
   }
 
+  private @Nullable RespCredentials loadRespCredentials(@Nullable LocalCluster cluster)
+      throws IOException {
+    Path directory =
+        cluster == null
+            ? connection.credentials.directory
+            : cluster.getOptions().findCredentialsDirectory();
+    boolean isPlaintext =
+        cluster == null ? connection.credentials.isPlaintext : cluster.getOptions().usesPlaintext();
+    return directory == null ? null : new RespCredentials(directory, isPlaintext);
+  }
+
   private Transport createTransport(ClientOptions options) {
     return protocol == Protocol.JAVA
         ? new ClientTransport(options)
-        : new RespTransport(options.seeds(), protocol == Protocol.RESP, options.timeout());
+        : new RespTransport(options.seeds(), protocol == Protocol.RESP, options.timeout(), respCredentials);
   }
 }

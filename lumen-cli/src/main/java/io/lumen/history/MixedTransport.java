@@ -26,7 +26,7 @@ final class MixedTransport implements Transport {
     transports.add(new ClientTransport(options));
     List<Address> gateways = new ArrayList<>(options.seeds().subList(0, Ring.RACK_COUNT));
     for (int rack = 0; rack < Ring.RACK_COUNT; rack++) {
-      transports.add(new RespTransport(gateways, false, options.timeout()));
+      transports.add(new RespTransport(gateways, false, options.timeout(), null));
       Collections.rotate(gateways, 1);
     }
   }

@@ -45,6 +45,22 @@ public record CredentialFiles(Path directory) {
   }
 
   /**
+   * Returns the most privileged client role whose token file exists.
+   *
+   * @throws IllegalArgumentException if there is none
+   */
+  public Role findClientRole() {
+    for (Role role : CLIENT_ROLES) {
+      if (Files.exists(getSecretFile(role))) {
+        return role;
+      }
+    }
+    throw new IllegalArgumentException(
+        "Credentials directory %s has no admin.token, write.token or read.token"
+            .formatted(directory));
+  }
+
+  /**
    * Reads the secrets of a role, one per line. The first is used; a node accepts all, which allows
    * a rotation without downtime.
    *

@@ -4,7 +4,6 @@ import io.lumen.protocol.Role;
 import io.netty.channel.Channel;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
@@ -41,14 +40,7 @@ public final class Credentials {
   /** As {@link #load(Path)}; with {@code isPlaintext} it uses no TLS and needs no certificate. */
   public static Credentials load(Path directory, boolean isPlaintext) {
     var files = new CredentialFiles(directory);
-    for (Role role : CredentialFiles.CLIENT_ROLES) {
-      if (Files.exists(files.getSecretFile(role))) {
-        return load(files, role, isPlaintext);
-      }
-    }
-    throw new IllegalArgumentException(
-        "Credentials directory %s has no admin.token, write.token or read.token"
-            .formatted(directory));
+    return load(files, files.findClientRole(), isPlaintext);
   }
 
   /** Loads the credentials of one role. */

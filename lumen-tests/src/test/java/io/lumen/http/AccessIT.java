@@ -1,10 +1,14 @@
 package io.lumen.http;
 
+import static io.lumen.cli.CommandResult.runLumen;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
+import com.fasterxml.jackson.databind.JsonNode;
+import io.lumen.bench.RespCredentials;
+import io.lumen.bench.RespTransport;
 import io.lumen.client.AdminClient;
 import io.lumen.client.ClientOptions;
 import io.lumen.client.LumenClient;
@@ -13,6 +17,7 @@ import io.lumen.cluster.ClusterOptions;
 import io.lumen.cluster.LocalCluster;
 import io.lumen.cluster.LocalNode;
 import io.lumen.credentials.CredentialsWriter;
+import io.lumen.network.Address;
 import io.lumen.protocol.Frame;
 import io.lumen.protocol.FrameType;
 import io.lumen.protocol.Outcome;
@@ -130,6 +135,37 @@ class AccessIT {
         }
       }
     }
+  }
+
+  @Test
+  void benchAuthenticatesOnTheRespPort() throws Exception {
+    JsonNode report =
+        runLumen(
+                "bench",
+                "--json",
+                "--protocol=resp",
+                "--meters=100",
+                "--write-rate=200",
+                "--warmup=0",
+                "--duration=1",
+                "--verify",
+                "--seed=" + node.getAddress(),
+                "--credentials=" + files.directory(),
+                "--plaintext=" + isPlaintext)
+            .assertSuccess()
+            .parseJson();
+
+    assertThat(report.get("acknowledged_writes").asLong()).isEqualTo(200);
+    assertThat(report.get("verified_meter_count").asLong()).isEqualTo(100);
+  }
+
+  @Test
+  void respTransportSaysWhyATokenIsRefused() throws Exception {
+    var credentials = new RespCredentials(foreignFiles.directory(), isPlaintext);
+    List<Address> seeds = List.of(node.getAddress());
+
+    assertThatThrownBy(() -> new RespTransport(seeds, true, Duration.ofSeconds(5), credentials))
+        .hasMessageContaining("AUTH failed: WRONGPASS");
   }
 
   @Test
