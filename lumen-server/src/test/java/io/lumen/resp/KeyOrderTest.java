@@ -1,0 +1,41 @@
+package io.lumen.resp;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+
+class KeyOrderTest {
+  private record Access(int keyHash, int level) {}
+
+  @Property(tries = 200, seed = "1")
+  void findsTheLastUnansweredAccessAcrossCollisionsAndWraparound(@ForAll long seed) {
+    var random = new Random(seed);
+    int wrapSerial = random.nextBoolean() ? 0 : Integer.MIN_VALUE;
+    var order = new KeyOrder(wrapSerial - random.nextInt(1000));
+    // A large shift puts all keys in one bucket.
+    int shift = random.nextInt(20);
+    int keyCount = 1 + random.nextInt(200);
+    List<Access> queue = new ArrayList<>();
+    for (int step = 0; step < 2000; step++) {
+      int keyHash = random.nextInt(keyCount) << shift;
+      int expectedLevel = 0;
+      for (Access access : queue) {
+        expectedLevel = access.keyHash() == keyHash ? access.level() + 1 : expectedLevel;
+      }
+
+      assertThat(order.findLevel(keyHash, 0, false)).isEqualTo(expectedLevel);
+
+      order.recordAccess(keyHash, KeyOrder.createTag(0, step, true));
+      queue.add(new Access(keyHash, step));
+      if (random.nextInt(20) == 0) {
+        int answeredCount = random.nextInt(queue.size() + 1);
+        order.forgetOldest(answeredCount);
+        queue.subList(0, answeredCount).clear();
+      }
+    }
+  }
+}
