@@ -24,7 +24,8 @@ public final class RespCredentials {
     tlsSockets =
         isPlaintext
             ? null
-            : NodeMetricsClient.createTlsContext(files.getAuthorityCertificate()).getSocketFactory();
+            : NodeMetricsClient.createTlsContext(files.getAuthorityCertificate())
+                .getSocketFactory();
   }
 
   /** Returns the socket to use for a connected one. As on the peer port, any address may serve. */

@@ -57,7 +57,11 @@ public final class RespTransport implements Transport {
 
   /** Connects to the RESP ports of the nodes with these peer addresses. */
   @SuppressWarnings("FutureReturnValueIgnored") // The refresh handles its failures.
-  public RespTransport(List<Address> peerSeeds, boolean isClusterAware, Duration timeout, @Nullable RespCredentials credentials) {
+  public RespTransport(
+      List<Address> peerSeeds,
+      boolean isClusterAware,
+      Duration timeout,
+      @Nullable RespCredentials credentials) {
     this.credentials = credentials;
     seeds =
         peerSeeds.stream()
@@ -68,7 +72,9 @@ public final class RespTransport implements Transport {
     Arrays.fill(slotOwners, seeds.getFirst());
     refresh();
     if (connections.isEmpty()) {
-      throw new LumenException(Outcome.UNAVAILABLE, "no RESP port of %s accepts connections: %s".formatted(seeds, lastFailure));
+      throw new LumenException(
+          Outcome.UNAVAILABLE,
+          "no RESP port of %s accepts connections: %s".formatted(seeds, lastFailure));
     }
     refresher.scheduleWithFixedDelay(
         this::refresh, REFRESH_SECONDS, REFRESH_SECONDS, TimeUnit.SECONDS);

@@ -231,6 +231,7 @@ final class BenchCommand implements Callable<Integer> {
   private Transport createTransport(ClientOptions options) {
     return protocol == Protocol.JAVA
         ? new ClientTransport(options)
-        : new RespTransport(options.seeds(), protocol == Protocol.RESP, options.timeout(), respCredentials);
+        : new RespTransport(
+            options.seeds(), protocol == Protocol.RESP, options.timeout(), respCredentials);
   }
 }

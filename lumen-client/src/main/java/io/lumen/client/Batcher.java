@@ -28,7 +28,9 @@ final class Batcher {
 
   private @Nullable Ring ring;
 
-  /** Shared by all batches, so it stays in the cache. Direct, as a local table's fast path needs. */
+  /**
+   * Shared by all batches, so it stays in the cache. Direct, as a local table's fast path needs.
+   */
   private ByteBuffer bodyBuffer = Frame.EMPTY_BODY;
 
   Batcher(FrameType type, Consumer<Batch> sender) {
@@ -50,7 +52,8 @@ final class Batcher {
             + currentRing.getPreferredHome(partition);
     Batch batch = openBatches[route];
     if (batch == null) {
-      BatchContent content = spareContents.isEmpty() ? new BatchContent(this::getBodyBuffer) : spareContents.pop();
+      BatchContent content =
+          spareContents.isEmpty() ? new BatchContent(this::getBodyBuffer) : spareContents.pop();
       batch = new Batch(type, currentRing, partition, request.deadlineNanos, content);
       openBatches[route] = batch;
       openRoutes.add(route);

@@ -80,7 +80,8 @@ final class RecordApi {
               }
               request.account().reserve(records.getByteCount());
               ByteBuffer value = RecordJson.sliceValue(records, 0);
-              ByteBuf content = ByteBufAllocator.DEFAULT.ioBuffer(value.remaining()).writeBytes(value);
+              ByteBuf content =
+                  ByteBufAllocator.DEFAULT.ioBuffer(value.remaining()).writeBytes(value);
               records.release();
               return new Response(
                       HttpResponseStatus.OK, HttpHeaderValues.APPLICATION_OCTET_STREAM, content)
@@ -95,7 +96,14 @@ final class RecordApi {
     ByteSink value = request.body();
     RecordList records =
         RecordList.createPooled(1, Records.HEADER_BYTES + key.length + value.getSize())
-            .add(ByteBuffer.wrap(key), 0, key.length, sequence, value.getBuffer(), 0, value.getSize());
+            .add(
+                ByteBuffer.wrap(key),
+                0,
+                key.length,
+                sequence,
+                value.getBuffer(),
+                0,
+                value.getSize());
     value.release();
     return writeAndRelease(records).thenApply(outcomes -> Response.forOutcome(outcomes[0]));
   }

@@ -66,7 +66,8 @@ final class RecordJson {
   }
 
   private static RecordList parseBody(ByteSink body, String arrayName, boolean hasValues) {
-    try (JsonParser parser = JsonWriter.FACTORY.createParser(body.getBuffer().array(), 0, body.getSize())) {
+    try (JsonParser parser =
+        JsonWriter.FACTORY.createParser(body.getBuffer().array(), 0, body.getSize())) {
       return new RecordJson(parser, body, hasValues).parseArray(arrayName);
     } catch (JsonProcessingException e) {
       throw new IllegalArgumentException("invalid JSON: " + e.getOriginalMessage(), e);

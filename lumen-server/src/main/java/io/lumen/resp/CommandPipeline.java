@@ -142,8 +142,9 @@ final class CommandPipeline {
     int level = 0;
     for (int index = 0; index < arguments.getCount(); index += isWrite ? 3 : 1) {
       int keyHash =
-          (int) Records.hashKey(
-              arguments.getBuffer(), arguments.getOffset(index), arguments.getLength(index));
+          (int)
+              Records.hashKey(
+                  arguments.getBuffer(), arguments.getOffset(index), arguments.getLength(index));
       memory.keyHashes.addInt(keyHash);
       level = Math.max(level, keyOrder.findLevel(keyHash, group, isWrite));
       if (isWrite) {

@@ -64,8 +64,8 @@ final class KeyOrder {
 
   /**
    * Loads the index into the cache if {@code inputByteCount} bytes of commands will repay that.
-   * Other work evicts it between a connection's turns, and a sequential load is far
-   * cheaper for each cache line than the miss of one search.
+   * Other work evicts it between a connection's turns, and a sequential load is far cheaper for
+   * each cache line than the miss of one search.
    */
   void prefetch(int inputByteCount) {
     if (inputByteCount >= buckets.length) {

@@ -32,7 +32,9 @@ final class Run {
       if (outcomes.length < records.size()) {
         outcomes = new Outcome[2 * Integer.highestOneBit(records.size())];
       }
-      backend.write(records, outcomes).thenAccept(
+      backend
+          .write(records, outcomes)
+          .thenAccept(
               written -> {
                 outcomes = written;
                 finish(onDone);

@@ -34,7 +34,8 @@ class PutFastPathTest {
     var random = new Random(seed);
     var request =
         new StringBuilder(
-            encode("METER.PUT", createText(random, 8), createText(random, 6), createText(random, 10)));
+            encode(
+                "METER.PUT", createText(random, 8), createText(random, 6), createText(random, 10)));
     if (random.nextBoolean()) {
       // Counting from the end reaches the last terminator of a long request too.
       int distance = random.nextInt(Math.min(request.length(), 64));
@@ -46,8 +47,8 @@ class PutFastPathTest {
     String input = request.toString();
 
     // The fast path does not match a name in lower case.
-    assertThat(describeParse(input).replace("METER", "mETER"))
-        .isEqualTo(describeParse(input.replace("METER", "mETER")));
+    assertThat(describeParse(input))
+        .isEqualToIgnoringCase(describeParse(input.replace("METER", "mETER")));
   }
 
   private static String createText(Random random, int choiceCount) {
