@@ -24,12 +24,12 @@ import org.agrona.BufferUtil;
  */
 final class FastPath {
   /** The number of keys that one prefetch covers. */
-  private static final int KEY_COUNT = 64;
+  static final int KEY_COUNT = 64;
 
   private static final int CACHE_LINE_BYTES = 64;
 
   /** A write reads only the stored header and key; its stores need not wait for the other lines. */
-  private static final int WRITE_PREFETCH_BYTES = 48;
+  static final int HEADER_PREFETCH_BYTES = 48;
 
   /** Beyond this, the hardware prefetcher follows a read's copy by itself. */
   private static final int READ_PREFETCH_BYTES = 4 * CACHE_LINE_BYTES;
@@ -64,13 +64,13 @@ final class FastPath {
     if (start == batch.getCount()) {
       return start;
     } else if (!batch.getBuffer().isDirect()) {
-      prefetchIfDue(batch, start, WRITE_PREFETCH_BYTES);
+      prefetchIfDue(batch, start, HEADER_PREFETCH_BYTES);
       return start;
     }
     long batchAddress = BufferUtil.address(batch.getBuffer());
     int index = start;
     while (index < batch.getCount()) {
-      prefetchIfDue(batch, index, WRITE_PREFETCH_BYTES);
+      prefetchIfDue(batch, index, HEADER_PREFETCH_BYTES);
       if (table.getSlotCount() != prefetchedSlotCount) {
         break;
       }
@@ -184,21 +184,36 @@ final class FastPath {
   }
 
   private int collectRecords(RecordBatch batch, int recordBytes) {
-    int lineCount = countLines(recordBytes);
     int count = 0;
     for (int index = prefetchStart; index < prefetchEnd; index++) {
       long slot = findSlot(summaries.getSlots(batch.getPartition(index)), batch.getKeyHash(index));
       slotAddresses[index - prefetchStart] = slot;
       if (slot != 0) {
-        long chunk = Entries.getAddress(getLong(slot + PartitionIndex.ENTRY_OFFSET));
-        long first = allocator.getNativeAddress(chunk);
-        long last = first + Math.min(allocator.getChunkBytesAt(chunk), recordBytes) - 1;
-        for (int line = 0; line < lineCount; line++) {
-          loadAddresses[count++] = Math.min(first + (long) line * CACHE_LINE_BYTES, last);
-        }
+        count = collectLines(getLong(slot + PartitionIndex.ENTRY_OFFSET), recordBytes, count);
       }
     }
     return count;
+  }
+
+  /** Loads the first {@code recordBytes} of up to {@link #KEY_COUNT} records into the cache. */
+  void prefetchRecords(long[] entries, int entryCount, int recordBytes) {
+    int count = 0;
+    for (int index = 0; index < entryCount; index++) {
+      count = collectLines(entries[index], recordBytes, count);
+    }
+    load(count);
+  }
+
+  /** Adds the record's addresses after the first {@code count}, and returns the new count. */
+  private int collectLines(long entry, int recordBytes, int count) {
+    long chunk = Entries.getAddress(entry);
+    long first = allocator.getNativeAddress(chunk);
+    long last = first + Math.min(allocator.getChunkBytesAt(chunk), recordBytes) - 1;
+    int lineCount = countLines(recordBytes);
+    for (int line = 0; line < lineCount; line++) {
+      loadAddresses[count + line] = Math.min(first + (long) line * CACHE_LINE_BYTES, last);
+    }
+    return count + lineCount;
   }
 
   /** Returns how many cache lines an unaligned range can touch. */

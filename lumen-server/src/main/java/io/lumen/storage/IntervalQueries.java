@@ -7,7 +7,10 @@ import io.lumen.storage.PartitionIndex.SlotVisitor;
 import java.nio.ByteBuffer;
 import java.util.Objects;
 
-/** Summarizes and traverses intervals of {@link Positions} in a table. */
+/**
+ * Summarizes and traverses intervals of {@link Positions} in a table. A visitor must not start
+ * another query.
+ */
 final class IntervalQueries {
   /** The totals of an interval. */
   static final class Summary {
@@ -26,6 +29,11 @@ final class IntervalQueries {
   private static final int LIMIT_STEP_SLOTS = 64;
 
   private final RecordTable table;
+
+  // The occupied slots that a scan has found and not yet visited.
+  private final int[] foundSlots = new int[FastPath.KEY_COUNT];
+  private final long[] foundEntries = new long[FastPath.KEY_COUNT];
+  private int foundCount;
 
   IntervalQueries(RecordTable table) {
     this.table = table;
@@ -51,7 +59,7 @@ final class IntervalQueries {
             summary.recordBytes += index.getRecordBytes();
             summary.digest ^= index.getDigest();
           } else {
-            index.scan(partFrom, partTo, AgeFilter.ALL, addRecord);
+            scanRecords(index, partFrom, partTo, addRecord);
           }
         });
     return summary;
@@ -65,9 +73,54 @@ final class IntervalQueries {
           return true;
         };
     visitParts(
+        from, to, (index, partFrom, partTo) -> scanRecords(index, partFrom, partTo, visitSlot));
+  }
+
+  /** Counts from the indexes alone, with no access to the records. */
+  long countRecords(long from, long to) {
+    Summary summary = new Summary();
+    SlotVisitor countRecord =
+        (_, _, _) -> {
+          summary.recordCount++;
+          return true;
+        };
+    visitParts(
         from,
         to,
-        (index, partFrom, partTo) -> index.scan(partFrom, partTo, AgeFilter.ALL, visitSlot));
+        (index, partFrom, partTo) -> {
+          if (partTo - partFrom == PARTITION_WIDTH) {
+            summary.recordCount += index.getRecordCount();
+          } else {
+            index.scan(partFrom, partTo, AgeFilter.ALL, countRecord);
+          }
+        });
+    return summary.recordCount;
+  }
+
+  /** Visits the slots in groups, so that the cache misses on their records overlap. */
+  private void scanRecords(PartitionIndex index, long from, long to, SlotVisitor visitor) {
+    foundCount = 0;
+    index.scan(
+        from,
+        to,
+        AgeFilter.ALL,
+        (_, slot, entry) -> {
+          foundSlots[foundCount] = slot;
+          foundEntries[foundCount++] = entry;
+          if (foundCount == foundSlots.length) {
+            visitFoundSlots(index, visitor);
+          }
+          return true;
+        });
+    visitFoundSlots(index, visitor);
+  }
+
+  private void visitFoundSlots(PartitionIndex index, SlotVisitor visitor) {
+    table.prefetchHeaders(foundEntries, foundCount);
+    for (int foundIndex = 0; foundIndex < foundCount; foundIndex++) {
+      visitor.visit(index, foundSlots[foundIndex], foundEntries[foundIndex]);
+    }
+    foundCount = 0;
   }
 
   /** Extends the interval by whole partitions, then by steps that halve when one does not fit. */

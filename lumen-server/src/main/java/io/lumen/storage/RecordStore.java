@@ -241,7 +241,7 @@ public final class RecordStore implements AutoCloseable {
   }
 
   public long countRecords(long from, long to) {
-    return intervals.summarize(from, to).recordCount;
+    return intervals.countRecords(from, to);
   }
 
   /**

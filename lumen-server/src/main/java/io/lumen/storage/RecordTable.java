@@ -90,6 +90,13 @@ final class RecordTable {
     return entry != Entries.NONE && hasKey(entry, batch, i) ? entry : findEntry(batch, i);
   }
 
+  /** Loads the headers and keys of up to {@link FastPath#KEY_COUNT} records into the cache. */
+  void prefetchHeaders(long[] entries, int entryCount) {
+    if (fastPath != null) {
+      fastPath.prefetchRecords(entries, entryCount, FastPath.HEADER_PREFETCH_BYTES);
+    }
+  }
+
   private boolean hasKey(long entry, RecordBatch batch, int i) {
     return Records.haveSameKey(
         getBuffer(entry), getOffset(entry), batch.getBuffer(), batch.getOffset(i));
