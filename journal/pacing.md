@@ -1,7 +1,7 @@
 # Paced against immediate commits and flushes
 
 At the fleet's load a wake-up or an fsync costs more than the records that it handles. Method:
-[speed.md](speed.md), with `NODE_COUNT=9` and `--meters=1200000 --write-rate=81000 --warmup=20
+[speed.md](speed.md), with `CLUSTER_SIZE=9` and `--meters=1200000 --write-rate=81000 --warmup=20
 --duration=10`. The variants ran at the same time on 8 cores each, once.
 
 | Design | Switch | Cores per node | Write p50, p99, ms | Disk bytes per record byte |

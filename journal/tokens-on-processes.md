@@ -1,7 +1,7 @@
 # Aligned against random tokens on 90 processes
 
 [ring.md](ring.md) compares the rings; this measures what the extra peers cost. Method:
-[speed.md](speed.md), with `NODE_COUNT=90 PROFILE=small` and `--meters=1200000 --write-rate=81000
+[speed.md](speed.md), with `CLUSTER_SIZE=90 PROFILE=small` and `--meters=1200000 --write-rate=81000
 --warmup=12 --duration=15`. Both ran at the same time on 16 cores each, once, with no errors.
 
 | Tokens per node | Cores per node | Write p50, p99, ms | Read p50, p99, ms | Collections |

@@ -6,8 +6,8 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 
 /**
- * The loop of one load thread. Operation {@code i} is due at {@code i / rate}, whatever has been
- * answered; a saturating run instead keeps its window full.
+ * The loop of one load thread. Operation {@code i} is due at {@code i / rate}, after any ramp-up
+ * and whatever has been answered; a saturating run instead keeps its window full.
  */
 final class LoadPacer {
   /** The most that batching delays an operation at a fixed rate. */
@@ -88,15 +88,34 @@ final class LoadPacer {
   }
 
   private long countDueWrites(double seconds) {
-    return (long) Math.ceil(seconds * writeRate) - writeCount;
+    return (long) Math.ceil(toFullRateSeconds(seconds) * writeRate) - writeCount;
   }
 
   private long countDueReads(double seconds) {
-    return (long) Math.ceil(workload.computeDueReads(seconds, writeCount, workerCount)) - readCount;
+    double dueCount = workload.computeDueReads(toFullRateSeconds(seconds), writeCount, workerCount);
+    return (long) Math.ceil(dueCount) - readCount;
+  }
+
+  /** Returns how long the load that is due by {@code seconds} would take at the full rate. */
+  private double toFullRateSeconds(double seconds) {
+    double rampSeconds = workload.rampUpSeconds;
+    return seconds < rampSeconds
+        ? seconds * seconds / (2 * rampSeconds)
+        : seconds - rampSeconds / 2;
+  }
+
+  /** The inverse of {@link #toFullRateSeconds}. */
+  private double toElapsedSeconds(double fullRateSeconds) {
+    double rampSeconds = workload.rampUpSeconds;
+    return fullRateSeconds < rampSeconds / 2
+        ? Math.sqrt(2 * rampSeconds * fullRateSeconds)
+        : fullRateSeconds + rampSeconds / 2;
   }
 
   private long computeDueNanos(long index, double rate, long nowNanos) {
-    return rate == 0 ? nowNanos : schedule.startNanos() + Workload.toNanos(index / rate);
+    return rate == 0
+        ? nowNanos
+        : schedule.startNanos() + Workload.toNanos(toElapsedSeconds(index / rate));
   }
 
   private long computeSleepNanos(double seconds) {
@@ -104,7 +123,8 @@ final class LoadPacer {
       return TICK_NANOS;
     }
     double nextRead = readRate == 0 ? Double.MAX_VALUE : readCount / readRate;
-    long idleNanos = Workload.toNanos(Math.min(writeCount / writeRate, nextRead) - seconds);
+    long idleNanos =
+        Workload.toNanos(toElapsedSeconds(Math.min(writeCount / writeRate, nextRead)) - seconds);
     return Math.clamp(idleNanos, TICK_NANOS, MAX_SLEEP_NANOS);
   }
 

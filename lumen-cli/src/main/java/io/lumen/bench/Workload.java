@@ -31,6 +31,12 @@ public final class Workload {
   @Option(names = "--warmup", paramLabel = "SECONDS", description = "Load before the interval.")
   public double warmupSeconds = 0;
 
+  @Option(
+      names = "--ramp-up",
+      paramLabel = "SECONDS",
+      description = "The first part of the warm-up, in which the rates rise from 0.")
+  public double rampUpSeconds = 0;
+
   @Option(names = "--batch-size", paramLabel = "B", description = "The most records in a request.")
   public int batchSize = 256;
 
@@ -113,6 +119,7 @@ public final class Workload {
     checkRange("--read-rate", readRate, -1, MAX_RATE);
     checkRange("--duration", durationSeconds, 0.001, MAX_SECONDS);
     checkRange("--warmup", warmupSeconds, 0, MAX_SECONDS);
+    checkRange("--ramp-up", rampUpSeconds, 0, warmupSeconds);
     checkRange("--batch-size", batchSize, 1, MAX_BATCH_SIZE);
     checkRange("--value-size", valueSize, 0, Limits.MAX_VALUE_BYTES);
     checkRange("--share-count", shareCount, 1, meterCount);
