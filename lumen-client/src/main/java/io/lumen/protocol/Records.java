@@ -156,8 +156,13 @@ public final class Records {
       int valueOffset,
       int valueLength) {
     long valueHash = sequence == ABSENT ? 0 : hashRange(value, valueOffset, valueLength);
-    sink.putInt(keyLength | valueLength << KEY_LENGTH_BITS).putLong(sequence).putLong(valueHash);
-    sink.put(key, keyOffset, keyLength).put(value, valueOffset, valueLength);
+    int offset = sink.reserve(HEADER_BYTES + keyLength + valueLength);
+    sink.getBuffer()
+        .putInt(offset, keyLength | valueLength << KEY_LENGTH_BITS)
+        .putLong(offset + SEQUENCE_OFFSET, sequence)
+        .putLong(offset + VALUE_HASH_OFFSET, valueHash)
+        .put(offset + HEADER_BYTES, key, keyOffset, keyLength)
+        .put(offset + HEADER_BYTES + keyLength, value, valueOffset, valueLength);
   }
 
   /** Appends a copy of the record. */

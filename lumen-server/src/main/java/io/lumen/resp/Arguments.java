@@ -96,18 +96,22 @@ final class Arguments {
   /** Parses a decimal from 0 to {@code max}, or throws {@link IllegalArgumentException}. */
   long parseNumber(int index, String parameter, long max) {
     checkPresent(index, parameter);
-    int offset = getOffset(index);
-    int end = offset + getLength(index);
-    long value = offset == end ? -1 : 0;
-    for (; offset < end && value >= 0; offset++) {
-      int digit = buffer.get(offset) - '0';
-      // An overflow that passes this test makes the value negative.
-      value = digit < 0 || digit > 9 || value > Long.MAX_VALUE / 10 ? -1 : 10 * value + digit;
-    }
+    long value = parseDigits(buffer, getOffset(index), getLength(index));
     if (value < 0 || value > max) {
       throw new IllegalArgumentException(
           "%s must be an integer from 0 to %d, but is '%s'"
               .formatted(parameter, max, abbreviate(index)));
+    }
+    return value;
+  }
+
+  /** Returns a negative number unless the range is a decimal from 0 to 2^63-1. */
+  static long parseDigits(ByteBuffer buffer, int start, int length) {
+    long value = length == 0 ? -1 : 0;
+    for (int offset = start; offset < start + length && value >= 0; offset++) {
+      int digit = buffer.get(offset) - '0';
+      // An overflow that passes this test makes the value negative.
+      value = digit < 0 || digit > 9 || value > Long.MAX_VALUE / 10 ? -1 : 10 * value + digit;
     }
     return value;
   }

@@ -52,7 +52,7 @@ enum Command {
     }
   }
 
-  static final int MAX_SEQUENCE_BYTES = 32;
+  private static final int MAX_SEQUENCE_BYTES = 32;
   private static final Command[] ALL = values();
 
   final Role requiredRole;

@@ -24,8 +24,8 @@ final class CommandPipeline {
   private static final int MAX_RUNS = 512;
   private static final int MAX_LEVEL = 1 << 20;
 
-  /** What tracking costs for each record, besides its key and value. */
-  private static final int RECORD_OVERHEAD_BYTES = Records.HEADER_BYTES + 64;
+  /** What tracking costs for each record, besides its encoding. */
+  private static final int RECORD_OVERHEAD_BYTES = 64;
 
   private static final int COMMAND_BITS = 8;
   private static final Comparator<Run> BY_LEVEL =
@@ -36,7 +36,10 @@ final class CommandPipeline {
   private final Runnable onProgress;
   private final KeyOrder keyOrder = new KeyOrder();
 
-  /** For each unanswered command, in order: its run, and its record count and ordinal. */
+  /**
+   * For each unanswered command, in order: its run, and its record count and ordinal. The commands
+   * of a {@link PutBatch} share one entry.
+   */
   private final ArrayDeque<Run> commandRuns = new ArrayDeque<>();
 
   private final IntArrayQueue commandEntries = new IntArrayQueue();
@@ -70,11 +73,6 @@ final class CommandPipeline {
     return keyOrder.isLarge() ? keyOrder.getMemoryByteCount() : 0;
   }
 
-  /** Announces that {@code inputByteCount} bytes of commands are about to be added. */
-  void prefetch(int inputByteCount) {
-    keyOrder.prefetch(inputByteCount);
-  }
-
   /**
    * Adds a command, or returns false if it has to wait for {@code onProgress}.
    *
@@ -87,11 +85,7 @@ final class CommandPipeline {
       return false;
     }
     int encodedByteCount = payloadByteCount + recordCount * Records.HEADER_BYTES;
-    if (groupRecordCount + recordCount > MAX_GROUP_RECORDS
-        || groupByteCount + encodedByteCount > MAX_GROUP_BYTES
-        || (!isWrite && groupReadKeyCount + recordCount > MAX_GROUP_READ_KEYS)) {
-      sealGroup();
-    }
+    sealGroupIfFull(isWrite, recordCount, encodedByteCount);
     int level = prepareRecords(arguments, isWrite);
     if (level > MAX_LEVEL) {
       return false;
@@ -101,6 +95,45 @@ final class CommandPipeline {
     for (int index = 0; index < recordCount; index++) {
       addRecord(run, arguments, index, isWrite);
     }
+    enqueue(run, command, recordCount, encodedByteCount);
+    return true;
+  }
+
+  /**
+   * Consumes from {@code input} the leading commands of {@code puts} that wait for no other, and
+   * returns their number. The pipeline must not be empty: only {@link #add} waits for the budget.
+   */
+  int addPuts(PutBatch puts, ByteBuffer input) {
+    if (!hasCapacity(true, puts.getCount())) {
+      return 0;
+    }
+    sealGroupIfFull(true, puts.getCount(), puts.getEncodedByteCount());
+    long tag = KeyOrder.createTag(group, 0, true);
+    int[] keyHashes = puts.getKeyHashes();
+    keyOrder.prefetch(keyHashes, puts.getCount());
+    int count = 0;
+    while (count < puts.getCount() && keyOrder.findLevel(keyHashes[count], group, true) == 0) {
+      keyOrder.recordAccess(keyHashes[count++], tag);
+    }
+    if (count > 0) {
+      Run run = findOpenRun(tag);
+      int previousByteCount = run.records.getByteCount();
+      puts.consume(input, count, run.records);
+      enqueue(run, Command.METER_PUT, count, run.records.getByteCount() - previousByteCount);
+    }
+    return count;
+  }
+
+  private void sealGroupIfFull(boolean isWrite, int recordCount, int encodedByteCount) {
+    if (groupRecordCount + recordCount > MAX_GROUP_RECORDS
+        || groupByteCount + encodedByteCount > MAX_GROUP_BYTES
+        || (!isWrite && groupReadKeyCount + recordCount > MAX_GROUP_READ_KEYS)) {
+      sealGroup();
+    }
+  }
+
+  private void enqueue(Run run, Command command, int recordCount, int encodedByteCount) {
+    boolean isWrite = KeyOrder.isWrite(run.tag);
     commandRuns.addLast(run);
     commandEntries.addInt(recordCount << COMMAND_BITS | command.ordinal());
     groupRecordCount += recordCount;
@@ -109,9 +142,8 @@ final class CommandPipeline {
     reserve(
         run,
         isWrite
-            ? payloadByteCount + (long) recordCount * RECORD_OVERHEAD_BYTES
+            ? encodedByteCount + (long) recordCount * RECORD_OVERHEAD_BYTES
             : SharedMemory.computeReadReservation(recordCount));
-    return true;
   }
 
   private boolean hasCapacity(boolean isWrite, int recordCount) {

@@ -19,7 +19,6 @@ package io.lumen.resp;
 final class KeyOrder {
   private static final int INITIAL_CAPACITY = 4;
   private static final int MAX_IDLE_CAPACITY = 32;
-  private static final int INTS_PER_CACHE_LINE = 16;
 
   /** Most buckets are then empty, which makes the search's one branch predictable. */
   private static final int BUCKETS_PER_ACCESS = 4;
@@ -63,22 +62,21 @@ final class KeyOrder {
   }
 
   /**
-   * Loads the index into the cache if {@code inputByteCount} bytes of commands will repay that.
-   * Other work evicts it between a connection's turns, and a sequential load is far cheaper for
-   * each cache line than the miss of one search.
+   * Loads what searches for the first {@code count} hashes will read. Other work evicts the index
+   * between a connection's turns, and cache misses overlap only in loops as short as these.
    */
-  void prefetch(int inputByteCount) {
-    if (inputByteCount >= buckets.length) {
-      sink = loadLines(buckets) + loadLines(keyHashes) + loadLines(linkDistances);
-    }
-  }
-
-  private static int loadLines(int[] values) {
+  void prefetch(int[] searchedHashes, int count) {
     int sum = 0;
-    for (int index = 0; index < values.length; index += INTS_PER_CACHE_LINE) {
-      sum += values[index];
+    for (int index = 0; index < count; index++) {
+      sum += buckets[searchedHashes[index] & (buckets.length - 1)];
     }
-    return sum;
+    for (int index = 0; index < count; index++) {
+      int serial = buckets[searchedHashes[index] & (buckets.length - 1)];
+      // A stale serial is clamped to the oldest one, which needs no branch.
+      int accessIndex = (oldestSerial + Math.max(0, serial - oldestSerial)) & (tags.length - 1);
+      sum += keyHashes[accessIndex] + linkDistances[accessIndex];
+    }
+    sink = sum;
   }
 
   /** Returns the lowest level at which a command of {@code group} may access the key. */

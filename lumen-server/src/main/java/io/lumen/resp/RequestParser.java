@@ -69,7 +69,7 @@ final class RequestParser {
         } else if (remainingCount > 0) {
           hasProgressed = parseElements(input);
         } else if (input.get(input.position()) == '*') {
-          hasProgressed = parsePut(input) || parseArrayHeader(input);
+          hasProgressed = parseArrayHeader(input);
         } else {
           hasProgressed = parseInline(input);
         }
@@ -103,6 +103,11 @@ final class RequestParser {
     return remainingCount > 0;
   }
 
+  /** Returns whether no byte of the next request has been examined. */
+  boolean isBetweenRequests() {
+    return parsedByteCount == 0 && remainingCount == 0 && result == Result.INCOMPLETE;
+  }
+
   /** Turns the current request into an error reply. */
   void reject(String errorReply) {
     error = errorReply;
@@ -122,19 +127,6 @@ final class RequestParser {
   private void consumeParsedBytes(ByteBuffer input) {
     input.position(input.position() + parsedByteCount);
     parsedByteCount = 0;
-  }
-
-  private boolean parsePut(ByteBuffer input) {
-    int size = PutFastPath.parse(input, arguments);
-    if (size == PutFastPath.NO_MATCH) {
-      return false;
-    }
-    parsedByteCount = size;
-    payloadByteCount = (long) arguments.getLength(0) + arguments.getLength(2);
-    if (admit(Command.METER_PUT)) {
-      result = Result.COMMAND;
-    }
-    return true;
   }
 
   private boolean parseArrayHeader(ByteBuffer input) {
@@ -197,10 +189,6 @@ final class RequestParser {
       }
       throw new IllegalArgumentException(UnsupportedCommands.explain(name));
     }
-    return admit(found);
-  }
-
-  private boolean admit(Command found) {
     String refusal = admission.apply(found);
     if (refusal != null) {
       reject(refusal);

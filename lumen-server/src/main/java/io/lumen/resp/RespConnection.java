@@ -61,6 +61,7 @@ final class RespConnection extends ChannelInboundHandlerAdapter implements Share
   /** The last reply of a connection that is closing; empty for none. Null while it is open. */
   private @Nullable String closingError;
 
+  private int maxPutCount = PutBatch.MAX_COUNT;
   private boolean isInputShutdown;
   private boolean isAdvanceScheduled;
   private boolean isCheckScheduled;
@@ -83,7 +84,6 @@ final class RespConnection extends ChannelInboundHandlerAdapter implements Share
     var received = (ByteBuf) message;
     if (closingError == null) {
       receivedByteCount += received.readableBytes();
-      pipeline.prefetch(received.readableBytes());
       input.append(received);
     }
     received.release();
@@ -210,6 +210,11 @@ final class RespConnection extends ChannelInboundHandlerAdapter implements Share
 
   private boolean executeRequests(ByteBuffer view) {
     for (int cost = 0; cost < MAX_COST_PER_TURN; cost++) {
+      int putCount = executePuts(view);
+      if (putCount > 0) {
+        cost += putCount - 1;
+        continue;
+      }
       Result result = parser.parse(view);
       if (result == Result.INCOMPLETE) {
         return true;
@@ -237,6 +242,24 @@ final class RespConnection extends ChannelInboundHandlerAdapter implements Share
     }
     scheduleAdvance();
     return false;
+  }
+
+  /** Executes the next commands together if they are METER.PUTs; returns their number. */
+  private int executePuts(ByteBuffer view) {
+    // While the pipeline is not empty, no query is in flight.
+    if (pipeline.isEmpty()
+        || !parser.isBetweenRequests()
+        || !memory.puts.parse(view, maxPutCount)
+        || !channel.isWritable()
+        || session.findRefusal(Command.METER_PUT) != null) {
+      return 0;
+    }
+    int count = pipeline.addPuts(memory.puts, view);
+    // The commands after a conflict are parsed again, so frequent conflicts shorten the batches.
+    maxPutCount =
+        count < memory.puts.getCount() ? count + 1 : Math.min(PutBatch.MAX_COUNT, 2 * maxPutCount);
+    hasProgressed |= count > 0;
+    return count;
   }
 
   /** Executes a request while no other is in flight; returns false if it has to wait. */

@@ -60,7 +60,9 @@ final class Run {
     int first = repliedCount;
     repliedCount += recordCount;
     if (command == Command.METER_PUT) {
-      writeOutcome(outcomes[first], writer);
+      for (int index = first; index < repliedCount; index++) {
+        writeOutcome(outcomes[index], writer);
+      }
     } else if (command == Command.METER_MPUT) {
       // Failures are simple strings too: a nested error makes Lettuce drop the other elements.
       writer.writeArrayHeader(recordCount);

@@ -38,6 +38,9 @@ final class SharedMemory {
 
   final LongArrayList sequences = new LongArrayList();
 
+  /** Scratch space for the commands that are being added together. */
+  final PutBatch puts = new PutBatch();
+
   private final long maxByteCount;
   private final Set<Client> clients = new LinkedHashSet<>();
   private final ArrayDeque<Run> spareRuns = new ArrayDeque<>();

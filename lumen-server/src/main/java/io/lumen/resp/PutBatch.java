@@ -1,0 +1,146 @@
+package io.lumen.resp;
+
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
+import io.lumen.client.RecordList;
+import io.lumen.protocol.Limits;
+import io.lumen.protocol.Records;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+
+/**
+ * The fast path for what meters send: consecutive, complete and valid {@code METER.PUT}s in upper
+ * case. It parses them a word at a time, and lets {@link CommandPipeline} treat them as one entry.
+ * Every other input, and every error, is left to {@link RequestParser}. Instances are reused.
+ */
+final class PutBatch {
+  static final int MAX_COUNT = 64;
+
+  /** A batch ends at this size, which bounds by how much it can exceed the write budget. */
+  private static final int MAX_ENCODED_BYTES = 16 << 10;
+
+  private static final int MAX_SEQUENCE_DIGITS = 19;
+
+  private static final ByteBuffer PREFIX =
+      ByteBuffer.wrap("*4\r\n$9\r\nMETER.PUT\r\n".getBytes(US_ASCII))
+          .order(ByteOrder.LITTLE_ENDIAN);
+  private static final int PREFIX_BYTES = PREFIX.limit();
+
+  /** The prefix's last word overlaps its second. */
+  private static final int LAST_WORD_OFFSET = PREFIX_BYTES - Long.BYTES;
+
+  private static final long FIRST_WORD = PREFIX.getLong(0);
+  private static final long SECOND_WORD = PREFIX.getLong(Long.BYTES);
+  private static final long LAST_WORD = PREFIX.getLong(LAST_WORD_OFFSET);
+  private static final short CRLF = '\r' | '\n' << Byte.SIZE;
+
+  private final int[] keyOffsets = new int[MAX_COUNT];
+  private final int[] keyLengths = new int[MAX_COUNT];
+  private final int[] keyHashes = new int[MAX_COUNT];
+  private final long[] sequences = new long[MAX_COUNT];
+  private final int[] valueOffsets = new int[MAX_COUNT];
+  private final int[] valueLengths = new int[MAX_COUNT];
+  private int count;
+  private int encodedByteCount;
+
+  /** The bulk string that was parsed last. */
+  private int bulkOffset;
+
+  private int bulkLength;
+
+  /**
+   * Parses up to {@code maxCount} commands at the position of the little-endian {@code input},
+   * which it does not change; returns whether there is at least one.
+   */
+  boolean parse(ByteBuffer input, int maxCount) {
+    count = 0;
+    encodedByteCount = 0;
+    int offset = input.position();
+    while (count < maxCount
+        && encodedByteCount < MAX_ENCODED_BYTES
+        && parseCommand(input, offset)) {
+      keyHashes[count] = (int) Records.hashKey(input, keyOffsets[count], keyLengths[count]);
+      encodedByteCount += Records.HEADER_BYTES + keyLengths[count] + valueLengths[count];
+      count++;
+      offset = getBulkEnd();
+    }
+    return count > 0;
+  }
+
+  private boolean parseCommand(ByteBuffer input, int offset) {
+    if (input.limit() - offset < PREFIX_BYTES
+        || input.getLong(offset) != FIRST_WORD
+        || input.getLong(offset + Long.BYTES) != SECOND_WORD
+        || input.getLong(offset + LAST_WORD_OFFSET) != LAST_WORD
+        || !parseBulk(input, offset + PREFIX_BYTES, 1, Limits.MAX_KEY_BYTES)) {
+      return false;
+    }
+    keyOffsets[count] = bulkOffset;
+    keyLengths[count] = bulkLength;
+    if (!parseBulk(input, getBulkEnd(), 1, MAX_SEQUENCE_DIGITS)) {
+      return false;
+    }
+    sequences[count] = Arguments.parseDigits(input, bulkOffset, bulkLength);
+    if (sequences[count] < 0 || !parseBulk(input, getBulkEnd(), 0, Limits.MAX_VALUE_BYTES)) {
+      return false;
+    }
+    valueOffsets[count] = bulkOffset;
+    valueLengths[count] = bulkLength;
+    return true;
+  }
+
+  private boolean parseBulk(ByteBuffer input, int offset, int minLength, int maxLength) {
+    // The header of the longest value fills one word exactly. Zeros are shifted in behind it.
+    long word = input.limit() - offset < Long.BYTES ? 0 : input.getLong(offset);
+    if ((byte) word != '$') {
+      return false;
+    }
+    int length = 0;
+    int digitCount = 0;
+    for (word >>>= Byte.SIZE; (byte) word >= '0' && (byte) word <= '9'; word >>>= Byte.SIZE) {
+      length = 10 * length + (byte) word - '0';
+      digitCount++;
+    }
+    bulkOffset = offset + 1 + digitCount + Short.BYTES;
+    bulkLength = length;
+    return digitCount > 0
+        && (short) word == CRLF
+        && length >= minLength
+        && length <= maxLength
+        && getBulkEnd() <= input.limit()
+        && input.getShort(bulkOffset + length) == CRLF;
+  }
+
+  private int getBulkEnd() {
+    return bulkOffset + bulkLength + Short.BYTES;
+  }
+
+  int getCount() {
+    return count;
+  }
+
+  int getEncodedByteCount() {
+    return encodedByteCount;
+  }
+
+  /** Returns the array whose first {@link #getCount} elements are the keys' hashes. */
+  int[] getKeyHashes() {
+    return keyHashes;
+  }
+
+  /** Moves the first {@code consumedCount} commands from the parsed input to {@code records}. */
+  void consume(ByteBuffer input, int consumedCount, RecordList records) {
+    for (int index = 0; index < consumedCount; index++) {
+      records.add(
+          input,
+          keyOffsets[index],
+          keyLengths[index],
+          sequences[index],
+          input,
+          valueOffsets[index],
+          valueLengths[index]);
+    }
+    int last = consumedCount - 1;
+    input.position(valueOffsets[last] + valueLengths[last] + Short.BYTES);
+  }
+}
