@@ -77,6 +77,8 @@ keep other processes off those cores.
 | `b647771` | 2 | 21 min 24 s | 570 tests pass |
 | `3eb267b` | 2 | 25 min 7 s | 1 of 573 fails |
 | `da42180`, the same code as `3eb267b` | 32 | 6 min 18 s | 573 tests pass |
+| `8a4ce7a`, Maven on JDK 25 | 2 | 21 min 11 s | 573 tests pass |
+| `35451e2` | 2 | 20 min 25 s | 586 tests pass |
 
 The failure was `RingChangeIT.joinsAndRemovesConcurrentlyUnderLoad`: 308 requests failed where none
 may, with no wrong answer. The 32-core build ran at the same time (load average up to 63), and the class
