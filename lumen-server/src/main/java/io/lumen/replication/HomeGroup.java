@@ -29,9 +29,9 @@ final class HomeGroup {
    * fraction of the bound. A long queue would cost this node page faults while it carries the
    * stalled home's load, and would then keep that home behind for as long again.
    */
-  private static final long STALL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+  private static final long STALL_NANOS = TimeUnit.MILLISECONDS.toNanos(40);
 
-  private static final int STALLED_QUEUE_DIVISOR = 8;
+  private static final int STALLED_QUEUE_DIVISOR = 16;
 
   final ReplicaSet replicaSet;
   final int localIndex;
