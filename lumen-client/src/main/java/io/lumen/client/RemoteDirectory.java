@@ -35,6 +35,13 @@ public final class RemoteDirectory implements Directory, LinkOwner {
   private int failureCount;
   private boolean isRefreshing;
   private long refreshStartNanos;
+
+  /**
+   * Whether the running refresh asks a node that announced a newer ring. No later announcement
+   * interrupts it, or a client whose refresh outlasts their interval would never complete one.
+   */
+  private boolean hasSwitchedSource;
+
   private volatile String lastFailure = "no reply";
 
   /** Starts polling. Call it on the scheduler's thread. */
@@ -89,7 +96,8 @@ public final class RemoteDirectory implements Directory, LinkOwner {
     }
     if (preferredSource != null
         && !preferredSource.equals(source)
-        && (!isRefreshing || elapsedNanos > TICK_NANOS)) {
+        && (!isRefreshing || (!hasSwitchedSource && elapsedNanos > TICK_NANOS))) {
+      hasSwitchedSource = true;
       link.close("a node with a newer ring is known");
       source = preferredSource;
       refresh();
@@ -125,6 +133,7 @@ public final class RemoteDirectory implements Directory, LinkOwner {
 
   private void completeRefresh(@Nullable Frame reply) {
     isRefreshing = false;
+    hasSwitchedSource = false;
     if (reply != null && reply.status() == Status.OK && reply.epoch() >= getEpoch()) {
       Topology topology = Topology.decode(reply.body(), ring);
       ring = topology.ring();
