@@ -9,6 +9,7 @@ import io.lumen.network.Scheduler;
 import io.lumen.protocol.Frame;
 import io.lumen.protocol.FrameType;
 import io.lumen.protocol.Hello;
+import io.lumen.protocol.Status;
 import io.lumen.ring.Member;
 import io.lumen.ring.Ring;
 import java.nio.ByteBuffer;
@@ -98,7 +99,9 @@ final class CoordinatorLinks implements LinkOwner {
     }
     long ageNanos = link.getOldestRequestAgeNanos(nowNanos);
     if (ageNanos > CONGESTED_AGE_NANOS) {
-      return Rank.CONGESTED;
+      // A node that completes nothing is stalled or has no quorum, which is not overload.
+      boolean isServing = getWindow(home).hasSuccessSince(nowNanos - CONGESTED_AGE_NANOS);
+      return isServing ? Rank.CONGESTED : Rank.UNREACHABLE;
     }
     if (getWindow(home).isFull()) {
       return getWindow(home).isOverloaded(nowNanos) ? Rank.OVERLOADED : Rank.FULL;
@@ -137,7 +140,11 @@ final class CoordinatorLinks implements LinkOwner {
             (link, reply) -> {
               // A handler that rejects its reply is called again, so the count follows it.
               handler.onReply(link, reply);
-              window.recordReply(byteCount, scheduler.getNanos() - sendNanos, scheduler.getNanos());
+              long nowNanos = scheduler.getNanos();
+              window.recordReply(byteCount, nowNanos - sendNanos, nowNanos);
+              if (reply != null && reply.status() == Status.OK) {
+                window.recordSuccess(nowNanos);
+              }
             });
   }
 

@@ -21,6 +21,8 @@ final class SendWindow {
   private long firstSlowNanos;
   private long lastSlowNanos;
   private long unansweredBytes;
+  private boolean hasSuccess;
+  private long lastSuccessNanos;
 
   boolean isFull() {
     return unansweredBytes >= limitBytes;
@@ -32,6 +34,15 @@ final class SendWindow {
 
   private boolean hasRecentSlowReply(long nowNanos) {
     return hasSlowReply && nowNanos - lastSlowNanos < OVERLOAD_NANOS;
+  }
+
+  boolean hasSuccessSince(long nanos) {
+    return hasSuccess && lastSuccessNanos - nanos > 0;
+  }
+
+  void recordSuccess(long nowNanos) {
+    hasSuccess = true;
+    lastSuccessNanos = nowNanos;
   }
 
   void recordSend(int byteCount) {
