@@ -12,6 +12,8 @@ run_bench warm-up "${load[@]:0:2}" --meters 2000000 --threads 4 --write-rate 200
 for index in 0 1 2; do
   taskset --all-tasks --cpu-list --pid "${SERVER_CORE:-0}" "$(get_pid "$index")" >/dev/null
 done
+# The load generators stay off that core.
+taskset --cpu-list --pid "${CLIENT_CORES:-1-$(($(nproc --all) - 1))}" $$ >/dev/null
 report=$(run_bench peak "${load[@]}" --write-rate 0 --window 4096 --warmup 10 --duration 15)
 echo "$report"
 peak=$(grep -oP '"writes_per_second":\K\d+' <<<"$report")
@@ -22,6 +24,9 @@ sleep 15
 run_bench excess "${load[@]}" --first-meter 1000000 --write-rate $((peak * 3 / 2)) --duration 20 --retries 3
 wait $!
 cat "$directory/base.log"
+# The seconds of the base load that coincide with the excess load; its process takes 1 s to start.
+{ sed -n 16,35p "$directory/base.log"; head -n 20 "$directory/excess.log"; } | tr -d , |
+  awk -v peak="$peak" '{ sum += $3 } END { printf "goodput %d writes/s, %d%% of the peak\n", sum / 20, sum * 5 / peak }'
 
 run_bench alone "${load[@]}" --write-rate $((peak / 4)) --warmup 5 --duration 15
 run_bench hot-key --meters 1 --first-meter 2000000 --write-rate $((peak / 8)) --read-rate $((peak / 8)) --duration 22 &

@@ -118,6 +118,38 @@ class LoadRunTest {
   }
 
   @Test
+  void rampUpHalvesTheLoadOfItsInterval() {
+    workload.writeRate = 1000;
+    workload.warmupSeconds = 0.2;
+    workload.rampUpSeconds = 0.2;
+    long startNanos = System.nanoTime();
+    var schedule =
+        new LoadSchedule(
+            startNanos,
+            startNanos + Workload.toNanos(0.2),
+            startNanos + Workload.toNanos(0.3),
+            TIMEOUT_NANOS);
+    var recorder = new StatisticsRecorder(schedule);
+    var ledger = new MeterLedger(new MeterRange(0, METER_COUNT), BASE_SEQUENCE, workload.valueSize);
+    var worker =
+        new LoadWorker(
+            0,
+            workload,
+            ledger,
+            new MemoryTransport(Defect.NONE),
+            new int[Partitions.COUNT],
+            List.of(recorder),
+            violations);
+
+    new LoadPacer(workload, 1, worker, schedule).runLoad(() -> false);
+
+    var warmup = new LoadStatistics();
+    recorder.collect(warmup, statistics, new LoadStatistics());
+    assertThat(warmup.getWrites().getCount()).isBetween(99L, 101L);
+    assertThat(statistics.getWrites().getCount()).isBetween(99L, 101L);
+  }
+
+  @Test
   void namesTheOptionThatIsOutOfRange() {
     workload.writeRate = Double.NaN;
 
