@@ -38,7 +38,42 @@ during the runs, which favors the later figure of each pair:
 
 The gap is narrower, not closed: batches of large values still cost 3 to 4 times the Java client's server
 CPU through HTTP, and 2.5 to 3 times through RESP. Since RESP has most of it too, the next suspect is what
-they share, the router's heap buffers, which grow by doubling. That was not tried.
+they share, the router's heap buffers, which grow by doubling.
+
+## Closing that gap
+
+The suspect was right. A batch lived on the heap in arrays that were zeroed, doubled by copying, and copied
+again by each collection of the 16 MiB young generation. The changes, which were not measured separately:
+
+- Bodies, records, results and the loopback's replies come from `BufferPool`. Netty's pool was rejected
+  by reasoning, because every failure path would have to release; here a forgotten buffer is garbage.
+- A batch refers to its request's records instead of copying them, and a heap value is hashed through its
+  array; see [the RESP pipeline](resp-pipeline.md).
+- A result is sized by its first large record. After pooling, copies were still 38% of a scanning node.
+- A base64 string is scanned once, a word at a time. Two bytewise scans with Netty's `indexOf` took 18% of
+  a node that received batches.
+
+Commits `2bb125f` and `b93ed99` alternately, on 12 cores of the shared VM, with the data on tmpfs. Server
+µs per 64 KiB record; no run had an error.
+
+    lumen-experiments/scripts/run interfaces.InterfaceBenchmark --directory D --rounds 1 --seconds 1.5 --value-size 65536 --only '16|scan'
+
+| Operation | Interface | Before | After | Times Java's median, before | After |
+|---|---|---|---|--:|--:|
+| put 16 | Java | 369, 320, 314 | 313, 272, 307 | | |
+| | RESP | 677, 641, 724 | 356, 374, 356 | 2.1 | 1.2 |
+| | HTTP | 990, 1,042, 1,063 | 586, 585, 619 | 3.3 | 1.9 |
+| get 16 | Java | 67, 73, 78 | 66, 56, 63 | | |
+| | RESP | 356, 345, 342 | 86, 79, 82 | 4.8 | 1.3 |
+| | HTTP | 381, 383, 410 | 168, 178, 162 | 5.3 | 2.7 |
+| scan | Java | 67, 62, 67 | 66, 64, 68 | | |
+| | RESP | 352, 379, 359 | 134, 138, 138 | 5.4 | 2.1 |
+| | HTTP | 476, 435, 438 | 172, 174, 177 | 6.6 | 2.7 |
+
+What is left is the work that the Java client does in its own process: the node assembles the result
+from the coordinators' replies and copies it to the socket. HTTP also converts base64, and Jackson reads
+each string bytewise (7% of a node). Java's client and server together take more CPU than RESP's for a batch
+read.
 
 ## Metrics and history
 

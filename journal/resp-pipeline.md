@@ -43,7 +43,7 @@ outgrow the standard buffer now move off-heap; the node survived 16 at once, by 
 **Wrong guess.** Letting reply buffers grow by doubling made a 64 KiB value take 128 KiB, so a slow
 reader was evicted at half the intended backlog. Buffers are now chained.
 
-## Against the Java client
+## Against the Java client: first round
 
 `lumen bench --cluster-directory D --meters 2000000 --write-rate 0 --warmup 5 --duration 8 --protocol P`
 on one cluster of 3 nodes, alternately; 200-byte values, batches of 256, reads at 4:27; no errors.
@@ -60,7 +60,59 @@ That is at, not safely above, the target of 0.5. Before the two changes above, s
 In a profile of one node, RESP and the Router take 28% of the CPU, which alone would give a ratio
 of 0.72. The rest is unexplained; the likely cause is that RESP ran at half the rate, and so spread
 fixed costs over fewer writes. The largest item is `KeyOrder`'s hash table, about 9% of the node and
-mostly cache misses. A table with 8-byte entries and no deletion is the next thing to try.
+mostly cache misses.
+
+## Against the Java client: second round
+
+The Java client's path had become faster, and the ratio had fallen to 0.41 to 0.45.
+
+    lumen-experiments/scripts/measure --warmup=15 --duration=15 --protocol=resp    # or java
+
+Three nodes and the load generator had 12 cores of the shared VM. **The data was on tmpfs**, where a
+commit is a copy that counts as the node's CPU, so both protocols are below their figures on a disk.
+Commits took 1.6 to 2.3 ms with RESP and about 5.5 ms with Java. No run had an error or a wrong answer,
+and the third replica received 100%. The server is the limit: a node used 1.05 cores, of which its event
+loop had 88%, while the load generator's threads used 2.1 cores together.
+
+Each row adds one commit to the row above. The rows ran in turn, three times; the last row alternated
+with the last three runs of the row above. Runs of one commit differ by up to 15%, so gains under 5% are not established.
+
+| Commit | Change | Thousand writes per server CPU-second | Own gain, by medians |
+|---|---|---|---|
+| `2bb125f` | Before | 239, 252, 225 | |
+| `0c8c72a` | Batches refer to their requests' records; the loopback delivers one shared direct buffer at once | 271, 291, 260 | 13% |
+| `549df24` | `KeyOrder` as hash chains over a queue, with no deletion | 271, 306, 266 | none |
+| `aca63f9` | Heap buffers are hashed through their arrays | 292, 282, 273 | 4% |
+| `7a7bedc` | `BufferPool` for input, runs and results; reads of 128 KiB | 305, 304, 294 | 8% |
+| `8440575` | Load the whole key index before each large read (since replaced) | 324, 320, 308 | 5% |
+| `f25c518` | Parse one `METER.PUT` a word at a time (since replaced) | 347, 327, 310 | 2% |
+| `43e860a` | Runs keep their outcome arrays; small buffers are pooled too | 369, 328, 321, 325 | none; 70 collections instead of 107 |
+| | `PutBatch`: up to 64 commands are parsed, searched and queued together | 356, 332, 350 | 8% |
+
+| Commit | RESP | Java | Ratio |
+|---|---|---|---|
+| `2bb125f` | 239, 252, 225 | 589, 564, 547 | 0.41, 0.45, 0.41 |
+| `43e860a`, one pair | 369 | 687 | 0.54 |
+| `b93ed99`, with `PutBatch` | 355, 348, 365 | 560, 575, 582 | **0.64, 0.61, 0.63** |
+
+**Wrong guesses.**
+
+- That RESP allocated 7 bytes per command. That is what the experiment without a Router shows; a real
+  node allocated about 500 bytes per write, and had collections of 60 to 76 ms. The pools of runs and batches
+  held too few, and the loopback discarded every buffer over 1 MiB. It is now about 35 bytes against the
+  Java client's 20, by the number of collections. No allocation site is per record; the rest is per
+  frame and per request, and repair. Single collections still reached 16 ms in these runs.
+- That deletion was `KeyOrder`'s cost. The cost was the first cache miss of each search, since other
+  connections evict the index between turns, and the new structure kept that miss. Loading the whole
+  index helped, but took 2.3% of the node itself. Doing so once per turn instead of once per read was
+  no better (5.3% of the node with the searches, against 4.7%; one profile each). Searching for 64
+  keys in one loop takes about 2%.
+
+`PutBatch` ends at the first command that conflicts with an unanswered one. Giving the whole batch that
+command's level, as `METER.MPUT` does, was rejected by reasoning: it would defer 64 commands for each conflict.
+
+What remains is spread thinly. In one pair of profiles, per write: parsing 110 ns, wake-ups 110, copies
+80, the value's hash 40 (the Java client computes it itself), and one more CRC16 with batching 90.
 
 ## One unpipelined write
 
