@@ -98,3 +98,12 @@ a second over the whole cluster.
   reading; no test does it.
 - A rollback is tested only with a healthy network, and so never with a late witness.
 - A blocked ring change allocates its ring anew at each retry: 7 to 10% of the seeds' CPU.
+
+## A witness that had only heard heartbeats
+
+A later run of 10,000 seeds failed at 1866 and 7565: a rolled-back disk kept its ID. In 1866 the witness
+had restarted behind a partition, and had then received the disk's heartbeats, with their commit numbers,
+but no handshake. It looked up heartbeats only for the run of the last accepted handshake, and so
+ignored its own evidence. A handshake is now checked against the heartbeats of every other run, and
+the membership table keeps the run with the highest commit instead of the last two. The named execution
+is `heartbeatsWitnessARunThatNeverCompletedAHandshake`.

@@ -106,7 +106,7 @@ of each record on which replicas differed. With a pool bounded in bytes and reus
 standard run's longest pause is 7.3 ms; it was 38 ms. Under overload, finished reads that a lagging
 link still referenced kept 500 MB alive; they now drop their snapshot.
 
-## Unsolved: a pause at 60% of saturation
+## A pause at 60% of saturation: first attempts
 
 | State | Writes/s | Write p99 for the paused node's keys |
 |---|---|---|
@@ -123,3 +123,74 @@ the next step. Live heap reaches 110 to 150 MB then, and collections take up to 
 On a fresh machine, 900,000 and 500,000 writes/s gave 518 and 186 ms, at only 0.65 and 0.48 core per
 node. So it is not plain overload. The 64 MiB link queue overflows in every one of these runs and in none
 of the 9-node runs that pass, which makes its growth the first suspect.
+
+## A pause at 60% of saturation: the causes
+
+A profile of a surviving node during a pause, and the longest latency of each 20 ms of the pause, showed
+four causes. None of the earlier suspects in the router was among them.
+
+1. **The queue for the paused node.** It grew by 170 MB/s up to 64 MiB. Netty's adaptive allocator then
+   took 15% of the node in searching its chunks, and page faults 6% or more: on these machines the first
+   touch of a page costs up to 27 µs, or 7 ms for each MB. After the pause the backlog kept the node
+   behind for another second. A home that is silent for 40 ms now gets only 4 MiB. The full bound
+   remains for one that answers but lags, which the closed-loop run needs.
+2. **The load generator's cold start.** At the full rate from the first second, its backlog made G1 grow
+   the heap by gigabytes of untouched memory, with pauses of 200 to 300 ms that made more backlog. On
+   8 cores that state lasted for tens of seconds, and was the source of the failed requests. `bench` now
+   has `--ramp-up`. ZGC for `bench` also avoided it, but warns about `vm.max_map_count` at the default
+   heap limit; `GCTimeRatio=2` changed nothing.
+3. **No margin.** Write p50 was 13 ms, and a quorum of two nodes out of two has the tail of the slower.
+4. **Deoptimization.** A JVM's first stalled peer takes a dozen uncommon traps, half of them in the
+   adaptive allocator. The first two pauses of a run are the worst for that reason.
+
+For the margin, at 1.1 M writes/s, one run each on a shared machine:
+
+| Commit interval, poll interval | Write p50 | Writes per server CPU-second | |
+|---|---|---|---|
+| 5 ms, 2 ms | 12.7 ms | 519 k | |
+| 2 ms, 2 ms | 9.8 ms | 517 k | Kept, as "no pacing from 512 KiB", so the fleet's load keeps 5 ms |
+| 2 ms, 1 ms | 7.5 ms | 495 k | |
+| 2 ms, 0.5 ms | 6.5 ms | 466 k | |
+
+Write p99 in ms for the paused node's keys, on the quiet machine, alternately. The first two rows have
+three pauses at 60% of that run's saturation; the others have the first two pauses at 1.5 M writes/s.
+
+| State | Three runs |
+|---|---|
+| Commit `8a4ce7a` | 5,013 (failures), 504, 330 |
+| 8 MiB after 100 ms of silence, the commit rule, `--ramp-up` | 29, 80, 37 |
+| The same | 247 (88 s of CPU wait on the host), 55, 105 |
+| Also the pooled allocator | 51, 26, 45 |
+| Instead 4 MiB after 40 ms | 40, 40, 47 |
+| **Both (shipped)** | 19, 18, 35 |
+| Both, and six per-record or per-frame methods never inlined | 27, 22, 17: no clear gain, dropped |
+
+ZGC on the nodes gave 561 k against the serial collector's 563 k on two noisy 8-core machines, and
+no better latency; it was dropped. Those machines had up to 42 s of steal time in a 30 s run, and could
+not rank anything finer.
+
+## Third round
+
+| Finding | Change |
+|---|---|
+| C2 had inlined none of the fast path's calls ("low call site frequency"). It profiles that loop while the table is first filled, when only duplicates find their key, and never compiles it again. | The replacement is a method of its own, whose profile starts with the first overwrite. Moving the whole loop body into one did not help: the duplicates still entered it. |
+| The 2% of writes that are duplicates or stale took about 4% of a node in the general path's cache misses. | They use the prefetched slot. |
+| The sweep waited for one cache line after another in indexes of 4 KiB. | It touches a range's lines first: from 4.5 to 6% of a node to about 4%. |
+| Renaming 70 segments a second took 2 to 3%. | A segment is a twelfth of the live data, not a thirty-second. |
+
+Together, in 15 s runs after 20 s of warm-up, alternately: 715 k, 729 k and 696 k before; 823 k, 770 k and
+714 k after. Their own gains are known only from the profile. What is left is mostly memory: a random
+load costs 16 ns here even with 64 in flight, and a write touches 5.6 cache lines of the table. Indexing a
+frame (CRC16 and XXH3) takes 24 ns per record in a warm microbenchmark, and was left alone.
+
+## The entire utility on one machine
+
+The first attempt (1.3 M writes/s) had offered the full rate to empty nodes from a cold client: cause 2
+above, not the disk. Filled first by a closed loop, 6 nodes took 2.86 M writes/s and wrote 2.0 GB/s, where
+`fio` (6 jobs, 2 MiB direct writes, each with `fdatasync`) overwrote 2.05 GB/s and wrote new blocks at
+1.44 GB/s. A second client at the full rate from its start collapsed again, to 52,000 writes/s and a
+heap of 18 GB. With `--ramp-up 20 --linger 10ms` it carried the load without an error.
+
+With 20 M records on a node, background repair took 18% of the event loop: under this load every
+partition differs by writes in flight, and the scan waited for one record at a time. Scans now load 64
+records at once, and counting reads only the index.
