@@ -85,3 +85,51 @@ may, with no wrong answer. The 32-core build ran at the same time (load average 
 took 318 s instead of 112 s. Three runs of that test on two cores of the idle machine passed, in 31 to
 46 s against 70 s. Starvation is the likely cause but is not proved: the outcomes of the failed requests
 were not kept, and the router's overload refusal changed between the two commits. The test is unchanged.
+
+## Second review: 8a4ce7a to 87592a2
+
+Another model that wrote none of the code read the product's changes in this range, and followed a write
+and a read again from `RespConnection` and `HttpConnection` to `RecordStore.write` and back. It did not
+reread the log below that, or review the packaging, the dashboard and `bench`'s TLS code in depth.
+
+It found no wrong answer, lost write, or leak of one client's bytes to another, and changed no code. One
+statement in the manual was incomplete: batches now refer to the caller's `RecordList`, and a request goes
+on after `cancel` or `orTimeout`, so such a completion does not free the list.
+
+| Risk | Why it does not occur |
+|---|---|
+| A list is released while a batch is in flight or hedged | A request completes only after each of its batches is done, and a done batch is never sent again. A closed RESP or HTTP connection does not release a list early. |
+| A buffer is recycled twice | `release` replaces the buffer by an empty one. |
+| The shared body buffer is overwritten while in use | `NettyConnection` encodes within `send`. The coordinator copies what it holds, and all its replies are queued, so it never reenters the router. |
+| The `METER.PUT` path parses the inside of a rejected request | It needs a non-empty pipeline, and a rejection is answered only when the pipeline is empty. |
+| A prefetched slot is stale | The entry is read again from the slot, only while no index has grown, and its key is compared. A miss takes the general path. |
+| A scan's visitor starts a query or writes | The three visitors only append to a `ByteSink`. |
+
+To test the first three, a temporary patch filled each recycled buffer, and the shared body buffer after
+each send, with `0xA5`, and halted on a second recycling. With it 91 tests passed on 6 cores of a shared
+32-core machine: the unit tests of `resp`, `SlicingWriterTest`, `ExecutionsTest`, `RefusalTest`,
+`RingRefreshTest`, `StockClientsIT`, `RequestLimitIT`, `HttpApiIT` and
+`LoadCommandsIT#benchChecksEveryProtocolOnExistingData`. So did the 60 seeds of
+`scripts/simulate --first 1 --count 60`. Buffers below 1 KiB are not pooled, and so were not overwritten.
+
+`duplicates --change --base 8a4ce7a` reports one pair, the constants of two tests. The reading found no
+dead code and no name to change.
+
+### Left as it is
+
+These come from reading; none was reproduced.
+
+- If a copy of a disk is started while the original runs, the copy's heartbeats count against the
+  original, which can then give up its disk ID at its next handshake. That costs a copy, not an answer,
+  and the manual forbids such copies.
+- `Peer` publishes its two runs in two volatile fields. A handshake that coincides with a delayed
+  datagram of the earlier run can miss that run's heartbeat commit. The handshake's own evidence remains.
+- `SlicingWriter` retries an `OVERLOADED` record after later records of its request. Of two records
+  with one key and one sequence, the second can then be `SAVED` and the first `CONFLICT`.
+- A RESP run takes a pooled buffer of at least 1 KiB, but is charged only its records and 64 bytes each.
+  Many connections with one small write in each run can hold over ten times the write budget.
+- `HomeGroup` takes 40 ms of silence for a stall in both profiles, although the small profile commits
+  every 50 to 100 ms. A healthy home can therefore get the stalled bound, 128 KiB. The result is
+  `OVERLOADED`, a retry, or a replica write that is left to repair.
+- `FastPath`, `PartitionIndex` and `KeyOrder` each have a prefetch loop with a sink field. They load from
+  different kinds of memory, and are hot.

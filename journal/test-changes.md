@@ -38,3 +38,19 @@ recreated with a live seed. Keep at least one seed address in service.
 `LoadCommandsIT#benchChecksEveryProtocolOnExistingData`, the four cases of
 `RingChangeIT#lostDiskCopiesBeforeItVotes`, and `SeedsTest` each ran once with the tightened checks,
 on 4 cores of a shared 32-core machine, and passed. The other verdicts are from reading the diffs.
+
+## Second review: 8a4ce7a to 87592a2
+
+By another model that wrote none of the changes. The simulator and the history checker are unchanged,
+and no test has a weaker limit, timing, workload or seed.
+
+| Commit | Change | Verdict |
+|---|---|---|
+| 848ec5f | `demo` fails above 0.1% errors, or if a node does not vote again. | Stricter. |
+| 26fbd98 | A failed fault test keeps its directory and logs its failed requests. | No assertion changes. |
+| 122f936 | New: `ExecutionsTest#heartbeatsWitnessARunThatNeverCompletedAHandshake`, and two assertions in `GossipTest`. A condition of an older test became a method. | Stricter. With the heartbeat term removed from `Witnesses.isRolledBack`, the new test fails: the restored disk keeps its ID. |
+| 11b09e2 | New: `RefusalTest` | Stricter. With `CoordinatorLinks` ranking every late link `CONGESTED` again, it fails on `OVERLOADED` outcomes. |
+| 576c429 | New: `RingRefreshTest` | Stricter. It was not run without its fix. |
+| 6f4308a, 43e860a | `bench` can use TLS and tokens on the RESP port; formatting | `fault-test` passes no credentials, as before. |
+| 46b6912, e9c1e83 | `bench --ramp-up` | Sound. It is off by default, cannot exceed the warm-up, and no fault test or scenario uses it. Latency still runs from the scheduled time. It does remove the cold start from a run, so a figure must name it, and a comparison of two versions must use it for both or neither. |
+| e9c1e83 | `overload.sh` keeps its load generators off the servers' core, and prints the goodput. | Sound: the rates, durations and retries are the same, and the peak is measured under the same pinning. The goodput aligns two logs by line number, so it can be off by about one of its 20 seconds. It is printed, not asserted. The script was read, not run. |
