@@ -133,3 +133,6 @@ These come from reading; none was reproduced.
   `OVERLOADED`, a retry, or a replica write that is left to repair.
 - `FastPath`, `PartitionIndex` and `KeyOrder` each have a prefetch loop with a sink field. They load from
   different kinds of memory, and are hot.
+
+Three of these were fixed afterwards: `Peer` synchronizes its two runs, a RESP run is charged its 1 KiB,
+and a stall is eight commit intervals of the profile.

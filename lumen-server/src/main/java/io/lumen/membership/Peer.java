@@ -21,16 +21,16 @@ final class Peer {
   volatile double phi = Double.NaN;
 
   /** The run that was heard last, which a delayed datagram can make an old one. */
-  private volatile WitnessedCommit latestRun = NO_COMMIT;
+  private WitnessedCommit latestRun = NO_COMMIT;
 
   /** Of the other runs, the one with the highest commit. */
-  private volatile WitnessedCommit otherRun = NO_COMMIT;
+  private WitnessedCommit otherRun = NO_COMMIT;
 
   Peer(NodeRecord record) {
     this.record = record;
   }
 
-  void witnessCommit(long runId, long commit) {
+  synchronized void witnessCommit(long runId, long commit) {
     WitnessedCommit highest =
         new WitnessedCommit(runId, Math.max(commit, getWitnessedCommit(runId)));
     if (latestRun.runId() != runId
@@ -40,16 +40,14 @@ final class Peer {
     latestRun = highest;
   }
 
-  long getWitnessedCommit(long runId) {
-    WitnessedCommit latest = latestRun;
-    WitnessedCommit candidate = latest.runId() == runId ? latest : otherRun;
+  synchronized long getWitnessedCommit(long runId) {
+    WitnessedCommit candidate = latestRun.runId() == runId ? latestRun : otherRun;
     return candidate.runId() == runId ? candidate.commit() : 0;
   }
 
-  long getHighestCommitOfOtherRuns(long runId) {
-    WitnessedCommit latest = latestRun;
-    WitnessedCommit other = otherRun;
+  synchronized long getHighestCommitOfOtherRuns(long runId) {
     return Math.max(
-        latest.runId() == runId ? 0 : latest.commit(), other.runId() == runId ? 0 : other.commit());
+        latestRun.runId() == runId ? 0 : latestRun.commit(),
+        otherRun.runId() == runId ? 0 : otherRun.commit());
   }
 }

@@ -65,6 +65,10 @@ public final class Committer {
     return durableCommit;
   }
 
+  public long getMaxIntervalNanos() {
+    return pace.maxIntervalNanos();
+  }
+
   /** Returns whether the recent commits were large enough to be paced at the longest interval. */
   public boolean isUnderSteadyLoad() {
     return scheduler.getNanos() - fullPaceNanos < STEADY_LOAD_INTERVALS * pace.maxIntervalNanos();

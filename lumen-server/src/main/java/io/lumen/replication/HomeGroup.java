@@ -25,11 +25,11 @@ final class HomeGroup {
   private static final long UNRESPONSIVE_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   /**
-   * A home that answers nothing for this long is stalled, not lagging, and its link queues only a
-   * fraction of the bound. A long queue would cost this node page faults while it carries the
-   * stalled home's load, and would then keep that home behind for as long again.
+   * A home that answers nothing for this many commit intervals is stalled, not lagging, and its
+   * link queues only a fraction of the bound. A long queue would cost this node page faults while
+   * it carries the stalled home's load, and would then keep that home behind for as long again.
    */
-  private static final long STALL_NANOS = TimeUnit.MILLISECONDS.toNanos(40);
+  private static final int STALL_INTERVALS = 8;
 
   private static final int STALLED_QUEUE_DIVISOR = 16;
 
@@ -104,7 +104,8 @@ final class HomeGroup {
     long queuedBytes = link.getQueuedBytes();
     return queuedBytes > maxQueuedBytes
         || (queuedBytes > maxQueuedBytes / STALLED_QUEUE_DIVISOR
-            && link.getSilenceNanos(context.scheduler.getNanos()) > STALL_NANOS);
+            && link.getSilenceNanos(context.scheduler.getNanos())
+                > STALL_INTERVALS * context.committer.getMaxIntervalNanos());
   }
 
   boolean isQuorum(int mask) {

@@ -27,6 +27,9 @@ final class CommandPipeline {
   /** What tracking costs for each record, besides its encoding. */
   private static final int RECORD_OVERHEAD_BYTES = 64;
 
+  /** The smallest pooled buffer, which even a run of one short record takes. */
+  private static final int RUN_OVERHEAD_BYTES = 1 << 10;
+
   private static final int COMMAND_BITS = 8;
   private static final Comparator<Run> BY_LEVEL =
       Comparator.comparingInt(run -> KeyOrder.getLevel(run.tag));
@@ -156,7 +159,8 @@ final class CommandPipeline {
         && budget.canExtend(isWrite ? reservedWriteBytes : reservedReadBytes);
   }
 
-  private void reserve(Run run, long byteCount) {
+  private void reserve(Run run, long recordByteCount) {
+    long byteCount = recordByteCount + (run.reservedByteCount == 0 ? RUN_OVERHEAD_BYTES : 0);
     run.reservedByteCount += byteCount;
     if (KeyOrder.isWrite(run.tag)) {
       reservedWriteBytes += byteCount;
