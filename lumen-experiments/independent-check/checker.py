@@ -5,7 +5,7 @@ import json
 import sys
 from bisect import bisect_left
 from collections import Counter, defaultdict
-from itertools import accumulate
+from itertools import accumulate, groupby
 from pathlib import Path
 from typing import Any, NamedTuple
 
@@ -13,6 +13,7 @@ from history import (
     ABSENT,
     CORRUPT_VARIANT,
     NO_REPLY,
+    READ_OK,
     Entry,
     compute_partition,
     read_history,
@@ -134,6 +135,34 @@ class Checker:
         self.check_rule("unknown outcome", outcome in READ_FAILURES, entry, outcome)
         self.check_quorum(entry, False)
 
+    def check_pipeline(self, entry: Entry) -> None:
+        steps_by_key = defaultdict(list)
+        for key, sequence, outcome in entry["steps"]:
+            steps_by_key[key].append((sequence, outcome))
+        for key, steps in steps_by_key.items():
+            self.check_key_order(entry, key, steps)
+
+    def check_key_order(
+        self, entry: Entry, key: str, steps: list[tuple[int, str]]
+    ) -> None:
+        """Adjacent writes may swap outcomes. The pipeline is the key's only writer."""
+        acknowledged, sent = ABSENT, self.keys[key].sent.get_before(entry["start"])
+        for is_read, iterator in groupby(steps, lambda step: step[1] == READ_OK):
+            group = list(iterator)
+            if not is_read:
+                sent = max([sent, *(s for s, o in group if o not in REFUSED)])
+            for sequence, outcome in group:
+                details = (entry, key, sequence, outcome, acknowledged, sent)
+                if is_read:
+                    is_met = acknowledged <= sequence <= sent
+                    self.check_rule("pipelined read out of order", is_met, *details)
+                elif outcome in ACKNOWLEDGED:
+                    is_saved = outcome == "SAVED"
+                    is_met = sequence >= acknowledged if is_saved else sequence < sent
+                    self.check_rule("pipelined write out of order", is_met, *details)
+            sequences = (s for s, o in group if o in ACKNOWLEDGED)
+            acknowledged = max([acknowledged, *sequences])
+
     def check_scan(self, entry: Entry) -> None:
         keys = set(entry["keys"])
         expected = {
@@ -184,6 +213,7 @@ class Checker:
             "write": self.check_write,
             "read": self.check_read,
             "failed_read": self.check_failed_read,
+            "pipeline": self.check_pipeline,
             "scan": self.check_scan,
             "locate": self.check_locate,
         }

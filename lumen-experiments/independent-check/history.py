@@ -16,10 +16,12 @@ from clients import Client, RespClient, ServerError, Version
 
 Entry = dict[str, Any]
 VersionId = tuple[str, int, int]
+PipelineCommand = VersionId | str  # A version to write, or a key to read.
 ABSENT = -1
 CORRUPT_VARIANT = -1
 LAST_PARTITION = 16383
 NO_REPLY = "NO_REPLY"
+READ_OK = "READ_OK"
 
 
 def compute_partition(key: str) -> int:
@@ -84,6 +86,38 @@ class Recorder:
             self.append_entry("failed_read", start, outcome=describe_failure(error))
             raise
         self.append_entry("read", start, versions=[identify_version(*p) for p in pairs])
+
+    def run_pipeline(self, client: RespClient, commands: list[PipelineCommand]) -> None:
+        """Records the writes and reads as concurrent, and once more in their order."""
+        requests = [
+            ("METER.GET", c)
+            if isinstance(c, str)
+            else ("METER.PUT", c[0], c[1], create_value(*c))
+            for c in commands
+        ]
+        writes = [command for command in commands if not isinstance(command, str)]
+        start = time.monotonic()
+        try:
+            replies = client.call_pipeline(requests)
+        except OSError:
+            outcomes = [NO_REPLY] * len(writes)
+            self.append_entry("write", start, versions=writes, outcomes=outcomes)
+            raise
+        outcomes, reads, steps = [], [], []
+        for command, reply in zip(commands, replies, strict=True):
+            if not isinstance(command, str):
+                outcome = reply.outcome if isinstance(reply, ServerError) else reply
+                outcomes.append(outcome)
+                steps.append((command[0], command[1], outcome))
+            elif isinstance(reply, ServerError):
+                self.append_entry("failed_read", start, outcome=reply.outcome)
+            else:
+                version = reply and (int(reply[0]), reply[1])
+                reads.append(identify_version(command, version))
+                steps.append((command, reads[-1][1], READ_OK))
+        self.append_entry("write", start, versions=writes, outcomes=outcomes)
+        self.append_entry("read", start, versions=reads)
+        self.append_entry("pipeline", start, steps=steps)
 
     def scan_partitions(self, client: Client, last_partition: int) -> None:
         """Records each page as a read, and the keys of a complete scan once more."""

@@ -4,7 +4,14 @@ import unittest
 from typing import Any
 
 from checker import Checker
-from history import ABSENT, LAST_PARTITION, Entry, create_value, identify_version
+from history import (
+    ABSENT,
+    LAST_PARTITION,
+    READ_OK,
+    Entry,
+    create_value,
+    identify_version,
+)
 
 
 def create_entry(entry_type: str, start: float, **fields: Any) -> Entry:
@@ -30,6 +37,10 @@ def create_scan(keys: list[str]) -> Entry:
     return create_entry("scan", 50, keys=keys, last_partition=LAST_PARTITION)
 
 
+def create_pipeline(*steps: tuple[int, str]) -> Entry:
+    return create_entry("pipeline", 60, steps=[("key", *step) for step in steps])
+
+
 CORRECT_HISTORY = [
     create_write(0, 1, "SAVED"),
     create_write(2, 2, "SAVED"),
@@ -46,6 +57,8 @@ CORRECT_HISTORY = [
     create_locate([3, 3, 3], is_final=True),
     create_locate([2, 3, None], ready_node="a", restart=40),
     create_scan(["key"]),
+    create_pipeline((3, READ_OK), (5, "SUPERSEDED"), (6, "SAVED"), (6, READ_OK)),
+    create_pipeline((5, "TIMEOUT"), (3, READ_OK), (5, READ_OK)),
 ]
 PLANTED_VIOLATIONS = [
     ("P2/P3 stale", create_read(3.1, 1)),
@@ -65,6 +78,16 @@ PLANTED_VIOLATIONS = [
     ("unfounded SUPERSEDED", create_write(40, 3, "SUPERSEDED")),
     ("unfounded CONFLICT", create_write(40, 3, "CONFLICT")),
     ("unknown outcome", create_write(40, 3, "ERR")),
+    ("pipelined read out of order", create_pipeline((5, "SAVED"), (3, READ_OK))),
+    ("pipelined read out of order", create_pipeline((5, READ_OK), (5, "SAVED"))),
+    (
+        "pipelined write out of order",
+        create_pipeline((6, "SAVED"), (6, READ_OK), (5, "SAVED")),
+    ),
+    (
+        "pipelined write out of order",
+        create_pipeline((5, "SUPERSEDED"), (5, READ_OK), (6, "SAVED")),
+    ),
     ("scan omission", create_scan([])),
     ("scan duplicate", create_scan(["key", "key"])),
     ("scan out of range", create_scan(["key", "other"])),

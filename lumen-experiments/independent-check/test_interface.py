@@ -148,6 +148,77 @@ class InterfaceTest(unittest.TestCase):
             expected += ["SAVED", str(sequence).encode()]
         self.assertEqual(self.resp.call_pipeline(commands), expected)
 
+    def test_deep_pipeline_matches_sequential_model(self) -> None:
+        generator = random.Random(2)
+        stored: dict[bytes, tuple[int, bytes]] = {}
+        keys = [f"model-{i}-".encode().ljust(i % 257, b"\n") for i in range(2000)]
+        invalid_records = [
+            (b"", 1, b""),
+            (b"k" * 257, 1, b""),
+            (keys[0], MAX_SEQUENCE + 1, b""),
+            (keys[0], "9" * 19, b""),
+            (keys[0], "1x", b""),
+            (keys[0], MAX_SEQUENCE, bytes(65537)),
+        ]
+        sequences = generator.sample(range(MAX_SEQUENCE), 30000)
+        commands, expected = [], []
+        for sequence in sequences:
+            key, selector = generator.choice(keys), generator.random()
+            if selector < 0.002:
+                commands.append(("METER.PUT", *generator.choice(invalid_records)))
+                expected.append("ERR")
+            elif selector < 0.1:
+                version = stored.get(key)
+                commands.append(("METER.GET", key))
+                expected.append(version and [b"%d" % version[0], version[1]])
+            else:
+                size = generator.choice((0, 9, 10, 200)) if selector < 0.998 else 65536
+                version = (sequence, generator.randbytes(size))
+                stored[key] = max(stored.get(key, version), version)
+                name = "meter.put" if selector < 0.11 else "METER.PUT"
+                commands.append((name, key, *version))
+                expected.append("SAVED" if stored[key] == version else "SUPERSEDED")
+        commands += [("GET", key) for key in stored]
+        expected += [value for _, value in stored.values()]
+        for index, reply in enumerate(self.resp.call_pipeline(commands)):
+            actual = reply.outcome if isinstance(reply, ServerError) else reply
+            self.assertEqual(actual, expected[index], f"command index={index}")
+
+    def test_deep_pipeline_respects_roles_and_multi(self) -> None:
+        keys = [f"denied-{index}" for index in range(500)]
+        puts = [("METER.PUT", key, 1, "x") for key in keys]
+        for role, prefix in ((None, []), ("read", []), ("write", [("MULTI",)])):
+            with closing(RespClient(replace(self.endpoint, role=role))) as client:
+                replies = client.call_pipeline([("GET", "a"), *prefix, *puts])
+            self.assertEqual({type(reply) for reply in replies[1:]}, {ServerError})
+        self.assertEqual(self.resp.get_versions(keys), [None] * len(keys))
+
+    def test_small_profile_accepts_largest_requests(self) -> None:
+        with self.run_second_cluster("small", "--profile small"):
+            endpoint = replace(self.endpoint, port=self.endpoint.port + 10)
+            # Base64 makes an HTTP body a third larger than its values.
+            for client_type, record_count, value_size in (
+                (RespClient, 254, 65536),
+                (RespClient, 10000, 1600),
+                (HttpClient, 190, 65536),
+                (HttpClient, 10000, 1100),
+            ):
+                prefix = f"{client_type.__name__}-{record_count}"
+                keys = [f"{prefix}-{index}" for index in range(record_count)]
+                records = [(key, 1, os.urandom(value_size)) for key in keys]
+                with closing(client_type(endpoint, 60)) as client:
+                    outcomes = client.put_records(records)
+                    self.assertEqual(outcomes, ["SAVED"] * record_count, prefix)
+                    read_count = (1 << 20) // value_size
+                    for index in range(0, record_count, read_count):
+                        versions = client.get_versions(keys[index:][:read_count])
+                        expected = [r[1:] for r in records[index:][:read_count]]
+                        self.assertEqual(versions, expected, prefix)
+
+    def test_invalid_setting_exits_with_2(self) -> None:
+        command = "node --name n --rack r --data-directory invalid --profile huge"
+        self.assertIn("huge", self.run_lumen(command, 2))
+
     def test_redis_scan_returns_each_key_once(self) -> None:
         expected = [f"scan-{index:04}" for index in range(3000)]
         self.resp.put_records([(key, 1, b"") for key in expected])
@@ -244,7 +315,7 @@ class InterfaceTest(unittest.TestCase):
     def test_node_requires_credentials_off_loopback(self) -> None:
         options = f"--port {self.endpoint.port + 30} --bind 0.0.0.0"
         command = f"node --name n --rack r --data-directory open {options}"
-        self.assertIn("credentials", self.run_lumen(command, 1, LUMEN_CREDENTIALS=""))
+        self.assertIn("credentials", self.run_lumen(command, 2, LUMEN_CREDENTIALS=""))
 
     def test_writes_fail_without_quorum(self) -> None:
         pids = [node["pid"] for node in self.read_nodes()[1:]]

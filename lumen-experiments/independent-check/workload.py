@@ -25,15 +25,18 @@ from typing import TypeVar
 
 from checker import check_directory
 from clients import Client, Endpoint, HttpClient, JavaClient, RespClient, ServerError
-from history import LAST_PARTITION, Recorder, VersionId, read_history
+from history import LAST_PARTITION, PipelineCommand, Recorder, VersionId, read_history
 
 PROTOCOLS = ("resp", "http", "java")
+PIPELINE = "pipeline"  # RESP too, with deep pipelines of single-key commands.
 WRITER_COUNT = 6
 READER_COUNT = 6
 ACTIVE_KEYS_PER_WRITER = 100
 SILENT_KEY_WINDOW = 8
 LAST_SCANNED_PARTITION = 1023
 REQUEST_INTERVAL_SECONDS = 0.04
+PIPELINE_INTERVAL_SECONDS = 1
+COLD_KEYS_PER_WRITER = 500
 CONVERGENCE_TIMEOUT_SECONDS = 600
 CHUNK_KEY_COUNT = 250
 AUDIT_CONNECTION_COUNT = 32
@@ -50,7 +53,7 @@ class Target:
     def open_client(self, protocol: str, endpoint: Endpoint, timeout: float) -> Client:
         if protocol == "java":
             return JavaClient(self.output_directory / "adapter.socket")
-        return (RespClient if protocol == "resp" else HttpClient)(endpoint, timeout)
+        return (HttpClient if protocol == "http" else RespClient)(endpoint, timeout)
 
 
 def choose_active_key(
@@ -61,8 +64,44 @@ def choose_active_key(
     return f"active-{protocol}-{writer_index}-{index}"
 
 
+def choose_version(
+    generator: random.Random, sequences: Counter[str], key: str
+) -> VersionId:
+    """Returns a new, stale, duplicate or conflicting version; updates `sequences`."""
+    selector = generator.random()
+    if selector < 0.85 or key not in sequences:
+        sequences[key] += 2
+        return key, sequences[key], 0
+    if selector < 0.93:
+        return key, max(0, sequences[key] - generator.randint(1, 4)), 0
+    return key, sequences[key], int(selector > 0.98)
+
+
+def generate_pipelines(writer_index: int) -> Iterator[list[PipelineCommand]]:
+    """Yields up to 1,500 commands with repeated keys, of which up to 20% are reads."""
+    generator = random.Random(f"{PIPELINE} {writer_index}")
+    sequences: Counter[str] = Counter()
+    for pipeline_index in itertools.count():
+        read_fraction = generator.choice((0, 0.03, 0.2))
+        commands: list[PipelineCommand] = []
+        for _ in range(generator.choice((20, 200, 1500))):
+            selector = generator.random()
+            if selector < 0.3:
+                key = choose_active_key(generator, PIPELINE, writer_index)
+            elif selector < 0.99:
+                key = f"cold-{writer_index}-{generator.randrange(COLD_KEYS_PER_WRITER)}"
+            else:
+                suffix = f"{writer_index}-{pipeline_index}-{len(commands)}"
+                key = f"silent-{PIPELINE}-{suffix}"
+            if selector < 0.99 and generator.random() < read_fraction:
+                commands.append(key)
+            else:
+                commands.append(choose_version(generator, sequences, key))
+        yield commands
+
+
 def generate_batches(protocol: str, writer_index: int) -> Iterator[list[VersionId]]:
-    """Yields new, duplicate, stale and conflicting versions, one per key and batch."""
+    """Yields batches with one version per key."""
     generator = random.Random(f"{protocol} {writer_index}")
     sequences: Counter[str] = Counter()
     for batch_index in itertools.count():
@@ -70,17 +109,8 @@ def generate_batches(protocol: str, writer_index: int) -> Iterator[list[VersionI
         for offset in generator.sample(range(SILENT_KEY_WINDOW), 3):
             keys.append(f"silent-{protocol}-{writer_index}-{batch_index // 2 + offset}")
         keys = sorted(set(keys))
-        batch = []
-        for key in generator.sample(keys, generator.choice((1, len(keys), len(keys)))):
-            selector = generator.random()
-            if selector < 0.85 or key not in sequences:
-                sequences[key] += 2
-                batch.append((key, sequences[key], 0))
-            elif selector < 0.93:
-                batch.append((key, max(0, sequences[key] - generator.randint(1, 4)), 0))
-            else:
-                batch.append((key, sequences[key], int(selector > 0.98)))
-        yield batch
+        keys = generator.sample(keys, generator.choice((1, len(keys), len(keys))))
+        yield [choose_version(generator, sequences, key) for key in keys]
 
 
 class ProtocolLoad:
@@ -124,12 +154,19 @@ class ProtocolLoad:
             REQUEST_INTERVAL_SECONDS,
         )
 
+    def run_pipeline_writer(self, writer_index: int) -> None:
+        pipelines = generate_pipelines(writer_index)
+        self.repeat_operation(
+            lambda client: self.recorder.run_pipeline(client, next(pipelines)),
+            PIPELINE_INTERVAL_SECONDS,
+        )
+
     def read_active_keys(self, client: Client) -> None:
         generator = random.Random()
         keys = [
             choose_active_key(
                 generator,
-                generator.choice(PROTOCOLS),
+                generator.choice((*PROTOCOLS, PIPELINE)),
                 generator.randrange(WRITER_COUNT),
             )
             for _ in range(generator.choice((1, 4, 24)))
@@ -143,6 +180,9 @@ class ProtocolLoad:
 def run_protocol(target: Target, protocol: str) -> None:
     load = ProtocolLoad(target, protocol)
     with ThreadPoolExecutor(WRITER_COUNT + READER_COUNT + 1) as executor:
+        if protocol == PIPELINE:
+            executor.map(load.run_pipeline_writer, range(WRITER_COUNT))
+            return
         for writer_index in range(WRITER_COUNT):
             executor.submit(load.run_writer, writer_index)
         for _ in range(READER_COUNT):
@@ -180,7 +220,7 @@ def run_java_adapter(target: Target) -> Iterator[None]:
 def run_load(target: Target) -> Iterator[None]:
     processes = [
         multiprocessing.Process(target=run_protocol, args=(target, protocol))
-        for protocol in PROTOCOLS
+        for protocol in (*PROTOCOLS, PIPELINE)
     ]
     for process in processes:
         process.start()
