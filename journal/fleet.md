@@ -87,3 +87,104 @@ all voted after 122 s and p99 was 1.1 s, again with 0 errors and 0 false verdict
 It ran on the code of the commit "Poll at a fixed interval under steady load". All twelve samples were
 flat; a node used 0.20 core. The cold start had 27,606 errors in its warm-up, while ten JVMs compiled on
 8 cores. The power cuts on nine machines used the same code.
+
+## Second round, at commit e9c1e83
+
+It closes three gaps of the first: convergence and ring changes at 1,000 nodes, the smallest fleet, and
+pauses during growth. All machines shared their hosts. No run had a wrong answer.
+
+### 1,008 nodes
+
+The first round had 1,000 nodes in racks of 360, 320 and 320, write p99 of 770 to 980 ms, 167 errors
+while a machine was replaced, and 57 s of errors after the power cut. This round has 42 nodes on each
+of 24 machines, so the tokens align (1,344 replica sets instead of 2,583), and p99 is 300 to 430 ms.
+The code changed too, and the two gains were not separated. Each scenario ran once.
+
+**The partition.** With `--silent-percent 5 --silent-after 110 --silent-spread 100`, about 202,000
+meters wrote for the last time while one rack was cut off. Sums of all nodes' counters:
+
+| Seconds after healing | 1 | 21 | 41 | 51 | 61 | 71 | 81 | 91 |
+|---|---|---|---|---|---|---|---|---|
+| Repaired records, thousands | 0 | 30 | 47 | 90 | 187 | 211 | 212 | 213 |
+| Repair traffic, MB | 0 | 118 | 170 | 250 | 487 | 546 | 577 | 604 |
+
+Most of the repair comes after 50 s, which fits the small profile's repair interval of 60 s. Before the
+partition, background repair under this load sent about 300 MB a minute, so about half of the 546 MB
+is not due to the fault. A `verify` that began 5 s after healing reported 29,597 differing keys, which
+shows that the check sees the damage; its digest requests are in the traffic above.
+
+`verify` is slow on a loaded small-profile ring: 778 of 1,344 sets in 81 s, because writes in flight make
+it descend into every partition, 16 sets at a time, and each round trip waits for a 100 ms commit. That
+is why it had not finished in the first round. Without load it takes 6 s, so we stopped the load 88 s
+after healing and ran it again: equal.
+
+**The replaced machine** caused 0 errors in five ring changes, so the fix for `UNAVAILABLE` holds at this
+size. The only `DOWN` verdicts before the power cut were for the cut-off rack's nodes and for the 42
+destroyed ones.
+
+**New small nodes fetch the same records many times.** The 42 nodes hold 504,000 records, and their
+sources sent 12.3 M. A fetch reply may exceed 1 MiB, a small node's commit buffer takes 512 KiB of it
+unless it is empty, and under load it seldom is; `Pull` then discards the reply and asks again. It costs
+traffic and time, and no data. On one four-core machine, with 12 small nodes, 48,000 meters and
+3,240 writes/s, we replaced a node of 12,000 records three times with each version:
+
+| `RepairSource` ends a reply at | Records sent | Seconds until it votes |
+|---|---|---|
+| 1 MiB (e9c1e83) | 486,562, 525,280, 525,834 | 12, 13, 13 |
+| An eighth of the commit buffer, and at most 1 MiB (a trial) | 20,142, 18,858, 18,777 | 10, 9, 10 |
+
+**Cold load generators.** Each completed almost nothing for its first 2 to 3 s, even with `--ramp-up`.
+One machine had 14,344 and 12,206 errors in the fourth second of two of its three runs. We assume the
+TLS handshakes of a cold JVM with hundreds of nodes, and did not confirm it.
+
+### The smallest fleet
+
+The full load from 10 load machines, measured for 180 s after a warm-up of 60 to 150 s that began with
+`--ramp-up`. Ranges are over the load machines, or over the servers for steal time. The data was on a
+loop device unless the row says otherwise. Runs with the same number overlapped, on separate machines.
+
+| Run | Servers | Load generators | Write p99, ms | Errors | Copies dropped | Node cores | Median steal time (highest) |
+|---|---|---|---|---|---|---|---|
+| 1 | 30 × 2 cores | linger 4 ms | 41 to 86 | 0 | 0 | 12.0 | 2.9% (11%) |
+| 1 | 30 × 2, two nodes on each | 4 ms | 89 to 143 | 0 | 888,131 | 15.9 | 10.7% (19%) |
+| 2 | 30 × 2 | 2 ms | 60 to 154 | 0 | 23,948 | 12.3 | 4.9% (12%) |
+| 2 | 30 × 2, no loop device | 4 ms | 52 to 121 | 0 | 169 | 12.8 | 5.0% (15%) |
+| 2 | 15 × 4, no loop device | 4 ms | 54 to 475 | 87,008 | 146,637 | 10.0 | 3.3% (7%) |
+| 3 | 30 × 2 | 4 ms, batches of 1,024, ZGC | 35 to 45 | 0 | 0 | 11.9 | 3.4% (9%) |
+| 4 | 24 × 2 | as in run 3 | 64 to 127 | 0 | 222,575 | 11.4 | 6.6% (13%) |
+| 5 | 30 × 2, new nodes | as in run 3 | 36 to 59 | 0 | 0 | 12.6 | 3.6% (13%) |
+
+- With `--ramp-up`, five of the six fills of empty nodes gave no errors, and run 5's gave 49,980. In the
+  first round up to 3% of a load machine's requests failed.
+- Two nodes on a machine use a third more CPU and are slower. We had expected the second event loop to
+  help, but a node needs only 0.4 core: the machines were 60% busy, two thirds of it outside the node.
+- The errors on 15 machines were all `OVERLOADED`, at one load machine, in five separate seconds. No node
+  was `BUSY` or `DOWN`, and we did not find the cause.
+- Run 3 differs from run 1 in four ways that were not separated: the batch size, the load generators'
+  collector and pre-touched heap, nodes that had run for 13 minutes, and no other fleet running at the
+  same time. The nodes' settings were the same.
+
+Run 5 repeats run 3 from empty nodes: 8 of 10 load machines were at 45 ms or less, and the others at 53
+and 59 ms. **The goal was met in one of these two runs.** 24 machines carried the load but missed the
+latency, with more steal time than the runs on 30, so 21 were not tried.
+
+### Pauses while a table grows
+
+Three nodes with `--memory-limit 13g`, and two load machines, each with `--meters 111000000 --value-size 8
+--share-count 2 --write-rate 225000 --read-rate 5000 --ramp-up 30 --warmup 30 --duration 360`. The nodes
+recorded `jdk.GCPhasePause`, and `jdk.MethodTrace` with a threshold of 3 ms for `PartitionIndex::grow`,
+`HugePageSupply::takePage`, `RecordStore::write`, and Netty's `processReady` and `runAllTasks`, among
+others. `docs/scale.md` has the table.
+
+**The bound of 10 ms is missed, by 1 ms on the quietest machine.** There, one batch in 274 s took over
+10 ms: it waited 10.9 ms for a huge page that the supply threads had not yet faulted in. Only one index
+growth took over 3 ms. The young collections of 34 to 75 ms of the first round are gone.
+
+The event loop's passes of over 10 ms are mostly not due to growth: that machine had 22 in 274 s of
+growth and 20 in 118 s of overwrites, and its five longest during growth contained no store call of 3 ms.
+The machine with 8% steal time had 148 and 18, so there growth does make them more frequent. The third
+machine lost 32% of its time to steal during growth and 58% afterwards; it was reported `BUSY` several
+times, and its figures measure the host. The tracing's own cost was not measured.
+
+These tables took 87 bytes for each record, against 74 on nine nodes. That fits the indexes' sizes, which
+are powers of two: 6,800 records in 16,384 slots here, and 20,000 in 32,768 there.
