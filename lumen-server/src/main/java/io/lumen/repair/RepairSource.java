@@ -61,6 +61,8 @@ public final class RepairSource {
     var reply = new ByteSink().putInt(0).putLong(0);
     int completedCount = 0;
     long remainingRecords = MAX_FETCH_RECORDS;
+    // A reply has up to twice maxBytes. The puller discards one that its commit buffer cannot take.
+    int maxBytes = Math.min(MAX_FETCH_BYTES, context.store.getCommitBufferBytes() / 8);
     var source = new ByteSource(frame.body());
     while (source.hasRemaining()) {
       long from = source.getLong();
@@ -70,8 +72,8 @@ public final class RepairSource {
         return;
       }
       long end = from;
-      if (remainingRecords > 0 && reply.getSize() < MAX_FETCH_BYTES) {
-        end = context.store.limitInterval(from, to, MAX_FETCH_RECORDS, MAX_FETCH_BYTES);
+      if (remainingRecords > 0 && reply.getSize() < maxBytes) {
+        end = context.store.limitInterval(from, to, MAX_FETCH_RECORDS, maxBytes);
         remainingRecords -= context.store.countRecords(from, end);
         appendMissingRecords(reply, from, end, versions);
       }

@@ -140,6 +140,10 @@ public final class RecordStore implements AutoCloseable {
     return log.getOpenBuffer().getPayloadBytes();
   }
 
+  public int getCommitBufferBytes() {
+    return config.commitBufferBytes();
+  }
+
   /** Callable from any thread. */
   public boolean isCommitInFlight() {
     return log.isCommitInFlight();
