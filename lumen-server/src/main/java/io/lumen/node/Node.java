@@ -185,7 +185,9 @@ public final class Node implements StatusSource {
     ringChanger.tick(nowNanos);
     repair.tick(nowNanos);
     String refusal =
-        isStopping ? null : Eligibility.findRefusal(context, links, config.name(), config.rack());
+        isStopping
+            ? null
+            : Eligibility.findRefusal(context, links, ringKeeper, config.name(), config.rack());
     if (refusal != null) {
       isStopping = true;
       scheduler.schedule(

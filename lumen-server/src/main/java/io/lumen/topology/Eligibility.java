@@ -10,14 +10,17 @@ import org.jspecify.annotations.Nullable;
 public final class Eligibility {
   private Eligibility() {}
 
-  /** Returns why this node must stop, or null if it is a member or may become one. */
+  /** Returns why this node must stop, or null if it is a member, may become one, or must wait. */
   public static @Nullable String findRefusal(
-      NodeContext context, PeerLinks links, String name, String rack) {
+      NodeContext context, PeerLinks links, RingKeeper keeper, String name, String rack) {
     Ring ring = context.getRing();
     if (ring == null || context.findSelf() != null) {
       return null;
     }
     if (ring.wasRemoved(context.getDiskId())) {
+      if (!keeper.checkRingStored()) {
+        return null;
+      }
       return "Node %s was removed from the cluster. To add it again, start it with an empty data directory."
           .formatted(name);
     }

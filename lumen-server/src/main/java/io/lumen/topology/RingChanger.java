@@ -178,7 +178,12 @@ public final class RingChanger {
     } else if (member == null && !ring.isEvicted(name)) {
       if (ring.getFormerMembers().stream().anyMatch(former -> former.name().equals(name))) {
         removalRequests.remove(name);
-        call.reply(Status.OK);
+        // The operator switches the machine off next.
+        call.reply(
+            Frame.encodeText(
+                keeper.checkRingStored()
+                    ? ""
+                    : "storing epoch %d in two racks".formatted(ring.getEpoch())));
       } else {
         call.refuse("the ring of epoch %d has no node named '%s'".formatted(ring.getEpoch(), name));
       }

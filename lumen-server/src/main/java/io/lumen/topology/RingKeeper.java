@@ -20,6 +20,7 @@ import io.lumen.ring.Ring;
 import io.lumen.ring.RingCodec;
 import java.nio.ByteBuffer;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -35,6 +36,7 @@ import org.slf4j.LoggerFactory;
 public final class RingKeeper {
   private static final Logger LOG = LoggerFactory.getLogger(RingKeeper.class);
   private static final String METADATA_KEY = "ring";
+  private static final int MIN_STORING_RACKS = 2;
   private static final long FETCH_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
   private static final long FETCH_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(5);
 
@@ -43,6 +45,14 @@ public final class RingKeeper {
   private final PeerLinks links;
   private final Consumer<Ring> listener;
   private long nextFetchNanos;
+
+  /** The commit that makes the ring durable on this node. */
+  private long ringCommit;
+
+  /** The racks in which a member has confirmed that it holds the ring durably. */
+  private final Set<String> storingRacks = new LinkedHashSet<>();
+
+  private int confirmationRoundCount;
 
   public RingKeeper(
       NodeContext context, Network network, PeerLinks links, Consumer<Ring> listener) {
@@ -68,6 +78,8 @@ public final class RingKeeper {
         || (ring.getClusterId() == current.getClusterId()
             && ring.getEpoch() > current.getEpoch())) {
       context.store.putMetadata(METADATA_KEY, RingCodec.encode(ring));
+      ringCommit = context.store.getPendingCommit();
+      storingRacks.clear();
       context.committer.requestCommit();
       apply(ring);
     }
@@ -120,9 +132,42 @@ public final class RingKeeper {
         diskId -> links.call(diskId, FrameType.ANNOUNCE_RING, body, (link, reply) -> {}));
   }
 
+  /**
+   * Returns whether members in two racks hold the ring durably; if not, asks one member of each
+   * other rack. Until then a removed node must keep running: if the ring were forgotten, choosing
+   * it again could need that node's vote.
+   */
+  public boolean checkRingStored() {
+    Ring ring = context.getRing();
+    if (ring == null || storingRacks.size() >= MIN_STORING_RACKS) {
+      return ring != null;
+    }
+    ByteBuffer body = ByteBuffer.wrap(RingCodec.encode(ring));
+    confirmationRoundCount++;
+    for (String rack : ring.getRacks()) {
+      if (!storingRacks.contains(rack)) {
+        List<Member> members =
+            ring.getMembers().stream().filter(it -> it.rack().equals(rack)).toList();
+        links.call(
+            members.get(Math.floorMod(confirmationRoundCount, members.size())).diskId(),
+            FrameType.ANNOUNCE_RING,
+            body,
+            (link, reply) -> {
+              if (reply != null
+                  && reply.status() == Status.OK
+                  && context.getEpoch() == ring.getEpoch()) {
+                storingRacks.add(rack);
+              }
+            });
+      }
+    }
+    return false;
+  }
+
+  /** Replies OK if this node already holds that ring, or a later one, durably. */
   public void handleAnnouncement(Call call, Frame frame) {
     adopt(RingCodec.decode(new ByteSource(frame.body())));
-    call.reply(Status.OK);
+    call.reply(context.committer.getDurableCommit() >= ringCommit ? Status.OK : Status.UNAVAILABLE);
   }
 
   public void handleGetTopology(Call call, Frame frame) {
