@@ -44,8 +44,8 @@ on other machines, with faults injected from outside; creating `OUT/stop` ends i
 `test_checker.py` plants 24 violations, one at a time, in a correct history, and requires exactly the
 expected rule to fire. The fault `negative-control` tests the whole chain on real nodes: it rolls back
 all disks in place, which no node can witness and which the manual excludes. The checker then reported
-4,574 stale reads, 2,165 reads older than an earlier read, 12 stale writes answered `SAVED`, and 4
-incomplete scans (`--nodes 3 --seed 25`, on the final commit).
+7,068 stale reads, 2,972 reads older than an earlier read, 53 stale writes answered `SAVED`, and 5
+incomplete scans (`--nodes 3 --seed 35`, on the final commit).
 
 ## Findings
 
@@ -55,24 +55,26 @@ None is a violation of a promise.
 |---|---|---|
 | 1 | `docs/http.md` said that a write with status 409 is never applied. Twice in one run a value that got `CONFLICT` was read later, in place of the `SAVED` one, both times while a home could not yet have the first value. The guarantees allow this. | Fixed: the table says so. |
 | 2 | `init` failed at once with "connection refused" when it ran before the nodes listened. | Fixed: started 4 s before the nodes, it waits and succeeds. |
-| 3 | In a partition, some requests get `OVERLOADED` instead of `UNAVAILABLE`, at a load far below capacity. Both are refusals, and no such write appeared later. | Partly fixed: none with all racks cut from each other. 5,101 writes, 1.1% of the refused ones, still got it: with a hidden copy, or with racks cut off in turn. |
+| 3 | In a partition, some requests get `OVERLOADED` instead of `UNAVAILABLE`, at a load far below capacity. Both are refusals, and no such write appeared later. | Partly fixed: none with all racks cut from each other. 2,816 writes, 0.7% of the refused ones, still got it: with a hidden copy, or with racks cut off in turn. |
 | 4 | Links from the manual to `journal/` and `CONTRIBUTING.md` led nowhere in the tarball. | Fixed: every relative link names a file of the tarball. |
-| 5 | Under load in the small profile, one `METER.LOCATE` takes about 30 ms, and a pipeline runs them one after another. | Open: 50 to 68 ms under the heavier load. |
-| 6 | Once in the five runs, a node closed a RESP connection with a warning and a stack trace: `epoll_ctl` failed with `ENOENT` in `setAutoRead`, called by `RespConnection.advance`. Probably the client had already closed it after a timeout. | New, open. The node kept serving. |
+| 5 | Under load in the small profile, one `METER.LOCATE` takes about 30 ms, and a pipeline runs them one after another. | Open: 52 to 65 ms under the heavier load. |
+| 6 | Once in the five runs on `767cba2`, a node closed a RESP connection with a warning and a stack trace: `epoll_ctl` failed with `ENOENT` in `setAutoRead`, called by `RespConnection.advance`. Probably the client had already closed it after a timeout. | Open: not fixed, and not seen again. The node had kept serving. |
 
 ## The final check
 
-It ran on commit `767cba2cd1ef123c66caa61aafd58b1c226bcfca`, from its tarball, and found **0
-violations**. Each run was made once. The four local runs shared one 32-core AMD EPYC VM with each other
-and with other work, at a load average of up to 126.
+It ran on commit `bf40e62add5960f63558f9ffcbf72ef27a95d7e4`, from its tarball, and found **0
+violations**. Each run was made once, with the checker unchanged. The local runs shared one 32-core AMD
+EPYC VM with each other and with other work, at a load average of up to 126.
+
+**The run in the small profile (`--nodes 9 --seed 34`) had not finished when this was written,** and has
+no verdict here.
 
 | Run | Faults | Acknowledged writes | Refused writes | Reads | Keys | All homes equal within |
 |---|---|---|---|---|---|---|
-| `--nodes 3 --seed 21` | 24 | 1,072,669 | 121,931 | 1,335,840 | 51,230 | 15 s |
-| `--nodes 6 --seed 22` | 24 | 1,188,159 | 99,390 | 1,544,141 | 55,119 | 19 s |
-| `--nodes 9 --seed 23` | 24 | 1,295,427 | 102,575 | 1,802,810 | 58,033 | 18 s |
-| `--nodes 9 --seed 24`, small profile | 24 | 2,007,709 | 71,055 | 3,451,661 | 65,035 | 29 s |
-| 6 separate machines, TLS | 6 | 798,545 | 74,090 | 889,482 | 36,491 | 15 s |
+| `--nodes 3 --seed 31` | 24 | 1,061,177 | 113,854 | 1,388,052 | 50,693 | 15 s |
+| `--nodes 6 --seed 32` | 24 | 1,223,965 | 116,806 | 1,656,514 | 56,403 | 16 s |
+| `--nodes 9 --seed 33` | 24 | 1,274,591 | 96,039 | 1,694,749 | 56,996 | 16 s |
+| 6 separate machines, TLS | 6 | 951,316 | 87,800 | 1,153,147 | 42,577 | 17 s |
 
 The last column counts from the start of the audit, a few seconds after a 25 s partition of one rack
 healed, and includes the time to locate every key.
@@ -81,35 +83,47 @@ The separate machines were 2-core VMs, with a seventh for the clients and round 
 Their faults were: a power cut of one; of all; of all with the disks capped at 100 operations/s, after
 which one disk was erased; of all during a partition, after which one node stayed off for 18 s; all racks
 cut from each other; and one rack cut off for 25 s. Only the erased node took a new disk ID. The Java
-client's writes resumed 7.3 to 8.3 s after each power cut of all, of which 2 s passed before the start.
+client's writes resumed 7.7 to 7.9 s after each power cut of all, of which 2 s passed before the start.
 
 ### Promises and evidence
 
-Counts are sums over the five runs.
+Counts are sums over the four runs.
 
 | Promise | Evidence |
 |---|---|
-| P1: acknowledged only when durable on 2 homes | None of 182,551 operations succeeded while there was no quorum. Nothing was lost in a power cut of all nodes with one disk then erased. |
-| P2: survives one lost node, a crash of all, and both | 6,362,509 acknowledged writes; every key read back at least that new, through 4 power cuts and all disk faults. |
-| P3: a read is as new as every acknowledged write | 9,023,934 reads, none stale. |
+| P1: acknowledged only when durable on 2 homes | None of 149,058 operations succeeded while there was no quorum. Nothing was lost in a power cut of all nodes with one disk then erased. |
+| P2: survives one lost node, a crash of all, and both | 4,511,049 acknowledged writes; every key read back at least that new, through 4 power cuts and all disk faults. |
+| P3: a read is as new as every acknowledged write | 5,892,462 reads, none stale. |
 | P4: reads never go back | The same reads, across all clients and protocols. |
-| P5: a lower sequence never wins | 390,560 writes below an acknowledged sequence; none was `SAVED`, and no read went back. |
-| P6: explicit errors; a refused write never appears | 469,041 refused writes; none in a read, a scan or any replica at the audit. Every error reply was a documented outcome. |
+| P5: a lower sequence never wins | 285,602 writes below an acknowledged sequence; none was `SAVED`, and no read went back. |
+| P6: explicit errors; a refused write never appears | 414,499 refused writes; none in a read, a scan or any replica at the audit. Every error reply was a documented outcome. |
 | P7: a wrong suspicion loses nothing | Pauses, one-way links and packet loss; every returned byte was compared. |
-| P8: convergence within 10 minutes | All 265,908 keys equal on three homes within 29 s, before the audit read any. The first pass found 73 to 6,901 unequal in the four local runs, so repair did the work. |
-| P9: an old or empty disk catches up first | 22,337 silent records inspected on a node from the moment it was ready, none behind. No stale read with a hidden copy. A peer's witness detected all 8 rollbacks in place. |
-| They hold during ring changes | The same rules during joins, removals, evictions and interrupted replacements. |
-| `SUPERSEDED` and `CONFLICT` have a cause | Checked for each of 524,714 and 105,141. |
-| A scan returns each acknowledged key once | 2,206 complete scans, with no omission or duplicate. |
-| Pipelined commands that share a key take effect in order | 7,474 pipelines under faults, with 3,405,135 acknowledged writes and 280,729 reads, none out of order. Without faults, each reply to a pipeline of 30,000 commands, invalid ones included, equals that of a sequential model. |
-| Clients see no error when one node stops, stalls or is cut off | None through the Java client in those faults, nor with packet loss, one rack cut off, an eviction or a removal. It got 46 `UNAVAILABLE` in one join, when the two killed nodes were in different racks, and 7 `OVERLOADED` in the small profile with racks cut off in turn. |
-| Limits and their errors, commands, exit codes, JSON fields, HTTP codes, roles and `MULTI` (also in deep pipelines), backup, `OVERLOADED` at the memory limit, `recover`, requests of nearly 16 MiB in the small profile | The 19 tests of `test_interface.py` pass, with TLS. One expected value was changed; see below. |
+| P8: convergence within 10 minutes | All 206,669 keys equal on three homes within 17 s, before the audit read any. The first pass found 6,689 to 8,992 unequal in the three local runs, so repair did the work. |
+| P9: an old or empty disk catches up first | 18,435 silent records inspected on a node from the moment it was ready, none behind. No stale read with a hidden copy. A peer's witness detected all 6 rollbacks in place. |
+| They hold during ring changes | The same rules during joins, removals, evictions and interrupted replacements. Each of the 6 `lumen remove` commands returned, and each live removed node exited. |
+| `SUPERSEDED` and `CONFLICT` have a cause | Checked for each of 365,647 and 75,650. |
+| A scan returns each acknowledged key once | 1,265 complete scans, with no omission or duplicate. |
+| Pipelined commands that share a key take effect in order | 2,131,739 acknowledged writes and 186,099 reads in pipelines under faults, none out of order. Without faults, each reply to a pipeline of 30,000 commands, invalid ones included, equals that of a sequential model. |
+| Clients see no error when one node stops, stalls or is cut off | None through the Java client in those faults, nor with packet loss, one rack cut off, an eviction or a removal. It got 168 and 17 errors in the joins on 6 and 9 nodes, when the two killed nodes were in different racks. |
+| Limits and their errors, commands, exit codes, JSON fields, HTTP codes, roles and `MULTI` (also in deep pipelines), backup, `OVERLOADED` at the memory limit, `recover`, requests of nearly 16 MiB in the small profile | The 19 tests of `test_interface.py` pass, with TLS, and so do the 4 of `test_checker.py`. |
 | The README, from a fresh clone | `demo` (2,025,000 writes, 0 errors, 0 wrong answers) and the local cluster commands work. |
-| The manual, from the tarball | Credentials, the example configuration, `init`, `redis-cli` and `curl` with TLS, `--moved` with a new address, a reissued certificate, the refusal of a duplicate name or directory, and a spreadsheet's CSV all work. |
+| The manual, from the tarball | Credentials, the example configuration, `init`, `redis-cli` and `curl` with TLS, `--moved` with a new address, a reissued certificate, the refusal of a duplicate name or directory, and a spreadsheet's CSV all work. After `cluster stop` and `cluster start`, a removed node stays stopped. |
 
-**One interface test failed at first.** It expected exit code 1 from a node that has no credentials off
-loopback. Commit `2bb125f` had changed that code to 2 on purpose, and `docs/configuration.md` says so. The
-node still refuses to start and names the cause; the test now requires exactly 2.
+### Review of the changes since `767cba2`
+
+Reading them found no defect that loses data or gives a wrong answer.
+
+- **Fetch replies sized by the commit buffer (`ed1a6fd`).** A reply still advances by at least one record,
+  the puller queues the rest of the interval again, and the default profile keeps its 1 MiB. The limit
+  comes from the *source's* buffer, so a small-profile node that pulls from a default-profile one can
+  still discard replies under load (from the code; not run). The commit adds no regression test.
+- **A removal waits until two racks have stored the final ring (`bf40e62`).** `RemovalTest` passes, and
+  fails with the whole fix reverted, with only the wait of the node reverted, and with only the wait of
+  `lumen remove` reverted. `docs/formats.md` does not say that `ANNOUNCE_RING` now gets `UNAVAILABLE`
+  until the ring is durable.
+- **The expected exit code in `test_interface.py` (`40cc4e4`).** The test of a node without credentials off
+  loopback expects 2 instead of 1, and is as strict as before: it requires exactly that code, and
+  `credentials` in the message. `docs/configuration.md` gives 2 for a wrong setting.
 
 ### What this check does not show
 
@@ -119,11 +133,14 @@ node still refuses to start and names the cause; the test now requires exactly 2
 - The load is light, and no cluster had more than 12 nodes. The job's rates, 1,000 nodes, detection
   times and the published figures were not checked here. Nothing shows that the load filled the queue to
   a stalled home, or that the Java client's seeds were all replaced.
-- 509,118 writes got no reply, because a connection broke or the client's timeout of 1 or 8 s expired. They
+- 326,738 writes got no reply, because a connection broke or the client's timeout of 1 or 8 s expired. They
   count as `TIMEOUT`, and the replies of a pipeline that was cut short are not checked.
 - Two reads of one key in one pipeline count as concurrent, so P4 is not checked between them.
 - The P9 inspection locates up to 1,000 keys one after another, which takes up to a minute in the small
   profile. Only its first keys show the node's state at the moment it became ready.
+- No run cuts the power between the final epoch of a removal and its fsync; `RemovalTest` and the
+  simulator cover that. The separate machines had no P9 inspection, and their audit's first pass already
+  found every key equal.
 - Not run: stock client libraries, the systemd unit, token and secret rotation, a full disk, `mvn verify`.
 
 ## Earlier runs
@@ -145,8 +162,17 @@ node still refuses to start and names the cause; the test now requires exactly 2
 | `da42180` | 6 nodes, 24 faults | 597,146 | 0 violations |
 | `da42180` | 9 nodes, 24 faults | 588,897 | 0 violations |
 | `da42180` | 6 separate machines, 6 faults | 298,726 | 0 violations |
+| `767cba2` | 3 nodes, 24 faults | 1,072,669 | 0 violations |
+| `767cba2` | 6 nodes, 24 faults | 1,188,159 | 0 violations |
+| `767cba2` | 9 nodes, 24 faults | 1,295,427 | 0 violations |
+| `767cba2` | 9 nodes, small profile, 24 faults | 2,007,709 | 0 violations |
+| `767cba2` | 6 separate machines, 6 faults | 798,545 | 0 violations |
 
-These runs had no deep pipelines. During the local ones on `da42180` the development VM froze for about
+On `767cba2` one interface test failed at first. It expected exit code 1 from a node that has no
+credentials off loopback, which commit `2bb125f` had changed to 2 on purpose; the test was corrected.
+
+The runs before `767cba2` had no deep pipelines.
+During the local ones on `da42180` the development VM froze for about
 85 s: its wall clock advanced that much more than its monotonic clock. Around the freeze, the Java clients
 of all three runs got errors in the same 7 s, about 7,000 in all. A `demo` that ran at that moment had
 701,552 errors and 0 wrong answers, and exited 0; the manual now says that it fails above 0.1% of errors.
