@@ -137,6 +137,15 @@ costs more than the overwrites of the peak that it was compared with. **80% is s
 server core, C2 took 8% and the log cleaner 8%, and the generator of the excess load was itself saturated
 (5.5 cores), so its own latencies say little. A queue for each link is still untried.
 
+**On enough cores.** The 75% was measured while the load generators saturated an 8-core machine. With the
+router unchanged, 16 and 26 cores gave 109% and 103% of the peak (343,000 and 416,000 writes/s): under
+overload frames are fuller and commits larger than in the closed loop. For the first 3 s, while the second
+process is cold and the nodes compile on their one core, goodput is 35% to 55%. The script now keeps the
+generators off the nodes' core. A queue for each link was not built. Three nodes on one core are often
+silent for 40 ms, so their queues count as stalled: the third replica received 98.2% at the peak, and
+94% to 97% under overload. In these runs the hot key, which doubles the load on that one core, moved
+the other keys' median from 9.6 to 13.0 ms and their p99 from 28 to 91 ms, with other work on the machine.
+
 **One hot key** with 40,000 writes/s and 40,000 reads/s did not slow 81,000 writes/s to other keys:
 their median and p99 were 11.8 and 42 ms beside it, and 12.0 and 67 ms without it.
 

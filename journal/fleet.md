@@ -82,6 +82,11 @@ after 141 s, 72 MiB each, 0 errors, 0 false verdicts, but the machine was satura
 and p99 was 2.9 s. The small profile now polls every 50 ms instead of 20 ms: on the same machine,
 all voted after 122 s and p99 was 1.1 s, again with 0 errors and 0 false verdicts.
 
+The full size, on 32 cores, passed at its first attempt; `docs/scale.md` has the figures. The load average
+reached 423 during the start, and steal time was 93 s in 10 minutes. The largest RSS, 78.7 MiB, is over
+80 MB; it counts about 28 MiB of the JDK's pages that all nodes share. The one cold client, which opens
+1,000 connections at the full rate, had errors for 12 s.
+
 ## The steady hour
 
 It ran on the code of the commit "Poll at a fixed interval under steady load". All twelve samples were
@@ -131,7 +136,7 @@ traffic and time, and no data. On one four-core machine, with 12 small nodes, 48
 | `RepairSource` ends a reply at | Records sent | Seconds until it votes |
 |---|---|---|
 | 1 MiB (e9c1e83) | 486,562, 525,280, 525,834 | 12, 13, 13 |
-| An eighth of the commit buffer, and at most 1 MiB (a trial) | 20,142, 18,858, 18,777 | 10, 9, 10 |
+| An eighth of the commit buffer, and at most 1 MiB (shipped) | 20,142, 18,858, 18,777 | 10, 9, 10 |
 
 **Cold load generators.** Each completed almost nothing for its first 2 to 3 s, even with `--ramp-up`.
 One machine had 14,344 and 12,206 errors in the fourth second of two of its three runs. We assume the

@@ -55,3 +55,7 @@ decoder therefore inserts an unpaired surrogate, and the cell that holds it is r
 On an 8-core VM with nothing else, the figures are those in `docs/backup.md`: over 1 M records/s alone,
 and a write p99 under 25 ms at `--parallelism 4`, but not both at once, because exporter, load generator
 and nodes together need more than 8 cores. To a file on that VM's disk it ran at 0.50 and 0.63 M records/s.
+
+On 32 idle cores both hold at once with the default settings; `docs/backup.md` has the figures. Loading 64
+record headers ahead in scans, which was done for repair, did not make the export faster (1.19 to 1.37 M
+records/s before, once warm, and 1.07 to 1.36 M after). The other load's p99 went from 16.9 to 15.4 ms.

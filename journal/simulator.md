@@ -107,3 +107,16 @@ but no handshake. It looked up heartbeats only for the run of the last accepted 
 ignored its own evidence. A handshake is now checked against the heartbeats of every other run, and
 the membership table keeps the run with the highest commit instead of the last two. The named execution
 is `heartbeatsWitnessARunThatNeverCompletedAHandshake`.
+
+## A removal that everyone forgot
+
+Seed 1438, at commit 767cba2, never settled. Of four members one had lost its disk, and the other three
+chose the epoch that removed a second. One of them was down before it learned the result; another learned
+it, and lost it in crashes before its commit; and the removed node exited after 2 s. Both survivors had
+accepted that value, but two acceptors of four cannot know that it was chosen. No answer was wrong, but
+only an operator could have ended it.
+
+A removed node now keeps running, and `lumen remove` keeps waiting, until members in two racks confirm
+that the ring is durable there. Delaying the reply to an announcement until its commit was rejected: an
+unverified node does not commit, and the unanswered request would close its link. `RemovalTest` covers it.
+At bf40e62, 10,000 seeds pass.

@@ -194,3 +194,13 @@ heap of 18 GB. With `--ramp-up 20 --linger 10ms` it carried the load without an 
 With 20 M records on a node, background repair took 18% of the event loop: under this load every
 partition differs by writes in flight, and the scan waited for one record at a time. Scans now load 64
 records at once, and counting reads only the index.
+
+A second machine of the same kind did not carry it. Its commits took 5 ms in the standard run and 72 ms
+with 40 M meters, already during the fill, with the nodes at a third of a core. We did not run `fio` there.
+
+## Against Valkey
+
+The goal of 5 times is missed: 850 k against 197 k. Valkey's figure rose from 175 k in the first
+comparison, and varies by 15% between runs. The goal needs 985 k, or 81% of the prototype, from a store
+that also compares sequences, serves quorum reads and cleans its log. The largest items left are the
+table's cache misses (25%), the kernel (21%), copies (9%), key hashing (7%) and the sweep (4%).
