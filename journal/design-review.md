@@ -136,3 +136,28 @@ These come from reading; none was reproduced.
 
 Three of these were fixed afterwards: `Peer` synchronizes its two runs, a RESP run is charged its 1 KiB,
 and a stall is eight commit intervals of the profile.
+
+### The order of two writes of one key
+
+`SlicingWriter` was fixed too: it no longer retries a record once a later record with its key may have
+been applied. The earlier one stays `OVERLOADED`. `SlicingWriterTest` reproduces the old order.
+
+We expected that to end the swapped outcomes, and it did not. A Python socket sent 16 `METER.MPUT`s of
+1.7 MiB to 3 local nodes over 4 connections, each with 600 keys twice, under one sequence and with two
+values (6 cores of a shared 32-core AMD EPYC VM). Of 9,600 pairs, these did not get `SAVED`, `CONFLICT`:
+
+| Nodes | Three runs |
+|---|---|
+| Small profile, before the fix | 318, 110, 250 |
+| Small profile, after it | 203, 161, 168 |
+| Default profile, which never slices | 0, 0, 26 |
+
+No record ended `OVERLOADED` after the fix, so the retry was not the cause in those runs. The router is: it
+chooses a coordinator for each batch of 60 KiB, and a hedge sends a batch again after its later records
+were applied. Pipelined `METER.PUT`s of sequences 1 and 2 show it too. In the first run on a new cluster,
+sequence 1 was `SUPERSEDED` in 1,794 of 14,400 pairs in the small profile and in 200 in the default one;
+in two further runs of each, in none. With an `EXISTS` between the writes, none of 86,400 pairs was.
+
+The manual had allowed this only when a coordinator *fails*, so it promised too much; it now describes
+the race. P1 to P9 are not affected. Strict order was rejected by reasoning: because of hedges, the second
+write would have to wait for the first one's commit, and 10,000 readings of one meter would take 10,000 commits.

@@ -6,7 +6,9 @@ package io.lumen.resp;
  * <p>Commands that arrive together form a <em>group</em>. Each command gets a <em>level</em>: 0
  * without a conflict, else one above the unanswered command that it must follow. A run starts once
  * all runs of a lower level, in its own and in earlier groups, are done. Two reads never conflict;
- * nor do two writes of one run, because a request keeps the order of its records.
+ * nor do two writes of one run, which would cost a commit for each repeated key. Those keep their
+ * order unless the router hedges, retries or changes the coordinator; the higher sequence wins
+ * anyway.
  *
  * <p>A <em>tag</em> packs a run's group (high 32 bits), level, and direction (lowest bit). Keys are
  * known by a 32-bit hash; a collision only delays a command.

@@ -3,8 +3,11 @@ package io.lumen.transport;
 import io.lumen.client.RecordList;
 import io.lumen.protocol.Outcome;
 import io.lumen.protocol.Records;
+import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.HashSet;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Function;
@@ -18,6 +21,9 @@ import java.util.function.Function;
  * so OVERLOADED records, which were applied nowhere, are retried a few times. After any other
  * failure, or the last retry, the remaining records form one final slice: each slice has its own
  * deadline, and an outage must not delay the reply by one for each. Event loop only.
+ *
+ * <p>Invariant: a record is not retried once a later record with its key may have been applied,
+ * because the two would take effect in reverse order. It stays OVERLOADED.
  */
 public final class SlicingWriter {
   static final int MAX_CONSECUTIVE_RETRIES = 5;
@@ -81,13 +87,23 @@ public final class SlicingWriter {
       return slice;
     }
 
-    private CompletableFuture<Outcome[]> handleOutcomes(Outcome[] sliceOutcomes) {
-      int index = -1;
-      for (Outcome outcome : sliceOutcomes) {
-        index = pendingIndexes.nextSetBit(index + 1);
-        outcomes[index] = outcome;
-        pendingIndexes.set(index, outcome == Outcome.OVERLOADED);
+    /** Stores the outcomes of a slice, and keeps pending only those of its records to retry. */
+    private void recordOutcomes(Outcome[] sliceOutcomes) {
+      int[] indexes = pendingIndexes.stream().limit(sliceOutcomes.length).toArray();
+      Set<ByteBuffer> finishedKeys = new HashSet<>();
+      for (int slot = indexes.length - 1; slot >= 0; slot--) {
+        int index = indexes[slot];
+        ByteBuffer key = ByteBuffer.wrap(records.getKey(index));
+        outcomes[index] = sliceOutcomes[slot];
+        if (outcomes[index] != Outcome.OVERLOADED || finishedKeys.contains(key)) {
+          finishedKeys.add(key);
+          pendingIndexes.clear(index);
+        }
       }
+    }
+
+    private CompletableFuture<Outcome[]> handleOutcomes(Outcome[] sliceOutcomes) {
+      recordOutcomes(sliceOutcomes);
       if (isFinalSlice || pendingIndexes.isEmpty()) {
         return CompletableFuture.completedFuture(outcomes);
       }

@@ -85,6 +85,43 @@ class SlicingWriterTest {
     assertThat(result.getNow(null)).containsExactly(SAVED, CONFLICT, SUPERSEDED);
   }
 
+  private static RecordList createRecordsWithKeys(int... keys) {
+    var records = new RecordList();
+    for (byte index = 0; index < keys.length; index++) {
+      records.add(new byte[] {(byte) keys[index]}, index, new byte[] {index});
+    }
+    return records;
+  }
+
+  private List<Long> getLastSliceSequences() {
+    RecordList slice = slices.getLast();
+    return IntStream.range(0, slice.size()).mapToObj(slice::getSequence).toList();
+  }
+
+  @Test
+  void doesNotRetryARecordAfterALaterRecordWithItsKey() {
+    CompletableFuture<Outcome[]> result =
+        startWrite(createRecordsWithKeys(7, 8, 7, 9), 3 * RECORD_BYTES);
+
+    completeSlice(OVERLOADED, OVERLOADED, SAVED);
+    assertThat(getLastSliceSequences()).containsExactly(1L, 3L);
+    completeSlice(SAVED, SAVED);
+
+    assertThat(result.getNow(null)).containsExactly(OVERLOADED, SAVED, SAVED, SAVED);
+  }
+
+  @Test
+  void retriesTheLastRecordsOfAKeyInOrder() {
+    CompletableFuture<Outcome[]> result =
+        startWrite(createRecordsWithKeys(7, 7, 7, 7), 3 * RECORD_BYTES);
+
+    completeSlice(SAVED, OVERLOADED, OVERLOADED);
+    assertThat(getLastSliceSequences()).containsExactly(1L, 2L, 3L);
+    completeSlice(SAVED, SAVED, SAVED);
+
+    assertThat(result.getNow(null)).containsExactly(SAVED, SAVED, SAVED, SAVED);
+  }
+
   @Test
   void reportsLastingOverload() {
     CompletableFuture<Outcome[]> result = startWrite(createRecords(2), RECORD_BYTES);
