@@ -138,6 +138,16 @@ traffic and time, and no data. On one four-core machine, with 12 small nodes, 48
 | 1 MiB (e9c1e83) | 486,562, 525,280, 525,834 | 12, 13, 13 |
 | An eighth of the commit buffer, and at most 1 MiB (shipped) | 20,142, 18,858, 18,777 | 10, 9, 10 |
 
+That limit first came from the source's buffer alone, which did not help a small node among default ones.
+The request now carries the puller's limit. In the simulator (`FetchSizeTest`), a node that joins under
+load needs 1,998 records, and its sources send:
+
+| Limit | Equal buffers | The sources' buffers are 32 times larger |
+|---|---|---|
+| 1 MiB | 15,800 | 5,942 |
+| The source's | 2,041 | 20,213 |
+| The lower of the source's and the puller's (shipped) | 2,041 | 2,022 |
+
 **Cold load generators.** Each completed almost nothing for its first 2 to 3 s, even with `--ramp-up`.
 One machine had 14,344 and 12,206 errors in the fourth second of two of its three runs. We assume the
 TLS handshakes of a cold JVM with hundreds of nodes, and did not confirm it.

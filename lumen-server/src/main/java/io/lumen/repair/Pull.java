@@ -169,6 +169,7 @@ final class Pull {
   }
 
   private long buildFetch(ByteSink request, List<Interval> intervals) {
+    request.putInt(RepairSource.computeMaxFetchBytes(store));
     long listedCount = 0;
     while (!intervalsToFetch.isEmpty()
         && intervals.size() < RepairSource.MAX_INTERVALS

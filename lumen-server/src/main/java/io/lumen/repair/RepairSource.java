@@ -11,6 +11,7 @@ import io.lumen.protocol.Records;
 import io.lumen.protocol.Status;
 import io.lumen.ring.ReplicaSet;
 import io.lumen.ring.Ring;
+import io.lumen.storage.RecordStore;
 import java.nio.ByteBuffer;
 import org.agrona.collections.Long2LongHashMap;
 
@@ -53,17 +54,28 @@ public final class RepairSource {
   }
 
   /**
-   * The request has, for each interval, its bounds and the puller's version entries. The reply has
-   * the number of intervals that were completed, the position reached in the next one, and the
-   * records that the puller lacks.
+   * Returns the byte limit of the fetch replies that a node requests or sends. A reply has up to
+   * twice the limit, and the puller discards one that its commit buffer cannot take.
+   */
+  static int computeMaxFetchBytes(RecordStore store) {
+    return Math.min(MAX_FETCH_BYTES, store.getCommitBufferBytes() / 8);
+  }
+
+  /**
+   * The request has the puller's byte limit and, for each interval, its bounds and the puller's
+   * version entries. The reply has the number of intervals that were completed, the position
+   * reached in the next one, and the records that the puller lacks.
    */
   public void handleFetchRecords(Call call, Frame frame) {
     var reply = new ByteSink().putInt(0).putLong(0);
     int completedCount = 0;
     long remainingRecords = MAX_FETCH_RECORDS;
-    // A reply has up to twice maxBytes. The puller discards one that its commit buffer cannot take.
-    int maxBytes = Math.min(MAX_FETCH_BYTES, context.store.getCommitBufferBytes() / 8);
     var source = new ByteSource(frame.body());
+    int requestedBytes = source.getInt();
+    if (requestedBytes <= 0) {
+      throw new ProtocolException("Invalid fetch request: maxBytes=" + requestedBytes);
+    }
+    int maxBytes = Math.min(requestedBytes, computeMaxFetchBytes(context.store));
     while (source.hasRemaining()) {
       long from = source.getLong();
       long to = source.getLong();

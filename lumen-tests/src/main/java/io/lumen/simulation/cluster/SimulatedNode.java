@@ -54,6 +54,7 @@ public final class SimulatedNode {
   private final String rack;
   private final SimulatedDisk disk;
   private Address address;
+  private StorageConfig storageConfig = StorageConfig.TINY;
   private @Nullable Run run;
   private boolean isRetired;
   private long connectionAttemptCount;
@@ -82,7 +83,7 @@ public final class SimulatedNode {
     try {
       store =
           RecordStore.open(
-              disk.open(eventLoop), StorageConfig.TINY, name, rack, random.split(), eventLoop);
+              disk.open(eventLoop), storageConfig, name, rack, random.split(), eventLoop);
     } catch (StorageException e) {
       // A process exits on a full or failing disk. If it never starts, LIVENESS fails.
       cluster.trace("%s cannot start: %s", name, e.getMessage());
@@ -165,6 +166,11 @@ public final class SimulatedNode {
   public void moveTo(Address newAddress) {
     kill();
     address = newAddress;
+  }
+
+  /** Sets the store's sizes for the next start. */
+  public void setStorageConfig(StorageConfig config) {
+    storageConfig = config;
   }
 
   public boolean isRunning() {
