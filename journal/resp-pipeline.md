@@ -129,6 +129,15 @@ The median is one fsync plus 1.6 to 1.9 ms, which misses the target of 1 ms. A w
 threads in a row, and the load average was 82; on an idle 8-core VM, 12,000 writes back to back
 had medians of 1.98, 1.72 and 1.75 ms at mean commit times of 1.36, 1.20 and 1.23 ms, which meets it.
 
+## Pipelined `METER.LOCATE`
+
+Under load a small-profile node polls its sockets every 50 ms, so one locate takes 50 to 100 ms, and a
+pipeline ran them one after another. A locate changes nothing, so consecutive ones now overlap, up to the
+connection's share of the read budget. From a Python socket to 3 small nodes under
+`lumen bench --meters 12000 --write-rate 900`, on 6 cores, a pipeline of 200 took 10.4, 11.7 and 15.3 s
+before, and 0.29, 0.20 and 0.19 s after. A single locate is as slow as before: the poll interval is what
+lets hundreds of nodes share a machine.
+
 ## Memory
 
 Requests in flight end by their deadline, so others wait for them (`Budget`); a read reserves its

@@ -12,6 +12,7 @@ import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.socket.ChannelInputShutdownEvent;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -53,9 +54,12 @@ final class RespConnection extends ChannelInboundHandlerAdapter implements Share
 
   private CommandPipeline pipeline;
 
-  /** The scan or locate in flight; the requests after it wait. */
-  private @Nullable CompletableFuture<Consumer<ReplyWriter>> query;
+  /** The one scan, or the consecutive locates, in flight; the requests after them wait. */
+  private final ArrayDeque<CompletableFuture<Consumer<ReplyWriter>>> queries = new ArrayDeque<>(1);
 
+  private boolean isLocating;
+
+  /** What each of {@link #queries} holds of the read budget. */
   private long queryReservation;
 
   /** The last reply of a connection that is closing; empty for none. Null while it is open. */
@@ -169,7 +173,7 @@ final class RespConnection extends ChannelInboundHandlerAdapter implements Share
 
   private void advance() {
     pipeline.writeReplies(writer);
-    finishQuery();
+    finishQueries();
     boolean needsInput = closingError == null && executeRequests();
     input.shrink();
     // The arguments must not keep a replaced buffer reachable.
@@ -195,7 +199,7 @@ final class RespConnection extends ChannelInboundHandlerAdapter implements Share
   }
 
   private boolean isIdle() {
-    return pipeline.isEmpty() && query == null;
+    return pipeline.isEmpty() && queries.isEmpty();
   }
 
   /** Executes the buffered requests; returns true if they are exhausted, false if one waits. */
@@ -219,7 +223,7 @@ final class RespConnection extends ChannelInboundHandlerAdapter implements Share
       if (result == Result.INCOMPLETE) {
         return true;
       }
-      if (query != null || !channel.isWritable()) {
+      if ((!queries.isEmpty() && !canOverlapQueries(result)) || !channel.isWritable()) {
         return false;
       }
       if (result == Result.COMMAND && parser.getCommand().isPipelined()) {
@@ -244,6 +248,14 @@ final class RespConnection extends ChannelInboundHandlerAdapter implements Share
     return false;
   }
 
+  /** A locate changes nothing, so it need not wait for the locates before it. */
+  private boolean canOverlapQueries(Result result) {
+    return isLocating
+        && result == Result.COMMAND
+        && parser.getCommand() == Command.METER_LOCATE
+        && memory.readBudget.canExtend(queries.size() * queryReservation);
+  }
+
   /** Executes the next commands together if they are METER.PUTs; returns their number. */
   private int executePuts(ByteBuffer view) {
     // While the pipeline is not empty, no query is in flight.
@@ -262,7 +274,7 @@ final class RespConnection extends ChannelInboundHandlerAdapter implements Share
     return count;
   }
 
-  /** Executes a request while no other is in flight; returns false if it has to wait. */
+  /** Executes a request while the pipeline is empty; returns false if it has to wait. */
   private boolean executeAlone(Result result) {
     if (result == Result.REJECTED) {
       writer.writeError(parser.getError());
@@ -289,17 +301,18 @@ final class RespConnection extends ChannelInboundHandlerAdapter implements Share
     if (!memory.readBudget.canStart(keyCount, advanceScheduler)) {
       return false;
     }
-    query = QueryCommands.start(command, parser.getArguments(), service.backend);
+    var query = QueryCommands.start(command, parser.getArguments(), service.backend);
+    queries.addLast(query);
+    isLocating = command == Command.METER_LOCATE;
     query.whenComplete((reply, failure) -> scheduleAdvance());
     queryReservation = SharedMemory.computeReadReservation(keyCount);
     memory.readBudget.reserve(queryReservation);
     return true;
   }
 
-  private void finishQuery() {
-    CompletableFuture<Consumer<ReplyWriter>> finished = query;
-    if (finished != null && finished.isDone()) {
-      query = null;
+  private void finishQueries() {
+    while (!queries.isEmpty() && queries.getFirst().isDone()) {
+      CompletableFuture<Consumer<ReplyWriter>> finished = queries.removeFirst();
       memory.readBudget.release(queryReservation);
       if (finished.isCompletedExceptionally()) {
         writer.writeFailure(finished.exceptionNow());

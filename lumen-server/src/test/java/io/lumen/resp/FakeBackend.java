@@ -21,7 +21,7 @@ import java.util.function.Supplier;
 
 /** An in-memory store whose requests take effect when, and in the order that, a test chooses. */
 final class FakeBackend implements Backend {
-  /** Reads and writes of this key fail. */
+  /** Reads, writes and locates of this key fail. */
   static final String UNAVAILABLE_KEY = "unavailable";
 
   final List<Runnable> pendingRequests = new ArrayList<>();
@@ -94,6 +94,10 @@ final class FakeBackend implements Backend {
 
   @Override
   public CompletableFuture<List<Location>> locate(byte[] key) {
+    if (new String(key, ISO_8859_1).equals(UNAVAILABLE_KEY)) {
+      return defer(() -> new LumenException(Outcome.UNAVAILABLE))
+          .thenCompose(CompletableFuture::failedFuture);
+    }
     return defer(
         () ->
             List.of(

@@ -43,6 +43,51 @@ class PipelineOrderTest {
     assertThat(actual.toString()).isEqualTo(expected.toString());
   }
 
+  @Example
+  void consecutiveLocatesOverlapAndKeepTheReplyOrder() {
+    var fixture = new RespFixture();
+    Client client = fixture.connect();
+    List<Runnable> pending = fixture.backend.pendingRequests;
+    String locateReply = client.call("METER.LOCATE", "a");
+
+    client.send(
+        encode("METER.LOCATE", "a")
+            + encode("METER.LOCATE", FakeBackend.UNAVAILABLE_KEY)
+            + encode("METER.PUT", "a", "1", "v"));
+    assertThat(pending).hasSize(2);
+    pending.removeLast().run();
+    assertThat(client.receive()).isEmpty();
+    assertThat(pending).as("the write waits for both locates").hasSize(1);
+
+    assertThat(client.receiveAll())
+        .startsWith(locateReply + "-UNAVAILABLE")
+        .endsWith("\r\n+SAVED\r\n");
+  }
+
+  @Example
+  void aLocateWaitsForAScan() {
+    var fixture = new RespFixture();
+
+    fixture.connect().send(encode("SCAN", "0") + encode("METER.LOCATE", "a"));
+
+    assertThat(fixture.backend.pendingRequests).hasSize(1);
+  }
+
+  @Example
+  void theReadBudgetLimitsOverlappingLocates() {
+    var fixture = new RespFixture(Authenticator.OPEN, 4 << 20);
+    Client client = fixture.connect();
+    String locateReply = client.call("METER.LOCATE", "a");
+
+    for (int round = 0; round < 10; round++) {
+      client.send(encode("METER.LOCATE", "a").repeat(100));
+      assertThat(client.receive()).isEmpty();
+      // A quarter of the budget, at about 64 KiB for each key.
+      assertThat(fixture.backend.pendingRequests).hasSize(16);
+      assertThat(client.receiveAll()).isEqualTo(locateReply.repeat(100));
+    }
+  }
+
   private static String createRequest(Random random, int keyCount, int index) {
     String key = "k" + random.nextInt(keyCount);
     String otherKey = "k" + random.nextInt(keyCount);
