@@ -1,56 +1,131 @@
 package io.lumen.storage;
 
+import static io.lumen.storage.Memory.HUGE_PAGE_BYTES;
+
 import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.util.ArrayDeque;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.concurrent.ThreadPoolExecutor;
-import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Faults in huge pages on other threads, shortly before a growing table needs them.
  *
  * <p>In a virtual machine whose host backs its memory lazily, the first access to a huge page can
- * take 10 ms. See journal/storage-table.md. The threads exist only while the table grows.
+ * take 10 ms. Linux locks the mapping for that time, so a system call that splits or extends it
+ * would block too. Pages are therefore slices of regions that are mapped once, and a page is moved
+ * or unmapped only while no fault is in flight. See journal/storage-table.md.
  */
 final class HugePageSupply {
   private static final int THREAD_COUNT = 4;
-  private static final int MIN_READY_PAGES = 2;
+  private static final int SMALL_PAGE_BYTES = 4096;
+  private static final int REGION_BYTES = 64 * HUGE_PAGE_BYTES;
+  private static final int MIN_READY_PAGES = THREAD_COUNT;
   private static final int MAX_READY_PAGES = 32;
 
   /** The ready pages are resident, so they are limited to this fraction of the table. */
   private static final int TABLE_PAGES_PER_READY_PAGE = 32;
 
-  private final ArrayDeque<CompletableFuture<ByteBuffer>> pages = new ArrayDeque<>();
-  private final ThreadPoolExecutor executor =
-      new ThreadPoolExecutor(
-          THREAD_COUNT,
-          THREAD_COUNT,
-          1,
-          TimeUnit.SECONDS,
-          new LinkedBlockingQueue<>(),
-          Thread.ofPlatform().name("lumen-page-supply").daemon().factory());
+  private final ExecutorService executor;
+  private final ArrayDeque<CompletableFuture<ByteBuffer>> faultingPages = new ArrayDeque<>();
+  private final ArrayDeque<ByteBuffer> readyPages = new ArrayDeque<>();
 
-  HugePageSupply() {
-    executor.allowCoreThreadTimeOut(true);
+  /** The newest region. Its remaining bytes were never accessed. */
+  private ByteBuffer region = ByteBuffer.allocate(0);
+
+  private int targetPageCount;
+
+  /** Takes ownership of {@code executor}. */
+  HugePageSupply(ExecutorService executor) {
+    this.executor = executor;
   }
 
-  /** Returns a resident page. It waits only if the table grows faster than pages fault in. */
-  ByteBuffer takePage(long tableBytes) {
-    long share = tableBytes / Memory.HUGE_PAGE_BYTES / TABLE_PAGES_PER_READY_PAGE;
-    while (pages.size() <= Math.clamp(share, MIN_READY_PAGES, MAX_READY_PAGES)) {
-      pages.addLast(CompletableFuture.supplyAsync(HugePageSupply::createPage, executor));
+  /** Starts the threads at once, because starting one blocks the caller until it is scheduled. */
+  static HugePageSupply start() {
+    var executor =
+        (ThreadPoolExecutor)
+            Executors.newFixedThreadPool(THREAD_COUNT, HugePageSupply::createThread);
+    executor.prestartAllCoreThreads();
+    return new HugePageSupply(executor);
+  }
+
+  /** Returns a resident page with arbitrary content, or null if none is ready. It never blocks. */
+  @Nullable ByteBuffer pollPage() {
+    collectFaultedPages();
+    return readyPages.pollLast();
+  }
+
+  /** Starts the faults that replace the polled pages. */
+  void refill(long tableBytes) {
+    long share = tableBytes / HUGE_PAGE_BYTES / TABLE_PAGES_PER_READY_PAGE;
+    targetPageCount = Math.clamp(share, MIN_READY_PAGES, MAX_READY_PAGES);
+    while (readyPages.size() + faultingPages.size() < targetPageCount) {
+      ByteBuffer page = slicePage();
+      faultingPages.addLast(CompletableFuture.supplyAsync(() -> faultIn(page), executor));
     }
-    return pages.removeFirst().join();
+  }
+
+  /** Takes back a huge page for reuse. */
+  void recyclePage(ByteBuffer page) {
+    readyPages.addLast(page);
+    unmapExcessPages();
+  }
+
+  /** Keeps one page above the target, so that alternating polls and recycles start no fault. */
+  void unmapExcessPages() {
+    while (readyPages.size() > targetPageCount + 1 && isIdle()) {
+      Memory.MAPPED.free(readyPages.removeFirst());
+    }
+  }
+
+  /** Returns whether no fault is in flight, which holds until the next {@link #refill}. */
+  boolean isIdle() {
+    collectFaultedPages();
+    return faultingPages.isEmpty();
   }
 
   void close() {
-    pages.forEach(page -> Memory.MAPPED.free(page.join()));
-    pages.clear();
-    executor.shutdown();
+    executor.close();
+    collectFaultedPages();
+    readyPages.forEach(Memory.MAPPED::free);
+    readyPages.clear();
+    if (region.hasRemaining()) {
+      Memory.MAPPED.free(region.slice());
+    }
+    region = ByteBuffer.allocate(0);
   }
 
-  private static ByteBuffer createPage() {
-    return Memory.MAPPED.allocate(Memory.HUGE_PAGE_BYTES, true).put(0, (byte) 0);
+  /** With the default policy, a thread that wakes on the event loop's core would preempt it. */
+  private static Thread createThread(Runnable worker) {
+    Runnable task =
+        () -> {
+          Libc.setBatchScheduling();
+          worker.run();
+        };
+    return Thread.ofPlatform().name("lumen-page-supply").daemon().unstarted(task);
+  }
+
+  private void collectFaultedPages() {
+    faultingPages.removeIf(future -> future.isDone() && readyPages.add(future.join()));
+  }
+
+  /** Writes to every small page, in case the kernel provides no huge page. */
+  private static ByteBuffer faultIn(ByteBuffer page) {
+    for (int offset = 0; offset < HUGE_PAGE_BYTES; offset += SMALL_PAGE_BYTES) {
+      page.put(offset, (byte) 0);
+    }
+    return page;
+  }
+
+  private ByteBuffer slicePage() {
+    if (!region.hasRemaining()) {
+      region = Memory.MAPPED.allocate(REGION_BYTES, true);
+    }
+    ByteBuffer page = region.slice(region.position(), HUGE_PAGE_BYTES);
+    region.position(region.position() + HUGE_PAGE_BYTES);
+    return page.order(ByteOrder.LITTLE_ENDIAN);
   }
 }

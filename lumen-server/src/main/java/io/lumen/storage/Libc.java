@@ -21,6 +21,9 @@ final class Libc {
   private static final int PROT_READ_WRITE = 0x3;
   private static final int MAP_PRIVATE_ANONYMOUS = 0x22;
   private static final int MADV_HUGEPAGE = 14;
+  private static final int MADV_NOHUGEPAGE = 15;
+  private static final int MREMAP_MAYMOVE_FIXED = 0x3;
+  private static final int SCHED_BATCH = 3;
   private static final int O_WRONLY_CLOEXEC = 0x80001;
   private static final int ENOSPC = 28;
   private static final int EDQUOT = 122;
@@ -48,9 +51,24 @@ final class Libc {
     }
   }
 
-  /** Asks for transparent huge pages. A kernel that has them disabled ignores the request. */
-  static void adviseHugePages(long address, long sizeBytes) {
-    call("madvise", address, sizeBytes, MADV_HUGEPAGE, 0, 0);
+  /** Moves a mapping to {@code newAddress}, and unmaps what was there. */
+  static void remapMemory(long address, long sizeBytes, long newAddress) {
+    if (call("mremap", address, sizeBytes, sizeBytes, MREMAP_MAYMOVE_FIXED, newAddress) == -1) {
+      throw new OutOfMemoryError("mremap failed: sizeBytes=" + sizeBytes);
+    }
+  }
+
+  /** Enables or disables transparent huge pages. A kernel without them ignores the request. */
+  static void adviseHugePages(long address, long sizeBytes, boolean isEnabled) {
+    call("madvise", address, sizeBytes, isEnabled ? MADV_HUGEPAGE : MADV_NOHUGEPAGE, 0, 0);
+  }
+
+  /** Keeps the calling thread from preempting other threads when it wakes. */
+  static void setBatchScheduling() {
+    try (Arena arena = Arena.ofConfined()) {
+      long zeroPriorityAddress = arena.allocate(JAVA_LONG).address();
+      call("sched_setscheduler", 0, SCHED_BATCH, zeroPriorityAddress, 0, 0);
+    }
   }
 
   /** Allocates the blocks of an existing file. Returns false if the disk or the quota is full. */

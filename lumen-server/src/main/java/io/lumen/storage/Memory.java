@@ -22,15 +22,17 @@ enum Memory {
     @Override
     @SuppressWarnings("restricted")
     ByteBuffer allocate(int sizeBytes, boolean useHugePages) {
-      boolean isHuge = useHugePages && sizeBytes % HUGE_PAGE_BYTES == 0;
-      long address = isHuge ? mapHugePages(sizeBytes) : Libc.mapMemory(sizeBytes);
+      long address =
+          sizeBytes % HUGE_PAGE_BYTES == 0
+              ? mapAligned(sizeBytes, useHugePages)
+              : Libc.mapMemory(sizeBytes);
       MemorySegment segment = MemorySegment.ofAddress(address).reinterpret(sizeBytes);
       return segment.asByteBuffer().order(ByteOrder.LITTLE_ENDIAN);
     }
 
     @Override
     void free(ByteBuffer buffer) {
-      Libc.unmapMemory(MemorySegment.ofBuffer(buffer.clear()).address(), buffer.capacity());
+      Libc.unmapMemory(getAddress(buffer), buffer.capacity());
     }
   };
 
@@ -56,13 +58,31 @@ enum Memory {
     return larger;
   }
 
-  /** Keeps the highest aligned range, which adjoins the previous mapping and merges with it. */
-  private static long mapHugePages(int sizeBytes) {
-    long start = Libc.mapMemory((long) sizeBytes + HUGE_PAGE_BYTES);
+  /**
+   * Moves the physical page of {@code hugePage} to the address of {@code buffer}, whose content
+   * stays the same. Both are {@link #MAPPED} and of {@link #HUGE_PAGE_BYTES}; {@code hugePage} is
+   * unmapped afterwards.
+   */
+  static void replacePhysicalPages(ByteBuffer buffer, ByteBuffer hugePage) {
+    hugePage.clear().put(0, buffer.clear(), 0, HUGE_PAGE_BYTES);
+    Libc.remapMemory(getAddress(hugePage), HUGE_PAGE_BYTES, getAddress(buffer));
+  }
+
+  private static long getAddress(ByteBuffer buffer) {
+    return MemorySegment.ofBuffer(buffer.clear()).address();
+  }
+
+  /**
+   * Leaves a gap on both sides, because merging with an adjacent mapping would block until that
+   * mapping's page faults end.
+   */
+  private static long mapAligned(int sizeBytes, boolean useHugePages) {
+    long mappedBytes = sizeBytes + 2L * HUGE_PAGE_BYTES;
+    long start = Libc.mapMemory(mappedBytes);
     long address = (start + HUGE_PAGE_BYTES) & -HUGE_PAGE_BYTES;
     Libc.unmapMemory(start, address - start);
-    Libc.unmapMemory(address + sizeBytes, start + HUGE_PAGE_BYTES - address);
-    Libc.adviseHugePages(address, sizeBytes);
+    Libc.unmapMemory(address + sizeBytes, start + mappedBytes - address - sizeBytes);
+    Libc.adviseHugePages(address, sizeBytes, useHugePages);
     return address;
   }
 }

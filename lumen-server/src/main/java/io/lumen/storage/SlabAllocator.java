@@ -72,7 +72,7 @@ final class SlabAllocator {
 
   private final Memory memory;
   private final int pageBytes;
-  private final @Nullable HugePageSupply hugePages;
+  private final PagePool pagePool;
   private final @Nullable SizeClass[] classesByIndex = new SizeClass[CLASS_COUNT];
   private final List<SizeClass> usedClasses = new ArrayList<>();
   private final ArrayDeque<Integer> freePageIndexes = new ArrayDeque<>();
@@ -81,16 +81,13 @@ final class SlabAllocator {
   private long[] nativeAddresses = new long[16];
   private int[] chunkSizes = new int[16];
   private int nextPageIndex = 1;
-
-  /** One released page, so that a class that alternates around a page boundary does not remap. */
-  private @Nullable ByteBuffer spareBuffer;
-
   private long touchedBytes;
 
   SlabAllocator(Memory memory, int pageBytes) {
     this.memory = memory;
     this.pageBytes = pageBytes;
-    hugePages = isOffHeap() && pageBytes == Memory.HUGE_PAGE_BYTES ? new HugePageSupply() : null;
+    boolean useHugePages = isOffHeap() && pageBytes == Memory.HUGE_PAGE_BYTES;
+    pagePool = new PagePool(memory, pageBytes, useHugePages ? HugePageSupply.start() : null);
   }
 
   /** Returns the size of the chunk that holds {@code sizeBytes}. */
@@ -188,19 +185,18 @@ final class SlabAllocator {
     return pages[getPageIndex(address)].isEvacuating;
   }
 
+  /** Promotes a bounded number of fallback pages to huge pages. Every address stays valid. */
+  void promotePages() {
+    pagePool.advance(touchedBytes);
+  }
+
   /** Releases every page. A later access fails with an exception. */
   void close() {
     for (SizeClass sizeClass : usedClasses) {
       sizeClass.pages.forEach(page -> memory.free(buffers[page.index]));
     }
-    if (spareBuffer != null) {
-      memory.free(spareBuffer);
-    }
-    if (hugePages != null) {
-      hugePages.close();
-    }
+    pagePool.close();
     usedClasses.clear();
-    spareBuffer = null;
     buffers = new ByteBuffer[0];
   }
 
@@ -251,27 +247,17 @@ final class SlabAllocator {
     if (sizeClass.chunkBytes > pageBytes) {
       return memory.allocate(sizeClass.chunkBytes, true);
     }
-    ByteBuffer spare = spareBuffer;
-    if (spare != null) {
-      spareBuffer = null;
-      return spare;
-    }
     // A huge page is resident as a whole, which would waste memory on a rarely used class.
-    return hugePages == null || sizeClass.pages.isEmpty()
-        ? memory.allocate(pageBytes, false)
-        : hugePages.takePage(touchedBytes);
+    return sizeClass.pages.isEmpty()
+        ? pagePool.acquireSparsePage()
+        : pagePool.acquireDensePage(touchedBytes);
   }
 
   private void releasePage(Page page) {
     page.sizeClass.pages.remove(page);
     page.sizeClass.availablePages.remove(page);
     touchedBytes -= page.touchedBytes;
-    ByteBuffer buffer = buffers[page.index];
-    if (spareBuffer == null && buffer.capacity() == pageBytes) {
-      spareBuffer = buffer;
-    } else {
-      memory.free(buffer);
-    }
+    pagePool.releasePage(buffers[page.index]);
     freePageIndexes.addLast(page.index);
   }
 }

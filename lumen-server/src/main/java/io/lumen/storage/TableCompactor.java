@@ -18,6 +18,7 @@ final class TableCompactor {
 
   /** Does a bounded amount of work, if there is any. */
   void advance() {
+    allocator.promotePages();
     if (sweep == null && allocator.startEvacuation()) {
       sweep = new TableSweep(table, this::evacuateSlot);
     }
