@@ -1,6 +1,6 @@
 # The fleet: 300 machines, 1,000 nodes, one billion records
 
-`docs/scale.md` has the method and the final figures. The 300-machine, 30-machine and 1,000-node runs
+`docs/scale.md` has the method and the final figures. The first round's 300-machine, 30-machine and 1,000-node runs
 used the code of commit 756c231. This is what happened on the way.
 
 ## Nine one-core machines first
@@ -189,7 +189,8 @@ Three nodes with `--memory-limit 13g`, and two load machines, each with `--meter
 --share-count 2 --write-rate 225000 --read-rate 5000 --ramp-up 30 --warmup 30 --duration 360`. The nodes
 recorded `jdk.GCPhasePause`, and `jdk.MethodTrace` with a threshold of 3 ms for `PartitionIndex::grow`,
 `HugePageSupply::takePage`, `RecordStore::write`, and Netty's `processReady` and `runAllTasks`, among
-others. `docs/scale.md` has the table.
+others. On nodes with 0.7%, 8% and 32% steal time, the longest batch took 11.2, 11.2 and 56 ms, the
+longest wait for a page 10.9, 10.8 and 19 ms, and the longest pass over all connections 13.7, 24 and 576 ms.
 
 **The bound of 10 ms is missed, by 1 ms on the quietest machine.** There, one batch in 274 s took over
 10 ms: it waited 10.9 ms for a huge page that the supply threads had not yet faulted in. Only one index
@@ -203,3 +204,78 @@ times, and its figures measure the host. The tracing's own cost was not measured
 
 These tables took 87 bytes for each record, against 74 on nine nodes. That fits the indexes' sizes, which
 are powers of two: 6,800 records in 16,384 slots here, and 20,000 in 32,768 there.
+
+## Third round, at commit a973efe
+
+The wait for a huge page is fixed; [storage-table.md](storage-table.md#no-wait-for-a-huge-page) has the
+causes and every run. One start of that measurement was discarded unread, because a script error had left
+half of its load generators out.
+
+The first round's 300 machines (756c231, linger 4 ms, default collector and batch size) had write p99 of 50
+to 66 ms, and 142 ms at one load machine; for paused nodes' keys, 42 to 112 ms and 233 ms. A node used 0.26
+core and 360 MB.
+
+### Rehearsal: the linger
+
+30 one-core machines with 4 M meters, and two four-core load machines at 135,000 writes/s each, with ZGC
+and batches of 1,024. The code was bfc17c0 with the page fix. All runs in order, each with 0 errors:
+
+| Linger | Measured | Write p99 of the two, ms | Read p99, ms | Their steal time | Idle time of two servers |
+|---|---|---|---|---|---|
+| 4 ms, from empty | 180 s | 41, 65 | 37, 62 | 2%, 6% | |
+| 8 ms | 40 s | 31, 28 | 27, 25 | 1%, 1% | 47%, 43% |
+| 2 ms | 40 s | 50, 54 | 49, 52 | 2%, 7% | 24%, 20% |
+| 4 ms | 40 s | 40, 38 | 35, 34 | 6%, 2% | 31%, 29% |
+| 12 ms | 40 s | 33, 35 | 29, 32 | 8%, 3% | |
+| 8 ms | 40 s | 30, 29 | 27, 25 | 4%, 1% | |
+| 16 ms | 40 s | 34, 43 | 29, 41 | 0%, 6% | |
+| 4 ms | 40 s | 40, 44 | 37, 40 | 1%, 4% | |
+
+The tuned generators alone would have had no margin. With 4 ms a node used 0.17 core of a machine that was
+62% busy; the rest is per packet and per fsync. Waiting 4 ms longer cut a server's TCP segments from about
+13,000 to 10,000 a second, and p99 by 10 ms. We had only tried a shorter linger before on such a fleet with
+sharded generators. The two-core fleets of the second round were not rerun with 8 ms.
+
+### 300 machines
+
+One run, with the command in `docs/scale.md`, and then the pauses with `--ramp-up 20 --warmup 55
+--duration 130` and a `--fault-window` for each. There were no errors, in the warm-ups either.
+
+| Load machine | Steal time | Write p99, ms | Read p99, ms | Run with pauses: write p99 | For paused nodes' keys |
+|---|---|---|---|---|---|
+| 0 | 4.6% | 36.6 | 33.5 | 37.1 | 59.4 |
+| 1 | 0.6% | 37.1 | 33.3 | 33.3 | none |
+| 2 | 16.0% | 36.9 | 34.0 | 36.9 | 57.9 |
+| 3 | 10.4% | 37.9 | 35.3 | 30.7 | 56.1 |
+| 4 | 1.3% | 34.6 | 29.6 | 35.1 | 42.8 |
+| 5 | 2.5% | 36.6 | 35.1 | 45.8 | 76.3 |
+| 6 | 3.4% | 40.2 | 37.6 | 32.4 | 54.0 |
+| 7 | 2.2% | 32.1 | 29.2 | 32.0 | 35.8 |
+| 8 | 3.7% | 34.3 | 31.4 | 31.9 | 43.0 |
+| 9 | 4.4% | 33.5 | 29.7 | 34.3 | 54.8 |
+| 10 | 2.8% | 36.9 | 33.0 | 38.1 | 45.3 |
+| 11 | 3.7% | 31.1 | 28.8 | 31.0 | 65.0 |
+| 12 | 0.4% | 33.0 | 29.3 | 34.8 | 41.5 |
+| 13 | 1.5% | 33.3 | 30.0 | 34.3 | 34.8 |
+| 14 | 1.0% | 33.0 | 31.9 | 36.1 | none |
+| 15 | 4.4% | 35.6 | 32.3 | 33.5 | 52.7 |
+| 16 | 1.5% | 33.3 | 31.2 | 32.0 | none |
+| 17 | 34.4% | 85.0 | 82.4 | 68.1 | 59.9 |
+| 18 | 1.3% | 34.8 | 31.2 | 31.9 | 34.6 |
+| 19 | 3.1% | 40.2 | 37.1 | 43.0 | 38.1 |
+
+**The goal of 50 ms is met at 19 load machines and missed at one.** That one's latency followed its own
+steal time (correlation 0.79 over 118 intervals of 5 s):
+
+| Its steal time | Under 10% | 10 to 25% | 25 to 35% | Over 35% |
+|---|---|---|---|---|
+| Intervals | 4 | 6 | 37 | 71 |
+| Median of each second's write p99, ms | 31 | 44 | 59 | 70 |
+
+The generators report percentiles and no histograms, so the p99 of all requests together is not known. We
+did not replace that machine and run again. The gain over the first round comes from the code, the
+generators' JVM options, the batch size and the linger, of which only the linger was measured by itself.
+
+No node was `SUSPECT` or `BUSY` during the ten minutes, and afterwards only the 12 paused ones were. The
+pauses lasted 1.84 to 1.99 s. The first one overlapped the last seconds of the warm-up at about half of
+the load machines.

@@ -72,6 +72,79 @@ Longest event loop CPU time of one batch while inserting (`--keys 7000000 --rate
 The three changes of the last row were not separated. A saturated run to 40 M records still had
 batches of 18 ms of CPU, whose cause we did not find. Elapsed pauses reached 200 ms at a load average
 of 146, and say nothing about the table; they need a quiet machine. Inserts faster than the host
-supplies memory (about 200 MB/s here) still wait for it.
+supplies memory (about 200 MB/s here) still waited for it.
+
+### No wait for a huge page
+
+On separate machines the longest batch was 11.2 ms, 10.9 ms of it in `HugePageSupply.takePage`
+([fleet.md](fleet.md#pauses-while-a-table-grows) has the method). We guessed that two ready pages were too
+few for a burst. A trace with timestamps, and with `Libc.call` added, showed other causes:
+
+1. **The first huge page was requested when it was needed.** On all three nodes the only batch over 10 ms
+   came about 3 s into the load, and waited for a thread start and one whole fault. More ready pages would
+   not have helped.
+2. **`munmap` on the event loop took up to 9.1 ms**, when index growth emptied a page. All huge pages
+   had merged into one mapping, and splitting it needs the lock that a supply thread's fault holds.
+3. **Waking a supply thread took 3 to 6 ms** in a method that no longer blocked. We infer that the thread
+   woke on the event loop's core and preempted it; no scheduler trace confirms that.
+
+Now `PagePool` maps 4 KiB pages if no huge page is ready. Once no fault is in flight, each commit copies up
+to two such pages into ready huge pages, and moves those to the old addresses with `mremap`, so that native
+addresses stay valid. Huge pages are slices of 128 MiB regions with gaps between them, released ones are
+reused, and the threads start with the store and run under `SCHED_BATCH`.
+
+Each row is a node on a new four-core VM that grew to 111 M records at 450,000 writes/s, all on the code
+of bfc17c0 otherwise. Times are elapsed milliseconds, and the hosts were shared. Rings with the same run
+number ran at the same time. The first two fixes were not measured separately.
+
+| Version | Run | Steal time | Page acquisitions of 3 ms or more (longest) | Longest page release | Longest batch | Batches over 10 ms | Passes over 10 ms: growth, overwrites |
+|---|---|---|---|---|---|---|---|
+| Before | 1 | 2.3% | 6 (11.3) | 6.4 | 11.7 | 1 | 428, 394 |
+| | 1 | 4.3% | 10 (10.7) | under 3 | 11.0 | 1 | 221, 108 |
+| | 1 | 10.2% | 24 (16.1) | 9.2 | 16.7 | 1 | 2,023, 729 |
+| Without `SCHED_BATCH` | 1 | 1.0% | 2 (4.1) | under 3 | 10.2 | 1 | 71, 26 |
+| | 1 | 1.7% | 12 (6.4) | under 3 | 11.5 | 1 | 1,660, 203 |
+| | 1 | 11.3% | 15 (6.0) | under 3 | 18.4 | 2 | 368, 134 |
+| | 2 | 2.4% | 5 (5.7) | under 3 | 7.3 | 0 | 209, 351 |
+| | 2 | 3.1% | 5 (4.8) | under 3 | 7.6 | 0 | 101, 45 |
+| | 2 | 10.5% | 22 (6.0) | under 3 | 6.9 | 0 | 608, 115 |
+| Shipped | 2 | 1.9% | 2 (3.2) | under 3 | 9.4 | 0 | 602, 616 |
+| | 2 | 2.0% | 0 | under 3 | 8.2 | 0 | 61, 22 |
+| | 2 | 2.6% | 0 | under 3 | 8.6 | 0 | 59, 6 |
+| | 2 | 3.5% | 1 (4.4) | under 3 | 8.9 | 0 | 148, 40 |
+| | 2 | 3.8% | 2 (4.3) | under 3 | 11.4 | 2 | 490, 148 |
+| | 2 | 13.4% | 19 (8.0) | under 3 | 14.7 | 9 | 1,620, 60 |
+
+The wait that every node had is gone, and **the bound of 10 ms is still not met on every node.** The
+longest remaining batches contain no page acquisition; the trace attributes 2 to 4 ms of three of them to a
+collection, and one to an index growth. The rest is unattributed, and elapsed time cannot separate work
+from steal time and preemption.
+Passes over all connections exceed 10 ms without growth too. They did so more often than in the earlier
+run, in both versions; the load machines had two cores here, and we did not look for the cause.
+
+One huge page fault remains on the event loop: a commit buffer faults in its next 2 MiB when a commit is
+larger than any before it. That is the likely cause of the longest `CommitBuffer.append`, 9.5 ms. Touching
+both buffers at start would cost 132 MiB per node.
+
+A saturated fill still ends on huge pages. `StorageBenchmark --keys 10000000 --warm-up-cycles 0.5
+--cycles 1` ran once per version on each of the six VMs of run 1, in alternating order, after their memory
+had been used (steal time 0 to 6%; before `SCHED_BATCH`):
+
+| Version | Anonymous memory in huge pages | Inserts/s | Pause p99.99, inserting | Overwrites/s |
+|---|---|---|---|---|
+| Before | 95.4 to 95.5% | 1.39 to 1.96 M | 8.7 to 16.1 ms | 1.76 to 2.42 M |
+| After | 95.9 to 96.0% | 1.27 to 2.14 M | 4.4 to 19.1 ms | 1.59 to 2.86 M |
+
+The old version had the faster overwrites on four VMs and the new one on two; the means are 2.17 and 2.13 M.
+
+Considered, and not built:
+
+- `MADV_COLLAPSE` instead of the copy. It blocks access to the page while it fills a new huge page, which
+  is the slow fault again.
+- `SCHED_IDLE` for the supply threads. A node that saturates its core would get no huge pages.
+
+Limits: promotion runs only when commits do. Each promoted page stays a separate mapping, of which Linux
+allows 65,530 by default, about the page count of the largest table; these nodes had at most 753 mappings,
+against 685 before.
 
 A partition's index grows in one step, so millions of keys under one hash tag would pause the loop.
