@@ -1,7 +1,6 @@
 package io.lumen.storage;
 
 import static org.agrona.UnsafeApi.copyMemory;
-import static org.agrona.UnsafeApi.getByte;
 import static org.agrona.UnsafeApi.getInt;
 import static org.agrona.UnsafeApi.getLong;
 import static org.agrona.UnsafeApi.putLong;
@@ -15,10 +14,6 @@ import org.agrona.BufferUtil;
  * with the same size. It works on native addresses without bounds checks, and leaves every other
  * case to {@link RecordTable#store}. See journal/speed.md.
  *
- * <p>Java has no prefetch instruction, and a load blocks the reorder buffer until it completes. So
- * {@link #prefetch} first computes addresses, and then loads from them in a loop with nothing else
- * in it, where their cache misses overlap.
- *
  * <p>Invariants: the batch was validated by {@link RecordBatch}; a prefetched slot address is used
  * only while no index has grown; and a record is overwritten only by one of the same size.
  */
@@ -26,13 +21,11 @@ final class FastPath {
   /** The number of keys that one prefetch covers. */
   static final int KEY_COUNT = 64;
 
-  private static final int CACHE_LINE_BYTES = 64;
+  /** Covers the header and the key of a typical record. */
+  private static final int HEADER_PREFETCH_BYTES = 48;
 
-  /** A write reads only the stored header and key; its stores need not wait for the other lines. */
-  static final int HEADER_PREFETCH_BYTES = 48;
-
-  /** Beyond this, the hardware prefetcher follows a read's copy by itself. */
-  private static final int READ_PREFETCH_BYTES = 4 * CACHE_LINE_BYTES;
+  /** The slot this far after the home slot is at the same offset in the next cache line. */
+  private static final int NEXT_LINE_DISTANCE = 3;
 
   private final RecordTable table;
   private final SlabAllocator allocator;
@@ -41,14 +34,10 @@ final class FastPath {
   /** The slot with the hash of each prefetched key, or 0 if there is none. */
   private final long[] slotAddresses = new long[KEY_COUNT];
 
-  private final long[] loadAddresses = new long[KEY_COUNT * countLines(READ_PREFETCH_BYTES)];
+  private final Prefetcher prefetcher = new Prefetcher(2 * KEY_COUNT);
   private int prefetchStart;
   private int prefetchEnd;
   private long prefetchedSlotCount;
-
-  /** Storing the loaded values keeps the compiler from removing the loads. */
-  @SuppressWarnings("UnusedVariable")
-  private int sink;
 
   FastPath(RecordTable table, SlabAllocator allocator, PartitionSummaries summaries) {
     this.table = table;
@@ -64,13 +53,13 @@ final class FastPath {
     if (start == batch.getCount()) {
       return start;
     } else if (!batch.getBuffer().isDirect()) {
-      prefetchIfDue(batch, start, HEADER_PREFETCH_BYTES);
+      prefetchIfDue(batch, start);
       return start;
     }
     long batchAddress = BufferUtil.address(batch.getBuffer());
     int index = start;
     while (index < batch.getCount()) {
-      prefetchIfDue(batch, index, HEADER_PREFETCH_BYTES);
+      prefetchIfDue(batch, index);
       if (table.getSlotCount() != prefetchedSlotCount) {
         break;
       }
@@ -142,7 +131,7 @@ final class FastPath {
    * one batch start at 0 and ascend, with no write between them.
    */
   long findCandidate(RecordBatch keys, int index) {
-    prefetchIfDue(keys, index, READ_PREFETCH_BYTES);
+    prefetchIfDue(keys, index);
     return getPrefetchedEntry(index);
   }
 
@@ -157,18 +146,18 @@ final class FastPath {
         : getLong(slot + PartitionIndex.ENTRY_OFFSET);
   }
 
-  private void prefetchIfDue(RecordBatch batch, int index, int recordBytes) {
+  private void prefetchIfDue(RecordBatch batch, int index) {
     if (index == 0 || index >= prefetchEnd) {
-      prefetch(batch, index, recordBytes);
+      prefetch(batch, index);
     }
   }
 
-  private void prefetch(RecordBatch batch, int start, int recordBytes) {
+  private void prefetch(RecordBatch batch, int start) {
     prefetchStart = start;
     prefetchEnd = Math.min(start + KEY_COUNT, batch.getCount());
     prefetchedSlotCount = table.getSlotCount();
-    load(collectHomeSlots(batch));
-    load(collectRecords(batch, recordBytes));
+    prefetcher.loadLines(collectHomeSlots(batch));
+    prefetcher.loadRanges(collectRecords(batch));
   }
 
   private int collectHomeSlots(RecordBatch batch) {
@@ -176,49 +165,37 @@ final class FastPath {
     for (int index = prefetchStart; index < prefetchEnd; index++) {
       long slots = summaries.getSlots(batch.getPartition(index));
       if (slots != 0) {
-        loadAddresses[count++] =
-            PartitionSummaries.getSlotAddress(slots, batch.getKeyHash(index), 0);
+        long keyHash = batch.getKeyHash(index);
+        prefetcher.setLine(count++, PartitionSummaries.getSlotAddress(slots, keyHash, 0));
+        prefetcher.setLine(count++, PartitionSummaries.getSlotAddress(slots, keyHash, NEXT_LINE_DISTANCE));
       }
     }
     return count;
   }
 
-  private int collectRecords(RecordBatch batch, int recordBytes) {
+  private int collectRecords(RecordBatch batch) {
     int count = 0;
     for (int index = prefetchStart; index < prefetchEnd; index++) {
       long slot = findSlot(summaries.getSlots(batch.getPartition(index)), batch.getKeyHash(index));
       slotAddresses[index - prefetchStart] = slot;
       if (slot != 0) {
-        count = collectLines(getLong(slot + PartitionIndex.ENTRY_OFFSET), recordBytes, count);
+        setRange(count++, getLong(slot + PartitionIndex.ENTRY_OFFSET), Prefetcher.MAX_RANGE_BYTES);
       }
     }
     return count;
   }
 
-  /** Loads the first {@code recordBytes} of up to {@link #KEY_COUNT} records into the cache. */
-  void prefetchRecords(long[] entries, int entryCount, int recordBytes) {
-    int count = 0;
+  /** Loads the headers and keys of up to {@link #KEY_COUNT} records into the cache. */
+  void prefetchHeaders(long[] entries, int entryCount) {
     for (int index = 0; index < entryCount; index++) {
-      count = collectLines(entries[index], recordBytes, count);
+      setRange(index, entries[index], HEADER_PREFETCH_BYTES);
     }
-    load(count);
+    prefetcher.loadRanges(entryCount);
   }
 
-  /** Adds the record's addresses after the first {@code count}, and returns the new count. */
-  private int collectLines(long entry, int recordBytes, int count) {
+  private void setRange(int rangeIndex, long entry, int maxBytes) {
     long chunk = Entries.getAddress(entry);
-    long first = allocator.getNativeAddress(chunk);
-    long last = first + Math.min(allocator.getChunkBytesAt(chunk), recordBytes) - 1;
-    int lineCount = countLines(recordBytes);
-    for (int line = 0; line < lineCount; line++) {
-      loadAddresses[count + line] = Math.min(first + (long) line * CACHE_LINE_BYTES, last);
-    }
-    return count + lineCount;
-  }
-
-  /** Returns how many cache lines an unaligned range can touch. */
-  private static int countLines(int byteCount) {
-    return Math.ceilDiv(byteCount, CACHE_LINE_BYTES) + 1;
+    prefetcher.setRange(rangeIndex, allocator.getNativeAddress(chunk), Math.min(allocator.getChunkBytesAt(chunk), maxBytes));
   }
 
   /** Returns the address of the first occupied slot with this key hash, or 0. */
@@ -234,13 +211,5 @@ final class FastPath {
         return slot;
       }
     }
-  }
-
-  private void load(int count) {
-    int sum = 0;
-    for (int index = 0; index < count; index++) {
-      sum += getByte(loadAddresses[index]);
-    }
-    sink = sum;
   }
 }

@@ -21,7 +21,6 @@ final class PartitionIndex {
 
   static final int SLOT_BYTES = 16;
   static final int ENTRY_OFFSET = 8;
-  private static final int SLOTS_PER_CACHE_LINE = 64 / SLOT_BYTES;
   private static final int MIN_SLOT_BITS = 2;
 
   /** The largest index that fits in one buffer. */
@@ -39,10 +38,6 @@ final class PartitionIndex {
   private int slotBits;
   private int recordCount;
   private long recordBytes;
-
-  /** Storing the loaded values keeps the compiler from removing the loads. */
-  @SuppressWarnings("UnusedVariable")
-  private long prefetchSink;
 
   PartitionIndex(SlabAllocator allocator, PartitionSummaries summaries, int partition) {
     this.summaries = summaries;
@@ -166,7 +161,9 @@ final class PartitionIndex {
     int firstSlot = (int) (from >>> (Positions.HASH_BITS - slotBits));
     int lastHomeSlot = (int) ((to - 1) >>> (Positions.HASH_BITS - slotBits));
     int slotCount = getSlotCount();
-    prefetchSlots(firstSlot, lastHomeSlot);
+    if (nativeAddress != 0) {
+      Prefetcher.loadRegion(getNativeAddress(firstSlot), getNativeAddress(lastHomeSlot));
+    }
     for (int unwrappedSlot = firstSlot; unwrappedSlot < firstSlot + slotCount; unwrappedSlot++) {
       unwrappedSlot = skipRejectedSlots(unwrappedSlot, lastHomeSlot, filter);
       int slot = unwrappedSlot & (slotCount - 1);
@@ -183,15 +180,6 @@ final class PartitionIndex {
     return true;
   }
 
-  /** Overlaps the cache misses of a range that is too short for the hardware prefetcher. */
-  private void prefetchSlots(int firstSlot, int lastSlot) {
-    long sum = 0;
-    for (int slot = firstSlot; slot <= lastSlot; slot += SLOTS_PER_CACHE_LINE) {
-      sum += getEntry(slot);
-    }
-    prefetchSink = sum;
-  }
-
   /** A loop with no call in it, so that the compiler keeps the fields in registers. */
   private int skipRejectedSlots(int startSlot, int endSlot, AgeFilter filter) {
     int slot = startSlot;
@@ -199,6 +187,10 @@ final class PartitionIndex {
       slot++;
     }
     return slot;
+  }
+
+  private long getNativeAddress(int slot) {
+    return nativeAddress + (long) slot * SLOT_BYTES;
   }
 
   private long getWord(int offset) {

@@ -93,7 +93,7 @@ final class RecordTable {
   /** Loads the headers and keys of up to {@link FastPath#KEY_COUNT} records into the cache. */
   void prefetchHeaders(long[] entries, int entryCount) {
     if (fastPath != null) {
-      fastPath.prefetchRecords(entries, entryCount, FastPath.HEADER_PREFETCH_BYTES);
+      fastPath.prefetchHeaders(entries, entryCount);
     }
   }
 

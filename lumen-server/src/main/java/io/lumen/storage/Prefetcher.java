@@ -1,0 +1,79 @@
+package io.lumen.storage;
+
+import static org.agrona.UnsafeApi.getFloat;
+
+/**
+ * Loads native memory into the cache, with many cache misses in flight at once.
+ *
+ * <p>Java has no prefetch instruction, and a load blocks the reorder buffer until it completes. So
+ * callers first collect addresses, and a loop with nothing else in it then loads from them. It adds
+ * the words up as floats, which overlaps twice as many misses as an integer sum does. See
+ * journal/speed.md.
+ */
+final class Prefetcher {
+  private static final int CACHE_LINE_BYTES = 64;
+
+  /** Ranges start and end at a multiple of this, so no such unit spans two cache lines. */
+  static final int ALIGNMENT_BYTES = 16;
+
+  private static final int STRIDES_PER_RANGE = 4;
+
+  /** Beyond this, the hardware prefetcher follows a copy by itself. */
+  static final int MAX_RANGE_BYTES = STRIDES_PER_RANGE * CACHE_LINE_BYTES + ALIGNMENT_BYTES;
+
+  private final long[] addresses;
+  private final int[] strides;
+
+  /** Storing the sum keeps the compiler from removing the loads. */
+  @SuppressWarnings("UnusedVariable")
+  private static float sink;
+
+  Prefetcher(int capacity) {
+    addresses = new long[capacity];
+    strides = new int[capacity];
+  }
+
+  /** Loads a region that is too short for the hardware prefetcher. */
+  static void loadRegion(long firstAddress, long lastAddress) {
+    float sum = 0;
+    for (long address = firstAddress; address <= lastAddress; address += CACHE_LINE_BYTES) {
+      sum += getFloat(address);
+    }
+    sink = sum;
+  }
+
+  void setLine(int index, long address) {
+    addresses[index] = address;
+  }
+
+  /** {@code byteCount} is at most {@link #MAX_RANGE_BYTES}. */
+  void setRange(int index, long address, int byteCount) {
+    addresses[index] = address;
+    strides[index] = (byteCount - ALIGNMENT_BYTES) / STRIDES_PER_RANGE;
+  }
+
+  /** Loads the lines with an index below {@code count}. */
+  void loadLines(int count) {
+    float sum = 0;
+    for (int index = 0; index < count; index++) {
+      sum += getFloat(addresses[index]);
+    }
+    sink = sum;
+  }
+
+  /** Loads the ranges with an index below {@code count}. */
+  void loadRanges(int count) {
+    float sum = 0;
+    for (int index = 0; index < count; index++) {
+      long address = addresses[index];
+      long stride = strides[index];
+      sum +=
+          getFloat(address)
+              + getFloat(address + stride)
+              + getFloat(address + 2 * stride)
+              + getFloat(address + 3 * stride)
+              + getFloat(address + 4 * stride);
+    }
+    sink = sum;
+  }
+}
