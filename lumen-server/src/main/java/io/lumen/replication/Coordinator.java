@@ -56,6 +56,7 @@ public final class Coordinator {
 
   private final RecordBatch batch = new RecordBatch();
   private final WriteResult[] results = new WriteResult[RecordBatch.MAX_RECORDS];
+  private final ByteSink replicatedBody = new ByteSink();
   private final HedgePolicy hedgePolicy = new HedgePolicy();
   private final ArrayDeque<ReadSnapshot> spareSnapshots = new ArrayDeque<>();
   private final ArrayDeque<Operation> operations = new ArrayDeque<>();
@@ -100,6 +101,8 @@ public final class Coordinator {
     HomeGroup group = groups.get(replicaSet.index());
     if (group == null) {
       call.reply(Status.STALE_EPOCH);
+    } else if (batch.getByteCount() > RecordBatch.MAX_BYTES) {
+      call.reply(Status.TOO_LARGE);
     } else if (isDraining || !context.isVoting(replicaSet)) {
       call.reply(Status.NOT_VOTING);
     } else if (!group.hasQuorum()) {
@@ -110,7 +113,6 @@ public final class Coordinator {
       int recordCount = batch.getCount();
       startWrite(
           group,
-          frame.body(),
           true,
           (end, outcomes) -> answerWrite(call, end, outcomes, recordCount, arrivalNanos));
     } else {
@@ -170,10 +172,10 @@ public final class Coordinator {
 
   /** Starts to write the records that {@link #batch} indexes. */
   private void startWrite(
-      HomeGroup group, ByteBuffer body, boolean refuseConflicts, WriteOperation.Callback callback) {
+      HomeGroup group, boolean refuseConflicts, WriteOperation.Callback callback) {
     var operation = new WriteOperation(context, group, batch.getCount(), callback);
     track(operation);
-    operation.start(batch, body, refuseConflicts, results);
+    operation.start(batch, refuseConflicts, results, replicatedBody.clear());
   }
 
   private void answerWrite(
@@ -222,7 +224,7 @@ public final class Coordinator {
       return;
     }
     context.statistics.writeBackCount += batch.wrapRecords(records).getCount();
-    startWrite(group, records, false, callback);
+    startWrite(group, false, callback);
   }
 
   private ReadSnapshot acquireSnapshot() {

@@ -40,7 +40,7 @@ public final class Replica {
 
   /** Stores the records. A home that is still catching up stores them too, without a vote. */
   public void handleReplicate(Call call, Frame frame, Acknowledgements acknowledgements) {
-    batch.wrapRecords(frame.body());
+    batch.wrapIndexedRecords(frame.body());
     Status status = context.checkFence(frame.epoch(), frame.requiredEpoch(), batch);
     if (status != Status.OK || !context.isVerified()) {
       call.reply(status == Status.OK ? Status.UNAVAILABLE : status);

@@ -40,24 +40,24 @@ final class WriteOperation extends Operation {
     this.callback = callback;
   }
 
-  /**
-   * {@code body} holds the records that {@code batch} indexes; {@code results} is scratch space.
-   */
-  void start(RecordBatch batch, ByteBuffer body, boolean refuseConflicts, WriteResult[] results) {
-    ByteBuffer sentBody = body;
+  /** {@code results} and the empty {@code body} are scratch space. */
+  void start(RecordBatch batch, boolean refuseConflicts, WriteResult[] results, ByteSink body) {
+    boolean hasConflict = false;
     if (context.store.write(batch, refuseConflicts, results) > 0) {
-      boolean hasConflict = false;
       for (int index = 0; index < recordCount; index++) {
         mergeResult(index, results[index]);
         hasConflict |= results[index] == WriteResult.CONFLICT;
       }
-      if (refuseConflicts && hasConflict) {
-        sentBody = replaceConflicts(batch, results);
-      }
     }
+    if (refuseConflicts && hasConflict) {
+      appendWithoutConflicts(batch, results, body);
+    } else {
+      body.put(batch.getBuffer(), batch.getOffset(0), batch.getByteCount());
+    }
+    batch.appendKeyIndex(body);
     for (int homeIndex = 0; homeIndex < group.getHomeCount(); homeIndex++) {
       if (homeIndex != group.localIndex) {
-        replicate(homeIndex, sentBody);
+        replicate(homeIndex, body.toBuffer());
       }
     }
     // A duplicate or superseded record waits too: the version that is stored may not be durable.
@@ -69,9 +69,8 @@ final class WriteOperation extends Operation {
    * and the other homes can still report a higher sequence. If the frame has no room for the stored
    * version, the refused one is sent, and either value may win.
    */
-  private ByteBuffer replaceConflicts(RecordBatch batch, WriteResult[] results) {
-    var sink = new ByteSink(batch.getByteCount());
-    int maxStartBytes = Frame.MAX_BODY_BYTES - Records.MAX_BYTES - batch.getByteCount();
+  private void appendWithoutConflicts(RecordBatch batch, WriteResult[] results, ByteSink sink) {
+    int maxStartBytes = RecordBatch.MAX_BYTES - Records.MAX_BYTES - batch.getByteCount();
     context.store.lookUp(
         batch,
         (index, stored, offset, commit) -> {
@@ -88,7 +87,6 @@ final class WriteOperation extends Operation {
             Records.appendCopy(sink, batch.getBuffer(), batch.getOffset(index));
           }
         });
-    return sink.toBuffer();
   }
 
   private void replicate(int homeIndex, ByteBuffer body) {
