@@ -14,30 +14,39 @@ import org.agrona.BufferUtil;
  * with the same size. It works on native addresses without bounds checks, and leaves every other
  * case to {@link RecordTable#store}. See journal/speed.md.
  *
- * <p>Invariants: the batch was validated by {@link RecordBatch}; a prefetched slot address is used
- * only while no index has grown; and a record is overwritten only by one of the same size.
+ * <p>It takes {@link #KEY_COUNT} keys through one step at a time. The processor overlaps the
+ * iterations of such short loops, but not those of one loop that does everything.
+ *
+ * <p>Invariants: the batch was validated by {@link RecordBatch}; a prefetched address is used
+ * only while no index or record has moved; and a record is overwritten only by one of the same size.
  */
 final class FastPath {
   /** The number of keys that one prefetch covers. */
-  static final int KEY_COUNT = 64;
+  static final int KEY_COUNT = 128;
 
   /** Covers the header and the key of a typical record. */
   private static final int HEADER_PREFETCH_BYTES = 48;
 
-  /** The slot this far after the home slot is at the same offset in the next cache line. */
-  private static final int NEXT_LINE_DISTANCE = 3;
+  /** Two cache lines cover every slot up to this far after the home slot, and most keys. */
+  private static final int PREFETCHED_PROBE_DISTANCE = 3;
 
   private final RecordTable table;
   private final SlabAllocator allocator;
   private final PartitionSummaries summaries;
 
+  /** For each prefetched key, {@link PartitionSummaries#getSlots} of its partition. */
+  private final long[] partitionSlots = new long[KEY_COUNT];
+
   /** The slot with the hash of each prefetched key, or 0 if there is none. */
   private final long[] slotAddresses = new long[KEY_COUNT];
+
+  /** The record of each slot in {@link #slotAddresses}. */
+  private final long[] storedAddresses = new long[KEY_COUNT];
 
   private final Prefetcher prefetcher = new Prefetcher(2 * KEY_COUNT);
   private int prefetchStart;
   private int prefetchEnd;
-  private long prefetchedSlotCount;
+  private long prefetchedMoveCount;
 
   FastPath(RecordTable table, SlabAllocator allocator, PartitionSummaries summaries) {
     this.table = table;
@@ -60,10 +69,12 @@ final class FastPath {
     int index = start;
     while (index < batch.getCount()) {
       prefetchIfDue(batch, index);
-      if (table.getSlotCount() != prefetchedSlotCount) {
+      if (table.getMoveCount() != prefetchedMoveCount) {
         break;
       }
-      index = overwritePrefetched(batch, batchAddress, index, commit);
+      int end = replaceVersions(batch, batchAddress, index);
+      copyRecords(batch, batchAddress, index, end, commit);
+      index = end;
       if (index < prefetchEnd) {
         break;
       }
@@ -71,17 +82,16 @@ final class FastPath {
     return index;
   }
 
-  private int overwritePrefetched(RecordBatch batch, long batchAddress, int start, long commit) {
+  /** Returns the index of the first prefetched record that is not a plain overwrite. */
+  private int replaceVersions(RecordBatch batch, long batchAddress, int start) {
     for (int index = start; index < prefetchEnd; index++) {
-      long slot = slotAddresses[index - prefetchStart];
-      if (slot == 0) {
+      if (slotAddresses[index - prefetchStart] == 0) {
         return index;
       }
-      long chunk = Entries.getAddress(getLong(slot + PartitionIndex.ENTRY_OFFSET));
-      long stored = allocator.getNativeAddress(chunk);
+      long stored = storedAddresses[index - prefetchStart];
       long record = batchAddress + batch.getOffset(index);
       if (getLong(record + Records.SEQUENCE_OFFSET) <= getLong(stored + Records.SEQUENCE_OFFSET)
-          || !tryReplace(batch, index, record, stored, slot, commit)) {
+          || !tryReplaceVersion(batch, index, record, stored)) {
         return index;
       }
     }
@@ -89,11 +99,11 @@ final class FastPath {
   }
 
   /**
-   * Replaces a record by one with a higher sequence. The JIT compiler profiles the caller while the
-   * table is first filled, when this is never reached, and would inline none of these calls there.
+   * Stores a higher sequence and its value hash, which a later record of the batch with the same key
+   * must see. The JIT compiler profiles the caller while the table is first filled, when this is
+   * never reached, and would inline none of these calls there.
    */
-  private boolean tryReplace(
-      RecordBatch batch, int index, long record, long stored, long slot, long commit) {
+  private boolean tryReplaceVersion(RecordBatch batch, int index, long record, long stored) {
     int lengths = getInt(record);
     if (lengths != getInt(stored)
         || !haveSameKey(record, stored, lengths & Records.KEY_LENGTH_MASK)) {
@@ -102,10 +112,19 @@ final class FastPath {
     long keyHash = batch.getKeyHash(index);
     summaries.changeDigest(
         batch.getPartition(index), computeDigest(keyHash, record) ^ computeDigest(keyHash, stored));
-    long entryAddress = slot + PartitionIndex.ENTRY_OFFSET;
-    putLong(entryAddress, Entries.create(Entries.getAddress(getLong(entryAddress)), commit));
-    copyMemory(record, stored, batch.getOffset(index + 1) - batch.getOffset(index));
+    putLong(stored + Records.SEQUENCE_OFFSET, getLong(record + Records.SEQUENCE_OFFSET));
+    putLong(stored + Records.VALUE_HASH_OFFSET, getLong(record + Records.VALUE_HASH_OFFSET));
     return true;
+  }
+
+  /** Completes the records {@code [start, end)}, whose versions were just replaced. */
+  private void copyRecords(RecordBatch batch, long batchAddress, int start, int end, long commit) {
+    for (int index = start; index < end; index++) {
+      long entryAddress = slotAddresses[index - prefetchStart] + PartitionIndex.ENTRY_OFFSET;
+      putLong(entryAddress, Entries.create(Entries.getAddress(getLong(entryAddress)), commit));
+      int offset = batch.getOffset(index);
+      copyMemory(batchAddress + offset, storedAddresses[index - prefetchStart], batch.getOffset(index + 1) - offset);
+    }
   }
 
   private static long computeDigest(long keyHash, long record) {
@@ -141,7 +160,7 @@ final class FastPath {
    */
   long getPrefetchedEntry(int index) {
     long slot = slotAddresses[index - prefetchStart];
-    return slot == 0 || table.getSlotCount() != prefetchedSlotCount
+    return slot == 0 || table.getMoveCount() != prefetchedMoveCount
         ? Entries.NONE
         : getLong(slot + PartitionIndex.ENTRY_OFFSET);
   }
@@ -155,31 +174,41 @@ final class FastPath {
   private void prefetch(RecordBatch batch, int start) {
     prefetchStart = start;
     prefetchEnd = Math.min(start + KEY_COUNT, batch.getCount());
-    prefetchedSlotCount = table.getSlotCount();
-    prefetcher.loadLines(collectHomeSlots(batch));
-    prefetcher.loadRanges(collectRecords(batch));
+    prefetchedMoveCount = table.getMoveCount();
+    int keyCount = prefetchEnd - start;
+    for (int key = 0; key < keyCount; key++) {
+      partitionSlots[key] = summaries.getSlots(batch.getPartition(start + key));
+    }
+    prefetcher.loadLines(collectHomeSlots(batch, start, keyCount));
+    findSlots(batch, start, keyCount);
+    prefetcher.loadRanges(collectRecords(keyCount));
   }
 
-  private int collectHomeSlots(RecordBatch batch) {
+  private int collectHomeSlots(RecordBatch batch, int start, int keyCount) {
     int count = 0;
-    for (int index = prefetchStart; index < prefetchEnd; index++) {
-      long slots = summaries.getSlots(batch.getPartition(index));
+    for (int key = 0; key < keyCount; key++) {
+      long slots = partitionSlots[key];
       if (slots != 0) {
-        long keyHash = batch.getKeyHash(index);
+        long keyHash = batch.getKeyHash(start + key);
         prefetcher.setLine(count++, PartitionSummaries.getSlotAddress(slots, keyHash, 0));
-        prefetcher.setLine(count++, PartitionSummaries.getSlotAddress(slots, keyHash, NEXT_LINE_DISTANCE));
+        prefetcher.setLine(count++, PartitionSummaries.getSlotAddress(slots, keyHash, PREFETCHED_PROBE_DISTANCE));
       }
     }
     return count;
   }
 
-  private int collectRecords(RecordBatch batch) {
+  private void findSlots(RecordBatch batch, int start, int keyCount) {
+    for (int key = 0; key < keyCount; key++) {
+      slotAddresses[key] = findSlot(partitionSlots[key], batch.getKeyHash(start + key));
+    }
+  }
+
+  private int collectRecords(int keyCount) {
     int count = 0;
-    for (int index = prefetchStart; index < prefetchEnd; index++) {
-      long slot = findSlot(summaries.getSlots(batch.getPartition(index)), batch.getKeyHash(index));
-      slotAddresses[index - prefetchStart] = slot;
+    for (int key = 0; key < keyCount; key++) {
+      long slot = slotAddresses[key];
       if (slot != 0) {
-        setRange(count++, getLong(slot + PartitionIndex.ENTRY_OFFSET), Prefetcher.MAX_RANGE_BYTES);
+        storedAddresses[key] = setRange(count++, getLong(slot + PartitionIndex.ENTRY_OFFSET), Prefetcher.MAX_RANGE_BYTES);
       }
     }
     return count;
@@ -193,9 +222,12 @@ final class FastPath {
     prefetcher.loadRanges(entryCount);
   }
 
-  private void setRange(int rangeIndex, long entry, int maxBytes) {
+  /** Returns the record's address. */
+  private long setRange(int rangeIndex, long entry, int maxBytes) {
     long chunk = Entries.getAddress(entry);
-    prefetcher.setRange(rangeIndex, allocator.getNativeAddress(chunk), Math.min(allocator.getChunkBytesAt(chunk), maxBytes));
+    long address = allocator.getNativeAddress(chunk);
+    prefetcher.setRange(rangeIndex, address, Math.min(allocator.getChunkBytesAt(chunk), maxBytes));
+    return address;
   }
 
   /** Returns the address of the first occupied slot with this key hash, or 0. */

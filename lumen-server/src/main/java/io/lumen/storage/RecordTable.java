@@ -21,6 +21,7 @@ final class RecordTable {
   private long recordCount;
   private long recordBytes;
   private long slotCount;
+  private long moveCount;
 
   /** A partition whose index is overloaded and cannot grow, or -1. */
   private int fullPartition = -1;
@@ -50,6 +51,11 @@ final class RecordTable {
 
   long getSlotCount() {
     return slotCount;
+  }
+
+  /** Returns how often {@link #store} has moved an index or a record. */
+  long getMoveCount() {
+    return moveCount;
   }
 
   boolean hasFullPartition() {
@@ -177,6 +183,7 @@ final class RecordTable {
           && SlabAllocator.getChunkBytes(size) != allocator.getChunkBytesAt(address)) {
         allocator.free(address);
         address = allocator.allocate(size);
+        moveCount++;
       }
       index.setEntry(slot, Entries.create(address, commit));
     }
@@ -234,6 +241,7 @@ final class RecordTable {
       if (index.canGrow()) {
         slotCount += index.getSlotCount();
         index.grow(allocator);
+        moveCount++;
       } else {
         fullPartition = partition;
       }
