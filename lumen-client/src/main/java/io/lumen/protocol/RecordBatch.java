@@ -6,8 +6,9 @@ import java.nio.ByteBuffer;
  * A reusable, validated index over consecutive encoded records in a buffer that it does not own. It
  * holds each record's offset, partition and key hash, so that a node computes them once.
  *
- * <p>A coordinator passes the last two on to the replicas, in a <em>key index</em> after the records:
- * for each record an int64 key hash and an int16 partition, and then the int16 record count.
+ * <p>A coordinator passes the last two on to the replicas, in a <em>key index</em> after the
+ * records: for each record an int64 key hash and an int16 partition, and then the int16 record
+ * count.
  */
 public final class RecordBatch {
   /** The most records in one frame. */
@@ -39,7 +40,8 @@ public final class RecordBatch {
 
   /** Indexes all remaining bytes as records and their key index, which is not recomputed. */
   public RecordBatch wrapIndexedRecords(ByteBuffer body) {
-    int indexedCount = body.remaining() < Short.BYTES ? 0 : body.getShort(body.limit() - Short.BYTES);
+    int indexedCount =
+        body.remaining() < Short.BYTES ? 0 : body.getShort(body.limit() - Short.BYTES);
     int indexStart = body.limit() - getIndexBytes(indexedCount);
     if (indexedCount < 1
         || findRecords(body, body.position(), indexStart, 0) != indexStart
@@ -50,7 +52,8 @@ public final class RecordBatch {
     for (int index = 0; index < count; index++) {
       int entryOffset = indexStart + index * INDEX_ENTRY_BYTES;
       keyHashes[index] = body.getLong(entryOffset);
-      partitions[index] = body.getShort(entryOffset + INDEX_PARTITION_OFFSET) & (Partitions.COUNT - 1);
+      partitions[index] =
+          body.getShort(entryOffset + INDEX_PARTITION_OFFSET) & (Partitions.COUNT - 1);
     }
     return this;
   }

@@ -17,8 +17,8 @@ import org.agrona.BufferUtil;
  * <p>It takes {@link #KEY_COUNT} keys through one step at a time. The processor overlaps the
  * iterations of such short loops, but not those of one loop that does everything.
  *
- * <p>Invariants: the batch was validated by {@link RecordBatch}; a prefetched address is used
- * only while no index or record has moved; and a record is overwritten only by one of the same size.
+ * <p>Invariants: the batch was validated by {@link RecordBatch}; a prefetched address is used only
+ * while no index or record has moved; and a record is overwritten only by one of the same size.
  */
 final class FastPath {
   /** The number of keys that one prefetch covers. */
@@ -99,9 +99,9 @@ final class FastPath {
   }
 
   /**
-   * Stores a higher sequence and its value hash, which a later record of the batch with the same key
-   * must see. The JIT compiler profiles the caller while the table is first filled, when this is
-   * never reached, and would inline none of these calls there.
+   * Stores a higher sequence and its value hash, which a later record of the batch with the same
+   * key must see. The JIT compiler profiles the caller while the table is first filled, when this
+   * is never reached, and would inline none of these calls there.
    */
   private boolean tryReplaceVersion(RecordBatch batch, int index, long record, long stored) {
     int lengths = getInt(record);
@@ -123,7 +123,10 @@ final class FastPath {
       long entryAddress = slotAddresses[index - prefetchStart] + PartitionIndex.ENTRY_OFFSET;
       putLong(entryAddress, Entries.create(Entries.getAddress(getLong(entryAddress)), commit));
       int offset = batch.getOffset(index);
-      copyMemory(batchAddress + offset, storedAddresses[index - prefetchStart], batch.getOffset(index + 1) - offset);
+      copyMemory(
+          batchAddress + offset,
+          storedAddresses[index - prefetchStart],
+          batch.getOffset(index + 1) - offset);
     }
   }
 
@@ -191,7 +194,8 @@ final class FastPath {
       if (slots != 0) {
         long keyHash = batch.getKeyHash(start + key);
         prefetcher.setLine(count++, PartitionSummaries.getSlotAddress(slots, keyHash, 0));
-        prefetcher.setLine(count++, PartitionSummaries.getSlotAddress(slots, keyHash, PREFETCHED_PROBE_DISTANCE));
+        prefetcher.setLine(
+            count++, PartitionSummaries.getSlotAddress(slots, keyHash, PREFETCHED_PROBE_DISTANCE));
       }
     }
     return count;
@@ -208,7 +212,9 @@ final class FastPath {
     for (int key = 0; key < keyCount; key++) {
       long slot = slotAddresses[key];
       if (slot != 0) {
-        storedAddresses[key] = setRange(count++, getLong(slot + PartitionIndex.ENTRY_OFFSET), Prefetcher.MAX_RANGE_BYTES);
+        storedAddresses[key] =
+            setRange(
+                count++, getLong(slot + PartitionIndex.ENTRY_OFFSET), Prefetcher.MAX_RANGE_BYTES);
       }
     }
     return count;

@@ -37,8 +37,9 @@ final class RecordTable {
         keyHash, Records.getSequence(buffer, offset), Records.getValueHash(buffer, offset));
   }
 
+  /** Keys and values have one hash function; the rotation keeps the two from commuting. */
   static long computeDigest(long keyHash, long sequence, long valueHash) {
-    return mixBits(mixBits(keyHash + sequence * 0x9E3779B97F4A7C15L) ^ valueHash);
+    return mixBits(keyHash + sequence * 0x9E3779B97F4A7C15L + Long.rotateLeft(valueHash, 32));
   }
 
   long getRecordCount() {
