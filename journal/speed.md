@@ -198,6 +198,52 @@ records at once, and counting reads only the index.
 A second machine of the same kind did not carry it. Its commits took 5 ms in the standard run and 72 ms
 with 40 M meters, already during the fill, with the nodes at a third of a core. We did not run `fio` there.
 
+## Fourth round: how a load is consumed
+
+On the shared development VM (AMD EPYC, family 26), where the commit before this round, `bfc17c0`, gave
+650 k. A C loop over 256 random 234-byte records of a 480 MB array, in ns per record:
+
+| Before the copy | One line, no copy | Header only, then the copy | All 5 lines, then the copy |
+|---|---|---|---|
+| Nothing | | 36 (stores alone) | |
+| Byte loads, summed as integers | 15.7 | 58 | 62 |
+| 8-byte loads, summed as integers | 12 | | 48 |
+| Loads with no consumer | 8.6 | 39 | 29 |
+| **Loads summed as floating point** | 8.6 | | **29** |
+| `prefetcht0`, which Java lacks | 6.2 | | 17 to 21 |
+
+So the earlier conclusions, "a random load costs 16 ns even with 64 in flight" and "prefetching the whole
+record loses", came from the integer sum. Why the consumer matters is unknown; the VM has no performance
+counters. C2 removes a load with no consumer, even a volatile one, so `Prefetcher` adds floats.
+
+Each change against the commit before it, alternately, `measure --warmup=20 --duration=15` on 18 cores,
+in thousands of writes per server CPU-second:
+
+| Change | Before | After | Kept |
+|---|---|---|---|
+| Float sums; whole records and two index lines are prefetched | 651, 649 | 711, 674, 675 | yes |
+| The coordinator sends each key's partition and hash, 10 bytes, so only it computes them | 680, 665, 692 | 718, 716, 715 | yes |
+| One short loop for each step, over 128 keys | 705, 688, 698 | 735, 736, 651 | yes: 128 to about 100 ns in a loop over the table alone |
+| One mixing round in a version's digest instead of two | | | yes: 4 ns in that loop, too little to resolve here |
+| `MaxTrivialSize=35` (12 s, profiled) | 660, 726 | 662, 710 | yes, for RESP: 383, 377 before; 376 (8 s of steal time), 394 after |
+
+The last flag fixes a defect that the profile shows better than the totals: C2 had left
+`UnsafeApi.getFloat` as a call inside the prefetch loop in all three RESP profiles (4 to 5% of a node), and
+other accessors in most profiles, because their call sites were cold during the first fill.
+
+What did not work:
+
+- One software-pipelined loop that loads the slot of key `i + 16` and the record of key `i + 8` while it
+  writes key `i`: 348 ns against 154. Hardly any misses overlapped.
+- Probing the first three or four slots without branches: 1 ns or less. Groups of 32 or 256 keys: 2 to 8 ns
+  slower than 128. A copy loop of 8-byte words: slower than `copyMemory`.
+- A CRC16 and XXH3 path for keys of 9 to 16 bytes: 24 ns against 31, a third of what sending them saves.
+- `MaxInlineLevel=15`: 899 k against 905 k on a quiet machine. `InlineSmallCode=2500`: about 8% slower.
+  `MinInlineFrequencyRatio=0`, `AVX3Threshold=0` and huge pages for the heap: within the noise.
+
+A first comparison of the whole round on a separate machine (25 s runs) began with 777 k and 831 k against
+905 k. Its host then took 25 to 59 s of steal time in each run: 575 k against 595 k and 658 k.
+
 ## Against Valkey
 
 The goal of 5 times is missed: 850 k against 197 k. Valkey's figure rose from 175 k in the first
