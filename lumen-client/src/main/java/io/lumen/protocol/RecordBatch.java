@@ -52,8 +52,11 @@ public final class RecordBatch {
     for (int index = 0; index < count; index++) {
       int entryOffset = indexStart + index * INDEX_ENTRY_BYTES;
       keyHashes[index] = body.getLong(entryOffset);
-      partitions[index] =
-          body.getShort(entryOffset + INDEX_PARTITION_OFFSET) & (Partitions.COUNT - 1);
+      int partition = Short.toUnsignedInt(body.getShort(entryOffset + INDEX_PARTITION_OFFSET));
+      if (partition >= Partitions.COUNT) {
+        throw new ProtocolException("Invalid key index: partition=" + partition);
+      }
+      partitions[index] = partition;
     }
     return this;
   }

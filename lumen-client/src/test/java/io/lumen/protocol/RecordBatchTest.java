@@ -46,6 +46,17 @@ class RecordBatchTest {
         .isInstanceOf(ProtocolException.class);
   }
 
+  @Property(seed = "4", tries = 100)
+  void refusesAPartitionOutOfRange(
+      @ForAll @IntRange(min = Partitions.COUNT, max = 0xFFFF) int partition) {
+    ByteBuffer body = encodeIndexed(createBatch(0, 3));
+    body.putShort(body.limit() - 2 * Short.BYTES, (short) partition);
+
+    assertThatThrownBy(() -> new RecordBatch().wrapIndexedRecords(body))
+        .isInstanceOf(ProtocolException.class)
+        .hasMessageContaining("partition=" + partition);
+  }
+
   private static RecordBatch createBatch(long seed, int count) {
     var random = new SplittableRandom(seed);
     var records = new RecordList();
