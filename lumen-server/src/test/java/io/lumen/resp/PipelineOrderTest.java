@@ -65,6 +65,17 @@ class PipelineOrderTest {
   }
 
   @Example
+  void theErrorOfAnInvalidLocateFollowsTheEarlierReplies() {
+    Client client = new RespFixture().connect();
+    String locateReply = client.call("METER.LOCATE", "a");
+
+    client.send(encode("METER.LOCATE", "a") + encode("METER.LOCATE", ""));
+
+    assertThat(client.receive()).isEmpty();
+    assertThat(client.receiveAll()).startsWith(locateReply + "-ERR key must be");
+  }
+
+  @Example
   void aLocateWaitsForAScan() {
     var fixture = new RespFixture();
 

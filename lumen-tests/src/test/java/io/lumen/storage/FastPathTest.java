@@ -14,6 +14,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -22,6 +23,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 class FastPathTest {
   private static final int BATCH_COUNT = 150;
   private static final int KEY_COUNT = 3000;
+
+  private final BlockingScheduler scheduler = new BlockingScheduler();
 
   @TempDir Path directory;
 
@@ -45,8 +48,95 @@ class FastPathTest {
     }
   }
 
+  /**
+   * A freed chunk starts with the offset of the next free one. For the 48-byte chunks here, offset
+   * 528 equals the encoded lengths, so the freed chunk of record 12 still looks like that record.
+   */
+  @Test
+  void doesNotOverwriteAChunkThatTheSameBatchFreed() {
+    try (RecordStore store = open("fast", StorageConfig.SMALL)) {
+      var inserts = new RecordList();
+      for (int number = 0; number <= 12; number++) {
+        inserts.add(createTaggedKey(number), 1, new byte[1]);
+      }
+      assertThat(inserts.getBuffer().getInt(0)).isEqualTo(11 * 48);
+      write(store, wrapDirect(inserts), true);
+      var updates = new RecordList();
+      updates.add(createTaggedKey(11), 2, new byte[100]);
+      updates.add(createTaggedKey(12), 2, new byte[100]);
+      updates.add(createTaggedKey(12), 3, new byte[1]);
+      RecordBatch batch = wrapDirect(updates);
+
+      assertThat(write(store, batch, true)).containsOnly(WriteResult.APPLIED);
+
+      ByteBuffer stored = lookUp(store, batch).getLast().order(ByteOrder.LITTLE_ENDIAN);
+      assertThat(Records.getSequence(stored, 0)).isEqualTo(3);
+    }
+  }
+
+  /** With the old commit number in its slot, a read would return the version before its fsync. */
+  @Test
+  void updatesTheSlotOfAnIndexThatTheSameBatchGrew() {
+    try (RecordStore store = open("fast", StorageConfig.SMALL)) {
+      var insert = new RecordList();
+      insert.add(createTaggedKey(0), 1, new byte[1]);
+      write(store, wrapDirect(insert), true);
+      store.startCommit();
+      var updates = new RecordList();
+      for (int number = 4; number >= 0; number--) {
+        updates.add(createTaggedKey(number), 2, new byte[1]);
+      }
+      RecordBatch batch = wrapDirect(updates);
+
+      assertThat(write(store, batch, true)).containsOnly(WriteResult.APPLIED);
+
+      List<Long> commits = new ArrayList<>();
+      store.lookUp(batch, (index, buffer, offset, commit) -> commits.add(commit));
+      assertThat(commits).hasSize(5).containsOnly(store.getPendingCommit());
+    }
+  }
+
+  /** Each change of the value size fills about ten 2 MiB pages, and releases as many for reuse. */
+  @Test
+  void keepsEveryRecordWhilePagesArePromotedAndReused() {
+    var random = new SplittableRandom(1);
+    try (RecordStore store = open("fast", StorageConfig.DEFAULT)) {
+      int sequence = 0;
+      for (int valueBytes : new int[] {2000, 2000, 2500, 2500, 1500, 1500}) {
+        sequence++;
+        List<RecordBatch> batches = new ArrayList<>();
+        for (int firstNumber = 0; firstNumber < 10_000; firstNumber += 1000) {
+          var records = new RecordList();
+          for (int number = firstNumber; number < firstNumber + 1000; number++) {
+            byte[] value = new byte[valueBytes];
+            random.nextBytes(value);
+            records.add(createTaggedKey(number), sequence, value);
+          }
+          batches.add(wrapDirect(records));
+          assertThat(write(store, batches.getLast(), true)).containsOnly(WriteResult.APPLIED);
+          store.startCommit();
+          scheduler.runUntil(() -> !store.isCommitInFlight());
+        }
+        batches.forEach(batch -> assertStored(store, batch));
+      }
+    }
+  }
+
+  private static void assertStored(RecordStore store, RecordBatch batch) {
+    List<ByteBuffer> stored = lookUp(store, batch);
+    for (int index = 0; index < batch.getCount(); index++) {
+      int offset = batch.getOffset(index);
+      assertThat(stored.get(index))
+          .isEqualTo(batch.getBuffer().slice(offset, batch.getOffset(index + 1) - offset));
+    }
+  }
+
+  /** Returns a key of 16 bytes. All of them are in one partition. */
+  private static byte[] createTaggedKey(int number) {
+    return "{tag}%011d".formatted(number).getBytes(StandardCharsets.UTF_8);
+  }
+
   private RecordStore open(String name, StorageConfig config) {
-    var scheduler = new BlockingScheduler();
     return RecordStore.open(
         FileDisk.open(directory.resolve(name), scheduler),
         config,
@@ -68,6 +158,11 @@ class FastPathTest {
       records.add(
           key.getBytes(StandardCharsets.UTF_8), Math.max(0, round - random.nextInt(30)), value);
     }
+    return wrapDirect(records);
+  }
+
+  /** Copies the records to an unaligned address, because the fast path skips a heap buffer. */
+  private static RecordBatch wrapDirect(RecordList records) {
     ByteBuffer direct = ByteBuffer.allocateDirect(records.getByteCount() + 3);
     direct.put(3, records.getBuffer(), 0, records.getByteCount());
     return new RecordBatch()
