@@ -31,13 +31,13 @@ public enum FrameType {
   REMOVE(Role.ADMIN),
   /** Asks for a ring change that gives up lost disks. */
   RECOVER(Role.ADMIN),
-  /** Records, from a coordinator to another home. */
+  /** Records and their key index ({@link RecordBatch}), from a coordinator to another home. */
   REPLICATE(Role.PEER),
   /** Version entries, from a coordinator; the reply lists those that differ at the replica. */
   COMPARE_VERSIONS(Role.PEER),
   /** A partition; the status of the reply tells whether the replica votes on it. */
   PROBE(Role.PEER),
-  /** Intervals with version entries; the reply has the records that are newer or not listed. */
+  /** A byte limit and intervals with version entries; the reply has newer and unlisted records. */
   FETCH_RECORDS(Role.PEER),
   /** A chosen ring, which the receiver adopts if it is newer. */
   ANNOUNCE_RING(Role.PEER),

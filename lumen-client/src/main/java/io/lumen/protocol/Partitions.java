@@ -4,8 +4,8 @@ import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 
 /**
- * Maps a key to one of the ring's positions, exactly as Redis Cluster maps it to a slot. Every
- * replica does this for every record, so keys are processed eight bytes at a time.
+ * Maps a key to one of the ring's positions, exactly as Redis Cluster maps it to a slot. A router
+ * and a coordinator do this for every record, so keys are processed eight bytes at a time.
  */
 public final class Partitions {
   public static final int COUNT = 16_384;

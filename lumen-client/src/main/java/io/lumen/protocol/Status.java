@@ -15,7 +15,7 @@ public enum Status {
   OVERLOADED,
   /** The operation was started but reached no quorum. It may have been applied. */
   INDETERMINATE,
-  /** The answer would not fit in a frame; ask for fewer keys. */
+  /** The reply to a read, or a write with its key index, exceeds the limit; send fewer keys. */
   TOO_LARGE,
   /** The request is refused; the body is the reason, as UTF-8 text. */
   REFUSED

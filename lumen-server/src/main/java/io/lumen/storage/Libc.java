@@ -51,7 +51,10 @@ final class Libc {
     }
   }
 
-  /** Moves a mapping to {@code newAddress}, and unmaps what was there. */
+  /**
+   * Moves a mapping to {@code newAddress}, and unmaps what was there. The kernel may have unmapped
+   * it even if the call fails, so the caller must not continue after the error.
+   */
   static void remapMemory(long address, long sizeBytes, long newAddress) {
     if (call("mremap", address, sizeBytes, sizeBytes, MREMAP_MAYMOVE_FIXED, newAddress) == -1) {
       throw new OutOfMemoryError("mremap failed: sizeBytes=" + sizeBytes);
