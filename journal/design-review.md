@@ -161,3 +161,35 @@ in two further runs of each, in none. With an `EXISTS` between the writes, none 
 The manual had allowed this only when a coordinator *fails*, so it promised too much; it now describes
 the race. P1 to P9 are not affected. Strict order was rejected by reasoning: because of hedges, the second
 write would have to wait for the first one's commit, and 10,000 readings of one meter would take 10,000 commits.
+
+## Third review: bf40e62 to 1abfe5c
+
+By another model that wrote none of the changes: the fast path, the key index, the digest, the page pool,
+`SlicingWriter`, the fetch limit and overlapping locates. Reading them found no defect that loses data or
+gives a wrong answer. One input check was missing: a replica masked a key index's partition to 14 bits. It
+now refuses the frame.
+
+The larger gap was in the tests. Each row removes one line, and runs `FastPathTest`:
+
+| Removed | Before | Now | Effect |
+|---|---|---|---|
+| `moveCount++` after a record moves | passed | fails | A write goes to a freed chunk and is lost. |
+| `moveCount++` after an index grows | passed | fails | The slot keeps its old commit number, so a read need not wait for the fsync. |
+| The `putLong` of the sequence in `tryReplaceVersion` | failed for 2 of 3 seeds | the same | A repeated key is compared with its old version. |
+| The `putLong` of the value hash | failed for 2 of 3 seeds | the same | The digest is wrong after a repeated key. |
+| The copy in `Memory.replacePhysicalPages` | not run | fails | A promoted page loses its records. |
+
+Random batches missed the first because the free list overwrites a freed chunk's lengths, which nearly
+always sends the record to the general path. The new case chooses a free list offset equal to the lengths.
+They missed the second because the test never compared commit numbers. `FrameLimitTest` is new too: a write
+of exactly `RecordBatch.MAX_BYTES` is replicated, and one more byte is refused.
+
+Left as they are, from reading; none was reproduced:
+
+- A table near the 128 GiB maximum can exceed the default `vm.max_map_count`, if most of its pages began
+  as fallback pages. The node then exits; `docs/configuration.md` says to raise the limit. A failed `mremap`
+  must stay fatal, because the kernel may already have unmapped the target.
+- A replica trusts the key hashes of a peer. Recovery computes them again from the log.
+- The frames and the digest changed within protocol version 1, which is unreleased. Builds from before and
+  after these commits cannot form one cluster, and the handshake does not detect it.
+- The coordinator's scratch body never shrinks. One frame of 4 MiB, which no router sends, leaves about 8 MiB.

@@ -54,3 +54,19 @@ and no test has a weaker limit, timing, workload or seed.
 | 6f4308a, 43e860a | `bench` can use TLS and tokens on the RESP port; formatting | `fault-test` passes no credentials, as before. |
 | 46b6912, e9c1e83 | `bench --ramp-up` | Sound. It is off by default, cannot exceed the warm-up, and no fault test or scenario uses it. Latency still runs from the scheduled time. It does remove the cold start from a run, so a figure must name it, and a comparison of two versions must use it for both or neither. |
 | e9c1e83 | `overload.sh` keeps its load generators off the servers' core, and prints the goodput. | Sound: the rates, durations and retries are the same, and the peak is measured under the same pinning. The goodput aligns two logs by line number, so it can be off by about one of its 20 seconds. It is printed, not asserted. The script was read, not run. |
+
+## Third review: bf40e62 to 1abfe5c
+
+By another model that wrote none of the changes. No existing test has a weaker limit, timing, workload
+or seed: the commits add tests, and change two fixtures. The verdicts are from reading the diffs.
+
+| Commit | Change | Verdict |
+|---|---|---|
+| 0b95513 | Two new cases in `SlicingWriterTest` | Stricter. |
+| a8c55e0 | New: `FetchSizeTest`. `SimulatedNode` takes a storage configuration. | Stricter. The default is still `TINY`, and the setter draws no random number. |
+| 3e9db71 | Three new cases in `PipelineOrderTest`. `FakeBackend` fails a locate of its unavailable key. | Stricter. |
+| a973efe | New: `PagePoolTest` | Stricter. One case is skipped on a kernel without transparent huge pages. |
+| 89ce521 | New: `RecordBatchTest` | Stricter. |
+
+`REPLICATE` and `FETCH_RECORDS` frames are longer, so a simulator seed need not replay the same
+execution as before. The review itself only added cases; see [design-review.md](design-review.md).
