@@ -22,6 +22,9 @@ CORRUPT_VARIANT = -1
 LAST_PARTITION = 16383
 NO_REPLY = "NO_REPLY"
 READ_OK = "READ_OK"
+BULK = "bulk"
+BULK_VALUE_SIZES = (3000, 200, 6000, 1000)
+SEQUENCES_PER_BULK_SIZE = 12
 
 
 def compute_partition(key: str) -> int:
@@ -29,8 +32,15 @@ def compute_partition(key: str) -> int:
 
 
 def create_value(key: str, sequence: int, variant: int) -> bytes:
-    """Returns 200 bytes, or for one version in 256 up to 65,536 bytes."""
+    """Returns 200 bytes, or for one version in 256 up to 65,536 bytes.
+
+    The size of a bulk key's value depends on `sequence`, so the keys move between size
+    classes together, and the table acquires and releases whole pages.
+    """
     digest = hashlib.shake_128(f"{key} {sequence} {variant}".encode())
+    if key.startswith(BULK):
+        size_index = sequence // SEQUENCES_PER_BULK_SIZE % len(BULK_VALUE_SIZES)
+        return digest.digest(BULK_VALUE_SIZES[size_index])
     selector, size_selector = digest.digest(2)
     return digest.digest(200 if selector else 256 * (size_selector + 1))
 

@@ -45,13 +45,20 @@ def format_addresses(indexes: Iterable[int]) -> str:
 class LocalCluster:
     """Node `index` is in rack `index % 3`. Requires a private network namespace."""
 
-    def __init__(self, installation: Path, directory: Path, node_count: int) -> None:
+    def __init__(
+        self,
+        installation: Path,
+        directory: Path,
+        node_count: int,
+        small_rack_count: int,
+    ) -> None:
         if len(subprocess.check_output(["ip", "-o", "link", "show", "up"])) > 0:
             raise RuntimeError("a network link is up; run this under `unshare --net`")
         subprocess.run(["ip", "link", "set", "lo", "up"], check=True)
         self.launcher = installation / "bin/lumen"
         self.directory = directory
         self.members = list(range(node_count))
+        self.small_rack_count = small_rack_count
         self.processes: dict[int, subprocess.Popen[bytes]] = {}
 
     def get_rack(self, rack_index: int) -> list[int]:
@@ -84,6 +91,8 @@ class LocalCluster:
                 f"--seeds={self.format_seeds()}",
                 "--eviction-delay=15s",
             ]
+            if index % 3 < self.small_rack_count:
+                command.append("--profile=small")
             with (self.directory / f"node-{index}.log").open("a") as log:
                 self.processes[index] = subprocess.Popen(
                     command, stdout=log, stderr=log

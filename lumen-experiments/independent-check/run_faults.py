@@ -272,13 +272,19 @@ def main() -> int:
     parser.add_argument("--output-directory", type=Path, required=True)
     parser.add_argument("--nodes", type=int, default=6)
     parser.add_argument("--seed", type=int, default=1)
+    parser.add_argument("--bulk", action="store_true", help="add large batches")
+    parser.add_argument(
+        "--small-racks", type=int, default=0, help="racks with the small profile"
+    )
     parser.add_argument("faults", nargs="*", help="default: all but negative-control")
     options = parser.parse_args()
     directory = options.output_directory
     directory.mkdir(parents=True)
-    cluster = LocalCluster(options.installation, directory, options.nodes)
+    cluster = LocalCluster(
+        options.installation, directory, options.nodes, options.small_racks
+    )
     endpoints = [get_endpoint(index) for index in range(options.nodes + JOIN_COUNT)]
-    target = Target(options.installation, directory, endpoints)
+    target = Target(options.installation, directory, endpoints, options.bulk)
     recorder = Recorder(directory, "driver")
     try:
         cluster.initialize_ring()

@@ -10,6 +10,7 @@ import shutil
 import signal
 import subprocess
 import tempfile
+import threading
 import time
 import unittest
 from collections.abc import Iterator
@@ -18,10 +19,9 @@ from dataclasses import replace
 from pathlib import Path
 from typing import Any
 
-from clients import Endpoint, HttpClient, RespClient, ServerError
+from clients import Endpoint, HttpClient, RespClient, ServerError, parse_home_sequence
 from history import compute_partition
-
-MAX_SEQUENCE = 2**63 - 1
+from pipeline_races import MAX_SEQUENCE, create_model_pipeline
 
 
 @unittest.skipUnless("INSTALLATION" in os.environ, "INSTALLATION is not set")
@@ -149,40 +149,45 @@ class InterfaceTest(unittest.TestCase):
         self.assertEqual(self.resp.call_pipeline(commands), expected)
 
     def test_deep_pipeline_matches_sequential_model(self) -> None:
-        generator = random.Random(2)
-        stored: dict[bytes, tuple[int, bytes]] = {}
-        keys = [f"model-{i}-".encode().ljust(i % 257, b"\n") for i in range(2000)]
-        invalid_records = [
-            (b"", 1, b""),
-            (b"k" * 257, 1, b""),
-            (keys[0], MAX_SEQUENCE + 1, b""),
-            (keys[0], "9" * 19, b""),
-            (keys[0], "1x", b""),
-            (keys[0], MAX_SEQUENCE, bytes(65537)),
-        ]
-        sequences = generator.sample(range(MAX_SEQUENCE), 30000)
-        commands, expected = [], []
-        for sequence in sequences:
-            key, selector = generator.choice(keys), generator.random()
-            if selector < 0.002:
-                commands.append(("METER.PUT", *generator.choice(invalid_records)))
-                expected.append("ERR")
-            elif selector < 0.1:
-                version = stored.get(key)
-                commands.append(("METER.GET", key))
-                expected.append(version and [b"%d" % version[0], version[1]])
-            else:
-                size = generator.choice((0, 9, 10, 200)) if selector < 0.998 else 65536
-                version = (sequence, generator.randbytes(size))
-                stored[key] = max(stored.get(key, version), version)
-                name = "meter.put" if selector < 0.11 else "METER.PUT"
-                commands.append((name, key, *version))
-                expected.append("SAVED" if stored[key] == version else "SUPERSEDED")
-        commands += [("GET", key) for key in stored]
-        expected += [value for _, value in stored.values()]
+        commands, expected = create_model_pipeline("model")
         for index, reply in enumerate(self.resp.call_pipeline(commands)):
             actual = reply.outcome if isinstance(reply, ServerError) else reply
             self.assertEqual(actual, expected[index], f"command index={index}")
+
+    def test_pipelined_locates_keep_their_order(self) -> None:
+        """Each locate must see the write before it on 2 homes, and no later write."""
+        keys = [f"located-{index}" for index in range(1000)]
+        commands, expected = [], []
+        for base in (0, 1000, 2000):
+            sequences = range(base, base + len(keys))
+            pairs = list(zip(keys, sequences, strict=True))
+            commands += [("METER.PUT", key, sequence, "") for key, sequence in pairs]
+            commands += [("METER.LOCATE", key) for key in keys] + [("METER.LOCATE",)]
+            expected += ["SAVED"] * len(keys) + [*sequences, "ERR"]
+        for index, reply in enumerate(self.resp.call_pipeline(commands)):
+            if isinstance(reply, list):
+                homes = sorted(parse_home_sequence(sequence) for _, sequence in reply)
+                self.assertEqual(homes[1:], [expected[index]] * 2, f"index={index}")
+            else:
+                actual = reply.outcome if isinstance(reply, ServerError) else reply
+                self.assertEqual(actual, expected[index], f"index={index}")
+
+    def test_exists_orders_writes_while_nodes_pause(self) -> None:
+        """Pauses a coordinator for 30 ms in each pipeline, so that node-0 hedges."""
+        pids = [node["pid"] for node in self.read_nodes()[1:]]
+        for round_index in range(100):
+            commands = []
+            for key in (f"ordered-{round_index}-{index}" for index in range(100)):
+                commands += [("METER.PUT", key, 2, ""), ("EXISTS", key)]
+                commands += [("METER.PUT", key, 1, ""), ("EXISTS", key)]
+                commands += [("METER.PUT", key, 3, "")]
+            pid = pids[round_index % len(pids)]
+            os.kill(pid, signal.SIGSTOP)
+            timer = threading.Timer(0.03, os.kill, (pid, signal.SIGCONT))
+            timer.start()
+            replies = self.resp.call_pipeline(commands)
+            timer.join()
+            self.assertEqual(replies, ["SAVED", 1, "SUPERSEDED", 1, "SAVED"] * 100)
 
     def test_deep_pipeline_respects_roles_and_multi(self) -> None:
         keys = [f"denied-{index}" for index in range(500)]
@@ -214,6 +219,29 @@ class InterfaceTest(unittest.TestCase):
                         versions = client.get_versions(keys[index:][:read_count])
                         expected = [r[1:] for r in records[index:][:read_count]]
                         self.assertEqual(versions, expected, prefix)
+
+    def test_growing_table_keeps_every_byte(self) -> None:
+        """Grows the table in steps of 7 huge pages, and overwrites the newest pages."""
+        generator = random.Random(3)
+        stored: dict[str, tuple[int, bytes]] = {}
+        with self.run_second_cluster("growth") as (client, _):
+            for step in range(30):
+                keys = [f"growth-{step}-{index}" for index in range(240)]
+                size = 60000 + 2000 * (step % 3)
+                for sequence in range(1, 4):
+                    records = [(k, sequence, generator.randbytes(size)) for k in keys]
+                    self.assertEqual(set(client.put_records(records)), {"SAVED"})
+                    stored |= {record[0]: record[1:] for record in records}
+                    keys = keys[::4]
+            keys = list(stored)
+            # A node prefers itself as the coordinator, and so reads its own table.
+            for port_offset in (10, 13, 16):
+                endpoint = replace(self.endpoint, port=self.endpoint.port + port_offset)
+                with closing(RespClient(endpoint)) as reader:
+                    for index in range(0, len(keys), 100):
+                        expected = [stored[key] for key in keys[index:][:100]]
+                        versions = reader.get_versions(keys[index:][:100])
+                        self.assertTrue(versions == expected, f"index={index}")
 
     def test_invalid_setting_exits_with_2(self) -> None:
         command = "node --name n --rack r --data-directory invalid --profile huge"

@@ -25,7 +25,14 @@ from typing import TypeVar
 
 from checker import check_directory
 from clients import Client, Endpoint, HttpClient, JavaClient, RespClient, ServerError
-from history import LAST_PARTITION, PipelineCommand, Recorder, VersionId, read_history
+from history import (
+    BULK,
+    LAST_PARTITION,
+    PipelineCommand,
+    Recorder,
+    VersionId,
+    read_history,
+)
 
 PROTOCOLS = ("resp", "http", "java")
 PIPELINE = "pipeline"  # RESP too, with deep pipelines of single-key commands.
@@ -37,6 +44,8 @@ LAST_SCANNED_PARTITION = 1023
 REQUEST_INTERVAL_SECONDS = 0.04
 PIPELINE_INTERVAL_SECONDS = 1
 COLD_KEYS_PER_WRITER = 500
+BULK_KEYS_PER_WRITER = 4000
+BULK_INTERVAL_SECONDS = 0.5
 CONVERGENCE_TIMEOUT_SECONDS = 600
 CHUNK_KEY_COUNT = 250
 AUDIT_CONNECTION_COUNT = 32
@@ -49,6 +58,7 @@ class Target:
     installation: Path
     output_directory: Path
     endpoints: list[Endpoint]
+    has_bulk_load: bool
 
     def open_client(self, protocol: str, endpoint: Endpoint, timeout: float) -> Client:
         if protocol == "java":
@@ -113,6 +123,24 @@ def generate_batches(protocol: str, writer_index: int) -> Iterator[list[VersionI
         yield [choose_version(generator, sequences, key) for key in keys]
 
 
+def choose_bulk_key(generator: random.Random, protocol: str) -> str:
+    """Returns one of 20 hot keys with probability 0.3. Keys have 12 to 80 bytes."""
+    index = generator.randrange(
+        20 if generator.random() < 0.3 else BULK_KEYS_PER_WRITER
+    )
+    return f"{BULK}-{protocol}-{index}-".ljust(index % 81, "k")
+
+
+def generate_bulk_batches(protocol: str) -> Iterator[list[VersionId]]:
+    """Yields batches of up to 800 records and about 2 MiB, with repeated keys."""
+    generator = random.Random(f"{BULK} {protocol}")
+    sequences: Counter[str] = Counter()
+    while True:
+        record_count = generator.choice((20, 200, 800))
+        keys = [choose_bulk_key(generator, protocol) for _ in range(record_count)]
+        yield [choose_version(generator, sequences, key) for key in keys]
+
+
 class ProtocolLoad:
     """The writer, reader and scanner threads of one protocol."""
 
@@ -161,6 +189,19 @@ class ProtocolLoad:
             PIPELINE_INTERVAL_SECONDS,
         )
 
+    def run_bulk_writer(self) -> None:
+        batches = generate_bulk_batches(self.protocol)
+        self.repeat_operation(
+            lambda client: self.recorder.write_versions(client, next(batches)),
+            BULK_INTERVAL_SECONDS,
+        )
+
+    def read_bulk_keys(self, client: Client) -> None:
+        generator = random.Random()
+        protocols = generator.choices(PROTOCOLS, k=100)
+        keys = [choose_bulk_key(generator, protocol) for protocol in protocols]
+        self.recorder.read_keys(client, keys)
+
     def read_active_keys(self, client: Client) -> None:
         generator = random.Random()
         keys = [
@@ -179,7 +220,7 @@ class ProtocolLoad:
 
 def run_protocol(target: Target, protocol: str) -> None:
     load = ProtocolLoad(target, protocol)
-    with ThreadPoolExecutor(WRITER_COUNT + READER_COUNT + 1) as executor:
+    with ThreadPoolExecutor(WRITER_COUNT + READER_COUNT + 3) as executor:
         if protocol == PIPELINE:
             executor.map(load.run_pipeline_writer, range(WRITER_COUNT))
             return
@@ -190,6 +231,11 @@ def run_protocol(target: Target, protocol: str) -> None:
                 load.repeat_operation, load.read_active_keys, REQUEST_INTERVAL_SECONDS
             )
         executor.submit(load.repeat_operation, load.scan_range, 2)
+        if target.has_bulk_load:
+            executor.submit(load.run_bulk_writer)
+            executor.submit(
+                load.repeat_operation, load.read_bulk_keys, BULK_INTERVAL_SECONDS
+            )
 
 
 @contextmanager
@@ -235,7 +281,7 @@ def run_load(target: Target) -> Iterator[None]:
 def map_key_chunks(
     endpoint: Endpoint, keys: list[str], function: Callable[[RespClient, list[str]], T]
 ) -> list[T]:
-    """Uses many connections, because each one runs one METER.LOCATE at a time."""
+    """Applies `function` to chunks of `keys` in parallel, one connection for each."""
 
     def process_chunk(first_index: int) -> T:
         with closing(RespClient(endpoint, 60)) as client:
@@ -278,12 +324,15 @@ def main() -> int:
     parser.add_argument("--installation", type=Path, required=True)
     parser.add_argument("--output-directory", type=Path, required=True)
     parser.add_argument("--credentials", type=Path)
+    parser.add_argument("--bulk", action="store_true", help="add large batches")
     parser.add_argument("nodes", nargs="+", metavar="HOST:PORT", help="peer addresses")
     options = parser.parse_args()
     addresses = [node.split(":") for node in options.nodes]
     endpoints = [Endpoint(h, int(port), options.credentials) for h, port in addresses]
     options.output_directory.mkdir(parents=True)
-    target = Target(options.installation, options.output_directory, endpoints)
+    target = Target(
+        options.installation, options.output_directory, endpoints, options.bulk
+    )
     with run_java_adapter(target):
         with run_load(target):
             while not (target.output_directory / "stop").exists():

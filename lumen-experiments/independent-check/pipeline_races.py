@@ -1,0 +1,132 @@
+#!/usr/bin/env python3
+"""Counts the replies of a deep pipeline that differ from those of a sequential model.
+
+It needs an otherwise idle cluster without credentials. The coordinators count every
+attempt, so a count above the number of writes sent shows hedges or retries. It fails if a
+reply differs without such an attempt, or in a way that docs/resp.md does not allow.
+"""
+
+import argparse
+import json
+import random
+import sys
+import time
+from collections import Counter, defaultdict
+from contextlib import closing
+from typing import Any
+
+from clients import Endpoint, HttpClient, RespClient, ServerError
+
+MAX_SEQUENCE = 2**63 - 1
+Command = tuple[Any, ...]
+
+
+def create_model_pipeline(key_prefix: str) -> tuple[list[Command], list[Any]]:
+    """Returns about 32,000 commands on new keys, and their replies in strict order."""
+    generator = random.Random(2)
+    stored: dict[bytes, tuple[int, bytes]] = {}
+    keys = [f"{key_prefix}-{i}-".encode().ljust(i % 257, b"\n") for i in range(2000)]
+    invalid_records = [
+        (b"", 1, b""),
+        (b"k" * 257, 1, b""),
+        (keys[0], MAX_SEQUENCE + 1, b""),
+        (keys[0], "9" * 19, b""),
+        (keys[0], "1x", b""),
+        (keys[0], MAX_SEQUENCE, bytes(65537)),
+    ]
+    sequences = generator.sample(range(MAX_SEQUENCE), 30000)
+    commands, expected = [], []
+    for sequence in sequences:
+        key, selector = generator.choice(keys), generator.random()
+        if selector < 0.002:
+            commands.append(("METER.PUT", *generator.choice(invalid_records)))
+            expected.append("ERR")
+        elif selector < 0.1:
+            version = stored.get(key)
+            commands.append(("METER.GET", key))
+            expected.append(version and [b"%d" % version[0], version[1]])
+        else:
+            size = generator.choice((0, 9, 10, 200)) if selector < 0.998 else 65536
+            version = (sequence, generator.randbytes(size))
+            stored[key] = max(stored.get(key, version), version)
+            name = "meter.put" if selector < 0.11 else "METER.PUT"
+            commands.append((name, key, *version))
+            expected.append("SAVED" if stored[key] == version else "SUPERSEDED")
+    commands += [("GET", key) for key in stored]
+    expected += [value for _, value in stored.values()]
+    return commands, expected
+
+
+def find_racing_indexes(commands: list[Command], expected: list[Any]) -> set[int]:
+    """Returns the writes whose outcome depends on their order between two reads."""
+    stored: dict[bytes, int] = defaultdict(lambda: -1)
+    unread_indexes: dict[bytes, list[int]] = defaultdict(list)
+    racing_indexes = set()
+    for index, (name, key, *_) in enumerate(commands):
+        if name.upper() != "METER.PUT":
+            sequences = {i: commands[i][2] for i in unread_indexes.pop(key, [])}
+            highest = max([stored[key], *sequences.values()])
+            racing_indexes |= {
+                i for i, s in sequences.items() if stored[key] < s < highest
+            }
+            stored[key] = highest
+        elif expected[index] != "ERR":
+            unread_indexes[key].append(index)
+    return racing_indexes
+
+
+def read_attempt_count(endpoints: list[Endpoint]) -> int:
+    attempt_count = 0
+    for endpoint in endpoints:
+        with closing(HttpClient(endpoint)) as client:
+            lines = client.send_request("GET", "/metrics")[2].decode().splitlines()
+        values = (s.split()[-1] for s in lines if s.startswith("lumen_writes_total"))
+        attempt_count += round(sum(map(float, values)))
+    return attempt_count
+
+
+def run_round(endpoints: list[Endpoint]) -> Counter[str]:
+    commands, expected = create_model_pipeline(f"{random.getrandbits(32):08x}")
+    racing_indexes = find_racing_indexes(commands, expected)
+    write_count = expected.count("SAVED") + expected.count("SUPERSEDED")
+    previous_attempt_count = read_attempt_count(endpoints)
+    with closing(RespClient(endpoints[0])) as client:
+        replies = client.call_pipeline(commands)
+    time.sleep(1.5)  # The slower attempt of a hedged write ends after the reply.
+    attempt_count = read_attempt_count(endpoints) - previous_attempt_count
+    is_hedged = attempt_count > write_count
+    counts = Counter({"hedged rounds" if is_hedged else "unhedged rounds": 1})
+    counts["extra attempts"] = attempt_count - write_count
+    for index, reply in enumerate(replies):
+        actual = reply.outcome if isinstance(reply, ServerError) else reply
+        if actual == expected[index]:
+            counts["equal"] += 1
+        elif (
+            is_hedged and index in racing_indexes and actual in ("SAVED", "SUPERSEDED")
+        ):
+            counts[f"{actual} instead of {expected[index]}"] += 1
+        else:
+            counts["violations"] += 1
+    return counts
+
+
+def main() -> int:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--rounds", type=int, default=30)
+    parser.add_argument(
+        "nodes", nargs="+", metavar="HOST:PORT", help="all peer addresses"
+    )
+    options = parser.parse_args()
+    addresses = [node.split(":") for node in options.nodes]
+    endpoints = [Endpoint(host, int(port)) for host, port in addresses]
+    totals: Counter[str] = Counter()
+    for _ in range(options.rounds):
+        counts = run_round(endpoints)
+        print(json.dumps(counts), file=sys.stderr)
+        totals.update(counts)
+    print(json.dumps(totals, indent=1))
+    return 1 if totals["violations"] else 0
+
+
+if __name__ == "__main__":
+    sys.exit(main())
