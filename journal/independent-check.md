@@ -13,9 +13,11 @@ tarball.
     unshare --net ./run_faults.py --installation TARBALL --output-directory OUT --nodes 6 --seed 1
     INSTALLATION=TARBALL python3 -m unittest       # the checker's own tests, and the interface
     ./workload.py --installation TARBALL --output-directory OUT --credentials DIR HOST:PORT...
+    ./pipeline_races.py HOST:PORT...               # every node of an idle cluster without credentials
 
-`LUMEN_PROFILE=small` before the first command selects the small profile. The last command is for nodes
-on other machines, with faults injected from outside; creating `OUT/stop` ends its load.
+`LUMEN_PROFILE=small` before the first command selects the small profile, and `--small-racks N` selects
+it for `N` racks only. `workload.py` is for nodes on other machines, with faults injected from outside;
+creating `OUT/stop` ends its load.
 
 - **Load.** For each protocol, 6 writers, 6 readers and a scanner, closed-loop, about 2,000 writes/s and
   3,000 reads/s in all. Requests go to any node, also on the minority side of a partition. Of the
@@ -26,6 +28,10 @@ on other machines, with faults injected from outside; creating `OUT/stop` ends i
   writes of its pipeline and none of the later ones, and writes with a read between them must have the
   outcomes of their order. The other clients read the hot keys too. This load reaches the RESP fast path:
   `jcmd PID Compiler.codelist` showed `PutBatch.consume` compiled in a node under it.
+- **Large batches,** only with `--bulk`. For each protocol, one more writer sends batches of 20, 200 or
+  800 records with repeated keys, and one more reader reads those keys. A value keeps its size for six
+  versions, and then takes the next of 3,000, 200, 6,000 and 1,000 bytes, so the table acquires and
+  releases whole pages.
 - **Silent keys.** About 100 keys a second get a few writes and then no more. Those outside the scanned
   sixteenth of the partitions are not read until `METER.LOCATE` has shown all three homes equal.
 - **Audit.** After the last fault: locate every key until the homes are equal, read every key, and scan
@@ -44,8 +50,8 @@ on other machines, with faults injected from outside; creating `OUT/stop` ends i
 `test_checker.py` plants 24 violations, one at a time, in a correct history, and requires exactly the
 expected rule to fire. The fault `negative-control` tests the whole chain on real nodes: it rolls back
 all disks in place, which no node can witness and which the manual excludes. The checker then reported
-7,068 stale reads, 2,972 reads older than an earlier read, 53 stale writes answered `SAVED`, and 5
-incomplete scans (`--nodes 3 --seed 35`, on the final commit).
+7,557 stale reads, 2,870 reads older than an earlier read, 17 stale writes answered `SAVED`, and 4
+incomplete scans (`--nodes 3 --seed 45`, on the final commit).
 
 ## Findings
 
@@ -55,75 +61,123 @@ None is a violation of a promise.
 |---|---|---|
 | 1 | `docs/http.md` said that a write with status 409 is never applied. Twice in one run a value that got `CONFLICT` was read later, in place of the `SAVED` one, both times while a home could not yet have the first value. The guarantees allow this. | Fixed: the table says so. |
 | 2 | `init` failed at once with "connection refused" when it ran before the nodes listened. | Fixed: started 4 s before the nodes, it waits and succeeds. |
-| 3 | In a partition, some requests get `OVERLOADED` instead of `UNAVAILABLE`, at a load far below capacity. Both are refusals, and no such write appeared later. | Partly fixed: none with all racks cut from each other. 2,816 writes, 0.7% of the refused ones, still got it: with a hidden copy, or with racks cut off in turn. |
+| 3 | In a partition, some requests get `OVERLOADED` instead of `UNAVAILABLE`, at a load far below capacity. Both are refusals, and no such write appeared later. | Partly fixed: none with all racks cut from each other. Without `--bulk`, 2,757 writes, 0.6% of the refused ones, still got it: with a hidden copy, or with racks cut off in turn. |
 | 4 | Links from the manual to `journal/` and `CONTRIBUTING.md` led nowhere in the tarball. | Fixed: every relative link names a file of the tarball. |
-| 5 | Under load in the small profile, one `METER.LOCATE` takes about 30 ms, and a pipeline runs them one after another. | Open: 52 to 65 ms under the heavier load. |
-| 6 | Once in the five runs on `767cba2`, a node closed a RESP connection with a warning and a stack trace: `epoll_ctl` failed with `ENOENT` in `setAutoRead`, called by `RespConnection.advance`. Probably the client had already closed it after a timeout. | Open: not fixed, and not seen again. The node had kept serving. |
+| 5 | Under load in the small profile, one `METER.LOCATE` takes about 30 ms, and a pipeline runs them one after another. | Fixed for pipelines: the first pass of the audit took 6 s for 27,127 keys, and the 24 faults 8 minutes. |
+| 6 | Once in the five runs on `767cba2`, a node closed a RESP connection with a warning and a stack trace: `epoll_ctl` failed with `ENOENT` in `setAutoRead`, called by `RespConnection.advance`. Probably the client had already closed it after a timeout. | Open: seen once more, in the small profile, with racks cut off in turn. The node kept serving. |
+| 7 | If one member is killed as a node of another rack starts to join, the moving partitions are `UNAVAILABLE` for up to 2 s. The new homes then need the joining node, which by the timing is still waiting for its witnesses. The Java client got 89 such errors on 3 nodes, and 5 on 6. | Open. The refusals are explicit, and the restart rule implies them. |
+| 8 | `test_deep_pipeline_matches_sequential_model` requires outcomes in strict order, which `docs/resp.md` does not promise. [It failed](#the-failed-interface-test) on a busy machine. | Open: the test is unchanged, and can fail whenever a write is hedged. |
 
 ## The final check
 
-It ran on commit `bf40e62add5960f63558f9ffcbf72ef27a95d7e4`, from its tarball, and found **0
-violations**. Each run was made once, with the checker unchanged. The local runs shared one 32-core AMD
-EPYC VM with each other and with other work, at a load average of up to 126.
-
-**The run in the small profile (`--nodes 9 --seed 34`) had not finished when this was written,** and has
-no verdict here.
+It ran on commit `a61c1ac17ce90999dea7613481a2ec87b708ee12`, from its tarball, and found **0 violations
+of a promise**. **One of the 26 tests failed,** because it requires more than the manual promises; see
+[below](#the-failed-interface-test). Each run was made once, with the checker unchanged. The first five
+have the same load as on `bf40e62`. The local runs shared one 32-core AMD EPYC VM with each other and with
+other work, at a load average of up to 100.
 
 | Run | Faults | Acknowledged writes | Refused writes | Reads | Keys | All homes equal within |
 |---|---|---|---|---|---|---|
-| `--nodes 3 --seed 31` | 24 | 1,061,177 | 113,854 | 1,388,052 | 50,693 | 15 s |
-| `--nodes 6 --seed 32` | 24 | 1,223,965 | 116,806 | 1,656,514 | 56,403 | 16 s |
-| `--nodes 9 --seed 33` | 24 | 1,274,591 | 96,039 | 1,694,749 | 56,996 | 16 s |
-| 6 separate machines, TLS | 6 | 951,316 | 87,800 | 1,153,147 | 42,577 | 17 s |
+| `--nodes 3 --seed 41` | 24 | 885,420 | 104,496 | 1,168,846 | 45,403 | 16 s |
+| `--nodes 6 --seed 42` | 24 | 1,024,175 | 117,353 | 1,323,244 | 49,457 | 17 s |
+| `--nodes 9 --seed 43` | 24 | 1,040,149 | 84,932 | 1,379,567 | 49,035 | 14 s |
+| `--nodes 9 --seed 44`, small profile | 24 | 586,493 | 52,359 | 779,765 | 27,127 | 51 s |
+| 6 separate machines, TLS | 6 | 1,130,093 | 94,437 | 1,419,658 | 49,444 | 18 s |
+| `--nodes 3 --seed 46 --bulk` | 24 | 1,148,056 | 184,307 | 1,368,547 | 57,147 | 14 s |
+| `--nodes 6 --seed 47 --bulk --small-racks 1` | 24 | 1,340,616 | 132,197 | 1,668,177 | 57,202 | 35 s |
+| `--nodes 3 --seed 48 --bulk`, small profile | 24 | 1,513,513 | 254,561 | 2,058,911 | 55,583 | 55 s |
+| `--nodes 3 --seed 49 --bulk --small-racks 2`, with JFR | 9 | 390,689 | 67,189 | 448,021 | 26,202 | 35 s |
+| 6 separate machines, TLS, `--bulk` | 6 | 1,375,503 | 99,625 | 1,543,545 | 56,324 | 19 s |
 
 The last column counts from the start of the audit, a few seconds after a 25 s partition of one rack
-healed, and includes the time to locate every key.
+healed, and includes the time to locate every key. `lumen verify` exited 0 after every run. The faults of
+the run with JFR were `pause-7s isolate-node packet-loss isolate-rack pause-2s join isolate-node pause-7s
+isolate-rack`.
 
 The separate machines were 2-core VMs, with a seventh for the clients and round trips of 2 ms or more.
 Their faults were: a power cut of one; of all; of all with the disks capped at 100 operations/s, after
 which one disk was erased; of all during a partition, after which one node stayed off for 18 s; all racks
-cut from each other; and one rack cut off for 25 s. Only the erased node took a new disk ID. The Java
-client's writes resumed 7.7 to 7.9 s after each power cut of all, of which 2 s passed before the start.
+cut from each other; and one rack cut off for 25 s. In each run, only the erased node took a new disk ID.
 
 ### Promises and evidence
 
-Counts are sums over the four runs.
+The list was compared again with the requirements, the README and the manual. It gained the rows on
+repeated keys in a batch, `EXISTS` and `METER.LOCATE`. Counts are sums over the ten runs.
 
 | Promise | Evidence |
 |---|---|
-| P1: acknowledged only when durable on 2 homes | None of 149,058 operations succeeded while there was no quorum. Nothing was lost in a power cut of all nodes with one disk then erased. |
-| P2: survives one lost node, a crash of all, and both | 4,511,049 acknowledged writes; every key read back at least that new, through 4 power cuts and all disk faults. |
-| P3: a read is as new as every acknowledged write | 5,892,462 reads, none stale. |
+| P1: acknowledged only when durable on 2 homes | None of 360,751 operations succeeded while there was no quorum. Nothing was lost in a power cut of all nodes with one disk then erased. |
+| P2: survives one lost node, a crash of all, and both | 10,434,707 acknowledged writes; every key read back at least that new, through 8 power cuts and all disk faults. |
+| P3: a read is as new as every acknowledged write | 13,158,281 reads, none stale. |
 | P4: reads never go back | The same reads, across all clients and protocols. |
-| P5: a lower sequence never wins | 285,602 writes below an acknowledged sequence; none was `SAVED`, and no read went back. |
-| P6: explicit errors; a refused write never appears | 414,499 refused writes; none in a read, a scan or any replica at the audit. Every error reply was a documented outcome. |
+| P5: a lower sequence never wins | 653,665 writes below an acknowledged sequence; none was `SAVED`, and no read went back. |
+| P6: explicit errors; a refused write never appears | 1,191,456 refused writes; none in a read, a scan or any replica at the audit. Every error reply was a documented outcome. |
 | P7: a wrong suspicion loses nothing | Pauses, one-way links and packet loss; every returned byte was compared. |
-| P8: convergence within 10 minutes | All 206,669 keys equal on three homes within 17 s, before the audit read any. The first pass found 6,689 to 8,992 unequal in the three local runs, so repair did the work. |
-| P9: an old or empty disk catches up first | 18,435 silent records inspected on a node from the moment it was ready, none behind. No stale read with a hidden copy. A peer's witness detected all 6 rollbacks in place. |
-| They hold during ring changes | The same rules during joins, removals, evictions and interrupted replacements. Each of the 6 `lumen remove` commands returned, and each live removed node exited. |
-| `SUPERSEDED` and `CONFLICT` have a cause | Checked for each of 365,647 and 75,650. |
-| A scan returns each acknowledged key once | 1,265 complete scans, with no omission or duplicate. |
-| Pipelined commands that share a key take effect in order | 2,131,739 acknowledged writes and 186,099 reads in pipelines under faults, none out of order. Without faults, each reply to a pipeline of 30,000 commands, invalid ones included, equals that of a sequential model. |
-| Clients see no error when one node stops, stalls or is cut off | None through the Java client in those faults, nor with packet loss, one rack cut off, an eviction or a removal. It got 168 and 17 errors in the joins on 6 and 9 nodes, when the two killed nodes were in different racks. |
-| Limits and their errors, commands, exit codes, JSON fields, HTTP codes, roles and `MULTI` (also in deep pipelines), backup, `OVERLOADED` at the memory limit, `recover`, requests of nearly 16 MiB in the small profile | The 19 tests of `test_interface.py` pass, with TLS, and so do the 4 of `test_checker.py`. |
+| P8: convergence within 10 minutes | All 472,924 keys equal on three homes within 55 s, before the audit read any. The first pass found 1,130 to 14,387 unequal in four runs; in the other six, at most 15 were left by then. |
+| P9: an old or empty disk catches up first | 46,933 silent records inspected on a node from the moment it was ready, none behind. No stale read with a hidden copy. A peer's witness detected all 14 rollbacks in place. |
+| They hold during ring changes | The same rules during joins, removals, evictions and interrupted replacements. Each of the 14 `lumen remove` commands returned, and each live removed node exited. |
+| `SUPERSEDED` and `CONFLICT` have a cause | Checked for each of 862,633 and 170,415. |
+| A scan returns each acknowledged key once | 2,956 complete scans, with no omission or duplicate. |
+| With one key several times in a batch, the highest sequence is stored | The five runs with `--bulk`, through all three protocols, under the rules above. |
+| Pipelined commands that share a key take effect in order, except writes with no read between them | 4,419,296 acknowledged writes and 391,867 reads in pipelines under faults, none out of order. |
+| `EXISTS` between two writes orders their outcomes | 30,000 writes in 100 pipelines, each with a node paused for 30 ms. |
+| Concurrent `METER.LOCATE`s keep their order in a pipeline | Each of 3,000 saw the write before it on 2 homes, and not the one after it. |
+| Clients see no error when one node stops, stalls or is cut off | None through the Java client in those faults, nor with packet loss, one rack cut off, an eviction or a removal. Exceptions: joins (finding 7), and `OVERLOADED` with `--bulk` on small nodes, whose commit buffer those batches exceed. |
+| Limits and their errors, commands, exit codes, JSON fields, HTTP codes, roles and `MULTI` (also in deep pipelines), backup, `OVERLOADED` at the memory limit, `recover`, requests of nearly 16 MiB in the small profile | 21 of the 22 tests of `test_interface.py` pass, with TLS, and so do the 4 of `test_checker.py`. |
 | The README, from a fresh clone | `demo` (2,025,000 writes, 0 errors, 0 wrong answers) and the local cluster commands work. |
-| The manual, from the tarball | Credentials, the example configuration, `init`, `redis-cli` and `curl` with TLS, `--moved` with a new address, a reissued certificate, the refusal of a duplicate name or directory, and a spreadsheet's CSV all work. After `cluster stop` and `cluster start`, a removed node stays stopped. |
+| The manual, from the tarball | Credentials, the example configuration, `init`, `redis-cli` and `curl` with TLS, `--moved` with a new address, a reissued certificate, the refusal of a duplicate name or directory, and a spreadsheet's CSV all work. After `cluster stop` and `cluster start`, a removed node stays stopped. All 87 relative links name a file. |
 
-### Review of the changes since `767cba2`
+### The failed interface test
 
-Reading them found no defect that loses data or gives a wrong answer.
+`test_deep_pipeline_matches_sequential_model` sends 32,000 commands in one pipeline, with no fault. At a
+load average of about 50, command 425 got `SUPERSEDED` instead of `SAVED`. Command 451 writes a higher
+sequence of the same key, with no read between them. The test was not rerun, and its commands and
+assertions are unchanged; only its generator moved to `pipeline_races.py`.
 
-- **Fetch replies sized by the commit buffer (`ed1a6fd`).** A reply still advances by at least one record,
-  the puller queues the rest of the interval again, and the default profile keeps its 1 MiB. The limit
-  comes from the *source's* buffer, so a small-profile node that pulls from a default-profile one can
-  still discard replies under load (from the code; not run). The commit adds no regression test.
-- **A removal waits until two racks have stored the final ring (`bf40e62`).** `RemovalTest` passes, and
-  fails with the whole fix reverted, with only the wait of the node reverted, and with only the wait of
-  `lumen remove` reverted. `docs/formats.md` does not say that `ANNOUNCE_RING` now gets `UNAVAILABLE`
-  until the ring is durable.
-- **The expected exit code in `test_interface.py` (`40cc4e4`).** The test of a node without credentials off
-  loopback expects 2 instead of 1, and is as strict as before: it requires exactly that code, and
-  `credentials` in the message. `docs/configuration.md` gives 2 for a wrong setting.
+The cause could have been a hedge, or the new fast path's handling of a repeated key. `pipeline_races.py`
+tells them apart: it sends that pipeline 30 times on new keys, and compares the coordinators' count of
+attempts with the number of writes. Both commits ran at the same time, on 3 nodes each:
+
+| Commit | Rounds with no extra attempt | Replies that differ in those | Rounds with extra attempts | Replies that differ in those |
+|---|---|---|---|---|
+| `a61c1ac` | 23 | 0 of 736,000 | 7 | 7 of 224,000 |
+| `bf40e62` | 23 | 0 of 736,000 | 7 | 9 of 224,000 |
+
+All 16 were `SUPERSEDED` for a write that a higher one followed with no read between them. Every read
+and every final value was that of the model. So hedges cause it, and it is not new. It did contradict the
+manual of `bf40e62`, which allowed it only when a coordinator fails. That check missed it: the test
+passed there, and the checker has always let such writes swap their outcomes.
+
+### Writes of one key in a pipeline may race
+
+Commit `0b95513` narrowed the manual's statement instead of changing the router. **That is compatible
+with the requirements.**
+
+- They promise no order among the commands of a pipeline or the records of a batch. They define a write
+  as `max(stored, new)`, and call retries and hedges always safe. The stored result is the same in either
+  order, so P1 to P5 are not affected.
+- `SAVED` for the lower write is true: "this sequence or a higher one" is durable. `SUPERSEDED` is
+  guaranteed only if the higher one was acknowledged before the write began, which it was not.
+- `SUPERSEDED` for the earlier, lower write is true too: the higher one was stored when the attempt that
+  answered ran.
+- For two values with one sequence, `CONFLICT` is best-effort in a race, and either value may win.
+
+The cost is that Redis users expect strict order, and that a healthy meter can get a rare `SUPERSEDED`.
+The manual states the exception and a workaround, and says to alert only on a lasting rate.
+
+### The load reaches the changes since `bf40e62`
+
+JFR's `jdk.MethodTiming` and `jdk.MethodTrace` events counted calls on the six nodes of the run with
+seed 49, up to its last fault.
+
+| Change | Calls |
+|---|---|
+| Fast path, and the digest | 519,209 of `FastPath.tryReplaceVersion`; 376,467 of `RecordTable.store`, for new keys, size changes and the like; 55,311 records moved by compaction |
+| Key index | 89,906 frames decoded; 4,203 sent with a conflicting record replaced |
+| Fetch byte limit | 990 fetches served, with both profiles in one cluster |
+| Concurrent locates | 599 of `canOverlapQueries`; every audit also pipelines its locates |
+| `SlicingWriter` | 71 sliced requests, and 12 retries |
+| Huge page promotion | Only 2. `test_growing_table_keeps_every_byte` was added for it: 162 promotions on 3 nodes, and 446 MB of values compared through each node. |
 
 ### What this check does not show
 
@@ -133,15 +187,18 @@ Reading them found no defect that loses data or gives a wrong answer.
 - The load is light, and no cluster had more than 12 nodes. The job's rates, 1,000 nodes, detection
   times and the published figures were not checked here. Nothing shows that the load filled the queue to
   a stalled home, or that the Java client's seeds were all replaced.
-- 326,738 writes got no reply, because a connection broke or the client's timeout of 1 or 8 s expired. They
+- 899,007 writes got no reply, because a connection broke or the client's timeout of 1 or 8 s expired. They
   count as `TIMEOUT`, and the replies of a pipeline that was cut short are not checked.
 - Two reads of one key in one pipeline count as concurrent, so P4 is not checked between them.
-- The P9 inspection locates up to 1,000 keys one after another, which takes up to a minute in the small
-  profile. Only its first keys show the node's state at the moment it became ready.
+- The P9 inspection is one pipeline of up to 1,000 locates, so it shows a node's state shortly after it
+  became ready, not at that moment.
+- Nothing shows that a sliced record stayed `OVERLOADED` because of a later one with its key, or that a
+  frame reached its size limit. `SlicingWriterTest` and `FrameLimitTest` cover those.
 - No run cuts the power between the final epoch of a removal and its fsync; `RemovalTest` and the
   simulator cover that. The separate machines had no P9 inspection, and their audit's first pass already
   found every key equal.
-- Not run: stock client libraries, the systemd unit, token and secret rotation, a full disk, `mvn verify`.
+- Not run: stock client libraries, the systemd unit, token and secret rotation, a full disk, a clean
+  restart of a whole rack, the limit on memory mappings, `mvn verify`.
 
 ## Earlier runs
 
@@ -167,6 +224,12 @@ Reading them found no defect that loses data or gives a wrong answer.
 | `767cba2` | 9 nodes, 24 faults | 1,295,427 | 0 violations |
 | `767cba2` | 9 nodes, small profile, 24 faults | 2,007,709 | 0 violations |
 | `767cba2` | 6 separate machines, 6 faults | 798,545 | 0 violations |
+| `bf40e62` | 3 nodes, 24 faults | 1,061,177 | 0 violations |
+| `bf40e62` | 6 nodes, 24 faults | 1,223,965 | 0 violations |
+| `bf40e62` | 9 nodes, 24 faults | 1,274,591 | 0 violations |
+| `bf40e62` | 9 nodes, small profile, 20 of 24 faults | Not counted | **No verdict**: it did not finish, because of finding 5. No audit, and the history was not checked. |
+| `bf40e62` | 6 separate machines, 6 faults | 951,316 | 0 violations |
+| `bf40e62` | 3 nodes, `negative-control` | 18,711 | Violations, as intended |
 
 On `767cba2` one interface test failed at first. It expected exit code 1 from a node that has no
 credentials off loopback, which commit `2bb125f` had changed to 2 on purpose; the test was corrected.
@@ -184,3 +247,20 @@ driver in the foreground, or under `setsid`.
 Two mistakes in the check itself were corrected on the way. Its first partitions were so short that TCP
 delivered every write afterwards, and the audit found nothing to converge; hence the 25 s partition. And
 the audit located keys on one connection, which took 112 s across machines; it now uses 32.
+
+### Review of the changes from `767cba2` to `bf40e62`
+
+Reading them found no defect that loses data or gives a wrong answer. The fetch limit with its
+missing test, and the gap in `docs/formats.md`, have since been fixed.
+
+- **Fetch replies sized by the commit buffer (`ed1a6fd`).** A reply still advances by at least one record,
+  the puller queues the rest of the interval again, and the default profile keeps its 1 MiB. The limit
+  comes from the *source's* buffer, so a small-profile node that pulls from a default-profile one can
+  still discard replies under load (from the code; not run). The commit adds no regression test.
+- **A removal waits until two racks have stored the final ring (`bf40e62`).** `RemovalTest` passes, and
+  fails with the whole fix reverted, with only the wait of the node reverted, and with only the wait of
+  `lumen remove` reverted. `docs/formats.md` does not say that `ANNOUNCE_RING` now gets `UNAVAILABLE`
+  until the ring is durable.
+- **The expected exit code in `test_interface.py` (`40cc4e4`).** The test of a node without credentials off
+  loopback expects 2 instead of 1, and is as strict as before: it requires exactly that code, and
+  `credentials` in the message. `docs/configuration.md` gives 2 for a wrong setting.
