@@ -21,7 +21,7 @@ from typing import Any
 
 from clients import Endpoint, HttpClient, RespClient, ServerError, parse_home_sequence
 from history import compute_partition
-from pipeline_races import MAX_SEQUENCE, create_model_pipeline
+from pipeline_races import MAX_SEQUENCE, run_round
 
 
 @unittest.skipUnless("INSTALLATION" in os.environ, "INSTALLATION is not set")
@@ -149,10 +149,15 @@ class InterfaceTest(unittest.TestCase):
         self.assertEqual(self.resp.call_pipeline(commands), expected)
 
     def test_deep_pipeline_matches_sequential_model(self) -> None:
-        commands, expected = create_model_pipeline("model")
-        for index, reply in enumerate(self.resp.call_pipeline(commands)):
-            actual = reply.outcome if isinstance(reply, ServerError) else reply
-            self.assertEqual(actual, expected[index], f"command index={index}")
+        """Hedged rounds may race as documented; an unhedged one must match exactly."""
+        ports = [self.endpoint.port + 3 * index for index in range(3)]
+        endpoints = [replace(self.endpoint, port=port) for port in ports]
+        for _ in range(20):
+            counts = run_round(endpoints)
+            self.assertEqual(counts["violations"], 0, counts)
+            if counts["unhedged rounds"]:
+                return
+        self.fail("Each of 20 rounds had a hedge, so strict order was not checked")
 
     def test_pipelined_locates_keep_their_order(self) -> None:
         """Each locate must see the write before it on 2 homes, and no later write."""
