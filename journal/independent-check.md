@@ -66,13 +66,14 @@ None is a violation of a promise.
 | 5 | Under load in the small profile, one `METER.LOCATE` takes about 30 ms, and a pipeline runs them one after another. | Fixed for pipelines: the first pass of the audit took 6 s for 27,127 keys, and the 24 faults 8 minutes. |
 | 6 | Once in the five runs on `767cba2`, a node closed a RESP connection with a warning and a stack trace: `epoll_ctl` failed with `ENOENT` in `setAutoRead`, called by `RespConnection.advance`. Probably the client had already closed it after a timeout. | Open: seen once more, in the small profile, with racks cut off in turn. The node kept serving. |
 | 7 | If one member is killed as a node of another rack starts to join, the moving partitions are `UNAVAILABLE` for up to 2 s. The new homes then need the joining node, which by the timing is still waiting for its witnesses. The Java client got 89 such errors on 3 nodes, and 5 on 6. | Open. The refusals are explicit, and the restart rule implies them. |
-| 8 | `test_deep_pipeline_matches_sequential_model` requires outcomes in strict order, which `docs/resp.md` does not promise. [It failed](#the-failed-interface-test) on a busy machine. | Open: the test is unchanged, and can fail whenever a write is hedged. |
+| 8 | `test_deep_pipeline_matches_sequential_model` required outcomes in strict order, which `docs/resp.md` does not promise. [It failed](#the-failed-interface-test) on a busy machine. | Fixed after the check: the test allows the documented race in a hedged round, and requires one unhedged round in strict order. [Another model reviewed it](test-changes.md#fourth-review-d16d20a). |
 
 ## The final check
 
 It ran on commit `a61c1ac17ce90999dea7613481a2ec87b708ee12`, from its tarball, and found **0 violations
-of a promise**. **One of the 26 tests failed,** because it requires more than the manual promises; see
-[below](#the-failed-interface-test). Each run was made once, with the checker unchanged. The first five
+of a promise**. **One of the 26 tests failed,** because it required more than the manual promises, and has
+since been replaced; see [below](#the-failed-interface-test).
+Each run was made once, with the checker unchanged. The first five
 have the same load as on `bf40e62`. The local runs shared one 32-core AMD EPYC VM with each other and with
 other work, at a load average of up to 100.
 
@@ -123,16 +124,15 @@ repeated keys in a batch, `EXISTS` and `METER.LOCATE`. Counts are sums over the 
 | `EXISTS` between two writes orders their outcomes | 30,000 writes in 100 pipelines, each with a node paused for 30 ms. |
 | Concurrent `METER.LOCATE`s keep their order in a pipeline | Each of 3,000 saw the write before it on 2 homes, and not the one after it. |
 | Clients see no error when one node stops, stalls or is cut off | None through the Java client in those faults, nor with packet loss, one rack cut off, an eviction or a removal. Exceptions: joins (finding 7), and `OVERLOADED` with `--bulk` on small nodes, whose commit buffer those batches exceed. |
-| Limits and their errors, commands, exit codes, JSON fields, HTTP codes, roles and `MULTI` (also in deep pipelines), backup, `OVERLOADED` at the memory limit, `recover`, requests of nearly 16 MiB in the small profile | 21 of the 22 tests of `test_interface.py` pass, with TLS, and so do the 4 of `test_checker.py`. |
+| Limits and their errors, commands, exit codes, JSON fields, HTTP codes, roles and `MULTI` (also in deep pipelines), backup, `OVERLOADED` at the memory limit, `recover`, requests of nearly 16 MiB in the small profile | 21 of the 22 tests of `test_interface.py` passed, with TLS, and so did the 4 of `test_checker.py`. With the failed test replaced, all 26 passed in one later run. |
 | The README, from a fresh clone | `demo` (2,025,000 writes, 0 errors, 0 wrong answers) and the local cluster commands work. |
 | The manual, from the tarball | Credentials, the example configuration, `init`, `redis-cli` and `curl` with TLS, `--moved` with a new address, a reissued certificate, the refusal of a duplicate name or directory, and a spreadsheet's CSV all work. After `cluster stop` and `cluster start`, a removed node stays stopped. All 87 relative links name a file. |
 
 ### The failed interface test
 
-`test_deep_pipeline_matches_sequential_model` sends 32,000 commands in one pipeline, with no fault. At a
+`test_deep_pipeline_matches_sequential_model` sent 32,000 commands in one pipeline, with no fault. At a
 load average of about 50, command 425 got `SUPERSEDED` instead of `SAVED`. Command 451 writes a higher
-sequence of the same key, with no read between them. The test was not rerun, and its commands and
-assertions are unchanged; only its generator moved to `pipeline_races.py`.
+sequence of the same key, with no read between them. That test was not rerun.
 
 The cause could have been a hedge, or the new fast path's handling of a repeated key. `pipeline_races.py`
 tells them apart: it sends that pipeline 30 times on new keys, and compares the coordinators' count of
@@ -147,6 +147,11 @@ All 16 were `SUPERSEDED` for a write that a higher one followed with no read bet
 and every final value was that of the model. So hedges cause it, and it is not new. It did contradict the
 manual of `bf40e62`, which allowed it only when a coordinator fails. That check missed it: the test
 passed there, and the checker has always let such writes swap their outcomes.
+
+After the check, commit `d16d20a` replaced the test with rounds of `pipeline_races.py`, up to the first
+one without a hedge. A model that did not write the change [reviewed it](test-changes.md#fourth-review-d16d20a)
+and added one assertion. The whole suite then ran once on `a61c1ac`, at a load average below 10, and all 26
+tests passed.
 
 ### Writes of one key in a pipeline may race
 

@@ -70,3 +70,48 @@ or seed: the commits add tests, and change two fixtures. The verdicts are from r
 
 `REPLICATE` and `FETCH_RECORDS` frames are longer, so a simulator seed need not replay the same
 execution as before. The review itself only added cases; see [design-review.md](design-review.md).
+
+## Fourth review: d16d20a
+
+By another model that did not write the change. The commit replaces
+`test_deep_pipeline_matches_sequential_model` of the independent check, which
+[had failed once](independent-check.md#the-failed-interface-test).
+
+**The old test was wrong, and the new one is as strict about every promise.** Command 425, which failed,
+is a write that a higher one of its key follows with no read or `ERR` between them. `docs/resp.md` lets
+such writes race when a node asks another coordinator, and the requirements promise no order in a
+pipeline. The old test was right for the manual of bf40e62: 0b95513 narrowed that statement, before the
+failure, and the test was not updated with it.
+
+The new test sends the same 32,000 commands from the same seed, with a random key prefix in each round.
+A round without a hedge must equal the model. In a hedged round, 15,168 of the 27,028 writes may get
+either `SAVED` or `SUPERSEDED`; every other reply must equal the model. The test repeats only to obtain an
+unhedged round: a violation in any round fails it at once, and so do 20 hedged rounds.
+
+| Assumption | Verdict |
+|---|---|
+| Three nodes, at the first port plus 0, 3 and 6 | Right: `cluster.json` lists exactly those. |
+| The write token can read `/metrics` | Right: 200 with it, and 401 without a token. |
+| Every command has a reply | Right: `call_pipeline` reads one for each command, or raises. As before, a surplus reply after the last one is not detected. |
+| An attempt count below the number of writes hides no wrong reply | Right: the round is then compared exactly. **But the test passed with a count of 0**, although it could not identify a hedge. It now requires at least one attempt for each write. |
+
+Wrong replies were planted one at a time in the result of `call_pipeline`, on a real TLS cluster of
+a61c1ac. Pausing a node caused the hedges. Each case failed the test, with exactly one violation:
+
+| Round | Planted reply |
+|---|---|
+| Unhedged | `SUPERSEDED` for command 425; a null for a stored key |
+| Unhedged, with the attempt count replaced by 0 | `SUPERSEDED` for command 425 |
+| Hedged | `SUPERSEDED` for `SAVED`, and the reverse, in writes that cannot race; `TIMEOUT` for command 425; a null for a stored key; a wrong final value |
+
+At first, pauses of 80 ms caused no hedge in two of the hedged cases, so nothing was planted and the test
+passed; those two were repeated with pauses of 300 ms. With the attempt count inflated, the test fails after
+20 rounds, and with the added assertion it fails on a count of 0.
+
+`INSTALLATION=TARBALL python3 -m unittest` then ran once on a61c1ac, on 10 cores of a shared 32-core
+machine at a load average below 10: all 26 tests passed, in 172 s. `scripts/lint-scripts` passed.
+
+Two limits remain. One hedge exempts all 15,168 writes of its round, not only those of the hedged batch,
+so strict order is checked in one round, as before. And a very busy machine can hedge in all 20 rounds,
+which fails the test with a message that says so. Of 7 rounds with no pause and the real attempt count,
+3 were hedged, with 0, 2 and 12 outcomes that differed from the model as the manual allows.
