@@ -165,3 +165,11 @@ erased one after 5.3, 5.2 and 5.3 s. For the affected node's keys, with 0 errors
 | Paused, through RESP on a healthy node | 40.1 | 41.2 | 40.1, 40.4 |
 
 RESP is slower because replies leave in order, so every command waits for the slowest one before it.
+
+## The final code
+
+| Commit | `fault-test --duration 30m --random-seed 2`, in a network namespace |
+|---|---|
+| `767cba2` | 212 faults, 10.8 M operations, 86.9% successful, 0 violations |
+| `bf40e62` | Interrupted from outside after 19 minutes; no verdict |
+| `a61c1ac` | 208 faults, 10.8 M operations, 86.9% successful, 0 violations |

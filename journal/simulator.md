@@ -120,3 +120,5 @@ A removed node now keeps running, and `lumen remove` keeps waiting, until member
 that the ring is durable there. Delaying the reply to an announcement until its commit was rejected: an
 unverified node does not commit, and the unanswered request would close its link. `RemovalTest` covers it.
 At bf40e62, 10,000 seeds pass.
+
+On commit `a61c1ac`, 0 of 10,000 seeds failed, in 3,563 CPU-seconds.

@@ -244,9 +244,33 @@ What did not work:
 A first comparison of the whole round on a separate machine (25 s runs) began with 777 k and 831 k against
 905 k. Its host then took 25 to 59 s of steal time in each run: 575 k against 595 k and 658 k.
 
+### The round as a whole, at commit `a61c1ac`
+
+Against `bfc17c0`, alternately, on a separate machine with under 0.3 s of steal time in a run:
+
+| Run | `bfc17c0` | `a61c1ac` |
+|---|---|---|
+| Standard, 15 s | 812 k, 847 k, 811 k | 946 k, 938 k, 851 k |
+| RESP, 15 s | 515 k, 486 k, 459 k | 475 k, 479 k, 514 k |
+| Pauses at 1.55 M writes/s: write p99 for the node's keys | 20.0, 20.4, 18.8 ms | 20.4, 28.3, 19.2 ms |
+
+RESP gained nothing measurable. Its coordinator gets the records in a heap buffer, and so never takes
+the fast path; copying them to native memory first is untried.
+
+The 28.3 ms run had 8.5 M errors in its warm-up. Before that, on a host that took 26 to 84 s of steal time
+in a run, two of three pause runs had 19 M and 30 M errors, with the load generator at 2.7 to 2.9 cores
+and collections of up to 86 ms on the nodes. We suspected that the new fallback pages slow the first
+fill. Fourteen cold starts of each commit, alternately, on the development VM
+(`--write-rate=1550000 --warmup=17 --ramp-up=10 --duration=3`) showed the opposite: `bfc17c0` had 0.6 M to
+4.8 M errors in every warm-up, and `a61c1ac` had 648 to 326,080 in four and none in ten. The older commit
+did not run on the busy host, so a regression under steal time is not excluded. Why the overload lasts so
+long there was not diagnosed.
+
 ## Against Valkey
 
-The goal of 5 times is missed: 850 k against 197 k. Valkey's figure rose from 175 k in the first
-comparison, and varies by 15% between runs. The goal needs 985 k, or 81% of the prototype, from a store
-that also compares sequences, serves quorum reads and cleans its log. The largest items left are the
-table's cache misses (25%), the kernel (21%), copies (9%), key hashing (7%) and the sweep (4%).
+The goal of 5 times is missed: 901 k against 196 k, where `767cba2` had 850 k against 197 k. On the busy
+host the medians were 815 k and 140 k, or 5.8 times, but Valkey's runs there had other conditions than
+Lumen's, and we do not count it. The goal needs 980 k, or 87% of the prototype, from a store that also
+compares sequences, serves quorum reads and cleans its log. The largest items left are the kernel (29%),
+finding and prefetching records (19%), copies (11%), comparing and replacing versions (9%) and the
+sweep (6%).
