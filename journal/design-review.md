@@ -193,3 +193,16 @@ Left as they are, from reading; none was reproduced:
 - The frames and the digest changed within protocol version 1, which is unreleased. Builds from before and
   after these commits cannot form one cluster, and the handshake does not detect it.
 - The coordinator's scratch body never shrinks. One frame of 4 MiB, which no router sends, leaves about 8 MiB.
+
+## The authors' last reading
+
+These are left as they are, because a change to the product would outdate the independent check.
+
+- `CommandPipeline.RUN_OVERHEAD_BYTES` repeats `BufferPool.MIN_CAPACITY`, and `Prefetcher.ALIGNMENT_BYTES`
+  repeats the alignment of `SlabAllocator`. Each should be derived.
+- `RecordBatch.wrapIndexedRecords` and `Replica.handleProbe` each check a partition's range; one method of
+  `Partitions` would serve both.
+- `WriteOperation` copies every frame once more to append its key index. A frame with a two-part body
+  would save that; a native scratch buffer would instead give RESP and HTTP writes the fast path.
+- `SlicingWriter.recordOutcomes` copies every key of a slice, even if none was `OVERLOADED`. It also guards
+  an order that the router's hedges do not keep; strict order would belong in the router.

@@ -129,6 +129,11 @@ The median is one fsync plus 1.6 to 1.9 ms, which misses the target of 1 ms. A w
 threads in a row, and the load average was 82; on an idle 8-core VM, 12,000 writes back to back
 had medians of 1.98, 1.72 and 1.75 ms at mean commit times of 1.36, 1.20 and 1.23 ms, which meets it.
 
+On commit `a61c1ac` and an idle 32-core VM, four rounds of the spaced writes on a new cluster had medians
+of 4.84, 2.87, 3.03 and 2.86 ms, beside 0.64, 0.48, 0.62 and 0.54 ms for the fsync. So the load average was
+not the cause, and spaced writes miss the target by over 1 ms. Code that is not yet compiled, wake-ups
+from idle, and three nodes that sync one disk are the suspects; they were not separated.
+
 ## Pipelined `METER.LOCATE`
 
 Under load a small-profile node polls its sockets every 50 ms, so one locate takes 50 to 100 ms, and a
