@@ -4,9 +4,14 @@ import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAnyP
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
 import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
 
+import com.tngtech.archunit.core.domain.JavaClass;
 import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
+import io.lumen.client.Location;
+import io.lumen.client.LumenException;
+import io.lumen.client.RecordList;
+import io.lumen.client.ScanPage;
 import java.time.Clock;
 import java.time.Instant;
 import java.util.List;
@@ -27,7 +32,8 @@ class ArchitectureTest {
           List.of("protocol"),
           List.of("security", "metrics"),
           List.of("ring", "network"),
-          List.of("client", "storage", "membership"),
+          List.of("quorum"),
+          List.of("routing", "storage", "membership"),
           List.of("access"),
           List.of("peer", "status", "transport", "gateway"),
           List.of("replication", "repair", "topology", "resp", "http"),
@@ -37,15 +43,33 @@ class ArchitectureTest {
   /** The state machines that the simulator runs on its own clock, network and disk. */
   private static final String[] DETERMINISTIC_PACKAGES =
       toPatterns(
-          Stream.of("protocol", "ring", "membership", "peer", "replication", "repair", "topology"));
+          Stream.of(
+              "protocol",
+              "ring",
+              "quorum",
+              "routing",
+              "membership",
+              "peer",
+              "replication",
+              "repair",
+              "topology"));
 
   private static String[] toPatterns(Stream<String> names) {
     return names.map(name -> "io.lumen." + name + "..").toArray(String[]::new);
   }
 
+  /** The router uses the record types of the public API, whose package name is fixed. */
   @Test
   void packagesHaveNoCycles() {
-    slices().matching("io.lumen.(*)..").should().beFreeOfCycles().check(CLASSES);
+    slices()
+        .matching("io.lumen.(*)..")
+        .should()
+        .beFreeOfCycles()
+        .ignoreDependency(
+            resideInAnyPackage("io.lumen.routing"),
+            JavaClass.Predicates.belongToAnyOf(
+                RecordList.class, ScanPage.class, Location.class, LumenException.class))
+        .check(CLASSES);
   }
 
   @Test

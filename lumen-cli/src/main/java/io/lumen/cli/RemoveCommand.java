@@ -1,8 +1,8 @@
 package io.lumen.cli;
 
 import io.lumen.client.AdminClient;
-import io.lumen.client.Topology;
 import io.lumen.network.Address;
+import io.lumen.routing.Topology;
 import java.util.List;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;

@@ -1,11 +1,11 @@
 package io.lumen.verify;
 
 import io.lumen.client.AdminClient;
-import io.lumen.client.Topology;
 import io.lumen.protocol.Frame;
 import io.lumen.protocol.FrameType;
 import io.lumen.protocol.ScrubStatus;
 import io.lumen.ring.Member;
+import io.lumen.routing.Topology;
 import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;

@@ -1,9 +1,9 @@
 package io.lumen.verify;
 
 import io.lumen.client.AdminClient;
-import io.lumen.client.Topology;
 import io.lumen.ring.Member;
 import io.lumen.ring.ReplicaSet;
+import io.lumen.routing.Topology;
 import io.lumen.verify.Verification.Difference;
 import java.time.Duration;
 import java.util.ArrayList;

@@ -9,6 +9,7 @@ import io.lumen.protocol.FrameType;
 import io.lumen.protocol.Outcome;
 import io.lumen.protocol.Status;
 import io.lumen.ring.Member;
+import io.lumen.routing.Topology;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.HashMap;

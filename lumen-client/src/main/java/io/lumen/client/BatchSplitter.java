@@ -3,6 +3,7 @@ package io.lumen.client;
 import io.lumen.protocol.Limits;
 import io.lumen.protocol.Outcome;
 import io.lumen.protocol.Records;
+import io.lumen.routing.ReadResult;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;

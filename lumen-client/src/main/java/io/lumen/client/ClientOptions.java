@@ -1,6 +1,7 @@
 package io.lumen.client;
 
 import io.lumen.network.Address;
+import io.lumen.routing.RouterConfig;
 import io.lumen.security.Credentials;
 import java.time.Duration;
 import java.util.Arrays;

@@ -3,6 +3,7 @@ package io.lumen.client;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.lumen.protocol.Outcome;
+import io.lumen.routing.ReadResult;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 

@@ -1,6 +1,8 @@
 package io.lumen.client;
 
 import io.lumen.protocol.Outcome;
+import io.lumen.routing.ReadResult;
+import io.lumen.routing.Router;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.Collections;

@@ -1,6 +1,7 @@
 package io.lumen.client;
 
 import io.lumen.protocol.Outcome;
+import io.lumen.routing.ReadResult;
 import org.HdrHistogram.Histogram;
 
 /** Accumulates the {@link RequestStatistics} of one kind of call. Thread-safe. */

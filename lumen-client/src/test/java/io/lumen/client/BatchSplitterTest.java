@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lumen.protocol.Limits;
 import io.lumen.protocol.Outcome;
+import io.lumen.routing.ReadResult;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.HashMap;

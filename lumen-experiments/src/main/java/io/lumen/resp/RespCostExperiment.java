@@ -3,9 +3,7 @@ package io.lumen.resp;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import com.sun.management.ThreadMXBean;
-import io.lumen.client.Directory;
 import io.lumen.client.Location;
-import io.lumen.client.ReadResult;
 import io.lumen.client.RecordList;
 import io.lumen.client.ScanPage;
 import io.lumen.gateway.Backend;
@@ -14,6 +12,8 @@ import io.lumen.gateway.RecordGateway;
 import io.lumen.network.NettyScheduler;
 import io.lumen.protocol.Outcome;
 import io.lumen.ring.PartitionRange;
+import io.lumen.routing.Directory;
+import io.lumen.routing.ReadResult;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.channel.embedded.EmbeddedChannel;

@@ -1,12 +1,12 @@
 package io.lumen.gateway;
 
 import io.lumen.client.Location;
-import io.lumen.client.ReadResult;
 import io.lumen.client.RecordList;
-import io.lumen.client.Router;
 import io.lumen.client.ScanPage;
 import io.lumen.protocol.Outcome;
 import io.lumen.ring.PartitionRange;
+import io.lumen.routing.ReadResult;
+import io.lumen.routing.Router;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 

@@ -7,7 +7,6 @@ import static io.netty.handler.codec.http.HttpMethod.POST;
 import static io.netty.handler.codec.http.HttpMethod.PUT;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
-import io.lumen.client.ReadResult;
 import io.lumen.client.RecordList;
 import io.lumen.gateway.Backend;
 import io.lumen.gateway.RecordGateway;
@@ -19,6 +18,7 @@ import io.lumen.protocol.Partitions;
 import io.lumen.protocol.Records;
 import io.lumen.protocol.Role;
 import io.lumen.ring.PartitionRange;
+import io.lumen.routing.ReadResult;
 import io.lumen.status.JsonWriter;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;

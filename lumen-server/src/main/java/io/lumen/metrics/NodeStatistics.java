@@ -32,6 +32,9 @@ public final class NodeStatistics implements RequestMetrics {
   /** Records that this node received as a home. */
   public long replicaWriteCount;
 
+  /** Records that coordinators have reported as not sent to this home, or not stored by it. */
+  public long missedCopyCount;
+
   /** Copies that this coordinator could not send to a home, or that the home did not store. */
   public long droppedReplicaWriteCount;
 

@@ -1,9 +1,5 @@
 package io.lumen.node;
 
-import io.lumen.client.Directory;
-import io.lumen.client.Router;
-import io.lumen.client.RouterConfig;
-import io.lumen.client.RouterEnvironment;
 import io.lumen.membership.LocalState;
 import io.lumen.membership.Membership;
 import io.lumen.membership.MembershipListener;
@@ -29,6 +25,10 @@ import io.lumen.replication.ReplicaReader;
 import io.lumen.replication.ReplicaWriter;
 import io.lumen.ring.Member;
 import io.lumen.ring.Ring;
+import io.lumen.routing.Directory;
+import io.lumen.routing.Router;
+import io.lumen.routing.RouterConfig;
+import io.lumen.routing.RouterEnvironment;
 import io.lumen.status.StatusSource;
 import io.lumen.storage.RecordStore;
 import io.lumen.storage.StorageListener;

@@ -1,9 +1,9 @@
 package io.lumen.node;
 
 import com.sun.management.UnixOperatingSystemMXBean;
-import io.lumen.client.ReadResult;
-import io.lumen.client.RouterConfig;
 import io.lumen.gateway.GatewayLimits;
+import io.lumen.routing.ReadResult;
+import io.lumen.routing.RouterConfig;
 import io.lumen.storage.StorageConfig;
 import io.lumen.transport.DescriptorBudget;
 import java.lang.management.ManagementFactory;
@@ -82,7 +82,8 @@ public final class ResourcePlan {
             2 * maxQueuedBytes + gateway.getMaxPendingBytes(),
             maxQueuedBytes,
             gateway.maxResultBytes(),
-            0);
+            0,
+            RouterConfig.DEFAULT.minRelaySetCount());
 
     long connectionCount = (memoryBytes - CONNECTION_FLOOR_BYTES) / 5 / CONNECTION_BYTES;
     descriptors =

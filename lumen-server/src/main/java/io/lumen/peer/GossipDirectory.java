@@ -1,11 +1,11 @@
 package io.lumen.peer;
 
-import io.lumen.client.Directory;
 import io.lumen.membership.MembershipView;
 import io.lumen.membership.NodeInfo;
 import io.lumen.membership.NodeState;
 import io.lumen.network.Address;
 import io.lumen.ring.Ring;
+import io.lumen.routing.Directory;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 

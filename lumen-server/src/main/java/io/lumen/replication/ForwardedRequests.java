@@ -1,9 +1,7 @@
 package io.lumen.replication;
 
 import io.lumen.client.LumenException;
-import io.lumen.client.ReadResult;
 import io.lumen.client.RecordList;
-import io.lumen.client.Router;
 import io.lumen.peer.Call;
 import io.lumen.peer.EpochFence;
 import io.lumen.peer.NodeContext;
@@ -13,6 +11,8 @@ import io.lumen.protocol.Outcome;
 import io.lumen.protocol.RecordBatch;
 import io.lumen.protocol.Records;
 import io.lumen.protocol.Status;
+import io.lumen.routing.ReadResult;
+import io.lumen.routing.Router;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 

@@ -2,13 +2,13 @@ package io.lumen.resp;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.lumen.client.Directory;
 import io.lumen.client.LumenException;
 import io.lumen.network.Address;
 import io.lumen.protocol.Outcome;
 import io.lumen.protocol.Partitions;
 import io.lumen.ring.Member;
 import io.lumen.ring.Ring;
+import io.lumen.routing.Directory;
 import io.netty.channel.Channel;
 import io.netty.util.Attribute;
 import io.netty.util.AttributeKey;

@@ -1,7 +1,7 @@
 package io.lumen.resp;
 
-import io.lumen.client.Directory;
 import io.lumen.gateway.RecordGateway;
+import io.lumen.routing.Directory;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.WriteBufferWaterMark;

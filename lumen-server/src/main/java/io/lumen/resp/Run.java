@@ -1,12 +1,12 @@
 package io.lumen.resp;
 
 import io.lumen.client.LumenException;
-import io.lumen.client.ReadResult;
 import io.lumen.client.RecordList;
 import io.lumen.gateway.Backend;
 import io.lumen.gateway.Failures;
 import io.lumen.protocol.Outcome;
 import io.lumen.protocol.Records;
+import io.lumen.routing.ReadResult;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 

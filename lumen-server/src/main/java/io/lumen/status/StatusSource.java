@@ -1,8 +1,8 @@
 package io.lumen.status;
 
-import io.lumen.client.Directory;
 import io.lumen.membership.Membership;
 import io.lumen.metrics.NodeStatistics;
+import io.lumen.routing.Directory;
 import io.lumen.storage.RecordStore;
 
 /** What a node shows of itself to operators. Call it on the node's event loop, and only read. */

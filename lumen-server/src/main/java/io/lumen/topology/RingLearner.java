@@ -1,6 +1,5 @@
 package io.lumen.topology;
 
-import io.lumen.client.Topology;
 import io.lumen.network.Address;
 import io.lumen.network.Link;
 import io.lumen.network.LinkOwner;
@@ -19,6 +18,7 @@ import io.lumen.ring.PartitionRange;
 import io.lumen.ring.ReplicaSet;
 import io.lumen.ring.Ring;
 import io.lumen.ring.RingCodec;
+import io.lumen.routing.Topology;
 import java.nio.ByteBuffer;
 import java.util.LinkedHashSet;
 import java.util.List;

@@ -3,7 +3,6 @@ package io.lumen.fuzz;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lumen.client.RecordList;
-import io.lumen.client.Topology;
 import io.lumen.protocol.ByteSink;
 import io.lumen.protocol.ByteSource;
 import io.lumen.protocol.Frame;
@@ -18,6 +17,7 @@ import io.lumen.ring.Member;
 import io.lumen.ring.Ring;
 import io.lumen.ring.RingChanges;
 import io.lumen.ring.RingCodec;
+import io.lumen.routing.Topology;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.Arrays;

@@ -4,13 +4,13 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import io.lumen.client.Location;
 import io.lumen.client.LumenException;
-import io.lumen.client.ReadResult;
 import io.lumen.client.Reading;
 import io.lumen.client.RecordList;
 import io.lumen.client.ScanPage;
 import io.lumen.protocol.Outcome;
 import io.lumen.ring.Member;
 import io.lumen.ring.PartitionRange;
+import io.lumen.routing.ReadResult;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;

@@ -2,13 +2,13 @@ package io.lumen.resp;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
-import io.lumen.client.Directory;
 import io.lumen.gateway.FakeBackend;
 import io.lumen.gateway.GatewayLimits;
 import io.lumen.gateway.ManualScheduler;
 import io.lumen.gateway.RecordGateway;
 import io.lumen.network.Address;
 import io.lumen.ring.Ring;
+import io.lumen.routing.Directory;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelOutboundBuffer;

@@ -4,11 +4,11 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.lumen.client.LumenException;
 import io.lumen.client.RecordList;
-import io.lumen.client.RouterConfig;
 import io.lumen.client.ScanPage;
 import io.lumen.protocol.Outcome;
 import io.lumen.protocol.Records;
 import io.lumen.ring.PartitionRange;
+import io.lumen.routing.RouterConfig;
 import io.lumen.simulation.Simulation;
 import java.util.ArrayList;
 import java.util.Arrays;

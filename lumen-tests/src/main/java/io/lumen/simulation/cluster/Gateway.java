@@ -1,7 +1,7 @@
 package io.lumen.simulation.cluster;
 
-import io.lumen.client.Router;
 import io.lumen.network.Address;
+import io.lumen.routing.Router;
 import io.lumen.simulation.SimulatedThread;
 
 /** A router and the thread that owns it: a client's, or the one behind a node's RESP and HTTP. */

@@ -4,15 +4,15 @@ import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.MINUTES;
 
-import io.lumen.client.RemoteDirectory;
-import io.lumen.client.Router;
-import io.lumen.client.RouterConfig;
 import io.lumen.network.Address;
 import io.lumen.protocol.Frame;
 import io.lumen.ring.Member;
 import io.lumen.ring.Ring;
 import io.lumen.ring.RingChanges;
 import io.lumen.ring.TokenAllocator;
+import io.lumen.routing.RemoteDirectory;
+import io.lumen.routing.Router;
+import io.lumen.routing.RouterConfig;
 import io.lumen.simulation.SimulatedEndpoint;
 import io.lumen.simulation.SimulatedNetwork;
 import io.lumen.simulation.SimulatedProcess;

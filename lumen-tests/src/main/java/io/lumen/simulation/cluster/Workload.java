@@ -4,12 +4,12 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import io.lumen.client.RouterConfig;
 import io.lumen.protocol.Limits;
 import io.lumen.protocol.Outcome;
 import io.lumen.protocol.Partitions;
 import io.lumen.ring.PartitionRange;
 import io.lumen.ring.ReplicaSet;
+import io.lumen.routing.RouterConfig;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;

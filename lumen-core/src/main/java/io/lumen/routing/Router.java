@@ -1,8 +1,12 @@
-package io.lumen.client;
+package io.lumen.routing;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
+import io.lumen.client.Location;
+import io.lumen.client.LumenException;
+import io.lumen.client.RecordList;
+import io.lumen.client.ScanPage;
 import io.lumen.network.Link;
 import io.lumen.network.Network;
 import io.lumen.network.Pacer;

@@ -1,4 +1,4 @@
-package io.lumen.client;
+package io.lumen.routing;
 
 import io.lumen.network.Address;
 import io.lumen.ring.Ring;

@@ -1,5 +1,6 @@
-package io.lumen.client;
+package io.lumen.routing;
 
+import io.lumen.client.LumenException;
 import io.lumen.protocol.ByteSink;
 import io.lumen.protocol.ByteSource;
 import io.lumen.protocol.Outcome;

@@ -1,4 +1,4 @@
-package io.lumen.client;
+package io.lumen.routing;
 
 import io.lumen.ring.ReplicaSet;
 import io.lumen.ring.Ring;
@@ -14,17 +14,15 @@ import java.util.stream.IntStream;
  * instead of 99, at the cost of one more hop.
  */
 final class RelayGrid {
-  /** With fewer replica sets, the links that a relay saves cost less than its hop. */
-  private static final int MIN_SET_COUNT = 25;
 
   private RelayGrid() {}
 
   /** Returns, for each replica set, the set to whose homes this disk's router sends its keys. */
-  static int[] computeNextSets(Ring ring, long localDiskId) {
+  static int[] computeNextSets(Ring ring, long localDiskId, int minSetCount) {
     int setCount = ring.getReplicaSets().size();
     int[] nextSets = IntStream.range(0, setCount).toArray();
     List<ReplicaSet> ownSets = ring.findReplicaSets(localDiskId);
-    if (setCount < MIN_SET_COUNT || ownSets.isEmpty()) {
+    if (setCount < minSetCount || ownSets.isEmpty()) {
       return nextSets;
     }
     int width = (int) Math.ceil(Math.sqrt(setCount));

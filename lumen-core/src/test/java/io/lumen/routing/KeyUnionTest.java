@@ -1,8 +1,9 @@
-package io.lumen.client;
+package io.lumen.routing;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.lumen.client.RecordList;
 import io.lumen.protocol.Positions;
 import io.lumen.protocol.Records;
 import java.nio.ByteBuffer;

@@ -1,5 +1,7 @@
-package io.lumen.client;
+package io.lumen.routing;
 
+import io.lumen.client.LumenException;
+import io.lumen.client.RecordList;
 import io.lumen.protocol.Outcome;
 import io.lumen.protocol.Records;
 import io.lumen.quorum.RequestMetrics;

@@ -1,5 +1,6 @@
-package io.lumen.client;
+package io.lumen.routing;
 
+import io.lumen.client.RecordList;
 import io.lumen.protocol.ByteSink;
 import io.lumen.protocol.Positions;
 import io.lumen.protocol.ProtocolException;

@@ -1,4 +1,4 @@
-package io.lumen.client;
+package io.lumen.routing;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;

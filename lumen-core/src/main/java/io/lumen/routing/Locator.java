@@ -1,8 +1,11 @@
-package io.lumen.client;
+package io.lumen.routing;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import io.lumen.client.Location;
+import io.lumen.client.LumenException;
+import io.lumen.client.RecordList;
 import io.lumen.protocol.Frame;
 import io.lumen.protocol.FrameType;
 import io.lumen.protocol.Outcome;

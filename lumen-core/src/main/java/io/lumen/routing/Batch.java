@@ -1,5 +1,6 @@
-package io.lumen.client;
+package io.lumen.routing;
 
+import io.lumen.client.RecordList;
 import io.lumen.network.Link;
 import io.lumen.network.ReplyHandler;
 import io.lumen.protocol.Fence;

@@ -1,4 +1,4 @@
-package io.lumen.client;
+package io.lumen.routing;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
@@ -13,6 +13,8 @@ import static java.util.concurrent.TimeUnit.SECONDS;
  *     each replica set without a quorum
  * @param maxResultBytes once a read's result exceeds this, its remaining keys get OVERLOADED
  * @param maxDirectLinks the most nodes to which it sends directly, besides a node's co-replicas
+ * @param minRelaySetCount with fewer replica sets, the links that a relay saves cost less than its
+ *     hop
  */
 public record RouterConfig(
     long timeoutNanos,
@@ -20,7 +22,8 @@ public record RouterConfig(
     long maxPendingBytes,
     long maxQueuedBytes,
     int maxResultBytes,
-    int maxDirectLinks) {
+    int maxDirectLinks,
+    int minRelaySetCount) {
   public static final RouterConfig DEFAULT =
       new RouterConfig(
           SECONDS.toNanos(5),
@@ -28,7 +31,8 @@ public record RouterConfig(
           64 << 20,
           32 << 20,
           ReadResult.MAX_BYTES,
-          32);
+          32,
+          25);
 
   /** Returns the settings of a client, which bounds its unanswered bytes by itself. */
   public static RouterConfig forClient(long timeoutNanos, long lingerNanos) {
@@ -38,11 +42,29 @@ public record RouterConfig(
         Long.MAX_VALUE,
         DEFAULT.maxQueuedBytes,
         DEFAULT.maxResultBytes,
-        DEFAULT.maxDirectLinks);
+        DEFAULT.maxDirectLinks,
+        DEFAULT.minRelaySetCount);
   }
 
   public RouterConfig withMaxDirectLinks(int linkCount) {
     return new RouterConfig(
-        timeoutNanos, lingerNanos, maxPendingBytes, maxQueuedBytes, maxResultBytes, linkCount);
+        timeoutNanos,
+        lingerNanos,
+        maxPendingBytes,
+        maxQueuedBytes,
+        maxResultBytes,
+        linkCount,
+        minRelaySetCount);
+  }
+
+  public RouterConfig withMinRelaySetCount(int setCount) {
+    return new RouterConfig(
+        timeoutNanos,
+        lingerNanos,
+        maxPendingBytes,
+        maxQueuedBytes,
+        maxResultBytes,
+        maxDirectLinks,
+        setCount);
   }
 }

@@ -1,4 +1,4 @@
-package io.lumen.client;
+package io.lumen.routing;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;

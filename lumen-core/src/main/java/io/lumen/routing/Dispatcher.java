@@ -1,8 +1,9 @@
-package io.lumen.client;
+package io.lumen.routing;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import io.lumen.client.RecordList;
 import io.lumen.network.Pacer;
 import io.lumen.network.Scheduler;
 import io.lumen.protocol.Frame;
@@ -99,7 +100,7 @@ final class Dispatcher {
     if (self != null) {
       paths.setLocalRack(newRing.getRacks().indexOf(self.rack()));
     }
-    nextSets = RelayGrid.computeNextSets(newRing, localDiskId);
+    nextSets = RelayGrid.computeNextSets(newRing, localDiskId, config.minRelaySetCount());
     List<ReplicaSetQueue> changedQueues = new ArrayList<>();
     @Nullable ReplicaSetQueue[] oldQueues = queues;
     queues = new ReplicaSetQueue[newRing.getReplicaSets().size()];

@@ -1,4 +1,4 @@
-package io.lumen.client;
+package io.lumen.routing;
 
 import io.lumen.network.Link;
 import io.lumen.protocol.ByteSource;
