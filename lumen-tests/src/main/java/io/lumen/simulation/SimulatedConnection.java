@@ -10,7 +10,9 @@ import io.lumen.protocol.ProtocolException;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -23,7 +25,8 @@ import org.jspecify.annotations.Nullable;
  */
 final class SimulatedConnection implements Connection {
   /** An encoded frame, or the end of the stream if {@code bytes} is null. */
-  private record Segment(long streamOffset, long arrivalNanos, @Nullable ByteBuffer bytes) {}
+  private record Segment(
+      long streamOffset, long arrivalNanos, boolean isPacketStart, @Nullable ByteBuffer bytes) {}
 
   private final Simulation simulation;
   private final SimulatedNetwork network;
@@ -31,11 +34,21 @@ final class SimulatedConnection implements Connection {
   private final SimulatedProcess process;
   private final SimulatedHost remoteHost;
   private final ArrayDeque<Segment> segments = new ArrayDeque<>();
+  private final List<ByteBuffer> unflushedFrames = new ArrayList<>();
   private @Nullable SimulatedConnection peer;
   private @Nullable ConnectionHandler handler;
   private long sentBytes;
   private long consumedBytes;
   private long acknowledgedBytes;
+  private long unflushedBytes;
+
+  /** The end of the part of the stream that has been queued on the machines' links. */
+  private long reservedBytes;
+
+  /** The bytes of the frames that wait for this end's thread. */
+  private long unreadBytes;
+
+  private boolean isAwaitingFlush;
   private boolean isTransmissionScheduled;
   private boolean isInputPaused;
   private boolean isOutputShutDown;
@@ -55,18 +68,53 @@ final class SimulatedConnection implements Connection {
 
   @Override
   public void send(Frame frame) {
-    if (isOutputShutDown || !process.isAlive()) {
-      return;
+    appendFrame(frame);
+    sendPacket();
+  }
+
+  @Override
+  public boolean enqueue(Frame frame) {
+    appendFrame(frame);
+    boolean isFirst = !isAwaitingFlush;
+    isAwaitingFlush = true;
+    return isFirst;
+  }
+
+  @Override
+  public void flush() {
+    isAwaitingFlush = false;
+    sendPacket();
+  }
+
+  private void appendFrame(Frame frame) {
+    unflushedFrames.add(encodeFrame(frame));
+    unflushedBytes += frame.getSize();
+  }
+
+  /** Sends the unflushed frames with one delay. */
+  private void sendPacket() {
+    if (!unflushedFrames.isEmpty() && !isOutputShutDown && process.isAlive()) {
+      thread.consumeCpu(CpuCosts.PACKET_NANOS + unflushedBytes * CpuCosts.SENT_BYTE_NANOS);
+      long delayNanos = thread.getTaskNanos() + network.drawReliableDelayNanos();
+      long packetOffset = sentBytes;
+      for (ByteBuffer bytes : unflushedFrames) {
+        process.getSentFrames().recordMessage(bytes.capacity());
+        appendSegment(sentBytes, delayNanos, sentBytes == packetOffset, bytes);
+        sentBytes += bytes.capacity();
+      }
     }
-    ByteBuffer bytes = encodeFrame(frame);
-    process.getSentFrames().recordMessage(bytes.capacity());
-    appendSegment(sentBytes, bytes);
-    sentBytes += bytes.capacity();
+    unflushedFrames.clear();
+    unflushedBytes = 0;
+  }
+
+  @Override
+  public boolean hasInputBacklog() {
+    return isInputPaused || 2 * unreadBytes >= network.getSocketBufferBytes();
   }
 
   @Override
   public long getQueuedBytes() {
-    return Math.max(0, sentBytes - getWindowEnd());
+    return unflushedBytes + Math.max(0, sentBytes - getWindowEnd());
   }
 
   @Override
@@ -123,7 +171,7 @@ final class SimulatedConnection implements Connection {
     long windowEnd = isFlushed ? getWindowEnd() : 0;
     segments.removeIf(segment -> segment.bytes() == null || segment.streamOffset() >= windowEnd);
     isOutputShutDown = true;
-    appendSegment(0, null);
+    appendSegment(0, network.drawReliableDelayNanos(), true, null);
   }
 
   /** Loses the frames in transit, without notifying the peer. */
@@ -145,9 +193,10 @@ final class SimulatedConnection implements Connection {
     return acknowledgedBytes + network.getSocketBufferBytes();
   }
 
-  private void appendSegment(long streamOffset, @Nullable ByteBuffer bytes) {
-    long delayNanos = network.drawReliableDelayNanos();
-    segments.add(new Segment(streamOffset, simulation.getNanos() + delayNanos, bytes));
+  private void appendSegment(
+      long streamOffset, long delayNanos, boolean isPacketStart, @Nullable ByteBuffer bytes) {
+    segments.add(
+        new Segment(streamOffset, simulation.getNanos() + delayNanos, isPacketStart, bytes));
     if (segments.size() == 1 || bytes == null) {
       scheduleTransmission(delayNanos);
     }
@@ -187,12 +236,29 @@ final class SimulatedConnection implements Connection {
       return false;
     } else if (bytes == null) {
       segments.remove();
-      receiver.thread.dispatch(() -> receiver.closeWithReason("Closed by the peer"));
+      receiver.thread.dispatchInput(() -> receiver.closeWithReason("Closed by the peer"));
+    } else if (reserveSlice(segment.streamOffset() + bytes.capacity())) {
+      return false;
     } else if (network.drawBoolean(network.getConditions().resetProbability())) {
       reset();
     } else {
       return tryFrameDelivery(receiver, bytes);
     }
+    return true;
+  }
+
+  /** Returns whether the stream up to {@code endOffset} must wait for a limited link. */
+  private boolean reserveSlice(long endOffset) {
+    Bandwidth outboundLink = getLocalHost().outboundLink;
+    Bandwidth inboundLink = remoteHost.inboundLink;
+    if (reservedBytes >= endOffset || !(outboundLink.isLimited() || inboundLink.isLimited())) {
+      reservedBytes = endOffset;
+      return false;
+    }
+    long sliceBytes = Math.min(outboundLink.getSliceBytes(), inboundLink.getSliceBytes());
+    long byteCount = Math.min(endOffset - reservedBytes, sliceBytes);
+    reservedBytes += byteCount;
+    scheduleTransmission(getLocalHost().reserveLinks(remoteHost, simulation.getNanos(), byteCount));
     return true;
   }
 
@@ -203,15 +269,18 @@ final class SimulatedConnection implements Connection {
       network.addStalledConnection(this);
       return false;
     }
-    segments.remove();
+    long packetNanos = segments.remove().isPacketStart() ? CpuCosts.PACKET_NANOS : 0;
     if (rule != null && rule.getAction() == FrameRule.Action.DROP) {
       consumedBytes += bytes.capacity();
       return true;
     }
     ByteBuffer delivered =
         rule == null ? bytes : encodeFrame(rule.rewriteFrame(Frame.decode(bytes, 0)));
-    receiver.thread.dispatch(
+    receiver.unreadBytes += bytes.capacity();
+    receiver.thread.dispatchInput(
         () -> {
+          receiver.thread.consumeCpu(packetNanos + bytes.capacity() * CpuCosts.RECEIVED_BYTE_NANOS);
+          receiver.unreadBytes -= bytes.capacity();
           consumedBytes += bytes.capacity();
           if (!segments.isEmpty()) {
             scheduleTransmission(segments.element().arrivalNanos() - simulation.getNanos());
@@ -242,6 +311,7 @@ final class SimulatedConnection implements Connection {
     if (isClosed || !process.isAlive()) {
       return;
     }
+    sendPacket();
     isClosed = true;
     process.removeConnection(this);
     if (!isOutputShutDown) {

@@ -37,7 +37,9 @@ public final class SimulatedDisk {
   private static final int MAX_CORRUPTION_ATTEMPTS = 1000;
 
   private final RandomGenerator random;
+  private final Bandwidth bandwidth = new Bandwidth();
   private SortedMap<String, SimulatedFile> files = new TreeMap<>();
+  private long committedBytes;
   private long fingerprint;
   private @Nullable Handle handle;
   private long minLatencyNanos = 200_000;
@@ -54,11 +56,32 @@ public final class SimulatedDisk {
 
   /** Opens the directory for one process, whose completions run on {@code eventLoop}. */
   public Disk open(Scheduler eventLoop) {
+    return open(eventLoop, eventLoop);
+  }
+
+  /**
+   * The same, but asynchronous operations proceed on {@code diskThread}, a thread of that process.
+   */
+  public Disk open(Scheduler eventLoop, Scheduler diskThread) {
     if (handle != null) {
       throw new StorageException("Another process uses the data directory: path=simulated");
     }
-    handle = new Handle(eventLoop);
+    bandwidth.clearQueue();
+    handle = new Handle(eventLoop, diskThread);
     return handle;
+  }
+
+  /**
+   * Limits commits and background reads together, or lifts that with {@link Bandwidth#UNLIMITED}.
+   * The fsync latency follows the transfer. Blocking operations still take no time.
+   */
+  public void setBandwidth(long bytesPerSecond) {
+    bandwidth.setBytesPerSecond(bytesPerSecond);
+  }
+
+  /** Returns the bytes of all commits so far, padding included. */
+  public long getCommittedBytes() {
+    return committedBytes;
   }
 
   /** Sets the uniformly distributed duration of a commit or a background operation. */
@@ -213,10 +236,13 @@ public final class SimulatedDisk {
 
   private final class Handle implements Disk {
     private final Scheduler eventLoop;
+    private final Scheduler diskThread;
     private final List<Runnable> hungSteps = new ArrayList<>();
+    private long readBytes;
 
-    Handle(Scheduler eventLoop) {
+    Handle(Scheduler eventLoop, Scheduler diskThread) {
       this.eventLoop = eventLoop;
+      this.diskThread = diskThread;
     }
 
     @Override
@@ -274,6 +300,7 @@ public final class SimulatedDisk {
 
     @Override
     public void read(String fileName, long offset, ByteBuffer target) {
+      readBytes += target.remaining();
       getFile(fileName).read(offset, target);
     }
 
@@ -293,7 +320,13 @@ public final class SimulatedDisk {
       if (isOpen()) {
         writes.forEach(write -> getFile(write.fileName()).write(write.offset(), write.data()));
       }
-      runInBackground(() -> writes.forEach(write -> syncFile(write.fileName())), completion);
+      long byteCount = writes.stream().mapToLong(write -> write.data().remaining()).sum();
+      transferBytes(
+          byteCount,
+          () -> {
+            committedBytes += byteCount;
+            runInBackground(() -> writes.forEach(write -> syncFile(write.fileName())), completion);
+          });
     }
 
     /** The operation takes effect before its completion, so that a crash can fall between them. */
@@ -302,15 +335,31 @@ public final class SimulatedDisk {
       long latencyNanos = random.nextLong(minLatencyNanos, maxLatencyNanos + 1);
       long reportNanos = latencyNanos / 8;
       scheduleStep(
+          diskThread,
           latencyNanos - reportNanos,
           () -> {
             try {
+              readBytes = 0;
               operation.run();
-              scheduleStep(reportNanos, () -> completion.accept(null));
+              transferBytes(
+                  readBytes,
+                  () -> scheduleStep(eventLoop, reportNanos, () -> completion.accept(null)));
             } catch (StorageException e) {
-              scheduleStep(reportNanos, () -> completion.accept(e));
+              scheduleStep(eventLoop, reportNanos, () -> completion.accept(e));
             }
           });
+    }
+
+    private void transferBytes(long byteCount, Runnable nextStep) {
+      if (byteCount == 0 || !bandwidth.isLimited() || !isOpen()) {
+        nextStep.run();
+        return;
+      }
+      long sliceBytes = Math.min(byteCount, bandwidth.getSliceBytes());
+      scheduleStep(
+          diskThread,
+          bandwidth.reserveBytes(diskThread.getNanos(), sliceBytes),
+          () -> transferBytes(byteCount - sliceBytes, nextStep));
     }
 
     @Override
@@ -321,7 +370,7 @@ public final class SimulatedDisk {
     }
 
     void resumeOperations() {
-      hungSteps.forEach(step -> scheduleStep(0, step));
+      hungSteps.forEach(Runnable::run);
       hungSteps.clear();
     }
 
@@ -341,12 +390,12 @@ public final class SimulatedDisk {
       change.run();
     }
 
-    private void scheduleStep(long delayNanos, Runnable step) {
-      eventLoop.schedule(
+    private void scheduleStep(Scheduler thread, long delayNanos, Runnable step) {
+      thread.schedule(
           delayNanos,
           () -> {
             if (isHung) {
-              hungSteps.add(step);
+              hungSteps.add(() -> scheduleStep(thread, 0, step));
             } else if (isOpen()) {
               step.run();
             }

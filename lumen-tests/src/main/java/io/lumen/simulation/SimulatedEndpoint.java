@@ -16,6 +16,9 @@ public final class SimulatedEndpoint implements Network, DatagramSender, KernelP
   /** The initial SYN retransmission timeout of Linux. */
   private static final long SYN_TIMEOUT_NANOS = 1_000_000_000L;
 
+  /** A link whose queue is longer than this drops datagrams. */
+  private static final long MAX_LINK_QUEUE_NANOS = 1_000_000_000L;
+
   private final Simulation simulation;
   private final SimulatedNetwork network;
   private final SimulatedThread thread;
@@ -94,9 +97,14 @@ public final class SimulatedEndpoint implements Network, DatagramSender, KernelP
   }
 
   private void transmitDatagram(SimulatedHost remoteHost, byte[] datagram) {
-    if (host.canReach(remoteHost) && !network.drawLoss()) {
+    long nowNanos = simulation.getNanos();
+    long queuedNanos =
+        Math.max(
+            host.outboundLink.getQueuedNanos(nowNanos),
+            remoteHost.inboundLink.getQueuedNanos(nowNanos));
+    if (host.canReach(remoteHost) && !network.drawLoss() && queuedNanos <= MAX_LINK_QUEUE_NANOS) {
       simulation.schedule(
-          network.drawDelayNanos(),
+          network.drawDelayNanos() + host.reserveLinks(remoteHost, nowNanos, datagram.length),
           () -> {
             if (remoteHost.datagramSocket != null) {
               remoteHost.datagramSocket.enqueue(host.address, datagram);

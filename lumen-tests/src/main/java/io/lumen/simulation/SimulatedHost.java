@@ -13,6 +13,9 @@ final class SimulatedHost {
   /** The indexes of the hosts that receive nothing from this one. */
   final BitSet blockedDestinations = new BitSet();
 
+  final Bandwidth outboundLink = new Bandwidth();
+  final Bandwidth inboundLink = new Bandwidth();
+
   boolean isPoweredOn = true;
 
   /** The process that started here last, alive or not. */
@@ -32,6 +35,13 @@ final class SimulatedHost {
   SimulatedHost(Address address, int index) {
     this.address = address;
     this.index = index;
+  }
+
+  /** Queues bytes on both machines' links, and returns the nanoseconds until they have passed. */
+  long reserveLinks(SimulatedHost destination, long nowNanos, long byteCount) {
+    return Math.max(
+        outboundLink.reserveBytes(nowNanos, byteCount),
+        destination.inboundLink.reserveBytes(nowNanos, byteCount));
   }
 
   boolean canReach(SimulatedHost destination) {

@@ -67,6 +67,12 @@ public final class SimulatedNetwork {
     socketBufferBytes = byteCount;
   }
 
+  /** Limits each direction of a machine's link, or lifts that with {@link Bandwidth#UNLIMITED}. */
+  public void setLinkBandwidth(Address address, long bytesPerSecond) {
+    getHost(address).outboundLink.setBytesPerSecond(bytesPerSecond);
+    getHost(address).inboundLink.setBytesPerSecond(bytesPerSecond);
+  }
+
   /** Blocks both directions between the two groups, in addition to earlier partitions. */
   public void partition(Collection<Address> firstGroup, Collection<Address> secondGroup) {
     partitionOneWay(firstGroup, secondGroup);

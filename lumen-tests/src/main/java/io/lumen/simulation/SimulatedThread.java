@@ -6,8 +6,15 @@ import java.util.ArrayDeque;
 /**
  * One thread of a {@link SimulatedProcess}. While the thread or its process is paused, tasks that
  * become due wait in order. After the process ends, no task runs.
+ *
+ * <p>Tasks take no time, unless {@link #setCpuShare} limits the thread. A task then advances the
+ * thread's clock by its {@link CpuCosts}, and later tasks wait for it. Like an event loop, a
+ * limited thread alternates between the input that has arrived and all its other tasks.
  */
 public final class SimulatedThread implements Scheduler {
+  /** The share with which tasks take no time. */
+  public static final double UNLIMITED_CPU = Double.POSITIVE_INFINITY;
+
   private final Simulation simulation;
   private final SimulatedProcess process;
   private final String name;
@@ -15,6 +22,21 @@ public final class SimulatedThread implements Scheduler {
   private final ArrayDeque<Runnable> backlog = new ArrayDeque<>();
   private Runnable taskListener = () -> {};
   private boolean isPaused;
+  private double cpuShare = UNLIMITED_CPU;
+
+  /** The input of a limited thread, of which the present turn reads {@code turnInputCount} more. */
+  private final ArrayDeque<Runnable> inputBacklog = new ArrayDeque<>();
+
+  private int turnInputCount;
+
+  /** The time that the running task has taken so far; 0 between tasks. */
+  private long taskNanos;
+
+  private long busyNanos;
+  private boolean isInTask;
+
+  /** Whether the time of the last task has yet to elapse. */
+  private boolean isBusy;
 
   SimulatedThread(Simulation simulation, SimulatedProcess process, String name) {
     this.simulation = simulation;
@@ -29,7 +51,7 @@ public final class SimulatedThread implements Scheduler {
 
   @Override
   public long getNanos() {
-    return process.getNanos();
+    return process.getNanos() + taskNanos;
   }
 
   @Override
@@ -45,13 +67,26 @@ public final class SimulatedThread implements Scheduler {
   @Override
   public void schedule(long delayNanos, Runnable task) {
     if (process.isAlive()) {
-      simulation.schedule(delayNanos, () -> dispatch(task));
+      simulation.schedule(delayNanos > 0 ? taskNanos + delayNanos : 0, () -> dispatch(task));
     }
   }
 
   /** Sets an observer that runs after every task, and so sees every state between two tasks. */
   public void setTaskListener(Runnable listener) {
     taskListener = listener;
+  }
+
+  /** Gives the thread this fraction of a core, or {@link #UNLIMITED_CPU}. */
+  public void setCpuShare(double share) {
+    if (!(share > 0)) {
+      throw new IllegalArgumentException("share must be positive, but is " + share);
+    }
+    cpuShare = share;
+  }
+
+  /** Returns the virtual time that all tasks so far have taken. */
+  public long getBusyNanos() {
+    return busyNanos;
   }
 
   /** Blocks this thread alone, independently of {@link SimulatedProcess#pause}. */
@@ -66,11 +101,32 @@ public final class SimulatedThread implements Scheduler {
 
   /** Runs or queues the task. The caller must be an event that is outside any thread. */
   void dispatch(Runnable task) {
-    if (backlog.isEmpty() && isRunnable()) {
+    runOrQueue(task, backlog);
+  }
+
+  /** As {@link #dispatch}, for the input of a connection, which stays in order. */
+  void dispatchInput(Runnable task) {
+    boolean isUnlimited = cpuShare == UNLIMITED_CPU && inputBacklog.isEmpty();
+    runOrQueue(task, isUnlimited ? backlog : inputBacklog);
+  }
+
+  private void runOrQueue(Runnable task, ArrayDeque<Runnable> queue) {
+    if (backlog.isEmpty() && inputBacklog.isEmpty() && isRunnable()) {
       runTask(task);
     } else if (process.isAlive()) {
-      backlog.add(task);
+      queue.add(task);
     }
+  }
+
+  /** Charges the running task for work that takes {@code coreNanos} on a whole core. */
+  void consumeCpu(long coreNanos) {
+    if (isInTask) {
+      taskNanos += (long) (coreNanos / cpuShare);
+    }
+  }
+
+  long getTaskNanos() {
+    return taskNanos;
   }
 
   void scheduleWakeUp() {
@@ -78,20 +134,49 @@ public final class SimulatedThread implements Scheduler {
   }
 
   private void drainBacklog() {
-    if (isRunnable() && !backlog.isEmpty()) {
+    if (!isRunnable() || (backlog.isEmpty() && inputBacklog.isEmpty())) {
+      return;
+    }
+    if (turnInputCount == 0 && backlog.isEmpty()) {
+      turnInputCount = inputBacklog.size();
+    }
+    if (turnInputCount > 0) {
+      turnInputCount--;
+      runTask(inputBacklog.remove());
+    } else {
       runTask(backlog.remove());
+    }
+    if (!isBusy) {
       simulation.schedule(0, this::drainBacklog);
     }
   }
 
+  private void finishTask() {
+    isInTask = false;
+    if (taskNanos > 0) {
+      isBusy = true;
+      busyNanos += taskNanos;
+      simulation.schedule(
+          taskNanos,
+          () -> {
+            isBusy = false;
+            drainBacklog();
+          });
+      taskNanos = 0;
+    }
+  }
+
   private boolean isRunnable() {
-    return !isPaused && !process.isPaused() && process.isAlive();
+    return !isBusy && !isPaused && !process.isPaused() && process.isAlive();
   }
 
   private void runTask(Runnable task) {
     simulation.recordTrace(traceId);
     try {
+      isInTask = true;
+      consumeCpu(CpuCosts.TASK_NANOS);
       task.run();
+      finishTask();
       taskListener.run();
     } catch (RuntimeException exception) {
       throw new IllegalStateException(

@@ -194,6 +194,44 @@ class SimulatedNetworkTest {
   }
 
   @Test
+  void limitedLinkCarriesItsRateUntilTheLimitIsLifted() {
+    int frameBytes = createFrame(0).getSize();
+    fixture.network.setLinkBandwidth(SERVER, 10L * frameBytes);
+    fixture.sendFrames(1000);
+    assertThat(fixture.serverHandler.requestIds).hasSizeBetween(599, 600);
+
+    fixture.network.setLinkBandwidth(SERVER, Bandwidth.UNLIMITED);
+    fixture.simulation.runFor(SECOND);
+    assertThat(fixture.serverHandler.requestIds).isEqualTo(createRange(1000));
+  }
+
+  @Test
+  void limitedThreadReadsAtItsCpuShareUntilTheLimitIsLifted() {
+    long frameNanos =
+        CpuCosts.TASK_NANOS
+            + CpuCosts.PACKET_NANOS
+            + createFrame(0).getSize() * CpuCosts.RECEIVED_BYTE_NANOS;
+    fixture.serverThread.setCpuShare(10.0 * frameNanos / SECOND);
+    fixture.sendFrames(1000);
+    assertThat(fixture.serverHandler.requestIds).hasSizeBetween(599, 601);
+
+    fixture.serverThread.setCpuShare(SimulatedThread.UNLIMITED_CPU);
+    fixture.simulation.runFor(SECOND);
+    assertThat(fixture.serverHandler.requestIds).isEqualTo(createRange(1000));
+  }
+
+  @Test
+  void enqueuedFrameWaitsForTheFlush() {
+    fixture.connection.enqueue(createFrame(0));
+    fixture.simulation.runFor(SECOND);
+    assertThat(fixture.serverHandler.requestIds).isEmpty();
+
+    fixture.connection.flush();
+    fixture.simulation.runFor(SECOND);
+    assertThat(fixture.serverHandler.requestIds).isEqualTo(createRange(1));
+  }
+
+  @Test
   void deliversPrefixBeforeReset() {
     fixture.network.setConditions(NetworkConditions.HEALTHY.withResets(0.05));
     fixture.sendFrames(500);

@@ -1,14 +1,35 @@
 package io.lumen.simulation.cluster;
 
 import io.lumen.node.NodeConfig;
+import io.lumen.storage.StorageConfig;
 import java.time.Duration;
 
 /**
  * What all nodes of a simulated cluster share.
  *
  * @param isTraced whether faults, requests and frames are printed
+ * @param storage the sizes of each node's store, until {@link SimulatedNode#setStorageConfig}
  */
-public record ClusterSettings(Duration evictionDelay, boolean isTraced) {
+public record ClusterSettings(Duration evictionDelay, boolean isTraced, StorageConfig storage) {
   public static final ClusterSettings DEFAULT =
       new ClusterSettings(NodeConfig.DEFAULT_EVICTION_DELAY, false);
+
+  /** A real node's commit buffer and log segments, which megabytes a second need, on the heap. */
+  public static final ClusterSettings FOR_LOAD =
+      new ClusterSettings(
+          NodeConfig.DEFAULT_EVICTION_DELAY,
+          false,
+          new StorageConfig(
+              StorageConfig.SMALL.memoryLimitBytes(),
+              StorageConfig.SMALL.pageBytes(),
+              false,
+              StorageConfig.DEFAULT.commitBufferBytes(),
+              StorageConfig.DEFAULT.minSegmentBytes(),
+              StorageConfig.DEFAULT.maxSegmentBytes(),
+              false));
+
+  /** Gives each node a tiny store. */
+  public ClusterSettings(Duration evictionDelay, boolean isTraced) {
+    this(evictionDelay, isTraced, StorageConfig.TINY);
+  }
 }

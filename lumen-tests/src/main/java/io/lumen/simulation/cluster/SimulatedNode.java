@@ -17,6 +17,7 @@ import io.lumen.protocol.FrameType;
 import io.lumen.protocol.Hello;
 import io.lumen.protocol.Versions;
 import io.lumen.ring.Ring;
+import io.lumen.simulation.Bandwidth;
 import io.lumen.simulation.SimulatedDisk;
 import io.lumen.simulation.SimulatedEndpoint;
 import io.lumen.simulation.SimulatedProcess;
@@ -36,6 +37,7 @@ public final class SimulatedNode {
   private static final int DESCRIPTOR_LIMIT = 65_536;
 
   private static final long SUPERVISOR_DELAY_NANOS = SECONDS.toNanos(1);
+  private static final long CPU_SAMPLE_NANOS = SECONDS.toNanos(1) / 2;
 
   /** One start of the node's process. */
   static final class Run {
@@ -60,7 +62,8 @@ public final class SimulatedNode {
   private final String rack;
   private final SimulatedDisk disk;
   private Address address;
-  private StorageConfig storageConfig = StorageConfig.TINY;
+  private StorageConfig storageConfig;
+  private double cpuShare = SimulatedThread.UNLIMITED_CPU;
   private @Nullable Run run;
   private int supportedFeatureLevel = Versions.CURRENT.supportedFeatureLevel();
   private boolean isRetired;
@@ -71,6 +74,7 @@ public final class SimulatedNode {
     this.name = name;
     this.rack = rack;
     this.address = address;
+    storageConfig = cluster.getSettings().storage();
     disk = new SimulatedDisk(cluster.getSimulation().createRandom().nextLong());
   }
 
@@ -89,7 +93,12 @@ public final class SimulatedNode {
     try {
       store =
           RecordStore.open(
-              disk.open(eventLoop), storageConfig, name, rack, random.split(), eventLoop);
+              disk.open(eventLoop, process.createThread("disk")),
+              storageConfig,
+              name,
+              rack,
+              random.split(),
+              eventLoop);
     } catch (StorageException e) {
       // A process exits on a full or failing disk. If it never starts, LIVENESS fails.
       cluster.trace("%s cannot start: %s", name, e.getMessage());
@@ -139,6 +148,44 @@ public final class SimulatedNode {
     eventLoop.setTaskListener(() -> cluster.getListeners().forEach(each -> each.onTask(this)));
     tcp.listen(() -> new ObservedSession(started, started.node.createSession()));
     udp.receiveDatagrams(started.node.getMembership()::onDatagram);
+    eventLoop.setCpuShare(cpuShare);
+    sampleCpuLoad(started, heartbeatLoop);
+  }
+
+  private static void sampleCpuLoad(Run run, SimulatedThread samplingThread) {
+    long startBusyNanos = run.eventLoop.getBusyNanos();
+    samplingThread.schedule(
+        CPU_SAMPLE_NANOS,
+        () -> {
+          long busyNanos = run.eventLoop.getBusyNanos() - startBusyNanos;
+          run.node.recordCpuLoad(Math.min(1, (double) busyNanos / CPU_SAMPLE_NANOS));
+          sampleCpuLoad(run, samplingThread);
+        });
+  }
+
+  /** Limits the disk from now on, in later runs too; so do the two methods that follow. */
+  public void setDiskBandwidth(long bytesPerSecond) {
+    disk.setBandwidth(bytesPerSecond);
+  }
+
+  /** Gives the event loop this fraction of a core, of which a whole one receives 330 MB/s. */
+  public void setCpuShare(double share) {
+    cpuShare = share;
+    if (run != null) {
+      run.eventLoop.setCpuShare(share);
+    }
+  }
+
+  /** Limits each direction of the link at the node's present address. */
+  public void setLinkBandwidth(long bytesPerSecond) {
+    cluster.getNetwork().setLinkBandwidth(address, bytesPerSecond);
+  }
+
+  /** Makes the node's transfers and tasks take no time again. */
+  public void removeResourceLimits() {
+    setDiskBandwidth(Bandwidth.UNLIMITED);
+    setCpuShare(SimulatedThread.UNLIMITED_CPU);
+    setLinkBandwidth(Bandwidth.UNLIMITED);
   }
 
   /** A node may stop by itself for two reasons: its disk failed, or it was removed or replaced. */
@@ -179,6 +226,7 @@ public final class SimulatedNode {
   /** Ends the process, and makes the next one listen on {@code newAddress}. */
   public void moveTo(Address newAddress) {
     kill();
+    setLinkBandwidth(Bandwidth.UNLIMITED);
     address = newAddress;
   }
 
