@@ -13,6 +13,7 @@ final class LocalNode {
 
   private final MembershipConfig config;
   private final LocalHealth health;
+  private final LocalProblems problems;
   private final String name;
   private final String rack;
   private final Address address;
@@ -33,6 +34,7 @@ final class LocalNode {
       LocalState state) {
     this.config = config;
     this.health = health;
+    this.problems = new LocalProblems(name);
     this.name = name;
     this.rack = rack;
     this.address = address;
@@ -43,6 +45,10 @@ final class LocalNode {
 
   LocalState getState() {
     return state;
+  }
+
+  LocalProblems getProblems() {
+    return problems;
   }
 
   NodeRecord getRecord() {
@@ -95,7 +101,7 @@ final class LocalNode {
   }
 
   /**
-   * Declares this node LAGGING or STALLED, or withdraws that.
+   * Declares this node LAGGING or STALLED, or withdraws that, and updates its problems.
    *
    * @param nowNanos observer time, so lag that a pause of the whole process caused does not count
    */
@@ -117,7 +123,8 @@ final class LocalNode {
     } else {
       status = lagDurationNanos >= SUSTAINED_NANOS ? Status.LAGGING : Status.ALIVE;
     }
-    if (status != record.status() && record.status() != Status.STOPPED) {
+    boolean hasChanged = status != record.status() || problems.getMask() != record.problemMask();
+    if (hasChanged && record.status() != Status.STOPPED) {
       setStatus(status);
     }
   }
@@ -130,6 +137,7 @@ final class LocalNode {
         status,
         0,
         state.voting(),
+        problems.getMask(),
         state.copiedEpoch(),
         state.report(),
         name,

@@ -145,6 +145,10 @@ public final class Membership {
         });
   }
 
+  public LocalProblems getLocalProblems() {
+    return localNode.getProblems();
+  }
+
   public MembershipView getView() {
     return table.getView();
   }

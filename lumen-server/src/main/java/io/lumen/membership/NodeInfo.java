@@ -1,6 +1,7 @@
 package io.lumen.membership;
 
 import io.lumen.network.Address;
+import java.util.List;
 
 /**
  * What this node knows about one data directory and the process that serves it.
@@ -9,6 +10,8 @@ import io.lumen.network.Address;
  * @param copiedEpoch the last joint epoch for which the node reported a durable copy
  * @param stateSinceNanos when {@code state} began, on the local monotonic clock
  * @param evidence why the node is in this state
+ * @param isSilent whether its heartbeats are late at this node
+ * @param problems what the node last reported about itself
  */
 public record NodeInfo(
     String name,
@@ -21,7 +24,9 @@ public record NodeInfo(
     int copiedEpoch,
     TopologyReport report,
     long stateSinceNanos,
-    String evidence) {
+    String evidence,
+    boolean isSilent,
+    List<Problem> problems) {
   public static final Address UNKNOWN_ADDRESS = new Address("0.0.0.0", 0);
 
   public boolean hasAddress() {

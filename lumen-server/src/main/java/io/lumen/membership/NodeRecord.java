@@ -18,6 +18,7 @@ import java.util.Comparator;
  *
  * @param incarnation starts at 1 in every run; 0 marks a ring member that was not heard of
  * @param accuserDiskId the observer that reached a DOWN verdict, otherwise 0
+ * @param problemMask a bit for each {@link Problem} that the node reports
  */
 record NodeRecord(
     long diskId,
@@ -26,6 +27,7 @@ record NodeRecord(
     Status status,
     long accuserDiskId,
     boolean voting,
+    int problemMask,
     int copiedEpoch,
     TopologyReport report,
     String name,
@@ -93,6 +95,7 @@ record NodeRecord(
         0,
         false,
         0,
+        0,
         TopologyReport.NONE,
         member.name(),
         member.rack(),
@@ -107,6 +110,7 @@ record NodeRecord(
         source.getEnum(STATUSES),
         source.getBoolean() ? source.getLong() : 0,
         source.getBoolean(),
+        source.getInt(),
         source.getInt(),
         TopologyReport.decode(source),
         source.getString(),
@@ -130,7 +134,7 @@ record NodeRecord(
     if (isAccusation()) {
       sink.putLong(accuserDiskId);
     }
-    sink.putBoolean(voting).putInt(copiedEpoch);
+    sink.putBoolean(voting).putInt(problemMask).putInt(copiedEpoch);
     report.encode(sink);
     sink.putString(name).putString(rack);
     address.encode(sink);
@@ -169,6 +173,7 @@ record NodeRecord(
         newStatus,
         newAccuserDiskId,
         voting,
+        problemMask,
         copiedEpoch,
         report,
         name,

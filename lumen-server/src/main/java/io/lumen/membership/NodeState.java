@@ -5,6 +5,8 @@ public enum NodeState {
   ALIVE,
   /** It reports lag, or its heartbeats are late but its kernel accepts connections. */
   BUSY,
+  /** It misses copies while its co-replicas keep up, and still votes. Gossiped, with the cause. */
+  SLOW,
   /** Its heartbeats are late at this node, or it was never heard of. Never gossiped. */
   SUSPECT,
   /** Observers in two racks agree that it is gone, or it said so itself. Gossiped, refutable. */

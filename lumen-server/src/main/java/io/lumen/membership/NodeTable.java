@@ -31,7 +31,8 @@ final class NodeTable {
 
   private static final Logger LOG = LoggerFactory.getLogger(Membership.class);
   private static final Assessment NOT_HEARD_OF =
-      new Assessment(NodeState.SUSPECT, "a ring member that was not heard of since this start");
+      new Assessment(
+          NodeState.SUSPECT, "a ring member that was not heard of since this start", true);
 
   private final Scheduler scheduler;
   private final MembershipListener listener;
@@ -189,7 +190,9 @@ final class NodeTable {
             record.copiedEpoch(),
             record.report(),
             isSameState ? getInfo(peer).stateSinceNanos() : scheduler.getNanos(),
-            assessment.evidence());
+            assessment.evidence(),
+            assessment.isSilent(),
+            Problem.decodeMask(record.problemMask()));
     if (info.equals(previous)) {
       return;
     }
@@ -213,6 +216,12 @@ final class NodeTable {
     if (!record.isDown() && record.isPlaceholder()) {
       return NOT_HEARD_OF;
     }
+    for (Problem problem : Problem.decodeMask(record.problemMask())) {
+      if (!record.isDown() && problem.causesSlowState()) {
+        boolean isSilent = peer.assessment != null && peer.assessment.isSilent();
+        return new Assessment(NodeState.SLOW, problem.getCause(), isSilent);
+      }
+    }
     if (!record.isDown() && peer.assessment != null) {
       return peer.assessment;
     }
@@ -222,7 +231,7 @@ final class NodeTable {
     if (accuser != null) {
       evidence += " (verdict of " + accuser.record.name() + ")";
     }
-    return new Assessment(record.status().state, evidence);
+    return new Assessment(record.status().state, evidence, false);
   }
 
   /** Publishes once for all the changes of the current task. */

@@ -20,7 +20,7 @@ final class Observation {
   private record Report(String rack, Evidence evidence, long receivedNanos) {}
 
   private static final Assessment HEALTHY =
-      new Assessment(NodeState.ALIVE, "heartbeats are on time");
+      new Assessment(NodeState.ALIVE, "heartbeats are on time", false);
 
   /** For how many heartbeat intervals a helper's report, or a report of lag, stays in force. */
   private static final int REPORT_INTERVAL_COUNT = 4;
@@ -79,7 +79,7 @@ final class Observation {
     }
     if (heartbeat.load().getLagNanos() >= config.busyLagNanos()) {
       if (!isLagging(nowNanos)) {
-        lagAssessment = new Assessment(NodeState.BUSY, heartbeat.load().describe());
+        lagAssessment = new Assessment(NodeState.BUSY, heartbeat.load().describe(), false);
       }
       lagExpiryNanos = nowNanos + getReportLifetimeNanos();
     }
@@ -154,7 +154,8 @@ final class Observation {
                   .formatted(
                       NANOSECONDS.toMillis(nowNanos - silenceStartNanos),
                       (long) computePhi(nowNanos),
-                      probeResult == null ? "PENDING" : probeResult));
+                      probeResult == null ? "PENDING" : probeResult),
+              true);
     }
     return silenceAssessment;
   }

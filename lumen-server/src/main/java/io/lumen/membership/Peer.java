@@ -7,8 +7,8 @@ import org.jspecify.annotations.Nullable;
  * and the witnessed commits.
  */
 final class Peer {
-  /** This node's own assessment, which overrides any gossiped state except DOWN. */
-  record Assessment(NodeState state, String evidence) {}
+  /** This node's own assessment, which overrides any gossiped state except DOWN and SLOW. */
+  record Assessment(NodeState state, String evidence, boolean isSilent) {}
 
   private record WitnessedCommit(long runId, long commit) {}
 

@@ -23,6 +23,7 @@ public final class DatagramFuzzTarget implements FuzzTarget {
             NodeRecord.Status.ALIVE,
             0,
             true,
+            0,
             5,
             TopologyReport.NONE,
             "n",

@@ -128,6 +128,7 @@ class DatagramTest {
         Status.REFUSED,
         4,
         true,
+        0,
         5,
         TopologyReport.NONE,
         name,
@@ -143,6 +144,7 @@ class DatagramTest {
         selectConstant(Status.values(), random),
         random.nextBoolean() ? 0 : random.nextLong(),
         random.nextBoolean(),
+        random.nextInt(),
         random.nextInt(),
         new TopologyReport(
             random.nextBoolean(),

@@ -124,6 +124,8 @@ class PlannerTest {
         0,
         TopologyReport.NONE,
         0,
-        "");
+        "",
+        false,
+        List.of());
   }
 }
