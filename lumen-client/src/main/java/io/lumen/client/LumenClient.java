@@ -13,6 +13,8 @@ import io.lumen.routing.Router;
 import io.lumen.routing.RouterConfig;
 import java.util.Collections;
 import java.util.List;
+import io.lumen.ring.Ring;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
@@ -51,9 +53,11 @@ public final class LumenClient implements AutoCloseable {
 
   private final ClientEventLoop eventLoop;
   private final RequestSubmitter submitter;
+  private final Directory directory;
 
   private LumenClient(ClientOptions options, ClientEventLoop eventLoop, Directory directory) {
     this.eventLoop = eventLoop;
+    this.directory = directory;
     var config = RouterConfig.forClient(options.timeout().toNanos(), options.linger().toNanos());
     var router =
         Router.forClient(
@@ -123,6 +127,17 @@ public final class LumenClient implements AutoCloseable {
   /** Returns the partition of a key: 0 to {@link #PARTITION_COUNT} - 1. */
   public static int computePartition(byte[] key) {
     return Partitions.compute(key);
+  }
+
+  /**
+   * Returns the index of each partition's replica set in the present ring. Partitions with equal
+   * indexes have the same homes, so a call with only their keys never waits for other nodes.
+   */
+  public int[] getReplicaSetIndexes() {
+    Supplier<CompletableFuture<Ring>> query =
+        () -> CompletableFuture.completedFuture(Objects.requireNonNull(directory.getRing()));
+    Ring ring = eventLoop.await(() -> eventLoop.submit(query));
+    return IntStream.range(0, PARTITION_COUNT).map(ring::getReplicaSetIndex).toArray();
   }
 
   /** Writes one reading under the UTF-8 encoding of {@code key}. */
