@@ -26,7 +26,7 @@
         <artifactId>maven-jar-plugin</artifactId>
         <configuration>
           <outputDirectory>${project.build.directory}/lib</outputDirectory>
-          <archive><manifest><addClasspath>true</addClasspath></manifest></archive>
+          <archive><manifest><addClasspath>true</addClasspath><addDefaultImplementationEntries>true</addDefaultImplementationEntries></manifest></archive>
         </configuration>
       </plugin>
       <plugin>
@@ -92,6 +92,10 @@
     <profile>
       <id>distribution</id>
       <activation><property><name>!launcher</name></property></activation>
+      <dependencies>
+        <!-- The tarball has this module's plugin archive, so it must be built first. -->
+        <dependency><groupId>io.lumen</groupId><artifactId>lumen-kafka</artifactId><version>${project.version}</version><type>pom</type><scope>provided</scope></dependency>
+      </dependencies>
       <build>
         <plugins>
           <plugin>

@@ -22,6 +22,13 @@
       </includes>
     </fileSet>
     <fileSet>
+      <directory>${project.basedir}/../lumen-kafka/target</directory>
+      <outputDirectory>kafka</outputDirectory>
+      <includes>
+        <include>lumen-kafka-${project.version}-plugin.zip</include>
+      </includes>
+    </fileSet>
+    <fileSet>
       <directory>${project.basedir}/../packaging</directory>
       <outputDirectory>etc</outputDirectory>
       <excludes>

@@ -6,6 +6,7 @@ import java.nio.file.AccessDeniedException;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.NoSuchFileException;
 import java.time.Duration;
+import java.util.Objects;
 import java.util.concurrent.CompletionException;
 import java.util.function.Function;
 import picocli.CommandLine;
@@ -27,6 +28,7 @@ import picocli.CommandLine.UnmatchedArgumentException;
 @Command(
     name = "lumen",
     description = "A masterless key-value store for the latest reading of each smart meter.",
+    versionProvider = LumenCommand.VersionProvider.class,
     synopsisSubcommandLabel = "COMMAND",
     footer = {
       "%nExample:",
@@ -65,6 +67,18 @@ public final class LumenCommand {
         scope = ScopeType.INHERIT,
         description = "Show this help.")
     boolean isHelpRequested;
+
+    @Option(names = "--version", versionHelp = true, description = "Print the version.")
+    boolean isVersionRequested;
+  }
+
+  /** Supplies the version in the jar's manifest. */
+  static final class VersionProvider implements CommandLine.IVersionProvider {
+    @Override
+    public String[] getVersion() {
+      String version = LumenCommand.class.getPackage().getImplementationVersion();
+      return new String[] {"lumen " + Objects.requireNonNullElse(version, "(not packaged)")};
+    }
   }
 
   @Mixin RootOptions rootOptions;

@@ -75,6 +75,17 @@ class PackagingIT {
   }
 
   @Test
+  void printsTheVersionAndContainsTheKafkaPlugin() throws Exception {
+    assertThat(runProcess(createLauncher("--version")))
+        .isEqualTo(new CommandResult(0, "lumen " + VERSION + "\n", ""));
+    assertThat(installation.resolve("CHANGELOG.md"))
+        .content()
+        .startsWith("# Changelog\n\n## " + VERSION);
+    assertThat(installation.resolve("kafka/lumen-kafka-" + VERSION + "-plugin.zip"))
+        .isNotEmptyFile();
+  }
+
+  @Test
   void relativeLinksOfTheManualResolve() throws IOException {
     assertThat(MarkdownLinks.findBrokenLinks(installation)).isEmpty();
   }
