@@ -4,13 +4,10 @@ import io.lumen.protocol.Fence;
 import io.lumen.protocol.Frame;
 import io.lumen.protocol.FrameType;
 import io.lumen.protocol.Hello;
-import io.lumen.protocol.ProtocolException;
 import io.lumen.protocol.Status;
-import io.lumen.protocol.Versions;
 import java.nio.ByteBuffer;
-import java.util.ArrayList;
+import java.util.ArrayDeque;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -33,30 +30,38 @@ public final class Link {
   /** A connection whose oldest request is this old is closed. Longer than any request deadline. */
   private static final long REQUEST_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(10);
 
-  private static final long MIN_BACKOFF_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
-  private static final long MAX_BACKOFF_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
-
   private final Scheduler scheduler;
   private final Network network;
   private final LinkOwner owner;
   private final long diskId;
-  private @Nullable Attempt attempt;
+  private final LinkHandshake handshake;
+  private final ReconnectBackoff backoff = new ReconnectBackoff();
+
+  /** Calls that wait for the handshake. Each is told whether it has succeeded. */
+  private final ArrayDeque<Consumer<Boolean>> deferredCalls = new ArrayDeque<>();
+
+  /** Carries new requests. */
+  private @Nullable LinkSession session;
+
+  /**
+   * After a simultaneous connect: the winning session during its handshake, and then the losing one
+   * while its requests are answered. Null unless the link is established.
+   */
+  private @Nullable LinkSession secondarySession;
+
   private @Nullable Hello remoteHello;
   private @Nullable RemoteRun remoteRun;
-  private @Nullable Versions loggedVersions;
   private int connectionNumber;
   private int creditBytes;
-  private long backoffNanos;
-  private long lastFailureNanos;
   private long lastUseNanos;
   private long lastReceiveNanos;
-  private String failureReason = "not connected";
 
   public Link(Scheduler scheduler, Network network, LinkOwner owner, long diskId) {
     this.scheduler = scheduler;
     this.network = network;
     this.owner = owner;
     this.diskId = diskId;
+    handshake = new LinkHandshake(owner, diskId);
     lastUseNanos = scheduler.getNanos();
   }
 
@@ -86,7 +91,7 @@ public final class Link {
     return remoteHello;
   }
 
-  /** Returns the run that answers on this link, which must be established. */
+  /** Returns the run as known on the connection of the last reply. The link must be established. */
   public RemoteRun getRemoteRun() {
     return Objects.requireNonNull(remoteRun);
   }
@@ -105,16 +110,16 @@ public final class Link {
    * could use up the credit that their own replication needs.
    */
   public boolean hasCredit(boolean isForwarded) {
-    return attempt != null && attempt.pending.getByteCount(isForwarded) < creditBytes;
+    return session != null && session.pending.getByteCount(isForwarded) < creditBytes;
   }
 
   /** Returns the size of the unanswered requests that this side coordinates. */
   public long getDirectBytes() {
-    return attempt == null ? 0 : attempt.pending.getByteCount(false);
+    return session == null ? 0 : session.pending.getByteCount(false);
   }
 
   public boolean hasPendingRequests() {
-    return attempt != null && !attempt.pending.isEmpty();
+    return (session != null && !session.pending.isEmpty()) || (secondarySession != null && !secondarySession.pending.isEmpty());
   }
 
   public void markUsed(long nowNanos) {
@@ -125,22 +130,25 @@ public final class Link {
     return remoteHello != null;
   }
 
-  /** Returns how long the present attempt to connect has lasted, or -1 if there is none. */
+  /**
+   * Returns how long this link has been connecting, or -1 if it is not. {@code nowNanos} may be from
+   * before it began.
+   */
   public long getConnectingNanos(long nowNanos) {
-    return attempt == null || isEstablished() ? -1 : nowNanos - attempt.startNanos;
+    return session == null || isEstablished() ? -1 : Math.max(0, nowNanos - session.startNanos);
   }
 
   /** Returns whether the last connection or attempt failed, and none has been established since. */
   public boolean hasFailed() {
-    return backoffNanos > 0;
+    return backoff.hasFailed();
   }
 
   public String getFailureReason() {
-    return failureReason;
+    return backoff.getFailureReason();
   }
 
   public long getOldestRequestAgeNanos(long nowNanos) {
-    return attempt == null ? 0 : attempt.pending.getOldestAgeNanos(nowNanos);
+    return session == null ? 0 : session.pending.getOldestAgeNanos(nowNanos);
   }
 
   /** Returns for how long a request has been waiting while no reply at all has arrived. */
@@ -153,57 +161,66 @@ public final class Link {
   }
 
   public long getQueuedBytes() {
-    return attempt == null || attempt.connection == null ? 0 : attempt.connection.getQueuedBytes();
+    Connection connection = session == null ? null : session.getConnection();
+ return connection == null ? 0 : connection.getQueuedBytes();
   }
 
   /** Starts to connect, unless connected, connecting, or backing off after a failure. */
   public void connect(Address address) {
-    if (attempt != null
+    if (session != null
         && !isEstablished()
-        && attempt.address != null
-        && !attempt.address.equals(address)) {
+        && session.address != null
+        && !session.address.equals(address)) {
       close("the node has a new address");
     }
-    if (attempt == null
-        && (!hasFailed() || scheduler.getNanos() - lastFailureNanos >= backoffNanos)) {
-      startAttempt(address);
+    if (session == null
+        && backoff.allowsAttempt(scheduler.getNanos())) {
+      openSession(address);
     }
   }
 
   /**
    * Moves this link to a connection that the node has opened, and returns the handler of the
    * replies on it. Returns null if the link keeps its own connection: when both sides have opened
-   * one, that of the lower disk ID stays.
+   * one, that of the lower disk ID stays, and no request on the other fails.
    */
   public @Nullable ConnectionHandler shareConnection(Connection connection, Hello remote) {
-    Attempt previous = attempt;
+    LinkSession previous = session;
     if (previous != null
-        && (connection.equals(previous.connection) || hasPrecedence(previous, remote))) {
+        && (connection.equals(previous.getConnection()) || hasPrecedence(previous, remote))) {
       return null;
     }
-    var shared = new Attempt(null);
-    if (previous != null) {
-      shared.deferredCalls.addAll(previous.deferredCalls);
-      previous.deferredCalls.clear();
-      close("the node has opened another connection");
+    LinkSession shared = createSession(null);
+    if (previous != null && isEstablished() && !previous.isShared() && !isOtherRun(remote)) {
+      closeSecondarySession();
+      secondarySession = shared;
+    } else {
+      // The previous connection carries no request yet, or the node has abandoned it.
+      closeSessions();
+      session = shared;
     }
-    attempt = shared;
     shared.onOpened(connection);
     return shared;
   }
 
-  private boolean hasPrecedence(Attempt own, Hello remote) {
+  private boolean hasPrecedence(LinkSession own, Hello remote) {
     return own.address != null
-        && own.connection != null
+        && own.getConnection() != null
         && owner.getHello().diskId() < diskId
-        && (remoteHello == null || remoteHello.runId() == remote.runId());
+        && !isOtherRun(remote);
   }
 
-  private Attempt startAttempt(Address address) {
-    var started = new Attempt(address);
-    attempt = started;
-    network.connect(address, started);
-    return started;
+  private boolean isOtherRun(Hello remote) {
+    return remoteHello != null && remoteHello.runId() != remote.runId();
+  }
+
+  private LinkSession createSession(@Nullable Address address) {
+    return new LinkSession(this, owner, handshake, address, scheduler.getNanos());
+  }
+
+  private void openSession(Address address) {
+    session = createSession(address);
+    network.connect(address, session);
   }
 
   /**
@@ -231,17 +248,17 @@ public final class Link {
   }
 
   private Connection getConnection() {
-    if (attempt == null || attempt.connection == null || !isEstablished()) {
+    if (session == null || !isEstablished()) {
       throw new IllegalStateException("Link is not established: diskId=%016x".formatted(diskId));
     }
-    return attempt.connection;
+    return Objects.requireNonNull(session.getConnection());
   }
 
   private Frame createRequest(
       FrameType type, Fence fence, int allowance, ByteBuffer body, ReplyHandler handler) {
     lastUseNanos = scheduler.getNanos();
     int byteCount = Frame.HEADER_BYTES + body.remaining();
-    long id = Objects.requireNonNull(attempt).pending.add(type, byteCount, handler, lastUseNanos);
+    long id = Objects.requireNonNull(session).pending.add(type, byteCount, handler, lastUseNanos);
     return new Frame(
         type,
         Status.OK,
@@ -265,8 +282,10 @@ public final class Link {
       return;
     }
     lastUseNanos = scheduler.getNanos();
-    (attempt != null ? attempt : startAttempt(address))
-        .deferredCalls.add(
+    if (session == null) {
+      openSession(address);
+    }
+    deferredCalls.add(
             isEstablished -> {
               if (isEstablished) {
                 send(type, body, handler);
@@ -278,6 +297,10 @@ public final class Link {
 
   /** Closes the connection if its handshake or its oldest request has timed out. */
   public void expire(long nowNanos) {
+    if (secondarySession != null
+        && secondarySession.pending.getOldestAgeNanos(nowNanos) > REQUEST_TIMEOUT_NANOS) {
+      closeSecondarySession();
+    }
     if (Math.max(getOldestRequestAgeNanos(nowNanos), getConnectingNanos(nowNanos))
         > REQUEST_TIMEOUT_NANOS) {
       close(
@@ -287,175 +310,75 @@ public final class Link {
 
   /** Ends the present connection. Its requests fail in a later task. */
   public void close(String reason) {
-    Attempt closed = attempt;
-    if (closed == null) {
+    if (session == null) {
       return;
     }
-    attempt = null;
-    remoteHello = null;
-    remoteRun = null;
-    failureReason = reason;
-    lastFailureNanos = scheduler.getNanos();
-    backoffNanos = Math.min(Math.max(2 * backoffNanos, MIN_BACKOFF_NANOS), MAX_BACKOFF_NANOS);
-    if (closed.connection != null) {
-      closed.connection.close();
+    backoff.recordFailure(reason, scheduler.getNanos());
+    if (!deferredCalls.isEmpty()) {
+      List<Consumer<Boolean>> failedCalls = List.copyOf(deferredCalls);
+      deferredCalls.clear();
+      scheduler.execute(() -> failedCalls.forEach(call -> call.accept(false)));
     }
-    scheduler.execute(closed::failRequests);
+    closeSessions();
   }
 
-  /** One connection, from the attempt to open it until it is closed. */
-  private final class Attempt implements ConnectionHandler {
-    /** Null if the other end has opened the connection. */
-    final @Nullable Address address;
+  private void closeSessions() {
+    closeSession(session);
+    session = null;
+    remoteHello = null;
+    remoteRun = null;
+    closeSecondarySession();
+  }
 
-    final long startNanos = scheduler.getNanos();
-    final PendingRequests pending = new PendingRequests();
-    final List<Consumer<Boolean>> deferredCalls = new ArrayList<>();
-    @Nullable Connection connection;
+  private void closeSecondarySession() {
+    closeSession(secondarySession);
+    secondarySession = null;
+  }
 
-    /** Answers the other end, once that has begun to share this connection. */
-    @Nullable ConnectionHandler requestHandler;
-
-    /** No write to a replica below this ID is pending. */
-    long acknowledgedId;
-
-    Attempt(@Nullable Address address) {
-      this.address = address;
+  private void closeSession(@Nullable LinkSession closed) {
+    if (closed != null) {
+      closed.close();
+      scheduler.execute(closed::failRequests);
     }
+  }
 
-    @Override
-    public void onOpened(Connection opened) {
-      if (attempt != this) {
-        opened.close();
-        return;
-      }
-      connection = opened;
-      ByteBuffer hello = owner.getHello().withReceiver(diskId).encode();
-      opened.send(new Frame(FrameType.HELLO, Status.OK, 0, owner.getEpoch(), 0, 0, hello));
+  void onSessionFailed(LinkSession failed, String reason) {
+    if (failed == session) {
+      close(reason);
+    } else if (failed == secondarySession) {
+      closeSecondarySession();
     }
+  }
 
-    @Override
-    public void onFrame(Frame frame) {
-      if (!frame.type().isReply()) {
-        handleRequest(frame);
-        return;
-      }
-      lastReceiveNanos = scheduler.getNanos();
-      creditBytes = frame.getCreditBytes();
-      if (!isEstablished()) {
-        completeHandshake(frame);
-        return;
-      }
-      owner.onReplyReceived(Link.this, frame);
-      if (frame.type() == FrameType.ANNOUNCE_RUNS) {
-        remoteRun = getRemoteRun().withAnnouncement(frame.body());
-        return;
-      } else if (frame.type() == FrameType.ACKNOWLEDGE) {
-        acknowledgeEarlierRequests(frame);
-      }
-      if (attempt == this) {
-        ReplyHandler handler = pending.remove(frame.requestId());
-        if (handler == null) {
-          throw new ProtocolException("Reply to no request: requestId=" + frame.requestId());
-        }
-        deliver(handler, frame);
-      }
+  void onSessionEstablished(LinkSession established, Hello remote, RemoteRun run, Frame reply) {
+    if (established == secondarySession) {
+      secondarySession = Objects.requireNonNull(session);
+      secondarySession.drain();
+      session = established;
     }
+    remoteHello = remote;
+    recordReply(run, reply);
+    connectionNumber++;
+    backoff.recordSuccess();
+    // Each callback may close the link.
+    owner.onEstablished(this, remote);
+    if (session == established) {
+      owner.onReplyReceived(this, reply);
+    }
+    while (session == established && !deferredCalls.isEmpty()) {
+      deferredCalls.remove().accept(true);
+    }
+  }
 
-    private void handleRequest(Frame request) {
-      if (requestHandler == null) {
-        requestHandler = owner.createRequestHandler();
-        requestHandler.onOpened(Objects.requireNonNull(connection));
-      }
-      requestHandler.onFrame(request);
-    }
+  /** Called for every reply after the handshake, before its handler. */
+  void onReplyReceived(RemoteRun run, Frame reply) {
+    recordReply(run, reply);
+    owner.onReplyReceived(this, reply);
+  }
 
-    private void deliver(ReplyHandler handler, Frame frame) {
-      try {
-        handler.onReply(Link.this, frame);
-      } catch (ProtocolException e) {
-        // A handler parses before it changes any state, so it can still be told of the failure.
-        close(String.valueOf(e.getMessage()));
-        handler.onReply(Link.this, null);
-      }
-    }
-
-    private void acknowledgeEarlierRequests(Frame frame) {
-      if (!pending.isReplication(frame.requestId())) {
-        return;
-      }
-      var plain =
-          new Frame(
-              FrameType.ACKNOWLEDGE,
-              Status.OK,
-              0,
-              frame.epoch(),
-              0,
-              frame.durableCommit(),
-              Frame.EMPTY_BODY);
-      long id = Math.max(acknowledgedId, pending.getOldestId());
-      for (; id < frame.requestId() && attempt == this; id++) {
-        ReplyHandler handler = pending.isReplication(id) ? pending.remove(id) : null;
-        if (handler != null) {
-          handler.onReply(Link.this, plain);
-        }
-      }
-      acknowledgedId = id;
-    }
-
-    private void completeHandshake(Frame frame) {
-      if (frame.status() != Status.OK) {
-        close(frame.decodeText());
-        return;
-      }
-      Hello remote = Hello.decode(frame.body());
-      Versions versions = owner.getHello().versions();
-      if (!versions.isCompatibleWith(remote.versions())) {
-        String mismatch = versions.describeMismatch("this process", remote.versions(), "the node");
-        if (!remote.versions().equals(loggedVersions)) {
-          loggedVersions = remote.versions();
-          System.getLogger(Link.class.getName())
-              .log(System.Logger.Level.ERROR, "Cannot use " + address + ": " + mismatch);
-        }
-        close(mismatch);
-        owner.onVersionMismatch(remote.versions());
-        return;
-      }
-      if (diskId != ANY_DISK && remote.diskId() != diskId) {
-        close("another disk answers at %s: diskId=%016x".formatted(address, remote.diskId()));
-        return;
-      }
-      remoteHello = remote;
-      remoteRun = new RemoteRun(remote.diskId(), remote.runId(), Map.of());
-      connectionNumber++;
-      backoffNanos = 0;
-      owner.onEstablished(Link.this, remote);
-      if (attempt == this) {
-        owner.onReplyReceived(Link.this, frame);
-      }
-      while (attempt == this && !deferredCalls.isEmpty()) {
-        deferredCalls.remove(0).accept(true);
-      }
-    }
-
-    @Override
-    public void onClosed(String reason) {
-      if (attempt == this) {
-        close(reason);
-      }
-      if (requestHandler != null) {
-        requestHandler.onClosed(reason);
-      }
-    }
-
-    void failRequests() {
-      deferredCalls.forEach(call -> call.accept(false));
-      while (!pending.isEmpty()) {
-        ReplyHandler handler = pending.remove(pending.getOldestId());
-        if (handler != null) {
-          handler.onReply(Link.this, null);
-        }
-      }
-    }
+  private void recordReply(RemoteRun run, Frame reply) {
+    remoteRun = run;
+    lastReceiveNanos = scheduler.getNanos();
+    creditBytes = reply.getCreditBytes();
   }
 }

@@ -9,9 +9,10 @@ import io.netty.channel.epoll.EpollTcpInfo;
  * Skips TLS handshakes that would finish after their client's timeout.
  *
  * <p>The kernel's backlog is first in, first out. Once its wait reaches the clients' timeout, every
- * handshake is wasted, and their retries keep it so. An abandoned connection shows how long clients
- * wait; those that have used three quarters of that time are skipped with it. No connection is
- * skipped while all clients keep waiting. See journal/handshake-thread.md.
+ * handshake is wasted, and their retries keep it so. A stream of abandoned connections shows how long
+ * clients wait; those that have used three quarters of that time are skipped too. Occasional ones,
+ * such as health checks during a pause, cause no other connection to be skipped. See
+ * journal/handshake-thread.md.
  *
  * <p>Not thread-safe: the handshake thread owns it.
  */
@@ -20,6 +21,17 @@ final class BacklogFilter {
 
   /** An earlier close is a port check, or a client that has only closed its sending side. */
   private static final long MIN_TIMEOUT_NANOS = MILLISECONDS.toNanos(500);
+
+  /**
+   * This many abandoned connections, arriving within {@link #WINDOW_NANOS}, show an overload. It is
+   * far above any rate of health checks, and far below one core's rate of handshakes.
+   */
+  private static final int MIN_ABANDONED_COUNT = 32;
+
+  private static final long WINDOW_NANOS = MILLISECONDS.toNanos(500);
+
+  private long windowEndNanos = Long.MIN_VALUE;
+  private int abandonedCount;
 
   /** Connections that arrived before this time are skipped. */
   private long cutoffNanos = Long.MIN_VALUE;
@@ -32,9 +44,17 @@ final class BacklogFilter {
   }
 
   boolean shouldSkip(boolean isAbandoned, long waitNanos, long nowNanos) {
-    if (isAbandoned && waitNanos >= MIN_TIMEOUT_NANOS) {
+    long arrivalNanos = nowNanos - waitNanos;
+    if (!isAbandoned || waitNanos < MIN_TIMEOUT_NANOS) {
+      return arrivalNanos < cutoffNanos;
+    }
+    if (arrivalNanos > windowEndNanos) {
+      windowEndNanos = arrivalNanos + WINDOW_NANOS;
+      abandonedCount = 0;
+    }
+    if (++abandonedCount >= MIN_ABANDONED_COUNT) {
       cutoffNanos = nowNanos - waitNanos / 4 * 3;
     }
-    return nowNanos - waitNanos < cutoffNanos;
+    return true;
   }
 }

@@ -42,6 +42,17 @@ class BacklogFilterTest {
   }
 
   @Test
+  void healthChecksDuringPauseSkipNoWaitingClient() {
+    long resumeNanos = SECONDS.toNanos(30);
+    for (long waitMillis = 30_000; waitMillis > 0; waitMillis -= 50) {
+      boolean isHealthCheck = waitMillis % 200 == 0;
+      boolean isSkipped =
+          filter.shouldSkip(isHealthCheck, MILLISECONDS.toNanos(waitMillis), resumeNanos);
+      assertThat(isSkipped && !isHealthCheck).as("waitMillis=%d", waitMillis).isFalse();
+    }
+  }
+
+  @Test
   void earlyCloseIsNoTimeout() {
     assertThat(filter.shouldSkip(true, MILLISECONDS.toNanos(400), 0)).isFalse();
     assertThat(filter.shouldSkip(false, MILLISECONDS.toNanos(399), 0)).isFalse();

@@ -121,6 +121,15 @@ class LinkTest {
     assertThat(results).containsExactly(List.of("failed"));
   }
 
+  @Test
+  void countsAsConnectingForClockValueFromBeforeAttempt() {
+    long passStartNanos = thread.getNanos() - 1_000;
+
+    link.connect(PEER);
+
+    assertThat(link.getConnectingNanos(passStartNanos)).isZero();
+  }
+
   private void call(FrameType type) {
     List<String> result = new ArrayList<>();
     results.add(result);
