@@ -119,7 +119,8 @@ public final class Link {
   }
 
   public boolean hasPendingRequests() {
-    return (session != null && !session.pending.isEmpty()) || (secondarySession != null && !secondarySession.pending.isEmpty());
+    return (session != null && !session.pending.isEmpty())
+        || (secondarySession != null && !secondarySession.pending.isEmpty());
   }
 
   public void markUsed(long nowNanos) {
@@ -131,8 +132,8 @@ public final class Link {
   }
 
   /**
-   * Returns how long this link has been connecting, or -1 if it is not. {@code nowNanos} may be from
-   * before it began.
+   * Returns how long this link has been connecting, or -1 if it is not. {@code nowNanos} may be
+   * from before it began.
    */
   public long getConnectingNanos(long nowNanos) {
     return session == null || isEstablished() ? -1 : Math.max(0, nowNanos - session.startNanos);
@@ -162,7 +163,7 @@ public final class Link {
 
   public long getQueuedBytes() {
     Connection connection = session == null ? null : session.getConnection();
- return connection == null ? 0 : connection.getQueuedBytes();
+    return connection == null ? 0 : connection.getQueuedBytes();
   }
 
   /** Starts to connect, unless connected, connecting, or backing off after a failure. */
@@ -173,8 +174,7 @@ public final class Link {
         && !session.address.equals(address)) {
       close("the node has a new address");
     }
-    if (session == null
-        && backoff.allowsAttempt(scheduler.getNanos())) {
+    if (session == null && backoff.allowsAttempt(scheduler.getNanos())) {
       openSession(address);
     }
   }
@@ -286,13 +286,13 @@ public final class Link {
       openSession(address);
     }
     deferredCalls.add(
-            isEstablished -> {
-              if (isEstablished) {
-                send(type, body, handler);
-              } else {
-                handler.onReply(this, null);
-              }
-            });
+        isEstablished -> {
+          if (isEstablished) {
+            send(type, body, handler);
+          } else {
+            handler.onReply(this, null);
+          }
+        });
   }
 
   /** Closes the connection if its handshake or its oldest request has timed out. */

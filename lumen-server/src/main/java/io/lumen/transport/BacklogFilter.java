@@ -9,9 +9,9 @@ import io.netty.channel.epoll.EpollTcpInfo;
  * Skips TLS handshakes that would finish after their client's timeout.
  *
  * <p>The kernel's backlog is first in, first out. Once its wait reaches the clients' timeout, every
- * handshake is wasted, and their retries keep it so. A stream of abandoned connections shows how long
- * clients wait; those that have used three quarters of that time are skipped too. Occasional ones,
- * such as health checks during a pause, cause no other connection to be skipped. See
+ * handshake is wasted, and their retries keep it so. A stream of abandoned connections shows how
+ * long clients wait; those that have used three quarters of that time are skipped too. Occasional
+ * ones, such as health checks during a pause, cause no other connection to be skipped. See
  * journal/handshake-thread.md.
  *
  * <p>Not thread-safe: the handshake thread owns it.
