@@ -7,6 +7,7 @@ import io.lumen.protocol.RecordBatch;
 import io.lumen.protocol.Records;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
+import java.time.Instant;
 import java.util.Arrays;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -108,6 +109,17 @@ public final class RecordList {
     return this;
   }
 
+  /**
+   * Adds a deletion to write: it removes the readings of {@code key} up to {@code sequence}. Like a
+   * deleted key in a result, its element has no reading.
+   */
+  public RecordList addDeletion(byte[] key, long sequence) {
+    Limits.checkSequence(sequence);
+    addKey(key);
+    Records.setTombstone(getBuffer(), getOffset(size - 1), sequence);
+    return this;
+  }
+
   /** Adds a key to read. */
   public RecordList addKey(byte[] key) {
     return addKey(ByteBuffer.wrap(key), 0, key.length);
@@ -179,9 +191,17 @@ public final class RecordList {
     return Records.copyKey(getBuffer(), getOffset(index));
   }
 
-  /** Returns the sequence at {@code index}, or -1 for a key that was never written. */
+  /** Returns the sequence at {@code index}, or -1 for a key that has no reading. */
   public long getSequence(int index) {
-    return Records.getSequence(getBuffer(), getOffset(index));
+    int offset = getOffset(index);
+    return Records.isTombstone(getBuffer(), offset)
+        ? Records.ABSENT
+        : Records.getSequence(getBuffer(), offset);
+  }
+
+  /** Returns {@link Reading#receivedAt} of the reading at {@code index}, in Unix seconds. */
+  public long getReceiveTime(int index) {
+    return Records.getReceiveTime(getBuffer(), getOffset(index));
   }
 
   /** Returns a copy of the value at {@code index}. */
@@ -189,12 +209,13 @@ public final class RecordList {
     return Records.copyValue(getBuffer(), getOffset(index));
   }
 
-  /** Returns the record at {@code index} as an object, or null for a key that was never written. */
+  /** Returns the record at {@code index} as an object, or null for a key that has no reading. */
   public @Nullable Reading getReading(int index) {
     long sequence = getSequence(index);
     return sequence == Records.ABSENT
         ? null
-        : new Reading(getKey(index), sequence, getValue(index));
+        : new Reading(
+            getKey(index), sequence, getValue(index), Instant.ofEpochSecond(getReceiveTime(index)));
   }
 
   /**
@@ -233,7 +254,7 @@ public final class RecordList {
   }
 
   /**
-   * Removes the keys that have no version.
+   * Removes the keys that have no reading.
    *
    * @hidden
    */

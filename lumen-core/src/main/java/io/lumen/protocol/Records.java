@@ -50,6 +50,12 @@ public final class Records {
   private static final int GENERATION_SHIFT = LIFE_CYCLE_SHIFT + 1;
   public static final int MAX_GENERATION = -1 >>> GENERATION_SHIFT;
 
+  /**
+   * The receive time of a client's record that a home must store as 0. In a client's write, 0 asks
+   * for the home's clock.
+   */
+  private static final int RESTORED_UNKNOWN_TIME = -1;
+
   /** Part of the stored format: it orders conflicting versions and scan cursors. */
   private static final Hasher64 HASHER = Hashing.xxh3_64();
 
@@ -97,8 +103,12 @@ public final class Records {
     return (buffer.getInt(offset) & TOMBSTONE_FLAG) != 0;
   }
 
+  public static boolean isResetMarker(ByteBuffer buffer, int offset) {
+    return isTombstone(buffer, offset) && getSequence(buffer, offset) == ABSENT;
+  }
+
   /** Returns whether the record is a tombstone or has a generation above 0. */
-  static boolean hasLifeCycleBits(ByteBuffer buffer, int offset) {
+  public static boolean hasLifeCycleBits(ByteBuffer buffer, int offset) {
     return buffer.getInt(offset) >>> LIFE_CYCLE_SHIFT != 0;
   }
 
@@ -107,9 +117,34 @@ public final class Records {
     return Integer.toUnsignedLong(buffer.getInt(offset + RECEIVE_TIME_OFFSET));
   }
 
+  /** Orders two copies of one version, of which the one with the earliest receive time counts. */
+  public static boolean isReceivedEarlier(
+      ByteBuffer left, int leftOffset, ByteBuffer right, int rightOffset) {
+    return getReceiveTime(left, leftOffset) < getReceiveTime(right, rightOffset);
+  }
+
   /** Returns the content of the receive time field for a clock reading. It is never 0. */
   public static int encodeReceiveTime(long unixMillis) {
     return (int) Math.max(1, Math.min(unixMillis / 1000, 0xFFFF_FFFFL));
+  }
+
+  /** Makes the homes store a client's record with {@code unixSeconds} as its receive time. */
+  public static void setRestoredReceiveTime(ByteBuffer buffer, int offset, long unixSeconds) {
+    buffer.putInt(
+        offset + RECEIVE_TIME_OFFSET, unixSeconds == 0 ? RESTORED_UNKNOWN_TIME : (int) unixSeconds);
+  }
+
+  /**
+   * Returns the receive time field that a home stores for a client's record: {@code currentTime},
+   * unless the record restores an earlier one.
+   */
+  public static int resolveReceiveTime(int recordTime, int currentTime) {
+    if (recordTime == 0) {
+      return currentTime;
+    } else if (recordTime == RESTORED_UNKNOWN_TIME) {
+      return 0;
+    }
+    return Integer.compareUnsigned(recordTime, currentTime) < 0 ? recordTime : currentTime;
   }
 
   static boolean haveSameDescriptor(ByteBuffer buffer, int leftOffset, int rightOffset) {
@@ -230,10 +265,14 @@ public final class Records {
       ByteSink sink, ByteBuffer buffer, int offset, int generation, long sequence) {
     int start = sink.getSize();
     appendAbsent(sink, buffer, offset);
-    ByteBuffer target = sink.getBuffer();
-    target.putInt(start, target.getInt(start) | TOMBSTONE_FLAG);
-    target.putLong(start + SEQUENCE_OFFSET, sequence);
-    setGeneration(target, start, generation);
+    setTombstone(sink.getBuffer(), start, sequence);
+    setGeneration(sink.getBuffer(), start, generation);
+  }
+
+  /** Turns a key to look up into a tombstone with {@code sequence}. */
+  public static void setTombstone(ByteBuffer buffer, int offset, long sequence) {
+    buffer.putInt(offset, buffer.getInt(offset) | TOMBSTONE_FLAG);
+    buffer.putLong(offset + SEQUENCE_OFFSET, sequence);
   }
 
   /** Replaces the record's generation with one of 0 to {@link #MAX_GENERATION}. */

@@ -91,6 +91,9 @@ public final class ReadRound extends Round {
         int order = Records.compareVersions(buffer, offset, buffer, newestOffset);
         if (order >= 0) {
           newestMask = (order > 0 ? 0 : newestMask) | 1 << homeIndex;
+        }
+        if (order > 0
+            || (order == 0 && Records.isReceivedEarlier(buffer, offset, buffer, newestOffset))) {
           newestOffset = offset;
         }
       }

@@ -4,7 +4,7 @@ import io.lumen.client.Location;
 import io.lumen.client.RecordList;
 import io.lumen.client.ScanPage;
 import io.lumen.gateway.Backend;
-import io.lumen.protocol.Limits;
+import io.lumen.protocol.GlobPattern;
 import io.lumen.protocol.Partitions;
 import io.lumen.protocol.Records;
 import io.lumen.ring.PartitionRange;
@@ -49,7 +49,6 @@ final class QueryCommands {
         partitions = new PartitionRange(first, last);
       } else if (option.equals("MATCH") && !hasRecords) {
         arguments.checkPresent(++index, "pattern");
-        Command.checkMaxLength("pattern", arguments.getLength(index), Limits.MAX_KEY_BYTES);
         filter = filter.and(new GlobPattern(arguments.copyBytes(index))::matches);
       } else if (option.equals("TYPE") && !hasRecords) {
         arguments.checkPresent(++index, "type");

@@ -38,7 +38,9 @@ final class CommitBuffer {
     if (receiveTime != RecordTable.KEEP_RECEIVE_TIME) {
       int fieldDistance = targetOffset - sourceOffset + Records.RECEIVE_TIME_OFFSET;
       for (int index = start; index < end; index++) {
-        buffer.putInt(batch.getOffset(index) + fieldDistance, receiveTime);
+        int fieldOffset = batch.getOffset(index) + fieldDistance;
+        buffer.putInt(
+            fieldOffset, Records.resolveReceiveTime(buffer.getInt(fieldOffset), receiveTime));
       }
     }
     addToPayload(targetOffset, length);

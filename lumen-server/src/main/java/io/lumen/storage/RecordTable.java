@@ -207,7 +207,9 @@ final class RecordTable {
     }
     getBuffer(address).put(getOffset(address), source, sourceOffset, size);
     if (receiveTime != KEEP_RECEIVE_TIME) {
-      getBuffer(address).putInt(getOffset(address) + Records.RECEIVE_TIME_OFFSET, receiveTime);
+      int recordTime = source.getInt(sourceOffset + Records.RECEIVE_TIME_OFFSET);
+      int storedTime = Records.resolveReceiveTime(recordTime, receiveTime);
+      getBuffer(address).putInt(getOffset(address) + Records.RECEIVE_TIME_OFFSET, storedTime);
     }
     summaries.changeDigest(partition, keyHash, digestChange);
     index.addRecordBytes(subTable, size - oldSize);

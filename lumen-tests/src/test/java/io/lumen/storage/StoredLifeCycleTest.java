@@ -107,7 +107,7 @@ class StoredLifeCycleTest {
     int order = stored == null ? 1 : Fields.ORDER_IGNORING_VALUES.compare(record, stored);
     int valueOrder = order == 0 ? Long.compare(getValueHash(record), getValueHash(stored)) : 0;
     if (order > 0 || (valueOrder > 0 && !isClientWrite)) {
-      model.put(record.key(), isClientWrite ? record.withTime(time) : record);
+      model.put(record.key(), isClientWrite && record.time() == 0 ? record.withTime(time) : record);
     }
     if (order != 0) {
       return order > 0 ? WriteResult.APPLIED : WriteResult.SUPERSEDED;

@@ -1,19 +1,25 @@
-package io.lumen.resp;
+package io.lumen.protocol;
 
 /**
  * The MATCH patterns of Redis, over bytes: {@code *}, {@code ?}, {@code [a-z]}, {@code [^a]} and
  * backslash escapes. Matching takes time proportional to pattern length times key length at most.
  */
-final class GlobPattern {
+public final class GlobPattern {
   private static final int MISMATCH = -1;
 
   private final byte[] pattern;
 
-  GlobPattern(byte[] pattern) {
+  /** Throws {@link IllegalArgumentException} if {@code pattern} is longer than the longest key. */
+  public GlobPattern(byte[] pattern) {
+    if (pattern.length > Limits.MAX_KEY_BYTES) {
+      throw new IllegalArgumentException(
+          "pattern must be at most %d bytes, but is %d bytes"
+              .formatted(Limits.MAX_KEY_BYTES, pattern.length));
+    }
     this.pattern = pattern;
   }
 
-  boolean matches(byte[] key) {
+  public boolean matches(byte[] key) {
     int patternIndex = 0;
     int keyIndex = 0;
     // Only the last star is ever retried, with one more byte of the key.

@@ -1,4 +1,4 @@
-package io.lumen.resp;
+package io.lumen.protocol;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
