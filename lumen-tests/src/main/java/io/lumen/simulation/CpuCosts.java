@@ -4,7 +4,7 @@ package io.lumen.simulation;
  * The CPU time of a thread's work on one whole core. With these costs, a replica write of 230 bytes
  * in a large batch takes about 0.7 microseconds, as it does on a real node with TLS.
  */
-final class CpuCosts {
+public final class CpuCosts {
   static final long TASK_NANOS = 300;
 
   /** The system call and the TLS record, at the sender and again at the receiver. */
@@ -16,4 +16,9 @@ final class CpuCosts {
   static final long RECEIVED_BYTE_NANOS = 3;
 
   private CpuCosts() {}
+
+  /** Returns the time to receive a request in a packet of its own, and to send a short reply. */
+  public static long estimateRequestNanos(int requestBytes) {
+    return 2 * PACKET_NANOS + requestBytes * RECEIVED_BYTE_NANOS;
+  }
 }

@@ -3,7 +3,9 @@ package io.lumen.simulation;
 import java.util.ArrayDeque;
 import java.util.PriorityQueue;
 import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 
 /**
@@ -87,6 +89,12 @@ public final class Simulation {
     } else {
       delayedEvents.add(new Event(Math.addExact(nanos, delayNanos), nextSequence++, task));
     }
+  }
+
+  /** Passes the result to {@code handler} outside the future, which would swallow an exception. */
+  @SuppressWarnings("FutureReturnValueIgnored") // The stage only schedules a task.
+  public <T> void runOnCompletion(CompletableFuture<T> future, Consumer<T> handler) {
+    future.whenComplete((value, failure) -> schedule(0, () -> handler.accept(future.join())));
   }
 
   /** Runs all events of the next {@code durationNanos}. */

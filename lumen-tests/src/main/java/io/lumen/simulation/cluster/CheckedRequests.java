@@ -9,7 +9,6 @@ import io.lumen.protocol.Outcome;
 import io.lumen.protocol.Records;
 import io.lumen.ring.PartitionRange;
 import io.lumen.routing.RouterConfig;
-import io.lumen.simulation.Simulation;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.EnumMap;
@@ -108,12 +107,8 @@ public final class CheckedRequests {
     return scan.result;
   }
 
-  /** Runs {@code check} outside the future, which would swallow a violation. */
-  @SuppressWarnings("FutureReturnValueIgnored") // The stage only schedules a task.
   private <T> void await(Gateway gateway, CompletableFuture<T> future, Consumer<T> check) {
-    Simulation simulation = cluster.getSimulation();
-    future.whenComplete(
-        (value, failure) -> simulation.schedule(0, () -> check.accept(future.join())));
+    cluster.getSimulation().runOnCompletion(future, check);
     // A paused gateway cannot answer, so the time counts in steps of its own thread.
     checkResponse(gateway, future, MAX_RESPONSE_NANOS);
   }

@@ -25,7 +25,7 @@ public enum Invariant {
   }
 
   /** Throws a {@link Violation} with the formatted message unless {@code condition} holds. */
-  void check(boolean condition, String format, @Nullable Object... arguments) {
+  public void check(boolean condition, String format, @Nullable Object... arguments) {
     if (!condition) {
       throw new Violation(this, format.formatted(arguments));
     }

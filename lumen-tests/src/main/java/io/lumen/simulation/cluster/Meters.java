@@ -14,6 +14,9 @@ import java.util.Map;
 
 /** The keys of one simulation. */
 public final class Meters {
+  /** Begins the keys of a bulk load, which are no meters. Inspections skip their records. */
+  public static final String UNTRACKED_KEY_PREFIX = "#";
+
   private final List<Meter> meters = new ArrayList<>();
   private final Map<ByteBuffer, Meter> metersByKey = new HashMap<>();
 
@@ -43,8 +46,10 @@ public final class Meters {
         0,
         Positions.END,
         (buffer, offset, commit) -> {
-          Version version = identify(buffer, offset);
-          versions.put(version.meter, version);
+          if (buffer.get(offset + Records.HEADER_BYTES) != UNTRACKED_KEY_PREFIX.charAt(0)) {
+            Version version = identify(buffer, offset);
+            versions.put(version.meter, version);
+          }
         });
     return new StoreContent(store.getDiskId(), store.getDurableCommit(), versions);
   }

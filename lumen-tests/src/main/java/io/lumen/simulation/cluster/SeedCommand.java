@@ -1,5 +1,6 @@
 package io.lumen.simulation.cluster;
 
+import io.lumen.simulation.load.LoadCommand;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -19,6 +20,7 @@ import picocli.CommandLine.Option;
 /** Runs a range of seeds on many threads; {@code scripts/simulate} starts it. */
 @Command(
     name = "simulate",
+    subcommands = LoadCommand.class,
     mixinStandardHelpOptions = true,
     showDefaultValues = true,
     description = "Runs seeded cluster simulations, and exits with 1 if any breaks an invariant.")
