@@ -36,7 +36,7 @@ class ArchitectureTest {
           List.of("routing", "storage", "membership"),
           List.of("access"),
           List.of("peer", "status", "transport", "gateway"),
-          List.of("replication", "repair", "topology", "resp", "http"),
+          List.of("replication", "repair", "topology", "health", "resp", "http"),
           List.of("node"),
           List.of("cli"));
 
@@ -52,7 +52,8 @@ class ArchitectureTest {
               "peer",
               "replication",
               "repair",
-              "topology"));
+              "topology",
+              "health"));
 
   private static String[] toPatterns(Stream<String> names) {
     return names.map(name -> "io.lumen." + name + "..").toArray(String[]::new);

@@ -48,7 +48,7 @@ public enum FrameType {
   PREPARE(Role.PEER),
   /** Paxos phase 2 for the epoch after the sender's. */
   ACCEPT(Role.PEER),
-  /** The reply is empty if this node votes on all its partitions, or else says what it is doing. */
+  /** The reply is empty if this node votes and has kept up, or else says what it is doing. */
   GET_READINESS(Role.READ),
   /**
    * A nonce or a proof of the handshake that precedes {@link #HELLO} at a node with credentials.
@@ -75,7 +75,11 @@ public enum FrameType {
    */
   ANNOUNCE_RUNS(Role.NONE),
   /** A client's request counts and latencies. */
-  REPORT_METRICS(Role.READ);
+  REPORT_METRICS(Role.READ),
+  /** Padding; the reply is the int64 count of the sender's datagrams that have arrived by UDP. */
+  CHECK_PATH(Role.PEER),
+  /** A membership datagram to or from a node whose UDP is blocked. */
+  GOSSIP(Role.PEER);
 
   private final Role requiredRole;
 

@@ -96,6 +96,7 @@ record Datagram(long clusterId, int epoch, long durableCommit, NodeRecord sender
               source.getBoolean(),
               source.getBoolean(),
               new LoadReport(source.getLong(), source.getLong(), source.getLong()),
+              new CopyReport(source.getLong(), source.getLong()),
               source.getLong());
       case UPDATE -> {
         Origin origin = source.getEnum(Origin.values());
@@ -123,6 +124,7 @@ record Datagram(long clusterId, int epoch, long durableCommit, NodeRecord sender
         sink.putByte(HEARTBEAT).putBoolean(heartbeat.isPeriodic());
         sink.putBoolean(heartbeat.isSubscribing()).putLong(load.eventLoopLagNanos());
         sink.putLong(load.pendingCommitAgeNanos()).putLong(load.queuedBytes());
+        sink.putLong(heartbeat.copies().copyCount()).putLong(heartbeat.copies().saturatedNanos());
         sink.putLong(heartbeat.viewDigest());
       }
       case Update update -> {

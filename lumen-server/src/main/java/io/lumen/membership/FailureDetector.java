@@ -7,7 +7,6 @@ import io.lumen.membership.Message.ProbeReport;
 import io.lumen.membership.Message.ProbeRequest;
 import io.lumen.membership.NodeRecord.Status;
 import io.lumen.network.Address;
-import java.util.ArrayList;
 import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -81,11 +80,12 @@ final class FailureDetector {
 
   /** Sends a heartbeat, and with it this node's record, to every subject and subscriber. */
   void sendHeartbeats(LoadReport load, boolean isPeriodic) {
-    List<Peer> subscribers = new ArrayList<>(subscriberExpiryNanos.keySet());
-    subscribers.removeIf(observations::containsKey);
-    long digest = table.getViewDigest();
-    outbox.send(getAddresses(observations.keySet()), new Heartbeat(isPeriodic, true, load, digest));
-    outbox.send(getAddresses(subscribers), new Heartbeat(isPeriodic, false, load, digest));
+    observations.keySet().forEach(peer -> sendHeartbeat(peer, isPeriodic, true, load));
+    for (Peer subscriber : subscriberExpiryNanos.keySet()) {
+      if (!observations.containsKey(subscriber)) {
+        sendHeartbeat(subscriber, isPeriodic, false, load);
+      }
+    }
   }
 
   /** Handles the arrival of any datagram, before its message. */
@@ -271,9 +271,15 @@ final class FailureDetector {
   }
 
   private void sendImmediateHeartbeat(Peer peer, boolean isSubscribing) {
+    sendHeartbeat(peer, false, isSubscribing, localNode.readLoad());
+  }
+
+  private void sendHeartbeat(
+      Peer peer, boolean isPeriodic, boolean isSubscribing, LoadReport load) {
     outbox.send(
         peer.record.address(),
-        new Heartbeat(false, isSubscribing, localNode.readLoad(), table.getViewDigest()));
+        new Heartbeat(
+            isPeriodic, isSubscribing, load, localNode.readCopies(peer), table.getViewDigest()));
   }
 
   private static List<Address> getAddresses(Collection<Peer> peers) {

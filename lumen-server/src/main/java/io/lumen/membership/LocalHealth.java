@@ -10,6 +10,11 @@ public interface LocalHealth {
 
   long getQueuedBytes();
 
+  /** Returns this node's account of the copies that it shares with that peer. */
+  default CopyReport getCopyReport(long peerDiskId) {
+    return CopyReport.NONE;
+  }
+
   /** Returns the last fsynced value of the commit counter. */
   long getDurableCommit();
 }

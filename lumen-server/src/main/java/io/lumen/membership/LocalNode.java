@@ -91,6 +91,10 @@ final class LocalNode {
         health.getEventLoopLagNanos(), health.getPendingCommitAgeNanos(), health.getQueuedBytes());
   }
 
+  CopyReport readCopies(Peer peer) {
+    return health.getCopyReport(peer.record.diskId());
+  }
+
   /** Takes an incarnation that supersedes {@code other}, a record about this node. */
   void refute(NodeRecord other) {
     record = createRecord(other.incarnation() + 1, record.status());

@@ -17,7 +17,7 @@ public final class LocalProblems {
   private final Set<Problem> problems = EnumSet.noneOf(Problem.class);
   private volatile int mask;
 
-  LocalProblems(String nodeName) {
+  public LocalProblems(String nodeName) {
     this.nodeName = nodeName;
   }
 

@@ -21,6 +21,7 @@ import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -101,23 +102,37 @@ public final class Membership {
 
   /** Handles a datagram. The buffer is not used after this call. */
   public void onDatagram(Address source, ByteBuffer buffer) {
+    Peer sender = receiveDatagram(source, buffer);
+    if (sender != null) {
+      sender.udpDatagramCount.incrementAndGet();
+    }
+  }
+
+  /** Handles a datagram that came over TCP. The caller must not change the buffer afterwards. */
+  public void onTunneledDatagram(ByteBuffer buffer) {
+    scheduler.execute(() -> receiveDatagram(NodeInfo.UNKNOWN_ADDRESS, buffer));
+  }
+
+  /** Returns the sender, or null if the datagram was dropped. */
+  private @Nullable Peer receiveDatagram(Address source, ByteBuffer buffer) {
     receivedByteCount.addAndGet(buffer.remaining());
     Datagram datagram;
     try {
       if (!admitVersions(source, buffer)) {
-        return;
+        return null;
       }
       datagram = Datagram.decode(buffer);
     } catch (ProtocolException e) {
       if (malformedLogLimiter.tryAcquire()) {
         LOG.warn("Dropped a malformed datagram from {}: {}", source, e.getMessage());
       }
-      return;
+      return null;
     }
     if (admitCluster(source, datagram)
         && datagram.sender().diskId() != localNode.getRecord().diskId()) {
-      handleDatagram(datagram);
+      return handleDatagram(datagram);
     }
+    return null;
   }
 
   /**
@@ -171,6 +186,18 @@ public final class Membership {
   public long getHighestCommitOfOtherRuns(long diskId, long runId) {
     Peer peer = table.find(diskId);
     return peer == null ? 0 : peer.getHighestCommitOfOtherRuns(runId);
+  }
+
+  /** Returns the copy counts as of that peer's last heartbeat, or null if it has sent none. */
+  public @Nullable CopyComparison findCopyComparison(long diskId) {
+    Peer peer = table.find(diskId);
+    return peer == null ? null : peer.copyComparison;
+  }
+
+  /** Returns how many datagrams have arrived from that peer by UDP. */
+  public long getUdpDatagramCount(long diskId) {
+    Peer peer = table.find(diskId);
+    return peer == null ? 0 : peer.udpDatagramCount.get();
   }
 
   /** Returns how many times this node saw a peer become DOWN. */
@@ -246,13 +273,16 @@ public final class Membership {
     return false;
   }
 
-  private void handleDatagram(Datagram datagram) {
+  private Peer handleDatagram(Datagram datagram) {
     NodeRecord record = datagram.sender();
     Peer sender = merger.mergeSender(record);
     sender.witnessCommit(record.runId(), datagram.durableCommit());
     detector.onDatagram(sender, record.address());
     switch (datagram.message()) {
       case Heartbeat heartbeat -> {
+        sender.copyComparison =
+            new CopyComparison(
+                record.runId(), heartbeat.copies(), localNode.readCopies(sender).copyCount());
         detector.onHeartbeat(sender, heartbeat);
         antiEntropy.onViewDigest(record.address(), heartbeat.viewDigest());
       }
@@ -273,6 +303,7 @@ public final class Membership {
       highestNotifiedEpoch = Math.max(highestNotifiedEpoch, epoch);
       listener.onNewerEpoch(record.address(), epoch);
     }
+    return sender;
   }
 
   private void onVerdict(NodeRecord verdict) {

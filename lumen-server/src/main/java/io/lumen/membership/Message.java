@@ -11,7 +11,12 @@ sealed interface Message {
    * @param isSubscribing the sender observes the receiver, and asks for its heartbeats
    * @param viewDigest differs between two nodes if one knows something that the other does not
    */
-  record Heartbeat(boolean isPeriodic, boolean isSubscribing, LoadReport load, long viewDigest)
+  record Heartbeat(
+      boolean isPeriodic,
+      boolean isSubscribing,
+      LoadReport load,
+      CopyReport copies,
+      long viewDigest)
       implements Message {}
 
   /** Node records to merge. */

@@ -1,10 +1,11 @@
 package io.lumen.membership;
 
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One entry of the {@link NodeTable}. The heartbeat thread writes it; other threads read only phi
- * and the witnessed commits.
+ * One entry of the {@link NodeTable}. The heartbeat thread writes it; other threads read only the
+ * volatile fields and the witnessed commits.
  */
 final class Peer {
   /** This node's own assessment, which overrides any gossiped state except DOWN and SLOW. */
@@ -19,6 +20,10 @@ final class Peer {
   @Nullable NodeInfo info;
   boolean hasDeferredVerdict;
   volatile double phi = Double.NaN;
+  volatile @Nullable CopyComparison copyComparison;
+
+  /** The datagrams that have arrived from this peer by UDP, not through a TCP connection. */
+  final AtomicLong udpDatagramCount = new AtomicLong();
 
   /** The run that was heard last, which a delayed datagram can make an old one. */
   private WitnessedCommit latestRun = NO_COMMIT;

@@ -53,7 +53,11 @@ public enum Problem {
   CERTIFICATE_EXPIRED(
       Effect.NOT_READY,
       "its certificate has expired, so new TLS connections fail",
-      "renew the certificate, and send the node SIGHUP");
+      "renew the certificate, and send the node SIGHUP"),
+  NO_GOSSIP(
+      Effect.WARNING,
+      "no other node has answered its UDP gossip since it started",
+      "check --seeds and the cluster secret, and allow UDP on the peer port in both directions");
 
   /** What a problem does to its node. Every effect but {@link #WARNING} makes it not ready. */
   public enum Effect {

@@ -1,21 +1,31 @@
 package io.lumen.node;
 
+import io.lumen.membership.CopyReport;
 import io.lumen.membership.LocalHealth;
 import io.lumen.network.Scheduler;
 import io.lumen.storage.RecordStore;
+import java.util.function.LongFunction;
 
-/** Shows the heartbeat thread how far behind the event loop and the disk are. */
+/**
+ * Shows the heartbeat thread how far behind the event loop and the disk are, and the copy counts.
+ */
 final class HealthMonitor implements LocalHealth {
   private final Scheduler eventLoop;
   private final RecordStore store;
   private final long tickNanos;
+  private final LongFunction<CopyReport> copyReports;
   private volatile long lastTickNanos;
   private volatile long queuedBytes;
 
-  HealthMonitor(Scheduler eventLoop, RecordStore store, long tickNanos) {
+  HealthMonitor(
+      Scheduler eventLoop,
+      RecordStore store,
+      long tickNanos,
+      LongFunction<CopyReport> copyReports) {
     this.eventLoop = eventLoop;
     this.store = store;
     this.tickNanos = tickNanos;
+    this.copyReports = copyReports;
     lastTickNanos = eventLoop.getNanos();
   }
 
@@ -40,6 +50,11 @@ final class HealthMonitor implements LocalHealth {
   @Override
   public long getQueuedBytes() {
     return queuedBytes;
+  }
+
+  @Override
+  public CopyReport getCopyReport(long peerDiskId) {
+    return copyReports.apply(peerDiskId);
   }
 
   @Override

@@ -1,5 +1,7 @@
 package io.lumen.node;
 
+import io.lumen.health.HealthChecks;
+import io.lumen.membership.CopyReport;
 import io.lumen.membership.LocalState;
 import io.lumen.membership.Membership;
 import io.lumen.membership.MembershipListener;
@@ -39,6 +41,7 @@ import io.lumen.topology.Eligibility;
 import io.lumen.topology.FeatureSupport;
 import io.lumen.topology.RingChanger;
 import io.lumen.topology.RingLearner;
+import java.nio.ByteBuffer;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -68,6 +71,7 @@ public final class Node implements StatusSource {
   private final VotingState voting;
   private final HealthMonitor health;
   private final Membership membership;
+  private final HealthChecks healthChecks;
   private final FeatureSupport featureSupport;
   private final VersionFence versionFence;
   private final Witnesses witnesses;
@@ -93,7 +97,7 @@ public final class Node implements StatusSource {
     scheduler = environment.eventLoop();
     Profile profile = config.profile();
     long runId = environment.random().nextLong() | 1;
-    health = new HealthMonitor(scheduler, store, profile.tickNanos);
+    health = new HealthMonitor(scheduler, store, profile.tickNanos, this::createCopyReport);
     membership =
         new Membership(
             profile.membership,
@@ -103,7 +107,7 @@ public final class Node implements StatusSource {
             config.seeds(),
             new LocalState(store.getDiskId(), runId, null, false, 0),
             environment.heartbeatLoop(),
-            environment.datagramSender(),
+            this::sendDatagram,
             environment.kernelProbe(),
             health,
             events,
@@ -126,6 +130,8 @@ public final class Node implements StatusSource {
             environment.network(), scheduler, config.address(), this::createSession);
     witnesses = new Witnesses(store, membership);
     links = new PeerLinks(context, network, witnesses, events, this::createSession);
+    healthChecks =
+        new HealthChecks(context, membership, links, profile.membership.heartbeatIntervalNanos());
     startupCheck = new StartupCheck(context, voting, links);
     router = createRouter(context, links, routerConfig, environment.random().split());
     forwarded = new ForwardedRequests(context, epochFence, router, routerConfig.maxQueuedBytes());
@@ -154,6 +160,7 @@ public final class Node implements StatusSource {
             new Acceptor(context, voting),
             ringChanger.getOperatorHandlers(),
             copyChecker,
+            healthChecks,
             this);
   }
 
@@ -175,6 +182,7 @@ public final class Node implements StatusSource {
     context.store.setListener(events);
     membership.addSeeds(KnownAddresses.load(context.store));
     ringLearner.loadRing();
+    healthChecks.start();
     scheduler.repeat(config.profile().tickNanos, this::tick);
     scheduler.repeat(PERSIST_INTERVAL_NANOS, this::persistPeerState);
     scheduler.repeat(CopyProgress.REPORT_INTERVAL_NANOS, this::updatePhase);
@@ -210,9 +218,22 @@ public final class Node implements StatusSource {
     return router.isIdle();
   }
 
+  /** Called on the heartbeat thread, as is the next method. */
+  private void sendDatagram(Address destination, ByteBuffer datagram) {
+    healthChecks.getGossipTunnel().forwardDatagram(destination, datagram);
+    environment.datagramSender().send(destination, datagram);
+  }
+
+  private CopyReport createCopyReport(long peerDiskId) {
+    return new CopyReport(
+        context.copyCounts.getSharedCount(peerDiskId), context.statistics.saturatedNanos.get());
+  }
+
   private void tick() {
     long nowNanos = scheduler.getNanos();
-    if (health.recordTick() > PAUSE_NANOS) {
+    long lagNanos = health.recordTick();
+    healthChecks.onTick(isVoting(), lagNanos, health.getPendingCommitAgeNanos());
+    if (lagNanos > PAUSE_NANOS) {
       repair.onGap();
     }
     links.tick(nowNanos);
@@ -256,6 +277,7 @@ public final class Node implements StatusSource {
 
   private void onRingChanged(Ring ring) {
     voting.onRingChanged();
+    context.copyCounts.onRingChanged(ring, context.getDiskId());
     featureSupport.onRingChanged(ring);
     links.onRingChanged(ring);
     copyChecker.onRingChanged(ring, catchUp.isOutOfCapacity());
@@ -324,6 +346,11 @@ public final class Node implements StatusSource {
   @Override
   public boolean isVoting() {
     return lifecycle.getPhase() == NodePhase.SERVING;
+  }
+
+  @Override
+  public boolean hasStarted() {
+    return isVoting() && !healthChecks.isStarting();
   }
 
   @Override

@@ -15,7 +15,7 @@ enum NodePhase {
   CATCHING_UP,
   /** A joining member whose copy is durable. */
   AWAITING_FINAL_EPOCH,
-  /** A full member that votes on all its partitions. Only this phase is ready. */
+  /** A full member that votes on all its partitions. Only this phase can be ready. */
   SERVING,
   /** It drains, or the cluster has refused it. */
   STOPPING;

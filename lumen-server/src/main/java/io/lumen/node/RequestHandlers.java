@@ -1,5 +1,6 @@
 package io.lumen.node;
 
+import io.lumen.health.HealthChecks;
 import io.lumen.peer.Call;
 import io.lumen.protocol.Frame;
 import io.lumen.protocol.ProtocolException;
@@ -27,6 +28,7 @@ record RequestHandlers(
     Acceptor acceptor,
     OperatorHandlers operatorHandlers,
     CopyChecker copyChecker,
+    HealthChecks healthChecks,
     StatusSource status) {
   void dispatch(Call call, Frame frame, Acknowledgements acknowledgements) {
     if (frame.type().isReplication() || frame.type().isForwarded()) {
@@ -56,11 +58,12 @@ record RequestHandlers(
       case ABORT_CHANGE -> operatorHandlers.handleAbortChange(call, frame);
       case CHECK_COPY -> copyChecker.handleCheckCopy(call, frame);
       case GET_USAGE -> copyChecker.handleGetUsage(call, frame);
+      case CHECK_PATH -> healthChecks.getNetworkCheck().handleCheckPath(call);
+      case GOSSIP -> healthChecks.getGossipTunnel().handleGossip(call, frame);
       case GET_STATUS -> call.reply(Frame.encodeText(StatusJson.render(status)));
       case START_SCRUB -> call.reply(status.getStore().getScrubber().requestPass().encode());
       case GET_SCRUB_STATUS -> call.reply(status.getStore().getScrubber().getStatus().encode());
-      case GET_READINESS ->
-          call.reply(Frame.encodeText(status.isVoting() ? "" : status.getActivity()));
+      case GET_READINESS -> call.reply(Frame.encodeText(status.describeStartup()));
       case HELLO, REPLY, ACKNOWLEDGE, ANNOUNCE_RUNS, AUTHENTICATE ->
           throw new ProtocolException("Not a request: " + frame.type());
     }

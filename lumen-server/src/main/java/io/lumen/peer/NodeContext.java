@@ -16,6 +16,7 @@ public final class NodeContext {
   public final Pacer pacer;
   public final CreditPool credits;
   public final NodeStatistics statistics = new NodeStatistics();
+  public final CopyCounts copyCounts = new CopyCounts();
   public final CurrentRing currentRing = new CurrentRing();
   public final GossipDirectory directory;
   public final long runId;

@@ -12,6 +12,7 @@ import io.lumen.protocol.FrameType;
 import io.lumen.protocol.Outcome;
 import io.lumen.protocol.RecordBatch;
 import io.lumen.protocol.Status;
+import io.lumen.ring.ReplicaSet;
 import io.lumen.storage.Admission;
 import io.lumen.storage.WriteResult;
 import java.nio.ByteBuffer;
@@ -109,7 +110,9 @@ public final class ReplicaWriter {
     boolean isClientWrite = frame.type() != FrameType.WRITE_BACK;
     boolean hasExceptions = context.store.writeAdmitted(batch, isClientWrite, results) > 0;
     context.statistics.replicaWriteCount += batch.getCount();
-    if (voting.isVoting(context.currentRing.getReplicaSet(batch.getPartition(0)))) {
+    ReplicaSet set = context.currentRing.getReplicaSet(batch.getPartition(0));
+    context.copyCounts.recordCopies(set, batch.getCount());
+    if (voting.isVoting(set)) {
       // A duplicate or superseded record waits too: the stored version may not be durable yet.
       ByteBuffer exceptions = hasExceptions ? encodeExceptions() : Frame.EMPTY_BODY;
       acknowledgements.add(context.committer, call, context.store.getPendingCommit(), exceptions);

@@ -1,6 +1,7 @@
 package io.lumen.status;
 
 import io.lumen.membership.Membership;
+import io.lumen.membership.Problem;
 import io.lumen.metrics.NodeStatistics;
 import io.lumen.routing.Directory;
 import io.lumen.storage.RecordStore;
@@ -20,9 +21,27 @@ public interface StatusSource {
   /** Returns whether this node is in the ring and votes on all its partitions. */
   boolean isVoting();
 
+  /** Returns whether this node votes, and has kept up with its co-replicas since it began to. */
+  boolean hasStarted();
+
+  /** Returns whether this node has started, and has no problem that is more than a warning. */
+  default boolean isReady() {
+    return hasStarted()
+        && getMembership().getLocalProblems().getProblems().stream()
+            .noneMatch(Problem::preventsReadiness);
+  }
+
   /** Returns how many of its partitions this node still has to catch up on or copy. */
   int getPendingPartitionCount();
 
   /** Returns what the node is doing or waiting for, in words; "serving" when there is nothing. */
   String getActivity();
+
+  /** Returns why {@link #hasStarted} is false, or an empty string if it is true. */
+  default String describeStartup() {
+    if (!isVoting()) {
+      return getActivity();
+    }
+    return hasStarted() ? "" : "waiting until it keeps up with its co-replicas";
+  }
 }

@@ -100,7 +100,12 @@ class DatagramTest {
     LoadReport load = new LoadReport(random.nextLong(), random.nextLong(), random.nextLong());
     List<Message> messages =
         List.of(
-            new Heartbeat(random.nextBoolean(), random.nextBoolean(), load, random.nextLong()),
+            new Heartbeat(
+                random.nextBoolean(),
+                random.nextBoolean(),
+                load,
+                new CopyReport(random.nextLong(), random.nextLong()),
+                random.nextLong()),
             new Update(
                 selectConstant(Origin.values(), random),
                 Stream.generate(() -> createRecord(random)).limit(random.nextInt(8)).toList()),

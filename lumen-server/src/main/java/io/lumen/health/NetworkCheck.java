@@ -1,0 +1,132 @@
+package io.lumen.health;
+
+import io.lumen.membership.Membership;
+import io.lumen.membership.NodeInfo;
+import io.lumen.membership.Problem;
+import io.lumen.peer.Call;
+import io.lumen.peer.NodeContext;
+import io.lumen.peer.PeerLinks;
+import io.lumen.protocol.ByteSink;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/**
+ * Finds the network faults that heartbeats do not show, with or without load, by sending each
+ * co-replica a large TCP probe.
+ *
+ * <p>Both ends see a failing path. So while one fails, the node also probes the other nodes that it
+ * observes, and reports the fault as its own only if no path works.
+ */
+public final class NetworkCheck {
+  /** Longer than a link's request timeout, so that a new connection has been tried. */
+  private static final int TCP_FAILURE_ROUND_COUNT = 7;
+
+  /** Leaves the peer time to report that the fault is its own. */
+  private static final int UNREACHABLE_ROUND_COUNT = TCP_FAILURE_ROUND_COUNT + 3;
+
+  /** The first round of a path may only open its connection. */
+  private static final int MIN_FAILURE_ROUND_COUNT = 2;
+
+  private static final int NO_GOSSIP_ROUND_COUNT = 10;
+
+  private final NodeContext context;
+  private final Membership membership;
+  private final PeerLinks links;
+  private final ProblemSlot tcpSlot;
+  private final ProblemSlot udpSlot;
+  private final Map<Long, PeerPath> paths = new LinkedHashMap<>();
+  private int isolatedRoundCount;
+
+  NetworkCheck(NodeContext context, Membership membership, PeerLinks links) {
+    this.context = context;
+    this.membership = membership;
+    this.links = links;
+    tcpSlot = new ProblemSlot(membership.getLocalProblems());
+    udpSlot = new ProblemSlot(membership.getLocalProblems());
+  }
+
+  /** Handles CHECK_PATH. */
+  public void handleCheckPath(Call call) {
+    long datagramCount = membership.getUdpDatagramCount(call.caller().getDiskId());
+    call.reply(new ByteSink(Long.BYTES).putLong(datagramCount).toBuffer());
+  }
+
+  void runRound() {
+    paths.values().forEach(PeerPath::endRound);
+    List<PeerPath> answered = paths.values().stream().filter(PeerPath::wasAnswered).toList();
+    checkTcp(!answered.isEmpty());
+    checkUdp(answered);
+    Set<Long> targets = selectTargets();
+    paths.keySet().retainAll(targets);
+    for (long diskId : targets) {
+      paths.computeIfAbsent(diskId, _ -> new PeerPath(diskId, membership, links)).startRound();
+    }
+  }
+
+  private Set<Long> selectTargets() {
+    Set<Long> targets = new LinkedHashSet<>(links.getCoReplicaDiskIds());
+    boolean isOutsideRing = targets.isEmpty() && context.currentRing.getRing() != null;
+    if (isOutsideRing || targets.stream().anyMatch(this::isFailing)) {
+      for (NodeInfo node : membership.getView().getNodes()) {
+        if (!Double.isNaN(membership.getPhi(node.diskId()))) {
+          targets.add(node.diskId());
+        }
+      }
+    }
+    return targets;
+  }
+
+  private boolean isFailing(long diskId) {
+    PeerPath path = paths.get(diskId);
+    return path != null
+        && (path.getTcpFailureCount() >= MIN_FAILURE_ROUND_COUNT || path.getUdpFailureCount() > 0);
+  }
+
+  private void checkTcp(boolean hasAnswer) {
+    List<PeerPath> failed = findTcpFailures(TCP_FAILURE_ROUND_COUNT);
+    Problem current = tcpSlot.getProblem();
+    boolean isOwnFault =
+        findTcpFailures(MIN_FAILURE_ROUND_COUNT).size() > 1
+            || (current != null && current.preventsVoting());
+    if (!failed.isEmpty() && !hasAnswer && isOwnFault) {
+      tcpSlot.setProblem(
+          failed.stream().anyMatch(PeerPath::hasReconnected)
+              ? Problem.LARGE_PACKETS_DROPPED
+              : Problem.PEER_TCP_BLOCKED,
+          failed.getFirst().describeFailure());
+      return;
+    }
+    findTcpFailures(UNREACHABLE_ROUND_COUNT).stream()
+        .filter(path -> !path.isPeerAtFault())
+        .findFirst()
+        .ifPresentOrElse(
+            path -> tcpSlot.setProblem(Problem.PEER_UNREACHABLE, path.describeFailure()),
+            tcpSlot::clearProblem);
+  }
+
+  private List<PeerPath> findTcpFailures(int minRoundCount) {
+    return paths.values().stream().filter(it -> it.getTcpFailureCount() >= minRoundCount).toList();
+  }
+
+  private void checkUdp(List<PeerPath> answered) {
+    boolean hasMetPeer =
+        membership.getView().getNodes().stream()
+            .anyMatch(node -> node.hasAddress() && node.diskId() != context.getDiskId());
+    isolatedRoundCount = hasMetPeer ? 0 : isolatedRoundCount + 1;
+    long failedCount =
+        answered.stream().filter(it -> it.getUdpFailureCount() >= MIN_FAILURE_ROUND_COUNT).count();
+    // A path that was added later has no evidence yet, and must not end the problem.
+    boolean isStillBlocked =
+        udpSlot.getProblem() == Problem.UDP_BLOCKED && (failedCount > 0 || answered.isEmpty());
+    if (isolatedRoundCount >= NO_GOSSIP_ROUND_COUNT) {
+      udpSlot.setProblem(Problem.NO_GOSSIP, "sentBytes=" + membership.getSentByteCount());
+    } else if (failedCount > 0 && failedCount == answered.size()) {
+      udpSlot.setProblem(Problem.UDP_BLOCKED, "probedPeerCount=" + failedCount);
+    } else if (!isStillBlocked) {
+      udpSlot.clearProblem();
+    }
+  }
+}

@@ -1,0 +1,113 @@
+package io.lumen.health;
+
+import io.lumen.membership.Membership;
+import io.lumen.membership.NodeInfo;
+import io.lumen.membership.NodeState;
+import io.lumen.membership.Problem;
+import io.lumen.peer.PeerLinks;
+import io.lumen.protocol.ByteSource;
+import io.lumen.protocol.Frame;
+import io.lumen.protocol.FrameType;
+import io.lumen.protocol.Status;
+import java.nio.ByteBuffer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The evidence on TCP and UDP between this node and one peer. Each protocol is judged only while
+ * the other works, because a peer that is silent on both is the failure detector's case. It counts
+ * probe rounds, not time, so a pause of this process is no evidence.
+ */
+final class PeerPath {
+  /** Larger than a jumbo frame, so that the probe fills a packet of any usual MTU. */
+  private static final ByteBuffer PADDING = ByteBuffer.allocate(10 << 10);
+
+  private final long diskId;
+  private final Membership membership;
+  private final PeerLinks links;
+  private boolean isProbing;
+  private boolean wasAnswered;
+  private int tcpFailureCount;
+  private int udpFailureCount;
+  private int connectionNumberBeforeFailure;
+  private long receivedDatagramCount = -1;
+
+  /** The datagrams that the peer has received from this node, as of its last two answers. */
+  private long deliveredDatagramCount = -1;
+
+  private long previousDeliveredDatagramCount = -1;
+
+  PeerPath(long diskId, Membership membership, PeerLinks links) {
+    this.diskId = diskId;
+    this.membership = membership;
+    this.links = links;
+  }
+
+  void startRound() {
+    wasAnswered = false;
+    if (!isProbing && links.checkReachable(diskId)) {
+      isProbing = true;
+      links.call(diskId, FrameType.CHECK_PATH, PADDING.duplicate(), (_, reply) -> onReply(reply));
+    }
+  }
+
+  private void onReply(@Nullable Frame reply) {
+    isProbing = false;
+    if (reply != null && reply.status() == Status.OK) {
+      previousDeliveredDatagramCount = deliveredDatagramCount;
+      deliveredDatagramCount = new ByteSource(reply.body()).getLong();
+      wasAnswered = true;
+    }
+  }
+
+  void endRound() {
+    long previousReceivedCount = receivedDatagramCount;
+    receivedDatagramCount = membership.getUdpDatagramCount(diskId);
+    boolean wasHeard = receivedDatagramCount != previousReceivedCount;
+    boolean wasDelivered = deliveredDatagramCount != previousDeliveredDatagramCount;
+    if (wasAnswered) {
+      udpFailureCount = wasHeard && wasDelivered ? 0 : udpFailureCount + 1;
+    }
+    NodeInfo peer = membership.getView().find(diskId);
+    boolean isAbleToAnswer =
+        peer != null && (peer.state() == NodeState.ALIVE || peer.state() == NodeState.SLOW);
+    if (!wasAnswered && wasHeard && isAbleToAnswer) {
+      tcpFailureCount++;
+    } else {
+      tcpFailureCount = 0;
+      connectionNumberBeforeFailure = links.getLink(diskId).getConnectionNumber();
+    }
+  }
+
+  boolean wasAnswered() {
+    return wasAnswered;
+  }
+
+  /** Returns the consecutive rounds with a heartbeat but no answer. */
+  int getTcpFailureCount() {
+    return tcpFailureCount;
+  }
+
+  /** Returns the consecutive answered rounds in which one direction passed no datagram. */
+  int getUdpFailureCount() {
+    return udpFailureCount;
+  }
+
+  /** Returns whether a handshake, which has small packets, succeeded while the probes failed. */
+  boolean hasReconnected() {
+    return links.getLink(diskId).getConnectionNumber() != connectionNumberBeforeFailure;
+  }
+
+  /** Returns whether the peer reports a problem of its own that explains the failure. */
+  boolean isPeerAtFault() {
+    NodeInfo peer = membership.getView().find(diskId);
+    return peer != null && peer.problems().stream().anyMatch(Problem::preventsVoting);
+  }
+
+  String describeFailure() {
+    NodeInfo peer = membership.getView().find(diskId);
+    return "peer=%s, lastFailure=%s"
+        .formatted(
+            peer == null ? Long.toHexString(diskId) : peer.name() + " at " + peer.address(),
+            links.getLink(diskId).getFailureReason());
+  }
+}

@@ -1,0 +1,95 @@
+package io.lumen.health;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.lumen.membership.LocalProblems;
+import io.lumen.membership.Problem;
+
+/**
+ * Decides from successive {@link CopyWindow}s whether this home is SLOW, and why.
+ *
+ * <p>Invariant: one window without missed copies discards the evidence so far. A window is short
+ * enough to fit between two pauses that recur every 10 s, so those never add up to SLOW.
+ */
+final class SlownessDetector {
+  static final long WINDOW_NANOS = SECONDS.toNanos(3);
+
+  private static final int SLOW_WINDOW_COUNT = 10;
+  private static final int RECOVERY_WINDOW_COUNT = 3;
+
+  /** A mean event-loop lag or commit age below this does not explain missed copies. */
+  private static final long MIN_CAUSE_NANOS = MILLISECONDS.toNanos(10);
+
+  /** A starved event loop also sees its commits complete late, by up to this many of its lags. */
+  private static final int COMMIT_AGE_PER_LAG = 4;
+
+  private final ProblemSlot slot;
+  private Evidence evidence = new Evidence();
+  private int recoveredWindowCount;
+
+  /** What was measured since the last window without missed copies. */
+  private static final class Evidence {
+    CopyWindow total = CopyWindow.EMPTY;
+
+    /** The windows in which the co-replicas kept up, less those in which they did not. */
+    int windowCount;
+
+    long sampleCount;
+    long lagSumNanos;
+    long commitAgeSumNanos;
+  }
+
+  SlownessDetector(LocalProblems problems) {
+    slot = new ProblemSlot(problems);
+  }
+
+  void recordDelays(long eventLoopLagNanos, long pendingCommitAgeNanos) {
+    evidence.sampleCount++;
+    evidence.lagSumNanos += eventLoopLagNanos;
+    evidence.commitAgeSumNanos += pendingCommitAgeNanos;
+  }
+
+  /**
+   * Evaluates the window that has just ended.
+   *
+   * @param hasReportedDrops whether coordinators reported missed copies. In one window, a queue
+   *     that drains can hide those from the counts; over all windows, the counts must confirm them.
+   */
+  void recordWindow(CopyWindow window, boolean hasReportedDrops) {
+    boolean hasMissed = window.hasMissedCopies() || hasReportedDrops;
+    boolean isBehind = hasMissed && window.haveCoReplicasKeptUp();
+    recoveredWindowCount = isBehind ? 0 : Math.min(recoveredWindowCount + 1, RECOVERY_WINDOW_COUNT);
+    if (recoveredWindowCount == RECOVERY_WINDOW_COUNT) {
+      slot.clearProblem();
+    }
+    evidence.total = evidence.total.addWindow(window);
+    evidence.windowCount += isBehind ? 1 : -1;
+    boolean isComplete = evidence.windowCount == SLOW_WINDOW_COUNT;
+    if (isComplete && evidence.total.hasMissedCopies() && slot.getProblem() == null) {
+      reportCause();
+    }
+    if (!hasMissed || evidence.windowCount <= 0 || isComplete) {
+      evidence = new Evidence();
+    }
+  }
+
+  private void reportCause() {
+    long lagNanos = evidence.lagSumNanos / evidence.sampleCount;
+    long commitAgeNanos = evidence.commitAgeSumNanos / evidence.sampleCount;
+    Problem cause;
+    if (Math.max(lagNanos, commitAgeNanos) < MIN_CAUSE_NANOS) {
+      cause = Problem.SLOW_NETWORK;
+    } else {
+      cause = commitAgeNanos > COMMIT_AGE_PER_LAG * lagNanos ? Problem.SLOW_DISK : Problem.SLOW_CPU;
+    }
+    slot.setProblem(
+        cause,
+        "missedPercent=%d, meanEventLoopLagMillis=%d, meanPendingCommitAgeMillis=%d"
+            .formatted(
+                evidence.total.computeMissedPercent(),
+                NANOSECONDS.toMillis(lagNanos),
+                NANOSECONDS.toMillis(commitAgeNanos)));
+  }
+}
