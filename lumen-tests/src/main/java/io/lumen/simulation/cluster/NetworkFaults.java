@@ -14,7 +14,7 @@ import java.util.List;
 import java.util.random.RandomGenerator;
 
 /** The faults of the random mix that lose, delay or block messages. */
-final class NetworkFaults {
+final class NetworkFaults implements FaultGroup {
   static final List<FrameType> RING_CHANGE_TYPES =
       List.of(
           FrameType.PREPARE,
@@ -47,7 +47,39 @@ final class NetworkFaults {
     holds = new FrameHolds(cluster);
   }
 
-  void degradeNetwork() {
+  @Override
+  public void registerFaults(FaultMix mix) {
+    mix.register(Fault.LOSSY_NETWORK, _ -> degradeNetwork());
+    mix.register(
+        Fault.CONNECTION_RESET,
+        node -> chooseGateway(node).thread().getProcess().resetConnections());
+    mix.register(
+        Fault.SLOW_HANDSHAKE,
+        node ->
+            delayHandshakes(chooseGateway(node), chooseAddresses(), schedule.drawDurationNanos()));
+    mix.register(Fault.HELD_FRAMES, this::holdFrames);
+    mix.register(
+        Fault.ISOLATION,
+        node -> partition(List.of(node.getAddress()), cluster.getAddresses(), false));
+    mix.register(Fault.PARTITION, _ -> partition(chooseAddresses(), cluster.getAddresses(), false));
+    mix.register(Fault.ONE_WAY_PARTITION, this::blockOneDirection);
+    mix.register(Fault.BROKEN_LINK, this::breakLink);
+  }
+
+  private void blockOneDirection(SimulatedNode node) {
+    List<Address> own = List.of(node.getAddress());
+    if (random.nextBoolean()) {
+      partition(own, cluster.getAddresses(), true);
+    } else {
+      partition(cluster.getAddresses(), own, true);
+    }
+  }
+
+  private void breakLink(SimulatedNode node) {
+    partition(List.of(node.getAddress()), List.of(chooseCoReplica(node)), random.nextBoolean());
+  }
+
+  private void degradeNetwork() {
     network.setConditions(
         new NetworkConditions(
             MICROSECONDS.toNanos(50),
@@ -59,7 +91,7 @@ final class NetworkFaults {
   }
 
   /** Stalls the connections in one direction at their next frame of one type. */
-  void holdFrames(SimulatedNode node) {
+  private void holdFrames(SimulatedNode node) {
     FrameType type =
         schedule.choose(
             switch (random.nextInt(3)) {
@@ -104,11 +136,15 @@ final class NetworkFaults {
     };
   }
 
+  private Gateway chooseGateway(SimulatedNode node) {
+    return random.nextInt(3) == 0 ? schedule.choose(cluster.getClients()) : node.getGateway();
+  }
+
   List<Address> chooseAddresses() {
     return cluster.getAddresses().stream().filter(address -> random.nextBoolean()).toList();
   }
 
-  Address chooseCoReplica(SimulatedNode node) {
+  private Address chooseCoReplica(SimulatedNode node) {
     List<Member> members =
         List.copyOf(cluster.getRings().getLatest().findCoReplicas(node.getDiskId()));
     return members.isEmpty()

@@ -63,7 +63,7 @@ public final class Workload {
 
   public void start() {
     isRunning = true;
-    scheduleRequest();
+    repeatUntilStopped(shape.meanGapNanos(), this::sendRequest);
   }
 
   /** Sends nothing more. */
@@ -77,16 +77,17 @@ public final class Workload {
     cluster.getSimulation().runFor(RouterConfig.DEFAULT.timeoutNanos() + SECONDS.toNanos(1));
   }
 
-  private void scheduleRequest() {
-    long gapNanos = (long) (random.nextExponential() * shape.meanGapNanos());
+  /** Runs {@code action} at random intervals, until the workload stops. */
+  void repeatUntilStopped(long meanGapNanos, Runnable action) {
+    long gapNanos = (long) (random.nextExponential() * meanGapNanos);
     cluster
         .getSimulation()
         .schedule(
             gapNanos,
             () -> {
               if (isRunning) {
-                sendRequest();
-                scheduleRequest();
+                action.run();
+                repeatUntilStopped(meanGapNanos, action);
               }
             });
   }
@@ -210,7 +211,7 @@ public final class Workload {
   }
 
   /** Chooses distinct meters; those at the start of {@code candidates} are the busiest. */
-  private List<Meter> chooseMeters(List<Meter> candidates) {
+  List<Meter> chooseMeters(List<Meter> candidates) {
     Set<Meter> meters = new LinkedHashSet<>();
     int count = random.nextBoolean() ? 1 : random.nextInt(1, MAX_BATCH_SIZE + 1);
     for (int index = 0; index < count; index++) {
@@ -219,7 +220,7 @@ public final class Workload {
     return List.copyOf(meters);
   }
 
-  private Gateway chooseGateway() {
+  Gateway chooseGateway() {
     SimulatedNode node = cluster.getNodes().get(random.nextInt(cluster.getNodes().size()));
     if (node.isRunning() && random.nextDouble() < shape.nodeGatewayProbability()) {
       return node.getGateway();
