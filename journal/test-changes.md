@@ -144,3 +144,11 @@ liveness timeout are unchanged. Two changes were weaker than necessary, and are 
 | `LoadCommandsIT`, `AccessIT`, `GossipTest`, `TokenAllocatorTest`, `CapacityTest` | More protocols, cases or assertions | As strict or stricter. |
 | `RecordBatchTest`, `SlicingWriterTest`, `PreferredCoordinatorsTest`, the ramp-up test | Deleted | So is the code that they tested. |
 | The others | Names, interfaces, and the split of `FaultInjector` | No limit, timing, workload or seed changes. |
+
+## The Kafka sink's isolation
+
+| Test | Change | Reason |
+|---|---|---|
+| `SinkPipelineTest.unavailableKeys...` | It bounds the buffered bytes, instead of expecting a paused topic partition. | The sink skips a full replica set's records instead of pausing. The offsets that it expects are the same. |
+| `SinkPipelineTest.commitsExactly...` | The default buffer instead of one for 40 records | Its consumer cannot seek. `SinkIsolationTest` has one that can, and covers the full buffer. |
+| `SinkPipelineTest.failedDeadLetterWrite...` | The report fails after it has returned. | Connect never returns a future that has already failed. |

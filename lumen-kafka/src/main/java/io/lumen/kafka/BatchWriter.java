@@ -1,11 +1,8 @@
 package io.lumen.kafka;
 
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
-import static java.util.concurrent.TimeUnit.SECONDS;
 
-import io.lumen.client.Reading;
 import io.lumen.client.RecordList;
-import io.lumen.kafka.PendingBatch.Entry;
 import io.lumen.protocol.Outcome;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -18,14 +15,10 @@ import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.LinkedBlockingQueue;
-import java.util.function.Function;
 import java.util.function.LongSupplier;
 import org.apache.kafka.common.errors.InterruptException;
 import org.apache.kafka.connect.errors.ConnectException;
 import org.apache.kafka.connect.errors.DataException;
-import org.apache.kafka.connect.sink.SinkRecord;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * Writes any number of batches concurrently, and repeats each record until it is acknowledged or
@@ -34,67 +27,65 @@ import org.slf4j.LoggerFactory;
  * <p>Not thread-safe: the client's I/O thread touches only {@code completedAttempts}.
  */
 final class BatchWriter {
-  private static final Logger LOG = LoggerFactory.getLogger(BatchWriter.class);
-  private static final long WARNING_INTERVAL_NANOS = SECONDS.toNanos(10);
-
   /** At least the bytes that a record takes in a {@link RecordList} besides its key and value. */
   private static final int ENCODING_OVERHEAD_BYTES = 32;
 
-  /** One write of a batch. It leaves the window when it completes, or at {@code stallNanos}. */
+  /** One write of a batch. Unless it completes before {@code stallNanos}, the batch is stalled. */
   private record Attempt(
-      PendingBatch batch,
-      long byteCount,
-      long stallNanos,
-      CompletableFuture<List<Outcome>> outcomes) {}
+      PendingBatch batch, long stallNanos, CompletableFuture<List<Outcome>> outcomes) {}
 
-  private final Function<RecordList, CompletableFuture<List<Outcome>>> client;
+  private final SinkClient client;
   private final DeadLetterQueue deadLetters;
+  private final SinkMetrics metrics;
   private final LongSupplier clock;
   private final long stallTimeoutNanos;
+  private final RecordWarning retryWarning;
   private final BlockingQueue<Attempt> completedAttempts = new LinkedBlockingQueue<>();
-  private final Set<Attempt> window = new LinkedHashSet<>();
+
+  /** The attempts in flight whose {@code stallNanos} has not passed, oldest first. */
+  private final Set<Attempt> recentAttempts = new LinkedHashSet<>();
+
   private final Queue<PendingBatch> retries =
       new PriorityQueue<>(
           (left, right) -> Long.signum(left.getRetryNanos() - right.getRetryNanos()));
-  private long windowBytes;
-  private long nextWarningNanos;
 
   BatchWriter(
-      Function<RecordList, CompletableFuture<List<Outcome>>> client,
+      SinkClient client,
       DeadLetterQueue deadLetters,
+      SinkMetrics metrics,
       LongSupplier clock,
       Duration stallTimeout) {
     this.client = client;
     this.deadLetters = deadLetters;
+    this.metrics = metrics;
     this.clock = clock;
     stallTimeoutNanos = stallTimeout.toNanos();
-    nextWarningNanos = clock.getAsLong();
+    retryWarning = new RecordWarning("Retrying writes until they are acknowledged", clock);
   }
 
-  /** Makes the valid ones of {@code entries} the content of the batch, and sends them. */
+  /** Sends the batch, without the records that exceed Lumen's limits. */
   @SuppressWarnings("FutureReturnValueIgnored") // The queued attempt carries any failure.
-  void sendBatch(PendingBatch batch, List<Entry> entries) {
+  void sendBatch(PendingBatch batch) {
     int byteCapacity = 0;
-    for (Entry entry : entries) {
-      byteCapacity += entry.getPayloadBytes() + ENCODING_OVERHEAD_BYTES;
+    for (PendingRecord record : batch.getRecords()) {
+      byteCapacity += record.getPayloadBytes() + ENCODING_OVERHEAD_BYTES;
     }
-    var records = new RecordList(entries.size(), byteCapacity);
-    List<Entry> validEntries = new ArrayList<>(entries.size());
-    for (Entry entry : entries) {
-      Reading reading = entry.reading();
+    var encodedRecords = new RecordList(batch.getRecords().size(), byteCapacity);
+    List<PendingRecord> validRecords = new ArrayList<>(batch.getRecords().size());
+    for (PendingRecord record : batch.getRecords()) {
       try {
-        records.add(reading.key(), reading.sequence(), reading.value());
-        validEntries.add(entry);
+        encodedRecords.add(record.key(), record.sequence(), record.value());
+        validRecords.add(record);
       } catch (IllegalArgumentException e) {
-        deadLetters.reportRecord(entry.record(), new DataException(e.getMessage(), e));
+        metrics.countInvalidRecord();
+        deadLetters.reportRecord(record.source(), new DataException(e.getMessage(), e));
       }
     }
-    batch.backlog.updateBatch(batch, validEntries);
-    if (!validEntries.isEmpty()) {
+    batch.retainRecords(validRecords);
+    if (!batch.isFinished()) {
       long stallNanos = clock.getAsLong() + stallTimeoutNanos;
-      var attempt = new Attempt(batch, batch.getByteCount(), stallNanos, client.apply(records));
-      window.add(attempt);
-      windowBytes += attempt.byteCount();
+      var attempt = new Attempt(batch, stallNanos, client.writeRecords(encodedRecords));
+      recentAttempts.add(attempt);
       attempt.outcomes().whenComplete((outcomes, failure) -> completedAttempts.add(attempt));
     }
   }
@@ -105,44 +96,42 @@ final class BatchWriter {
       finishAttempt(completedAttempts.remove());
     }
     long nowNanos = clock.getAsLong();
+    while (!recentAttempts.isEmpty() && getOldestAttempt().stallNanos() - nowNanos <= 0) {
+      stallOldestAttempt();
+    }
     while (!retries.isEmpty() && retries.element().getRetryNanos() - nowNanos <= 0) {
-      PendingBatch batch = retries.remove();
-      if (batch.backlog.containsBatch(batch)) {
-        sendBatch(batch, batch.getEntries());
-      }
+      sendBatch(retries.remove());
     }
   }
 
-  /**
-   * Blocks, for at most the stall timeout, until no more than {@code maxBytes} are in flight.
-   * Stalled attempts do not count, so unavailable keys do not take the window from the others.
-   */
-  void waitForWindow(long maxBytes) {
+  /** Blocks until an attempt completes or stalls. A batch must be in the buffer's window. */
+  void waitForAttempt() {
     try {
-      while (windowBytes > maxBytes) {
-        Attempt oldest = window.iterator().next();
-        Attempt completed =
-            completedAttempts.poll(oldest.stallNanos() - clock.getAsLong(), NANOSECONDS);
-        if (completed == null) {
-          removeFromWindow(oldest);
-        } else {
-          finishAttempt(completed);
-        }
+      long timeoutNanos = getOldestAttempt().stallNanos() - clock.getAsLong();
+      Attempt completed = completedAttempts.poll(timeoutNanos, NANOSECONDS);
+      if (completed == null) {
+        stallOldestAttempt();
+      } else {
+        finishAttempt(completed);
       }
     } catch (InterruptedException e) {
       throw new InterruptException(e);
     }
   }
 
-  private void removeFromWindow(Attempt attempt) {
-    if (window.remove(attempt)) {
-      windowBytes -= attempt.byteCount();
-    }
+  private Attempt getOldestAttempt() {
+    return recentAttempts.iterator().next();
+  }
+
+  private void stallOldestAttempt() {
+    Attempt oldest = getOldestAttempt();
+    recentAttempts.remove(oldest);
+    oldest.batch().markStalled();
   }
 
   private void finishAttempt(Attempt attempt) {
-    removeFromWindow(attempt);
-    if (attempt.batch().backlog.containsBatch(attempt.batch())) {
+    recentAttempts.remove(attempt);
+    if (!attempt.batch().isFinished()) {
       applyOutcomes(attempt.batch(), getOutcomes(attempt));
     }
   }
@@ -157,40 +146,30 @@ final class BatchWriter {
   }
 
   private void applyOutcomes(PendingBatch batch, List<Outcome> outcomes) {
-    List<Entry> failedEntries = new ArrayList<>();
+    List<PendingRecord> failedRecords = new ArrayList<>();
     for (int index = 0; index < outcomes.size(); index++) {
       Outcome outcome = outcomes.get(index);
+      metrics.countOutcome(outcome);
       if (outcome.isAcknowledged()) {
         continue;
       }
-      Entry entry = batch.getEntries().get(index);
+      PendingRecord record = batch.getRecords().get(index);
       if (outcome == Outcome.CONFLICT) {
         String message =
-            "%s %s: sequence=%d"
-                .formatted(outcome, outcome.getDescription(), entry.reading().sequence());
-        deadLetters.reportRecord(entry.record(), new DataException(message));
-      } else {
-        logRetry(entry.record(), outcome);
-        failedEntries.add(entry);
+            "%s %s: sequence=%d".formatted(outcome, outcome.getDescription(), record.sequence());
+        deadLetters.reportRecord(record.source(), new DataException(message));
+        continue;
       }
+      if (failedRecords.isEmpty()) {
+        retryWarning.logWarning(
+            record.source(), "outcome=" + outcome + " (" + outcome.getDescription() + ")");
+      }
+      failedRecords.add(record);
     }
-    batch.backlog.updateBatch(batch, failedEntries);
-    if (!failedEntries.isEmpty()) {
+    batch.retainRecords(failedRecords);
+    if (!batch.isFinished()) {
       batch.scheduleRetry(clock.getAsLong());
       retries.add(batch);
-    }
-  }
-
-  private void logRetry(SinkRecord record, Outcome outcome) {
-    long nowNanos = clock.getAsLong();
-    if (nowNanos - nextWarningNanos >= 0) {
-      nextWarningNanos = nowNanos + WARNING_INTERVAL_NANOS;
-      LOG.warn(
-          "Retrying writes until they are acknowledged: outcome={}, topic={}, partition={}, offset={}",
-          outcome,
-          record.originalTopic(),
-          record.originalKafkaPartition(),
-          record.originalKafkaOffset());
     }
   }
 }

@@ -1,11 +1,14 @@
 package io.lumen.kafka;
 
-import java.util.Collections;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.stream.IntStream;
+import org.apache.kafka.common.config.Config;
 import org.apache.kafka.common.config.ConfigDef;
+import org.apache.kafka.common.config.ConfigValue;
 import org.apache.kafka.connect.connector.Task;
 import org.apache.kafka.connect.sink.SinkConnector;
 
@@ -29,6 +32,16 @@ public final class LumenSinkConnector extends SinkConnector {
   }
 
   @Override
+  public Config validate(Map<String, String> newSettings) {
+    List<ConfigValue> values = new ArrayList<>(super.validate(newSettings).configValues());
+    ConnectRequirements.findViolations(newSettings)
+        .forEach(
+            (name, message) ->
+                values.add(new ConfigValue(name, null, List.of(), List.of(message))));
+    return new Config(values);
+  }
+
+  @Override
   public void start(Map<String, String> newSettings) {
     settings = new HashMap<>(newSettings);
   }
@@ -40,7 +53,13 @@ public final class LumenSinkConnector extends SinkConnector {
 
   @Override
   public List<Map<String, String>> taskConfigs(int maxTaskCount) {
-    return Collections.nCopies(maxTaskCount, settings);
+    return IntStream.range(0, maxTaskCount).mapToObj(this::createTaskSettings).toList();
+  }
+
+  private Map<String, String> createTaskSettings(int taskIndex) {
+    Map<String, String> taskSettings = new HashMap<>(settings);
+    taskSettings.put(SinkConfig.TASK_INDEX, Integer.toString(taskIndex));
+    return taskSettings;
   }
 
   @Override

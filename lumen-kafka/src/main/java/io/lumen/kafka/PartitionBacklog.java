@@ -1,6 +1,6 @@
 package io.lumen.kafka;
 
-import java.util.LinkedHashSet;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
@@ -8,46 +8,36 @@ import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 /**
  * The unacknowledged records of one assigned topic partition.
  *
- * <p>Invariant: the batches are non-empty and in offset order, and every earlier record is durable
- * in Lumen or was reported to the dead letter queue.
+ * <p>Invariant: every consumed record is in one of the batches, or in a gap of the cursor, or is
+ * durable in Lumen, or was reported to the dead letter queue.
  */
 final class PartitionBacklog {
-  private final Set<PendingBatch> batches = new LinkedHashSet<>();
-  private long byteCount;
+  private final Set<PendingBatch> batches = new HashSet<>();
+  private final PartitionCursor cursor = new PartitionCursor();
 
-  /** Whether the consumer has been told not to fetch this topic partition. */
-  boolean isPaused;
-
-  /** Sets the records that remain of a batch. A new batch must follow all others. */
-  void updateBatch(PendingBatch batch, List<PendingBatch.Entry> remaining) {
-    byteCount += batch.replaceEntries(remaining);
-    if (remaining.isEmpty()) {
-      batches.remove(batch);
-    } else {
-      batches.add(batch);
-    }
+  PartitionCursor getCursor() {
+    return cursor;
   }
 
-  boolean containsBatch(PendingBatch batch) {
-    return batches.contains(batch);
+  void addBatch(PendingBatch batch) {
+    batches.add(batch);
+  }
+
+  void removeBatch(PendingBatch batch) {
+    batches.remove(batch);
   }
 
   /** Forgets all batches, because the topic partition's next owner consumes them again. */
   void discardBatches() {
-    batches.clear();
-    byteCount = 0;
-  }
-
-  long getByteCount() {
-    return byteCount;
+    List.copyOf(batches).forEach(batch -> batch.retainRecords(List.of()));
   }
 
   /** Returns {@code consumed}, or the offset of the first unacknowledged record if it is lower. */
   OffsetAndMetadata getCommittableOffset(OffsetAndMetadata consumed) {
-    if (batches.isEmpty()) {
-      return consumed;
+    long offset = cursor.getFirstSkippedOffset();
+    for (PendingBatch batch : batches) {
+      offset = Math.min(offset, batch.getRecords().get(0).source().originalKafkaOffset());
     }
-    long firstOffset = batches.iterator().next().getEntries().get(0).record().originalKafkaOffset();
-    return new OffsetAndMetadata(Math.min(firstOffset, consumed.offset()));
+    return offset < consumed.offset() ? new OffsetAndMetadata(offset) : consumed;
   }
 }

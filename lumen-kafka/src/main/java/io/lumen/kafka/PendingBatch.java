@@ -2,56 +2,78 @@ package io.lumen.kafka;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
-import io.lumen.client.Reading;
+import io.lumen.client.LumenClient;
 import java.util.List;
-import org.apache.kafka.connect.sink.SinkRecord;
 
-/** The unacknowledged records of one topic partition from one poll, in offset order. */
+/**
+ * The unacknowledged records of one poll that share a topic partition and a replica set, in offset
+ * order. It keeps its size current in the {@link SinkBuffer}, and is finished once it is empty.
+ */
 final class PendingBatch {
-  /** The record is kept because the dead letter queue needs the original. */
-  record Entry(SinkRecord record, Reading reading) {
-    int getPayloadBytes() {
-      return reading.key().length + reading.value().length;
-    }
-  }
-
-  /** An estimate of the heap that Connect's objects for one record take. */
-  static final int RECORD_OVERHEAD_BYTES = 768;
+  /** An estimate of the heap of a batch and of the client's objects for its call. */
+  private static final int OVERHEAD_BYTES = 1024;
 
   private static final long MIN_BACKOFF_NANOS = MILLISECONDS.toNanos(50);
   private static final long MAX_BACKOFF_NANOS = MILLISECONDS.toNanos(2_000);
 
-  final PartitionBacklog backlog;
-  private List<Entry> entries = List.of();
-  private long byteCount;
+  private final PartitionBacklog backlog;
+  private final SinkBuffer buffer;
+
+  /** Lumen's partition of one record, which identifies the replica set in any ring. */
+  private final int ringPartition;
+
+  private List<PendingRecord> records;
+  private long heapBytes;
+  private boolean isStalled;
   private long backoffNanos;
   private long retryNanos;
 
-  PendingBatch(PartitionBacklog backlog) {
+  PendingBatch(PartitionBacklog backlog, SinkBuffer buffer, List<PendingRecord> records) {
     this.backlog = backlog;
+    this.buffer = buffer;
+    this.records = records;
+    ringPartition = LumenClient.computePartition(records.get(0).key());
+    backlog.addBatch(this);
+    retainRecords(records);
   }
 
-  List<Entry> getEntries() {
-    return entries;
+  List<PendingRecord> getRecords() {
+    return records;
   }
 
-  long getByteCount() {
-    return byteCount;
+  boolean isFinished() {
+    return records.isEmpty();
   }
 
-  /** Replaces the entries, and returns the change of their estimated heap size in bytes. */
-  long replaceEntries(List<Entry> newEntries) {
-    long oldByteCount = byteCount;
-    entries = newEntries;
-    byteCount = 0;
-    for (Entry entry : entries) {
-      byteCount += entry.getPayloadBytes() + RECORD_OVERHEAD_BYTES;
+  void retainRecords(List<PendingRecord> remainingRecords) {
+    long newHeapBytes = remainingRecords.isEmpty() ? 0 : OVERHEAD_BYTES;
+    for (PendingRecord record : remainingRecords) {
+      newHeapBytes += record.heapBytes();
     }
-    return byteCount - oldByteCount;
+    if (isStalled) {
+      buffer.addStalledBytes(ringPartition, newHeapBytes - heapBytes);
+    } else {
+      buffer.addWindowBytes(newHeapBytes - heapBytes);
+    }
+    heapBytes = newHeapBytes;
+    records = remainingRecords;
+    if (isFinished()) {
+      backlog.removeBatch(this);
+    }
+  }
+
+  /** Moves the batch from the shared window to the share of its replica set. */
+  void markStalled() {
+    if (!isStalled) {
+      isStalled = true;
+      buffer.addWindowBytes(-heapBytes);
+      buffer.addStalledBytes(ringPartition, heapBytes);
+    }
   }
 
   /** Sets the time of the next attempt, with exponential backoff. */
   void scheduleRetry(long nowNanos) {
+    markStalled();
     backoffNanos = Math.min(Math.max(2 * backoffNanos, MIN_BACKOFF_NANOS), MAX_BACKOFF_NANOS);
     retryNanos = nowNanos + backoffNanos;
   }

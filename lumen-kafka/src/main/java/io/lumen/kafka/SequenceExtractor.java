@@ -6,8 +6,17 @@ import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
 import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.time.DateTimeException;
+import java.time.OffsetDateTime;
+import java.time.format.DateTimeFormatter;
+import java.time.format.DateTimeFormatterBuilder;
+import java.time.format.ResolverStyle;
+import java.time.temporal.ChronoField;
+import java.time.temporal.TemporalAccessor;
 import java.util.Date;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import org.apache.kafka.connect.data.Struct;
 import org.apache.kafka.connect.errors.DataException;
@@ -19,11 +28,25 @@ import org.jspecify.annotations.Nullable;
 final class SequenceExtractor {
   enum Source {
     HEADER,
+    INT64_HEADER,
     FIELD,
     TIMESTAMP
   }
 
   private static final JsonFactory JSON = new JsonFactory();
+
+  /** Lenient parsing takes the offsets +01, +0100 and +01:00. */
+  private static final DateTimeFormatter TIME_FORMAT =
+      new DateTimeFormatterBuilder()
+          .parseCaseInsensitive()
+          .append(DateTimeFormatter.ISO_LOCAL_DATE_TIME)
+          .parseLenient()
+          .optionalStart()
+          .appendOffset("+HH", "Z")
+          .optionalEnd()
+          .parseDefaulting(ChronoField.OFFSET_SECONDS, 0)
+          .toFormatter(Locale.ROOT)
+          .withResolverStyle(ResolverStyle.STRICT);
 
   private final Source source;
   private final String name;
@@ -35,12 +58,13 @@ final class SequenceExtractor {
     fieldPath = List.of(name.split("\\.", -1));
   }
 
-  /** Returns the sequence, or throws {@link DataException} if it is missing or not an integer. */
+  /** Returns the sequence, or throws {@link DataException} if it is missing or malformed. */
   @SuppressWarnings("JavaUtilDate") // Connect represents its Timestamp type as a Date.
   long extractSequence(SinkRecord record) {
     Object sequence =
         switch (source) {
           case HEADER -> findHeader(record);
+          case INT64_HEADER -> decodeInt64(findHeader(record));
           case FIELD -> findField(record.value());
           case TIMESTAMP -> record.timestamp();
         };
@@ -53,17 +77,44 @@ final class SequenceExtractor {
     }
     String text = sequence instanceof byte[] bytes ? new String(bytes, UTF_8) : sequence.toString();
     try {
-      return Long.parseLong(text);
-    } catch (NumberFormatException e) {
+      return text.indexOf(':') < 0 ? Long.parseLong(text) : parseTimeMillis(text);
+    } catch (NumberFormatException | DateTimeException | ArithmeticException e) {
       throw new DataException(
-          "The %s must be a decimal integer below 2^63, but is '%.40s'"
-              .formatted(describeSource(), text));
+          ("The %s must be a decimal integer below 2^63, or an ISO 8601 time such as"
+                  + " 2026-03-01T12:00:00Z, but is '%.40s'")
+              .formatted(describeSource(), text.replaceAll("\\p{Cntrl}", "?")));
     }
+  }
+
+  /** A time without an offset is in UTC. */
+  private static long parseTimeMillis(String text) {
+    TemporalAccessor time = TIME_FORMAT.parse(text.replace(' ', 'T').replace(',', '.'));
+    return OffsetDateTime.from(time).toInstant().toEpochMilli();
+  }
+
+  private @Nullable Long decodeInt64(@Nullable Object header) {
+    if (header == null) {
+      return null;
+    }
+    if (!(header instanceof byte[] bytes) || bytes.length != Long.BYTES) {
+      throw new DataException(
+          "The %s must be 8 bytes, with header.converter=%s"
+              .formatted(describeSource(), ConnectRequirements.BYTE_ARRAY_CONVERTER));
+    }
+    // As an integer, eight digits exceed 3 * 10^18, which would supersede all later readings.
+    for (byte character : bytes) {
+      if (character < '0' || character > '9') {
+        return ByteBuffer.wrap(bytes).getLong();
+      }
+    }
+    throw new DataException(
+        "The %s must be an 8-byte integer, but is the text '%s'"
+            .formatted(describeSource(), new String(bytes, UTF_8)));
   }
 
   private String describeSource() {
     return switch (source) {
-      case HEADER -> "sequence header '%s'".formatted(name);
+      case HEADER, INT64_HEADER -> "sequence header '%s'".formatted(name);
       case FIELD -> "sequence field '%s'".formatted(name);
       case TIMESTAMP -> "timestamp";
     };

@@ -20,6 +20,10 @@ final class SinkConfig extends AbstractConfig {
   static final String SEQUENCE_SOURCE = "lumen.sequence.source";
   static final String SEQUENCE_NAME = "lumen.sequence.name";
   static final String BUFFER_BYTES = "lumen.buffer.bytes";
+  static final String DEAD_LETTER_TOPIC = "errors.deadletterqueue.topic.name";
+
+  /** The connector sets this for each task. */
+  static final String TASK_INDEX = "lumen.task.index";
 
   private static final long DEFAULT_BUFFER_BYTES = 64 << 20;
 
@@ -52,9 +56,10 @@ final class SinkConfig extends AbstractConfig {
             SEQUENCE_SOURCE,
             ConfigDef.Type.STRING,
             "header",
-            ConfigDef.ValidString.in("header", "field", "timestamp"),
+            ConfigDef.ValidString.in("header", "int64_header", "field", "timestamp"),
             Importance.HIGH,
-            "Where the sequence is: in a header, a field of the value, or the record's timestamp.")
+            "Where the sequence is: in a text header, an 8-byte big-endian header, a field of the"
+                + " value, or the record's timestamp.")
         .define(
             SEQUENCE_NAME,
             ConfigDef.Type.STRING,
@@ -68,8 +73,7 @@ final class SinkConfig extends AbstractConfig {
             DEFAULT_BUFFER_BYTES,
             ConfigDef.Range.atLeast(1),
             Importance.LOW,
-            "The bytes of unacknowledged records above which a task pauses the topic partitions"
-                + " that hold more than an equal share of them.");
+            "The heap that a task's unacknowledged records may take, in bytes.");
   }
 
   private static void validateSeeds(String name, @Nullable Object seeds) {
@@ -81,8 +85,7 @@ final class SinkConfig extends AbstractConfig {
   }
 
   ClientOptions createClientOptions() {
-    // The task bounds memory per topic partition. A limit that all of them shared would let
-    // unavailable keys block the others.
+    // SinkBuffer bounds the memory, and the task must not block on one replica set.
     ClientOptions options =
         ClientOptions.forSeeds(getString(SEEDS)).withBackpressure(Integer.MAX_VALUE, Duration.ZERO);
     String directory = getString(CREDENTIALS_DIRECTORY);
@@ -91,9 +94,13 @@ final class SinkConfig extends AbstractConfig {
         : options.withCredentials(Credentials.load(Path.of(directory), getBoolean(PLAINTEXT)));
   }
 
-  SequenceExtractor createSequenceExtractor() {
-    return new SequenceExtractor(
-        SequenceExtractor.Source.valueOf(getString(SEQUENCE_SOURCE).toUpperCase(Locale.ROOT)),
-        getString(SEQUENCE_NAME));
+  boolean hasDeadLetterTopic() {
+    return originals().get(DEAD_LETTER_TOPIC) instanceof String topic && !topic.isBlank();
+  }
+
+  ReadingConverter createReadingConverter() {
+    var source =
+        SequenceExtractor.Source.valueOf(getString(SEQUENCE_SOURCE).toUpperCase(Locale.ROOT));
+    return new ReadingConverter(new SequenceExtractor(source, getString(SEQUENCE_NAME)));
   }
 }

@@ -1,18 +1,14 @@
 package io.lumen.kafka;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.SECONDS;
 
-import io.lumen.client.RecordList;
-import io.lumen.kafka.PendingBatch.Entry;
-import io.lumen.protocol.Outcome;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.CompletableFuture;
-import java.util.function.Function;
 import java.util.function.LongSupplier;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.TopicPartition;
@@ -22,40 +18,59 @@ import org.apache.kafka.connect.sink.SinkTaskContext;
 
 /**
  * The offsets and the flow control of one sink task. While Lumen answers, the task blocks whenever
- * half of its buffer is in flight. Only stalled and failed writes can fill the buffer, and they
- * pause the topic partitions that hold them. Pausing is not the usual backpressure, because a
- * resumed topic partition waits for the consumer's long poll of the others (journal/kafka-sink.md).
+ * the window of its {@link SinkBuffer} is full. It skips the records of a full replica set until
+ * the {@link PartitionCursor} replays them, and pauses the consumer only if no set takes records.
+ * Pausing is not the usual backpressure, because a resumed topic partition waits for the consumer's
+ * long poll of the others (journal/kafka-sink.md).
  *
  * <p>Not thread-safe: Connect calls a task on one thread.
  */
 final class SinkPipeline {
-  /** The consumer's poll timeout while records are unacknowledged. */
+  /** The consumer's poll timeout while the task waits for Lumen. */
   private static final long POLL_TIMEOUT_MILLIS = 5;
 
+  private static final long RING_REFRESH_INTERVAL_NANOS = SECONDS.toNanos(5);
+
   private final SinkTaskContext context;
-  private final long bufferBytes;
+  private final SinkClient client;
+  private final LongSupplier clock;
+  private final SinkMetrics metrics = new SinkMetrics();
+  private final SinkBuffer buffer;
   private final ReadingConverter converter;
   private final DeadLetterQueue deadLetters;
   private final BatchWriter writer;
   private final Map<TopicPartition, PartitionBacklog> backlogs = new HashMap<>();
+  private long nextRingRefreshNanos;
+
+  /** Whether all topic partitions are paused, as they are until the client has connected. */
+  private boolean isPaused = true;
 
   SinkPipeline(
       SinkConfig config,
       SinkTaskContext context,
-      Function<RecordList, CompletableFuture<List<Outcome>>> client,
+      SinkClient client,
       LongSupplier clock,
       Duration stallTimeout) {
     this.context = context;
-    bufferBytes = config.getLong(SinkConfig.BUFFER_BYTES);
-    converter = new ReadingConverter(config.createSequenceExtractor());
-    deadLetters = new DeadLetterQueue(context.errantRecordReporter());
-    writer = new BatchWriter(client, deadLetters, clock, stallTimeout);
+    this.client = client;
+    this.clock = clock;
+    buffer = new SinkBuffer(config.getLong(SinkConfig.BUFFER_BYTES));
+    converter = config.createReadingConverter();
+    deadLetters =
+        new DeadLetterQueue(context.errantRecordReporter(), config.hasDeadLetterTopic(), clock);
+    writer = new BatchWriter(client, deadLetters, metrics, clock, stallTimeout);
+    nextRingRefreshNanos = clock.getAsLong();
+    context.timeout(POLL_TIMEOUT_MILLIS);
+  }
+
+  SinkMetricsMXBean getMetrics() {
+    return metrics;
   }
 
   void openPartitions(Collection<TopicPartition> partitions) {
     partitions.forEach(partition -> backlogs.put(partition, new PartitionBacklog()));
-    // Connect pauses a topic partition again if it was paused before a rebalance.
-    context.resume(partitions.toArray(TopicPartition[]::new));
+    // Connect keeps the state that a topic partition had before a rebalance.
+    applyPauseState(partitions);
   }
 
   void closePartitions(Collection<TopicPartition> partitions) {
@@ -67,7 +82,7 @@ final class SinkPipeline {
     }
   }
 
-  /** Sends the records of one poll, which may be none, as one batch for each topic partition. */
+  /** Sends the records of one poll, which may be none, and prepares the next poll. */
   void putRecords(Collection<SinkRecord> records) {
     List<SinkRecord> run = new ArrayList<>(records.size());
     for (SinkRecord record : records) {
@@ -81,8 +96,11 @@ final class SinkPipeline {
       sendRun(run);
     }
     writer.processOutcomes();
-    writer.waitForWindow(bufferBytes / 2);
-    updatePausedPartitions();
+    while (buffer.isWindowFull()) {
+      writer.waitForAttempt();
+    }
+    deadLetters.checkReports();
+    prepareNextPoll();
   }
 
   Map<TopicPartition, OffsetAndMetadata> getCommittableOffsets(
@@ -105,44 +123,84 @@ final class SinkPipeline {
         && left.originalTopic().equals(right.originalTopic());
   }
 
-  /** Sends consecutive records of one topic partition. */
+  /** Sends consecutive records of one topic partition, as one batch for each replica set. */
   private void sendRun(List<SinkRecord> records) {
     SinkRecord first = records.get(0);
     var partition = new TopicPartition(first.originalTopic(), first.originalKafkaPartition());
-    List<Entry> entries = new ArrayList<>(records.size());
+    PartitionBacklog backlog = requireNonNull(backlogs.get(partition));
+    Map<Integer, List<PendingRecord>> recordsBySet = new HashMap<>();
     for (SinkRecord record : records) {
-      try {
-        entries.add(new Entry(record, converter.convertRecord(record)));
-      } catch (DataException e) {
+      collectRecord(record, backlog.getCursor(), recordsBySet);
+    }
+    for (List<PendingRecord> setRecords : recordsBySet.values()) {
+      writer.sendBatch(new PendingBatch(backlog, buffer, setRecords));
+    }
+  }
+
+  /** Adds the record to {@code recordsBySet}, unless it is skipped or invalid. */
+  private void collectRecord(
+      SinkRecord record, PartitionCursor cursor, Map<Integer, List<PendingRecord>> recordsBySet) {
+    long offset = record.originalKafkaOffset();
+    boolean isNew = cursor.advanceTo(offset);
+    // A record without a usable key has no replica set, and is reported at its first delivery.
+    boolean isAdmitted = isNew;
+    try {
+      byte[] key = ReadingConverter.convertKey(record);
+      int setIndex = buffer.findSetIndex(key);
+      isAdmitted =
+          isNew
+              ? cursor.admitNewRecord(setIndex, offset, buffer.getFullSets())
+              : cursor.admitReplayedRecord(setIndex, offset);
+      if (isAdmitted) {
+        PendingRecord converted = converter.convertRecord(record, key);
+        recordsBySet.computeIfAbsent(setIndex, unused -> new ArrayList<>()).add(converted);
+      } else if (isNew) {
+        metrics.countDeferredRecord();
+      }
+    } catch (DataException e) {
+      if (isAdmitted) {
+        metrics.countInvalidRecord();
         deadLetters.reportRecord(record, e);
       }
     }
-    writer.sendBatch(new PendingBatch(requireNonNull(backlogs.get(partition))), entries);
   }
 
-  /**
-   * Pauses the topic partitions that exceed an equal share of a full buffer. The others can fill at
-   * most another {@code bufferBytes}, plus one poll each.
-   */
-  private void updatePausedPartitions() {
-    long totalBytes = 0;
-    for (PartitionBacklog backlog : backlogs.values()) {
-      totalBytes += backlog.getByteCount();
+  private void prepareNextPoll() {
+    long nowNanos = clock.getAsLong();
+    boolean isConnected = client.pollConnection();
+    // Gaps are recorded by replica set index, so the indexes must not change while there are any.
+    if (isConnected && nowNanos - nextRingRefreshNanos >= 0 && !hasGaps()) {
+      nextRingRefreshNanos = nowNanos + RING_REFRESH_INTERVAL_NANOS;
+      buffer.setReplicaSetIndexes(client.getReplicaSetIndexes());
     }
-    long limitBytes = totalBytes > bufferBytes ? bufferBytes / backlogs.size() : bufferBytes;
+    buffer.updateFullSets();
     backlogs.forEach(
-        (partition, backlog) -> {
-          boolean isOverLimit = backlog.getByteCount() > limitBytes;
-          if (isOverLimit && !backlog.isPaused) {
-            context.pause(partition);
-          } else if (!isOverLimit && backlog.isPaused) {
-            context.resume(partition);
-          }
-          backlog.isPaused = isOverLimit;
-        });
-    if (totalBytes > 0) {
+        (partition, backlog) ->
+            backlog
+                .getCursor()
+                .planSeek(nowNanos, buffer.getFullSets())
+                .ifPresent(offset -> context.offset(partition, offset)));
+    boolean mustPause = !isConnected || buffer.getFullSets().cardinality() == buffer.getSetCount();
+    if (mustPause != isPaused) {
+      isPaused = mustPause;
+      applyPauseState(backlogs.keySet());
+    }
+    if (isPaused || buffer.getUsedBytes() > 0 || hasGaps()) {
       // Otherwise Connect would not call an idle task until the next offset commit.
       context.timeout(POLL_TIMEOUT_MILLIS);
+    }
+    metrics.setState(isConnected, buffer.getUsedBytes());
+  }
+
+  private boolean hasGaps() {
+    return backlogs.values().stream().anyMatch(backlog -> backlog.getCursor().hasGaps());
+  }
+
+  private void applyPauseState(Collection<TopicPartition> partitions) {
+    if (isPaused) {
+      context.pause(partitions.toArray(TopicPartition[]::new));
+    } else {
+      context.resume(partitions.toArray(TopicPartition[]::new));
     }
   }
 }

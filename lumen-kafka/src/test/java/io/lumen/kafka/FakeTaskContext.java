@@ -1,5 +1,6 @@
 package io.lumen.kafka;
 
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -12,6 +13,7 @@ import org.apache.kafka.connect.sink.SinkTaskContext;
 /** Records what a task asks of its consumer. */
 final class FakeTaskContext implements SinkTaskContext {
   final Set<TopicPartition> pausedPartitions = new HashSet<>();
+  final Map<TopicPartition, Long> seekOffsets = new HashMap<>();
   ErrantRecordReporter reporter;
   long timeoutMillis;
 
@@ -47,7 +49,7 @@ final class FakeTaskContext implements SinkTaskContext {
 
   @Override
   public void offset(TopicPartition partition, long offset) {
-    throw new UnsupportedOperationException();
+    seekOffsets.put(partition, offset);
   }
 
   @Override

@@ -73,10 +73,65 @@ class ReadingConverterTest {
         "{\"n\": null}",
         "{\"n\": {}}",
         "{\"n\": 1.5}",
+        "{\"n\": \"2023-02-30T00:00:00Z\"}",
+        "{\"n\": \"+999999999-01-01T00:00:00Z\"}",
+        "{\"n\": \"22:13:20\"}",
         "{\"n\": 9223372036854775808}"
       })
   void rejectsAValueWithoutAnIntegralField(String value) {
     assertRejected(Source.FIELD, createRecord("a", value), "sequence field 'n'");
+  }
+
+  @Test
+  void keepsANullFieldThatHasADefault() {
+    Schema schema =
+        SchemaBuilder.struct()
+            .field("kwh", SchemaBuilder.float64().optional().defaultValue(0.0).build())
+            .build();
+
+    assertThat(convertRecord(Source.TIMESTAMP, "n", createRecord("a", new Struct(schema))).value())
+        .asString(UTF_8)
+        .isEqualTo("{\"kwh\":null}");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "2023-11-14T22:13:20Z",
+        "2023-11-14t22:13:20.000999z",
+        "2023-11-14T23:13:20+01:00",
+        "2023-11-15T03:43:20,000+0530",
+        "2023-11-14 17:13:20-05",
+        "2023-11-14T22:13:20"
+      })
+  void readsAnIso8601TimeAsUnixMilliseconds(String time) {
+    SinkRecord record = createRecord("a", "{\"n\": \"" + time + "\"}");
+    record.headers().addBytes("n", time.getBytes(UTF_8));
+
+    assertThat(convertRecord(Source.FIELD, "n", record).sequence()).isEqualTo(TIMESTAMP_MILLIS);
+    assertThat(convertRecord(Source.HEADER, "n", record).sequence()).isEqualTo(TIMESTAMP_MILLIS);
+  }
+
+  @Test
+  void readsAnInt64HeaderButRejectsEightDigitsAndOtherLengths() {
+    SinkRecord record = createRecord("a", "b");
+    record.headers().addBytes("n", ByteBuffer.allocate(8).putLong(10_000_042).array());
+    assertThat(convertRecord(Source.INT64_HEADER, "n", record).sequence()).isEqualTo(10_000_042);
+    assertRejected(Source.HEADER, record, "decimal integer");
+
+    record.headers().addBytes("n", "10000042".getBytes(UTF_8));
+    assertRejected(Source.INT64_HEADER, record, "the text '10000042'");
+
+    record.headers().addBytes("n", new byte[4]);
+    assertRejected(Source.INT64_HEADER, record, "8 bytes");
+  }
+
+  @Test
+  void rejectsTextInWhichAConverterReplacedBytes() {
+    var text = new String(new byte[] {'a', (byte) 0x80}, UTF_8);
+
+    assertRejected(Source.TIMESTAMP, createRecord(text, "b"), "key.converter");
+    assertRejected(Source.TIMESTAMP, createRecord("a", text), "value.converter");
   }
 
   @Test
@@ -101,7 +156,10 @@ class ReadingConverterTest {
   }
 
   private static Reading convertRecord(Source source, String name, SinkRecord record) {
-    return new ReadingConverter(new SequenceExtractor(source, name)).convertRecord(record);
+    PendingRecord converted =
+        new ReadingConverter(new SequenceExtractor(source, name))
+            .convertRecord(record, ReadingConverter.convertKey(record));
+    return new Reading(converted.key(), converted.sequence(), converted.value());
   }
 
   private static SinkRecord createRecord(Object key, Object value) {

@@ -10,11 +10,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.lumen.client.RecordList;
+import io.lumen.kafka.FakeSinkClient.Write;
 import io.lumen.protocol.Outcome;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
@@ -34,12 +36,19 @@ import org.junit.jupiter.api.Test;
 class SinkPipelineTest {
   private static final int PARTITION_COUNT = 4;
   private static final int BUFFER_RECORDS = 40;
+  private static final int RECORD_HEAP_BYTES = 768;
   private static final List<TopicPartition> PARTITIONS =
       IntStream.range(0, PARTITION_COUNT).mapToObj(it -> new TopicPartition("raw", it)).toList();
 
-  private record Write(RecordList records, CompletableFuture<List<Outcome>> outcomes) {}
-
+  private final Map<String, String> settings =
+      new HashMap<>(
+          Map.of(
+              SinkConfig.SEEDS,
+              "unused:1",
+              SinkConfig.BUFFER_BYTES,
+              "" + BUFFER_RECORDS * RECORD_HEAP_BYTES));
   private FakeTaskContext context;
+  private FakeSinkClient client;
   private List<Write> writes;
   private long[] consumedOffsets;
 
@@ -54,7 +63,8 @@ class SinkPipelineTest {
   @BeforeTry
   void resetState() {
     context = new FakeTaskContext();
-    writes = new ArrayList<>();
+    client = new FakeSinkClient(PARTITION_COUNT);
+    writes = client.writes;
     consumedOffsets = new long[PARTITION_COUNT];
     finishedOffsets = PARTITIONS.stream().map(unused -> new BitSet()).toList();
     context.reporter =
@@ -67,6 +77,9 @@ class SinkPipelineTest {
 
   @Property(seed = "1", tries = 100)
   void commitsExactlyTheFinishedPrefixUnderRandomOutcomesAndRebalances(@ForAll long seed) {
+    // No replica set fills this buffer. SinkIsolationTest covers skipped records.
+    settings.remove(SinkConfig.BUFFER_BYTES);
+    startPipeline();
     var random = new SplittableRandom(seed);
     for (int step = 0; step < 300; step++) {
       int partition = random.nextInt(PARTITION_COUNT);
@@ -112,7 +125,7 @@ class SinkPipelineTest {
   }
 
   @Test
-  void unavailableKeysPauseOnlyTheirTopicPartition() {
+  void unavailableKeysDelayOnlyTheCommitsOfTheirTopicPartition() {
     for (int round = 0; round < 100; round++) {
       pollRecords(0, 5);
       pollRecords(1, 5);
@@ -121,8 +134,8 @@ class SinkPipelineTest {
       advanceClock(10);
     }
 
-    assertThat(context.pausedPartitions).containsExactly(PARTITIONS.getFirst());
-    assertThat(consumedOffsets[0]).isLessThanOrEqualTo(BUFFER_RECORDS + 5);
+    assertThat(pipeline.getMetrics().getBufferedBytes())
+        .isLessThan(BUFFER_RECORDS * RECORD_HEAP_BYTES);
     assertThat(getCommittableOffset(0)).isZero();
     assertThat(getCommittableOffset(1)).isEqualTo(500);
   }
@@ -170,13 +183,60 @@ class SinkPipelineTest {
 
   @Test
   void failedDeadLetterWritePreventsEveryLaterCommit() {
-    context.reporter =
-        (record, cause) -> CompletableFuture.failedFuture(new Exception("too large"));
+    var report = new CompletableFuture<Void>();
+    context.reporter = (record, cause) -> report;
+    settings.put(SinkConfig.DEAD_LETTER_TOPIC, "rejected");
     startPipeline();
     pipeline.putRecords(List.of(createRecord(0, 65_537)));
+    report.completeExceptionally(new Exception("too large"));
 
+    assertThatThrownBy(() -> advanceClock(0)).hasRootCauseMessage("too large");
     assertThatThrownBy(() -> getCommittableOffset(0)).hasRootCauseMessage("too large");
     assertThatThrownBy(() -> getCommittableOffset(0)).hasRootCauseMessage("too large");
+  }
+
+  @Test
+  void deadLetterWriteThatEndsAtOnceIsNotTakenAsConfirmed() {
+    settings.put(SinkConfig.DEAD_LETTER_TOPIC, "rejected");
+    startPipeline();
+
+    assertThatThrownBy(() -> pipeline.putRecords(List.of(createRecord(0, 65_537))))
+        .hasMessageContainingAll("offset=0", "65537", "dead letter topic");
+    assertThat(getCommittableOffset(0)).isZero();
+  }
+
+  @Test
+  void countsEveryOutcomeAndInvalidRecords() {
+    pipeline.putRecords(List.of(createRecord(0, 65_537)));
+    List<Outcome> outcomes = new ArrayList<>();
+    for (Outcome outcome : Outcome.values()) {
+      outcomes.addAll(Collections.nCopies(outcome.ordinal() + 2, outcome));
+    }
+    pollRecords(0, outcomes.size());
+    writes.getFirst().outcomes().complete(outcomes);
+    advanceClock(0);
+
+    assertThat(pipeline.getMetrics())
+        .extracting(
+            "invalidTotal",
+            "savedTotal",
+            "supersededTotal",
+            "conflictTotal",
+            "unavailableTotal",
+            "overloadedTotal",
+            "timeoutTotal")
+        .containsExactly(1L, 2L, 3L, 4L, 5L, 6L, 7L);
+  }
+
+  @Test
+  void consumesNothingUntilConnected() {
+    client.isConnected = false;
+    startPipeline();
+    assertThat(context.pausedPartitions).hasSameElementsAs(PARTITIONS);
+
+    client.isConnected = true;
+    advanceClock(0);
+    assertThat(context.pausedPartitions).isEmpty();
   }
 
   @Test
@@ -189,16 +249,10 @@ class SinkPipelineTest {
   }
 
   private void startPipeline() {
-    String bufferBytes = Integer.toString(BUFFER_RECORDS * PendingBatch.RECORD_OVERHEAD_BYTES);
-    var config =
-        new SinkConfig(Map.of(SinkConfig.SEEDS, "unused:1", SinkConfig.BUFFER_BYTES, bufferBytes));
-    pipeline = new SinkPipeline(config, context, this::recordWrite, () -> nowNanos, stallTimeout);
+    pipeline =
+        new SinkPipeline(new SinkConfig(settings), context, client, () -> nowNanos, stallTimeout);
     pipeline.openPartitions(PARTITIONS);
-  }
-
-  private CompletableFuture<List<Outcome>> recordWrite(RecordList records) {
-    writes.add(new Write(records, new CompletableFuture<>()));
-    return writes.getLast().outcomes();
+    advanceClock(0);
   }
 
   private List<Write> takeWrites(int partition) {

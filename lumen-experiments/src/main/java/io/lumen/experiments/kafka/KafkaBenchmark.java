@@ -210,6 +210,7 @@ public final class KafkaBenchmark implements Callable<Integer> {
     settings.put("topics", topic);
     settings.put("tasks.max", Integer.toString(taskCount));
     settings.put("lumen.seeds", seeds);
+    settings.put("consumer.override.isolation.level", "read_committed");
     if (credentials != null) {
       settings.put("lumen.credentials.directory", credentials.toString());
     }

@@ -82,6 +82,19 @@ public final class ConnectWorker implements AutoCloseable {
     sendRequest("PUT", name + "/config", JSON.valueToTree(settings).toString());
   }
 
+  /** Returns the result of the validation that precedes the creation of a connector. */
+  public JsonNode validateConnector(Map<String, String> settings) {
+    String path = "/connector-plugins/LumenSink/config/validate";
+    return sendRequest("PUT", path, JSON.valueToTree(settings).toString());
+  }
+
+  /** Runs the manual's steps for consuming the topics again from their start. */
+  public void rewindConnector(String name) {
+    sendRequest("PUT", name + "/stop", "");
+    sendRequest("DELETE", name + "/offsets", "");
+    sendRequest("PUT", name + "/resume", "");
+  }
+
   public void deleteConnector(String name) {
     sendRequest("DELETE", name, "");
   }
@@ -99,7 +112,7 @@ public final class ConnectWorker implements AutoCloseable {
   /** Repeats the request while the worker starts or rebalances. */
   private JsonNode sendRequest(String method, String path, String body) {
     HttpRequest request =
-        HttpRequest.newBuilder(uri.resolve("/connectors/" + path))
+        HttpRequest.newBuilder(uri.resolve("/connectors/").resolve(path))
             .header("Content-Type", "application/json")
             .method(method, BodyPublishers.ofString(body))
             .build();

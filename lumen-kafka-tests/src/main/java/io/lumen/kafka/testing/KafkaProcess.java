@@ -20,6 +20,7 @@ final class KafkaProcess {
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
     // The heap limit and collector of Kafka's own start scripts.
     command.addAll(List.of("-Xmx2g", "-XX:+UseG1GC", "-XX:MaxGCPauseMillis=20"));
+    command.add("-Djava.rmi.server.hostname=127.0.0.1");
     command.addAll(List.of("-Dorg.slf4j.simpleLogger.showDateTime=true", "-cp", findClassPath()));
     command.addAll(List.of(mainClassAndArguments));
     process =

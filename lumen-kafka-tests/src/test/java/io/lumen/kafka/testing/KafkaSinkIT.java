@@ -4,6 +4,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import com.fasterxml.jackson.databind.JsonNode;
+import com.sun.tools.attach.VirtualMachine;
 import io.lumen.client.LumenClient;
 import io.lumen.client.Reading;
 import io.lumen.cluster.LocalCluster;
@@ -11,14 +13,30 @@ import java.nio.file.Files;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.stream.Stream;
+import javax.management.ObjectName;
+import javax.management.remote.JMXConnectorFactory;
+import javax.management.remote.JMXServiceURL;
 import org.apache.kafka.clients.producer.ProducerRecord;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.MethodOrderer;
+import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestMethodOrder;
 
 /** The connector settings of the manual, with good and bad records and tokens. */
+@TestMethodOrder(MethodOrderer.OrderAnnotation.class)
 class KafkaSinkIT extends KafkaTestBase {
-  @Test
-  void startsDuringAnOutageAndStoresOrReportsEveryRecord() throws Exception {
+  @BeforeAll
+  void startSharedProcesses() throws Exception {
     startProcesses(3, 2);
+  }
+
+  /** Runs first, because it expects an empty cluster. */
+  @Test
+  @Order(1)
+  void startsDuringAnOutageAndStoresOrReportsEveryRecord() throws Exception {
     try (LumenClient client = LumenClient.connect(cluster.getClientOptions())) {
       await()
           .atMost(LocalCluster.DEFAULT_TIMEOUT)
@@ -36,12 +54,7 @@ class KafkaSinkIT extends KafkaTestBase {
 
     cluster.killNodes();
     worker.putConnector(CONNECTOR, readManualSettings("write.token"));
-    await()
-        .atMost(LocalCluster.DEFAULT_TIMEOUT)
-        .until(
-            () ->
-                Files.readString(directory.resolve("worker/worker.log"))
-                    .contains("outcome=UNAVAILABLE"));
+    waitForWorkerLog("Cannot connect to Lumen: UNAVAILABLE no seed supplied a ring");
     assertThat(broker.fetchCommittedOffsets(CONNECTOR)).isNotEqualTo(broker.fetchEndOffsets(TOPIC));
     cluster.startNodes();
     cluster.waitUntilVoting();
@@ -60,23 +73,119 @@ class KafkaSinkIT extends KafkaTestBase {
     assertThat(causes.get("negative")).contains("-1");
     assertThat(causes.get("oversized")).contains("65537");
     assertThat(causes.get("no-header")).contains("sequence header");
+    assertThat(fetchMetric("InvalidTotal")).isEqualTo(3L);
+    assertThat(fetchMetric("ConflictTotal")).isEqualTo(1L);
   }
 
   @Test
   void readTokenFailsTheTaskWithoutCommitting() throws Exception {
-    startProcesses(3, 1);
-    sendRecords(List.of(createRecord("meter-1", 1, "value")));
+    createTopic("read-token", createRecord("meter-1", 1, "value"));
 
-    worker.putConnector(CONNECTOR, readManualSettings("read.token"));
+    startConnector("read-token", readManualSettings("read.token"));
 
+    waitForFailure("read-token", "Lumen refused a write");
+    assertThat(broker.fetchCommittedOffsets("read-token").values()).doesNotContain(1L);
+    assertThat(readDeadLetterCauses()).doesNotContainKey("meter-1");
+  }
+
+  @Test
+  void storesNoReadingOfAnAbortedTransaction() throws Exception {
+    createTopic("aborted");
+    try (var producer = broker.createProducer(Map.of("transactional.id", "collector"))) {
+      producer.initTransactions();
+      producer.beginTransaction();
+      producer.send(copyToTopic("aborted", createRecord("meter-3", 9000, "aborted"))).get();
+      producer.abortTransaction();
+    }
+    sendRecords(List.of(copyToTopic("aborted", createRecord("meter-3", 1, "committed"))));
+    Map<String, String> settings = readManualSettings("write.token");
+
+    startConnector("aborted", settings);
+
+    assertThat(waitForReading("meter-3").sequence()).isEqualTo(1);
+    settings.remove("consumer.override.isolation.level");
+    settings.put("value.converter", "org.apache.kafka.connect.json.JsonConverter");
+    JsonNode validation = worker.validateConnector(settings);
+    assertThat(validation.get("error_count").asInt()).isEqualTo(2);
+    assertThat(validation.findValues("errors").toString())
+        .contains("isolation.level=read_committed", "Set value.converter=");
+  }
+
+  @Test
+  void recordThatExceedsTheDeadLetterLimitFailsTheTaskWithoutCommitting() throws Exception {
+    createTopic("large", createRecord("large", 1, "x".repeat(1_047_500)));
+
+    startConnector("large", readManualSettings("write.token"));
+
+    waitForFailure("large", "max.request.size");
+    assertThat(broker.fetchCommittedOffsets("large").values()).doesNotContain(1L);
+  }
+
+  @Test
+  void logsThatCredentialsAreMissing() throws Exception {
+    createTopic("anonymous", createRecord("meter-4", 1, "value"));
+    Map<String, String> settings = readManualSettings("write.token");
+    settings.remove("lumen.credentials.directory");
+
+    startConnector("anonymous", settings);
+
+    waitForWorkerLog("lumen.credentials.directory is not set");
+    worker.deleteConnector("anonymous");
+  }
+
+  @SafeVarargs
+  private void createTopic(String topic, ProducerRecord<String, byte[]>... records)
+      throws Exception {
+    broker.createTopic(topic, 1);
+    sendRecords(Stream.of(records).map(record -> copyToTopic(topic, record)).toList());
+  }
+
+  private static ProducerRecord<String, byte[]> copyToTopic(
+      String topic, ProducerRecord<String, byte[]> record) {
+    return new ProducerRecord<>(topic, null, record.key(), record.value(), record.headers());
+  }
+
+  /** Starts a connector that consumes the topic of the same name. */
+  private void startConnector(String name, Map<String, String> settings) {
+    settings.put("name", name);
+    settings.put("topics", name);
+    worker.putConnector(name, settings);
+  }
+
+  private Reading waitForReading(String key) {
+    try (LumenClient client = LumenClient.connect(cluster.getClientOptions())) {
+      return await()
+          .atMost(LocalCluster.DEFAULT_TIMEOUT)
+          .until(() -> client.get(key), Optional::isPresent)
+          .orElseThrow();
+    }
+  }
+
+  private void waitForFailure(String connector, String expectedText) {
     await()
         .atMost(LocalCluster.DEFAULT_TIMEOUT)
         .untilAsserted(
             () ->
-                assertThat(worker.fetchStatus(CONNECTOR).findValuesAsText("trace"))
-                    .anyMatch(trace -> trace.contains("Lumen refused a write")));
-    assertThat(broker.fetchCommittedOffsets(CONNECTOR).values()).doesNotContain(1L);
-    assertThat(readDeadLetterCauses()).isEmpty();
+                assertThat(worker.fetchStatus(connector).findValuesAsText("trace"))
+                    .anyMatch(trace -> trace.contains(expectedText)));
+  }
+
+  private void waitForWorkerLog(String expectedText) {
+    await(expectedText)
+        .atMost(LocalCluster.DEFAULT_TIMEOUT)
+        .until(
+            () -> Files.readString(directory.resolve("worker/worker.log")).contains(expectedText));
+  }
+
+  private Object fetchMetric(String attribute) throws Exception {
+    var machine = VirtualMachine.attach(Long.toString(worker.getProcess().pid()));
+    try (var jmx =
+        JMXConnectorFactory.connect(new JMXServiceURL(machine.startLocalManagementAgent()))) {
+      var name = new ObjectName("io.lumen.kafka:type=sink-task,connector=lumen,task=0");
+      return jmx.getMBeanServerConnection().getAttribute(name, attribute);
+    } finally {
+      machine.detach();
+    }
   }
 
   private void sendRecords(List<ProducerRecord<String, byte[]>> records) throws Exception {

@@ -16,11 +16,14 @@ import java.util.Map;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import org.apache.kafka.clients.producer.ProducerRecord;
-import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.TestInstance;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Real processes for each test: a broker, a Connect worker, and Lumen nodes with TLS. */
+/** Real processes for each test class: a broker, a Connect worker, and Lumen nodes with TLS. */
+@TestInstance(TestInstance.Lifecycle.PER_CLASS)
 abstract class KafkaTestBase {
   static final String TOPIC = "readings";
   static final String CONNECTOR = "lumen";
@@ -28,12 +31,16 @@ abstract class KafkaTestBase {
   private static final Path CHECKOUT = Path.of(System.getProperty("lumen.checkout"));
   private static final Pattern JSON_BLOCK = Pattern.compile("(?s)```json\n(.*?)```");
 
-  @TempDir(cleanup = CleanupMode.ON_SUCCESS)
   Path directory;
-
   KafkaBroker broker;
   ConnectWorker worker;
   LocalCluster cluster;
+  private ClusterOptions clusterOptions;
+
+  @BeforeAll
+  void setDirectory(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path newDirectory) {
+    directory = newDirectory;
+  }
 
   void startProcesses(int nodeCount, int topicPartitionCount) throws Exception {
     broker = new KafkaBroker(directory.resolve("broker"));
@@ -42,14 +49,18 @@ abstract class KafkaTestBase {
     worker = new ConnectWorker(directory.resolve("worker"), broker, archive);
     Path credentials = directory.resolve("credentials");
     new CredentialsWriter(credentials, List.of(), Duration.ofDays(1)).createCluster();
-    cluster =
-        LocalCluster.start(
-            directory.resolve("cluster"),
-            ClusterOptions.onFreePorts(nodeCount).withCredentials(credentials, false));
+    clusterOptions = ClusterOptions.onFreePorts(nodeCount).withCredentials(credentials, false);
+    cluster = LocalCluster.start(directory.resolve("cluster"), clusterOptions);
     broker.createTopic(TOPIC, topicPartitionCount);
   }
 
-  @AfterEach
+  /** Replaces the cluster by an empty one with the same addresses and credentials. */
+  void recreateCluster() throws Exception {
+    cluster.close();
+    cluster = LocalCluster.start(directory.resolve("new-cluster"), clusterOptions);
+  }
+
+  @AfterAll
   void stopProcesses() {
     try (var _ = cluster;
         var _ = broker;

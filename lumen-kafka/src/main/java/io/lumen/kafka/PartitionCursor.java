@@ -1,0 +1,176 @@
+package io.lumen.kafka;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.OptionalLong;
+import java.util.stream.LongStream;
+
+/**
+ * Decides where a task reads one topic partition, and which of the records it writes. The records
+ * of a full replica set are skipped, so that they delay no others and take no heap: Kafka still has
+ * them. Once that set has room, the consumer seeks back and <em>replays</em> them, in time slices
+ * that alternate with new records (journal/kafka-isolation.md).
+ *
+ * <p>Invariant: the consumer has delivered every record from the start of the replay to {@code
+ * position}, and no set in {@code replayedSets} had a gap before that start.
+ */
+final class PartitionCursor {
+  static final long REPLAY_SLICE_NANOS = MILLISECONDS.toNanos(250);
+  static final long NEW_RECORDS_SLICE_NANOS = 2 * REPLAY_SLICE_NANOS;
+
+  /** Reading this many records costs about as much as a seek, which discards a fetch. */
+  static final long MIN_SEEK_DISTANCE = 10_000;
+
+  private final Map<Integer, OffsetGaps> gapsBySet = new HashMap<>();
+
+  /** The replica sets that have records in this topic partition. */
+  private final BitSet knownSets = new BitSet();
+
+  /** The replica sets whose latest record was skipped. */
+  private final BitSet skippingSets = new BitSet();
+
+  private final BitSet replayedSets = new BitSet();
+
+  /** The lowest offset that the consumer can deliver next. */
+  private long position;
+
+  /** The offset after the highest delivered one. */
+  private long endOffset;
+
+  private boolean isReplaying;
+  private long replayStartOffset;
+  private long sliceStartNanos;
+
+  /** Notes a delivered record, and returns whether this is its first delivery. */
+  boolean advanceTo(long offset) {
+    if (offset < position) {
+      // The consumer rewound by itself, as after a log truncation, so these may be other records.
+      gapsBySet.values().forEach(gaps -> gaps.removeOffsetsFrom(offset));
+      replayedSets.clear();
+      endOffset = offset;
+    }
+    position = offset + 1;
+    if (offset < endOffset) {
+      return false;
+    }
+    if (!replayedSets.isEmpty()) {
+      removeReplayedOffsets();
+      replayedSets.clear();
+    }
+    endOffset = position;
+    return true;
+  }
+
+  /** Returns whether to write a record at its first delivery. If not, it is added to the gaps. */
+  boolean admitNewRecord(int setIndex, long offset, BitSet fullSets) {
+    knownSets.set(setIndex);
+    boolean isFull = fullSets.get(setIndex);
+    if (isFull) {
+      gapsBySet
+          .computeIfAbsent(setIndex, unused -> new OffsetGaps())
+          .addOffset(offset, skippingSets.get(setIndex));
+    }
+    skippingSets.set(setIndex, isFull);
+    return !isFull;
+  }
+
+  /** Returns whether to write a record that was delivered before. */
+  boolean admitReplayedRecord(int setIndex, long offset) {
+    if (!replayedSets.get(setIndex)) {
+      return false;
+    }
+    OffsetGaps gaps = getGaps(setIndex);
+    gaps.removeOffsetsBelow(offset);
+    return gaps.getFirstOffset() == offset;
+  }
+
+  boolean hasGaps() {
+    return !gapsBySet.isEmpty();
+  }
+
+  /** Returns {@link Long#MAX_VALUE} if no record is skipped. */
+  long getFirstSkippedOffset() {
+    return gapsBySet.values().stream()
+        .mapToLong(OffsetGaps::getFirstOffset)
+        .min()
+        .orElse(Long.MAX_VALUE);
+  }
+
+  /** Call it after each poll. The consumer must seek to the result before the next one. */
+  OptionalLong planSeek(long nowNanos, BitSet fullSets) {
+    if (!hasGaps()) {
+      sliceStartNanos = nowNanos;
+      return OptionalLong.empty();
+    }
+    removeReplayedOffsets();
+    gapsBySet.values().removeIf(OffsetGaps::isEmpty);
+    var readySets = new BitSet();
+    gapsBySet.keySet().forEach(readySets::set);
+    readySets.andNot(fullSets);
+    replayedSets.and(readySets);
+    if (isReplaying) {
+      if (position == replayStartOffset) {
+        // The slice begins with the first fetch, which may wait for a long poll.
+        sliceStartNanos = nowNanos;
+      }
+      return canContinueReplay(nowNanos, fullSets) ? OptionalLong.empty() : stopReplay(nowNanos);
+    }
+    return readySets.isEmpty() || nowNanos - sliceStartNanos < NEW_RECORDS_SLICE_NANOS
+        ? OptionalLong.empty()
+        : startReplay(nowNanos, readySets);
+  }
+
+  private boolean canContinueReplay(long nowNanos, BitSet fullSets) {
+    boolean isDelayingOthers =
+        nowNanos - sliceStartNanos >= REPLAY_SLICE_NANOS
+            && knownSets.stream().anyMatch(set -> !replayedSets.get(set) && !fullSets.get(set));
+    return !isDelayingOthers
+        && getFirstOffsets(replayedSets).anyMatch(offset -> offset < position + MIN_SEEK_DISTANCE);
+  }
+
+  /** The latest gaps go first, so that a set that is far behind does not starve the others. */
+  private OptionalLong startReplay(long nowNanos, BitSet readySets) {
+    long[] offsets = getFirstOffsets(readySets).sorted().toArray();
+    int index = offsets.length - 1;
+    while (index > 0 && offsets[index] - offsets[index - 1] < MIN_SEEK_DISTANCE) {
+      index--;
+    }
+    position = offsets[index];
+    readySets.stream()
+        .filter(set -> getGaps(set).getFirstOffset() >= position)
+        .forEach(replayedSets::set);
+    isReplaying = true;
+    replayStartOffset = position;
+    sliceStartNanos = nowNanos;
+    return OptionalLong.of(position);
+  }
+
+  private OptionalLong stopReplay(long nowNanos) {
+    isReplaying = false;
+    replayedSets.clear();
+    sliceStartNanos = nowNanos;
+    if (endOffset - position < MIN_SEEK_DISTANCE) {
+      return OptionalLong.empty();
+    }
+    // Connect takes a seek's offset as committed, and so would not commit endOffset on an idle
+    // topic.
+    position = endOffset - 1;
+    return OptionalLong.of(position);
+  }
+
+  private void removeReplayedOffsets() {
+    replayedSets.stream().forEach(set -> getGaps(set).removeOffsetsBelow(position));
+  }
+
+  private LongStream getFirstOffsets(BitSet sets) {
+    return sets.stream().mapToLong(set -> getGaps(set).getFirstOffset());
+  }
+
+  private OffsetGaps getGaps(int setIndex) {
+    return requireNonNull(gapsBySet.get(setIndex));
+  }
+}

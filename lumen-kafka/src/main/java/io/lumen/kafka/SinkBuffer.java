@@ -1,0 +1,86 @@
+package io.lumen.kafka;
+
+import io.lumen.client.LumenClient;
+import java.util.Arrays;
+import java.util.BitSet;
+
+/**
+ * Divides a task's heap for unacknowledged records. New writes share a window. A write that failed
+ * or is late is <em>stalled</em>, and counts against its replica set instead.
+ *
+ * <p>Both limits are fractions of what stalled writes leave free. The total therefore stays within
+ * the capacity, plus one poll, and healthy replica sets keep a window however many others stall.
+ */
+final class SinkBuffer {
+  private static final int WINDOW_DIVISOR = 2;
+
+  /** A replica set is full from this fraction of the free bytes, until it is under half of that. */
+  private static final int REPLICA_SET_DIVISOR = 4;
+
+  private final long capacityBytes;
+  private final long[] stalledBytesByPartition = new long[LumenClient.PARTITION_COUNT];
+  private final BitSet fullSets = new BitSet();
+  private int[] setIndexes = new int[LumenClient.PARTITION_COUNT];
+  private long[] stalledBytesBySet = new long[1];
+  private long stalledBytes;
+  private long windowBytes;
+
+  SinkBuffer(long capacityBytes) {
+    this.capacityBytes = capacityBytes;
+  }
+
+  void setReplicaSetIndexes(int[] newSetIndexes) {
+    if (Arrays.equals(setIndexes, newSetIndexes)) {
+      return;
+    }
+    setIndexes = newSetIndexes;
+    stalledBytesBySet = new long[Arrays.stream(setIndexes).max().orElseThrow() + 1];
+    for (int partition = 0; partition < setIndexes.length; partition++) {
+      stalledBytesBySet[setIndexes[partition]] += stalledBytesByPartition[partition];
+    }
+    fullSets.clear();
+  }
+
+  int findSetIndex(byte[] key) {
+    return setIndexes[LumenClient.computePartition(key)];
+  }
+
+  int getSetCount() {
+    return stalledBytesBySet.length;
+  }
+
+  void addWindowBytes(long byteCount) {
+    windowBytes += byteCount;
+  }
+
+  void addStalledBytes(int ringPartition, long byteCount) {
+    stalledBytes += byteCount;
+    stalledBytesByPartition[ringPartition] += byteCount;
+    stalledBytesBySet[setIndexes[ringPartition]] += byteCount;
+  }
+
+  long getUsedBytes() {
+    return windowBytes + stalledBytes;
+  }
+
+  boolean isWindowFull() {
+    return windowBytes > getFreeBytes() / WINDOW_DIVISOR;
+  }
+
+  /** Returns the replica sets that take no records, as of the last {@link #updateFullSets}. */
+  BitSet getFullSets() {
+    return fullSets;
+  }
+
+  void updateFullSets() {
+    long limitBytes = getFreeBytes() / REPLICA_SET_DIVISOR;
+    for (int index = 0; index < stalledBytesBySet.length; index++) {
+      long thresholdBytes = fullSets.get(index) ? limitBytes / 2 : limitBytes;
+      fullSets.set(index, stalledBytesBySet[index] > thresholdBytes);
+    }
+  }
+
+  private long getFreeBytes() {
+    return Math.max(0, capacityBytes - stalledBytes);
+  }
+}

@@ -1,0 +1,222 @@
+package io.lumen.kafka;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.lumen.kafka.FakeSinkClient.Write;
+import io.lumen.protocol.Outcome;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+import net.jqwik.api.lifecycle.BeforeTry;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.connect.sink.SinkRecord;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** One topic partition has the keys of all replica sets, as with Kafka's default partitioner. */
+class SinkIsolationTest {
+  private static final TopicPartition PARTITION = new TopicPartition("readings", 0);
+  private static final int SET_COUNT = 5;
+  private static final int POLL_RECORDS = 100;
+  private static final int POLL_MILLIS = 20;
+  private static final int BUFFER_BYTES = 2_000_000;
+  private static final int MAX_POLL_BYTES = POLL_RECORDS * 1_000;
+
+  enum Health {
+    HEALTHY,
+    /** Answers one write in 200 ms. */
+    SLOW,
+    UNAVAILABLE,
+    UNRESPONSIVE
+  }
+
+  private FakeTaskContext context;
+  private FakeSinkClient client;
+  private SinkPipeline pipeline;
+  private Health[] healthBySet;
+
+  /** The offsets that are acknowledged or in the dead letter queue. */
+  private BitSet finishedOffsets;
+
+  private int duplicateCount;
+  private int endOffset;
+  private int position;
+  private int committedOffset;
+  private long nowMillis;
+
+  @BeforeEach
+  @BeforeTry
+  void startPipeline() {
+    healthBySet = new Health[SET_COUNT];
+    Arrays.fill(healthBySet, Health.HEALTHY);
+    finishedOffsets = new BitSet();
+    endOffset = 0;
+    position = 0;
+    committedOffset = 0;
+    context = new FakeTaskContext();
+    context.reporter =
+        (record, cause) -> {
+          finishOffset((int) record.kafkaOffset());
+          return CompletableFuture.completedFuture(null);
+        };
+    client = new FakeSinkClient(SET_COUNT);
+    var config =
+        new SinkConfig(
+            Map.of(SinkConfig.SEEDS, "unused:1", SinkConfig.BUFFER_BYTES, "" + BUFFER_BYTES));
+    pipeline =
+        new SinkPipeline(
+            config, context, client, () -> MILLISECONDS.toNanos(nowMillis), Duration.ofNanos(1));
+    pipeline.openPartitions(List.of(PARTITION));
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"SLOW", "UNAVAILABLE", "UNRESPONSIVE"})
+  void faultyReplicaSetStopsNoOtherAndCatchesUpAfterwards(Health health) {
+    healthBySet[0] = health;
+    for (int poll = 0; poll < 1_000; poll++) {
+      endOffset += POLL_RECORDS / 2;
+      runPoll();
+    }
+
+    assertThat(findFirstUnfinishedOffset(offset -> getSetIndex(offset) != 0))
+        .as("the other sets are at most a second behind")
+        .isGreaterThan(endOffset - 1_000 / POLL_MILLIS * POLL_RECORDS / 2);
+    assertThat(pipeline.getMetrics().getDeferredTotal()).isGreaterThan(endOffset / SET_COUNT / 2);
+    assertCatchesUp();
+    assertThat(duplicateCount).isLessThan(endOffset / 100);
+  }
+
+  @Test
+  void pausesInsteadOfSkippingWhenEveryReplicaSetIsFull() {
+    Arrays.fill(healthBySet, Health.UNAVAILABLE);
+    endOffset = 50_000;
+    IntStream.range(0, 500).forEach(unused -> runPoll());
+
+    assertThat(context.pausedPartitions).containsExactly(PARTITION);
+    assertThat(position).isLessThan(endOffset / 10);
+    assertCatchesUp();
+  }
+
+  @Property(seed = "1", tries = 25)
+  void commitsNoUnfinishedRecordUnderRandomFaultsRewindsAndRingChanges(@ForAll long seed) {
+    var random = new SplittableRandom(seed);
+    int meanPollsPerFault = random.nextInt(2, 100);
+    for (int poll = 0; poll < 1_500; poll++) {
+      if (random.nextInt(meanPollsPerFault) == 0) {
+        healthBySet[random.nextInt(SET_COUNT)] = Health.values()[random.nextInt(4)];
+      }
+      switch (random.nextInt(1_000)) {
+        case 0 -> {
+          applySeek();
+          position = random.nextInt(committedOffset, position + 1);
+        }
+        case 1 -> Arrays.setAll(client.setIndexes, it -> (client.setIndexes[it] + 1) % SET_COUNT);
+        default -> endOffset += random.nextInt(POLL_RECORDS);
+      }
+      runPoll();
+    }
+    assertCatchesUp();
+  }
+
+  private void assertCatchesUp() {
+    Arrays.fill(healthBySet, Health.HEALTHY);
+    for (int poll = 0; poll < 10_000 && committedOffset < endOffset; poll++) {
+      runPoll();
+    }
+    assertThat(committedOffset).isEqualTo(endOffset);
+    assertThat(pipeline.getMetrics().getBufferedBytes()).isZero();
+  }
+
+  /** Runs one iteration of Connect's loop, and checks the invariants. */
+  private void runPoll() {
+    nowMillis += POLL_MILLIS;
+    answerWrites();
+    applySeek();
+    List<SinkRecord> records = new ArrayList<>();
+    while (context.pausedPartitions.isEmpty()
+        && position < endOffset
+        && records.size() < POLL_RECORDS) {
+      records.add(createRecord(position++));
+    }
+    pipeline.putRecords(records);
+    var consumed = Map.of(PARTITION, new OffsetAndMetadata(position));
+    committedOffset = (int) pipeline.getCommittableOffsets(consumed).get(PARTITION).offset();
+
+    assertThat(committedOffset).isLessThanOrEqualTo(finishedOffsets.nextClearBit(0));
+    assertThat(pipeline.getMetrics().getBufferedBytes()).isLessThan(BUFFER_BYTES + MAX_POLL_BYTES);
+  }
+
+  private void applySeek() {
+    Long offset = context.seekOffsets.remove(PARTITION);
+    position = offset == null ? position : offset.intValue();
+  }
+
+  private void answerWrites() {
+    var answeredSets = new BitSet();
+    for (Write write : client.writes) {
+      int setIndex = write.records().getKey(0)[0];
+      switch (healthBySet[setIndex]) {
+        case HEALTHY -> completeWrite(write, Outcome.SAVED);
+        case UNAVAILABLE -> completeWrite(write, Outcome.UNAVAILABLE);
+        case SLOW -> {
+          if (nowMillis % 200 == 0 && !answeredSets.get(setIndex)) {
+            answeredSets.set(setIndex);
+            completeWrite(write, Outcome.SAVED);
+          }
+        }
+        case UNRESPONSIVE -> {}
+      }
+    }
+    client.writes.removeIf(write -> write.outcomes().isDone());
+  }
+
+  private void completeWrite(Write write, Outcome outcome) {
+    List<Outcome> outcomes = new ArrayList<>();
+    for (int index = 0; index < write.records().size(); index++) {
+      outcomes.add(outcome);
+      if (outcome.isAcknowledged()) {
+        finishOffset((int) write.records().getSequence(index));
+      }
+    }
+    write.outcomes().complete(outcomes);
+  }
+
+  private void finishOffset(int offset) {
+    duplicateCount += finishedOffsets.get(offset) ? 1 : 0;
+    finishedOffsets.set(offset);
+  }
+
+  private int findFirstUnfinishedOffset(IntPredicate filter) {
+    return IntStream.range(0, endOffset)
+        .filter(filter.and(offset -> !finishedOffsets.get(offset)))
+        .findFirst()
+        .orElse(endOffset);
+  }
+
+  private static int getSetIndex(int offset) {
+    return new SplittableRandom(offset).nextInt(SET_COUNT);
+  }
+
+  /** A few records have no key or no sequence. */
+  private static SinkRecord createRecord(int offset) {
+    byte[] key = offset % 997 == 0 ? null : new byte[] {(byte) getSetIndex(offset)};
+    var record = new SinkRecord(PARTITION.topic(), 0, null, key, null, new byte[1], offset);
+    if (offset % 991 != 0) {
+      record.headers().addLong("sequence", offset);
+    }
+    return record;
+  }
+}
