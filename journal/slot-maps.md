@@ -38,9 +38,12 @@ The address modulo 3 needs no state, survives the seed's restart, and is the sam
 needs the last property: it asks all nodes at each refresh and adopts one reply, at random among equals, so
 differing replies would move its keys between connections every few seconds.
 
-The address alone would put all processes of one host, or all hosts behind one NAT, on one rack. So an
-address that asks on two connections within 30 s, while no node failure explains it, counts as shared, and
-gets the rotation with its weakness. `CLUSTER NODES` never rotates, because of Lettuce.
+The address alone puts all processes of one host, or all hosts behind one NAT, on one rack. The first answer
+was a guess: an address that asked on two connections within 30 s counted as shared, and got the rotation. But
+Jedis makes each periodic refresh on a new connection, with the same commands as a new client, so it changed
+racks every time. No server can tell the two apart. The rack is now `(address + client name) mod 3`, with the name
+read as a number: no state, and since 256 mod 3 is 1, names with consecutive decimal numbers spread exactly.
+The price is that unnamed clients of one address share a rack.
 
 Rejected by reasoning, not measured:
 
@@ -48,6 +51,18 @@ Rejected by reasoning, not measured:
   fewest. Several threads of one Jedis client can each refresh after one failure, so the counts mean little.
 - Hand out the failed node's rack for a while, since those are the clients that ask. The clients that
   reconnect after an outage would all get the damaged rack.
+
+## Which nodes `CLUSTER NODES` lists
+
+It listed only the nodes with slots. When a node returned, its substitutes left the list, Lettuce closed its
+connections to them, and the commands in flight failed with "Connection closed". `RollingRestartIT` restarts 10
+nodes under 21 callers: 19 such errors before the change, none from Jedis or redis-py, and 0 after it.
+
+| Option | Result |
+|---|---|
+| List every member that is not `DOWN` | Chosen. A default Lettuce then asks all nodes at each refresh, not a third. |
+| List dead members too | By reasoning: Lettuce reroutes the commands queued for a dead node only when it leaves the list. |
+| List a substitute for a minute after its slots go back | By reasoning: Lettuce adopts any node's reply, and the restarted node does not have that history. |
 
 ## What remains
 

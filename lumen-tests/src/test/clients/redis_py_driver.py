@@ -1,6 +1,6 @@
 """Runs each line of standard input as a command through redis-py, and prints its reply on a line.
 
-Usage: redis_py_driver.py standalone|cluster PORT
+Usage: redis_py_driver.py standalone|cluster PORT CLIENT_NAME
 """
 
 import sys
@@ -17,7 +17,7 @@ def flatten_reply(reply: object) -> str:
 
 
 client_class = redis.RedisCluster if sys.argv[1] == "cluster" else redis.Redis
-client = client_class(host="127.0.0.1", port=int(sys.argv[2]))
+client = client_class(host="127.0.0.1", port=int(sys.argv[2]), client_name=sys.argv[3])
 for line in sys.stdin:
     try:
         print(flatten_reply(client.execute_command(*line.split())), flush=True)

@@ -14,6 +14,11 @@ public interface Directory {
   /** Returns whether another home would be a better coordinator than this node. */
   boolean isSuspected(long diskId);
 
+  /** Returns whether the node is known to be DOWN. Only a node's directory has such knowledge. */
+  default boolean isDown(long diskId) {
+    return false;
+  }
+
   /** Asks for newer knowledge soon, preferably from the node at {@code source}. */
   void requestRefresh(@Nullable Address source);
 }

@@ -40,6 +40,12 @@ public final class GossipDirectory implements Directory {
     return node == null || node.state() != NodeState.ALIVE || !node.voting();
   }
 
+  @Override
+  public boolean isDown(long diskId) {
+    NodeInfo node = getView().find(diskId);
+    return node != null && node.state() == NodeState.DOWN;
+  }
+
   /** Gossip keeps a node's knowledge current without being asked. */
   @Override
   public void requestRefresh(@Nullable Address source) {}

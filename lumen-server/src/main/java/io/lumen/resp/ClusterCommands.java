@@ -10,8 +10,6 @@ import io.lumen.ring.Member;
 import io.lumen.ring.Ring;
 import io.lumen.routing.Directory;
 import io.netty.channel.Channel;
-import io.netty.util.Attribute;
-import io.netty.util.AttributeKey;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.util.LinkedHashMap;
@@ -29,10 +27,6 @@ final class ClusterCommands {
 
   private record SlotRange(int first, int last, Master master) {}
 
-  /** A connection that asks repeatedly keeps its rack. */
-  private static final AttributeKey<Integer> RACK_INDEX = AttributeKey.valueOf("lumen.rackIndex");
-
-  private final RackSelector rackSelector = new RackSelector();
   private final String nodeName;
   private final Directory directory;
 
@@ -41,15 +35,15 @@ final class ClusterCommands {
     this.directory = directory;
   }
 
-  void execute(Arguments arguments, Channel channel, ReplyWriter writer) {
+  void execute(
+      Arguments arguments, Channel channel, byte @Nullable [] clientName, ReplyWriter writer) {
     var localAddress = (InetSocketAddress) channel.localAddress();
     var self = new Master(nodeName, localAddress.getHostString(), localAddress.getPort());
+    InetAddress clientAddress = ((InetSocketAddress) channel.remoteAddress()).getAddress();
+    int rackIndex = SlotMap.computeRackIndex(clientAddress, clientName);
     switch (arguments.getKeyword(0)) {
-      case "SLOTS" -> writeSlots(computeSlotRanges(self, selectRackIndex(channel)), writer);
-      // Lettuce asks every node at each refresh and adopts any one reply, so all must agree.
-      case "NODES" ->
-          writer.writeBulk(
-              formatNodes(self, RackSelector.computeRackIndex(getClientAddress(channel))));
+      case "SLOTS" -> writeSlots(computeSlotRanges(self, rackIndex), writer);
+      case "NODES" -> writer.writeBulk(formatNodes(self, rackIndex));
       case "INFO" -> writer.writeBulk(formatInfo());
       case "MYID" -> writer.writeBulk(computeNodeId(nodeName));
       case "KEYSLOT" -> {
@@ -64,22 +58,6 @@ final class ClusterCommands {
   /** Returns 40 hexadecimal digits that stay the same when the node's disk or address changes. */
   private static String computeNodeId(String name) {
     return UUID.nameUUIDFromBytes(name.getBytes(UTF_8)).toString().replace("-", "") + "00000000";
-  }
-
-  private static InetAddress getClientAddress(Channel channel) {
-    return ((InetSocketAddress) channel.remoteAddress()).getAddress();
-  }
-
-  private int selectRackIndex(Channel channel) {
-    Attribute<Integer> rackIndex = channel.attr(RACK_INDEX);
-    if (rackIndex.get() == null) {
-      boolean isAnyNodeUnavailable =
-          !requireRing().getMembers().stream().allMatch(this::isAvailable);
-      long nowNanos = channel.eventLoop().ticker().nanoTime();
-      rackIndex.set(
-          rackSelector.selectRackIndex(getClientAddress(channel), isAnyNodeUnavailable, nowNanos));
-    }
-    return rackIndex.get();
   }
 
   private Ring requireRing() {
@@ -119,12 +97,23 @@ final class ClusterCommands {
     }
   }
 
+  /**
+   * Also lists the members without slots, unless they are DOWN. Lettuce closes its connection to a
+   * node that leaves the list. That fails the commands in flight to a live node, such as a
+   * substitute whose slots have gone back, and reroutes the commands queued for a dead one.
+   */
   private String formatNodes(Master self, int rackIndex) {
     Map<String, StringBuilder> linesByName = new LinkedHashMap<>();
     for (SlotRange range : computeSlotRanges(self, rackIndex)) {
       linesByName
           .computeIfAbsent(range.master().name(), name -> formatNode(range.master()))
           .append(" %d-%d".formatted(range.first(), range.last()));
+    }
+    for (Member member : requireRing().getMembers()) {
+      if (!directory.isDown(member.diskId())) {
+        Master master = toMaster(member, self);
+        linesByName.computeIfAbsent(master.name(), name -> formatNode(master));
+      }
     }
     linesByName.computeIfAbsent(nodeName, name -> formatNode(self));
     return String.join("\n", linesByName.values()) + "\n";

@@ -79,7 +79,7 @@ final class Session {
       case INFO -> writer.writeBulk(formatInfo());
       case COMMAND -> executeCommand(arguments);
       case CLIENT -> executeClient(arguments);
-      case CLUSTER -> service.clusterCommands.execute(arguments, channel, writer);
+      case CLUSTER -> service.clusterCommands.execute(arguments, channel, clientName, writer);
       case CONFIG -> {
         if (!arguments.getKeyword(0).equals("GET")) {
           throw refuseSubcommand(arguments, "CONFIG GET");

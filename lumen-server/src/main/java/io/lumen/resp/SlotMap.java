@@ -5,6 +5,8 @@ import io.lumen.ring.Member;
 import io.lumen.ring.PartitionRange;
 import io.lumen.ring.ReplicaSet;
 import io.lumen.ring.Ring;
+import java.math.BigInteger;
+import java.net.InetAddress;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -31,6 +33,18 @@ final class SlotMap {
 
   private SlotMap(Predicate<Member> isAvailable) {
     this.isAvailable = isAvailable;
+  }
+
+  /**
+   * Returns a client's rack index. It depends on no state, so every node gives the same map at each
+   * refresh. Consecutive addresses, and names with consecutive numbers, are spread exactly.
+   */
+  static int computeRackIndex(InetAddress clientAddress, byte @Nullable [] clientName) {
+    BigInteger name = clientName == null ? BigInteger.ZERO : new BigInteger(1, clientName);
+    return new BigInteger(1, clientAddress.getAddress())
+        .add(name)
+        .mod(BigInteger.valueOf(Ring.RACK_COUNT))
+        .intValue();
   }
 
   /** Returns the ranges of all slots in ascending order, for a client of {@code rackIndex}. */

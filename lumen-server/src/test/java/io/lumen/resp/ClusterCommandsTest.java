@@ -67,7 +67,7 @@ class ClusterCommandsTest {
     fixture.ring = createRing(3);
     assertBalanced(List.of(fetchMasters(client)), 3);
 
-    fixture.suspectedDiskIds.add(2L);
+    fixture.downDiskIds.add(2L);
 
     assertBalanced(List.of(fetchMasters(client)), 2);
     assertThat(client.call("CLUSTER", "NODES"))
@@ -95,11 +95,39 @@ class ClusterCommandsTest {
   }
 
   @Test
-  void spreadsTheClientsOfOneAddress() {
+  void spreadsTheNamedClientsOfOneAddress() {
+    fixture.ring = createRing(9);
+    List<List<Long>> maps = new ArrayList<>();
+
+    for (int index = 7; index < 13; index++) {
+      Client named = connectFrom(1);
+      named.call("CLIENT", "SETNAME", "collector-" + index);
+      maps.add(fetchMasters(named));
+    }
+
+    assertBalanced(maps, 9);
+  }
+
+  @Test
+  void keepsTheRackOfAClientThatRefreshesOnNewConnections() {
     fixture.ring = createRing(9);
 
-    assertBalanced(
-        IntStream.range(0, 6).mapToObj(index -> fetchMasters(connectFrom(1))).toList(), 9);
+    assertThat(
+            IntStream.range(0, 4)
+                .mapToObj(_ -> Set.copyOf(fetchMasters(connectFrom(1))))
+                .distinct())
+        .hasSize(1);
+  }
+
+  @Test
+  void listsEveryMemberThatIsNotDown() {
+    fixture.ring = createRing(9);
+    fixture.suspectedDiskIds.addAll(List.of(4L, 5L, 6L));
+    fixture.downDiskIds.add(9L);
+
+    assertThat(client.call("CLUSTER", "NODES"))
+        .contains(IntStream.rangeClosed(1, 8).mapToObj(":70%d1@"::formatted).toList())
+        .doesNotContain(":7091@");
   }
 
   @Test
@@ -142,7 +170,7 @@ class ClusterCommandsTest {
   @Test
   void advertisesThisNodeForSlotsWithoutAnAvailableHome() {
     fixture.ring = createRing(3);
-    fixture.suspectedDiskIds.addAll(List.of(1L, 2L, 3L));
+    fixture.downDiskIds.addAll(List.of(1L, 2L, 3L));
 
     assertThat(client.call("CLUSTER", "NODES"))
         .endsWith("myself,master - 0 0 1 connected 0-16383\n\r\n");

@@ -24,6 +24,7 @@ import org.jspecify.annotations.Nullable;
 final class RespFixture implements Directory {
   final FakeBackend backend = new FakeBackend();
   final Set<Long> suspectedDiskIds = new HashSet<>();
+  final Set<Long> downDiskIds = new HashSet<>();
   final ManualScheduler scheduler = new ManualScheduler();
   final RespService service;
   @Nullable Ring ring;
@@ -66,7 +67,12 @@ final class RespFixture implements Directory {
 
   @Override
   public boolean isSuspected(long diskId) {
-    return suspectedDiskIds.contains(diskId);
+    return suspectedDiskIds.contains(diskId) || isDown(diskId);
+  }
+
+  @Override
+  public boolean isDown(long diskId) {
+    return downDiskIds.contains(diskId);
   }
 
   @Override

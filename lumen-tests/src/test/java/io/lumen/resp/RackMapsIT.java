@@ -55,7 +55,7 @@ class RackMapsIT {
 
       for (Library library : Library.values()) {
         for (int index = 0; index < 3; index++) {
-          clients.add(StockClient.connect(library, true, seedPort));
+          clients.add(StockClient.connect(library, true, seedPort, "collector-" + index));
         }
       }
       writeKeys(clients, 2);

@@ -20,9 +20,11 @@ import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import redis.clients.jedis.CommandArguments;
+import redis.clients.jedis.DefaultJedisClientConfig;
 import redis.clients.jedis.HostAndPort;
 import redis.clients.jedis.RedisClient;
 import redis.clients.jedis.RedisClusterClient;
@@ -54,13 +56,22 @@ record StockClient(String name, Function<List<String>, String> sender, Runnable 
   }
 
   static StockClient connect(Library library, boolean isCluster, int port) throws IOException {
+    return connect(library, isCluster, port, "");
+  }
+
+  /**
+   * A cluster client other than Lettuce sends {@code clientName} to the nodes, unless it is empty.
+   */
+  static StockClient connect(Library library, boolean isCluster, int port, String clientName)
+      throws IOException {
     String mode = isCluster ? "cluster" : "standalone";
     String name = library + "-" + mode;
     return switch (library) {
-      case JEDIS -> connectJedis(name, isCluster, port);
+      case JEDIS -> connectJedis(name, isCluster, port, clientName);
       case LETTUCE -> connectLettuce(name, isCluster, port);
-      case REDIS_PY -> startDriver(name, PYTHON, "redis_py_driver.py", mode, "" + port);
-      case NODE_REDIS -> startDriver(name, "node", "node_redis_driver.js", mode, "" + port);
+      case REDIS_PY -> startDriver(name, PYTHON, "redis_py_driver.py", mode, "" + port, clientName);
+      case NODE_REDIS ->
+          startDriver(name, "node", "node_redis_driver.js", mode, "" + port, clientName);
     };
   }
 
@@ -92,10 +103,17 @@ record StockClient(String name, Function<List<String>, String> sender, Runnable 
     };
   }
 
-  private static StockClient connectJedis(String name, boolean isCluster, int port) {
+  private static StockClient connectJedis(
+      String name, boolean isCluster, int port, String clientName) {
+    var config =
+        DefaultJedisClientConfig.builder()
+            .clientName(clientName.isEmpty() ? null : clientName)
+            .build();
     var address = new HostAndPort(HOST, port);
     UnifiedJedis client =
-        isCluster ? RedisClusterClient.create(address) : RedisClient.create(address);
+        isCluster
+            ? RedisClusterClient.builder().nodes(Set.of(address)).clientConfig(config).build()
+            : RedisClient.create(address);
     return new StockClient(
         name,
         words -> {
