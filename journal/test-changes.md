@@ -152,3 +152,9 @@ liveness timeout are unchanged. Two changes were weaker than necessary, and are 
 | `SinkPipelineTest.unavailableKeys...` | It bounds the buffered bytes, instead of expecting a paused topic partition. | The sink skips a full replica set's records instead of pausing. The offsets that it expects are the same. |
 | `SinkPipelineTest.commitsExactly...` | The default buffer instead of one for 40 records | Its consumer cannot seek. `SinkIsolationTest` has one that can, and covers the full buffer. |
 | `SinkPipelineTest.failedDeadLetterWrite...` | The report fails after it has returned. | Connect never returns a future that has already failed. |
+
+## `SeedsTest.failingSeedReplaysExactly` uses the first seed that fails
+
+It assumed that seed 1 exposes `NO_DURABLE_ONLY_READS`, which stopped being true when nodes began to
+probe each other. It now takes the first of seeds 1 to 20 that does, fails if none does, and makes
+the same three assertions about the replay.

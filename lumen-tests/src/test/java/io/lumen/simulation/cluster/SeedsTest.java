@@ -6,6 +6,7 @@ import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.LongFunction;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
@@ -50,8 +51,15 @@ class SeedsTest {
 
   @Test
   void failingSeedReplaysExactly() {
-    SeedRun.Result first = Mutation.NO_DURABLE_ONLY_READS.applyDuring(() -> SeedRun.run(1, false));
-    SeedRun.Result second = Mutation.NO_DURABLE_ONLY_READS.applyDuring(() -> SeedRun.run(1, false));
+    LongFunction<SeedRun.Result> runMutant =
+        seed -> Mutation.NO_DURABLE_ONLY_READS.applyDuring(() -> SeedRun.run(seed, false));
+    // Any change of the protocol's traffic changes which seeds expose the mutation.
+    long seed = 1;
+    SeedRun.Result first = runMutant.apply(seed);
+    while (first.failure() == null && seed < 20) {
+      first = runMutant.apply(++seed);
+    }
+    SeedRun.Result second = runMutant.apply(seed);
 
     assertThat(first.failure()).isInstanceOf(Invariant.Violation.class);
     assertThat(second.failure()).hasMessage(first.failure().getMessage());
