@@ -12,6 +12,7 @@ import io.lumen.client.Location;
 import io.lumen.client.LumenException;
 import io.lumen.client.RecordList;
 import io.lumen.client.ScanPage;
+import io.lumen.ring.Ring;
 import java.time.Clock;
 import java.time.Instant;
 import java.util.List;
@@ -32,7 +33,7 @@ class ArchitectureTest {
           List.of("protocol"),
           List.of("security", "metrics"),
           List.of("ring", "network"),
-          List.of("quorum"),
+          List.of("allocation", "quorum"),
           List.of("routing", "storage", "membership"),
           List.of("access"),
           List.of("peer", "status", "transport", "gateway"),
@@ -46,6 +47,7 @@ class ArchitectureTest {
           Stream.of(
               "protocol",
               "ring",
+              "allocation",
               "quorum",
               "routing",
               "membership",
@@ -86,6 +88,22 @@ class ArchitectureTest {
             .check(CLASSES);
       }
     }
+  }
+
+  @Test
+  void onlyTheCodecAndTheServerCreateRings() {
+    noClasses()
+        .that()
+        .resideOutsideOfPackages("io.lumen.ring", "io.lumen.allocation")
+        .should()
+        .dependOnClassesThat()
+        .belongToAnyOf(Ring.Arc.class)
+        .check(CLASSES);
+    noClasses()
+        .that(resideInAnyPackage(toPatterns(Stream.of("client", "routing", "quorum"))))
+        .should()
+        .dependOnClassesThat(resideInAnyPackage("io.lumen.allocation"))
+        .check(CLASSES);
   }
 
   @Test

@@ -55,7 +55,7 @@ public final class LumenClient implements AutoCloseable {
   private final RequestSubmitter submitter;
   private final Directory directory;
 
-  private LumenClient(ClientOptions options, ClientEventLoop eventLoop, Directory directory) {
+  private LumenClient(ClientOptions options, ClientEventLoop eventLoop, RemoteDirectory directory) {
     this.eventLoop = eventLoop;
     this.directory = directory;
     var config = RouterConfig.forClient(options.timeout().toNanos(), options.linger().toNanos());
@@ -66,7 +66,7 @@ public final class LumenClient implements AutoCloseable {
             directory,
             config,
             new SplittableRandom());
-    submitter = new RequestSubmitter(options, eventLoop, router);
+    submitter = new RequestSubmitter(options, eventLoop, directory, router);
   }
 
   /** Connects with default settings to seeds of the form {@code HOST:PORT[,HOST:PORT...]}. */

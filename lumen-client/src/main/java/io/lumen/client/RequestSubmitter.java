@@ -2,6 +2,7 @@ package io.lumen.client;
 
 import io.lumen.protocol.Outcome;
 import io.lumen.routing.ReadResult;
+import io.lumen.routing.RemoteDirectory;
 import io.lumen.routing.Router;
 import java.time.Duration;
 import java.util.Arrays;
@@ -20,6 +21,7 @@ import java.util.function.Function;
  */
 final class RequestSubmitter {
   private final ClientEventLoop eventLoop;
+  private final RemoteDirectory directory;
   private final Router router;
   private final BatchSplitter splitter;
   private final Backpressure backpressure;
@@ -27,7 +29,9 @@ final class RequestSubmitter {
   private final StatisticsRecorder writes = new StatisticsRecorder();
   private final StatisticsRecorder reads = new StatisticsRecorder();
 
-  RequestSubmitter(ClientOptions options, ClientEventLoop eventLoop, Router router) {
+  RequestSubmitter(
+      ClientOptions options, ClientEventLoop eventLoop, RemoteDirectory directory, Router router) {
+    this.directory = directory;
     this.eventLoop = eventLoop;
     this.router = router;
     splitter =
@@ -44,7 +48,7 @@ final class RequestSubmitter {
               writes.recordWrite(startNanos, outcomes);
               if (outcomes.length > 0
                   && Arrays.stream(outcomes).allMatch(Outcome.UNAVAILABLE::equals)) {
-                eventLoop.checkAuthentication();
+                checkConnection();
                 checkWritePermission();
               }
               return Arrays.asList(outcomes);
@@ -60,7 +64,7 @@ final class RequestSubmitter {
               reads.recordRead(startNanos, result);
               if (!result.failures().isEmpty()
                   && result.failures().size() == result.records().size()) {
-                eventLoop.checkAuthentication();
+                checkConnection();
               }
               return result;
             })
@@ -77,7 +81,7 @@ final class RequestSubmitter {
         .whenComplete((result, failure) -> backpressure.finishRequest(0))
         .exceptionallyCompose(
             failure -> {
-              eventLoop.checkAuthentication();
+              checkConnection();
               return CompletableFuture.failedFuture(failure);
             });
   }
@@ -115,6 +119,15 @@ final class RequestSubmitter {
   private boolean admitRequest(int byteCount) {
     return backpressure.admitRequest(
         byteCount, eventLoop.isCurrentThread() ? Duration.ZERO : maxBlock);
+  }
+
+  /** Call it after a failure: it throws if the credentials or a new cluster ID are the cause. */
+  private void checkConnection() {
+    eventLoop.checkAuthentication();
+    String clusterChange = directory.findClusterChange();
+    if (clusterChange != null) {
+      throw new ClusterChangedException(clusterChange);
+    }
   }
 
   /** A token that may not write is a configuration error, which no outcome describes. */

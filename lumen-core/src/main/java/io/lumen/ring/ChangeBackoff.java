@@ -1,12 +1,27 @@
 package io.lumen.ring;
 
+import java.util.List;
+
 /**
- * Delays the next attempt of one disk's aborted join, removal or eviction. It is part of the ring,
- * so every proposer applies it.
+ * Delays the ring changes of one disk. It is part of the ring, so every proposer applies it.
  *
- * @param runId the disk's run at the time of the abort; a restart ends the delay
- * @param abortEpoch the epoch that aborted the change
- * @param delaySeconds counted on each node from the time at which it learns of the abort
+ * @param runs those of the nodes that caused the delay; a restart of any of them ends it
+ * @param epoch the epoch that added this entry
+ * @param delaySeconds counted on each node from the time at which it learns of that epoch
  */
 public record ChangeBackoff(
-    long diskId, long runId, int abortEpoch, int delaySeconds, String cause) {}
+    long diskId, Scope scope, List<Run> runs, int epoch, int delaySeconds, String cause) {
+
+  /** The changes that are delayed. Ordinals are stored: append only. */
+  public enum Scope {
+    /** Joins and evictions, after an operator's abort. */
+    AUTOMATIC_CHANGES,
+    /** Removals too, after a stalled copy. */
+    ALL_CHANGES,
+    /** Only a join, after the eviction of a slow node. */
+    REJOIN
+  }
+
+  /** One start of the process that serves a disk. */
+  public record Run(long diskId, long runId) {}
+}

@@ -10,14 +10,13 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * One immutable epoch of the ring: the members, and the home of every partition in each rack.
  *
  * <p>A stable ring names one home per rack and partition. A joint ring names the old and the new
- * homes of a change in progress. {@link RingChanges} derives one epoch from another.
+ * homes of a change in progress. Only nodes derive one epoch from another.
  */
 public final class Ring {
   public static final int RACK_COUNT = 3;
@@ -39,37 +38,32 @@ public final class Ring {
    * @param oldHomes indexes of members, in rack order
    * @param newHomes the same after the change in progress
    */
-  record Arc(
+  public record Arc(
       PartitionRange range, List<Integer> oldHomes, List<Integer> newHomes, int changeEpoch) {}
 
   private final long clusterId;
   private final int epoch;
   private final Kind kind;
-  private final int featureLevel;
+  private final RingMetadata metadata;
   private final List<Member> members;
-  private final List<Member> formerMembers;
-  private final List<ChangeBackoff> backoffs;
   private final List<Arc> arcs;
   private final Map<Long, Member> membersByDiskId = new HashMap<>();
   private final List<ReplicaSet> replicaSets = new ArrayList<>();
   private final short[] replicaSetIndexes = new short[Partitions.COUNT];
 
-  Ring(
+  /** {@code arcs} must cover all partitions, in order. */
+  public Ring(
       long clusterId,
       int epoch,
       Kind kind,
-      int featureLevel,
+      RingMetadata metadata,
       List<Member> members,
-      List<Member> formerMembers,
-      List<ChangeBackoff> backoffs,
       List<Arc> arcs) {
     this.clusterId = clusterId;
     this.epoch = epoch;
     this.kind = kind;
-    this.featureLevel = featureLevel;
+    this.metadata = metadata;
     this.members = List.copyOf(members);
-    this.formerMembers = List.copyOf(formerMembers);
-    this.backoffs = List.copyOf(backoffs);
     this.arcs = List.copyOf(arcs);
     members.forEach(member -> membersByDiskId.put(member.diskId(), member));
     Map<List<List<Integer>>, List<Arc>> arcsByHomes = new LinkedHashMap<>();
@@ -122,9 +116,39 @@ public final class Ring {
     return kind;
   }
 
-  /** Returns the level up to which stored and wire features may be used. It never falls. */
+  public RingMetadata getMetadata() {
+    return metadata;
+  }
+
   public int getFeatureLevel() {
-    return featureLevel;
+    return metadata.featureLevel();
+  }
+
+  /**
+   * Returns whether this ring is {@code other}, or was derived from it. Paxos gives an epoch one
+   * successor, so only a forced epoch can begin a second branch.
+   */
+  public boolean descendsFrom(Ring other) {
+    List<ForcedEpoch> shared =
+        metadata.forcedEpochs().stream().filter(it -> it.epoch() <= other.epoch).toList();
+    return clusterId == other.clusterId
+        && descendsFromEpoch(other.epoch)
+        && shared.equals(other.metadata.forcedEpochs());
+  }
+
+  /** Returns whether this ring, or one that it was derived from, has {@code otherEpoch}. */
+  public boolean descendsFromEpoch(int otherEpoch) {
+    return otherEpoch <= epoch
+        && metadata.forcedEpochs().stream()
+            .noneMatch(it -> it.parentEpoch() < otherEpoch && otherEpoch < it.epoch());
+  }
+
+  /** Returns the maintenance window of the node of this name, unless it has ended. */
+  public @Nullable MaintenanceWindow findMaintenance(String name, long nowUnixMillis) {
+    return metadata.maintenanceWindows().stream()
+        .filter(it -> it.name().equals(name) && it.endUnixMillis() > nowUnixMillis)
+        .findFirst()
+        .orElse(null);
   }
 
   public boolean isStable() {
@@ -138,16 +162,11 @@ public final class Ring {
 
   /** Returns the members that have left, each with the transition that took it out. */
   public List<Member> getFormerMembers() {
-    return formerMembers;
+    return metadata.formerMembers();
   }
 
-  /** Returns the latest abort of each disk whose change has not succeeded since. */
   public List<ChangeBackoff> getBackoffs() {
-    return backoffs;
-  }
-
-  public @Nullable ChangeBackoff findBackoff(long diskId) {
-    return backoffs.stream().filter(it -> it.diskId() == diskId).findFirst().orElse(null);
+    return metadata.backoffs();
   }
 
   /** Returns whether an operator took this disk out for good. */
@@ -161,7 +180,7 @@ public final class Ring {
   }
 
   private boolean hasFormerMember(long diskId, Member.Transition transition) {
-    return formerMembers.stream()
+    return getFormerMembers().stream()
         .anyMatch(it -> it.diskId() == diskId && it.transition() == transition);
   }
 
@@ -169,7 +188,7 @@ public final class Ring {
    * Returns whether the node of this name was evicted, and has neither rejoined nor been removed.
    */
   public boolean isEvicted(String name) {
-    return formerMembers.stream()
+    return getFormerMembers().stream()
         .anyMatch(it -> it.name().equals(name) && it.transition() == Member.Transition.EVICTING);
   }
 
@@ -252,15 +271,8 @@ public final class Ring {
     return members.stream().filter(member -> member.transition() != excluded).toList();
   }
 
-  List<Arc> getArcs() {
+  public List<Arc> getArcs() {
     return arcs;
-  }
-
-  /** Returns the arc of each partition. */
-  List<Arc> expandArcs() {
-    return arcs.stream()
-        .flatMap(arc -> IntStream.range(0, arc.range().getSize()).mapToObj(index -> arc))
-        .toList();
   }
 
   @Override

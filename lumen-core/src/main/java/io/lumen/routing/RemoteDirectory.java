@@ -14,11 +14,17 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
-/** A client's {@link Directory}: it polls one node, and moves to another when that one is slow. */
+/**
+ * A client's {@link Directory}: it polls one node, and moves to another when that one is slow.
+ *
+ * <p>It adopts only descendants of its ring while some node confirms that ring. Otherwise the nodes
+ * have lost or abandoned it, and the epoch may fall. That is as safe as starting a new client.
+ */
 public final class RemoteDirectory implements Directory, LinkOwner {
   private static final long TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
   private static final long REFRESH_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
@@ -30,6 +36,9 @@ public final class RemoteDirectory implements Directory, LinkOwner {
    * busy nodes would keep abandoning them, and so keep the nodes busy.
    */
   private static final int MAX_TIMEOUT_DOUBLINGS = 2;
+
+  /** For how long only nodes with another ring or cluster ID must answer to be believed. */
+  private static final long DISAGREEMENT_TIMEOUT_NANOS = 2 * REFRESH_TIMEOUT_NANOS;
 
   private final Scheduler scheduler;
   private final RandomGenerator random;
@@ -48,7 +57,11 @@ public final class RemoteDirectory implements Directory, LinkOwner {
    */
   private boolean hasSwitchedSource;
 
+  /** The first reply with another ring or cluster ID since the last refresh that succeeded. */
+  private @Nullable Long disagreementStartNanos;
+
   private volatile String lastFailure = "no reply";
+  private volatile @Nullable String clusterChange;
 
   /** Starts polling. Call it on the scheduler's thread. */
   public RemoteDirectory(
@@ -56,7 +69,15 @@ public final class RemoteDirectory implements Directory, LinkOwner {
     this.scheduler = scheduler;
     this.random = random;
     this.seeds = List.copyOf(seeds);
-    link = new Link(scheduler, network, this, Link.ANY_DISK);
+    // Its handshake has no cluster ID, so a node of another cluster answers with its own.
+    var owner =
+        new LinkOwner() {
+          @Override
+          public int getEpoch() {
+            return RemoteDirectory.this.getEpoch();
+          }
+        };
+    link = new Link(scheduler, network, owner, Link.ANY_DISK);
     source = seeds.get(0);
     refresh();
     scheduler.repeat(TICK_NANOS, this::tick);
@@ -65,6 +86,14 @@ public final class RemoteDirectory implements Directory, LinkOwner {
   /** Returns why the last refresh failed. Callable from any thread. */
   public String getLastFailure() {
     return lastFailure;
+  }
+
+  /**
+   * Describes the cluster that has replaced this client's at the known addresses, or returns null.
+   * Callable from any thread.
+   */
+  public @Nullable String findClusterChange() {
+    return clusterChange;
   }
 
   @Override
@@ -145,19 +174,51 @@ public final class RemoteDirectory implements Directory, LinkOwner {
   private void completeRefresh(@Nullable Frame reply) {
     isRefreshing = false;
     hasSwitchedSource = false;
-    if (reply != null && reply.status() == Status.OK && reply.epoch() >= getEpoch()) {
-      Topology topology = Topology.decode(reply.body(), ring);
-      ring = topology.ring();
-      endpoints.putAll(topology.endpoints());
-      endpoints.keySet().removeIf(diskId -> topology.ring().findMember(diskId) == null);
+    String failure = reply == null ? link.getFailureReason() : applyReply(reply);
+    if (failure == null) {
       failureCount = 0;
-      return;
+      disagreementStartNanos = null;
+      clusterChange = null;
+    } else {
+      switchSource(failure);
     }
-    String reason = reply == null ? link.getFailureReason() : "its ring is outdated";
-    lastFailure =
-        source
-            + ": "
-            + (reply != null && reply.status() != Status.OK ? reply.decodeText() : reason);
+  }
+
+  /** Adopts the reply's ring and addresses, or returns why it does not. */
+  private @Nullable String applyReply(Frame reply) {
+    if (reply.status() != Status.OK) {
+      return reply.decodeText();
+    }
+    long clusterId = Objects.requireNonNull(link.getRemoteHello()).clusterId();
+    if (ring != null && clusterId != ring.getClusterId()) {
+      String failure =
+          "the node belongs to another cluster: clusterId=%016x, expectedClusterId=%016x"
+              .formatted(clusterId, ring.getClusterId());
+      if (recordDisagreement()) {
+        clusterChange = source + ": " + failure;
+      }
+      return failure;
+    }
+    Topology topology = Topology.decode(reply.body(), ring);
+    if (ring != null && !topology.ring().descendsFrom(ring) && !recordDisagreement()) {
+      return "its ring is outdated";
+    }
+    ring = topology.ring();
+    endpoints.putAll(topology.endpoints());
+    endpoints.keySet().removeIf(diskId -> topology.ring().findMember(diskId) == null);
+    return null;
+  }
+
+  /** Returns whether the disagreement has lasted for {@link #DISAGREEMENT_TIMEOUT_NANOS}. */
+  private boolean recordDisagreement() {
+    if (disagreementStartNanos == null) {
+      disagreementStartNanos = scheduler.getNanos();
+    }
+    return scheduler.getNanos() - disagreementStartNanos >= DISAGREEMENT_TIMEOUT_NANOS;
+  }
+
+  private void switchSource(String failure) {
+    lastFailure = source + ": " + failure;
     link.close(lastFailure);
     failureCount++;
     List<Address> candidates = new ArrayList<>(seeds);

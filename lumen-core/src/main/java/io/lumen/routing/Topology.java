@@ -23,7 +23,7 @@ public record Topology(Ring ring, Map<Long, Endpoint> endpoints) {
 
   /** Encodes a directory's knowledge, leaving out the ring if the receiver has that epoch. */
   public static ByteBuffer encode(Ring ring, Directory directory, int receiverEpoch) {
-    boolean includesRing = ring.getEpoch() > receiverEpoch;
+    boolean includesRing = ring.getEpoch() != receiverEpoch;
     var sink = new ByteSink().putBoolean(includesRing);
     if (includesRing) {
       sink.put(ByteBuffer.wrap(RingCodec.encode(ring)));

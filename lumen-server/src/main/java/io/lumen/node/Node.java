@@ -280,7 +280,6 @@ public final class Node implements StatusSource {
     context.copyCounts.onRingChanged(ring, context.getDiskId());
     featureSupport.onRingChanged(ring);
     links.onRingChanged(ring);
-    copyChecker.onRingChanged(ring, catchUp.isOutOfCapacity());
     ringChanger.onRingChanged(ring);
     repair.onRingChanged();
     catchUp.restart();

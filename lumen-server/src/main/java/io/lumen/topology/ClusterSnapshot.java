@@ -25,7 +25,7 @@ final class ClusterSnapshot {
   private final Ring ring;
   private final MembershipView view;
   private final long nowNanos;
-  private final BackoffTimers backoffTimers;
+  private final BackoffPolicy backoffs;
 
   /** The nodes that can join or replace a member, at most one for each name. */
   private final Map<String, Member> candidates = new LinkedHashMap<>();
@@ -40,12 +40,12 @@ final class ClusterSnapshot {
       Ring ring,
       MembershipView view,
       long nowNanos,
-      BackoffTimers backoffTimers,
+      BackoffPolicy backoffs,
       LongPredicate isReachable) {
     this.ring = ring;
     this.view = view;
     this.nowNanos = nowNanos;
-    this.backoffTimers = backoffTimers;
+    this.backoffs = backoffs;
     for (NodeInfo node : view.getNodes()) {
       if (ring.findMember(node.diskId()) == null
           && node.state() != NodeState.DOWN
@@ -100,18 +100,12 @@ final class ClusterSnapshot {
         .toList();
   }
 
-  /** Returns a blocked plan while an aborted change of this disk may not be retried. */
-  Plan checkBackoff(long diskId) {
-    ChangeBackoff backoff = ring.findBackoff(diskId);
-    NodeInfo node = view.find(diskId);
-    if (backoff == null
-        || backoffTimers.isExpired(backoff, nowNanos)
-        || (node != null && node.hasAddress() && node.runId() != backoff.runId())) {
-      return Plan.NONE;
-    }
-    return Plan.blockOn(
-        "epoch %d aborted the last attempt, because %s; the next one follows after %d s, or after a restart of the node"
-            .formatted(backoff.abortEpoch(), backoff.cause(), backoff.delaySeconds()));
+  Plan checkBackoff(long diskId, Transition transition) {
+    return backoffs.checkTransition(diskId, transition, view, nowNanos);
+  }
+
+  Plan checkStablePeriod() {
+    return backoffs.checkStablePeriod(view, nowNanos);
   }
 
   /** Returns a blocked plan if too few acceptors can vote to choose an epoch. */
@@ -133,9 +127,9 @@ final class ClusterSnapshot {
             || ring.findCoReplicas(acceptor.diskId()).stream().anyMatch(it -> !isGone(it, 0)));
   }
 
-  long getRunId(Member member) {
+  ChangeBackoff.Run getRun(Member member) {
     NodeInfo node = view.find(member.diskId());
-    return node == null ? 0 : node.runId();
+    return new ChangeBackoff.Run(member.diskId(), node == null ? 0 : node.runId());
   }
 
   TopologyReport getReport(Member member) {

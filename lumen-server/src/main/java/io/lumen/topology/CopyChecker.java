@@ -11,11 +11,8 @@ import io.lumen.protocol.ByteSource;
 import io.lumen.protocol.Frame;
 import io.lumen.protocol.FrameType;
 import io.lumen.protocol.Status;
-import io.lumen.ring.ChangeBackoff;
-import io.lumen.ring.Member;
 import io.lumen.ring.PartitionRange;
 import io.lumen.ring.ReplicaSet;
-import io.lumen.ring.Ring;
 import io.lumen.storage.RecordStore;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -23,7 +20,6 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Tells a proposer, before a ring change begins, whether this node could complete its copy: it
@@ -45,14 +41,6 @@ public final class CopyChecker {
   private final StartupCheck startupCheck;
   private final List<Check> pendingChecks = new ArrayList<>();
   private String lastFailure = "";
-  private @Nullable CopyRequest runningCopy;
-
-  /**
-   * A copy that passed the check but ran out of memory. It is refused until {@link #retryNanos}.
-   */
-  private @Nullable CopyRequest failedCopy;
-
-  private long retryNanos;
 
   public CopyChecker(
       NodeContext context, VotingState voting, PeerLinks links, StartupCheck startupCheck) {
@@ -83,25 +71,6 @@ public final class CopyChecker {
     call.reply(StoreUsage.measure(context.store).scaleTo(recordCount).encode());
   }
 
-  /**
-   * If {@code ring} aborts a copy that was waiting for memory, refuses that copy for the duration
-   * of the backoff: the estimate assumes records of average size, and would pass again.
-   */
-  public void onRingChanged(Ring ring, boolean wasOutOfCapacity) {
-    if (runningCopy != null && wasOutOfCapacity && !context.store.isDiskFull()) {
-      for (ChangeBackoff backoff : ring.getBackoffs()) {
-        if (backoff.abortEpoch() == ring.getEpoch()) {
-          failedCopy = runningCopy;
-          retryNanos =
-              context.scheduler.getNanos() + TimeUnit.SECONDS.toNanos(backoff.delaySeconds());
-        }
-      }
-    }
-    Member self = ring.findMember(context.getDiskId());
-    List<ReplicaSet> sets = self == null ? null : ring.findCopiedSets().get(self);
-    runningCopy = sets == null ? null : CopyRequest.create(sets);
-  }
-
   void tick() {
     List.copyOf(pendingChecks).forEach(Check::replyIfComplete);
   }
@@ -112,7 +81,7 @@ public final class CopyChecker {
   }
 
   /** Returns which resource is too small for {@code copied}, or an empty string. */
-  private String findShortage(CopyRequest request, StoreUsage copied) {
+  private String findShortage(StoreUsage copied) {
     RecordStore store = context.store;
     // A joining node's own records are either part of the copy or dropped.
     boolean isMember = context.currentRing.findSelf() != null;
@@ -122,10 +91,6 @@ public final class CopyChecker {
     if (required.memoryBytes() > memoryBytes) {
       return "lacks the memory for its partitions: requiredBytes=%d, availableBytes=%d; raise its --memory-limit, or add nodes to its rack"
           .formatted(required.memoryBytes(), memoryBytes);
-    }
-    if (request.equals(failedCopy) && context.scheduler.getNanos() - retryNanos < 0) {
-      return "ran out of memory in its last copy of these partitions: limitBytes=%d; raise its --memory-limit, or add nodes to its rack"
-          .formatted(limitBytes);
     }
     long missingDiskBytes = store.computeMissingDiskBytes(required.recordBytes());
     if (missingDiskBytes > 0) {
@@ -186,7 +151,6 @@ public final class CopyChecker {
       if (hasSources && canVote) {
         String shortage =
             findShortage(
-                request,
                 estimatesByPart.stream()
                     .map(StoreUsage::merge)
                     .reduce(StoreUsage.ZERO, StoreUsage::add));

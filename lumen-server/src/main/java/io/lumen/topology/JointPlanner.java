@@ -1,15 +1,17 @@
 package io.lumen.topology;
 
+import io.lumen.allocation.RingChanges;
 import io.lumen.ring.ChangeBackoff;
+import io.lumen.ring.ChangeBackoff.Scope;
 import io.lumen.ring.Member;
 import io.lumen.ring.Member.Transition;
 import io.lumen.ring.ReplicaSet;
 import io.lumen.ring.Ring;
-import io.lumen.ring.RingChanges;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /**
  * Decides whether a joint epoch becomes final or is aborted.
@@ -20,10 +22,6 @@ import java.util.function.Predicate;
 final class JointPlanner {
   /** A change is aborted when a node that it needs has been down for this long. */
   private static final long ABORT_DOWN_NANOS = TimeUnit.SECONDS.toNanos(15);
-
-  private static final int MIN_BACKOFF_SECONDS = 120;
-  private static final int MAX_BACKOFF_SECONDS = 3600;
-  private static final int BACKOFF_FACTOR = 4;
 
   private final Ring ring;
   private final ClusterSnapshot snapshot;
@@ -48,11 +46,7 @@ final class JointPlanner {
     }
     List<Member> stalled = homes.stream().filter(isStalled).toList();
     if (!stalled.isEmpty()) {
-      return planAbort(
-          member -> stalled.stream().anyMatch(home -> causesCopy(member, home)),
-          MIN_BACKOFF_SECONDS,
-          "the copy of %s made no progress for %d s"
-              .formatted(ClusterSnapshot.joinNames(stalled), CopyProgress.TIMEOUT_SECONDS));
+      return planStallAbort(stalled);
     }
     return Plan.waitFor(
         "%s copying for epoch %d: stepCount=%d"
@@ -63,7 +57,25 @@ final class JointPlanner {
   }
 
   Plan planOperatorAbort() {
-    return planAbort(member -> true, MAX_BACKOFF_SECONDS, "an operator ran 'lumen abort-change'");
+    return planAbort(
+        findChangingMembers()
+            .map(
+                member ->
+                    createBackoff(
+                        member,
+                        Scope.AUTOMATIC_CHANGES,
+                        List.of(),
+                        "an operator ran 'lumen abort-change'")));
+  }
+
+  private Plan planStallAbort(List<Member> stalledHomes) {
+    String cause =
+        "the copy of %s made no progress for %d s"
+            .formatted(ClusterSnapshot.joinNames(stalledHomes), CopyProgress.TIMEOUT_SECONDS);
+    return planAbort(
+        findChangingMembers()
+            .filter(member -> stalledHomes.stream().anyMatch(home -> causesCopy(member, home)))
+            .map(member -> createBackoff(member, Scope.ALL_CHANGES, stalledHomes, cause)));
   }
 
   private boolean lacksSources(ReplicaSet set) {
@@ -75,24 +87,24 @@ final class JointPlanner {
     return home.isJoining() ? member.equals(home) : member.rack().equals(home.rack());
   }
 
-  private Plan planAbort(Predicate<Member> needsBackoff, int minDelaySeconds, String cause) {
-    List<ChangeBackoff> backoffs =
-        ring.getMembers().stream()
-            .filter(it -> it.transition() != Transition.NONE && it.transition() != Transition.LOST)
-            .filter(needsBackoff)
-            .map(member -> createBackoff(member, minDelaySeconds, cause))
-            .toList();
-    return Plan.propose(RingChanges.abort(ring, backoffs));
+  private Stream<Member> findChangingMembers() {
+    return ring.getMembers().stream()
+        .filter(it -> it.transition() != Transition.NONE && it.transition() != Transition.LOST);
   }
 
-  private ChangeBackoff createBackoff(Member member, int minDelaySeconds, String cause) {
-    ChangeBackoff previous = ring.findBackoff(member.diskId());
-    long delaySeconds = previous == null ? 0 : (long) BACKOFF_FACTOR * previous.delaySeconds();
-    return new ChangeBackoff(
-        member.diskId(),
-        snapshot.getRunId(member),
-        ring.getEpoch() + 1,
-        Math.clamp(delaySeconds, minDelaySeconds, MAX_BACKOFF_SECONDS),
-        cause);
+  private Plan planAbort(Stream<ChangeBackoff> backoffs) {
+    return Plan.propose(RingChanges.addBackoffs(RingChanges.abort(ring), backoffs.toList()));
+  }
+
+  /** A restart of the member, or of a stalled home that copies because of it, ends the delay. */
+  private ChangeBackoff createBackoff(
+      Member member, Scope scope, List<Member> stalledHomes, String cause) {
+    List<ChangeBackoff.Run> runs =
+        Stream.concat(
+                Stream.of(member), stalledHomes.stream().filter(home -> causesCopy(member, home)))
+            .distinct()
+            .map(snapshot::getRun)
+            .toList();
+    return BackoffPolicy.createBackoff(ring, member.diskId(), scope, runs, cause);
   }
 }

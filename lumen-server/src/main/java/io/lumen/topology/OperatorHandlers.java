@@ -1,5 +1,6 @@
 package io.lumen.topology;
 
+import io.lumen.allocation.RingChanges;
 import io.lumen.membership.NodeState;
 import io.lumen.peer.Call;
 import io.lumen.peer.NodeContext;
@@ -8,7 +9,6 @@ import io.lumen.protocol.Frame;
 import io.lumen.protocol.Status;
 import io.lumen.ring.Member;
 import io.lumen.ring.Ring;
-import io.lumen.ring.RingChanges;
 import io.lumen.topology.OperatorRequests.Removal;
 import java.util.List;
 import java.util.function.Function;
@@ -107,12 +107,17 @@ public final class OperatorHandlers {
     }
   }
 
-  private static String findRemovalFailure(Ring ring, Member member, Removal removal) {
+  private String findRemovalFailure(Ring ring, Member member, Removal removal) {
     if (ring.getMembers().stream().filter(it -> it.rack().equals(member.rack())).count() == 1) {
       return "%s is the last node of rack %s; add another first"
           .formatted(member.name(), member.rack());
     }
-    return removal.failure;
+    return removal.failure.isEmpty()
+        ? snapshotFactory
+            .apply(ring)
+            .checkBackoff(member.diskId(), Member.Transition.REMOVING)
+            .waitReason()
+        : removal.failure;
   }
 
   /** Registers the abort of the joint epoch in the body, and replies like {@link #handleRemove}. */

@@ -1,10 +1,10 @@
 package io.lumen.topology;
 
+import io.lumen.allocation.RingChanges;
 import io.lumen.ring.Member;
 import io.lumen.ring.Member.Transition;
 import io.lumen.ring.ReplicaSet;
 import io.lumen.ring.Ring;
-import io.lumen.ring.RingChanges;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
@@ -68,20 +68,29 @@ final class Planner {
       return Plan.propose(RingChanges.raiseFeatureLevel(ring, featureLevel));
     }
     List<Change> changes = new ArrayList<>();
+    removed.keySet().removeIf(diskId -> isBackingOff(diskId, Transition.REMOVING));
     if (!removed.isEmpty()) {
       changes.add(new Change(List.of(), removed));
     }
     for (Member candidate : snapshot.getCandidates()) {
-      if (ring.findMember(candidate.name()) == null && !isBackingOff(candidate.diskId())) {
+      if (ring.findMember(candidate.name()) == null
+          && !isBackingOff(candidate.diskId(), Transition.JOINING)) {
         changes.add(new Change(List.of(candidate), Map.of()));
       }
     }
     Map<Long, Transition> evicted = findEvictions(evictionDelayNanos);
-    evicted.keySet().removeIf(diskId -> removed.containsKey(diskId) || isBackingOff(diskId));
+    evicted
+        .keySet()
+        .removeIf(
+            diskId -> removed.containsKey(diskId) || isBackingOff(diskId, Transition.EVICTING));
     if (!evicted.isEmpty()) {
       changes.add(new Change(List.of(), evicted));
     }
-    return changes.isEmpty() ? replacement : beginAny(changes);
+    if (changes.isEmpty()) {
+      return replacement;
+    }
+    Plan stablePeriod = snapshot.checkStablePeriod();
+    return stablePeriod.isBlocked() ? stablePeriod : beginAny(changes);
   }
 
   /** Begins the replacements of lost disks, with no other change that could delay them. */
@@ -91,7 +100,7 @@ final class Planner {
       Member lost = ring.findMember(candidate.name());
       if (lost != null
           && !namesToRemove.contains(lost.name())
-          && !isBackingOff(candidate.diskId())) {
+          && !isBackingOff(candidate.diskId(), Transition.JOINING)) {
         changes.add(new Change(List.of(candidate), Map.of(lost.diskId(), Transition.LOST)));
       }
     }
@@ -106,8 +115,8 @@ final class Planner {
         .orElseThrow();
   }
 
-  private boolean isBackingOff(long diskId) {
-    return snapshot.checkBackoff(diskId).isBlocked();
+  private boolean isBackingOff(long diskId, Transition transition) {
+    return snapshot.checkBackoff(diskId, transition).isBlocked();
   }
 
   /** Begins all changes, or else those without a rejected joiner, or else a single one. */

@@ -1,5 +1,6 @@
 package io.lumen.topology;
 
+import io.lumen.allocation.RingChanges;
 import io.lumen.membership.NodeInfo;
 import io.lumen.membership.NodeState;
 import io.lumen.peer.NodeContext;
@@ -7,7 +8,6 @@ import io.lumen.peer.PeerLinks;
 import io.lumen.ring.ChangeBackoff;
 import io.lumen.ring.Member;
 import io.lumen.ring.Ring;
-import io.lumen.ring.RingChanges;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongPredicate;
 import java.util.random.RandomGenerator;
@@ -39,7 +39,7 @@ public final class RingChanger {
   private final OperatorHandlers operatorHandlers;
   private final OperatorRequests requests = new OperatorRequests();
   private final CopyProgress progress = new CopyProgress();
-  private final BackoffTimers backoffTimers = new BackoffTimers();
+  private final BackoffPolicy backoffs = new BackoffPolicy();
   private long ringSinceNanos;
   private long lastIdleNanos;
   private long nextPlanNanos;
@@ -85,15 +85,15 @@ public final class RingChanger {
     proposer.onRingChanged();
     copyChecks.onRingChanged();
     progress.onRingChanged(ring);
-    for (ChangeBackoff backoff : backoffTimers.startTimers(ring, ringSinceNanos)) {
+    for (ChangeBackoff backoff : backoffs.startTimers(ring, ringSinceNanos)) {
       LOG.warn(
-          "Epoch {} aborted a ring change, because {}: diskId={}, retryDelaySeconds={}",
-          backoff.abortEpoch(),
+          "Epoch {} delays the ring changes of a node, because {}: diskId={}, delaySeconds={}",
+          backoff.epoch(),
           backoff.cause(),
           Long.toHexString(backoff.diskId()),
           backoff.delaySeconds());
       Member member = ring.findMember(backoff.diskId());
-      if (member != null) {
+      if (member != null && backoff.scope() != ChangeBackoff.Scope.REJOIN) {
         requests.onChangeAborted(member.name(), backoff.cause());
       }
     }
@@ -194,7 +194,7 @@ public final class RingChanger {
     ClusterSnapshot snapshot = takeSnapshot(ring, diskId -> true);
     Plan plan = snapshot.checkPaxosQuorum();
     if (!plan.isBlocked()) {
-      plan = snapshot.checkBackoff(context.getDiskId());
+      plan = snapshot.checkBackoff(context.getDiskId(), Member.Transition.JOINING);
     }
     String failure = copyChecker.getLastFailure();
     return plan.isBlocked() || failure.isEmpty() ? plan : Plan.blockOn("this node " + failure);
@@ -223,10 +223,6 @@ public final class RingChanger {
 
   private ClusterSnapshot takeSnapshot(Ring ring, LongPredicate isReachable) {
     return new ClusterSnapshot(
-        ring,
-        context.directory.getView(),
-        context.scheduler.getNanos(),
-        backoffTimers,
-        isReachable);
+        ring, context.directory.getView(), context.scheduler.getNanos(), backoffs, isReachable);
   }
 }

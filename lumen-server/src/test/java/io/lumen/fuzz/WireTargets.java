@@ -2,6 +2,7 @@ package io.lumen.fuzz;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.lumen.allocation.RingChanges;
 import io.lumen.client.RecordList;
 import io.lumen.protocol.ByteSink;
 import io.lumen.protocol.ByteSource;
@@ -15,7 +16,6 @@ import io.lumen.protocol.Records;
 import io.lumen.protocol.Status;
 import io.lumen.ring.Member;
 import io.lumen.ring.Ring;
-import io.lumen.ring.RingChanges;
 import io.lumen.ring.RingCodec;
 import io.lumen.routing.Topology;
 import java.nio.ByteBuffer;

@@ -2,11 +2,11 @@ package io.lumen.resp;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.lumen.allocation.RingChanges;
 import io.lumen.protocol.Partitions;
 import io.lumen.resp.RespFixture.Client;
 import io.lumen.ring.Member;
 import io.lumen.ring.Ring;
-import io.lumen.ring.RingChanges;
 import java.net.InetAddress;
 import java.util.ArrayList;
 import java.util.Collections;

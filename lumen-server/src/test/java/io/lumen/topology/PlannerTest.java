@@ -3,6 +3,7 @@ package io.lumen.topology;
 import static java.util.concurrent.TimeUnit.MINUTES;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.lumen.allocation.RingChanges;
 import io.lumen.membership.MembershipView;
 import io.lumen.membership.NodeInfo;
 import io.lumen.membership.NodeState;
@@ -10,7 +11,6 @@ import io.lumen.membership.TopologyReport;
 import io.lumen.network.Address;
 import io.lumen.ring.Member;
 import io.lumen.ring.Ring;
-import io.lumen.ring.RingChanges;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -106,7 +106,7 @@ class PlannerTest {
     var view = new MembershipView.Builder();
     ring.getMembers().forEach(member -> view.put(describe(member)));
     var snapshot =
-        new ClusterSnapshot(ring, view.build(), elapsedNanos, new BackoffTimers(), diskId -> true);
+        new ClusterSnapshot(ring, view.build(), elapsedNanos, new BackoffPolicy(), diskId -> true);
     return new Planner(ring, snapshot, Planner.CopyCheck.SKIP, 0)
         .planStable(List.of(), DELAY_NANOS);
   }

@@ -39,4 +39,39 @@ class WarmUpIT extends ClusterTestBase {
         .contains("recordCount=0")
         .doesNotContain("scratch-", "without a warm-up");
   }
+
+  @Test
+  void erasedDiskIsReplacedAfterDefaultWarmUp() throws Exception {
+    startCluster(3);
+    long oldDiskId = getDiskId("node-1");
+    writeKeys(1);
+    cluster.killNodes("node-1");
+    cluster.eraseNode("node-1");
+    LocalNode node = cluster.getNode("node-1");
+    LocalNode seed = cluster.getNode("node-0");
+    ProcessBuilder builder =
+        createLumenProcess(
+            "node",
+            "--name=node-1",
+            "--rack=" + node.rack(),
+            "--data-directory=" + node.dataDirectory(),
+            "--port=" + node.peerPort(),
+            "--seeds=" + seed.host() + ":" + seed.peerPort());
+    // The build turns the warm-up off for every other test.
+    builder.environment().remove("LUMEN_WARM_UP");
+    Process process =
+        builder.redirectErrorStream(true).redirectOutput(node.getLogPath().toFile()).start();
+    closeAfterTest(() -> process.destroyForcibly().waitFor());
+
+    waitForLog(node, "Warming up");
+    writeKeys(2);
+    waitForLog(node, "phase=SERVING");
+
+    waitForMembers("node-0", "node-1", "node-2");
+    assertThat(getDiskId("node-1")).isNotEqualTo(oldDiskId);
+    assertEveryHomeHas(2);
+    cluster.killNodes("node-0");
+    assertKeysHave(2);
+    assertThat(client.scan()).hasSize(KEY_COUNT);
+  }
 }

@@ -1,6 +1,6 @@
 package io.lumen.experiments.ring;
 
-import io.lumen.ring.TokenAllocator;
+import io.lumen.allocation.TokenAllocator;
 import io.lumen.simulation.ring.ChurnDriver;
 import io.lumen.simulation.ring.ChurnDriver.RemovalPolicy;
 import io.lumen.simulation.ring.ChurnDriver.Step;

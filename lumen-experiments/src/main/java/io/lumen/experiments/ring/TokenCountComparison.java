@@ -1,7 +1,7 @@
 package io.lumen.experiments.ring;
 
+import io.lumen.allocation.TokenAllocator;
 import io.lumen.ring.Ring;
-import io.lumen.ring.TokenAllocator;
 import io.lumen.simulation.ring.ChurnDriver;
 import io.lumen.simulation.ring.ChurnDriver.RemovalPolicy;
 import io.lumen.simulation.ring.ChurnDriver.Step;

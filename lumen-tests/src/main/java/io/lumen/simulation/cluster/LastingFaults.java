@@ -4,7 +4,6 @@ import static java.util.concurrent.TimeUnit.MINUTES;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.lumen.protocol.Outcome;
-import io.lumen.ring.ChangeBackoff;
 import io.lumen.ring.Member;
 import io.lumen.ring.Ring;
 import io.lumen.storage.StorageConfig;
@@ -83,11 +82,9 @@ final class LastingFaults {
       cluster.getSimulation().runFor(POLL_NANOS);
     }
     cluster.trace("lasting faults end");
-    // A restart applies a new memory limit, and ends the backoff after an aborted ring change.
-    List<ChangeBackoff> backoffs = cluster.getRings().getLatest().getBackoffs();
+    // A restart applies a new memory limit.
     for (SimulatedNode node : cluster.getNodes()) {
-      boolean hasBackoff = backoffs.stream().anyMatch(it -> it.diskId() == node.getDiskId());
-      if (memoryLimitedNodes.contains(node) || hasBackoff) {
+      if (memoryLimitedNodes.contains(node)) {
         node.setStorageConfig(StorageConfig.TINY);
         node.kill();
       }

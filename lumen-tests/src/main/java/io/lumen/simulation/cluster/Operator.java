@@ -10,6 +10,7 @@ import io.lumen.protocol.ByteSink;
 import io.lumen.protocol.Frame;
 import io.lumen.protocol.FrameType;
 import io.lumen.protocol.Status;
+import io.lumen.ring.ChangeBackoff;
 import io.lumen.ring.Ring;
 import io.lumen.ring.RingCodec;
 import io.lumen.simulation.SimulatedEndpoint;
@@ -24,9 +25,6 @@ import java.util.random.RandomGenerator;
 public final class Operator {
   private static final long REPEAT_NANOS = MILLISECONDS.toNanos(300);
   private static final long REPLY_TIMEOUT_NANOS = SECONDS.toNanos(1);
-
-  /** The command fails if its ring change is aborted, and the operator runs it again later. */
-  private static final long ABORTED_REPEAT_NANOS = SECONDS.toNanos(45);
 
   private final SimulatedCluster cluster;
   private final RandomGenerator random;
@@ -68,6 +66,16 @@ public final class Operator {
     repeat(FrameType.RECOVER, Frame.EMPTY_BODY, Operator::isComplete, () -> {});
   }
 
+  /** Runs until the cluster is stable, or the longest backoff in its ring has ended. */
+  void waitForBackoffs() {
+    int delaySeconds =
+        cluster.getRings().getLatest().getBackoffs().stream()
+            .mapToInt(ChangeBackoff::delaySeconds)
+            .max()
+            .orElse(0);
+    cluster.pollUntil(cluster::isStable, SECONDS.toNanos(delaySeconds));
+  }
+
   public boolean isIdle() {
     return pendingCount == 0;
   }
@@ -103,9 +111,7 @@ public final class Operator {
                 pendingCount--;
                 action.run();
               } else {
-                thread.schedule(
-                    text.contains("was aborted") ? ABORTED_REPEAT_NANOS : REPEAT_NANOS,
-                    () -> send(type, body, isDone, action));
+                thread.schedule(REPEAT_NANOS, () -> send(type, body, isDone, action));
               }
             });
   }

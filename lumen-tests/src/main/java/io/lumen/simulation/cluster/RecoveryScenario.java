@@ -33,6 +33,7 @@ final class RecoveryScenario {
   }
 
   void run() {
+    cluster.getOperator().waitForBackoffs();
     cluster.waitUntilStable();
     Map<SimulatedNode, SimulatedDisk.Snapshot> copies = new HashMap<>();
     cluster.getNodes().forEach(node -> copies.put(node, node.getDisk().takeSnapshot()));

@@ -93,6 +93,7 @@ public final class SeedRun {
       lastingFaults.checkServiceAndEnd();
       counters.put("seeds with lasting faults", 1L);
     }
+    cluster.getOperator().waitForBackoffs();
     cluster.waitUntilStable();
     counters.put(
         "seeds that needed repair", cluster.getReplicas().findDifference() == null ? 0L : 1L);

@@ -4,12 +4,12 @@ import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.MINUTES;
 
+import io.lumen.allocation.RingChanges;
+import io.lumen.allocation.TokenAllocator;
 import io.lumen.network.Address;
 import io.lumen.protocol.Frame;
 import io.lumen.ring.Member;
 import io.lumen.ring.Ring;
-import io.lumen.ring.RingChanges;
-import io.lumen.ring.TokenAllocator;
 import io.lumen.routing.RemoteDirectory;
 import io.lumen.routing.Router;
 import io.lumen.routing.RouterConfig;

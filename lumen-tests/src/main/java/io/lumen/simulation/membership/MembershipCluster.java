@@ -3,12 +3,12 @@ package io.lumen.simulation.membership;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import io.lumen.allocation.RingChanges;
 import io.lumen.membership.KernelProbe;
 import io.lumen.membership.MembershipConfig;
 import io.lumen.membership.NodeState;
 import io.lumen.network.Address;
 import io.lumen.ring.Ring;
-import io.lumen.ring.RingChanges;
 import io.lumen.simulation.SimulatedNetwork;
 import io.lumen.simulation.Simulation;
 import java.time.Duration;

@@ -2,6 +2,7 @@ package io.lumen.simulation.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.lumen.allocation.RingChanges;
 import io.lumen.network.Address;
 import io.lumen.network.Link;
 import io.lumen.network.LinkOwner;
@@ -12,7 +13,6 @@ import io.lumen.protocol.Hello;
 import io.lumen.protocol.Versions;
 import io.lumen.ring.Member;
 import io.lumen.ring.Ring;
-import io.lumen.ring.RingChanges;
 import io.lumen.ring.RingCodec;
 import io.lumen.simulation.FrameRule;
 import io.lumen.simulation.SimulatedEndpoint;
@@ -97,10 +97,10 @@ class ProtocolVersionTest extends RingChangeFixture {
     assertThat(getRing().wasRemoved(removed.diskId())).isTrue();
   }
 
-  /** Cuts out the feature level and the count of backoffs, which follow a header of 14 bytes. */
+  /** Cuts out the feature level and three list counts, which follow a header of 14 bytes. */
   private static byte[] encodeFormat1(Ring ring) {
     ByteBuffer bytes = ByteBuffer.wrap(RingCodec.encode(ring));
-    return new ByteSink().putByte(1).put(bytes.slice(1, 13)).put(bytes.position(20)).toArray();
+    return new ByteSink().putByte(1).put(bytes.slice(1, 13)).put(bytes.position(28)).toArray();
   }
 
   private void truncateHandshakes(Address source, Address destination) {

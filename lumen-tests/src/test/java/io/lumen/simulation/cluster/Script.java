@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.MINUTES;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.lumen.allocation.RingChanges;
 import io.lumen.membership.NodeInfo;
 import io.lumen.network.Address;
 import io.lumen.protocol.FrameType;
@@ -12,7 +13,6 @@ import io.lumen.protocol.Outcome;
 import io.lumen.protocol.Partitions;
 import io.lumen.ring.Member;
 import io.lumen.ring.Ring;
-import io.lumen.ring.RingChanges;
 import io.lumen.simulation.FrameRule;
 import io.lumen.simulation.SimulatedDisk;
 import java.util.List;

@@ -153,12 +153,46 @@ class StalledChangeTest extends RingChangeFixture {
     assertThat(removeNode("node-3").decodeText()).contains("was aborted");
     runForSeconds(45);
 
-    assertThat(removeNode("node-3").decodeText()).contains("node-0 ran out of memory");
+    assertThat(removeNode("node-3").decodeText())
+        .contains("delays the next attempt", "node-0 made no progress");
 
     assertThat(getRing().getEpoch()).isEqualTo(3);
     restartWithMemoryLimit(getNode(0), MEMORY_LIMIT_BYTES);
     cluster.getOperator().remove(getNode(3));
     assertWithinSeconds(30, getNode(3)::isRetired);
+  }
+
+  @Test
+  void repeatedRemovalOfDeadNodeBacksOff() {
+    startCluster(4);
+    addMeters(50);
+    List<FrameRule> rules = stallCopies(getNode(0));
+    getNode(3).kill();
+    cluster.getOperator().remove(getNode(3));
+
+    // The attempts begin after 0 s and 60 + 120 s. The third is due 60 + 480 s after the second.
+    runForSeconds(600);
+    assertThat(getRing().getEpoch()).isEqualTo(5);
+
+    new FrameHolds(cluster).release(rules);
+    assertWithinSeconds(150, cluster::isStable);
+  }
+
+  @Test
+  void stalledChangesOfSeveralNodesLeaveRingStableHalfOfTheTime() {
+    startCluster(3);
+    addMeters(50);
+    int jointSeconds = 0;
+    for (int second = 0; second < 600; second++) {
+      if (second % 50 == 0 && second < 250) {
+        SimulatedNode joiner = cluster.addNode("rack-" + second % 3);
+        stallCopies(joiner);
+        joiner.start();
+      }
+      runForSeconds(1);
+      jointSeconds += getRing().isStable() ? 0 : 1;
+    }
+    assertThat(jointSeconds).isBetween(120, 310);
   }
 
   @Test

@@ -3,8 +3,8 @@ package io.lumen.simulation.ring;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
+import io.lumen.allocation.TokenAllocator;
 import io.lumen.protocol.Partitions;
-import io.lumen.ring.TokenAllocator;
 import io.lumen.simulation.ring.ChurnDriver.RemovalPolicy;
 import io.lumen.simulation.ring.ChurnDriver.Step;
 import java.util.ArrayList;

@@ -1,12 +1,13 @@
-package io.lumen.routing;
+package io.lumen.allocation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.lumen.network.Address;
 import io.lumen.protocol.ProtocolException;
-import io.lumen.ring.RandomRings;
 import io.lumen.ring.Ring;
+import io.lumen.routing.Directory;
+import io.lumen.routing.Topology;
 import java.nio.ByteBuffer;
 import java.util.Map;
 import java.util.SplittableRandom;

@@ -1,5 +1,7 @@
-package io.lumen.ring;
+package io.lumen.allocation;
 
+import io.lumen.ring.Member;
+import io.lumen.ring.Ring;
 import java.util.List;
 import java.util.Map;
 import java.util.random.RandomGenerator;

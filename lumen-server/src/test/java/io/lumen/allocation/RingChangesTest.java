@@ -1,10 +1,15 @@
-package io.lumen.ring;
+package io.lumen.allocation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.lumen.protocol.Fence;
 import io.lumen.protocol.Partitions;
+import io.lumen.ring.Member;
+import io.lumen.ring.PartitionRange;
+import io.lumen.ring.ReplicaSet;
+import io.lumen.ring.Ring;
+import io.lumen.ring.RingCodec;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;

@@ -1,11 +1,19 @@
-package io.lumen.ring;
+package io.lumen.allocation;
 
 import com.dynatrace.hash4j.hashing.HashStream64;
 import com.dynatrace.hash4j.hashing.Hashing;
 import io.lumen.protocol.Partitions;
+import io.lumen.ring.ChangeBackoff;
+import io.lumen.ring.ForcedEpoch;
+import io.lumen.ring.MaintenanceWindow;
+import io.lumen.ring.Member;
 import io.lumen.ring.Member.Transition;
+import io.lumen.ring.PartitionRange;
+import io.lumen.ring.Ring;
+import io.lumen.ring.RingMetadata;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -14,12 +22,9 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.function.IntUnaryOperator;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 
 /** Derives each epoch of a ring from the one before. Every function is deterministic. */
 public final class RingChanges {
-  /** The most former members, and the most backoffs, in a ring. The oldest are dropped first. */
-  private static final int MAX_HISTORY_SIZE = 1000;
 
   private RingChanges() {}
 
@@ -55,14 +60,7 @@ public final class RingChanges {
     long[][] owners = TokenAllocator.allocate(groupByRack(members, racks), tokensPerNode);
     List<Ring.Arc> arcs = buildArcs(members, owners, owners, partition -> 1);
     return new Ring(
-        clusterId.getAsLong() | 1,
-        1,
-        Ring.Kind.STABLE,
-        Ring.INITIAL_FEATURE_LEVEL,
-        members,
-        List.of(),
-        List.of(),
-        arcs);
+        clusterId.getAsLong() | 1, 1, Ring.Kind.STABLE, RingMetadata.INITIAL, members, arcs);
   }
 
   /**
@@ -99,7 +97,7 @@ public final class RingChanges {
       newOwners = TokenAllocator.reallocate(newOwners, groupByRack(remaining, stable.getRacks()));
     }
     long[][] targetOwners = newOwners;
-    List<Ring.Arc> previous = stable.expandArcs();
+    List<Ring.Arc> previous = expandArcs(stable);
     List<Ring.Arc> arcs =
         buildArcs(
             members,
@@ -109,15 +107,7 @@ public final class RingChanges {
                 hasSameOwners(oldOwners, partition, targetOwners, partition)
                     ? previous.get(partition).changeEpoch()
                     : epoch);
-    return new Ring(
-        stable.getClusterId(),
-        epoch,
-        kind,
-        stable.getFeatureLevel(),
-        members,
-        stable.getFormerMembers(),
-        stable.getBackoffs(),
-        arcs);
+    return new Ring(stable.getClusterId(), epoch, kind, stable.getMetadata(), members, arcs);
   }
 
   /** Returns the final epoch of a change: the new homes alone. */
@@ -126,49 +116,61 @@ public final class RingChanges {
         joint.getMembers().stream().filter(member -> !member.isLeaving()).toList();
     Set<Long> diskIds = remaining.stream().map(Member::diskId).collect(Collectors.toSet());
     Set<String> names = remaining.stream().map(Member::name).collect(Collectors.toSet());
-    List<Member> formerMembers =
-        Stream.concat(joint.getFormerMembers().stream(), joint.getMembers().stream())
-            .filter(member -> !diskIds.contains(member.diskId()))
-            .map(
-                member ->
-                    member.transition() != Transition.REMOVING && names.contains(member.name())
-                        ? member.withTransition(Transition.REPLACED)
-                        : member)
-            .toList();
-    List<ChangeBackoff> backoffs = new ArrayList<>(joint.getBackoffs());
-    for (Member member : joint.getMembers()) {
-      if (member.transition() != Transition.NONE) {
-        backoffs.removeIf(backoff -> backoff.diskId() == member.diskId());
-      }
+    var metadata = new MetadataBuilder(joint);
+    metadata.formerMembers.addAll(joint.getMembers());
+    metadata.formerMembers.removeIf(member -> diskIds.contains(member.diskId()));
+    metadata.formerMembers.replaceAll(
+        member ->
+            member.transition() != Transition.REMOVING && names.contains(member.name())
+                ? member.withTransition(Transition.REPLACED)
+                : member);
+    metadata.backoffs.removeIf(backoff -> isEndedByChange(backoff, joint));
+    metadata.maintenanceWindows.removeIf(window -> !names.contains(window.name()));
+    return buildStableRing(joint, remaining, metadata, true);
+  }
+
+  /**
+   * A disk's own change ends its backoff, and so does a new node in its rack, which adds capacity.
+   * A slow node keeps its entry when it rejoins, so that the delay after its next eviction is
+   * longer.
+   */
+  private static boolean isEndedByChange(ChangeBackoff backoff, Ring joint) {
+    Member member = joint.findMember(backoff.diskId());
+    if (member == null) {
+      return false;
     }
-    return buildStableRing(joint, remaining, formerMembers, backoffs, true);
+    if (backoff.scope() == ChangeBackoff.Scope.REJOIN) {
+      return member.isLeaving() && member.transition() != Transition.EVICTING;
+    }
+    return member.transition() != Transition.NONE
+        || joint.getMembers().stream()
+            .anyMatch(it -> it.isJoining() && it.rack().equals(member.rack()));
   }
 
   /** Returns the epoch that aborts a change: the old homes alone. */
   public static Ring abort(Ring joint) {
-    return abort(joint, List.of());
-  }
-
-  /** Like {@link #abort(Ring)}; {@code newBackoffs} replace the earlier ones of the same disks. */
-  public static Ring abort(Ring joint, List<ChangeBackoff> newBackoffs) {
     List<Member> remaining =
         joint.getMembers().stream().filter(member -> !member.isJoining()).toList();
-    List<ChangeBackoff> backoffs = new ArrayList<>(joint.getBackoffs());
-    newBackoffs.forEach(added -> backoffs.removeIf(it -> it.diskId() == added.diskId()));
-    backoffs.addAll(newBackoffs);
-    return buildStableRing(joint, remaining, joint.getFormerMembers(), backoffs, false);
+    return buildStableRing(joint, remaining, new MetadataBuilder(joint), false);
   }
 
   /** Returns the next epoch, in which evicted or waiting nodes count as removed. Nothing moves. */
   public static Ring removeNonMembers(Ring stable, List<Member> nodes) {
-    List<Member> formerMembers = new ArrayList<>(stable.getFormerMembers());
-    List<ChangeBackoff> backoffs = new ArrayList<>(stable.getBackoffs());
+    var metadata = new MetadataBuilder(stable);
     for (Member node : nodes) {
-      backoffs.removeIf(backoff -> backoff.diskId() == node.diskId());
-      formerMembers.removeIf(former -> former.diskId() == node.diskId());
-      formerMembers.add(node.withTransition(Transition.REMOVING));
+      metadata.backoffs.removeIf(backoff -> backoff.diskId() == node.diskId());
+      metadata.formerMembers.removeIf(former -> former.diskId() == node.diskId());
+      metadata.formerMembers.add(node.withTransition(Transition.REMOVING));
     }
-    return buildStableRing(stable, stable.getMembers(), formerMembers, backoffs, false);
+    return buildStableRing(stable, stable.getMembers(), metadata, false);
+  }
+
+  /** Returns the next epoch, which has exactly these maintenance windows. Nothing moves. */
+  public static Ring setMaintenanceWindows(Ring stable, List<MaintenanceWindow> windows) {
+    var metadata = new MetadataBuilder(stable);
+    metadata.maintenanceWindows.clear();
+    metadata.maintenanceWindows.addAll(windows);
+    return buildStableRing(stable, stable.getMembers(), metadata, false);
   }
 
   /**
@@ -176,37 +178,62 @@ public final class RingChanges {
    * so a replica votes on a request only if both sides have the same level.
    */
   public static Ring raiseFeatureLevel(Ring stable, int featureLevel) {
-    int epoch = stable.getEpoch() + 1;
-    List<Ring.Arc> arcs =
-        stable.getArcs().stream()
-            .map(arc -> new Ring.Arc(arc.range(), arc.oldHomes(), arc.newHomes(), epoch))
-            .toList();
-    return new Ring(
-        stable.getClusterId(),
-        epoch,
-        Ring.Kind.STABLE,
-        featureLevel,
-        stable.getMembers(),
-        stable.getFormerMembers(),
-        stable.getBackoffs(),
-        arcs);
+    var metadata = new MetadataBuilder(stable);
+    metadata.featureLevel = featureLevel;
+    return changeAllPartitions(stable, stable.getEpoch() + 1, metadata);
   }
 
-  private static <T> List<T> trimHistory(List<T> entries) {
-    return entries.subList(Math.max(0, entries.size() - MAX_HISTORY_SIZE), entries.size());
+  /**
+   * Returns {@code proposal} as an epoch that follows {@code parentEpoch} without Paxos. It counts
+   * as a change of every partition, so the epoch fence rejects every request of another branch.
+   */
+  public static Ring markForced(Ring proposal, int parentEpoch) {
+    var metadata = new MetadataBuilder(proposal);
+    metadata.forcedEpochs.add(new ForcedEpoch(parentEpoch, proposal.getEpoch()));
+    return changeAllPartitions(proposal, proposal.getEpoch(), metadata);
+  }
+
+  /**
+   * Returns {@code proposal} with {@code backoffs}, which replace those of equal disk and scope.
+   */
+  public static Ring addBackoffs(Ring proposal, List<ChangeBackoff> backoffs) {
+    var metadata = new MetadataBuilder(proposal);
+    for (ChangeBackoff added : backoffs) {
+      metadata.backoffs.removeIf(
+          it -> it.diskId() == added.diskId() && it.scope() == added.scope());
+      metadata.backoffs.add(added);
+    }
+    return copyRing(proposal, proposal.getEpoch(), metadata, proposal.getArcs());
+  }
+
+  private static Ring changeAllPartitions(Ring ring, int epoch, MetadataBuilder metadata) {
+    List<Ring.Arc> arcs =
+        ring.getArcs().stream()
+            .map(arc -> new Ring.Arc(arc.range(), arc.oldHomes(), arc.newHomes(), epoch))
+            .toList();
+    return copyRing(ring, epoch, metadata, arcs);
+  }
+
+  private static Ring copyRing(
+      Ring ring, int epoch, MetadataBuilder metadata, List<Ring.Arc> arcs) {
+    return new Ring(
+        ring.getClusterId(), epoch, ring.getKind(), metadata.build(), ring.getMembers(), arcs);
+  }
+
+  /** Returns the arc of each partition. */
+  private static List<Ring.Arc> expandArcs(Ring ring) {
+    return ring.getArcs().stream()
+        .flatMap(arc -> Collections.nCopies(arc.range().getSize(), arc).stream())
+        .toList();
   }
 
   private static Ring buildStableRing(
-      Ring ring,
-      List<Member> remaining,
-      List<Member> formerMembers,
-      List<ChangeBackoff> backoffs,
-      boolean useNewHomes) {
+      Ring ring, List<Member> remaining, MetadataBuilder metadata, boolean useNewHomes) {
     int epoch = ring.getEpoch() + 1;
     List<Member> members =
         remaining.stream().map(member -> member.withTransition(Transition.NONE)).toList();
     long[][] owners = getOwners(ring, useNewHomes);
-    List<Ring.Arc> previous = ring.expandArcs();
+    List<Ring.Arc> previous = expandArcs(ring);
     List<Ring.Arc> arcs =
         buildArcs(
             members,
@@ -216,15 +243,7 @@ public final class RingChanges {
               Ring.Arc arc = previous.get(partition);
               return arc.oldHomes().equals(arc.newHomes()) ? arc.changeEpoch() : epoch;
             });
-    return new Ring(
-        ring.getClusterId(),
-        epoch,
-        Ring.Kind.STABLE,
-        ring.getFeatureLevel(),
-        members,
-        trimHistory(formerMembers),
-        trimHistory(backoffs),
-        arcs);
+    return new Ring(ring.getClusterId(), epoch, Ring.Kind.STABLE, metadata.build(), members, arcs);
   }
 
   private static List<List<Long>> groupByRack(List<Member> members, List<String> racks) {

@@ -1,6 +1,7 @@
-package io.lumen.ring;
+package io.lumen.allocation;
 
 import io.lumen.protocol.Partitions;
+import io.lumen.ring.Ring;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;

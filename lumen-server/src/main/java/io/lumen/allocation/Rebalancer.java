@@ -1,11 +1,11 @@
-package io.lumen.ring;
+package io.lumen.allocation;
 
 import static java.util.Comparator.comparingDouble;
 import static java.util.Comparator.comparingInt;
 
+import io.lumen.allocation.OwnershipGraph.Node;
+import io.lumen.allocation.OwnershipGraph.Segment;
 import io.lumen.protocol.Partitions;
-import io.lumen.ring.OwnershipGraph.Node;
-import io.lumen.ring.OwnershipGraph.Segment;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;

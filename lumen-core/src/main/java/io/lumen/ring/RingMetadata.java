@@ -1,0 +1,30 @@
+package io.lumen.ring;
+
+import java.util.List;
+
+/**
+ * What a ring passes on to its next epoch, beside members and homes.
+ *
+ * @param featureLevel the level up to which stored and wire features may be used; it never falls
+ * @param formerMembers the members that have left, each with the transition that took it out
+ * @param backoffs at most one for each disk and scope
+ * @param maintenanceWindows at most one for each name
+ * @param forcedEpochs those that the ring descends from, its own included, in ascending order
+ */
+public record RingMetadata(
+    int featureLevel,
+    List<Member> formerMembers,
+    List<ChangeBackoff> backoffs,
+    List<MaintenanceWindow> maintenanceWindows,
+    List<ForcedEpoch> forcedEpochs) {
+
+  public static final RingMetadata INITIAL =
+      new RingMetadata(Ring.INITIAL_FEATURE_LEVEL, List.of(), List.of(), List.of(), List.of());
+
+  public RingMetadata {
+    formerMembers = List.copyOf(formerMembers);
+    backoffs = List.copyOf(backoffs);
+    maintenanceWindows = List.copyOf(maintenanceWindows);
+    forcedEpochs = List.copyOf(forcedEpochs);
+  }
+}
