@@ -37,6 +37,11 @@ public final class ChannelHandoff extends ChannelInboundHandlerAdapter {
   }
 
   @Override
+  public void handlerAdded(ChannelHandlerContext context) {
+    ReadSizer.forChannel(context.channel());
+  }
+
+  @Override
   public void channelActive(ChannelHandlerContext context) {
     if (isHandshaking) {
       isHandshaking = false;

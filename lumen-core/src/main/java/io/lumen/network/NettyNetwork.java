@@ -6,7 +6,6 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
-import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.epoll.Epoll;
 import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.channel.nio.NioIoHandler;
@@ -66,7 +65,7 @@ public final class NettyNetwork implements Network {
     var threadFactory = new DefaultThreadFactory(threadName, true);
     var ioFactory =
         Epoll.isAvailable() ? HalfCloseEpollHandler.createFactory() : NioIoHandler.newFactory();
-    return new MultiThreadIoEventLoopGroup(1, threadFactory, ioFactory).next();
+    return PollingEventLoop.create(threadFactory, ioFactory);
   }
 
   /** Closes the loop's channels, and waits for its thread to end. */

@@ -31,6 +31,13 @@ public record NettyScheduler(EventLoop eventLoop) implements Scheduler {
         () -> eventLoop.schedule(() -> runGuarded(task), delayNanos, TimeUnit.NANOSECONDS));
   }
 
+  @Override
+  public void pollInputFor(long durationNanos) {
+    if (eventLoop instanceof PollingEventLoop polling) {
+      polling.pollInputFor(durationNanos);
+    }
+  }
+
   /** Passes an unexpected exception to the current thread's uncaught exception handler. */
   public static void reportUncaught(Throwable failure) {
     Thread thread = Thread.currentThread();

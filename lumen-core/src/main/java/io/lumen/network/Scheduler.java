@@ -14,6 +14,12 @@ public interface Scheduler {
   /** Runs the task on this scheduler's thread, no earlier than {@code delayNanos} from now. */
   void schedule(long delayNanos, Runnable task);
 
+  /**
+   * Lets socket input wait, for {@code durationNanos} at most, until this thread polls for it or
+   * wakes for a task. It is a hint that saves wake-ups.
+   */
+  default void pollInputFor(long durationNanos) {}
+
   /** Runs the task repeatedly, with {@code delayNanos} before each run. */
   default void repeat(long delayNanos, Runnable task) {
     schedule(

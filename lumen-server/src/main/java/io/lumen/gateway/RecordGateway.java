@@ -1,5 +1,6 @@
 package io.lumen.gateway;
 
+import io.lumen.network.ReadSizer;
 import io.lumen.network.Scheduler;
 import io.lumen.protocol.Records;
 import io.netty.channel.Channel;
@@ -90,7 +91,7 @@ public final class RecordGateway {
   public Account openAccount(Channel channel, Runnable onResume) {
     var account = new Account(channel, onResume);
     accountCount++;
-    channel.config().setRecvByteBufAllocator(new ReadSizer(account.input::hasRoomForLargeRead));
+    ReadSizer.forChannel(channel).setLargeReadCondition(account.input::hasRoomForLargeRead);
     channel.config().setOption(EpollChannelOption.TCP_NOTSENT_LOWAT, MAX_UNSENT_KERNEL_BYTES);
     channel.closeFuture().addListener(_ -> account.close());
     return account;

@@ -1,6 +1,5 @@
 package io.lumen.node;
 
-import com.sun.management.OperatingSystemMXBean;
 import io.lumen.access.AccessControl;
 import io.lumen.access.Port;
 import io.lumen.client.LumenException;
@@ -20,12 +19,12 @@ import io.lumen.storage.FileDisk;
 import io.lumen.storage.RecordStore;
 import io.lumen.storage.StorageConfig;
 import io.lumen.transport.ConnectionAdmission;
+import io.lumen.transport.CpuLoadSampler;
 import io.lumen.transport.FailStop;
 import io.lumen.transport.HeartbeatThread;
 import io.lumen.transport.TcpListeners;
 import io.netty.channel.EventLoop;
 import java.io.IOException;
-import java.lang.management.ManagementFactory;
 import java.net.InetAddress;
 import java.nio.file.Path;
 import java.security.SecureRandom;
@@ -133,10 +132,10 @@ public final class NodeProcess implements AutoCloseable {
     heartbeat.setReceiver(node.getMembership()::onDatagram);
     node.startGossip();
     if (config.profile() == Profile.DEFAULT) {
-      var system = ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
+      var cpu = CpuLoadSampler.forProcess();
       heartbeat
           .getScheduler()
-          .repeat(CPU_SAMPLE_NANOS, () -> node.recordCpuLoad(system.getCpuLoad()));
+          .repeat(CPU_SAMPLE_NANOS, () -> node.recordCpuLoad(cpu.sampleLoad(scheduler.getNanos())));
     }
     votingState = node::isVoting;
     if (!isScratch) {

@@ -17,8 +17,11 @@ import io.lumen.network.ConnectionHandler;
 import io.lumen.network.NettyNetwork;
 import io.lumen.network.NettyScheduler;
 import io.lumen.network.Network;
+import io.lumen.network.ReadSizer;
 import io.lumen.protocol.Frame;
+import io.lumen.protocol.FrameType;
 import io.lumen.protocol.Role;
+import io.lumen.protocol.Status;
 import io.lumen.security.CredentialFiles;
 import io.lumen.security.Credentials;
 import io.netty.buffer.ByteBuf;
@@ -35,14 +38,17 @@ import io.netty.channel.socket.ChannelInputShutdownEvent;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.Socket;
+import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.SplittableRandom;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -80,6 +86,22 @@ class TcpListenersTest {
     public void onClosed(String reason) {
       events.add(reason);
     }
+  }
+
+  private record FrameExchange(List<Frame> sent, BlockingQueue<Frame> received)
+      implements ConnectionHandler {
+    @Override
+    public void onOpened(Connection connection) {
+      sent.forEach(connection::send);
+    }
+
+    @Override
+    public void onFrame(Frame frame) {
+      received.add(frame.copy());
+    }
+
+    @Override
+    public void onClosed(String reason) {}
   }
 
   /** Returns all input shortly after its end, as a reply that needs other nodes would come. */
@@ -200,6 +222,66 @@ class TcpListenersTest {
     admittedChannels.take().close().sync();
     assertThat(first.take()).contains("closed");
     assertThat(openConnection(network).take()).isEqualTo(OPENED);
+  }
+
+  @Test
+  void appliesReadLimitThatIsSetAfterTheTlsHandshake() throws Exception {
+    BlockingQueue<Integer> readSizes = new LinkedBlockingQueue<>();
+    var sizeRecorder =
+        new SimpleChannelInboundHandler<ByteBuf>() {
+          @Override
+          protected void channelRead0(ChannelHandlerContext context, ByteBuf input) {
+            readSizes.add(input.readableBytes());
+          }
+        };
+    openPort(
+        Port.PEER,
+        AccessControl.load(credentialsDirectory, false),
+        channel -> {
+          ReadSizer.forChannel(channel).setLargeReadCondition(() -> false);
+          channel.pipeline().addFirst(sizeRecorder);
+        });
+    List<Frame> frames = createRandomFrames();
+
+    createNetwork(Role.WRITE)
+        .connect(address, new FrameExchange(frames, new LinkedBlockingQueue<>()));
+
+    for (int unreadBytes = frames.stream().mapToInt(Frame::getSize).sum(); unreadBytes > 0; ) {
+      int readBytes = readSizes.take();
+      assertThat(readBytes).isLessThanOrEqualTo(2 << 10);
+      unreadBytes -= readBytes;
+    }
+  }
+
+  @Test
+  void carriesFramesOfAnySizeOverTlsInBothDirections() throws Exception {
+    List<Frame> frames = createRandomFrames();
+    var server = new FrameExchange(frames, new LinkedBlockingQueue<>());
+    var client = new FrameExchange(frames, new LinkedBlockingQueue<>());
+    openPort(
+        Port.PEER,
+        AccessControl.load(credentialsDirectory, false),
+        channel -> NettyNetwork.initializeChannel(channel, server, true));
+
+    createNetwork(Role.WRITE).connect(address, client);
+
+    for (Frame expected : frames) {
+      assertThat(server.received().take()).isEqualTo(expected);
+      assertThat(client.received().take()).isEqualTo(expected);
+    }
+  }
+
+  private static List<Frame> createRandomFrames() {
+    var random = new SplittableRandom(1);
+    return IntStream.range(0, 500)
+        .mapToObj(
+            requestId -> {
+              byte[] body = new byte[random.nextInt(1 << random.nextInt(20))];
+              random.nextBytes(body);
+              return new Frame(
+                  FrameType.REPLY, Status.OK, requestId, 0, 0, 0, ByteBuffer.wrap(body));
+            })
+        .toList();
   }
 
   @Test

@@ -1,0 +1,92 @@
+package io.lumen.network;
+
+import static java.util.concurrent.TimeUnit.MICROSECONDS;
+
+import io.netty.channel.EventLoop;
+import io.netty.channel.IoEventLoop;
+import io.netty.channel.IoEventLoopGroup;
+import io.netty.channel.IoHandlerContext;
+import io.netty.channel.IoHandlerFactory;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.SingleThreadIoEventLoop;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ThreadFactory;
+import java.util.concurrent.locks.LockSupport;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An event loop that can, for a while, poll its sockets instead of being woken by each packet. A
+ * wake-up costs both the sender and the receiver as much as dozens of records. Timers and tasks
+ * wake it as usual, and it reads the sockets before it runs them. See journal/batching.md.
+ */
+final class PollingEventLoop extends SingleThreadIoEventLoop {
+  private static final long POLL_INTERVAL_NANOS = MICROSECONDS.toNanos(3000);
+
+  private static final IoHandlerContext NON_BLOCKING =
+      new IoHandlerContext() {
+        @Override
+        public boolean canBlock() {
+          return false;
+        }
+
+        @Override
+        public long delayNanos(long nowNanos) {
+          return 0;
+        }
+
+        @Override
+        public long deadlineNanos() {
+          return -1;
+        }
+      };
+
+  private volatile @Nullable Thread parkedThread;
+  private long pollingEndNanos = System.nanoTime();
+
+  private PollingEventLoop(IoEventLoopGroup group, Executor executor, IoHandlerFactory ioFactory) {
+    super(group, executor, ioFactory);
+  }
+
+  /** Returns the only loop of a new group. */
+  static EventLoop create(ThreadFactory threadFactory, IoHandlerFactory ioFactory) {
+    return new MultiThreadIoEventLoopGroup(1, threadFactory, ioFactory) {
+      @Override
+      protected IoEventLoop newChild(
+          Executor executor, IoHandlerFactory factory, Object... unused) {
+        return new PollingEventLoop(this, executor, factory);
+      }
+    }.next();
+  }
+
+  /** See {@link Scheduler#pollInputFor}. */
+  void pollInputFor(long durationNanos) {
+    pollingEndNanos = System.nanoTime() + durationNanos;
+  }
+
+  @Override
+  protected int runIo() {
+    long remainingNanos = pollingEndNanos - System.nanoTime();
+    if (remainingNanos <= 0) {
+      return super.runIo();
+    }
+    int eventCount = ioHandler().run(NON_BLOCKING);
+    if (eventCount > 0 || hasTasks()) {
+      return eventCount;
+    }
+    parkedThread = Thread.currentThread();
+    // Checked again, because the thread that added a task may not have seen parkedThread.
+    if (!hasTasks()) {
+      long timerDelayNanos = delayNanos(ticker().nanoTime());
+      LockSupport.parkNanos(
+          Math.min(Math.min(POLL_INTERVAL_NANOS, remainingNanos), timerDelayNanos));
+    }
+    parkedThread = null;
+    return ioHandler().run(NON_BLOCKING);
+  }
+
+  @Override
+  public void execute(Runnable task) {
+    super.execute(task);
+    LockSupport.unpark(parkedThread);
+  }
+}
