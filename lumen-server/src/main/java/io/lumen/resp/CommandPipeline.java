@@ -12,9 +12,16 @@ import org.agrona.collections.IntArrayQueue;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The unanswered reads and writes of one connection. It gathers them into runs, starts each run as
- * soon as {@link KeyOrder} allows, and writes the replies in the order of the commands. It creates
- * no object per command.
+ * The unanswered reads and writes of one connection. It gathers them into runs, starts the runs,
+ * and writes the replies in the order of the commands. It creates no object per command.
+ *
+ * <p>Commands that arrive together form a <em>group</em>. A write waits for the earlier reads of
+ * its key, which must not see it, and for nothing else: of two writes, the higher sequence wins in
+ * either order. A read does not wait, because {@link OverlappedWrites} adds the earlier writes to
+ * its result. So waits form no chain, however hot a key is. Only a read whose result cannot be
+ * merged is repeated after the earlier writes.
+ *
+ * <p>Invariant: a run depends only on runs before it in {@link #sealedRuns}.
  */
 final class CommandPipeline {
   static final int MAX_GROUP_RECORDS = 1024;
@@ -22,7 +29,6 @@ final class CommandPipeline {
 
   private static final int MAX_COMMANDS = 32 << 10;
   private static final int MAX_RUNS = 512;
-  private static final int MAX_LEVEL = 1 << 20;
 
   /** What tracking costs for each record, besides its encoding. */
   private static final int RECORD_OVERHEAD_BYTES = 64;
@@ -32,8 +38,8 @@ final class CommandPipeline {
 
   private static final KeyOrder NO_KEYS = new KeyOrder();
   private static final int COMMAND_BITS = 8;
-  private static final Comparator<Run> BY_LEVEL =
-      Comparator.comparingInt(run -> KeyOrder.getLevel(run.tag));
+  private static final Comparator<Run> DEPENDENCY_ORDER =
+      Comparator.<Run>comparingLong(run -> run.readGroup).thenComparing(run -> run.isWrite);
 
   private final RecordGateway gateway;
   private final RecordGateway.Account account;
@@ -54,14 +60,20 @@ final class CommandPipeline {
   /** The runs of the current group, which still take commands. */
   private final List<Run> openRuns = new ArrayList<>();
 
-  /** The runs of earlier groups that are not done, ordered by group and then by level. */
+  /** The runs of earlier groups that are not done, by group and then in dependency order. */
   private final List<Run> sealedRuns = new ArrayList<>();
 
   /** Taken from {@link #scratch} while there are commands, so an idle connection holds no table. */
   private KeyOrder keyOrder = NO_KEYS;
 
-  private int group;
-  private int lastRepliedGroup = -1;
+  private final OverlappedWrites overlappedWrites = new OverlappedWrites();
+
+  private long group;
+
+  /** The reads of all lower groups are done. */
+  private long firstUnfinishedReadGroup;
+
+  private long lastRepliedGroup = KeyOrder.NO_GROUP;
   private int groupRecordCount;
   private int groupByteCount;
   private int groupReadKeyCount;
@@ -102,21 +114,21 @@ final class CommandPipeline {
     }
     int encodedByteCount = payloadByteCount + recordCount * Records.HEADER_BYTES;
     sealGroupIfFull(isWrite, recordCount, encodedByteCount);
-    int level = prepareRecords(arguments, isWrite);
+    hashKeys(arguments, isWrite);
+    if (!isWrite && followsDeferredWrite()) {
+      sealGroup();
+    }
     long reservedBytes =
         isWrite
             ? computeWriteBytes(recordCount, encodedByteCount)
             : gateway.computeResultBytes(recordCount);
-    Run run =
-        level > MAX_LEVEL
-            ? null
-            : tryReserve(KeyOrder.createTag(group, level, isWrite), reservedBytes);
+    Run run = tryReserve(isWrite, isWrite ? findAwaitedReadGroup() : group, reservedBytes);
     if (run == null) {
       return false;
     }
     run.records.ensureSpace(encodedByteCount);
     for (int index = 0; index < recordCount; index++) {
-      addRecord(run, arguments, index, isWrite);
+      addRecord(run, arguments, index);
     }
     enqueue(run, command, recordCount, encodedByteCount);
     return true;
@@ -131,19 +143,22 @@ final class CommandPipeline {
       return 0;
     }
     sealGroupIfFull(true, puts.getCount(), puts.getEncodedByteCount());
-    long tag = KeyOrder.createTag(group, 0, true);
     int[] keyHashes = puts.getKeyHashes();
     keyOrder.prefetch(keyHashes, puts.getCount());
-    if (keyOrder.findLevel(keyHashes[0], group, true) != 0) {
+    if (followsUnfinishedRead(keyHashes[0])) {
       return 0;
     }
-    Run run = tryReserve(tag, computeWriteBytes(puts.getCount(), puts.getEncodedByteCount()));
+    Run run =
+        tryReserve(
+            true,
+            KeyOrder.NO_GROUP,
+            computeWriteBytes(puts.getCount(), puts.getEncodedByteCount()));
     if (run == null) {
       return 0;
     }
     int count = 0;
-    while (count < puts.getCount() && keyOrder.findLevel(keyHashes[count], group, true) == 0) {
-      keyOrder.recordAccess(keyHashes[count++], tag);
+    while (count < puts.getCount() && !followsUnfinishedRead(keyHashes[count])) {
+      keyOrder.recordWrite(keyHashes[count++], KeyOrder.NO_GROUP);
     }
     int previousByteCount = run.records.getByteCount();
     puts.consume(input, count, run.records);
@@ -160,12 +175,11 @@ final class CommandPipeline {
   }
 
   private void enqueue(Run run, Command command, int recordCount, int encodedByteCount) {
-    boolean isWrite = KeyOrder.isWrite(run.tag);
     commandRuns.addLast(run);
     commandEntries.addInt(recordCount << COMMAND_BITS | command.ordinal());
     groupRecordCount += recordCount;
     groupByteCount += encodedByteCount;
-    groupReadKeyCount += isWrite ? 0 : recordCount;
+    groupReadKeyCount += run.isWrite ? 0 : recordCount;
   }
 
   private boolean isFull() {
@@ -176,15 +190,15 @@ final class CommandPipeline {
     return encodedByteCount + (long) recordCount * RECORD_OVERHEAD_BYTES;
   }
 
-  private Quota.Share getShare(long tag) {
-    return KeyOrder.isWrite(tag) ? account.writes : account.reads;
+  private Quota.Share getShare(boolean isWrite) {
+    return isWrite ? account.writes : account.reads;
   }
 
-  /** Returns the open run of {@code tag} with {@code byteCount} more reserved, or null to wait. */
-  private @Nullable Run tryReserve(long tag, long byteCount) {
-    Run run = findOpenRun(tag);
+  /** Returns the matching open run with {@code byteCount} more reserved, or null to wait. */
+  private @Nullable Run tryReserve(boolean isWrite, long readGroup, long byteCount) {
+    Run run = findOpenRun(isWrite, readGroup);
     long requiredBytes = byteCount + (run == null ? RUN_OVERHEAD_BYTES : 0);
-    if (!getShare(tag).tryAcquire(requiredBytes)) {
+    if (!getShare(isWrite).tryAcquire(requiredBytes)) {
       return null;
     }
     if (isEmpty()) {
@@ -192,31 +206,58 @@ final class CommandPipeline {
     }
     if (run == null) {
       run = scratch.takeRun();
-      run.tag = tag;
+      run.isWrite = isWrite;
+      run.group = group;
+      run.readGroup = readGroup;
       openRuns.add(run);
     }
     run.reservedByteCount += requiredBytes;
     return run;
   }
 
-  /** Hashes the keys into scratch space; returns the command's level. */
-  private int prepareRecords(Arguments arguments, boolean isWrite) {
+  private void hashKeys(Arguments arguments, boolean isWrite) {
     scratch.keyHashes.clear();
-    int level = 0;
     for (int index = 0; index < arguments.getCount(); index += isWrite ? 3 : 1) {
       int keyHash =
           (int)
               Records.hashKey(
                   arguments.getBuffer(), arguments.getOffset(index), arguments.getLength(index));
       scratch.keyHashes.addInt(keyHash);
-      level = Math.max(level, keyOrder.findLevel(keyHash, group, isWrite));
     }
-    return level;
   }
 
-  private void addRecord(Run run, Arguments arguments, int recordIndex, boolean isWrite) {
+  private boolean followsUnfinishedRead(int keyHash) {
+    return keyOrder.findReadGroup(keyHash) >= firstUnfinishedReadGroup;
+  }
+
+  /** Returns the newest group with an unfinished read of one of the hashed keys, or none. */
+  private long findAwaitedReadGroup() {
+    long readGroup = KeyOrder.NO_GROUP;
+    for (int index = 0; index < scratch.keyHashes.size(); index++) {
+      readGroup = Math.max(readGroup, keyOrder.findReadGroup(scratch.keyHashes.getInt(index)));
+    }
+    return readGroup < firstUnfinishedReadGroup ? KeyOrder.NO_GROUP : readGroup;
+  }
+
+  /** Returns whether a hashed key has a write that waits for the current group's reads. */
+  private boolean followsDeferredWrite() {
+    if (findOpenRun(true, group) == null) {
+      return false;
+    }
+    for (int index = 0; index < scratch.keyHashes.size(); index++) {
+      int keyHash = scratch.keyHashes.getInt(index);
+      if (keyOrder.findReadGroup(keyHash) == group && keyOrder.hasWrite(keyHash)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private void addRecord(Run run, Arguments arguments, int recordIndex) {
     ByteBuffer input = arguments.getBuffer();
-    if (isWrite) {
+    int keyHash = scratch.keyHashes.getInt(recordIndex);
+    if (run.isWrite) {
+      keyOrder.recordWrite(keyHash, run.readGroup);
       int keyIndex = 3 * recordIndex;
       run.records.add(
           input,
@@ -227,15 +268,19 @@ final class CommandPipeline {
           arguments.getOffset(keyIndex + 2),
           arguments.getLength(keyIndex + 2));
     } else {
+      if (keyOrder.recordRead(keyHash, group)) {
+        run.overlapIndexes.addInt(run.records.size());
+        overlappedWrites.addRead(keyHash);
+      }
       run.records.addKey(input, arguments.getOffset(recordIndex), arguments.getLength(recordIndex));
     }
-    keyOrder.recordAccess(scratch.keyHashes.getInt(recordIndex), run.tag);
   }
 
-  private @Nullable Run findOpenRun(long tag) {
+  private @Nullable Run findOpenRun(boolean isWrite, long readGroup) {
     for (int index = 0; index < openRuns.size(); index++) {
-      if (openRuns.get(index).tag == tag) {
-        return openRuns.get(index);
+      Run run = openRuns.get(index);
+      if (run.isWrite == isWrite && run.readGroup == readGroup) {
+        return run;
       }
     }
     return null;
@@ -244,7 +289,7 @@ final class CommandPipeline {
   /** Ends the current group, and starts the runs that wait for nothing. */
   void sealGroup() {
     if (!openRuns.isEmpty()) {
-      openRuns.sort(BY_LEVEL);
+      openRuns.sort(DEPENDENCY_ORDER);
       sealedRuns.addAll(openRuns);
       openRuns.clear();
       group++;
@@ -256,28 +301,39 @@ final class CommandPipeline {
   }
 
   private void startReadyRuns() {
-    sealedRuns.removeIf(run -> run.isDone);
-    int lowestLevel = Integer.MAX_VALUE;
+    sealedRuns.removeIf(run -> run.state == Run.State.DONE);
+    firstUnfinishedReadGroup = group;
+    boolean hasEarlierWrite = false;
     for (Run run : sealedRuns) {
-      int level = KeyOrder.getLevel(run.tag);
-      if (!run.isStarted && level <= lowestLevel) {
+      boolean isBlocked =
+          run.isWrite
+              ? run.readGroup >= firstUnfinishedReadGroup
+              : run.isRepeated && hasEarlierWrite;
+      if (run.state == Run.State.WAITING && !isBlocked) {
         run.start(gateway.getBackend(), onProgress);
       }
-      lowestLevel = Math.min(lowestLevel, level);
+      if (run.isWrite) {
+        hasEarlierWrite = true;
+      } else {
+        firstUnfinishedReadGroup = Math.min(firstUnfinishedReadGroup, run.group);
+      }
     }
   }
 
   /** Writes the replies that are ready, up to the first command that is not. */
   void writeReplies(ReplyWriter writer) {
-    sealedRuns.removeIf(run -> run.isDone);
+    sealedRuns.removeIf(run -> run.state == Run.State.DONE);
     for (Run run = commandRuns.peekFirst();
-        run != null && run.isDone;
+        run != null && run.state == Run.State.DONE;
         run = commandRuns.peekFirst()) {
       commandRuns.removeFirst();
-      lastRepliedGroup = KeyOrder.getGroup(run.tag);
+      lastRepliedGroup = run.group;
       int entry = commandEntries.pollInt();
       Command command = Command.getByOrdinal(entry & ((1 << COMMAND_BITS) - 1));
       int recordCount = entry >>> COMMAND_BITS;
+      if (overlappedWrites.hasReads()) {
+        run.mergeNext(recordCount, keyOrder, overlappedWrites);
+      }
       keyOrder.forgetOldest(recordCount);
       if (run.writeReply(command, recordCount, writer)) {
         retireRun(run);
@@ -291,11 +347,11 @@ final class CommandPipeline {
    */
   boolean isInsideGroup() {
     Run next = commandRuns.peekFirst();
-    return next != null && KeyOrder.getGroup(next.tag) == lastRepliedGroup;
+    return next != null && next.group == lastRepliedGroup;
   }
 
   private void retireRun(Run run) {
-    getShare(run.tag).release(run.reservedByteCount);
+    getShare(run.isWrite).release(run.reservedByteCount);
     scratch.recycleRun(run);
     if (isEmpty()) {
       scratch.recycleKeyOrder(keyOrder);

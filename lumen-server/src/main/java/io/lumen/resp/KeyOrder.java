@@ -1,17 +1,8 @@
 package io.lumen.resp;
 
 /**
- * Orders the unanswered commands of one connection that share a key, and no others.
- *
- * <p>Commands that arrive together form a <em>group</em>. Each command gets a <em>level</em>: 0
- * without a conflict, else one above the unanswered command that it must follow. A run starts once
- * all runs of a lower level, in its own and in earlier groups, are done. Two reads never conflict;
- * nor do two writes of one run, which would cost a commit for each repeated key. Those keep their
- * order unless the router hedges, retries or changes the coordinator; the higher sequence wins
- * anyway.
- *
- * <p>A <em>tag</em> packs a run's group (high 32 bits), level, and direction (lowest bit). Keys are
- * known by a 32-bit hash; a collision only delays a command.
+ * Finds the unanswered reads and writes of a key on one connection, for {@link CommandPipeline}.
+ * Keys are known by a 32-bit hash, so it may also report the access of another key.
  *
  * <p>Commands are answered in order, so their accesses form a queue, in which each has a serial
  * number. A bucket holds the serial of its newest access, and each access links to the one before
@@ -19,6 +10,10 @@ package io.lumen.resp;
  * stale serial that wraps around into the queue leads only to accesses with other hashes.
  */
 final class KeyOrder {
+  /** Below every group. */
+  static final long NO_GROUP = -1;
+
+  private static final int NOT_FOUND = -1;
   private static final int INITIAL_CAPACITY = 4;
 
   /** Most buckets are then empty, which makes the search's one branch predictable. */
@@ -26,7 +21,12 @@ final class KeyOrder {
 
   // Indexed by the serial modulo the capacity.
   private int[] keyHashes = new int[INITIAL_CAPACITY];
-  private long[] tags = new long[INITIAL_CAPACITY];
+
+  /** The newest group whose reads must end before a later write of the key starts. */
+  private long[] readGroups = new long[INITIAL_CAPACITY];
+
+  /** The serial of the key's newest write up to this access, or one that has left the queue. */
+  private int[] writeSerials = new int[INITIAL_CAPACITY];
 
   /** How much lower the serial of the bucket's previous access is, or 0 if there is none. */
   private int[] linkDistances = new int[INITIAL_CAPACITY];
@@ -48,22 +48,6 @@ final class KeyOrder {
     oldestSerial = firstSerial;
   }
 
-  static long createTag(int group, int level, boolean isWrite) {
-    return (long) group << Integer.SIZE | (long) level << 1 | (isWrite ? 1 : 0);
-  }
-
-  static int getGroup(long tag) {
-    return (int) (tag >>> Integer.SIZE);
-  }
-
-  static int getLevel(long tag) {
-    return (int) tag >>> 1;
-  }
-
-  static boolean isWrite(long tag) {
-    return (tag & 1) != 0;
-  }
-
   /**
    * Loads what searches for the first {@code count} hashes will read. Other work evicts the index
    * between a connection's turns, and cache misses overlap only in loops as short as these.
@@ -76,36 +60,58 @@ final class KeyOrder {
     for (int index = 0; index < count; index++) {
       int serial = buckets[searchedHashes[index] & (buckets.length - 1)];
       // A stale serial is clamped to the oldest one, which needs no branch.
-      int accessIndex = (oldestSerial + Math.max(0, serial - oldestSerial)) & (tags.length - 1);
+      int accessIndex =
+          (oldestSerial + Math.max(0, serial - oldestSerial)) & (keyHashes.length - 1);
       sum += keyHashes[accessIndex] + linkDistances[accessIndex];
     }
     sink = sum;
   }
 
-  /** Returns the lowest level at which a command of {@code group} may access the key. */
-  int findLevel(int keyHash, int group, boolean isWrite) {
+  /** Returns the newest group whose reads a write of the key follows, or {@link #NO_GROUP}. */
+  long findReadGroup(int keyHash) {
+    int index = findNewestAccess(keyHash);
+    return index == NOT_FOUND ? NO_GROUP : readGroups[index];
+  }
+
+  /** Returns whether the key has an unanswered write. */
+  boolean hasWrite(int keyHash) {
+    int index = findNewestAccess(keyHash);
+    return index != NOT_FOUND && isQueued(writeSerials[index]);
+  }
+
+  /** Records a write that waits for the reads up to {@code readGroup}. */
+  void recordWrite(int keyHash, long readGroup) {
+    recordAccess(keyHash, readGroup, oldestSerial + accessCount);
+  }
+
+  /** Records a read of {@code group}; returns whether it follows an unanswered write of the key. */
+  boolean recordRead(int keyHash, long group) {
+    int index = findNewestAccess(keyHash);
+    boolean followsWrite = index != NOT_FOUND && isQueued(writeSerials[index]);
+    recordAccess(keyHash, group, followsWrite ? writeSerials[index] : oldestSerial - 1);
+    return followsWrite;
+  }
+
+  private int findNewestAccess(int keyHash) {
     int serial = buckets[keyHash & (buckets.length - 1)];
     while (isQueued(serial)) {
-      int index = serial & (tags.length - 1);
+      int index = serial & (keyHashes.length - 1);
       if (keyHashes[index] == keyHash) {
-        long last = tags[index];
-        boolean isSameGroup = getGroup(last) == group;
-        boolean mayShareLevel = isWrite(last) == isWrite && (!isWrite || isSameGroup);
-        return getLevel(last) + (mayShareLevel ? 0 : 1);
+        return index;
       } else if (linkDistances[index] == 0) {
         break;
       }
       serial -= linkDistances[index];
     }
-    return 0;
+    return NOT_FOUND;
   }
 
   private boolean isQueued(int serial) {
     return Integer.compareUnsigned(serial - oldestSerial, accessCount) < 0;
   }
 
-  void recordAccess(int keyHash, long tag) {
-    if (accessCount == tags.length) {
+  private void recordAccess(int keyHash, long readGroup, int writeSerial) {
+    if (accessCount == keyHashes.length) {
       grow();
     }
     int serial = oldestSerial + accessCount;
@@ -113,7 +119,7 @@ final class KeyOrder {
     int previous = buckets[bucket];
     int distance = 0;
     if (isQueued(previous)) {
-      int previousIndex = previous & (tags.length - 1);
+      int previousIndex = previous & (keyHashes.length - 1);
       if (keyHashes[previousIndex] != keyHash) {
         distance = serial - previous;
       } else if (linkDistances[previousIndex] != 0) {
@@ -121,9 +127,10 @@ final class KeyOrder {
         distance = Math.min(serial - previous + linkDistances[previousIndex], accessCount + 1);
       }
     }
-    int index = serial & (tags.length - 1);
+    int index = serial & (keyHashes.length - 1);
     keyHashes[index] = keyHash;
-    tags[index] = tag;
+    readGroups[index] = readGroup;
+    writeSerials[index] = writeSerial;
     linkDistances[index] = distance;
     buckets[bucket] = serial;
     accessCount++;
@@ -131,17 +138,24 @@ final class KeyOrder {
 
   private void grow() {
     int[] oldKeyHashes = keyHashes;
-    long[] oldTags = tags;
-    int capacity = 2 * oldTags.length;
+    long[] oldReadGroups = readGroups;
+    int[] oldWriteSerials = writeSerials;
+    int capacity = 2 * oldKeyHashes.length;
     keyHashes = new int[capacity];
-    tags = new long[capacity];
+    readGroups = new long[capacity];
+    writeSerials = new int[capacity];
     linkDistances = new int[capacity];
     buckets = new int[capacity * BUCKETS_PER_ACCESS];
     accessCount = 0;
-    while (accessCount < oldTags.length) {
-      int index = (oldestSerial + accessCount) & (oldTags.length - 1);
-      recordAccess(oldKeyHashes[index], oldTags[index]);
+    while (accessCount < oldKeyHashes.length) {
+      int index = (oldestSerial + accessCount) & (oldKeyHashes.length - 1);
+      recordAccess(oldKeyHashes[index], oldReadGroups[index], oldWriteSerials[index]);
     }
+  }
+
+  /** Returns the key hash of the access that is {@code offset} after the oldest. */
+  int getKeyHash(int offset) {
+    return keyHashes[(oldestSerial + offset) & (keyHashes.length - 1)];
   }
 
   /** Forgets the {@code count} oldest accesses, whose command has been answered. */

@@ -8,47 +8,100 @@ import io.lumen.protocol.Outcome;
 import io.lumen.protocol.Records;
 import io.lumen.routing.ReadResult;
 import java.util.Objects;
+import org.agrona.collections.IntArrayList;
 import org.jspecify.annotations.Nullable;
 
 /** The records of several commands that go to the Router as one request, and their replies. */
 final class Run {
+  /** WAITING to RUNNING to DONE. A read may return once from RUNNING to WAITING, to be repeated. */
+  enum State {
+    WAITING,
+    RUNNING,
+    DONE
+  }
+
   final RecordList records = RecordList.createPooled(1, 0);
 
-  /** The run's group, level and direction; see {@link KeyOrder}. */
-  long tag;
+  /** The indexes of the keys to read that follow an unanswered write, in ascending order. */
+  final IntArrayList overlapIndexes = new IntArrayList();
+
+  boolean isWrite;
+  long group;
+
+  /** A write waits for the reads up to this group. A read has its own group here. */
+  long readGroup;
 
   /** What the run holds of the gateway's quota for writes or for reads. */
   long reservedByteCount;
 
-  boolean isStarted;
-  boolean isDone;
+  State state = State.WAITING;
+
+  /** Whether this read had a result that it cannot merge, and so follows the earlier writes. */
+  boolean isRepeated;
+
   private Outcome[] outcomes = {};
   private @Nullable ReadResult result;
   private int repliedCount;
+  private int mergedCount;
 
-  /** Sends the request. {@code onDone} may run before this returns. */
-  void start(Backend backend, Runnable onDone) {
-    isStarted = true;
-    if (KeyOrder.isWrite(tag)) {
+  /** Sends the request. {@code onEnd} may run before this returns. */
+  void start(Backend backend, Runnable onEnd) {
+    state = State.RUNNING;
+    if (isWrite) {
       if (outcomes.length < records.size()) {
         outcomes = new Outcome[2 * Integer.highestOneBit(records.size())];
       }
-      Failures.requireSuccess(backend.write(records, outcomes).thenRun(() -> finish(onDone)));
+      Failures.requireSuccess(backend.write(records, outcomes).thenRun(() -> finishWrite(onEnd)));
     } else {
       Failures.requireSuccess(
-          backend
-              .readEach(records)
-              .thenAccept(
-                  read -> {
-                    result = read;
-                    finish(onDone);
-                  }));
+          backend.readEach(records).thenAccept(read -> finishRead(read, onEnd)));
     }
   }
 
-  private void finish(Runnable onDone) {
-    isDone = true;
-    onDone.run();
+  private void finishWrite(Runnable onEnd) {
+    state = State.DONE;
+    onEnd.run();
+  }
+
+  private void finishRead(ReadResult read, Runnable onEnd) {
+    if (isRepeated || isMergeable(read)) {
+      result = read;
+      state = State.DONE;
+    } else {
+      read.records().release();
+      isRepeated = true;
+      state = State.WAITING;
+    }
+    onEnd.run();
+  }
+
+  private boolean isMergeable(ReadResult read) {
+    for (int position = 0; position < overlapIndexes.size(); position++) {
+      int index = overlapIndexes.getInt(position);
+      if (read.findFailure(index, index + 1) == null
+          && !OverlappedWrites.isComparable(read.records(), index)) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /**
+   * Passes the next {@code recordCount} records, which are the oldest of {@code keyOrder}, through
+   * {@code writes}. It precedes their {@link #writeReply}.
+   */
+  void mergeNext(int recordCount, KeyOrder keyOrder, OverlappedWrites writes) {
+    for (int offset = 0; offset < recordCount; offset++) {
+      int index = repliedCount + offset;
+      if (isWrite && outcomes[index].isAcknowledged()) {
+        writes.recordWrite(keyOrder.getKeyHash(offset), records, index);
+      } else if (mergedCount < overlapIndexes.size()
+          && overlapIndexes.getInt(mergedCount) == index) {
+        mergedCount++;
+        writes.mergeInto(
+            keyOrder.getKeyHash(offset), Objects.requireNonNull(result).records(), index);
+      }
+    }
   }
 
   /** Writes the reply of the run's next command; returns whether it was the last one. */
@@ -124,8 +177,10 @@ final class Run {
       result.records().release();
     }
     reservedByteCount = 0;
-    isStarted = false;
-    isDone = false;
+    state = State.WAITING;
+    isRepeated = false;
+    overlapIndexes.clear();
+    mergedCount = 0;
     result = null;
     repliedCount = 0;
   }

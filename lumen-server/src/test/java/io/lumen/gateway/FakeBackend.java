@@ -8,6 +8,7 @@ import io.lumen.client.Reading;
 import io.lumen.client.RecordList;
 import io.lumen.client.ScanPage;
 import io.lumen.protocol.Outcome;
+import io.lumen.protocol.Records;
 import io.lumen.ring.Member;
 import io.lumen.ring.PartitionRange;
 import io.lumen.routing.ReadResult;
@@ -26,6 +27,13 @@ public final class FakeBackend implements Backend {
   public static final String UNAVAILABLE_KEY = "unavailable";
 
   public final List<Runnable> pendingRequests = new ArrayList<>();
+
+  /** The elements of {@link #pendingRequests} that are writes. */
+  private final List<Runnable> pendingWrites = new ArrayList<>();
+
+  /** The generation of every record that a read returns. */
+  public int generation;
+
   public final Map<String, Reading> readingsByKey = new TreeMap<>();
 
   /** If set, every request fails with this exception. */
@@ -46,13 +54,25 @@ public final class FakeBackend implements Backend {
 
   @Override
   public CompletableFuture<Outcome[]> write(RecordList records, Outcome[] outcomes) {
-    return defer(
-        () -> {
-          for (int index = 0; index < records.size(); index++) {
-            outcomes[index] = apply(records, index);
-          }
-          return outcomes;
-        });
+    CompletableFuture<Outcome[]> written =
+        defer(
+            () -> {
+              for (int index = 0; index < records.size(); index++) {
+                outcomes[index] = apply(records, index);
+              }
+              return outcomes;
+            });
+    Runnable request = pendingRequests.getLast();
+    pendingWrites.add(request);
+    return written.whenComplete((_, _) -> pendingWrites.remove(request));
+  }
+
+  /** Completes the request at {@code index}, or the oldest write if that request is a write. */
+  public void completeInWriteOrder(int index) {
+    Runnable chosen = pendingRequests.get(index);
+    Runnable request = pendingWrites.contains(chosen) ? pendingWrites.getFirst() : chosen;
+    pendingRequests.remove(request);
+    request.run();
   }
 
   private Outcome apply(RecordList records, int index) {
@@ -84,6 +104,7 @@ public final class FakeBackend implements Backend {
               records.addKey(keys.getKey(index));
             } else {
               records.add(stored.key(), stored.sequence(), stored.value());
+              Records.setGeneration(records.getBuffer(), records.getOffset(index), generation);
             }
             if (key.equals(UNAVAILABLE_KEY)) {
               failures.put(index, new LumenException(Outcome.UNAVAILABLE));

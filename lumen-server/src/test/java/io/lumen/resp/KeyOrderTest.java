@@ -9,7 +9,7 @@ import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 
 class KeyOrderTest {
-  private record Access(int keyHash, int level) {}
+  private record Access(int keyHash, long readGroup, boolean isWrite) {}
 
   @Property(tries = 200, seed = "1")
   void findsTheLastUnansweredAccessAcrossCollisionsAndWraparound(@ForAll long seed) {
@@ -22,15 +22,20 @@ class KeyOrderTest {
     List<Access> queue = new ArrayList<>();
     for (int step = 0; step < 2000; step++) {
       int keyHash = random.nextInt(keyCount) << shift;
-      int expectedLevel = 0;
-      for (Access access : queue) {
-        expectedLevel = access.keyHash() == keyHash ? access.level() + 1 : expectedLevel;
+      List<Access> earlier = queue.stream().filter(access -> access.keyHash() == keyHash).toList();
+      boolean expectsWrite = earlier.stream().anyMatch(Access::isWrite);
+
+      assertThat(order.findReadGroup(keyHash))
+          .isEqualTo(earlier.isEmpty() ? KeyOrder.NO_GROUP : earlier.getLast().readGroup());
+      assertThat(order.hasWrite(keyHash)).isEqualTo(expectsWrite);
+
+      boolean isWrite = random.nextBoolean();
+      if (isWrite) {
+        order.recordWrite(keyHash, step);
+      } else {
+        assertThat(order.recordRead(keyHash, step)).isEqualTo(expectsWrite);
       }
-
-      assertThat(order.findLevel(keyHash, 0, false)).isEqualTo(expectedLevel);
-
-      order.recordAccess(keyHash, KeyOrder.createTag(0, step, true));
-      queue.add(new Access(keyHash, step));
+      queue.add(new Access(keyHash, step, isWrite));
       if (random.nextInt(20) == 0) {
         int answeredCount = random.nextInt(queue.size() + 1);
         order.forgetOldest(answeredCount);

@@ -13,20 +13,30 @@ import net.jqwik.api.Property;
 
 class PipelineOrderTest {
   @Property(tries = 300, seed = "1")
-  void repliesEqualSequentialExecutionForAnyFragmentationAndCompletionOrder(@ForAll long seed) {
-    var random = new Random(seed);
+  void repliesEqualSequentialExecutionWhileTheRouterKeepsTheOrderOfWrites(@ForAll long seed) {
+    compareWithSequentialExecution(new Random(seed), false);
+  }
+
+  @Property(tries = 300, seed = "1")
+  void readsEqualSequentialExecutionForAnyCompletionOrder(@ForAll long seed) {
+    compareWithSequentialExecution(new Random(seed), true);
+  }
+
+  /** Reordered writes have one value, and SAVED and SUPERSEDED count as equal. */
+  private static void compareWithSequentialExecution(Random random, boolean reordersWrites) {
     int keyCount = 1 + random.nextInt(40);
     Client sequential = new RespFixture().connect();
     var input = new StringBuilder();
     var expected = new StringBuilder();
     for (int index = 0; index < 300; index++) {
-      String request = createRequest(random, keyCount, index);
+      String request = createRequest(random, keyCount, reordersWrites ? 1 : 2, index);
       input.append(request);
       sequential.send(request);
       expected.append(sequential.receiveAll());
     }
 
     var fixture = new RespFixture(Authenticator.OPEN, random.nextBoolean() ? 4 << 20 : 256 << 20);
+    fixture.backend.generation = random.nextInt(5) / 4;
     Client client = fixture.connect();
     List<Runnable> pending = fixture.backend.pendingRequests;
     int maxPieceLength = 1 << random.nextInt(12);
@@ -36,12 +46,64 @@ class PipelineOrderTest {
       client.send(input.substring(offset, end));
       offset = end;
       if (!pending.isEmpty() && random.nextInt(3) == 0) {
-        pending.remove(random.nextInt(pending.size())).run();
+        int index = random.nextInt(pending.size());
+        if (reordersWrites) {
+          pending.remove(index).run();
+        } else {
+          fixture.backend.completeInWriteOrder(index);
+        }
       }
       actual.append(client.receive());
     }
 
-    assertThat(actual.toString()).isEqualTo(expected.toString());
+    String superseded = reordersWrites ? "SAVED" : "SUPERSEDED";
+    assertThat(actual.toString().replace("SUPERSEDED", superseded))
+        .isEqualTo(expected.toString().replace("SUPERSEDED", superseded));
+  }
+
+  @Example
+  void answersWritesOfOneKeyInOneRoundTrip() {
+    assertThat(countRoundTrips("METER.PUT hot %d v\r\n", "+SAVED\r\n")).isEqualTo(1);
+  }
+
+  @Example
+  void answersAlternatingWritesAndReadsOfOneKeyInTwoRoundTrips() {
+    assertThat(countRoundTrips("METER.PUT hot %d %<d\r\nGET hot\r\n", "+SAVED\r\n$3\r\n%d\r\n"))
+        .isEqualTo(2);
+  }
+
+  /** Sends 100 packets; both formats take the sequence. A round trip ends all started requests. */
+  private static int countRoundTrips(String packetFormat, String replyFormat) {
+    var fixture = new RespFixture();
+    Client client = fixture.connect();
+    client.call("METER.PUT", "hot", "1", "v");
+    var expected = new StringBuilder();
+    for (int sequence = 100; sequence < 200; sequence++) {
+      client.send(packetFormat.formatted(sequence));
+      expected.append(replyFormat.formatted(sequence));
+    }
+
+    var actual = new StringBuilder();
+    int roundTripCount = 0;
+    for (; !fixture.backend.pendingRequests.isEmpty(); roundTripCount++) {
+      fixture.backend.pendingRequests.forEach(Runnable::run);
+      fixture.backend.pendingRequests.clear();
+      actual.append(client.receive());
+    }
+    assertThat(actual).hasToString(expected.toString());
+    return roundTripCount;
+  }
+
+  @Example
+  void aReadDoesNotReturnAnOverlappedWriteThatAnotherClientHasDeleted() {
+    var fixture = new RespFixture();
+    Client client = fixture.connect();
+
+    client.send("METER.PUT a 1 v\r\nGET a\r\n");
+    fixture.backend.pendingRequests.removeFirst().run();
+    fixture.backend.readingsByKey.remove("a");
+
+    assertThat(client.receiveAll()).isEqualTo("+SAVED\r\n$-1\r\n");
   }
 
   @Example
@@ -100,11 +162,11 @@ class PipelineOrderTest {
     }
   }
 
-  private static String createRequest(Random random, int keyCount, int index) {
+  private static String createRequest(Random random, int keyCount, int valueCount, int index) {
     String key = "k" + random.nextInt(keyCount);
     String otherKey = "k" + random.nextInt(keyCount);
     String sequence = Integer.toString(index / 10 + random.nextInt(3));
-    String value = "v" + random.nextInt(2);
+    String value = "v" + random.nextInt(valueCount);
     return switch (random.nextInt(100) / 2) {
       case 0 -> "PING\r\n";
       case 1 -> encode("METER.PUT", "k".repeat(257), sequence, value);

@@ -1,0 +1,77 @@
+package io.lumen.resp;
+
+import static java.util.Objects.requireNonNull;
+
+import io.lumen.client.RecordList;
+import io.lumen.protocol.Records;
+import java.nio.ByteBuffer;
+import java.util.HashMap;
+import java.util.Map;
+import org.agrona.collections.Int2ObjectHashMap;
+
+/**
+ * Lets a read see the earlier writes of its connection although it ran concurrently with them.
+ * Replies are written in order, so those writes have their outcomes by the read's reply, which is
+ * the newest of the read's result and the acknowledged writes. The result covers all that was
+ * acknowledged before the read began, and an acknowledged write is durable on a quorum, so no later
+ * read returns less. See journal/resp-hot-keys.md.
+ *
+ * <p>It holds one record at most for each unanswered read.
+ */
+final class OverlappedWrites {
+  /** The keys of one hash. */
+  private static final class Entry {
+    /** Each list has one record. */
+    final Map<ByteBuffer, RecordList> newestWritesByKey = new HashMap<>();
+
+    int readCount;
+  }
+
+  private final Int2ObjectHashMap<Entry> entriesByKeyHash = new Int2ObjectHashMap<>();
+
+  /**
+   * Returns whether sequences alone order a read's result and a concurrent write. Otherwise a
+   * delete or a reset may have removed that write.
+   */
+  static boolean isComparable(RecordList result, int index) {
+    return result.getSequence(index) != Records.ABSENT
+        && Records.getGeneration(result.getBuffer(), result.getOffset(index)) == 0;
+  }
+
+  boolean hasReads() {
+    return !entriesByKeyHash.isEmpty();
+  }
+
+  /** Registers a read that follows an unanswered write, until {@link #mergeInto}. */
+  void addRead(int keyHash) {
+    entriesByKeyHash.computeIfAbsent(keyHash, _ -> new Entry()).readCount++;
+  }
+
+  /** Copies an acknowledged write if it is the newest of a key that has a registered read. */
+  void recordWrite(int keyHash, RecordList records, int index) {
+    Entry entry = entriesByKeyHash.get(keyHash);
+    if (entry == null) {
+      return;
+    }
+    ByteBuffer key = ByteBuffer.wrap(records.getKey(index));
+    RecordList newest = entry.newestWritesByKey.computeIfAbsent(key, _ -> new RecordList(1, 0));
+    if (newest.size() == 0 || newest.getSequence(0) < records.getSequence(index)) {
+      newest.clear();
+      newest.set(0, records.getBuffer(), records.getOffset(index));
+    }
+  }
+
+  /** Ends a registered read, and replaces its result at {@code index} if a write is newer. */
+  void mergeInto(int keyHash, RecordList result, int index) {
+    Entry entry = requireNonNull(entriesByKeyHash.get(keyHash));
+    if (--entry.readCount == 0) {
+      entriesByKeyHash.remove(keyHash);
+    }
+    RecordList newest = entry.newestWritesByKey.get(ByteBuffer.wrap(result.getKey(index)));
+    if (newest != null
+        && isComparable(result, index)
+        && newest.getSequence(0) > result.getSequence(index)) {
+      result.set(index, newest.getBuffer(), newest.getOffset(0));
+    }
+  }
+}
