@@ -11,6 +11,7 @@ import java.util.SortedMap;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.ObjLongConsumer;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -121,6 +122,7 @@ public final class SimulatedDisk {
   /** Ends the process. Its unsynced writes stay readable, until a later crash loses them. */
   public void killProcess() {
     handle = null;
+    files.values().forEach(file -> file.setLatentError(null));
   }
 
   /** Cuts the power: drops, tears or keeps the unsynced writes, in no particular order. */
@@ -163,12 +165,29 @@ public final class SimulatedDisk {
    */
   public boolean corruptRandomBit() {
     killProcess();
+    return damageRandomByte((file, offset) -> file.flipBit(offset, random.nextInt(Byte.SIZE)));
+  }
+
+  /**
+   * Flips one bit of a random written byte for the reads of the running process only, until the
+   * block is rewritten, and returns whether there was such a byte.
+   */
+  public boolean addLatentError() {
+    return damageRandomByte(SimulatedFile::setLatentError);
+  }
+
+  /** Makes the remaining flips of {@link #addLatentError} durable. */
+  public void persistLatentErrors() {
+    files.values().forEach(SimulatedFile::persistLatentError);
+  }
+
+  private boolean damageRandomByte(ObjLongConsumer<SimulatedFile> damage) {
     List<SimulatedFile> candidates = List.copyOf(files.values());
     for (int attempt = 0; attempt < MAX_CORRUPTION_ATTEMPTS && !candidates.isEmpty(); attempt++) {
       SimulatedFile file = candidates.get(random.nextInt(candidates.size()));
       Long offset = file.findWrittenByte(random);
       if (offset != null) {
-        file.flipBit(offset, random.nextInt(Byte.SIZE));
+        damage.accept(file, offset);
         return true;
       }
     }

@@ -19,6 +19,11 @@ final class SimulatedFile {
   private final Map<Integer, byte[]> unsyncedBlocks = new TreeMap<>();
   private final long sizeBytes;
 
+  /**
+   * The offset of a byte that reads wrongly until its block is rewritten. Copies lack the error.
+   */
+  private @Nullable Long latentErrorOffset;
+
   SimulatedFile(long sizeBytes) {
     this.sizeBytes = sizeBytes;
     durableBlocks = new byte[Math.toIntExact(Math.ceilDiv(sizeBytes, BLOCK_BYTES))][];
@@ -43,6 +48,12 @@ final class SimulatedFile {
       byte[] block = unsyncedBlocks.getOrDefault(blockIndex, durableBlocks[blockIndex]);
       view.put(block, 0, Math.min(BLOCK_BYTES, view.remaining()));
     }
+    if (latentErrorOffset != null
+        && latentErrorOffset >= offset
+        && latentErrorOffset < offset + target.remaining()) {
+      int index = target.position() + (int) (latentErrorOffset - offset);
+      target.put(index, (byte) (target.get(index) ^ 1));
+    }
   }
 
   /** Writes whole blocks without syncing them. */
@@ -56,6 +67,10 @@ final class SimulatedFile {
   }
 
   void sync() {
+    if (latentErrorOffset != null
+        && unsyncedBlocks.containsKey((int) (latentErrorOffset / BLOCK_BYTES))) {
+      latentErrorOffset = null;
+    }
     unsyncedBlocks.forEach((blockIndex, block) -> durableBlocks[blockIndex] = block);
     unsyncedBlocks.clear();
   }
@@ -83,6 +98,17 @@ final class SimulatedFile {
     byte[] block = durableBlocks[blockIndex].clone();
     block[(int) (offset % BLOCK_BYTES)] ^= (byte) (1 << bitIndex);
     durableBlocks[blockIndex] = block;
+  }
+
+  void setLatentError(@Nullable Long offset) {
+    latentErrorOffset = offset;
+  }
+
+  void persistLatentError() {
+    if (latentErrorOffset != null) {
+      flipBit(latentErrorOffset, 0);
+      latentErrorOffset = null;
+    }
   }
 
   /** Returns the offset of a random non-zero durable byte, or null if the attempt found none. */

@@ -1,6 +1,7 @@
 package io.lumen.simulation.cluster;
 
 import io.lumen.node.NodeConfig;
+import io.lumen.routing.RouterConfig;
 import io.lumen.storage.StorageConfig;
 import java.time.Duration;
 
@@ -9,8 +10,10 @@ import java.time.Duration;
  *
  * @param isTraced whether faults, requests and frames are printed
  * @param storage the sizes of each node's store, until {@link SimulatedNode#setStorageConfig}
+ * @param minRelaySetCount see {@link RouterConfig}; for the clients too
  */
-public record ClusterSettings(Duration evictionDelay, boolean isTraced, StorageConfig storage) {
+public record ClusterSettings(
+    Duration evictionDelay, boolean isTraced, StorageConfig storage, int minRelaySetCount) {
   public static final ClusterSettings DEFAULT =
       new ClusterSettings(NodeConfig.DEFAULT_EVICTION_DELAY, false);
 
@@ -26,10 +29,15 @@ public record ClusterSettings(Duration evictionDelay, boolean isTraced, StorageC
               StorageConfig.DEFAULT.commitBufferBytes(),
               StorageConfig.DEFAULT.minSegmentBytes(),
               StorageConfig.DEFAULT.maxSegmentBytes(),
-              false));
+              false),
+          RouterConfig.DEFAULT.minRelaySetCount());
 
   /** Gives each node a tiny store. */
   public ClusterSettings(Duration evictionDelay, boolean isTraced) {
-    this(evictionDelay, isTraced, StorageConfig.TINY);
+    this(evictionDelay, isTraced, StorageConfig.TINY, RouterConfig.DEFAULT.minRelaySetCount());
+  }
+
+  public ClusterSettings withMinRelaySetCount(int setCount) {
+    return new ClusterSettings(evictionDelay, isTraced, storage, setCount);
   }
 }

@@ -10,8 +10,10 @@ import io.lumen.storage.RecordStore;
 import io.lumen.storage.StorageConfig;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
 
@@ -30,6 +32,7 @@ public final class DurabilityChecker {
   private final Map<SimulatedNode, StoreContent> recoveries = new HashMap<>();
 
   private final Map<Long, List<StoreContent>> lostContentsByDiskId = new HashMap<>();
+  private final Set<SimulatedNode> damagedNodes = new HashSet<>();
 
   /** Its process is dead, so the background work of a recovered copy never runs. */
   private final Scheduler idleScheduler;
@@ -70,7 +73,12 @@ public final class DurabilityChecker {
         .computeIfAbsent(content.diskId(), unused -> new ArrayList<>())
         .add(content);
     recoveries.remove(node);
+    damagedNodes.add(node);
     damage.accept(node.getDisk());
+  }
+
+  boolean wasDamaged(SimulatedNode node) {
+    return damagedNodes.contains(node);
   }
 
   boolean wasLost(long diskId) {

@@ -51,6 +51,8 @@ final class FaultInjector implements NodeListener {
             new ClientFaults(context),
             new DiskFaults(context),
             new CapacityFaults(context),
+            new SlowNodeFaults(context),
+            new ScrubFaults(context),
             new JointEpochFaults(context, mix),
             new RingChangeFaults(context));
     groups.forEach(group -> group.registerFaults(mix));

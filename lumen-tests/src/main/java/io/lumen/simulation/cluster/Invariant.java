@@ -15,6 +15,7 @@ public enum Invariant {
   P9("a node catches up before it votes"),
   OUTCOME("SAVED, SUPERSEDED and CONFLICT mean what the interface says"),
   SCAN("a scan returns each acknowledged key of its partitions once"),
+  SCRUB("scrubbing repairs the damage that recovery would meet, and reports no other"),
   SINGLE_RING("every epoch has one ring"),
   LIVENESS("without faults, the cluster serves and its ring becomes stable");
 

@@ -132,7 +132,12 @@ public final class SimulatedNode {
             reason -> handleStop(reason.message()));
     Node node;
     try {
-      node = new Node(config, plan.router, store, environment);
+      node =
+          new Node(
+              config,
+              plan.router.withMinRelaySetCount(settings.minRelaySetCount()),
+              store,
+              environment);
     } catch (StorageException e) {
       process.kill();
       disk.killProcess();

@@ -95,7 +95,9 @@ public final class Workload {
   private void sendRequest() {
     int percentile = random.nextInt(100);
     if (percentile < 2) {
-      write(List.of(addMeter(ALL_PARTITIONS)));
+      List<Meter> meters = new ArrayList<>(chooseMeters(liveMeters));
+      meters.set(0, addMeter(ALL_PARTITIONS));
+      write(meters);
     } else if (percentile < 52) {
       write(chooseMeters(liveMeters));
     } else if (percentile < 85) {
