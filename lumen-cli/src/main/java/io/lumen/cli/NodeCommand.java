@@ -16,6 +16,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -146,6 +147,8 @@ final class NodeCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
+    var startedNode = new CompletableFuture<NodeProcess>();
+    HangupSignal.installHandler(() -> startedNode.join().reloadCredentials());
     checkLabel("--name", name);
     checkLabel("--rack", rack);
     checkAddress();
@@ -172,6 +175,7 @@ final class NodeCommand implements Callable<Integer> {
     WarmUp.warmUpNewNode(
         dataDirectory, port, credentials, requireNonNullElse(warmUpDuration, defaultWarmUp));
     NodeProcess node = NodeProcess.start(config, listener, dataDirectory);
+    startedNode.complete(node);
     Runtime.getRuntime().addShutdownHook(new Thread(node::close, "lumen-shutdown"));
     // Promote the objects of start-up now, or the first collections under load would copy them.
     System.gc();

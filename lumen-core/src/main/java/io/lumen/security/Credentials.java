@@ -68,24 +68,32 @@ public final class Credentials {
   /** As {@link #load(Path)}; with {@code isPlaintext} it uses no TLS and needs no certificate. */
   public static Credentials load(Path directory, boolean isPlaintext) {
     var files = new CredentialFiles(directory);
-    return new Credentials(
-        new ReloadingSupplier<>(
-            () -> files.readSecrets(files.findClientRole()).get(0), Function.identity()),
-        isPlaintext ? null : ClientTls.createSupplier(files.getAuthorityCertificate()));
+    return load(files, files::findClientRole, isPlaintext);
   }
 
   /**
-   * Loads the credentials of one role once, as a node does.
+   * As {@link #load(Path, boolean)}, with the secret of one role.
    *
    * @hidden
    */
   public static Credentials load(CredentialFiles files, Role role, boolean isPlaintext) {
-    Secret secret = files.readSecrets(role).get(0);
-    if (isPlaintext) {
-      return new Credentials(() -> secret, null);
-    }
-    ClientTls tls = ClientTls.createSupplier(files.getAuthorityCertificate()).get();
-    return new Credentials(() -> secret, () -> tls);
+    return load(files, () -> role, isPlaintext);
+  }
+
+  private static Credentials load(CredentialFiles files, Supplier<Role> role, boolean isPlaintext) {
+    return new Credentials(
+        new ReloadingSupplier<>(() -> files.readSecrets(role.get()).get(0), Function.identity()),
+        isPlaintext ? null : ClientTls.createSupplier(files.getAuthorityCertificate()));
+  }
+
+  /**
+   * Returns credentials that call the suppliers for every new connection, as a node's do.
+   *
+   * @hidden
+   */
+  public static Credentials forSuppliers(
+      Supplier<Secret> secret, @Nullable Supplier<ClientTls> tls) {
+    return new Credentials(secret, tls);
   }
 
   /**

@@ -45,6 +45,17 @@ public final class Secret {
   }
 
   @Override
+  public boolean equals(Object other) {
+    return other instanceof Secret secret && matches(secret.bytes);
+  }
+
+  /** Depends only on the length, so that it reveals nothing of the content. */
+  @Override
+  public int hashCode() {
+    return bytes.length;
+  }
+
+  @Override
   public String toString() {
     return "Secret[redacted]";
   }

@@ -4,6 +4,7 @@ import io.lumen.membership.DatagramSender;
 import io.lumen.membership.RateLimiter;
 import io.lumen.network.Address;
 import io.lumen.network.Scheduler;
+import io.lumen.security.ReloadingSupplier;
 import io.lumen.security.Secret;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
@@ -13,6 +14,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import javax.crypto.Mac;
 import org.jspecify.annotations.Nullable;
@@ -52,7 +54,7 @@ public final class DatagramAuthenticator implements DatagramSender {
 
   private final DatagramSender socket;
   private final RandomGenerator random;
-  private final List<Mac> macs;
+  private final Supplier<List<Mac>> macs;
   private final RateLimiter logLimiter;
   private final Map<Address, Long> sessionsByDestination = new HashMap<>();
   private final Map<Long, ReplayWindow> windowsBySession = new HashMap<>();
@@ -65,11 +67,14 @@ public final class DatagramAuthenticator implements DatagramSender {
 
   /** Signs with the first of {@code secrets}, and accepts any. {@code random} must be secure. */
   DatagramAuthenticator(
-      List<Secret> secrets, DatagramSender socket, Scheduler scheduler, RandomGenerator random) {
+      Supplier<List<Secret>> secrets,
+      DatagramSender socket,
+      Scheduler scheduler,
+      RandomGenerator random) {
     logLimiter = new RateLimiter(scheduler, LOG_INTERVAL_NANOS);
     this.socket = socket;
     this.random = random;
-    macs = secrets.stream().map(Secret::createMac).toList();
+    macs = new ReloadingSupplier<>(secrets, list -> list.stream().map(Secret::createMac).toList());
     startSession();
   }
 
@@ -93,7 +98,7 @@ public final class DatagramAuthenticator implements DatagramSender {
             .order(ByteOrder.LITTLE_ENDIAN);
     datagram.putLong(session).putLong(counter).putLong(receiverSession).putLong(returnedCounter);
     datagram.put(payload.duplicate());
-    datagram.put(computeTag(macs.getFirst(), datagram.slice(0, datagram.position())));
+    datagram.put(computeTag(macs.get().getFirst(), datagram.slice(0, datagram.position())));
     socket.send(destination, datagram.flip());
   }
 
@@ -105,7 +110,7 @@ public final class DatagramAuthenticator implements DatagramSender {
     }
     byte[] tag = new byte[TAG_BYTES];
     datagram.get(datagram.position() + signedBytes, tag);
-    for (Mac mac : macs) {
+    for (Mac mac : macs.get()) {
       if (MessageDigest.isEqual(
           computeTag(mac, datagram.slice(datagram.position(), signedBytes)), tag)) {
         return true;

@@ -1,22 +1,20 @@
 package io.lumen.access;
 
-import io.lumen.network.NettyConnection;
 import io.lumen.protocol.Frame;
 import io.lumen.protocol.FrameType;
 import io.lumen.protocol.ProtocolException;
 import io.lumen.security.Handshake;
 import io.netty.channel.ChannelHandlerContext;
 import java.security.MessageDigest;
-import java.util.List;
 
 /** The accepting side of a {@link Handshake}. The secret that fits the proof decides the role. */
 @SuppressWarnings("FutureReturnValueIgnored") // A failed write ends in channelInactive.
 final class ServerHandshake extends Handshake {
-  private final List<Grant> grants;
+  private final GrantTable grants;
   private byte[] clientNonce = new byte[0];
   private byte[] serverNonce = new byte[0];
 
-  ServerHandshake(List<Grant> grants) {
+  ServerHandshake(GrantTable grants) {
     this.grants = grants;
   }
 
@@ -32,16 +30,18 @@ final class ServerHandshake extends Handshake {
       sendField(context, serverNonce);
       return;
     }
-    for (Grant grant : grants) {
-      byte[] expectedProof = computeProof(grant.secret(), CLIENT_SIDE, clientNonce, serverNonce);
-      if (MessageDigest.isEqual(expectedProof, field)) {
-        sendField(context, computeProof(grant.secret(), SERVER_SIDE, clientNonce, serverNonce));
-        context.channel().attr(NettyConnection.ROLE).set(grant.role());
-        complete(context);
-        return;
-      }
+    Grant grant =
+        grants.authenticateChannel(
+            context.channel(),
+            candidate ->
+                MessageDigest.isEqual(
+                    computeProof(candidate.secret(), CLIENT_SIDE, clientNonce, serverNonce),
+                    field));
+    if (grant == null) {
+      throw sendRefusal(context, "the token or cluster secret is not valid for this cluster");
     }
-    throw sendRefusal(context, "the token or cluster secret is not valid for this cluster");
+    sendField(context, computeProof(grant.secret(), SERVER_SIDE, clientNonce, serverNonce));
+    complete(context);
   }
 
   private static ProtocolException sendRefusal(ChannelHandlerContext context, String reason) {

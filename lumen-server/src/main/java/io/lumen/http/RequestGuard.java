@@ -38,7 +38,7 @@ final class RequestGuard {
     String header = head.headers().get(HttpHeaderNames.AUTHORIZATION, "");
     boolean hasToken = header.regionMatches(true, 0, BEARER_PREFIX, 0, BEARER_PREFIX.length());
     String token = hasToken ? header.substring(BEARER_PREFIX.length()).strip() : "";
-    Role role = access.authenticateToken(token);
+    Role role = access.authenticateToken(channel, token);
     if (role == Role.NONE) {
       String message =
           hasToken
@@ -48,7 +48,6 @@ final class RequestGuard {
           Response.createError(HttpResponseStatus.UNAUTHORIZED, message)
               .setHeader(HttpHeaderNames.WWW_AUTHENTICATE, "Bearer"));
     }
-    AccessControl.markAuthenticated(channel, role);
     if (!role.includes(requiredRole)) {
       throw new HttpException(
           HttpResponseStatus.FORBIDDEN,

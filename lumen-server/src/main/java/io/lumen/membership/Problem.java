@@ -57,7 +57,15 @@ public enum Problem {
   NO_GOSSIP(
       Effect.WARNING,
       "no other node has answered its UDP gossip since it started",
-      "check --seeds and the cluster secret, and allow UDP on the peer port in both directions");
+      "check --seeds and the cluster secret, and allow UDP on the peer port in both directions"),
+  TOKEN_REJECTED(
+      Effect.WARNING,
+      "it rejects the token or cluster secret of a client or peer",
+      "give the address in its log a current token, or restore the token and send the node SIGHUP"),
+  CREDENTIALS_NOT_RELOADED(
+      Effect.WARNING,
+      "a credentials file was invalid at the last SIGHUP, so it uses earlier credentials",
+      "correct the file that its log names, and send the node SIGHUP");
 
   /** What a problem does to its node. Every effect but {@link #WARNING} makes it not ready. */
   public enum Effect {

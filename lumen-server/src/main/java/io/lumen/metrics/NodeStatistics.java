@@ -50,6 +50,12 @@ public final class NodeStatistics implements RequestMetrics {
   public long repairRecordsSent;
   public long repairRoundCount;
 
+  /** Handshakes and requests whose token or cluster secret this node rejected. */
+  public long authenticationFailureCount;
+
+  /** The Unix time at which this node's certificate expires, or 0 without TLS. */
+  public long certificateExpirySeconds;
+
   private final long[] writeCounts = new long[Outcome.values().length];
 
   @Override

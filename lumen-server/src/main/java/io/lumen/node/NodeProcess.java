@@ -1,6 +1,7 @@
 package io.lumen.node;
 
 import io.lumen.access.AccessControl;
+import io.lumen.access.CredentialsMonitor;
 import io.lumen.access.Port;
 import io.lumen.client.LumenException;
 import io.lumen.gateway.Backend;
@@ -63,6 +64,7 @@ public final class NodeProcess implements AutoCloseable {
   private final ArrayDeque<Runnable> closeActions = new ArrayDeque<>();
 
   private final boolean isScratch;
+  private Runnable credentialsReload = () -> {};
   private BooleanSupplier votingState = () -> false;
 
   private NodeProcess(boolean isScratch) {
@@ -126,6 +128,11 @@ public final class NodeProcess implements AutoCloseable {
             reason -> stopReason.complete(Optional.of(reason)));
     Node node = callOnEventLoop(() -> new Node(config, plan.router, store, environment));
     runOnEventLoop(node::start);
+    var credentials =
+        new CredentialsMonitor(
+            access, node.getMembership().getLocalProblems(), node.getStatistics());
+    runOnEventLoop(() -> credentials.startChecks(scheduler));
+    credentialsReload = credentials::reloadCredentials;
 
     var listeners = new TcpListeners(eventLoop, handshakeLoop, bindAddress, access, admission);
     openPorts(node, plan.gateway, listeners, address, access);
@@ -229,6 +236,11 @@ public final class NodeProcess implements AutoCloseable {
   /** Returns whether the node votes on all its partitions. */
   public boolean isVoting() {
     return callOnEventLoop(votingState::getAsBoolean);
+  }
+
+  /** Reads the credentials again, and closes the connections of removed tokens. */
+  public void reloadCredentials() {
+    credentialsReload.run();
   }
 
   /** Blocks until the node stops; returns why if it stopped by itself, and null after close. */

@@ -1,6 +1,5 @@
 package io.lumen.resp;
 
-import io.lumen.access.AccessControl;
 import io.lumen.protocol.Limits;
 import io.lumen.protocol.Role;
 import io.netty.channel.Channel;
@@ -41,7 +40,7 @@ final class Session {
     this.channel = channel;
     localAddress = (InetSocketAddress) channel.localAddress();
     this.id = id;
-    role = service.authenticator.authenticate(null);
+    role = service.authenticator.authenticate(channel, null);
   }
 
   /** Returns the error for a command that may not run now, or null. Every command passes here. */
@@ -119,13 +118,12 @@ final class Session {
 
   /** Takes the token's role, or writes an error and keeps the current role. */
   private boolean authenticate(String token) {
-    Role granted = service.authenticator.authenticate(token);
+    Role granted = service.authenticator.authenticate(channel, token);
     if (granted == Role.NONE) {
       writer.writeError("WRONGPASS the password is not a client token of this cluster");
       return false;
     }
     role = granted;
-    AccessControl.markAuthenticated(channel, granted);
     return true;
   }
 

@@ -29,6 +29,7 @@ public final class NodeMetrics {
   public static List<Metric> collect(StatusSource node) {
     var collector = new NodeMetrics();
     collector.addDataPath(node.getStatistics());
+    collector.addCredentials(node.getStatistics());
     collector.addRing(node);
     collector.addMembership(node);
     collector.addStorage(node.getStore());
@@ -62,6 +63,19 @@ public final class NodeMetrics {
     addLatency("write", "A caller's write, from request to answer.", statistics.writeLatencyMicros);
     addLatency("read", "A caller's read, from request to answer.", statistics.readLatencyMicros);
     addLatency("commit", "One group commit: write and fsync.", statistics.commitLatencyMicros);
+  }
+
+  private void addCredentials(NodeStatistics statistics) {
+    addCounter(
+        "authentication_failures",
+        "Tokens and cluster secrets that this node rejected.",
+        statistics.authenticationFailureCount);
+    if (statistics.certificateExpirySeconds != 0) {
+      addGauge(
+          "certificate_expiry_timestamp_seconds",
+          "When this node's certificate or its authority expires.",
+          statistics.certificateExpirySeconds);
+    }
   }
 
   private void addRing(StatusSource node) {

@@ -111,6 +111,7 @@ public final class TcpListeners {
                   ? DeadConnectionDetector.LINK_RETRANSMIT_LIMIT
                   : DeadConnectionDetector.STOCK_CLIENT_RETRANSMIT_LIMIT);
           initializer.accept(channel);
+          access.closeOnRevocation(port, channel);
         };
     channel.pipeline().addLast(new ChannelHandoff(eventLoop, onMoved, _ -> {}));
   }

@@ -48,7 +48,7 @@ class DatagramAuthenticatorTest {
       address = own;
       authenticator =
           new DatagramAuthenticator(
-              List.of(secrets),
+              () -> List.of(secrets),
               (to, bytes) -> inFlight.add(new Packet(own, to, bytes)),
               new NettyScheduler(new DefaultEventLoop()),
               random);

@@ -86,7 +86,8 @@ class HandshakeTest {
         List.of(
             new Grant(Role.READ, new Secret(READ_TOKEN)),
             new Grant(Role.PEER, new Secret(CLUSTER_SECRET)));
-    return new Side(true, channel -> channel.pipeline().addLast(new ServerHandshake(grants)));
+    return new Side(
+        true, channel -> channel.pipeline().addLast(new ServerHandshake(new GrantTable(grants))));
   }
 
   private static Side createClient(String secret) {

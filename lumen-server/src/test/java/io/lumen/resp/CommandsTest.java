@@ -126,7 +126,7 @@ class CommandsTest {
 
   @Test
   void checksTheRoleOfEveryCommand() {
-    Authenticator authenticator = token -> "reader".equals(token) ? Role.READ : Role.NONE;
+    Authenticator authenticator = (_, token) -> "reader".equals(token) ? Role.READ : Role.NONE;
     Client guarded = new RespFixture(authenticator, 1 << 20).connect();
 
     for (Command command : Command.values()) {

@@ -40,7 +40,7 @@ class PutBatchTest {
 
   @Example
   void refusesAReaderWhoseReadIsInFlight() {
-    var fixture = new RespFixture(token -> Role.READ, 256 << 20);
+    var fixture = new RespFixture((_, token) -> Role.READ, 256 << 20);
     Client client = fixture.connect();
 
     client.send("AUTH token\r\nGET k\r\n" + encode("METER.PUT", "j", "1", "v"));

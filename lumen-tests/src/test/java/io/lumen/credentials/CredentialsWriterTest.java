@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.lumen.access.AccessControl;
 import io.lumen.protocol.Role;
+import io.netty.channel.embedded.EmbeddedChannel;
 import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -68,7 +69,8 @@ class CredentialsWriterTest {
         .contains("node.lumen.internal", "*.example.com", "10.0.0.0", "10.0.1.255");
     assertThat(issued.resolve("ca.key")).doesNotExist();
     String token = Files.readString(directory.resolve("write.token")).strip();
-    assertThat(AccessControl.load(issued, false).authenticateToken(token)).isEqualTo(Role.WRITE);
+    assertThat(AccessControl.load(issued, false).authenticateToken(new EmbeddedChannel(), token))
+        .isEqualTo(Role.WRITE);
   }
 
   @Test
@@ -78,9 +80,11 @@ class CredentialsWriterTest {
         "\r\n" + "n".repeat(32) + "\r\n",
         StandardOpenOption.APPEND);
     AccessControl access = AccessControl.load(directory, true);
-    assertThat(access.authenticateToken("n".repeat(32))).isEqualTo(Role.READ);
-    assertThat(access.authenticateToken("n".repeat(31))).isEqualTo(Role.NONE);
-    assertThat(access.authenticateToken(null)).isEqualTo(Role.NONE);
+    assertThat(access.authenticateToken(new EmbeddedChannel(), "n".repeat(32)))
+        .isEqualTo(Role.READ);
+    assertThat(access.authenticateToken(new EmbeddedChannel(), "n".repeat(31)))
+        .isEqualTo(Role.NONE);
+    assertThat(access.authenticateToken(new EmbeddedChannel(), null)).isEqualTo(Role.NONE);
   }
 
   @Test

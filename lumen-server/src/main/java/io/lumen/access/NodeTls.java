@@ -1,0 +1,105 @@
+package io.lumen.access;
+
+import io.lumen.security.ClientTls;
+import io.lumen.security.CredentialFiles;
+import io.netty.channel.embedded.EmbeddedChannel;
+import io.netty.handler.ssl.SslHandler;
+import io.netty.util.concurrent.Future;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.cert.CertificateException;
+import java.security.cert.CertificateFactory;
+import java.security.cert.X509Certificate;
+import java.time.Instant;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.stream.Stream;
+
+/**
+ * One version of a node's certificate, key and trusted authorities.
+ *
+ * @param expiry when the first certificate of the node's chain expires, its authority included
+ */
+record NodeTls(ServerTls server, ClientTls client, Instant expiry) {
+  /** Throws {@link IllegalArgumentException}, naming the file, if one is missing or invalid. */
+  static NodeTls load(CredentialFiles files) {
+    return new NodeTls(
+        new ServerTls(files),
+        ClientTls.createSupplier(files.getAuthorityCertificate()).get(),
+        readExpiry(files));
+  }
+
+  /** As {@link #load}, but also throws unless a node with these files could connect to itself. */
+  static NodeTls loadVerified(CredentialFiles files) {
+    NodeTls tls = load(files);
+    try {
+      tls.runHandshake();
+    } catch (Exception e) {
+      // Netty also throws checked exceptions without declaring them.
+      Throwable cause =
+          Stream.<Throwable>iterate(e, Objects::nonNull, Throwable::getCause).toList().getLast();
+      throw new IllegalArgumentException(
+          "Certificate %s must be valid now, match node.key and be signed by ca.crt: %s"
+              .formatted(files.getNodeCertificate(), cause),
+          e);
+    }
+    return tls;
+  }
+
+  private void runHandshake() {
+    var serverChannel = new EmbeddedChannel();
+    var clientChannel = new EmbeddedChannel();
+    server.initializeChannel(serverChannel, Port.PEER::encodePlaintextRefusal);
+    client.initializeChannel(clientChannel);
+    Future<?> handshake = clientChannel.pipeline().get(SslHandler.class).handshakeFuture();
+    try {
+      while (!clientChannel.outboundMessages().isEmpty()) {
+        transferOutput(clientChannel, serverChannel);
+        transferOutput(serverChannel, clientChannel);
+      }
+      if (!handshake.isSuccess()) {
+        throw new IllegalStateException("the TLS handshake did not complete", handshake.cause());
+      }
+    } finally {
+      serverChannel.finishAndReleaseAll();
+      clientChannel.finishAndReleaseAll();
+    }
+  }
+
+  private static void transferOutput(EmbeddedChannel source, EmbeddedChannel target) {
+    while (!source.outboundMessages().isEmpty()) {
+      target.writeInbound(source.<Object>readOutbound());
+    }
+  }
+
+  private static Instant readExpiry(CredentialFiles files) {
+    List<X509Certificate> chain = readCertificates(files.getNodeCertificate());
+    Comparator<X509Certificate> byExpiry = Comparator.comparing(X509Certificate::getNotAfter);
+    Optional<X509Certificate> authority =
+        readCertificates(files.getAuthorityCertificate()).stream()
+            .filter(
+                it -> it.getSubjectX500Principal().equals(chain.getLast().getIssuerX500Principal()))
+            .max(byExpiry);
+    return Stream.concat(chain.stream(), authority.stream())
+        .min(byExpiry)
+        .orElseThrow()
+        .getNotAfter()
+        .toInstant();
+  }
+
+  private static List<X509Certificate> readCertificates(Path file) {
+    try (InputStream input = Files.newInputStream(file)) {
+      var certificates = CertificateFactory.getInstance("X.509").generateCertificates(input);
+      if (certificates.isEmpty()) {
+        throw new CertificateException("it has no certificate");
+      }
+      return certificates.stream().map(X509Certificate.class::cast).toList();
+    } catch (IOException | CertificateException e) {
+      throw CredentialFiles.createReadFailure(file, e);
+    }
+  }
+}
