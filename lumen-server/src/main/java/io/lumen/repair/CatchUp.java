@@ -1,5 +1,7 @@
 package io.lumen.repair;
 
+import io.lumen.membership.NodeInfo;
+import io.lumen.membership.NodeState;
 import io.lumen.peer.NodeContext;
 import io.lumen.peer.PeerLinks;
 import io.lumen.peer.VotingState;
@@ -8,13 +10,16 @@ import io.lumen.ring.PartitionRange;
 import io.lumen.ring.ReplicaSet;
 import io.lumen.ring.Ring;
 import io.lumen.storage.Admission.Purpose;
+import io.lumen.storage.BackgroundBudget;
+import io.lumen.storage.BackgroundBudget.Priority;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 
 /**
  * Fetches what a node must hold before it votes as an old home, or reports ready as a new one. It
- * is never paced or paused.
+ * is never paused, and yields to live traffic only while the other homes can form a quorum.
  *
  * <ul>
  *   <li>After a start, it pulls from both other homes; once one is complete, it skips the other
@@ -38,6 +43,7 @@ public final class CatchUp {
   private final VotingState voting;
   private final PeerLinks links;
   private final Runnable progressListener;
+  private final BackgroundBudget budget;
   private final List<Task> tasks = new ArrayList<>();
   private int copiedEpoch;
   private int copyStepCount;
@@ -49,6 +55,7 @@ public final class CatchUp {
     this.voting = voting;
     this.links = links;
     this.progressListener = progressListener;
+    budget = context.store.createBackgroundBudget();
   }
 
   /** Returns the last joint epoch for which all of this node's copies are durable, or 0. */
@@ -102,11 +109,18 @@ public final class CatchUp {
     return isRecovery ? sources.size() : ReplicaSet.QUORUM_SIZE;
   }
 
+  /** A home that is being evicted comes last, because it may be slow. */
   private List<Member> findSources(ReplicaSet set, int homeCount) {
     return set.homes().subList(0, homeCount).stream()
         .filter(
             it -> it.diskId() != context.getDiskId() && it.transition() != Member.Transition.LOST)
+        .sorted(Comparator.comparing(it -> it.transition() == Member.Transition.EVICTING))
         .toList();
+  }
+
+  private boolean isVoting(Member home) {
+    NodeInfo node = context.directory.getView().find(home.diskId());
+    return node != null && node.voting() && node.state() != NodeState.DOWN;
   }
 
   /** Continues every task that can; call it when a link has been established. */
@@ -124,7 +138,7 @@ public final class CatchUp {
   }
 
   /** The pulls of one replica set. */
-  private final class Task {
+  private final class Task implements Pull.Owner {
     final ReplicaSet replicaSet;
     final List<Member> sources;
     final int requiredCount;
@@ -155,7 +169,7 @@ public final class CatchUp {
       }
       if (pulls.size() < sources.size() && areAllCompleteOrStalled(NEXT_SOURCE_NANOS)) {
         long sourceDiskId = sources.get(pulls.size()).diskId();
-        pulls.add(new Pull(context, replicaSet, links.getLink(sourceDiskId), this::getPurpose));
+        pulls.add(new Pull(context, replicaSet, links.getLink(sourceDiskId), this));
       }
       for (Pull pull : pulls) {
         pull.step(
@@ -178,7 +192,22 @@ public final class CatchUp {
           && pulls.stream().noneMatch(Pull::isComplete);
     }
 
-    Purpose getPurpose() {
+    @Override
+    public BackgroundBudget getBudget() {
+      return budget;
+    }
+
+    @Override
+    public Priority getPriority() {
+      // A new home of a joint epoch counts toward its quorum already during the copy.
+      boolean blocksQuorum =
+          !voting.isVoting(replicaSet)
+              && sources.stream().filter(CatchUp.this::isVoting).count() < ReplicaSet.QUORUM_SIZE;
+      return blocksQuorum ? Priority.URGENT : Priority.SPARE_CAPACITY;
+    }
+
+    @Override
+    public Purpose getPurpose() {
       return needsRecoveryReserve() ? Purpose.RECOVERY : Purpose.COPY;
     }
 

@@ -15,15 +15,18 @@ import io.lumen.protocol.Status;
 import io.lumen.ring.ReplicaSet;
 import io.lumen.storage.Admission.Purpose;
 import io.lumen.storage.Admission.Verdict;
+import io.lumen.storage.BackgroundBudget;
+import io.lumen.storage.BackgroundBudget.Priority;
 import io.lumen.storage.RecordStore;
 import io.lumen.storage.WriteResult;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -39,8 +42,16 @@ import org.jspecify.annotations.Nullable;
  * records for which there is no capacity, so that they do not block the overwrites after them.
  */
 final class Pull {
-  /** The cost of a step, by which the owner paces the next. */
-  record Step(boolean hasSucceeded, long byteCount, long scannedRecordCount) {}
+  /** The activity that a pull belongs to. */
+  interface Owner {
+    Purpose getPurpose();
+
+    Priority getPriority();
+
+    BackgroundBudget getBudget();
+  }
+
+  record Step(boolean hasSucceeded, long scannedRecordCount) {}
 
   /** Below this many local records, listing them costs less than comparing further digests. */
   private static final int LEAF_RECORDS = 12;
@@ -54,7 +65,15 @@ final class Pull {
   /** A fetch whose records did not fit is repeated only at this interval. */
   private static final long FULL_RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
-  static final int MAX_SCANNED_RECORDS = 20_000;
+  /** A step waits to be batched for a commit of the source, and for one of this node. */
+  private static final int BATCHING_INTERVALS_PER_STEP = 2;
+
+  /** A fetch with fewer new records than this may only have overtaken writes in flight. */
+  private static final int MIN_RESTORED_RECORDS = 16;
+
+  /** The bounds of one interval in a request, and its digests in the reply. */
+  private static final int COMPARISON_BYTES = (2 + Positions.FANOUT) * Long.BYTES;
+
   private static final int MAX_LISTED_RECORDS = RepairSource.MAX_FETCH_RECORDS / 2;
   private static final int MAX_LISTED_BYTES = RepairSource.MAX_FETCH_BYTES / 2;
 
@@ -62,17 +81,24 @@ final class Pull {
   private final RecordStore store;
   private final Link link;
   private final Fence fence;
-  private final Supplier<Purpose> purposeSupplier;
+  private final Owner owner;
   private final ArrayDeque<Interval> intervalsToCompare = new ArrayDeque<>();
   private final ArrayDeque<Interval> intervalsToFetch = new ArrayDeque<>();
   private boolean isWaiting;
+  private boolean isYielding;
+  private boolean isRestoring;
   private boolean isCancelled;
   private boolean isOutOfCapacity;
   private long progressNanos;
   private long storeNanos;
+  private long costBytesPerListedRecord = BackgroundBudget.SCAN_COST_BYTES;
+  private int maxFetchIntervalCount = 4 * MIN_FETCH_INTERVALS;
 
-  Pull(NodeContext context, ReplicaSet replicaSet, Link link, Supplier<Purpose> purposeSupplier) {
-    this.purposeSupplier = purposeSupplier;
+  /** The commit that holds the records of the previous step. */
+  private long previousStepCommit;
+
+  Pull(NodeContext context, ReplicaSet replicaSet, Link link, Owner owner) {
+    this.owner = owner;
     this.context = context;
     this.store = context.store;
     this.link = link;
@@ -97,8 +123,14 @@ final class Pull {
     return isOutOfCapacity;
   }
 
+  /** Returns whether the latest fetch showed that this node has missed writes. */
+  boolean isRestoring() {
+    return isRestoring;
+  }
+
+  /** Returns the time without progress, of which yielding to live traffic is no part. */
   long getStallNanos() {
-    return context.scheduler.getNanos() - progressNanos;
+    return isYielding ? 0 : context.scheduler.getNanos() - progressNanos;
   }
 
   /** Ignores the reply to the request in flight. The pull never completes. */
@@ -106,9 +138,12 @@ final class Pull {
     isCancelled = true;
   }
 
-  /** Sends the next request if it can, and calls back after its reply. A failed step is redone. */
+  /**
+   * Sends the next request if it can, and calls back when the budget allows another. A failed step
+   * calls back at once, and is redone.
+   */
   void step(Consumer<Step> callback) {
-    if (isWaiting || isCancelled || isComplete() || !link.isEstablished()) {
+    if (isWaiting || isYielding || isCancelled || isComplete() || !link.isEstablished()) {
       return;
     }
     if (isOutOfCapacity && context.scheduler.getNanos() - storeNanos < FULL_RETRY_NANOS) {
@@ -116,6 +151,7 @@ final class Pull {
     }
     boolean isFetch =
         intervalsToCompare.isEmpty() || intervalsToFetch.size() >= MIN_FETCH_INTERVALS;
+    long startNanos = context.scheduler.getNanos();
     var request = new ByteSink();
     List<Interval> intervals = new ArrayList<>();
     long scannedCount =
@@ -128,12 +164,52 @@ final class Pull {
         fence,
         request.toBuffer(),
         (unused, reply) -> {
-          if (!isCancelled) {
-            boolean hasSucceeded = handleReply(reply, isFetch, intervals);
-            int replyBytes = reply == null ? 0 : reply.getSize();
-            callback.accept(new Step(hasSucceeded, requestBytes + replyBytes, scannedCount));
+          if (isCancelled) {
+            return;
+          }
+          int replyBytes = reply == null ? 0 : reply.getSize();
+          long costBytes =
+              requestBytes + replyBytes + scannedCount * BackgroundBudget.SCAN_COST_BYTES;
+          if (isFetch && scannedCount > 0) {
+            costBytesPerListedRecord = costBytes / scannedCount;
+          }
+          var step = new Step(handleReply(reply, isFetch, intervals), scannedCount);
+          if (step.hasSucceeded() && !isComplete()) {
+            yieldToLiveTraffic(startNanos, costBytes, () -> callback.accept(step));
+          } else {
+            callback.accept(step);
           }
         });
+  }
+
+  /**
+   * Ends a step with its commit, so that its latency includes this node's disk. Without live
+   * traffic to yield to, that commit overlaps the next step instead.
+   */
+  private void yieldToLiveTraffic(long startNanos, long costBytes, Runnable continuation) {
+    isYielding = true;
+    BackgroundBudget budget = owner.getBudget();
+    Priority priority = owner.getPriority();
+    long commit = budget.mustYield(priority) ? store.getPendingCommit() : previousStepCommit;
+    previousStepCommit = store.getPendingCommit();
+    context.committer.runWhenDurable(
+        commit,
+        0,
+        () -> {
+          long batchingNanos = BATCHING_INTERVALS_PER_STEP * context.committer.getIntervalNanos();
+          long latencyNanos = context.scheduler.getNanos() - startNanos;
+          context.scheduler.schedule(
+              budget.finishStep(priority, costBytes, latencyNanos, batchingNanos),
+              () -> resume(continuation));
+        });
+  }
+
+  private void resume(Runnable continuation) {
+    isYielding = false;
+    progressNanos = context.scheduler.getNanos();
+    if (!isCancelled) {
+      continuation.run();
+    }
   }
 
   private boolean handleReply(@Nullable Frame reply, boolean isFetch, List<Interval> intervals) {
@@ -158,7 +234,9 @@ final class Pull {
     long scannedCount = 0;
     while (!intervalsToCompare.isEmpty()
         && intervals.size() < RepairSource.MAX_INTERVALS
-        && scannedCount < MAX_SCANNED_RECORDS) {
+        && scannedCount * BackgroundBudget.SCAN_COST_BYTES
+                + (long) intervals.size() * COMPARISON_BYTES
+            < owner.getBudget().getStepBytes()) {
       Interval interval = intervalsToCompare.removeLast();
       intervals.add(interval);
       request.putLong(interval.from()).putLong(interval.to());
@@ -190,15 +268,20 @@ final class Pull {
     }
   }
 
+  /** Sizes the request by the previous fetch, so that the reply can cover nearly all of it. */
   private long buildFetch(ByteSink request, List<Interval> intervals) {
-    request.putInt(RepairSource.computeMaxFetchBytes(store));
+    int maxBytes =
+        Math.min(owner.getBudget().getStepBytes(), RepairSource.computeMaxFetchBytes(store));
+    request.putInt(maxBytes);
+    int maxListedCount = Math.clamp(maxBytes / costBytesPerListedRecord, 1, MAX_LISTED_RECORDS);
     long listedCount = 0;
     while (!intervalsToFetch.isEmpty()
-        && intervals.size() < RepairSource.MAX_INTERVALS
-        && listedCount < MAX_LISTED_RECORDS) {
+        && intervals.size() < maxFetchIntervalCount
+        && request.getSize() < MAX_LISTED_BYTES
+        && listedCount < maxListedCount) {
       Interval interval = intervalsToFetch.removeFirst();
       long from = interval.from();
-      long end = store.limitInterval(from, interval.to(), MAX_LISTED_RECORDS, MAX_LISTED_BYTES);
+      long end = store.limitInterval(from, interval.to(), maxListedCount, MAX_LISTED_BYTES);
       if (end < interval.to()) {
         intervalsToFetch.addFirst(new Interval(end, interval.to()));
       }
@@ -221,6 +304,10 @@ final class Pull {
     if (!storeRecords(reply.getRemainder())) {
       return false;
     }
+    if (completedCount < intervals.size() || completedCount == maxFetchIntervalCount) {
+      maxFetchIntervalCount =
+          Math.clamp(2L * completedCount, MIN_FETCH_INTERVALS, RepairSource.MAX_INTERVALS);
+    }
     for (int index = intervals.size() - 1; index >= completedCount; index--) {
       Interval interval = intervals.get(index);
       long from = index == completedCount ? reachedPosition : interval.from();
@@ -233,10 +320,11 @@ final class Pull {
   /** Stores the admitted records, and returns false if the request must be repeated. */
   private boolean storeRecords(ByteBuffer records) {
     isOutOfCapacity = false;
+    isRestoring = false;
     if (!records.hasRemaining()) {
       return true;
     }
-    Purpose purpose = purposeSupplier.get();
+    Purpose purpose = owner.getPurpose();
     var batch = new RecordBatch();
     var results = new WriteResult[RecordBatch.MAX_RECORDS];
     boolean isBusy = false;
@@ -244,6 +332,10 @@ final class Pull {
       offset = batch.wrapPrefix(records, offset, records.limit(), 0);
       Verdict verdict = store.admit(batch, purpose);
       store.writeAdmitted(batch, false, results);
+      isRestoring |=
+          Collections.frequency(
+                  Arrays.asList(results).subList(0, batch.getCount()), WriteResult.APPLIED)
+              >= MIN_RESTORED_RECORDS;
       isBusy = verdict == Verdict.BUSY;
       isOutOfCapacity |= verdict == Verdict.FULL && purpose != Purpose.REPAIR;
     }

@@ -25,7 +25,7 @@ import org.agrona.collections.Long2LongHashMap;
  * its ring and all that it reports are durable.
  */
 public final class RepairSource {
-  static final int MAX_INTERVALS = 256;
+  static final int MAX_INTERVALS = 2048;
   static final int MAX_FETCH_RECORDS = 8192;
   static final int MAX_FETCH_BYTES = 1 << 20;
 

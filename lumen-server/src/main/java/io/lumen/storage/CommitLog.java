@@ -4,6 +4,7 @@ import io.lumen.network.Scheduler;
 import io.lumen.storage.Checkpoints.Checkpoint;
 import java.nio.ByteBuffer;
 import java.util.Objects;
+import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -14,6 +15,12 @@ import org.jspecify.annotations.Nullable;
  * failure the commit stays in flight forever, so nothing more becomes durable.
  */
 final class CommitLog {
+  /** A disk that has capacity left commits faster than this. */
+  private static final long SATURATED_COMMIT_NANOS = TimeUnit.MILLISECONDS.toNanos(30);
+
+  /** Spans the fast commits that a throttled disk allows between two slow ones. */
+  private static final long SATURATION_HOLD_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
+
   private final Disk disk;
   private final Segments segments;
   private final SegmentPool pool;
@@ -43,6 +50,7 @@ final class CommitLog {
   private volatile long commitStartNanos;
   private volatile boolean isCommitInFlight;
   private long writtenBytes;
+  private long saturationEndNanos;
   private boolean isStopped;
 
   CommitLog(
@@ -61,6 +69,7 @@ final class CommitLog {
     startPosition = recovery.getStartPosition();
     endPosition = recovery.getEndPosition();
     durableEnd = endPosition;
+    saturationEndNanos = eventLoop.getNanos();
     durableCommit = recovery.getCommit();
     openCommit = recovery.getCommit() + 1;
     pool = new SegmentPool(disk, segments, config, eventLoop, this::onSegmentsChanged);
@@ -122,6 +131,10 @@ final class CommitLog {
 
   boolean isStopped() {
     return isStopped;
+  }
+
+  boolean isDiskSaturated() {
+    return eventLoop.getNanos() - saturationEndNanos < 0;
   }
 
   boolean isDiskFull() {
@@ -235,6 +248,10 @@ final class CommitLog {
     }
     if (isStopped) {
       return;
+    }
+    long nowNanos = eventLoop.getNanos();
+    if (nowNanos - commitStartNanos > SATURATED_COMMIT_NANOS) {
+      saturationEndNanos = nowNanos + SATURATION_HOLD_NANOS;
     }
     sealedBuffer.clear();
     writtenBytes += header.getSize();

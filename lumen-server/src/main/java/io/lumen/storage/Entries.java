@@ -39,6 +39,10 @@ final class Entries {
     return create(getAddress(entry), commit) | COPIED_FLAG;
   }
 
+  static boolean isCopied(long entry) {
+    return (entry & COPIED_FLAG) != 0;
+  }
+
   static long replaceAddress(long entry, long address) {
     return (entry & ~ADDRESS_MASK) | address;
   }
@@ -49,7 +53,7 @@ final class Entries {
 
   /** Returns a commit number that makes the version durable. */
   static long getRequiredCommit(long entry, long openCommit) {
-    return (entry & COPIED_FLAG) != 0 ? 0 : openCommit - getAge(entry, openCommit);
+    return isCopied(entry) ? 0 : openCommit - getAge(entry, openCommit);
   }
 
   private static long getAge(long entry, long openCommit) {

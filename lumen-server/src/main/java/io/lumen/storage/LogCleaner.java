@@ -1,9 +1,11 @@
 package io.lumen.storage;
 
+import io.lumen.network.Scheduler;
 import io.lumen.protocol.Records;
 import io.lumen.storage.Checkpoints.Checkpoint;
 import io.lumen.storage.Entries.AgeFilter;
 import java.nio.ByteBuffer;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,6 +20,8 @@ import org.jspecify.annotations.Nullable;
  * that is rewritten once per reporting period is never copied. The log then stays below twice the
  * live bytes, plus its padding.
  *
+ * <p>{@link CleaningPace} spreads a pass over the writes, and lets the log grow if it copies much.
+ *
  * <p>A full disk or a damaged commit makes cleaning urgent: it then runs at full speed, and does
  * not wait for writes.
  */
@@ -31,17 +35,18 @@ final class LogCleaner {
   /** Bounds the log's size. Commits with more padding than this have room for the copies in it. */
   private static final double MAX_PADDING_FACTOR = 1.5;
 
+  private static final long MAX_TIMED_STEP_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
+
   private final RecordTable table;
   private final MetadataTable metadata;
   private final CommitLog log;
   private final Segments segments;
   private final Checkpoints checkpoints;
   private final StorageConfig config;
+  private final Scheduler eventLoop;
+  private final CleaningPace pace = new CleaningPace();
   private Checkpoint target = new Checkpoint(0, 0, 0);
   private @Nullable TableSweep sweep;
-
-  /** The number of written bytes over which the current pass is spread. */
-  private long passBytes;
 
   /** The start position that the open commit may carry. */
   private long startPosition;
@@ -52,6 +57,11 @@ final class LogCleaner {
   /** A checkpoint's position, before which the log has damaged commits. */
   private long damageEnd;
 
+  /** A checkpoint's position, which the start of the log must reach also without writes. */
+  private long timedEnd;
+
+  private boolean isTimedStepDue;
+  private boolean isStepUrgent;
   private long copyBudgetBytes;
   private long copiedBytes;
 
@@ -63,7 +73,9 @@ final class LogCleaner {
       MetadataTable metadata,
       CommitLog log,
       LogRecovery recovery,
-      StorageConfig config) {
+      StorageConfig config,
+      Scheduler eventLoop) {
+    this.eventLoop = eventLoop;
     this.table = table;
     this.metadata = metadata;
     this.log = log;
@@ -96,9 +108,41 @@ final class LogCleaner {
     damageEnd = position;
   }
 
+  /**
+   * Retires the log before {@code position}, which is a checkpoint's, within about {@code
+   * durationNanos}. Writes get the first quarter of that time to do so without extra copies.
+   */
+  void retireWithin(long position, long durationNanos) {
+    // On a full disk, each segment takes a pass.
+    long passCount = segments.getAll().size() + 1L;
+    long stepCount =
+        getLiveBytes() / getTimedStepBytes()
+            + passCount * (table.getSlotCount() / MAX_STEP_SLOTS + 2);
+    long intervalNanos = Math.min(durationNanos / 2 / stepCount, MAX_TIMED_STEP_INTERVAL_NANOS);
+    eventLoop.schedule(durationNanos / 4, () -> requestTimedSteps(position, intervalNanos));
+  }
+
+  private void requestTimedSteps(long position, long intervalNanos) {
+    if (startPosition < position && !log.isStopped()) {
+      timedEnd = Math.max(timedEnd, position);
+      isTimedStepDue = true;
+      log.requireCommit();
+      eventLoop.schedule(intervalNanos, () -> requestTimedSteps(position, intervalNanos));
+    }
+  }
+
+  private int getTimedStepBytes() {
+    return Math.min(STEP_INTERVAL_BYTES, config.commitBufferBytes());
+  }
+
+  /** Returns the position before which the log must be retired without waiting for writes. */
+  private long getRequiredStart() {
+    return isTimedStepDue ? Math.max(damageEnd, timedEnd) : damageEnd;
+  }
+
   /** Returns whether commits without new records would free required space, or retire damage. */
   boolean isUrgent() {
-    return (log.isDiskFull() || damageEnd > startPosition)
+    return (log.isDiskFull() || getRequiredStart() > startPosition)
         && log.getFreeBytes() >= nextCopyBytes
         && (sweep != null || findUrgentTarget() != null);
   }
@@ -130,13 +174,18 @@ final class LogCleaner {
       }
     }
     TableSweep currentSweep = sweep == null ? startPass(isUrgent) : sweep;
+    isTimedStepDue = false;
     if (currentSweep == null) {
       return;
     }
-    double share = isUrgent ? 1 : (double) writtenBytes / passBytes;
-    // The padding of small commits could take as much space as urgent cleaning frees.
-    copyBudgetBytes =
-        Math.min(config.commitBufferBytes() / (isUrgent ? 1 : 4), MAX_STEP_COPY_BYTES);
+    isStepUrgent = isUrgent;
+    pace.startStep(
+        writtenBytes,
+        getCleanableEnd() - startPosition,
+        getPassBytes(getLiveBytes(), config),
+        log.isDiskSaturated());
+    double share = isUrgent ? 1 : pace.getSweepFraction();
+    copyBudgetBytes = Math.min(computeCopyBudgetBytes(), MAX_STEP_COPY_BYTES);
     long slotCount = Math.min((long) (table.getSlotCount() * share) + 1, MAX_STEP_SLOTS);
     long minAge = log.getOpenCommit() - target.commit() + 1;
     if (currentSweep.scanSlots(slotCount, new AgeFilter(log.getOpenCommit(), minAge))) {
@@ -146,29 +195,43 @@ final class LogCleaner {
     }
   }
 
+  private long computeCopyBudgetBytes() {
+    if (!isStepUrgent) {
+      return config.commitBufferBytes() / 4;
+    }
+    // The padding of small commits could take as much space as urgent cleaning frees.
+    return log.isDiskFull() || damageEnd > startPosition
+        ? config.commitBufferBytes()
+        : getTimedStepBytes();
+  }
+
   private long getLiveBytes() {
     return table.getRecordBytes() + metadata.getValueBytes();
   }
 
-  private @Nullable TableSweep startPass(boolean isUrgent) {
+  private long getCleanableEnd() {
     double paddingFactor = Math.min(checkpoints.getPaddingFactor(), MAX_PADDING_FACTOR);
     long retainedBytes =
         Math.max((long) (getLiveBytes() * 1.25 * paddingFactor), 2L * config.minSegmentBytes());
-    long cleanableEnd = log.getEndPosition() - retainedBytes;
+    return log.getEndPosition() - retainedBytes;
+  }
+
+  private @Nullable TableSweep startPass(boolean isUrgent) {
+    long cleanableEnd = getCleanableEnd();
     long cleanableBytes = cleanableEnd - startPosition;
     long normalPassBytes = getPassBytes(getLiveBytes(), config);
     if (!isUrgent && cleanableBytes < normalPassBytes) {
       return null;
     }
     Checkpoint checkpoint =
-        isUrgent ? findUrgentTarget() : findTarget(cleanableEnd, 2 * normalPassBytes);
+        isUrgent
+            ? findUrgentTarget()
+            : findTarget(
+                cleanableEnd, CleaningPace.computeTargetBytes(cleanableBytes, normalPassBytes));
     if (checkpoint == null) {
       return null;
     }
     target = checkpoint;
-    // A log that is too long, for example because restarts interrupted passes, is cleaned faster.
-    passBytes =
-        Math.clamp(2 * normalPassBytes - cleanableBytes, normalPassBytes / 8, normalPassBytes);
     sweep = new TableSweep(table, this::copy);
     return sweep;
   }
@@ -185,20 +248,22 @@ final class LogCleaner {
   }
 
   /**
-   * On a full disk, returns the checkpoint that frees the oldest segment, if the log has damage or
-   * enough dead bytes. Otherwise returns the next target on the way to {@link #damageEnd}.
+   * On a full disk, returns the checkpoint that frees the oldest segment, if that is required or
+   * the log has enough dead bytes. Otherwise returns the next target on the way to the required
+   * start.
    */
   private @Nullable Checkpoint findUrgentTarget() {
-    boolean isDamaged = damageEnd > startPosition;
+    long requiredStart = getRequiredStart();
+    boolean isRequired = requiredStart > startPosition;
     if (!log.isDiskFull()) {
-      return isDamaged ? findTarget(damageEnd, getPassBytes(getLiveBytes(), config)) : null;
+      return isRequired ? findTarget(requiredStart, getPassBytes(getLiveBytes(), config)) : null;
     }
     long logBytes = log.getEndPosition() - startPosition;
     long oldestEnd = segments.getFirst().end();
     if (oldestEnd <= startPosition) {
       return null;
-    } else if (isDamaged) {
-      return findTarget(damageEnd, oldestEnd - startPosition);
+    } else if (isRequired) {
+      return findTarget(requiredStart, oldestEnd - startPosition);
     }
     boolean isWorthwhile = logBytes > getMinLogBytes(getLiveBytes(), config);
     return isWorthwhile ? checkpoints.findAtOrAfter(oldestEnd) : null;
@@ -209,7 +274,9 @@ final class LogCleaner {
     int offset = RecordTable.getOffset(entry);
     int size = Records.getSize(buffer, offset);
     nextCopyBytes = size;
-    if (copyBudgetBytes <= 0 || size > log.getFreeBytes()) {
+    if (copyBudgetBytes <= 0
+        || size > log.getFreeBytes()
+        || !(isStepUrgent || pace.tryCopy(size, Entries.isCopied(entry)))) {
       return false;
     }
     log.getOpenBuffer().append(buffer, offset, size);

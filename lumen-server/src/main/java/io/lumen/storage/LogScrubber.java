@@ -2,6 +2,7 @@ package io.lumen.storage;
 
 import io.lumen.network.Scheduler;
 import io.lumen.protocol.ScrubStatus;
+import io.lumen.storage.BackgroundBudget.Priority;
 import io.lumen.storage.Checkpoints.Checkpoint;
 import io.lumen.storage.Segments.Segment;
 import java.nio.ByteBuffer;
@@ -23,11 +24,6 @@ public final class LogScrubber {
   private static final Logger LOG = LoggerFactory.getLogger(LogScrubber.class);
   private static final long PASS_INTERVAL_NANOS = TimeUnit.HOURS.toNanos(1);
   private static final int MAX_CHUNK_BYTES = 256 << 10;
-
-  /** A periodic pass reads 1 MiB/s, or faster if it would exceed {@link #MAX_PASS_NANOS}. */
-  private static final long MAX_CHUNK_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
-
-  private static final long MAX_PASS_NANOS = TimeUnit.HOURS.toNanos(8);
   private static final long RETIREMENT_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
   private final Disk disk;
@@ -36,20 +32,21 @@ public final class LogScrubber {
   private final Segments segments;
   private final CommitLog log;
   private final LogCleaner cleaner;
+  private final BackgroundBudget budget;
 
   /** Only the read in flight accesses it. The JDK aligns the direct I/O into a heap buffer. */
   private final ByteBuffer buffer;
 
   private CommitVerifier verifier;
   private long passEnd;
-  private long chunkDelayNanos;
+  private long readStartNanos;
 
   /** A pass is running while this exceeds {@link #completedPass}. */
   private long startedPass;
 
   private long completedPass;
 
-  /** The passes up to this number run without delays. */
+  /** The passes up to this number use all spare capacity; the others, the minimum rate. */
   private long requestedPass;
 
   private boolean isPassRequested;
@@ -63,20 +60,22 @@ public final class LogScrubber {
       DataDirectory directory,
       Segments segments,
       CommitLog log,
-      LogCleaner cleaner) {
+      LogCleaner cleaner,
+      BackgroundBudget budget) {
     this.disk = disk;
     this.eventLoop = eventLoop;
     this.directory = directory;
     this.segments = segments;
     this.log = log;
     this.cleaner = cleaner;
+    this.budget = budget;
     buffer = ByteBuffer.allocate(Math.min(config.minSegmentBytes(), MAX_CHUNK_BYTES));
     verifier = createVerifier(0);
   }
 
   /**
-   * Requests a pass at full speed that starts after this call. It replaces a running periodic pass,
-   * and follows a running requested one.
+   * Requests a pass with all spare capacity that starts after this call. It replaces a running
+   * periodic pass, and follows a running requested one.
    */
   public ScrubStatus requestPass() {
     requestedPass = startedPass + 1;
@@ -108,9 +107,6 @@ public final class LogScrubber {
     isPassRequested = ++startedPass <= requestedPass;
     verifier = createVerifier(log.getStartPosition());
     passEnd = log.getDurableEnd();
-    long chunkCount = (passEnd - log.getStartPosition()) / buffer.capacity() + 1;
-    chunkDelayNanos =
-        isPassRequested ? 0 : Math.min(MAX_CHUNK_DELAY_NANOS, MAX_PASS_NANOS / chunkCount);
     disk.runInBackground(this::verifyIdentity, this::onIdentityVerified);
   }
 
@@ -160,7 +156,9 @@ public final class LogScrubber {
   }
 
   private void readChunk() {
-    int length = (int) Math.min(buffer.capacity(), passEnd - verifier.getReadPosition());
+    readStartNanos = eventLoop.getNanos();
+    int maxLength = Math.min(buffer.capacity(), budget.getStepBytes() & -Disk.BLOCK_BYTES);
+    int length = (int) Math.min(maxLength, passEnd - verifier.getReadPosition());
     ByteBuffer chunk = buffer.slice(0, length).order(ByteOrder.LITTLE_ENDIAN);
     List<Disk.Write> parts = segments.split(verifier.getReadPosition(), chunk);
     List<Segment> files =
@@ -196,7 +194,10 @@ public final class LogScrubber {
       }
       verifier = createVerifier(end.position());
     }
-    schedule(chunkDelayNanos, this::continuePass);
+    Priority priority = isPassRequested ? Priority.SPARE_CAPACITY : Priority.MINIMUM;
+    schedule(
+        budget.finishStep(priority, length, eventLoop.getNanos() - readStartNanos, 0),
+        this::continuePass);
   }
 
   /** Returns false if {@code failure} is not one of the disk, which stops the log. */

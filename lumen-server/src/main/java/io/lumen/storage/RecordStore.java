@@ -36,6 +36,7 @@ public final class RecordStore implements AutoCloseable {
   private final CommitLog log;
   private final LogCleaner cleaner;
   private final Admission admission;
+  private final LiveTraffic liveTraffic;
   private final LogScrubber scrubber;
   private final long recoveredCommit;
   private long appliedBytes;
@@ -64,11 +65,14 @@ public final class RecordStore implements AutoCloseable {
     recoveredCommit = recovery.getCommit();
     long logId = directory.getIdentity().logId();
     log = new CommitLog(disk, config, recovery, logId, eventLoop, table::getRecordBytes);
-    cleaner = new LogCleaner(table, metadata, log, recovery, config);
+    cleaner = new LogCleaner(table, metadata, log, recovery, config, eventLoop);
     admission =
         new Admission(
             table, allocator, compactor, log, memoryLimitBytes, config.commitBufferBytes());
-    scrubber = new LogScrubber(disk, config, eventLoop, directory, segments, log, cleaner);
+    liveTraffic = new LiveTraffic(eventLoop::getNanos);
+    scrubber =
+        new LogScrubber(
+            disk, config, eventLoop, directory, segments, log, cleaner, createBackgroundBudget());
   }
 
   /**
@@ -103,6 +107,16 @@ public final class RecordStore implements AutoCloseable {
 
   public LogScrubber getScrubber() {
     return scrubber;
+  }
+
+  public LiveTraffic getLiveTraffic() {
+    return liveTraffic;
+  }
+
+  /** Returns a new budget for one activity that yields to this store's live traffic. */
+  public BackgroundBudget createBackgroundBudget() {
+    return new BackgroundBudget(
+        eventLoop::getNanos, liveTraffic, table::getRecordCount, table::getRecordBytes);
   }
 
   public long getDiskId() {
@@ -238,11 +252,15 @@ public final class RecordStore implements AutoCloseable {
     }
     appendRun(batch, runStart, count, receiveTime);
     cleaner.onRecordsAppended();
+    if (isClientWrite) {
+      liveTraffic.recordRequest(batch.getByteCount());
+    }
     return rejectedCount;
   }
 
   /** Visits the stored version of each key, in the order of the batch. */
   public void lookUp(RecordBatch keys, LookupVisitor visitor) {
+    liveTraffic.recordRequest(0);
     for (int i = 0; i < keys.getCount(); i++) {
       long entry = table.findNextEntry(keys, i);
       if (entry == Entries.NONE) {

@@ -28,7 +28,7 @@ final class TableSweep {
    * visitor stops, the next call repeats that sub-table.
    */
   boolean scanSlots(long slotCount, AgeFilter filter) {
-    slotBudget = Math.min(slotBudget, 0) + slotCount;
+    slotBudget += slotCount;
     while (true) {
       cursor = table.skipEmptyPartitions(cursor);
       if (cursor == Positions.END) {
@@ -36,6 +36,7 @@ final class TableSweep {
       }
       SubTable subTable = table.getSubTable(cursor);
       if (slotBudget <= 0 || !subTable.visitSlots(filter, visitor)) {
+        slotBudget = Math.min(slotBudget, subTable.getSlotCount());
         return false;
       }
       cursor = subTable.getEnd();

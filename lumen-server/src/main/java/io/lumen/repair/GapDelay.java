@@ -1,0 +1,59 @@
+package io.lumen.repair;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+/**
+ * Postpones repair after a gap in what a node received, until live writes have replaced all but the
+ * silent meters' records. Permanent gaps postpone each round by a bounded time.
+ */
+final class GapDelay {
+  /** One reporting period. */
+  private static final long MIN_DELAY_NANOS = SECONDS.toNanos(15);
+
+  /** Live writes that take longer than this to replace the stored bytes are not waited for. */
+  private static final long MAX_DELAY_NANOS = 2 * MIN_DELAY_NANOS;
+
+  private static final long MAX_ROUND_DELAY_NANOS = 4 * MIN_DELAY_NANOS;
+
+  private boolean isGapRecent;
+  private long gapNanos;
+  private long gapLiveBytes;
+  private long updateNanos;
+  private long roundDelayNanos;
+
+  /** {@code liveBytes} is the total that clients have written to this node. */
+  void onGap(long nowNanos, long liveBytes) {
+    addElapsedTime(nowNanos);
+    isGapRecent = true;
+    gapNanos = nowNanos;
+    gapLiveBytes = liveBytes;
+  }
+
+  void onRoundCompleted() {
+    roundDelayNanos = 0;
+  }
+
+  /** Ends the delay if it is due. {@code recordBytes} is the size of the stored records. */
+  void updateProgress(long nowNanos, long liveBytes, long recordBytes) {
+    addElapsedTime(nowNanos);
+    long elapsedNanos = nowNanos - gapNanos;
+    double replacedFraction = (double) (liveBytes - gapLiveBytes) / Math.max(1, recordBytes);
+    boolean isReplacing =
+        replacedFraction < 1 && replacedFraction * MAX_DELAY_NANOS > (double) elapsedNanos;
+    isGapRecent &= elapsedNanos < MIN_DELAY_NANOS || isReplacing;
+  }
+
+  /** Returns whether live writes have not yet had the time to close the latest gap. */
+  boolean isGapRecent() {
+    return isGapRecent;
+  }
+
+  boolean isRepairPostponed() {
+    return isGapRecent && roundDelayNanos < MAX_ROUND_DELAY_NANOS;
+  }
+
+  private void addElapsedTime(long nowNanos) {
+    roundDelayNanos += isRepairPostponed() ? nowNanos - updateNanos : 0;
+    updateNanos = nowNanos;
+  }
+}

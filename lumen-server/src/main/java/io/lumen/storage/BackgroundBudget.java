@@ -1,0 +1,132 @@
+package io.lumen.storage;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.MINUTES;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import java.util.function.LongSupplier;
+
+/**
+ * Sizes and spaces the steps of one background activity: repair, catch-up and copies, or scrubbing.
+ *
+ * <p>A step waits in the same queues as live traffic: the source's event loop and commit, the link,
+ * and the receiver's event loop and commit. So its latency shows whether all of them have capacity
+ * left. Steps grow and follow each other at once while that latency is below a target. Otherwise
+ * they shrink to the minimum rate. See journal/background-budget.md.
+ *
+ * <p>A step's cost is the bytes that it transfers, plus {@link #SCAN_COST_BYTES} for each record
+ * that it scans.
+ */
+public final class BackgroundBudget {
+  /** How much a step may take from a node that has live traffic. An idle node gives everything. */
+  public enum Priority {
+    /** Only the minimum rate. */
+    MINIMUM,
+    /** The capacity that live traffic leaves, and at least the minimum rate. */
+    SPARE_CAPACITY,
+    /** All capacity, because live traffic is waiting for this work. */
+    URGENT
+  }
+
+  public static final int SCAN_COST_BYTES = 32;
+
+  static final int MIN_STEP_BYTES = 16 << 10;
+  static final int MAX_STEP_BYTES = 1 << 20;
+
+  /** Above the latency of two commits of a loaded disk, and below the queue of a saturated one. */
+  private static final long TARGET_LATENCY_NANOS = MILLISECONDS.toNanos(40);
+
+  /** Bounds the delay of the first requests that reach an idle node. */
+  private static final long URGENT_TARGET_LATENCY_NANOS = MILLISECONDS.toNanos(200);
+
+  /** At the minimum rate, replacing every stored record takes this long, which keeps P8. */
+  private static final long FULL_REPAIR_NANOS = MINUTES.toNanos(8);
+
+  /** The cost of scanning a record twice and listing it once, for each of two sources. */
+  private static final int COMPARISON_COST_BYTES = 2 * 3 * SCAN_COST_BYTES;
+
+  /** The minimum rate of a node that is still empty, and does not know how much it will copy. */
+  private static final double MIN_BYTES_PER_NANO = (64 << 10) / (double) SECONDS.toNanos(1);
+
+  /** Lets a node join an overloaded cluster within about 20 reporting periods. */
+  private static final double MIN_FRACTION_OF_LIVE_WRITES = 1.0 / 16;
+
+  /** A single slow step may be noise, and delays the next by at most this many of its latency. */
+  private static final int MAX_BACKOFF_FACTOR = 3;
+
+  private final LongSupplier nanoClock;
+  private final LiveTraffic liveTraffic;
+  private final LongSupplier recordCount;
+  private final LongSupplier recordBytes;
+  private int stepBytes = 4 * MIN_STEP_BYTES;
+  private long lastFinishNanos;
+  private long lastLiveBytes;
+
+  BackgroundBudget(
+      LongSupplier nanoClock,
+      LiveTraffic liveTraffic,
+      LongSupplier recordCount,
+      LongSupplier recordBytes) {
+    this.nanoClock = nanoClock;
+    this.liveTraffic = liveTraffic;
+    this.recordCount = recordCount;
+    this.recordBytes = recordBytes;
+    lastFinishNanos = nanoClock.getAsLong();
+    lastLiveBytes = liveTraffic.getWrittenBytes();
+  }
+
+  /** Returns the cost at which the next step should end. */
+  public int getStepBytes() {
+    return stepBytes;
+  }
+
+  /** Returns whether a step of this priority must yield to live traffic now. */
+  public boolean mustYield(Priority priority) {
+    return priority != Priority.URGENT && !liveTraffic.isIdle();
+  }
+
+  /**
+   * Records a completed step, and returns the delay before the next.
+   *
+   * @param batchingNanos the part of {@code latencyNanos} that commit intervals may have caused
+   */
+  public long finishStep(Priority priority, long costBytes, long latencyNanos, long batchingNanos) {
+    double minBytesPerNano = measureMinRate();
+    boolean mustYield = mustYield(priority);
+    long minRateDelayNanos = Math.max(0, (long) (costBytes / minBytesPerNano) - latencyNanos);
+    double minRateStepBytes = minBytesPerNano * Math.max(latencyNanos, TARGET_LATENCY_NANOS);
+    if (mustYield && priority == Priority.MINIMUM) {
+      setStepBytes(minRateStepBytes);
+      return minRateDelayNanos;
+    }
+    if (latencyNanos - batchingNanos
+        > (mustYield ? TARGET_LATENCY_NANOS : URGENT_TARGET_LATENCY_NANOS)) {
+      setStepBytes(Math.max(stepBytes / 2.0, Math.min(minRateStepBytes, 2.0 * stepBytes)));
+      return mustYield ? Math.min(minRateDelayNanos, MAX_BACKOFF_FACTOR * latencyNanos) : 0;
+    }
+    // A step that used little of its budget does not show that a larger one would fit.
+    if (2 * costBytes >= stepBytes) {
+      setStepBytes(stepBytes * (mustYield ? 1.25 : 2));
+    }
+    return 0;
+  }
+
+  private void setStepBytes(double byteCount) {
+    stepBytes = Math.clamp((long) byteCount, MIN_STEP_BYTES, MAX_STEP_BYTES);
+  }
+
+  /** Returns the minimum rate in bytes per nanosecond, for the time since the previous call. */
+  private double measureMinRate() {
+    long nowNanos = nanoClock.getAsLong();
+    double liveRate =
+        (double) (liveTraffic.getWrittenBytes() - lastLiveBytes)
+            / Math.max(nowNanos - lastFinishNanos, TARGET_LATENCY_NANOS);
+    lastFinishNanos = nowNanos;
+    lastLiveBytes = liveTraffic.getWrittenBytes();
+    long fullRepairBytes =
+        recordBytes.getAsLong() + COMPARISON_COST_BYTES * recordCount.getAsLong();
+    return Math.max(
+        Math.max(MIN_BYTES_PER_NANO, liveRate * MIN_FRACTION_OF_LIVE_WRITES),
+        (double) fullRepairBytes / FULL_REPAIR_NANOS);
+  }
+}
