@@ -1,73 +1,107 @@
 package io.lumen.peer;
 
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
 
 /**
  * Chooses how long a node with a high write rate collects writes for one commit, and so how much
  * latency it spends to save CPU. See journal/batching.md.
  *
- * <p>The interval is at most proportional to the write rate, so a lightly loaded node has none. It
- * grows only while it does not throttle the senders. A sender that has used up its window falls
- * silent until its acknowledgements arrive, so little arrives while a commit is in flight.
+ * <p>The interval is proportional to the write rate, so a lightly loaded node has none. It is used
+ * only while it does not throttle the senders, as it would those that wait for acknowledgements.
  */
 final class BatchingPolicy {
-  static final long MAX_INTERVAL_NANOS = MICROSECONDS.toNanos(6000);
+  static final long MAX_INTERVAL_NANOS = MILLISECONDS.toNanos(6);
 
-  /** Below this, an interval would save too few commits to pay for its timers. */
-  private static final long MIN_INTERVAL_NANOS = MICROSECONDS.toNanos(1000);
+  /** A shorter interval would save few commits. */
+  private static final long MIN_INTERVAL_NANOS = MICROSECONDS.toNanos(1500);
 
-  /** The write rate, 150 MB/s, from which the interval may be the longest. */
+  /** The write rate, 150 MB/s, from which the interval is the longest. */
   private static final double FULL_RATE_BYTES_PER_NANO = 0.15;
 
-  /** Senders count as throttled if writes arrive during commits at less of their mean rate. */
-  private static final double MIN_IN_FLIGHT_RATE_FRACTION = 0.5;
+  private static final double MIN_PROBE_RATE_FRACTION = 0.8;
 
-  private static final int COMMITS_PER_SAMPLE = 64;
+  /** A sender that has used up its window is silent while the commit is in flight. */
+  private static final double MIN_IN_FLIGHT_RATE_FRACTION = 0.3;
 
+  private static final int PROBE_INTERVAL_COUNT = 4;
+  private static final long SAMPLE_NANOS = MILLISECONDS.toNanos(400);
+  private static final long MAX_PROBE_BACKOFF_NANOS = SECONDS.toNanos(6);
+
+  private enum State {
+    /** No interval. Moves to PROBING after the backoff, if the rate is high. */
+    OFF,
+    /** Moves to ON if the rate stays as it was without an interval, and otherwise to OFF. */
+    PROBING,
+    /** Moves to OFF if the rate is low, or if the senders are silent during commits. */
+    ON
+  }
+
+  private State state = State.OFF;
   private long intervalNanos;
+  private double previousBytesPerNano;
+  private long backoffNanos = SAMPLE_NANOS;
+  private long nextProbeNanos;
   private long sampleStartNanos;
-  private int commitCount;
-  private long committedBytes;
+  private long writtenBytes;
   private long inFlightNanos;
   private long inFlightArrivalBytes;
 
   BatchingPolicy(long nowNanos) {
     sampleStartNanos = nowNanos;
+    nextProbeNanos = nowNanos;
   }
 
   /** Returns 0 if the node should not wait for larger commits. */
   long getIntervalNanos() {
-    return intervalNanos < MIN_INTERVAL_NANOS ? 0 : intervalNanos;
+    return state == State.OFF ? 0 : intervalNanos;
   }
 
   /** Records a commit of {@code byteCount}, during which {@code arrivalBytes} more were written. */
   void recordCommit(long startNanos, long endNanos, int byteCount, int arrivalBytes) {
-    committedBytes += byteCount;
+    writtenBytes += byteCount;
     inFlightNanos += endNanos - startNanos;
     inFlightArrivalBytes += arrivalBytes;
     long sampleNanos = endNanos - sampleStartNanos;
-    if (++commitCount < COMMITS_PER_SAMPLE
-        && sampleNanos < COMMITS_PER_SAMPLE * MAX_INTERVAL_NANOS) {
+    if (sampleNanos
+        < (state == State.PROBING ? PROBE_INTERVAL_COUNT * intervalNanos : SAMPLE_NANOS)) {
       return;
     }
-    updateInterval((double) committedBytes / (double) Math.max(1, sampleNanos));
+    double bytesPerNano = (double) writtenBytes / (double) sampleNanos;
+    intervalNanos =
+        (long) ((double) MAX_INTERVAL_NANOS * Math.min(1, bytesPerNano / FULL_RATE_BYTES_PER_NANO));
+    updateState(bytesPerNano, endNanos);
+    previousBytesPerNano = bytesPerNano;
     sampleStartNanos = endNanos;
-    commitCount = 0;
-    committedBytes = 0;
+    writtenBytes = 0;
     inFlightNanos = 0;
     inFlightArrivalBytes = 0;
   }
 
-  private void updateInterval(double bytesPerNano) {
-    boolean isThrottling =
-        (double) inFlightArrivalBytes
-            <= MIN_IN_FLIGHT_RATE_FRACTION * bytesPerNano * (double) inFlightNanos;
-    long maxNanos =
-        (long) ((double) MAX_INTERVAL_NANOS * Math.min(1, bytesPerNano / FULL_RATE_BYTES_PER_NANO));
-    long nextNanos =
-        isThrottling
-            ? intervalNanos * 3 / 4
-            : Math.max(intervalNanos * 9 / 8, MIN_INTERVAL_NANOS / 2);
-    intervalNanos = Math.min(nextNanos, maxNanos);
+  private void updateState(double bytesPerNano, long nowNanos) {
+    if (isThrottling(bytesPerNano)) {
+      state = State.OFF;
+      nextProbeNanos = nowNanos + backoffNanos;
+      backoffNanos = Math.min(2 * backoffNanos, MAX_PROBE_BACKOFF_NANOS);
+    } else if (intervalNanos < MIN_INTERVAL_NANOS) {
+      state = State.OFF;
+    } else if (state == State.ON) {
+      backoffNanos = SAMPLE_NANOS;
+    } else if (state == State.PROBING) {
+      state = State.ON;
+    } else if (nowNanos - nextProbeNanos >= 0) {
+      state = State.PROBING;
+    }
+  }
+
+  private boolean isThrottling(double bytesPerNano) {
+    return switch (state) {
+      case OFF -> false;
+      case PROBING -> bytesPerNano < MIN_PROBE_RATE_FRACTION * previousBytesPerNano;
+      case ON ->
+          (double) inFlightArrivalBytes
+              < MIN_IN_FLIGHT_RATE_FRACTION * bytesPerNano * (double) inFlightNanos;
+    };
   }
 }

@@ -39,7 +39,7 @@ class BatchingPolicyTest {
 
   @Test
   void reachesMaximumAtHighRateAndReturnsToZero() {
-    runSender(5, HIGH_BYTES_PER_NANO, Integer.MAX_VALUE);
+    runSender(1, HIGH_BYTES_PER_NANO, Integer.MAX_VALUE);
     assertThat(policy.getIntervalNanos()).isEqualTo(BatchingPolicy.MAX_INTERVAL_NANOS);
 
     runSender(1, 0.0001, Integer.MAX_VALUE);
@@ -52,7 +52,7 @@ class BatchingPolicyTest {
     for (int windowBytes = 200_000; windowBytes < 2_000_000; windowBytes += 50_000) {
       assertThat(runSender(20, HIGH_BYTES_PER_NANO, windowBytes))
           .as("windowBytes=%d", windowBytes)
-          .isGreaterThan(0.8 * HIGH_BYTES_PER_NANO);
+          .isGreaterThan(0.95 * HIGH_BYTES_PER_NANO);
     }
   }
 }
