@@ -31,10 +31,10 @@ class ArchitectureTest {
   private static final List<List<String>> LAYERS =
       List.of(
           List.of("protocol"),
-          List.of("security", "metrics"),
+          List.of("security"),
           List.of("ring", "network"),
           List.of("allocation", "quorum"),
-          List.of("routing", "storage", "membership"),
+          List.of("routing", "metrics", "storage", "membership"),
           List.of("access"),
           List.of("peer", "status", "transport", "gateway"),
           List.of("replication", "repair", "topology", "health", "resp", "http"),

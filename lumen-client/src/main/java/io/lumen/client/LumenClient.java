@@ -58,7 +58,9 @@ public final class LumenClient implements AutoCloseable {
   private LumenClient(ClientOptions options, ClientEventLoop eventLoop, RemoteDirectory directory) {
     this.eventLoop = eventLoop;
     this.directory = directory;
-    var config = RouterConfig.forClient(options.timeout().toNanos(), options.linger().toNanos());
+    var config =
+        RouterConfig.forClient(
+            options.timeout().toNanos(), options.linger().toNanos(), options.maxPendingBytes());
     var router =
         Router.forClient(
             eventLoop.getScheduler(),

@@ -5,6 +5,7 @@ import io.lumen.protocol.Frame;
 import io.lumen.protocol.FrameType;
 import io.lumen.protocol.Hello;
 import io.lumen.protocol.Status;
+import io.lumen.protocol.TrafficClass;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.List;
@@ -52,7 +53,7 @@ public final class Link {
   private @Nullable Hello remoteHello;
   private @Nullable RemoteRun remoteRun;
   private int connectionNumber;
-  private int creditBytes;
+
   private long lastUseNanos;
   private long lastReceiveNanos;
 
@@ -101,21 +102,18 @@ public final class Link {
     return connectionNumber;
   }
 
-  public int getCreditBytes() {
-    return creditBytes;
+  /** Returns the credit of the present connection. The link must be established. */
+  public SendWindow getWindow(TrafficClass trafficClass) {
+    return Objects.requireNonNull(session).pending.getWindow(trafficClass);
   }
 
-  /**
-   * Returns whether the node accepts another frame. Forwarded requests count separately, or they
-   * could use up the credit that their own replication needs.
-   */
-  public boolean hasCredit(boolean isForwarded) {
-    return session != null && session.pending.getByteCount(isForwarded) < creditBytes;
+  /** Leaves out the requests that a relay has answered in part. */
+  public long getOldestRequestAgeNanos(TrafficClass trafficClass, long nowNanos) {
+    return session == null ? 0 : session.pending.getOldestAgeNanos(trafficClass, nowNanos);
   }
 
-  /** Returns the size of the unanswered requests that this side coordinates. */
-  public long getDirectBytes() {
-    return session == null ? 0 : session.pending.getByteCount(false);
+  long getLastReceiveNanos() {
+    return lastReceiveNanos;
   }
 
   public boolean hasPendingRequests() {
@@ -379,6 +377,5 @@ public final class Link {
   private void recordReply(RemoteRun run, Frame reply) {
     remoteRun = run;
     lastReceiveNanos = scheduler.getNanos();
-    creditBytes = reply.getCreditBytes();
   }
 }

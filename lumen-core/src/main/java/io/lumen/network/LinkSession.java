@@ -102,18 +102,25 @@ final class LinkSession implements ConnectionHandler {
   }
 
   private void handleReply(Frame reply) {
+    pending.recordGrant(reply.requestId(), reply.getCreditBytes(), link.getLastReceiveNanos());
     if (reply.type() == FrameType.ACKNOWLEDGE) {
       acknowledgeEarlierRequests(reply);
     }
     if (isClosed) {
       return;
     }
-    ReplyHandler handler = pending.remove(reply.requestId());
+    boolean isPartial = reply.type() == FrameType.PARTIAL_REPLY;
+    ReplyHandler handler =
+        isPartial ? pending.releaseCredit(reply.requestId()) : pending.remove(reply.requestId());
     if (handler == null) {
       throw new ProtocolException("Reply to no request: requestId=" + reply.requestId());
     }
     try {
-      handler.onReply(link, reply);
+      if (isPartial) {
+        handler.onPartialReply(reply);
+      } else {
+        handler.onReply(link, reply);
+      }
     } catch (ProtocolException e) {
       // A handler parses before it changes any state, so it can still be told of the failure.
       reportFailure(String.valueOf(e.getMessage()));

@@ -1,6 +1,8 @@
 package io.lumen.network;
 
 import io.lumen.protocol.FrameType;
+import io.lumen.protocol.TrafficClass;
+import java.util.EnumMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -13,11 +15,10 @@ final class PendingRequests {
   private static final int INITIAL_CAPACITY = 16;
 
   private @Nullable ReplyHandler[] handlers = new ReplyHandler[INITIAL_CAPACITY];
-  private FrameType[] types = new FrameType[INITIAL_CAPACITY];
+  private TrafficClass[] classes = new TrafficClass[INITIAL_CAPACITY];
   private long[] sendNanos = new long[INITIAL_CAPACITY];
   private int[] byteCounts = new int[INITIAL_CAPACITY];
-  private long forwardedBytes;
-  private long otherBytes;
+  private final EnumMap<TrafficClass, SendWindow> windows = new EnumMap<>(TrafficClass.class);
   private long oldestId = 1;
   private long nextId = 1;
 
@@ -28,42 +29,64 @@ final class PendingRequests {
     }
     int slot = getSlot(nextId);
     handlers[slot] = handler;
-    types[slot] = type;
+    classes[slot] = type.getTrafficClass();
     sendNanos[slot] = nowNanos;
     byteCounts[slot] = byteCount;
-    addBytes(type, byteCount);
+    getWindow(classes[slot]).addPendingBytes(byteCount);
     return nextId++;
   }
 
   /** Removes a request and returns its handler, or null if it is not pending. */
   @Nullable ReplyHandler remove(long id) {
-    if (id < oldestId || id >= nextId) {
-      return null;
+    ReplyHandler handler = releaseCredit(id);
+    if (handler != null) {
+      handlers[getSlot(id)] = null;
     }
-    ReplyHandler handler = handlers[getSlot(id)];
-    handlers[getSlot(id)] = null;
-    addBytes(types[getSlot(id)], handler == null ? 0 : -byteCounts[getSlot(id)]);
     while (oldestId < nextId && handlers[getSlot(oldestId)] == null) {
       oldestId++;
     }
     return handler;
   }
 
-  private void addBytes(FrameType type, int delta) {
-    if (type.isForwarded()) {
-      forwardedBytes += delta;
-    } else {
-      otherBytes += delta;
+  /** As {@link #remove}, but the request stays pending, in no traffic class that has credit. */
+  @Nullable ReplyHandler releaseCredit(long id) {
+    if (!isPending(id)) {
+      return null;
+    }
+    int slot = getSlot(id);
+    getWindow(classes[slot]).addPendingBytes(-byteCounts[slot]);
+    byteCounts[slot] = 0;
+    classes[slot] = TrafficClass.CONTROL;
+    return handlers[slot];
+  }
+
+  /** A reply grants credit for the traffic class of its request. */
+  void recordGrant(long id, int creditBytes, long nowNanos) {
+    if (isPending(id) && classes[getSlot(id)] != TrafficClass.CONTROL) {
+      getWindow(classes[getSlot(id)]).setCreditBytes(creditBytes, nowNanos);
     }
   }
 
-  /** Returns the size of the forwarded requests, or of all the others. */
-  long getByteCount(boolean isForwarded) {
-    return isForwarded ? forwardedBytes : otherBytes;
+  SendWindow getWindow(TrafficClass trafficClass) {
+    return windows.computeIfAbsent(trafficClass, SendWindow::new);
+  }
+
+  private boolean isPending(long id) {
+    return id >= oldestId && id < nextId && handlers[getSlot(id)] != null;
   }
 
   boolean isReplication(long id) {
-    return id >= oldestId && id < nextId && types[getSlot(id)].isReplication();
+    return isPending(id) && classes[getSlot(id)] == TrafficClass.REPLICA_WRITE;
+  }
+
+  long getOldestAgeNanos(TrafficClass trafficClass, long nowNanos) {
+    SendWindow window = getWindow(trafficClass);
+    long id = Math.max(window.oldestId, oldestId);
+    while (id < nextId && (!isPending(id) || classes[getSlot(id)] != trafficClass)) {
+      id++;
+    }
+    window.oldestId = id;
+    return id == nextId ? 0 : nowNanos - sendNanos[getSlot(id)];
   }
 
   boolean isEmpty() {
@@ -84,7 +107,7 @@ final class PendingRequests {
 
   private void grow() {
     handlers = repeatTwice(handlers, new ReplyHandler[2 * handlers.length], handlers.length);
-    types = repeatTwice(types, new FrameType[2 * types.length], types.length);
+    classes = repeatTwice(classes, new TrafficClass[2 * classes.length], classes.length);
     byteCounts = repeatTwice(byteCounts, new int[2 * byteCounts.length], byteCounts.length);
     sendNanos = repeatTwice(sendNanos, new long[2 * sendNanos.length], sendNanos.length);
   }

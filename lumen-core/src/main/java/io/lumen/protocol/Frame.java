@@ -26,7 +26,8 @@ import java.nio.ByteOrder;
  * @param requiredEpoch the epoch at which the request's partitions last changed homes
  * @param durableCommit the sender's last fsynced commit number, or 0 from a client
  * @param allowance in a request, the milliseconds until its deadline; in a reply, the KiB of
- *     requests that may be unanswered on the connection. Unsigned; 0 means no limit.
+ *     requests of its request's {@link TrafficClass} that may be unanswered on the connection.
+ *     Unsigned; 0 means no limit.
  * @param body little-endian; a received body is valid only during the callback that delivers it
  */
 public record Frame(

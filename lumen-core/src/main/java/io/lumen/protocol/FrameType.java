@@ -13,12 +13,9 @@ public enum FrameType {
   ACKNOWLEDGE(Role.NONE),
   /** Asks for the ring and the members' addresses. */
   GET_TOPOLOGY(Role.READ),
-  /**
-   * Records of one replica set, forwarded to a home; the reply is their outcomes, unless all are
-   * SAVED.
-   */
+  /** Records of one replica set, forwarded to a home; the reply has the outcome of each. */
   WRITE(Role.WRITE),
-  /** Keys of one replica set, forwarded to a home; the reply has one record for each key. */
+  /** Keys of one replica set, forwarded to a home; the reply has the result of each. */
   READ(Role.READ),
   /** An interval and a count; the reply has the end of the part covered, and version entries. */
   LIST_VERSIONS(Role.READ),
@@ -79,7 +76,13 @@ public enum FrameType {
   /** Padding; the reply is the int64 count of the sender's datagrams that have arrived by UDP. */
   CHECK_PATH(Role.PEER),
   /** A membership datagram to or from a node whose UDP is blocked. */
-  GOSSIP(Role.PEER);
+  GOSSIP(Role.PEER),
+  /** As {@link #WRITE}, for records of any replica sets, to any node. It uses no further relay. */
+  RELAY_WRITE(Role.WRITE),
+  /** As {@link #READ}, for keys of any replica sets, to any node. It uses no further relay. */
+  RELAY_READ(Role.READ),
+  /** The results that a relayed request has so far. A {@link #REPLY} with the rest follows. */
+  PARTIAL_REPLY(Role.NONE);
 
   private final Role requiredRole;
 
@@ -89,17 +92,37 @@ public enum FrameType {
 
   /** Returns whether such a frame goes from the side that answers to the side that asks. */
   public boolean isReply() {
-    return this == REPLY || this == ACKNOWLEDGE || this == ANNOUNCE_RUNS || this == AUTHENTICATE;
+    return this == REPLY
+        || this == PARTIAL_REPLY
+        || this == ACKNOWLEDGE
+        || this == ANNOUNCE_RUNS
+        || this == AUTHENTICATE;
   }
 
   /** Returns whether a home answers this request with {@link #ACKNOWLEDGE}. */
   public boolean isReplication() {
-    return this == REPLICATE || this == OVERWRITE || this == WRITE_BACK;
+    return getTrafficClass() == TrafficClass.REPLICA_WRITE;
   }
 
   /** Returns whether the receiver must ask other nodes before it can answer. */
   public boolean isForwarded() {
-    return this == WRITE || this == READ;
+    return getTrafficClass().isForwarded();
+  }
+
+  public boolean isRelayed() {
+    return this == RELAY_WRITE || this == RELAY_READ;
+  }
+
+  public TrafficClass getTrafficClass() {
+    return switch (this) {
+      case REPLICATE, OVERWRITE, WRITE_BACK -> TrafficClass.REPLICA_WRITE;
+      case READ_RECORDS -> TrafficClass.REPLICA_READ;
+      case WRITE -> TrafficClass.FORWARDED_WRITE;
+      case READ -> TrafficClass.FORWARDED_READ;
+      case RELAY_WRITE -> TrafficClass.RELAYED_WRITE;
+      case RELAY_READ -> TrafficClass.RELAYED_READ;
+      default -> TrafficClass.CONTROL;
+    };
   }
 
   public Role getRequiredRole() {

@@ -9,7 +9,7 @@ package io.lumen.protocol;
 public record Versions(
     int lowestProtocol, int highestProtocol, int supportedFeatureLevel, int requiredFeatureLevel) {
   /** This release. Raise the feature level with each stored or wire feature that is added. */
-  public static final Versions CURRENT = new Versions(2, 2, 1, 0);
+  public static final Versions CURRENT = new Versions(3, 3, 1, 0);
 
   /** Release 0.1.0, which sends no range. */
   public static final Versions PROTOCOL_1 = new Versions(1, 1, 1, 0);

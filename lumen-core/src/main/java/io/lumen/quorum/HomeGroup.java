@@ -5,16 +5,19 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.lumen.network.Link;
 import io.lumen.network.LinkPool;
+import io.lumen.network.Pacer;
 import io.lumen.network.RemoteRun;
 import io.lumen.network.Scheduler;
+import io.lumen.network.SendWindow;
 import io.lumen.protocol.ByteSink;
-import io.lumen.protocol.ByteSource;
 import io.lumen.protocol.Frame;
 import io.lumen.protocol.FrameType;
 import io.lumen.protocol.Status;
+import io.lumen.protocol.TrafficClass;
 import io.lumen.ring.Member;
 import io.lumen.ring.ReplicaSet;
 import io.lumen.ring.Ring;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -25,32 +28,46 @@ import org.jspecify.annotations.Nullable;
  * <p>This knowledge only decides whether and where to send. It never changes a quorum.
  */
 public final class HomeGroup {
+  /** How often a home is told that it misses copies, or that writes wait for its credit. */
+  public static final long REPORT_INTERVAL_NANOS = MILLISECONDS.toNanos(500);
+
   /** A home that owes a reply and sends nothing for this long no longer counts as reachable. */
   private static final long UNRESPONSIVE_NANOS = SECONDS.toNanos(2);
 
   private static final long PROBE_INTERVAL_NANOS = MILLISECONDS.toNanos(25);
 
   /** A link with this much unanswered, for this long, has a queue in the network or at the home. */
-  private static final long CONGESTED_BYTES = 1 << 20;
+  private static final long CONGESTED_BYTES = 512 << 10;
 
   private static final long CONGESTED_NANOS = MILLISECONDS.toNanos(50);
+
+  /** A home whose oldest copy is younger than this may only have been interrupted briefly. */
+  private static final long MIN_LAG_NANOS = MILLISECONDS.toNanos(250);
+
+  /**
+   * Equally slow homes stay near their credit. Only one that is slower than a quorum exceeds this.
+   */
+  private static final int MAX_CREDIT_PERCENT = 150;
 
   private final Scheduler scheduler;
   private final LinkPool links;
   private final Home[] homes;
   private final int localIndex;
-  private final Runnable confirmationListener;
+  private final Pacer pacer;
   private ReplicaSet replicaSet;
   private int confirmedMask;
 
-  /** The homes that have refused a record for lack of memory or disk space. */
+  /** The homes whose last probe reply said that they refuse new keys. */
   private int fullMask;
+
+  /** The homes that have refused a record since their last probe. */
+  private int refusingMask;
+
+  /** The homes that must be told that writes wait for their credit. */
+  private int limitingMask;
 
   /** The homes whose last reply showed that one of the two sides lacks the newest ring. */
   private int skewedMask;
-
-  /** The homes that have missed a copy, and have not been told yet. */
-  private int gapMask;
 
   /** The homes that keep up with their input, but whose last probe was delayed on the way. */
   private int congestedMask;
@@ -60,6 +77,12 @@ public final class HomeGroup {
 
     /** Identifies the connection that the masks describe. */
     int connectionNumber;
+
+    /** The copies that it has missed, and has not been told of yet. */
+    long missedCopyCount;
+
+    /** The senders that forward to it, with this one. */
+    int senderCount = 1;
 
     boolean isProbing;
     long probeNanos;
@@ -72,19 +95,13 @@ public final class HomeGroup {
     }
   }
 
-  /**
-   * {@code localDiskId} is the disk of the node in this process, or 0 in a client. The listener
-   * runs when a probe has found a further voting home.
-   */
+  /** {@code localDiskId} is the disk of the node in this process, or 0 in a client. */
   public HomeGroup(
-      Scheduler scheduler,
-      LinkPool links,
-      ReplicaSet replicaSet,
-      long localDiskId,
-      Runnable confirmationListener) {
-    this.confirmationListener = confirmationListener;
+      Scheduler scheduler, LinkPool links, ReplicaSet replicaSet, long localDiskId, Pacer pacer) {
+    this.pacer = pacer;
     this.scheduler = scheduler;
     this.links = links;
+
     this.replicaSet = replicaSet;
     localIndex = replicaSet.findHome(localDiskId);
     homes =
@@ -139,6 +156,14 @@ public final class HomeGroup {
     return confirmedMask;
   }
 
+  public int findConnectedMask() {
+    int mask = 0;
+    for (int index = 0; index < homes.length; index++) {
+      mask |= getLink(index).isEstablished() ? 1 << index : 0;
+    }
+    return mask;
+  }
+
   /** Returns whether one of these connected homes has admitted a different run of another. */
   public boolean hasDisputedRun(int homeMask) {
     for (int witnesses = homeMask; witnesses != 0; witnesses &= witnesses - 1) {
@@ -165,9 +190,59 @@ public final class HomeGroup {
     return isQuorum(confirmedMask & congestedMask);
   }
 
-  /** Returns whether a quorum of the voting homes is expected to have room for new keys. */
-  boolean hasRoom() {
-    return isQuorum(confirmedMask & ~fullMask);
+  /** Returns whether a quorum of the connected homes is expected to have room for new keys. */
+  public boolean hasRoom(int writableMask, long nowNanos) {
+    return fullMask == 0 || isQuorum(writableMask & findCandidateMask(nowNanos) & ~fullMask);
+  }
+
+  /** Returns the most bytes for which a quorum of these homes votes and has credit. */
+  public int findQuorumCredit(
+      int homeMask, TrafficClass trafficClass, long waitingBytes, long nowNanos) {
+    int quorumMask = 0;
+    int bestBytes = 0;
+    while (!isQuorum(quorumMask)) {
+      int bestIndex = 0;
+      bestBytes = 0;
+      for (int mask = homeMask & confirmedMask & ~quorumMask; mask != 0; mask &= mask - 1) {
+        int index = Integer.numberOfTrailingZeros(mask);
+        int byteCount =
+            getLink(index).getWindow(trafficClass).getAvailableBytes(waitingBytes, nowNanos);
+        bestIndex = byteCount > bestBytes ? index : bestIndex;
+        bestBytes = Math.max(bestBytes, byteCount);
+      }
+      if (bestBytes == 0) {
+        return 0;
+      }
+      quorumMask |= 1 << bestIndex;
+    }
+    return bestBytes;
+  }
+
+  /**
+   * Returns the homes that get a copy. One that lags the others loses it instead of queueing it, so
+   * that it votes promptly once it is needed.
+   */
+  public int removeLaggingHomes(int homeMask, long nowNanos) {
+    int promptMask = homeMask;
+    for (int mask = homeMask; mask != 0; mask &= mask - 1) {
+      promptMask &=
+          isLagging(getLink(Integer.numberOfTrailingZeros(mask)), nowNanos)
+              ? ~Integer.lowestOneBit(mask)
+              : ~0;
+    }
+    return promptMask;
+  }
+
+  private static boolean isLagging(Link link, long nowNanos) {
+    SendWindow window = link.getWindow(TrafficClass.REPLICA_WRITE);
+    return window.getPendingBytes()
+            > (long) window.getCreditBytes(nowNanos) * MAX_CREDIT_PERCENT / 100
+        && link.getOldestRequestAgeNanos(TrafficClass.REPLICA_WRITE, nowNanos) > MIN_LAG_NANOS;
+  }
+
+  /** Returns {@link ProbeReply#senderCount} of each home. */
+  public int[] getSenderCounts() {
+    return Arrays.stream(homes).mapToInt(home -> home.senderCount).toArray();
   }
 
   /**
@@ -207,10 +282,10 @@ public final class HomeGroup {
       home.link.markUsed(nowNanos);
       if (home.link.isEstablished()) {
         boolean isBacklogged =
-            home.link.getDirectBytes() > CONGESTED_BYTES
+            home.link.getWindow(TrafficClass.REPLICA_WRITE).getPendingBytes() > CONGESTED_BYTES
                 && home.link.getOldestRequestAgeNanos(nowNanos) > CONGESTED_NANOS;
         congestedMask &= isBacklogged ? ~0 : ~bit;
-        if (isBacklogged || ((~confirmedMask | fullMask | gapMask) & bit) != 0) {
+        if (isBacklogged || ((~confirmedMask | fullMask | refusingMask) & bit) != 0) {
           probe(index, nowNanos);
         }
       } else if ((neededMask & bit) != 0) {
@@ -220,13 +295,35 @@ public final class HomeGroup {
     }
   }
 
-  /** Keeps the links open, and tells each connected home that has missed a copy. */
+  /** Tells each connected home that has missed a copy. */
   public void reportGaps(long nowNanos) {
     for (int index = 0; index < homes.length; index++) {
-      homes[index].link.markUsed(nowNanos);
-      if ((gapMask & 1 << index) != 0) {
+      if (homes[index].missedCopyCount > 0
+          && nowNanos - homes[index].probeNanos >= 2 * REPORT_INTERVAL_NANOS) {
         probe(index, nowNanos);
       }
+    }
+  }
+
+  /** A saturated home may miss copies without being slower than the others, so it must know. */
+  public void recordCreditWait(int homeMask) {
+    limitingMask |= homeMask;
+  }
+
+  /** Sends the due reports to these homes, in the packet of the write that they were just sent. */
+  public void sendReports(int homeMask, long nowNanos) {
+    for (int mask = homeMask; mask != 0; mask &= mask - 1) {
+      int index = Integer.numberOfTrailingZeros(mask);
+      if ((homes[index].missedCopyCount > 0 || (limitingMask & 1 << index) != 0)
+          && nowNanos - homes[index].probeNanos >= REPORT_INTERVAL_NANOS) {
+        probe(index, nowNanos);
+      }
+    }
+  }
+
+  public void probeAll(long nowNanos) {
+    for (int index = 0; index < homes.length; index++) {
+      probe(index, nowNanos);
     }
   }
 
@@ -238,8 +335,8 @@ public final class HomeGroup {
     return home.link.getSilenceNanos(nowNanos) <= UNRESPONSIVE_NANOS;
   }
 
-  /** Asks a connected home whether it votes, unless it was just asked. The reply renews credit. */
-  public void probe(int homeIndex, long nowNanos) {
+  /** Asks a connected home whether it votes, unless it was just asked. */
+  private void probe(int homeIndex, long nowNanos) {
     Home home = homes[homeIndex];
     if (home.isProbing
         || !home.link.isEstablished()
@@ -248,15 +345,20 @@ public final class HomeGroup {
     }
     home.isProbing = true;
     home.probeNanos = nowNanos;
-    int reportedGap = gapMask & 1 << homeIndex;
-    gapMask &= ~reportedGap;
-    var body = new ByteSink(Short.BYTES + 1).putShort(replicaSet.ranges().get(0).first());
-    home.link.send(
+    refusingMask &= ~(1 << homeIndex);
+    boolean isLimiting = (limitingMask & 1 << homeIndex) != 0;
+    limitingMask &= ~(1 << homeIndex);
+    long reportedCount = home.missedCopyCount;
+    home.missedCopyCount = 0;
+    var body = new ByteSink().putShort(replicaSet.ranges().get(0).first());
+    home.link.sendPaced(
+        pacer,
         FrameType.PROBE,
         replicaSet.fence(),
-        body.putBoolean(reportedGap != 0).toBuffer(),
+        nowNanos + UNRESPONSIVE_NANOS,
+        body.putLong(reportedCount).putBoolean(isLimiting).toBuffer(),
         (link, reply) -> {
-          gapMask |= reply == null ? reportedGap : 0;
+          home.missedCopyCount += reply == null ? reportedCount : 0;
           handleProbeReply(homeIndex, reply);
         });
   }
@@ -265,17 +367,18 @@ public final class HomeGroup {
     Home home = homes[homeIndex];
     int bit = 1 << homeIndex;
     if (reply != null && reply.status() == Status.OK) {
-      var flags = new ByteSource(reply.body());
-      fullMask = flags.getBoolean() ? fullMask | bit : fullMask & ~bit;
+      ProbeReply state = ProbeReply.decode(reply.body());
+      home.senderCount = state.senderCount();
+      fullMask = state.refusesNewKeys() ? fullMask | bit : fullMask & ~bit;
       boolean isCongested =
-          !flags.getBoolean() && scheduler.getNanos() - home.probeNanos > CONGESTED_NANOS;
+          !state.hasInputBacklog() && scheduler.getNanos() - home.probeNanos > CONGESTED_NANOS;
       congestedMask = isCongested ? congestedMask | bit : congestedMask & ~bit;
     }
     home.isProbing = false;
     int previousMask = confirmedMask;
     observe(homeIndex, reply);
     if (confirmedMask > previousMask) {
-      confirmationListener.run();
+      pacer.requestFlush();
     }
   }
 
@@ -292,12 +395,16 @@ public final class HomeGroup {
     }
   }
 
-  void markFull(int homeIndex) {
-    fullMask |= 1 << homeIndex;
+  /**
+   * A home is full only if it says so: it may have refused a record for its size, or on request.
+   */
+  void requestProbe(int homeIndex) {
+    refusingMask |= 1 << homeIndex;
+    probe(homeIndex, scheduler.getNanos());
   }
 
-  /** The next probe tells the home that it has missed a copy, so that its repair starts. */
-  void markGap(int homeIndex) {
-    gapMask |= 1 << homeIndex;
+  /** The next probe tells the home that it has missed copies, so that its repair starts. */
+  void recordMissedCopies(int homeIndex, int recordCount) {
+    homes[homeIndex].missedCopyCount += recordCount;
   }
 }

@@ -22,7 +22,10 @@ public abstract class Round implements ReplyHandler {
   public enum Result {
     /** The listener has an answer for everything. */
     COMPLETE,
-    /** The homes differ on the remaining keys, and this coordinator may not write back. */
+    /**
+     * The homes differ on the remaining keys: a read needs a node that writes back, and an
+     * OVERWRITE must be repeated as REPLICATE.
+     */
     DISPUTED,
     /** Every copy was answered with "nothing applied", for a cause that may pass. */
     REJECTED,

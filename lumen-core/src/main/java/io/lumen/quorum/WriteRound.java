@@ -3,6 +3,7 @@ package io.lumen.quorum;
 import io.lumen.protocol.ByteSource;
 import io.lumen.protocol.Fence;
 import io.lumen.protocol.Frame;
+import io.lumen.protocol.FrameType;
 import io.lumen.protocol.Outcome;
 import io.lumen.protocol.ProtocolException;
 import io.lumen.protocol.Status;
@@ -29,6 +30,9 @@ public final class WriteRound extends Round {
   private final RequestMetrics metrics;
   private final int recordCount;
 
+  /** The homes were asked to refuse new keys. */
+  private final boolean isOverwrite;
+
   /** Null while every record is SAVED at every voter. */
   private @Nullable Exceptions exceptions;
 
@@ -41,11 +45,13 @@ public final class WriteRound extends Round {
   WriteRound(
       HomeGroup homes,
       Fence fence,
+      FrameType type,
       int recordCount,
       RequestMetrics metrics,
       OutcomeListener listener) {
     super(homes, fence, listener);
     this.recordCount = recordCount;
+    isOverwrite = type == FrameType.OVERWRITE;
     this.metrics = metrics;
     this.listener = listener;
   }
@@ -69,7 +75,7 @@ public final class WriteRound extends Round {
       Outcome outcome = source.getEnum(OUTCOMES);
       if (outcome == Outcome.OVERLOADED) {
         exceptions.fullMasks()[index] |= (byte) (1 << homeIndex);
-        homes.markFull(homeIndex);
+        homes.requestProbe(homeIndex);
       } else if (exceptions.outcomes()[index] != Outcome.SUPERSEDED) {
         exceptions.outcomes()[index] = outcome;
       }
@@ -92,7 +98,7 @@ public final class WriteRound extends Round {
   }
 
   void recordDroppedCopy(int homeIndex) {
-    homes.markGap(homeIndex);
+    homes.recordMissedCopies(homeIndex, recordCount);
     metrics.recordEvents(RequestMetrics.Event.DROPPED_COPY, recordCount, 0);
   }
 
@@ -109,19 +115,23 @@ public final class WriteRound extends Round {
       return;
     }
     boolean isComplete = true;
+    boolean isDisputed = false;
     for (int index = 0; index < recordCount; index++) {
       int fullMask = exceptions.fullMasks()[index];
+      boolean isApplied = (appliedMask & ~fullMask) != 0;
       if (hasQuorumWithRoom(mask, fullMask)) {
         listener.onOutcome(index, exceptions.outcomes()[index]);
+      } else if (isOverwrite && isApplied) {
+        // The key exists, so the homes that lack it, such as those of a ring change, must add it.
+        isDisputed = true;
       } else if (getPendingMask() == 0 && !homes.isQuorum(~fullMask)) {
-        boolean isApplied = (appliedMask & ~fullMask) != 0;
         listener.onOutcome(index, isApplied ? Outcome.TIMEOUT : Outcome.OVERLOADED);
       } else {
         isComplete = false;
       }
     }
     if (isComplete) {
-      end(Result.COMPLETE);
+      end(isDisputed ? Result.DISPUTED : Result.COMPLETE);
     } else if (getPendingMask() == 0) {
       endWithoutQuorum();
     }

@@ -10,7 +10,6 @@ import io.lumen.protocol.Outcome;
 import io.lumen.protocol.RecordBatch;
 import io.lumen.protocol.Records;
 import io.lumen.protocol.Status;
-import io.lumen.quorum.RequestMetrics;
 import io.lumen.quorum.Round;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
@@ -19,9 +18,9 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The records or keys of one frame, as references into the requests that they came from. A
- * request's records stay unchanged until it is complete, so a batch needs no copy of them. A slot
- * is emptied when its record has an answer.
+ * The records or keys of one frame, as references into the requests that they came from. A request
+ * keeps a record until it has an answer, so a batch needs no copy. A slot is emptied when its
+ * record has an answer.
  */
 abstract class Batch extends Operation {
   /** Half of a read: a larger frame would usually span two reads, and be copied together. */
@@ -38,22 +37,31 @@ abstract class Batch extends Operation {
   private int[] indexes;
   private int slotCount;
   private int remainingCount;
+
+  /** The size of the records of all slots, emptied ones included. */
   private int byteCount;
 
-  Batch(Dispatcher dispatcher, ReplicaSetQueue queue, Request first, int expectedCount) {
-    super(dispatcher, queue, first.startNanos, first.deadlineNanos);
+  Batch(
+      OperationKind kind,
+      Destination destination,
+      Listener listener,
+      Request first,
+      int expectedCount) {
+    super(kind, destination, listener, first.startNanos, first.deadlineNanos);
     firstDeadlineNanos = first.deadlineNanos;
-    deadlineToleranceNanos = (first.deadlineNanos - first.startNanos) / DEADLINE_TOLERANCE_DIVISOR;
+    deadlineToleranceNanos = getTimeoutNanos() / DEADLINE_TOLERANCE_DIVISOR;
     requests = new Request[Math.min(RecordBatch.MAX_RECORDS, 4 + expectedCount * 5 / 4)];
     indexes = new int[requests.length];
   }
 
-  /** Adds a record and returns true, unless the request's deadline differs too much. */
-  final boolean tryAdd(Request request, int index) {
-    if (Math.abs(request.deadlineNanos - firstDeadlineNanos) > deadlineToleranceNanos) {
-      return false;
-    }
-    deadlineNanos += Math.max(0, request.deadlineNanos - deadlineNanos);
+  /** Returns whether the request's deadline is close enough for its records to join. */
+  final boolean acceptsRequest(Request request) {
+    return Math.abs(request.deadlineNanos - firstDeadlineNanos) <= deadlineToleranceNanos;
+  }
+
+  /** Adds a record, and returns its size. */
+  final int addRecord(Request request, int index) {
+    extendDeadline(request.deadlineNanos);
     if (slotCount == indexes.length) {
       requests = Arrays.copyOf(requests, 2 * slotCount);
       indexes = Arrays.copyOf(indexes, 2 * slotCount);
@@ -61,8 +69,22 @@ abstract class Batch extends Operation {
     requests[slotCount] = request;
     indexes[slotCount++] = index;
     remainingCount++;
-    byteCount += Records.getSize(request.records.getBuffer(), request.records.getOffset(index));
-    return true;
+    int size = request.getRecordSize(index);
+    byteCount += size;
+    return size;
+  }
+
+  /** Moves the first records of this unsent batch, until {@code target} has {@code minBytes}. */
+  final void moveFirstRecords(Batch target, int minBytes) {
+    int count = 0;
+    for (; count < slotCount - 1 && target.byteCount < minBytes; count++) {
+      byteCount -= target.addRecord(Objects.requireNonNull(requests[count]), indexes[count]);
+    }
+    slotCount -= count;
+    remainingCount = slotCount;
+    System.arraycopy(requests, count, requests, 0, slotCount);
+    System.arraycopy(indexes, count, indexes, 0, slotCount);
+    Arrays.fill(requests, slotCount, slotCount + count, null);
   }
 
   final boolean isFull() {
@@ -74,8 +96,14 @@ abstract class Batch extends Operation {
   }
 
   @Override
+  final int getRecordCount() {
+    return remainingCount;
+  }
+
+  /** Once a record has an answer, this is an estimate from the mean size. */
+  @Override
   final int getByteCount() {
-    return byteCount;
+    return (int) ((long) byteCount * remainingCount / slotCount);
   }
 
   /** Returns the request of a slot, or null if its record has an answer. */
@@ -92,7 +120,7 @@ abstract class Batch extends Operation {
     Request request = requests[slot];
     requests[slot] = null;
     if (request != null && --remainingCount == 0) {
-      isDone = true;
+      transitionTo(OperationState.DONE);
     }
     return request;
   }
@@ -112,14 +140,33 @@ abstract class Batch extends Operation {
   }
 
   @Override
-  final void resubmitRemainder() {
+  final boolean hasRelayedRecords() {
+    return IntStream.range(0, slotCount).anyMatch(this::isRelayed);
+  }
+
+  private boolean isRelayed(int slot) {
+    Request request = requests[slot];
+    return request != null && request.origin == Request.Origin.RELAYED;
+  }
+
+  @Override
+  final void failRelayedRecords() {
+    for (int slot = 0; slot < slotCount; slot++) {
+      if (isRelayed(slot)) {
+        finishSlot(slot, mayHaveApplied() ? Outcome.TIMEOUT : Outcome.UNAVAILABLE);
+      }
+    }
+  }
+
+  @Override
+  final void resubmitRemainder(Request.Sink sink) {
     for (int slot = 0; slot < slotCount; slot++) {
       Request request = takeRequest(slot);
       if (request != null) {
         if (mayHaveApplied()) {
           request.markIndeterminate(indexes[slot]);
         }
-        dispatcher.addRecord(request, indexes[slot], false);
+        sink.addRecord(request, indexes[slot]);
       }
     }
   }
@@ -131,7 +178,10 @@ abstract class Batch extends Operation {
     /** The slot of each record of the frame, or null if the frame has every slot. */
     private final int @Nullable [] slots;
 
-    private int frameBytes;
+    /** The worst failure of a record in the replies to a forwarded request. */
+    private Round.Result forwardedResult = Round.Result.COMPLETE;
+
+    private boolean isPartlyAnswered;
 
     BatchAttempt(int route, long sendNanos, int maxCount) {
       super(route, sendNanos);
@@ -143,13 +193,13 @@ abstract class Batch extends Operation {
                   .filter(it -> requests[it] != null)
                   .limit(count)
                   .toArray();
-      if (isResend()) {
-        dispatcher.metrics.recordEvents(RequestMetrics.Event.RESENT, count, 0);
-      }
     }
 
-    /** Delivers a node's answer, or throws {@link ProtocolException} before it changes anything. */
-    abstract Round.Result deliverForwardedReply(ByteBuffer body);
+    /**
+     * Delivers a {@link ForwardedReply}, or throws {@link ProtocolException} before it changes
+     * anything.
+     */
+    abstract void deliverForwardedReply(ByteBuffer body);
 
     final int getSlot(int frameIndex) {
       return slots == null ? frameIndex : slots[frameIndex];
@@ -157,10 +207,11 @@ abstract class Batch extends Operation {
 
     /** Gathers the records into a buffer that is valid until the next call on any batch. */
     final ByteBuffer gatherBody() {
-      ByteBuffer body = dispatcher.getBodyBuffer(byteCount);
+      ByteBuffer body = destination.bodyBuffer().getBuffer(Batch.this.byteCount);
+      int frameBytes = 0;
       for (int frameIndex = 0; frameIndex < count; frameIndex++) {
         int slot = getSlot(frameIndex);
-        RecordList records = Objects.requireNonNull(requests[slot]).records;
+        RecordList records = Objects.requireNonNull(requests[slot]).getRecords();
         int offset = records.getOffset(indexes[slot]);
         int size = Records.getSize(records.getBuffer(), offset);
         body.put(frameBytes, records.getBuffer(), offset, size);
@@ -169,12 +220,44 @@ abstract class Batch extends Operation {
       return body.limit(frameBytes);
     }
 
-    final void forward(FrameType type) {
-      Fence fence = queue.homes.getReplicaSet().fence();
-      queue
-          .homes
+    final void forward() {
+      Fence fence = destination.homes().getReplicaSet().fence();
+      FrameType type = kind.getFrameType(false);
+      destination
+          .homes()
           .getLink(route)
-          .sendPaced(dispatcher.pacer, type, fence, deadlineNanos, gatherBody(), this);
+          .sendPaced(destination.pacer(), type, fence, getDeadlineNanos(), gatherBody(), this);
+    }
+
+    /**
+     * Takes the failure that a node reports for one record. OVERLOADED is the answer of the homes;
+     * any other may be that node's own, so the record is tried elsewhere.
+     */
+    final void deliverFailure(int frameIndex, Outcome outcome) {
+      if (outcome == Outcome.TIMEOUT) {
+        forwardedResult = Round.Result.INDETERMINATE;
+      } else if (outcome == Outcome.OVERLOADED && !hasOtherOpenAttempt()) {
+        finishSlot(getSlot(frameIndex), mayOtherAttemptHaveApplied() ? Outcome.TIMEOUT : outcome);
+      } else if (outcome == Outcome.OVERLOADED && forwardedResult != Round.Result.INDETERMINATE) {
+        // The other attempt may still succeed, or make the refusal certain.
+        forwardedResult = Round.Result.OVERLOADED;
+      } else if (forwardedResult == Round.Result.COMPLETE) {
+        forwardedResult = Round.Result.REJECTED;
+      }
+    }
+
+    @Override
+    final boolean isPartlyAnswered() {
+      return isPartlyAnswered;
+    }
+
+    @Override
+    public void onPartialReply(Frame reply) {
+      deliverForwardedReply(reply.body());
+      isPartlyAnswered = true;
+      if (forwardedResult != Round.Result.COMPLETE) {
+        transitionTo(OperationState.BYPASSING);
+      }
     }
 
     @Override
@@ -184,34 +267,23 @@ abstract class Batch extends Operation {
         return;
       }
       Status status = reply.status();
-      Round.Result result =
-          switch (status) {
-            case OK -> deliverForwardedReply(reply.body());
-            case OVERLOADED -> Round.Result.OVERLOADED;
-            case INDETERMINATE -> Round.Result.INDETERMINATE;
-            default -> Round.Result.REJECTED;
-          };
+      switch (status) {
+        case OK -> deliverForwardedReply(reply.body());
+        case OVERLOADED -> forwardedResult = Round.Result.OVERLOADED;
+        default -> forwardedResult = Round.Result.REJECTED;
+      }
       if (status == Status.REFUSED) {
         onForbidden(reply.decodeText());
       } else if (status == Status.STALE_EPOCH || status == Status.UNKNOWN_EPOCH) {
-        isRetryable = true;
-      } else if (isRelayed
-          && (status == Status.OK
-              || status == Status.UNAVAILABLE
-              || status == Status.INDETERMINATE)) {
-        hasRelayFailed |= result != Round.Result.COMPLETE;
-      } else if (result != Round.Result.COMPLETE && status != Status.TOO_LARGE) {
-        queue.routes.recordRefusal(route, dispatcher.scheduler.getNanos());
+        transitionTo(OperationState.RETRYABLE);
+      } else if (forwardedResult != Round.Result.COMPLETE && status != Status.TOO_LARGE) {
+        if (status == Status.OK && kind.isRelayed()) {
+          transitionTo(OperationState.BYPASSING);
+        } else {
+          reportRefusal();
+        }
       }
-      onEnd(result);
-    }
-
-    @Override
-    public void onEnd(Round.Result result) {
-      if (result == Round.Result.COMPLETE) {
-        dispatcher.budget.recordSuccess(frameBytes);
-      }
-      super.onEnd(result);
+      onEnd(forwardedResult);
     }
   }
 }

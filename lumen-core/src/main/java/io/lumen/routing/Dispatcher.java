@@ -6,26 +6,27 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import io.lumen.client.RecordList;
 import io.lumen.network.Pacer;
 import io.lumen.network.Scheduler;
-import io.lumen.protocol.Frame;
 import io.lumen.protocol.Positions;
 import io.lumen.protocol.Records;
 import io.lumen.quorum.Coordinator;
 import io.lumen.quorum.HomeGroup;
-import io.lumen.quorum.RequestMetrics;
 import io.lumen.ring.Member;
 import io.lumen.ring.ReplicaSet;
 import io.lumen.ring.Ring;
-import java.nio.ByteBuffer;
-import java.nio.ByteOrder;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Sorts a router's records into one queue for each replica set of the newest known ring, and drives
- * the queues: at each flush of the pacer, and by the one tick that serves all hedges and deadlines.
- * No caller's code runs within its methods.
+ * Sorts a router's records into the queues for the replica sets of the newest known ring, and
+ * drives the queues and the policies: at each flush of the pacer, and by the one tick that serves
+ * all hedges and deadlines. No caller's code runs within its methods.
  */
 final class Dispatcher {
   private static final long MIN_TICK_NANOS = MILLISECONDS.toNanos(3);
@@ -36,56 +37,74 @@ final class Dispatcher {
 
   private static final long STANDBY_DELAY_NANOS_PER_MEMBER = MILLISECONDS.toNanos(20);
 
-  final Scheduler scheduler;
-  final Directory directory;
-  final Pacer pacer;
-  final RequestMetrics metrics;
-  final RouterConfig config;
-  final Coordinator coordinator;
-  final ResendBudget budget;
-  final PathPolicy paths;
+  /** Clients compare the racks at random times, or they would all move together. */
+  private static final int MEAN_PERIODS_PER_COMPARISON = 3;
+
+  private static final long PROBE_WAIT_NANOS = MILLISECONDS.toNanos(50);
 
   private final RouterEnvironment environment;
-
-  private final List<ReplicaSetQueue> activeQueues = new ArrayList<>();
+  private final Scheduler scheduler;
+  private final QueueEnvironment queueEnvironment;
+  private final Coordinator coordinator;
+  private final PathPolicy paths;
+  private final HomeBalancer balancer;
+  private final BodyBuffer bodyBuffer = new BodyBuffer();
+  private final long relaySeed;
+  private final List<ReplicaSetQueues> activeSets = new ArrayList<>();
   private final Runnable tickTask = this::tick;
 
   /** Indexed by replica set. */
-  private @Nullable ReplicaSetQueue[] queues = new ReplicaSetQueue[0];
+  private @Nullable ReplicaSetQueues[] sets = new ReplicaSetQueues[0];
 
   /** See {@link RelayGrid}. */
-  private int[] nextSets = new int[0];
+  private int[] relaySets = new int[0];
 
   private @Nullable Ring ring;
   private long localDiskId;
-
-  /**
-   * Shared by all batches, so it stays in the cache. Direct, as a local table's fast path needs.
-   */
-  private ByteBuffer bodyBuffer = Frame.EMPTY_BODY;
-
   private @Nullable String refusalReason;
   private long lastFlushNanos;
   private boolean isTickScheduled;
 
   Dispatcher(RouterEnvironment environment, RouterConfig config) {
     this.environment = environment;
-    this.config = config;
     scheduler = environment.scheduler();
-    directory = environment.directory();
-    pacer = environment.pacer();
-    metrics = environment.metrics();
-    boolean isNode = environment.localDiskId().getAsLong() != 0;
-    coordinator = new Coordinator(scheduler, pacer, metrics, config.maxQueuedBytes(), isNode);
     lastFlushNanos = scheduler.getNanos();
-    budget = new ResendBudget(lastFlushNanos);
-    paths = new PathPolicy(scheduler, environment.random(), config.maxDirectLinks());
-    scheduler.repeat(PathPolicy.PERIOD_NANOS, paths::endPeriod);
+    coordinator =
+        new Coordinator(
+            scheduler,
+            environment.pacer(),
+            environment.metrics(),
+            config.maxQueuedBytes(),
+            environment.isNode());
+    queueEnvironment =
+        new QueueEnvironment(
+            scheduler,
+            environment.directory(),
+            environment.metrics(),
+            config,
+            new ResendBudget(lastFlushNanos),
+            new Backlog(config.maxPendingBytes(), config.timeoutNanos(), lastFlushNanos),
+            new Backlog(config.maxPendingBytes(), config.timeoutNanos(), lastFlushNanos),
+            this::resubmitRecord,
+            reason -> refusalReason = reason);
+    paths = new PathPolicy(config);
+    balancer = new HomeBalancer(environment.random());
+    relaySeed = environment.random().nextLong();
+    scheduler.repeat(PathPolicy.PERIOD_NANOS, this::endPeriod);
+  }
+
+  Backlog getBacklog(boolean isWrite) {
+    return queueEnvironment.getBacklog(isWrite);
+  }
+
+  /** Returns why a node last refused a request outright, which it does only for lack of a role. */
+  @Nullable String getRefusalReason() {
+    return refusalReason;
   }
 
   /** Moves to the directory's ring; returns false if there is none. Call it before adding work. */
   boolean updateRing() {
-    Ring newRing = directory.getRing();
+    Ring newRing = environment.directory().getRing();
     long newDiskId = environment.localDiskId().getAsLong();
     if (newRing != null && (newRing != ring || newDiskId != localDiskId)) {
       ring = newRing;
@@ -98,75 +117,107 @@ final class Dispatcher {
   private void rebuildQueues(Ring newRing) {
     Member self = newRing.findMember(localDiskId);
     if (self != null) {
-      paths.setLocalRack(newRing.getRacks().indexOf(self.rack()));
+      balancer.setRackIndex(newRing.getRacks().indexOf(self.rack()));
     }
-    nextSets = RelayGrid.computeNextSets(newRing, localDiskId, config.minRelaySetCount());
-    List<ReplicaSetQueue> changedQueues = new ArrayList<>();
-    @Nullable ReplicaSetQueue[] oldQueues = queues;
-    queues = new ReplicaSetQueue[newRing.getReplicaSets().size()];
-    for (ReplicaSetQueue queue : oldQueues) {
-      if (queue != null && queue.homes.tryAdopt(newRing, localDiskId)) {
-        queues[queue.homes.getReplicaSet().index()] = queue;
-      } else if (queue != null) {
-        changedQueues.add(queue);
-        activeQueues.remove(queue);
-        paths.onQueueRemoved(queue);
+    relaySets = RelayGrid.computeRelaySets(newRing, localDiskId, relaySeed);
+    paths.adoptRing(newRing, localDiskId);
+    List<ReplicaSetQueues> oldSets = listSets();
+    List<ReplicaSetQueues> changedSets = new ArrayList<>();
+    sets = new ReplicaSetQueues[newRing.getReplicaSets().size()];
+    for (ReplicaSetQueues set : oldSets) {
+      if (set.tracker.homes.tryAdopt(newRing, localDiskId)) {
+        sets[set.getSetIndex()] = set;
+      } else {
+        changedSets.add(set);
       }
     }
-    changedQueues.forEach(ReplicaSetQueue::resubmitOperations);
+    activeSets.removeAll(changedSets);
+    changedSets.forEach(ReplicaSetQueues::close);
   }
 
-  void addRecord(Request request, int index, boolean mayRelay) {
-    RecordList records = request.records;
-    int setIndex =
-        getSetIndex(Records.computePartition(records.getBuffer(), records.getOffset(index)));
-    int nextIndex = mayRelay ? nextSets[setIndex] : setIndex;
-    getQueue(nextIndex).addRecord(request, index, nextIndex != setIndex);
+  private List<ReplicaSetQueues> listSets() {
+    return Arrays.stream(sets).filter(Objects::nonNull).toList();
   }
 
-  /**
-   * Sends what a relay has not answered to its own homes, whose state alone decides the outcome.
-   */
-  void bypassRelay(Operation operation) {
-    operation.isDone = true;
-    scheduler.execute(
-        () -> {
-          operation.resubmitRemainder();
-          pacer.requestFlush();
-        });
+  /** Another router's request is never relayed, which limits a record to three hops. */
+  void addRequest(Request request) {
+    for (int index = 0; index < request.recordCount; index++) {
+      int setIndex = getSetIndex(request, index);
+      PathPolicy.Path path = paths.countRecord(setIndex);
+      if (path == null) {
+        paths.addSets(
+            IntStream.range(index, request.recordCount).map(it -> getSetIndex(request, it)));
+        path = paths.countRecord(setIndex);
+      }
+      boolean usesRelay =
+          path == PathPolicy.Path.RELAYED && request.origin == Request.Origin.CALLER;
+      int nextIndex = usesRelay ? relaySets[setIndex] : setIndex;
+      addRecord(request, index, nextIndex, nextIndex != setIndex);
+    }
+  }
+
+  private void resubmitRecord(Request request, int index) {
+    int setIndex = getSetIndex(request, index);
+    if (paths.findPath(setIndex) == null) {
+      paths.addSets(IntStream.of(setIndex));
+    }
+    addRecord(request, index, setIndex, false);
+    environment.pacer().requestFlush();
+  }
+
+  /** A batch that becomes full is sent at once, if there is credit. */
+  private void addRecord(Request request, int index, int setIndex, boolean isRelayed) {
+    ReplicaSetQueues set = activateSet(setIndex);
+    OperationQueue queue = set.getQueue(OperationKind.forRecords(request.isWrite(), isRelayed));
+    if (queue.addRecord(request, index)) {
+      long nowNanos = scheduler.getNanos();
+      refreshHomes(set, nowNanos);
+      queue.sendBatches(nowNanos);
+    }
   }
 
   void addListing(KeyListing.Query query) {
-    ReplicaSetQueue queue = getQueue(getSetIndex(Positions.getPartition(query.from())));
-    queue.addListing(new KeyListing(this, queue, query));
+    ReplicaSetQueues set = activateSet(getSetIndex(Positions.getPartition(query.from())));
+    OperationQueue queue = set.getQueue(OperationKind.LISTING);
+    queue.addListing(new KeyListing(query, set.destination, queue, scheduler, this::addListing));
+  }
+
+  private int getSetIndex(Request request, int index) {
+    RecordList records = request.getRecords();
+    return getSetIndex(Records.computePartition(records.getBuffer(), records.getOffset(index)));
   }
 
   private int getSetIndex(int partition) {
     return Objects.requireNonNull(ring).getReplicaSetIndex(partition);
   }
 
-  private ReplicaSetQueue getQueue(int setIndex) {
-    ReplicaSetQueue queue = queues[setIndex];
-    return queue != null ? queue : createQueue(Objects.requireNonNull(ring), setIndex);
+  private ReplicaSetQueues activateSet(int setIndex) {
+    ReplicaSetQueues set = sets[setIndex];
+    if (set == null) {
+      set = createSet(Objects.requireNonNull(ring), setIndex);
+      sets[setIndex] = set;
+    }
+    if (set.activate()) {
+      activeSets.add(set);
+      scheduleTick();
+    }
+    return set;
   }
 
-  private ReplicaSetQueue createQueue(Ring current, int setIndex) {
+  private ReplicaSetQueues createSet(Ring current, int setIndex) {
+    Pacer pacer = environment.pacer();
     ReplicaSet replicaSet = current.getReplicaSets().get(setIndex);
+    var homes = new HomeGroup(scheduler, environment.links(), replicaSet, localDiskId, pacer);
     long spreadNanos = STANDBY_DELAY_NANOS_PER_MEMBER * current.getMembers().size();
-    var queue =
-        new ReplicaSetQueue(
-            this,
-            new HomeGroup(
-                scheduler, environment.links(), replicaSet, localDiskId, pacer::requestFlush),
+    var tracker =
+        new HomeTracker(
+            homes,
+            balancer.new Preference(),
+            environment.directory(),
+            scheduler.getNanos(),
             MIN_STANDBY_DELAY_NANOS + environment.random().nextLong(spreadNanos));
-    queues[replicaSet.index()] = queue;
-    return queue;
-  }
-
-  void activateQueue(ReplicaSetQueue queue) {
-    activeQueues.add(queue);
-    paths.onQueueActivated(queue);
-    scheduleTick();
+    return new ReplicaSetQueues(
+        new Destination(homes, coordinator, pacer, bodyBuffer), tracker, queueEnvironment);
   }
 
   /** Sends the open batches. */
@@ -176,14 +227,15 @@ final class Dispatcher {
   }
 
   private void scheduleTick() {
-    if (!isTickScheduled && !activeQueues.isEmpty()) {
+    if (!isTickScheduled && !activeSets.isEmpty()) {
       isTickScheduled = true;
       scheduler.schedule(getTickNanos(), tickTask);
     }
   }
 
   private long getTickNanos() {
-    return Math.min(Math.max(MIN_TICK_NANOS, 4 * pacer.getIntervalNanos()), MAX_TICK_NANOS);
+    return Math.min(
+        Math.max(MIN_TICK_NANOS, 4 * environment.pacer().getIntervalNanos()), MAX_TICK_NANOS);
   }
 
   private void tick() {
@@ -197,25 +249,48 @@ final class Dispatcher {
 
   private void processQueues(long nowNanos) {
     updateRing();
-    budget.update(nowNanos);
-    paths.assignPathsIfOutdated();
-    activeQueues.removeIf(queue -> !queue.processOperations(nowNanos, lastFlushNanos));
+    queueEnvironment.budget().update(nowNanos);
+    activeSets.removeIf(
+        set -> {
+          refreshHomes(set, nowNanos);
+          return !set.processOperations(nowNanos, lastFlushNanos);
+        });
+    queueEnvironment.writeBacklog().update(nowNanos);
+    queueEnvironment.readBacklog().update(nowNanos);
   }
 
-  /** Returns a cleared buffer that is valid until the next call. */
-  ByteBuffer getBodyBuffer(int minCapacity) {
-    if (minCapacity > bodyBuffer.capacity()) {
-      bodyBuffer = ByteBuffer.allocateDirect(2 * minCapacity).order(ByteOrder.LITTLE_ENDIAN);
+  private void refreshHomes(ReplicaSetQueues set, long nowNanos) {
+    set.tracker.refresh(nowNanos, isDirect(set));
+  }
+
+  private boolean isDirect(ReplicaSetQueues set) {
+    return paths.findPath(set.getSetIndex()) == PathPolicy.Path.DIRECT;
+  }
+
+  private void endPeriod() {
+    List<HomeTracker> trackers = listSets().stream().map(set -> set.tracker).toList();
+    paths.endPeriod(trackers.stream().anyMatch(it -> it.homes.isUplinkCongested()));
+    balancer.leaveSlowHomes(trackers.stream().map(it -> it.preference).toList());
+    // An idle sender still tells a home about the copies that it missed.
+    trackers.forEach(it -> it.homes.reportGaps(scheduler.getNanos()));
+    RandomGenerator random = environment.random();
+    if (!environment.isNode() && random.nextInt(MEAN_PERIODS_PER_COMPARISON) == 0) {
+      scheduler.schedule(random.nextLong(PathPolicy.PERIOD_NANOS), this::probeRacks);
     }
-    return bodyBuffer.clear();
   }
 
-  void setRefusalReason(@Nullable String reason) {
-    refusalReason = reason;
-  }
-
-  /** Returns why a node last refused a request outright, which it does only for lack of a role. */
-  @Nullable String getRefusalReason() {
-    return refusalReason;
+  private void probeRacks() {
+    List<HomeTracker> trackers =
+        activeSets.stream().filter(set -> !isDirect(set)).map(set -> set.tracker).toList();
+    trackers.forEach(it -> it.homes.probeAll(scheduler.getNanos()));
+    scheduler.schedule(
+        PROBE_WAIT_NANOS,
+        () -> {
+          Map<HomeBalancer.Preference, int[]> senderCounts = new LinkedHashMap<>();
+          trackers.stream()
+              .filter(it -> it.homes.getConfirmedMask() == ReplicaSet.OLD_HOME_MASK)
+              .forEach(it -> senderCounts.put(it.preference, it.homes.getSenderCounts()));
+          balancer.selectRack(senderCounts);
+        });
   }
 }

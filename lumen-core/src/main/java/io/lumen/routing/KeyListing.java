@@ -1,6 +1,7 @@
 package io.lumen.routing;
 
 import io.lumen.client.LumenException;
+import io.lumen.network.Scheduler;
 import io.lumen.protocol.ByteSink;
 import io.lumen.protocol.ByteSource;
 import io.lumen.protocol.Outcome;
@@ -10,6 +11,7 @@ import io.lumen.quorum.Round;
 import io.lumen.ring.PartitionRange;
 import java.nio.ByteBuffer;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 
 /** Unites the keys that a quorum of homes lists at the start of an interval. */
 final class KeyListing extends Operation {
@@ -21,15 +23,25 @@ final class KeyListing extends Operation {
       long from, long to, int count, long deadlineNanos, CompletableFuture<KeyUnion> result) {}
 
   private final Query query;
+  private final Scheduler scheduler;
+  private final Consumer<Query> resubmitter;
 
-  KeyListing(Dispatcher dispatcher, ReplicaSetQueue queue, Query query) {
-    super(dispatcher, queue, dispatcher.scheduler.getNanos(), query.deadlineNanos());
+  KeyListing(
+      Query query,
+      Destination destination,
+      Listener listener,
+      Scheduler scheduler,
+      Consumer<Query> resubmitter) {
+    super(
+        OperationKind.LISTING, destination, listener, scheduler.getNanos(), query.deadlineNanos());
     this.query = query;
+    this.scheduler = scheduler;
+    this.resubmitter = resubmitter;
   }
 
   @Override
-  boolean canForward() {
-    return false;
+  int getRecordCount() {
+    return 0;
   }
 
   @Override
@@ -38,10 +50,10 @@ final class KeyListing extends Operation {
   }
 
   @Override
-  Attempt sendAttempt(int route, long nowNanos) {
+  Attempt sendAttempt(int route, int homeMask, long nowNanos) {
     int partition = Positions.getPartition(query.from());
     PartitionRange range =
-        queue.homes.getReplicaSet().ranges().stream()
+        destination.homes().getReplicaSet().ranges().stream()
             .filter(it -> it.last() >= partition)
             .findFirst()
             .orElseThrow();
@@ -49,20 +61,22 @@ final class KeyListing extends Operation {
     var attempt = new ListAttempt(nowNanos, new KeyUnion(end));
     ByteBuffer body =
         new ByteSink().putLong(query.from()).putLong(end).putInt(query.count()).toBuffer();
-    attempt.round = dispatcher.coordinator.listKeys(queue.homes, body, deadlineNanos, attempt);
+    attempt.round =
+        destination
+            .coordinator()
+            .listKeys(destination.homes(), homeMask, body, getDeadlineNanos(), attempt);
     return attempt;
   }
 
   @Override
   void failRemainder(Outcome outcome) {
-    dispatcher.scheduler.execute(
-        () -> query.result().completeExceptionally(new LumenException(outcome)));
+    scheduler.execute(() -> query.result().completeExceptionally(new LumenException(outcome)));
   }
 
   @Override
-  void resubmitRemainder() {
-    isDone = true;
-    dispatcher.addListing(query);
+  void resubmitRemainder(Request.Sink sink) {
+    transitionTo(OperationState.DONE);
+    resubmitter.accept(query);
   }
 
   private final class ListAttempt extends Attempt implements ListRound.ListListener {
@@ -83,9 +97,9 @@ final class KeyListing extends Operation {
 
     @Override
     public void onEnd(Round.Result result) {
-      if (result == Round.Result.COMPLETE && !isDone) {
-        isDone = true;
-        dispatcher.scheduler.execute(() -> query.result().complete(union));
+      if (result == Round.Result.COMPLETE && !isDone()) {
+        transitionTo(OperationState.DONE);
+        scheduler.execute(() -> query.result().complete(union));
       }
       super.onEnd(result);
     }

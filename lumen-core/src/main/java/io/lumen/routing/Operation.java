@@ -19,98 +19,149 @@ abstract class Operation {
   private static final long MIN_RETRY_DELAY_NANOS = MILLISECONDS.toNanos(10);
   private static final long MAX_RETRY_DELAY_NANOS = MILLISECONDS.toNanos(500);
 
-  final Dispatcher dispatcher;
-  final ReplicaSetQueue queue;
+  /** Learns from the attempts, after the operation has. */
+  interface Listener {
+    void onAttemptEnded(Operation operation, Attempt attempt, Round.Result result);
+
+    /** A home could not serve a forwarded request. */
+    void onHomeRefused(int homeIndex);
+
+    void onForbidden(String reason);
+  }
+
+  final OperationKind kind;
+  final Destination destination;
   final long startNanos;
-  long deadlineNanos;
-  boolean isDone;
-  @Nullable Attempt lastAttempt;
 
-  /** The homes that it was forwarded to since they were last all tried. */
-  int triedMask;
+  private final Listener listener;
+  private long deadlineNanos;
+  private OperationState state = OperationState.READY;
 
-  /** An attempt met a refusal that passes by itself. */
-  boolean isRetryable;
+  /** The outcome if it fails with no open attempt: UNAVAILABLE, then OVERLOADED, then TIMEOUT. */
+  private Outcome failure = Outcome.UNAVAILABLE;
 
-  /** The last attempt did not fail, so the next one needs neither a delay nor budget. */
-  boolean isContinuation;
-
-  /** It has records of other replica sets, which the receiver forwards; see {@link RelayGrid}. */
-  boolean isRelayed;
-
-  boolean hasRelayFailed;
-  boolean isForbidden;
-  boolean isIndeterminate;
-  boolean mustForward;
-  long retryNanos;
-
-  /** The outcome if every attempt is refused. */
-  Outcome refusal = Outcome.UNAVAILABLE;
-
+  private @Nullable Attempt lastAttempt;
   private int openAttemptCount;
   private int openForwardMask;
-  private long retryDelayNanos;
 
-  Operation(Dispatcher dispatcher, ReplicaSetQueue queue, long startNanos, long deadlineNanos) {
-    this.dispatcher = dispatcher;
-    this.queue = queue;
+  /** The homes that it was forwarded to since they were last all tried. */
+  private int triedMask;
+
+  private long retryNanos;
+  private long retryDelayNanos;
+  private boolean isDisputed;
+
+  Operation(
+      OperationKind kind,
+      Destination destination,
+      Listener listener,
+      long startNanos,
+      long deadlineNanos) {
+    this.kind = kind;
+    this.destination = destination;
+    this.listener = listener;
     this.startNanos = startNanos;
     this.deadlineNanos = deadlineNanos;
     retryNanos = startNanos;
   }
 
-  /** Sends whatever has no answer yet. */
-  abstract Attempt sendAttempt(int route, long nowNanos);
+  /** Sends whatever has no answer yet. A direct attempt asks the homes of {@code homeMask}. */
+  abstract Attempt sendAttempt(int route, int homeMask, long nowNanos);
 
   /** Ends whatever has no answer yet with a failure. */
   abstract void failRemainder(Outcome outcome);
 
-  /** Submits whatever has no answer yet again, under the dispatcher's present ring. */
-  abstract void resubmitRemainder();
+  /** Ends the operation, and submits whatever has no answer yet again. */
+  abstract void resubmitRemainder(Request.Sink sink);
 
+  /** Returns the size of whatever has no answer yet. */
   abstract int getByteCount();
 
-  boolean isWrite() {
+  /** Returns the number of records or keys that have no answer yet. */
+  abstract int getRecordCount();
+
+  /** Returns whether this node serves some of the remaining records as a relay. */
+  boolean hasRelayedRecords() {
     return false;
   }
 
-  boolean canForward() {
-    return true;
+  /** Fails those records, with an outcome that makes their sender try the homes. */
+  void failRelayedRecords() {}
+
+  final void send(int route, int homeMask, long nowNanos) {
+    lastAttempt = sendAttempt(route, homeMask, nowNanos);
+    retryNanos = nowNanos + retryDelayNanos;
+    if (state == OperationState.READY) {
+      transitionTo(OperationState.SENT);
+      retryDelayNanos = Math.max(MIN_RETRY_DELAY_NANOS, retryDelayNanos);
+    } else {
+      retryDelayNanos = Math.min(retryDelayNanos * 3 / 2, MAX_RETRY_DELAY_NANOS);
+    }
   }
 
-  final void send(int route, long nowNanos) {
-    lastAttempt = sendAttempt(route, nowNanos);
-    retryNanos = nowNanos + retryDelayNanos;
-    if (!isContinuation) {
-      retryDelayNanos =
-          Math.min(Math.max(MIN_RETRY_DELAY_NANOS, retryDelayNanos * 3 / 2), MAX_RETRY_DELAY_NANOS);
-    }
-    isContinuation = false;
+  /** Returns about how many bytes an attempt moves, those of a read's result included. */
+  final int getCostBytes() {
+    return getByteCount()
+        + (kind.isWrite() ? 0 : getRecordCount() * Request.Read.TYPICAL_RECORD_BYTES);
+  }
+
+  final OperationState getState() {
+    return state;
+  }
+
+  final void transitionTo(OperationState next) {
+    state = state.transitionTo(next);
+  }
+
+  final boolean isDone() {
+    return state == OperationState.DONE;
   }
 
   /** Returns whether the next attempt would be a hedge or a retry. */
   final boolean isResend() {
-    return lastAttempt != null && !isContinuation;
+    return state != OperationState.READY;
   }
 
-  /**
-   * A relay that stalls has half of the time; bypassing an overloaded one would only add load. Its
-   * open attempts are awaited, so that a refusal stays certain.
-   */
-  final boolean mustBypassRelay(long nowNanos) {
-    return isRelayed
-        && ((hasRelayFailed && openAttemptCount == 0)
-            || (queue.latencies.isUsuallyPrompt()
-                && nowNanos - startNanos > deadlineNanos - nowNanos));
+  /** Returns whether an attempt has ended as {@link Round.Result#DISPUTED}. */
+  final boolean isDisputed() {
+    return isDisputed;
+  }
+
+  final boolean isRetryDue(long nowNanos) {
+    return state == OperationState.READY || nowNanos - retryNanos >= 0;
+  }
+
+  final @Nullable Attempt getLastAttempt() {
+    return lastAttempt;
+  }
+
+  final int getTriedMask() {
+    return triedMask;
+  }
+
+  final long getDeadlineNanos() {
+    return deadlineNanos;
+  }
+
+  final long getTimeoutNanos() {
+    return deadlineNanos - startNanos;
+  }
+
+  final void extendDeadline(long otherDeadlineNanos) {
+    deadlineNanos += Math.max(0, otherDeadlineNanos - deadlineNanos);
+  }
+
+  final boolean hasOpenAttempt() {
+    return openAttemptCount > 0;
   }
 
   final boolean mayHaveApplied() {
-    return isIndeterminate || openAttemptCount > 0;
+    return failure == Outcome.TIMEOUT || hasOpenAttempt();
   }
 
   /** The same, for the attempts other than the one that is delivering an answer. */
   final boolean mayOtherAttemptHaveApplied() {
-    return isIndeterminate || hasOtherOpenAttempt();
+    return failure == Outcome.TIMEOUT || hasOtherOpenAttempt();
   }
 
   final boolean hasOtherOpenAttempt() {
@@ -122,23 +173,37 @@ abstract class Operation {
    */
   final void forgetRefusals() {
     triedMask = openForwardMask;
-    isRetryable = false;
+    if (state == OperationState.RETRYABLE) {
+      transitionTo(OperationState.SENT);
+    }
+  }
+
+  /** Lack of capacity has delayed or refused it. */
+  final void recordOverload() {
+    failure = failure == Outcome.UNAVAILABLE ? Outcome.OVERLOADED : failure;
+  }
+
+  /** An attempt may have changed a home without a quorum. */
+  final void recordUnknownEffect() {
+    failure = kind.isWrite() ? Outcome.TIMEOUT : failure;
   }
 
   final void fail() {
-    failRemainder(mayHaveApplied() ? Outcome.TIMEOUT : refusal);
-    isDone = true;
+    failRemainder(hasOpenAttempt() ? Outcome.TIMEOUT : failure);
+    transitionTo(OperationState.DONE);
   }
 
   /** One round of the local coordinator, or one forwarded request. */
   abstract class Attempt implements Round.Listener {
     final int route;
     final long sendNanos;
+    final int byteCount = getByteCount();
+    final int costBytes = getCostBytes();
 
     /** Null if forwarded. */
     @Nullable Round round;
 
-    boolean isOpen = true;
+    private boolean isOpen = true;
 
     Attempt(int route, long sendNanos) {
       this.route = route;
@@ -152,45 +217,53 @@ abstract class Operation {
       return route == DIRECT ? 0 : 1 << route;
     }
 
+    final boolean isOpen() {
+      return isOpen;
+    }
+
+    /** Returns whether a relay has answered a part, and so is itself waiting for the rest. */
+    boolean isPartlyAnswered() {
+      return false;
+    }
+
     @Override
     public void onEnd(Round.Result result) {
       isOpen = false;
       openAttemptCount--;
       openForwardMask &= ~getRouteMask();
-      if (result == Round.Result.COMPLETE && isWrite()) {
-        // The token may have been replaced since a write was forbidden.
-        dispatcher.setRefusalReason(null);
-      }
       switch (result) {
-        case COMPLETE ->
-            queue.routes.recordLatency(route, dispatcher.scheduler.getNanos() - sendNanos);
+        case COMPLETE, REJECTED -> {}
         case DISPUTED -> {
-          mustForward = true;
+          isDisputed = true;
+          recordUnknownEffect();
           continueOperation();
         }
         case OVERLOADED -> {
-          refusal = Outcome.OVERLOADED;
-          isRetryable = true;
+          recordOverload();
+          transitionTo(OperationState.RETRYABLE);
         }
         case INDETERMINATE -> {
-          isIndeterminate |= isWrite();
-          isRetryable = true;
+          recordUnknownEffect();
+          transitionTo(OperationState.RETRYABLE);
         }
-        case REJECTED -> {}
       }
-      queue.onAttemptEnded(Operation.this);
+      listener.onAttemptEnded(Operation.this, this, result);
     }
 
     /** This attempt has done its part, and another must follow. */
     final void continueOperation() {
-      isContinuation = true;
+      transitionTo(OperationState.READY);
       triedMask &= ~getRouteMask();
+    }
+
+    final void reportRefusal() {
+      listener.onHomeRefused(route);
     }
 
     @Override
     public final void onForbidden(String reason) {
-      isForbidden = true;
-      dispatcher.setRefusalReason(reason);
+      transitionTo(OperationState.FORBIDDEN);
+      listener.onForbidden(reason);
     }
   }
 }

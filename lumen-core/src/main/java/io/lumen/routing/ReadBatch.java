@@ -3,7 +3,6 @@ package io.lumen.routing;
 import io.lumen.network.Link;
 import io.lumen.protocol.ByteSource;
 import io.lumen.protocol.Frame;
-import io.lumen.protocol.FrameType;
 import io.lumen.protocol.Outcome;
 import io.lumen.protocol.ProtocolException;
 import io.lumen.protocol.RecordBatch;
@@ -12,27 +11,39 @@ import io.lumen.protocol.Status;
 import io.lumen.quorum.ReadRound;
 import io.lumen.quorum.Round;
 import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.Collections;
 import org.jspecify.annotations.Nullable;
 
-/** Keys to read from one replica set. Records that exceed one reply are read part after part. */
+/** Keys to read through the homes of one replica set, in parts if they exceed one reply. */
 final class ReadBatch extends Batch {
   private int maxAttemptKeys = RecordBatch.MAX_RECORDS;
 
-  ReadBatch(Dispatcher dispatcher, ReplicaSetQueue queue, Request first, int expectedCount) {
-    super(dispatcher, queue, first, expectedCount);
+  ReadBatch(
+      OperationKind kind,
+      Destination destination,
+      Listener listener,
+      Request first,
+      int expectedCount) {
+    super(kind, destination, listener, first, expectedCount);
   }
 
   @Override
-  Attempt sendAttempt(int route, long nowNanos) {
+  Attempt sendAttempt(int route, int homeMask, long nowNanos) {
     var attempt = new ReadAttempt(route, nowNanos);
     if (route == DIRECT) {
-      int homeMask =
-          isResend() ? queue.homes.getConfirmedMask() : queue.routes.selectReadHomes(nowNanos);
       attempt.round =
-          dispatcher.coordinator.read(
-              queue.homes, homeMask, attempt.gatherBody(), attempt.count, deadlineNanos, attempt);
+          destination
+              .coordinator()
+              .read(
+                  destination.homes(),
+                  homeMask,
+                  attempt.gatherBody(),
+                  attempt.count,
+                  getDeadlineNanos(),
+                  attempt);
     } else {
-      attempt.forward(FrameType.READ);
+      attempt.forward();
     }
     return attempt;
   }
@@ -71,18 +82,29 @@ final class ReadBatch extends Batch {
     }
 
     @Override
-    Round.Result deliverForwardedReply(ByteBuffer body) {
-      ReadRound.checkRecords(body, count);
-      for (int index = 0, offset = body.position(); index < count; index++) {
-        onRecord(index, body, offset);
-        offset += Records.getSize(body, offset);
+    void deliverForwardedReply(ByteBuffer body) {
+      var source = new ByteSource(body);
+      @Nullable Outcome[] outcomes = ForwardedReply.decodeOutcomes(source, count);
+      ByteBuffer records = source.getRemainder();
+      ReadRound.checkRecords(
+          records, Collections.frequency(Arrays.asList(outcomes), Outcome.SAVED));
+      for (int index = 0, offset = records.position(); index < count; index++) {
+        Outcome outcome = outcomes[index];
+        if (outcome == Outcome.SAVED) {
+          onRecord(index, records, offset);
+          offset += Records.getSize(records, offset);
+        } else if (outcome != null) {
+          deliverFailure(index, outcome);
+        }
       }
-      return Round.Result.COMPLETE;
     }
 
     @Override
     public void onEnd(Round.Result result) {
-      if (answeredCount == count && !isDone) {
+      boolean hasOmittedKeys =
+          route != DIRECT && result == Round.Result.COMPLETE && answeredCount < count;
+      if ((answeredCount == count || hasOmittedKeys) && !isDone()) {
+        maxAttemptKeys = hasOmittedKeys ? Math.max(1, answeredCount) : maxAttemptKeys;
         continueOperation();
         failKeysOfOversizedResults();
       }

@@ -4,38 +4,45 @@ import io.lumen.ring.ReplicaSet;
 import io.lumen.ring.Ring;
 import java.util.BitSet;
 import java.util.List;
-import java.util.stream.IntStream;
+import java.util.SplittableRandom;
 
 /**
- * Keeps the requests that arrive at arbitrary nodes from using a link between every two of them.
+ * Keeps senders that have little traffic for each replica set from using a link to each.
  *
- * <p>The replica sets form a square grid. A node forwards along its row to the column of a key's
- * set, and the node there forwards along that column. So with 100 sets a node has 18 active links
- * instead of 99, at the cost of one more hop.
+ * <p>The replica sets form a square grid. A sender has one relay set in each column, whose homes
+ * forward along that column. So with 100 sets a client has 10 active links and a node 18, instead
+ * of 100, at the cost of one more hop. A relay never uses a further relay.
  */
 final class RelayGrid {
-
   private RelayGrid() {}
 
-  /** Returns, for each replica set, the set to whose homes this disk's router sends its keys. */
-  static int[] computeNextSets(Ring ring, long localDiskId, int minSetCount) {
+  static int computeWidth(int setCount) {
+    return (int) Math.ceil(Math.sqrt(setCount));
+  }
+
+  /**
+   * Returns the relay set of each replica set, or that set itself if it needs none. A node's relays
+   * are in its own row, so that both directions share a link. A client's follow from {@code seed}.
+   */
+  static int[] computeRelaySets(Ring ring, long localDiskId, long seed) {
     int setCount = ring.getReplicaSets().size();
-    int[] nextSets = IntStream.range(0, setCount).toArray();
+    int width = computeWidth(setCount);
     List<ReplicaSet> ownSets = ring.findReplicaSets(localDiskId);
-    if (setCount < minSetCount || ownSets.isEmpty()) {
-      return nextSets;
-    }
-    int width = (int) Math.ceil(Math.sqrt(setCount));
     var ownColumns = new BitSet();
     ownSets.forEach(set -> ownColumns.set(set.index() % width));
-    int rowStart = ownSets.get(0).index() / width * width;
-    for (int index = 0; index < setCount; index++) {
-      int relayIndex = rowStart + index % width;
-      if (!ownColumns.get(index % width)) {
-        // The last row may be incomplete.
-        nextSets[index] = relayIndex < setCount ? relayIndex : relayIndex - width;
+    var random = new SplittableRandom(seed);
+    int[] relaySets = new int[setCount];
+    for (int column = 0; column < width; column++) {
+      // The last row may be incomplete.
+      int rowCount = (setCount - column + width - 1) / width;
+      int row =
+          ownSets.isEmpty()
+              ? random.nextInt(rowCount)
+              : Math.min(ownSets.get(0).index() / width, rowCount - 1);
+      for (int index = column; index < setCount; index += width) {
+        relaySets[index] = ownColumns.get(column) ? index : row * width + column;
       }
     }
-    return nextSets;
+    return relaySets;
   }
 }

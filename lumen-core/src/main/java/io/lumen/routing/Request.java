@@ -9,24 +9,57 @@ import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** One caller's records, whose results arrive batch by batch. */
 abstract sealed class Request {
-  final RecordList records;
+  /** Who asked this router. */
+  enum Origin {
+    CALLER,
+    FORWARDED,
+    RELAYED
+  }
+
+  /** Takes single records of requests. */
+  interface Sink {
+    void addRecord(Request request, int index);
+  }
+
+  /** The offset and the outcome of a record. */
+  private static final int RETAINED_BYTES_PER_RECORD = 8;
+
+  final Origin origin;
+  final int recordCount;
   final long startNanos;
   final long deadlineNanos;
-  int remainingCount;
 
   /** Runs when the last record has its result. */
   Runnable completionListener = () -> {};
 
-  Request(RecordList records, long startNanos, long timeoutNanos) {
+  private final boolean[] finishedFlags;
+  private RecordList records;
+  private int remainingCount;
+
+  /** The number of records that {@link #records} still has. */
+  private int retainedCount;
+
+  private int retainedBytes;
+
+  Request(RecordList records, Origin origin, long startNanos, long timeoutNanos) {
     this.records = records;
+    this.origin = origin;
     this.startNanos = startNanos;
     deadlineNanos = startNanos + timeoutNanos;
-    remainingCount = records.size();
+    recordCount = records.size();
+    remainingCount = recordCount;
+    retainedCount = recordCount;
+    retainedBytes = records.getByteCount();
+    finishedFlags = new boolean[recordCount];
   }
+
+  /** Returns the outcome of a finished record for another router, or null to omit it. */
+  abstract @Nullable Outcome findForwardedOutcome(int index);
 
   /** Ends the record at {@code index} with an outcome. */
   abstract void finishRecord(int index, Outcome outcome);
@@ -36,7 +69,50 @@ abstract sealed class Request {
   /** An abandoned attempt may have applied the record, so it can only fail as TIMEOUT. */
   void markIndeterminate(int index) {}
 
-  final void countRecord() {
+  final boolean isWrite() {
+    return this instanceof Write;
+  }
+
+  /** Returns a list that has each record without a result at its index. */
+  final RecordList getRecords() {
+    return records;
+  }
+
+  final int getRecordSize(int index) {
+    return Records.getSize(records.getBuffer(), records.getOffset(index));
+  }
+
+  final int getRemainingCount() {
+    return remainingCount;
+  }
+
+  final boolean isFinished(int index) {
+    return finishedFlags[index];
+  }
+
+  /** Replaces the list by a copy of the records without a result, if those are at most half. */
+  final boolean tryShrink() {
+    if (remainingCount == 0 || remainingCount > retainedCount / 2) {
+      return false;
+    }
+    int[] indexes = IntStream.range(0, recordCount).filter(it -> !finishedFlags[it]).toArray();
+    var copy = new RecordList(recordCount, Arrays.stream(indexes).map(this::getRecordSize).sum());
+    for (int index : indexes) {
+      copy.set(index, records.getBuffer(), records.getOffset(index));
+    }
+    records = copy;
+    retainedCount = remainingCount;
+    retainedBytes =
+        Math.min(retainedBytes, copy.getByteCount() + recordCount * RETAINED_BYTES_PER_RECORD);
+    return true;
+  }
+
+  final int getRetainedBytes() {
+    return retainedBytes;
+  }
+
+  final void countRecord(int index) {
+    finishedFlags[index] = true;
     if (--remainingCount == 0) {
       completionListener.run();
     }
@@ -56,10 +132,11 @@ abstract sealed class Request {
     /** Until this is set, every outcome is SAVED, which so costs no reference store per record. */
     private boolean hasOtherOutcomes;
 
-    Write(RecordList records, Outcome[] outcomes, long startNanos, long timeoutNanos) {
-      super(records, startNanos, timeoutNanos);
+    Write(
+        RecordList records, Outcome[] outcomes, Origin origin, long startNanos, long timeoutNanos) {
+      super(records, origin, startNanos, timeoutNanos);
       this.outcomes = outcomes;
-      Arrays.fill(outcomes, 0, records.size(), Outcome.SAVED);
+      Arrays.fill(outcomes, 0, recordCount, Outcome.SAVED);
     }
 
     @Override
@@ -70,7 +147,16 @@ abstract sealed class Request {
         outcomes[index] =
             isRefusal && outcomes[index] == Outcome.TIMEOUT ? Outcome.TIMEOUT : outcome;
       }
-      countRecord();
+      countRecord(index);
+    }
+
+    boolean isAllSaved() {
+      return !hasOtherOutcomes;
+    }
+
+    @Override
+    Outcome findForwardedOutcome(int index) {
+      return outcomes[index];
     }
 
     @Override
@@ -82,11 +168,11 @@ abstract sealed class Request {
     @Override
     void recordMetrics(RequestMetrics metrics, int latencyMicros) {
       if (!hasOtherOutcomes) {
-        metrics.recordEvents(RequestMetrics.Event.SAVED, records.size(), latencyMicros);
+        metrics.recordEvents(RequestMetrics.Event.SAVED, recordCount, latencyMicros);
         return;
       }
       int[] counts = new int[OUTCOMES.length];
-      for (int index = 0; index < records.size(); index++) {
+      for (int index = 0; index < recordCount; index++) {
         counts[outcomes[index].ordinal()]++;
       }
       for (Outcome outcome : OUTCOMES) {
@@ -104,8 +190,8 @@ abstract sealed class Request {
     private final Map<Integer, LumenException> failures = new HashMap<>();
     private @Nullable LumenException lastFailure;
 
-    Read(RecordList keys, long startNanos, long timeoutNanos, int maxResultBytes) {
-      super(keys, startNanos, timeoutNanos);
+    Read(RecordList keys, Origin origin, long startNanos, long timeoutNanos, int maxResultBytes) {
+      super(keys, origin, startNanos, timeoutNanos);
       this.maxResultBytes = maxResultBytes;
       result = RecordList.createPooled(keys.size(), keys.size() * TYPICAL_RECORD_BYTES);
     }
@@ -127,10 +213,21 @@ abstract sealed class Request {
       int size = Records.getSize(source, offset);
       if (size > result.getBuffer().capacity() - result.getByteCount()) {
         // The other records are probably as large; doubling would copy the result once more.
-        result.ensureSpace(Math.min(remainingCount * size, maxResultBytes / 8));
+        result.ensureSpace(Math.min(getRemainingCount() * size, maxResultBytes / 8));
       }
       result.set(index, source, offset);
-      countRecord();
+      countRecord(index);
+    }
+
+    @Override
+    @Nullable Outcome findForwardedOutcome(int index) {
+      LumenException failure = failures.isEmpty() ? null : failures.get(index);
+      if (failure == null) {
+        return Outcome.SAVED;
+      }
+      return failure.getOutcome() == Outcome.OVERLOADED && isTooLarge()
+          ? null
+          : failure.getOutcome();
     }
 
     /** Keys that fail alike share one exception, because filling in a stack trace is slow. */
@@ -146,14 +243,13 @@ abstract sealed class Request {
                 : new LumenException(outcome);
       }
       failures.put(index, lastFailure);
-      result.set(index, records.getBuffer(), records.getOffset(index));
-      countRecord();
+      result.set(index, getRecords().getBuffer(), getRecords().getOffset(index));
+      countRecord(index);
     }
 
     @Override
     void recordMetrics(RequestMetrics metrics, int latencyMicros) {
-      metrics.recordEvents(
-          RequestMetrics.Event.READ, records.size() - failures.size(), latencyMicros);
+      metrics.recordEvents(RequestMetrics.Event.READ, recordCount - failures.size(), latencyMicros);
       metrics.recordEvents(RequestMetrics.Event.FAILED_READ, failures.size(), 0);
     }
   }

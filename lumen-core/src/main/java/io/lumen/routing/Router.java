@@ -11,26 +11,32 @@ import io.lumen.network.Link;
 import io.lumen.network.Network;
 import io.lumen.network.Pacer;
 import io.lumen.network.Scheduler;
+import io.lumen.protocol.Frame;
 import io.lumen.protocol.Limits;
 import io.lumen.protocol.Outcome;
 import io.lumen.protocol.Partitions;
+import io.lumen.protocol.RecordBatch;
+import io.lumen.protocol.Role;
 import io.lumen.ring.PartitionRange;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.IntConsumer;
+import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Serves requests for any keys, in the Java client and in every node. It batches them by replica
- * set, and has each batch coordinated: in this process (the direct path), or by a home (the
- * forwarded path).
+ * set, and has each batch coordinated: in this process (the direct path), or by a home, which it
+ * reaches at once (the forwarded path) or through another node (the relayed path).
  *
  * <p>Not thread-safe: call it on its scheduler's thread, which also completes the futures, in a
- * later task. Writes of one key take effect in the order of the calls unless one is hedged or
- * retried. A failed future holds a {@link LumenException}, which {@link LumenException#unwrap}
- * extracts.
+ * later task. Writes of one key take effect in the order of the calls unless one is hedged, retried
+ * or relayed; a read may pass an unanswered write. A failed future holds a {@link LumenException},
+ * which {@link LumenException#unwrap} extracts.
  */
 public final class Router {
   /** The lists of a joint quorum of four homes still fit in one read request. */
@@ -38,14 +44,14 @@ public final class Router {
 
   private static final long DRAIN_POLL_NANOS = MILLISECONDS.toNanos(1);
 
-  /** The objects of a forwarded request, which for one key take 30 times its encoded size. */
-  private static final int FORWARDED_OVERHEAD_BYTES = 512;
+  /** The objects of a request, which for one key take 30 times its encoded size. */
+  public static final int REQUEST_OVERHEAD_BYTES = 512;
 
   private final RouterEnvironment environment;
   private final Scheduler scheduler;
   private final RouterConfig config;
   private final Dispatcher dispatcher;
-  private long pendingBytes;
+  private final RequestShrinker shrinker;
   private int pendingCount;
 
   /** The requests since the last flush, and those of that flush. */
@@ -58,6 +64,7 @@ public final class Router {
     this.config = config;
     scheduler = environment.scheduler();
     dispatcher = new Dispatcher(environment, config);
+    shrinker = new RequestShrinker(scheduler, dispatcher.getBacklog(true));
     environment.pacer().setSource(new BatchSource());
   }
 
@@ -79,8 +86,24 @@ public final class Router {
 
   /** As {@link #write(RecordList)}, into the first elements of the caller's {@code outcomes}. */
   public CompletableFuture<Outcome[]> write(RecordList records, Outcome[] outcomes) {
-    var request = new Request.Write(records, outcomes, scheduler.getNanos(), config.timeoutNanos());
-    return submitOwn(request, () -> outcomes);
+    return write(records, outcomes, scheduler.getNanos(), null);
+  }
+
+  /**
+   * The same, with a deadline that runs from {@code startNanos}.
+   *
+   * @param shrinkListener if it is called, {@code records} is no longer read, and the request has
+   *     only this many bytes
+   */
+  public CompletableFuture<Outcome[]> write(
+      RecordList records,
+      Outcome[] outcomes,
+      long startNanos,
+      @Nullable IntConsumer shrinkListener) {
+    var request =
+        new Request.Write(
+            records, outcomes, Request.Origin.CALLER, startNanos, config.timeoutNanos());
+    return submitOwn(request, shrinkListener, () -> outcomes);
   }
 
   /** Reads the keys; the result has a record for each, with sequence -1 if it was never written. */
@@ -90,30 +113,54 @@ public final class Router {
 
   /** As {@link #read}, but each key succeeds or fails by itself, and the future never fails. */
   public CompletableFuture<ReadResult> readEach(RecordList keys) {
+    return readEach(keys, scheduler.getNanos());
+  }
+
+  /** The same, with a deadline that runs from {@code startNanos}. */
+  public CompletableFuture<ReadResult> readEach(RecordList keys, long startNanos) {
     var request =
         new Request.Read(
-            keys, scheduler.getNanos(), config.timeoutNanos(), config.maxResultBytes());
-    return submitOwn(request, request::getResult);
+            keys,
+            Request.Origin.CALLER,
+            startNanos,
+            config.timeoutNanos(),
+            config.maxResultBytes());
+    return submitOwn(request, null, request::getResult);
   }
 
-  /** Writes for another router, which waits for {@code remainingNanos} and counts the request. */
-  public void writeForwarded(
-      RecordList records, long remainingNanos, Consumer<Outcome[]> callback) {
-    var outcomes = new Outcome[records.size()];
-    long timeoutNanos = Math.min(remainingNanos, config.timeoutNanos());
+  /**
+   * Serves a forwarded or relayed frame, whose sender counts it in the metrics.
+   *
+   * @param batch the index of the frame's records, which are copied
+   * @param maxResultBytes once a read's result exceeds this, its other keys are omitted
+   * @param callback runs when every record has a result; the answer is invalid afterwards
+   */
+  public ForwardedAnswer serveFrame(
+      Frame frame, RecordBatch batch, int maxResultBytes, Consumer<ForwardedAnswer> callback) {
+    RecordList records = RecordList.copyOf(batch);
+    Request.Origin origin =
+        frame.type().isRelayed() ? Request.Origin.RELAYED : Request.Origin.FORWARDED;
+    long nowNanos = scheduler.getNanos();
+    long timeoutNanos = Math.min(frame.getRemainingNanos(), config.timeoutNanos());
+    boolean isWrite = frame.type().getRequiredRole() == Role.WRITE;
+    Request request =
+        isWrite
+            ? new Request.Write(
+                records, new Outcome[records.size()], origin, nowNanos, timeoutNanos)
+            : new Request.Read(records, origin, nowNanos, timeoutNanos, maxResultBytes);
+    var answer = new ForwardedAnswer(request);
     submit(
-        new Request.Write(records, outcomes, scheduler.getNanos(), timeoutNanos),
-        FORWARDED_OVERHEAD_BYTES,
-        () -> callback.accept(outcomes));
-  }
-
-  /** Reads for another router, which waits for {@code remainingNanos} and counts the request. */
-  public void readForwarded(RecordList keys, long remainingNanos, Consumer<ReadResult> callback) {
-    long timeoutNanos = Math.min(remainingNanos, config.timeoutNanos());
-    var request =
-        new Request.Read(keys, scheduler.getNanos(), timeoutNanos, config.maxResultBytes());
-    int overheadBytes = FORWARDED_OVERHEAD_BYTES + keys.size() * Request.Read.TYPICAL_RECORD_BYTES;
-    submit(request, overheadBytes, () -> callback.accept(request.getResult()));
+        request,
+        REQUEST_OVERHEAD_BYTES + (isWrite ? 0 : records.size() * Request.Read.TYPICAL_RECORD_BYTES),
+        isWrite && origin == Request.Origin.RELAYED ? unused -> records.release() : null,
+        () -> {
+          callback.accept(answer);
+          records.release();
+          if (request instanceof Request.Read read) {
+            read.getResult().records().release();
+          }
+        });
+    return answer;
   }
 
   /**
@@ -184,9 +231,17 @@ public final class Router {
     return environment.pacer().isFlushPending();
   }
 
-  /** Returns whether a request of this size would be admitted. */
-  public boolean hasRoom(int byteCount) {
-    return pendingBytes == 0 || pendingBytes + byteCount <= config.maxPendingBytes();
+  /** Returns whether a node would admit a write or a read of this size. */
+  public boolean hasRoom(boolean isWrite, int byteCount) {
+    return dispatcher.getBacklog(isWrite).hasRoom(byteCount);
+  }
+
+  /**
+   * While all queues wait for credit, the listener gets the bytes of writes or reads that can be
+   * answered well within the timeout, and otherwise {@link Long#MAX_VALUE}.
+   */
+  public void setProducerLimitListener(boolean isWrite, LongConsumer listener) {
+    dispatcher.getBacklog(isWrite).setLimitListener(listener);
   }
 
   /**
@@ -216,11 +271,13 @@ public final class Router {
   }
 
   /** Only the caller's own router counts a request, so that the metrics have it once. */
-  private <T> CompletableFuture<T> submitOwn(Request request, Supplier<T> result) {
+  private <T> CompletableFuture<T> submitOwn(
+      Request request, @Nullable IntConsumer shrinkListener, Supplier<T> result) {
     var future = new CompletableFuture<T>();
     submit(
         request,
-        0,
+        environment.isNode() ? 0 : REQUEST_OVERHEAD_BYTES,
+        shrinkListener,
         () -> {
           long latencyMicros = NANOSECONDS.toMicros(scheduler.getNanos() - request.startNanos);
           request.recordMetrics(
@@ -230,18 +287,26 @@ public final class Router {
     return future;
   }
 
-  /** {@code overheadBytes} counts as pending too; the caller of an own request bounds that. */
-  private void submit(Request request, int overheadBytes, Runnable callback) {
-    int recordCount = request.records.size();
-    int byteCount = request.records.getByteCount();
-    boolean hasRoom = hasRoom(byteCount);
-    pendingBytes += byteCount + overheadBytes;
+  /** {@code overheadBytes} counts as pending too; a node's gateway bounds that of its requests. */
+  private void submit(
+      Request request, int overheadBytes, @Nullable IntConsumer shrinkListener, Runnable callback) {
+    int recordCount = request.recordCount;
+    Backlog backlog = dispatcher.getBacklog(request.isWrite());
+    boolean hasRoom = !environment.isNode() || backlog.hasRoom(request.getRetainedBytes());
+    backlog.addPendingBytes((long) request.getRetainedBytes() + overheadBytes);
     pendingCount++;
+    boolean mayShrink = shrinkListener != null && recordCount > 1;
+    if (mayShrink) {
+      shrinker.addRequest(request, Objects.requireNonNull(shrinkListener));
+    }
     request.completionListener =
         () ->
             scheduler.execute(
                 () -> {
-                  pendingBytes -= byteCount + overheadBytes;
+                  if (mayShrink) {
+                    shrinker.removeRequest(request);
+                  }
+                  backlog.addPendingBytes(-(long) request.getRetainedBytes() - overheadBytes);
                   pendingCount--;
                   callback.run();
                 });
@@ -254,9 +319,7 @@ public final class Router {
     } else {
       unflushedCount++;
       environment.pacer().requestFlush();
-      for (int index = 0; index < recordCount; index++) {
-        dispatcher.addRecord(request, index, true);
-      }
+      dispatcher.addRequest(request);
     }
   }
 

@@ -8,7 +8,8 @@ import static java.util.concurrent.TimeUnit.SECONDS;
  *
  * @param timeoutNanos the deadline of every request
  * @param lingerNanos the shortest interval between the packets of a busy link
- * @param maxPendingBytes requests beyond this many unanswered bytes get OVERLOADED
+ * @param maxPendingBytes the limit on unanswered writes, and that on unanswered reads. A node
+ *     refuses requests beyond it; a client delays them before they reach its router.
  * @param maxQueuedBytes the bound on the output of each link, and on the requests that are held for
  *     each replica set without a quorum
  * @param maxResultBytes once a read's result exceeds this, its remaining keys get OVERLOADED
@@ -34,12 +35,12 @@ public record RouterConfig(
           32,
           25);
 
-  /** Returns the settings of a client, which bounds its unanswered bytes by itself. */
-  public static RouterConfig forClient(long timeoutNanos, long lingerNanos) {
+  /** Returns the settings of a client. */
+  public static RouterConfig forClient(long timeoutNanos, long lingerNanos, long maxPendingBytes) {
     return new RouterConfig(
         timeoutNanos,
         lingerNanos,
-        Long.MAX_VALUE,
+        maxPendingBytes,
         DEFAULT.maxQueuedBytes,
         DEFAULT.maxResultBytes,
         DEFAULT.maxDirectLinks,

@@ -31,6 +31,10 @@ public record RouterEnvironment(
     LongSupplier localDiskId) {
   private static final long LINK_EXPIRY_INTERVAL_NANOS = SECONDS.toNanos(1);
 
+  boolean isNode() {
+    return localDiskId.getAsLong() != 0;
+  }
+
   /** Returns the environment of a client, which has its own links and reports its metrics. */
   public static RouterEnvironment forClient(
       Scheduler scheduler,

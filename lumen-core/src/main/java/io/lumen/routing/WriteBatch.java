@@ -4,33 +4,45 @@ import io.lumen.protocol.ByteSource;
 import io.lumen.protocol.FrameType;
 import io.lumen.protocol.Outcome;
 import io.lumen.protocol.RecordBatch;
-import io.lumen.quorum.Round;
+import io.lumen.quorum.HomeGroup;
 import io.lumen.quorum.WriteRound;
 import java.nio.ByteBuffer;
-import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
-/** Records to write to one replica set. */
+/** Records to write through the homes of one replica set. */
 final class WriteBatch extends Batch {
-  private static final Outcome[] OUTCOMES = Outcome.values();
-
-  WriteBatch(Dispatcher dispatcher, ReplicaSetQueue queue, Request first, int expectedCount) {
-    super(dispatcher, queue, first, expectedCount);
+  WriteBatch(
+      OperationKind kind,
+      Destination destination,
+      Listener listener,
+      Request first,
+      int expectedCount) {
+    super(kind, destination, listener, first, expectedCount);
   }
 
   @Override
-  boolean isWrite() {
-    return true;
-  }
-
-  @Override
-  Attempt sendAttempt(int route, long nowNanos) {
+  Attempt sendAttempt(int route, int homeMask, long nowNanos) {
     var attempt = new WriteAttempt(route, nowNanos);
     if (route == DIRECT) {
+      HomeGroup homes = destination.homes();
+      // A new key that only a minority stored would be TIMEOUT instead of OVERLOADED.
+      FrameType type =
+          isDisputed() || homes.hasRoom(homeMask, nowNanos)
+              ? FrameType.REPLICATE
+              : FrameType.OVERWRITE;
       attempt.round =
-          dispatcher.coordinator.write(
-              queue.homes, attempt.gatherBody(), attempt.count, deadlineNanos, attempt);
+          destination
+              .coordinator()
+              .write(
+                  homes,
+                  homeMask,
+                  type,
+                  attempt.gatherBody(),
+                  attempt.count,
+                  getDeadlineNanos(),
+                  attempt);
     } else {
-      attempt.forward(FrameType.WRITE);
+      attempt.forward();
     }
     return attempt;
   }
@@ -53,30 +65,22 @@ final class WriteBatch extends Batch {
       finishSlot(getSlot(index), isUnknown ? Outcome.TIMEOUT : outcome);
     }
 
-    /** The reply is empty if every record was saved, and has one outcome byte each otherwise. */
     @Override
-    Round.Result deliverForwardedReply(ByteBuffer body) {
+    void deliverForwardedReply(ByteBuffer body) {
       if (!body.hasRemaining()) {
         onAllSaved();
-        return Round.Result.COMPLETE;
+        return;
       }
-      var source = new ByteSource(body);
-      Outcome[] outcomes = new Outcome[count];
-      Arrays.setAll(outcomes, unused -> source.getEnum(OUTCOMES));
-      Round.Result result = Round.Result.COMPLETE;
+      @Nullable Outcome[] outcomes = ForwardedReply.decodeOutcomes(new ByteSource(body), count);
       for (int index = 0; index < count; index++) {
-        if (outcomes[index] == Outcome.TIMEOUT) {
-          result = Round.Result.INDETERMINATE;
-        } else if (outcomes[index] == Outcome.OVERLOADED && hasOtherOpenAttempt()) {
-          // The other attempt may still save the record, or make the refusal certain.
-          result = result == Round.Result.INDETERMINATE ? result : Round.Result.OVERLOADED;
-        } else if (outcomes[index] != Outcome.UNAVAILABLE) {
-          onOutcome(index, outcomes[index]);
-        } else if (result == Round.Result.COMPLETE) {
-          result = Round.Result.REJECTED;
+        Outcome outcome = outcomes[index];
+        if (outcome != null) {
+          switch (outcome) {
+            case UNAVAILABLE, OVERLOADED, TIMEOUT -> deliverFailure(index, outcome);
+            default -> finishSlot(getSlot(index), outcome);
+          }
         }
       }
-      return result;
     }
   }
 }

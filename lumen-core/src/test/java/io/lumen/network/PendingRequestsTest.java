@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lumen.protocol.Frame;
 import io.lumen.protocol.FrameType;
+import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
@@ -39,13 +40,16 @@ class PendingRequestsTest {
             .isTrue();
         assertThat(pending.remove(id)).isSameAs(expected);
       }
-      for (boolean isForwarded : List.of(false, true)) {
-        assertThat(pending.getByteCount(isForwarded))
-            .isEqualTo(
-                model.values().stream()
-                    .filter(it -> it.type().isForwarded() == isForwarded)
-                    .mapToLong(Entry::sendNanos)
-                    .sum());
+      for (FrameType type : List.of(FrameType.REPLICATE, FrameType.WRITE)) {
+        long[] sendNanos =
+            model.values().stream()
+                .filter(it -> it.type() == type)
+                .mapToLong(Entry::sendNanos)
+                .toArray();
+        assertThat(pending.getWindow(type.getTrafficClass()).getPendingBytes())
+            .isEqualTo(Arrays.stream(sendNanos).sum());
+        assertThat(pending.getOldestAgeNanos(type.getTrafficClass(), nowNanos))
+            .isEqualTo(sendNanos.length == 0 ? 0 : nowNanos - sendNanos[0]);
       }
       assertThat(pending.isEmpty()).isEqualTo(model.isEmpty());
       assertThat(pending.getOldestAgeNanos(nowNanos))

@@ -64,7 +64,12 @@ final class PeerSession implements ConnectionHandler {
       replyHandler.onFrame(frame);
       return;
     }
-    var call = new Call(Objects.requireNonNull(caller), frame.requestId());
+    var call =
+        new Call(
+            Objects.requireNonNull(caller),
+            frame.requestId(),
+            frame.type().getTrafficClass(),
+            frame.getSize());
     if (frame.type() == FrameType.HELLO) {
       handleHello(call, Hello.decode(frame.body()));
       return;

@@ -31,12 +31,10 @@ record RequestHandlers(
     HealthChecks healthChecks,
     StatusSource status) {
   void dispatch(Call call, Frame frame, Acknowledgements acknowledgements) {
-    if (frame.type().isReplication() || frame.type().isForwarded()) {
-      call.caller().recordActivity();
-    }
+
     switch (frame.type()) {
-      case WRITE -> forwarded.handleWrite(call, frame);
-      case READ -> forwarded.handleRead(call, frame);
+      case WRITE, RELAY_WRITE -> forwarded.handleWrite(call, frame);
+      case READ, RELAY_READ -> forwarded.handleRead(call, frame);
       case REPLICATE, OVERWRITE, WRITE_BACK ->
           replicaWriter.handleWrite(call, frame, acknowledgements);
       case READ_RECORDS -> replicaReader.handleReadRecords(call, frame);
@@ -64,7 +62,7 @@ record RequestHandlers(
       case START_SCRUB -> call.reply(status.getStore().getScrubber().requestPass().encode());
       case GET_SCRUB_STATUS -> call.reply(status.getStore().getScrubber().getStatus().encode());
       case GET_READINESS -> call.reply(Frame.encodeText(status.describeStartup()));
-      case HELLO, REPLY, ACKNOWLEDGE, ANNOUNCE_RUNS, AUTHENTICATE ->
+      case HELLO, REPLY, PARTIAL_REPLY, ACKNOWLEDGE, ANNOUNCE_RUNS, AUTHENTICATE ->
           throw new ProtocolException("Not a request: " + frame.type());
     }
   }

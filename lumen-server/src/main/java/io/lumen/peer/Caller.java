@@ -5,12 +5,13 @@ import io.lumen.network.RemoteRun;
 import io.lumen.protocol.Frame;
 import io.lumen.protocol.FrameType;
 import io.lumen.protocol.Status;
+import io.lumen.protocol.TrafficClass;
 import java.nio.ByteBuffer;
 import java.util.Map;
 
 /**
  * The way back to the client or node that sends requests on one connection. Every reply carries the
- * epoch, the durable commit and the connection's credit.
+ * epoch, the durable commit and the credit of its traffic class.
  *
  * <p>Invariant: the runs of its co-replicas that this node has admitted are announced before its
  * next vote, because a coordinator need not be a witness itself.
@@ -19,16 +20,16 @@ public final class Caller {
   private final NodeContext context;
   private final PeerLinks links;
   private final Connection connection;
-  private final CreditPool.Account creditAccount = new CreditPool.Account();
+  private final Credits.Accounts creditAccounts;
   private long unpacedReplyNanos;
   private Map<Long, Long> announcedRunIds = Map.of();
   private long diskId;
-  private int waitingWriteCount;
 
   public Caller(NodeContext context, PeerLinks links, Connection connection) {
     this.context = context;
     this.links = links;
     this.connection = connection;
+    creditAccounts = context.credits.new Accounts();
     unpacedReplyNanos = context.scheduler.getNanos();
   }
 
@@ -45,39 +46,36 @@ public final class Caller {
     this.diskId = diskId;
   }
 
-  /** Counts the caller among those that share this node's credit. */
-  public void recordActivity() {
-    context.credits.recordActivity(creditAccount);
-  }
-
   /**
-   * A client is not read while one of its writes waits for the commit buffer. Its copies for a
-   * third home need no credit, and would otherwise displace the writes on which other quorums
-   * depend. A peer is always read, because its connection carries replies too.
+   * Returns the senders that forward writes to this node or relay them through it, with this one.
    */
-  public void addWaitingWrites(int delta) {
-    waitingWriteCount += delta;
-    connection.setInputPaused(diskId == 0 && waitingWriteCount > 0);
+  public int countSenders() {
+    return creditAccounts.countSenders(TrafficClass.FORWARDED_WRITE)
+        + creditAccounts.countSenders(TrafficClass.RELAYED_WRITE)
+        - 1;
   }
 
-  void send(Status status, long requestId, ByteBuffer body) {
-    connection.send(createFrame(FrameType.REPLY, status, requestId, body));
+  /** Returns the allowance of a reply that has served {@code byteCount}. */
+  int grantCredit(TrafficClass trafficClass, int byteCount) {
+    return trafficClass == TrafficClass.CONTROL
+        ? 0
+        : Frame.encodeCredit(creditAccounts.grantCredit(trafficClass, byteCount));
   }
 
   /** A client's link that was idle for an interval has nothing that the answer could wait for. */
-  void sendAnswer(long requestId, ByteBuffer body) {
+  void sendAnswer(Frame answer) {
     long nowNanos = context.scheduler.getNanos();
     if (diskId != 0 || nowNanos - unpacedReplyNanos < context.pacer.getIntervalNanos()) {
-      sendPaced(FrameType.REPLY, Status.OK, requestId, body);
+      sendPaced(answer);
     } else {
       unpacedReplyNanos = nowNanos;
-      send(Status.OK, requestId, body);
+      connection.send(answer);
     }
   }
 
-  void sendPaced(FrameType type, Status status, long requestId, ByteBuffer body) {
+  void sendPaced(Frame reply) {
     announceAdmittedRuns();
-    context.pacer.send(connection, createFrame(type, status, requestId, body));
+    context.pacer.send(connection, reply);
   }
 
   @SuppressWarnings("ReferenceEquality") // The map is replaced only when its content changes.
@@ -86,12 +84,11 @@ public final class Caller {
     if (admittedRunIds != announcedRunIds) {
       announcedRunIds = admittedRunIds;
       ByteBuffer body = RemoteRun.encodeAnnouncement(admittedRunIds);
-      context.pacer.send(connection, createFrame(FrameType.ANNOUNCE_RUNS, Status.OK, 0, body));
+      context.pacer.send(connection, createFrame(FrameType.ANNOUNCE_RUNS, Status.OK, 0, 0, body));
     }
   }
 
-  private Frame createFrame(FrameType type, Status status, long requestId, ByteBuffer body) {
-    int allowance = Frame.encodeCredit(context.credits.computeCreditBytes(creditAccount));
+  Frame createFrame(FrameType type, Status status, long requestId, int allowance, ByteBuffer body) {
     long durableCommit = context.committer.getDurableCommit();
     return new Frame(
         type, status, requestId, context.currentRing.getEpoch(), 0, durableCommit, allowance, body);

@@ -1,60 +1,112 @@
 package io.lumen.peer;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
 
-import io.lumen.network.Scheduler;
+import io.lumen.network.DecayingSum;
+import io.lumen.network.SendWindow;
+import io.lumen.protocol.TrafficClass;
 
 /**
- * Divides the bytes that a node accepts without an answer equally among the connections that are
- * sending to it. The rest of a burst waits at the senders, where it can still be refused at no
- * cost.
+ * Grants the credit of one traffic class. All grants together are what the node has answered in the
+ * last {@code queueNanos}, so its queues, socket buffers included, drain in about that time for any
+ * number of senders, whether disk, CPU or network is the limit. The rest of a burst waits at the
+ * senders, where it can still be refused at no cost. See journal/flow-control.md.
+ *
+ * <p>Half of the pool is divided by the senders' own rates, so that small senders do not leave it
+ * unused. The other half is divided equally, so the rates of waiting senders converge.
  */
 public final class CreditPool {
-  private static final long PERIOD_NANOS = MILLISECONDS.toNanos(250);
-  private static final int MAX_CREDIT_BYTES = 8 << 20;
+  /** A sender counts for one or two periods, which outlasts its wait for an answer. */
+  private static final long SENDER_PERIOD_NANOS = SECONDS.toNanos(1);
 
-  private final Scheduler scheduler;
-  private final int totalBytes;
+  /** The answers to one commit get the same share, whatever their order. */
+  private static final long SHARE_LIFETIME_NANOS = MILLISECONDS.toNanos(25);
+
+  /** Added to the pool, so that a node that has been idle can get busy. */
+  private static final int MIN_POOL_BYTES = 256 << 10;
+
+  /** A sender on a slow link would queue an equal share for many seconds. */
+  private static final int MAX_CREDIT_PER_OWN_BYTE = 4;
+
+  /**
+   * Very many senders get up to this multiple of the pool, so that their packets stay efficient.
+   */
+  private static final int MAX_POOL_MULTIPLE = 3;
+
+  /** Rates are averaged over several commits of a saturated disk. */
+  private static final int TIME_CONSTANT_PER_QUEUE_TIME = 2;
+
+  private final int initialCreditBytes;
+  private final int maxPoolBytes;
+  private final DecayingSum allAnsweredBytes;
+  private long latestPoolBytes;
+  private long sharedPoolBytes;
+  private long shareNanos;
   private long periodStartNanos;
   private long period = 2;
   private int senderCount;
   private int previousSenderCount;
 
-  /** One connection's part in the count of senders. */
-  static final class Account {
-    private long lastActivePeriod;
+  public CreditPool(TrafficClass trafficClass, int maxPoolBytes, long nowNanos) {
+    initialCreditBytes = trafficClass.getInitialCreditBytes();
+    this.maxPoolBytes = maxPoolBytes;
+    allAnsweredBytes = new DecayingSum(nowNanos);
+    periodStartNanos = nowNanos;
+    shareNanos = nowNanos;
   }
 
-  public CreditPool(Scheduler scheduler, int totalBytes) {
-    this.scheduler = scheduler;
-    this.totalBytes = totalBytes;
-    periodStartNanos = scheduler.getNanos();
-  }
-
-  void recordActivity(Account account) {
-    updatePeriod();
-    if (account.lastActivePeriod != period) {
-      account.lastActivePeriod = period;
-      senderCount++;
+  private void updatePeriod(long nowNanos) {
+    long periodCount = (nowNanos - periodStartNanos) / SENDER_PERIOD_NANOS;
+    if (periodCount > 0) {
+      period += periodCount;
+      periodStartNanos += periodCount * SENDER_PERIOD_NANOS;
+      previousSenderCount = periodCount == 1 ? senderCount : 0;
+      senderCount = 0;
     }
   }
 
-  /** Returns the connection's share, or the share that it would have once it sends. */
-  int computeCreditBytes(Account account) {
-    updatePeriod();
-    int count = Math.max(senderCount, previousSenderCount);
-    boolean isCounted = period - account.lastActivePeriod <= 1;
-    return Math.min(MAX_CREDIT_BYTES, totalBytes / (isCounted ? count : count + 1));
-  }
+  /** One connection's part of the pool. */
+  public final class Account {
+    private final DecayingSum answeredBytes;
+    private long lastActivePeriod;
 
-  private void updatePeriod() {
-    long elapsedNanos = scheduler.getNanos() - periodStartNanos;
-    if (elapsedNanos >= PERIOD_NANOS) {
-      long periodCount = elapsedNanos / PERIOD_NANOS;
-      period += periodCount;
-      periodStartNanos += periodCount * PERIOD_NANOS;
-      previousSenderCount = periodCount == 1 ? senderCount : 0;
-      senderCount = 0;
+    public Account(long nowNanos) {
+      answeredBytes = new DecayingSum(nowNanos);
+    }
+
+    /** Returns the number of senders, with this one. */
+    public int countSenders(long nowNanos) {
+      updatePeriod(nowNanos);
+      return Math.max(senderCount, previousSenderCount) + (period - lastActivePeriod > 1 ? 1 : 0);
+    }
+
+    /** Records that requests of {@code byteCount} were served, and returns the new credit. */
+    public int grantCredit(int byteCount, long queueNanos, long nowNanos) {
+      updatePeriod(nowNanos);
+      senderCount += lastActivePeriod == period ? 0 : 1;
+      lastActivePeriod = period;
+      if (nowNanos - shareNanos >= SHARE_LIFETIME_NANOS) {
+        shareNanos = nowNanos;
+        sharedPoolBytes = latestPoolBytes;
+      }
+      long timeConstantNanos = TIME_CONSTANT_PER_QUEUE_TIME * queueNanos;
+      latestPoolBytes =
+          allAnsweredBytes.addAndGet(byteCount, nowNanos, timeConstantNanos)
+              / TIME_CONSTANT_PER_QUEUE_TIME;
+      long ownBytes =
+          answeredBytes.addAndGet(byteCount, nowNanos, timeConstantNanos)
+              / TIME_CONSTANT_PER_QUEUE_TIME;
+      long poolBytes = Math.max(sharedPoolBytes, ownBytes);
+      long creditBytes = ownBytes / 2 + (poolBytes / 2 + MIN_POOL_BYTES) / countSenders(nowNanos);
+      creditBytes =
+          Math.max(
+              creditBytes,
+              Math.min(
+                  SendWindow.EFFICIENT_PACKET_BYTES,
+                  MAX_POOL_MULTIPLE * poolBytes / countSenders(nowNanos)));
+      creditBytes = creditBytes * maxPoolBytes / Math.max(maxPoolBytes, poolBytes + MIN_POOL_BYTES);
+      return (int) Math.min(creditBytes, initialCreditBytes + MAX_CREDIT_PER_OWN_BYTE * ownBytes);
     }
   }
 }

@@ -14,7 +14,7 @@ public final class NodeContext {
   public final RecordStore store;
   public final Committer committer;
   public final Pacer pacer;
-  public final CreditPool credits;
+  public final Credits credits;
   public final NodeStatistics statistics = new NodeStatistics();
   public final CopyCounts copyCounts = new CopyCounts();
   public final CurrentRing currentRing = new CurrentRing();
@@ -36,10 +36,11 @@ public final class NodeContext {
     this.supportedFeatureLevel = supportedFeatureLevel;
     directory = new GossipDirectory(currentRing, viewSupplier);
     this.pacer = pacer;
-    credits = new CreditPool(scheduler, store.getCommitBufferBytes() / 2);
+
     committer =
         new Committer(
             scheduler, store, pacer, minCommitIntervalNanos, statistics.commitLatencyMicros);
+    credits = new Credits(scheduler, committer.queueTime, store.getCommitBufferBytes());
   }
 
   public long getDiskId() {

@@ -2,8 +2,10 @@ package io.lumen.replication;
 
 import io.lumen.peer.Call;
 import io.lumen.peer.Committer;
+import io.lumen.protocol.Status;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The writes of one connection that wait for a commit. One ACKNOWLEDGE frame covers all of them
@@ -15,25 +17,38 @@ import java.util.ArrayDeque;
 public final class Acknowledgements {
   private final ArrayDeque<Entry> entries = new ArrayDeque<>();
 
-  private record Entry(Call call, long commit, ByteBuffer exceptions) {}
+  /** {@code exceptions} is null if the home has stored the write without voting. */
+  private record Entry(Call call, long commit, @Nullable ByteBuffer exceptions) {
+    boolean isPlainVote() {
+      return exceptions != null && !exceptions.hasRemaining();
+    }
+  }
 
-  void add(Committer committer, Call call, long commit, ByteBuffer exceptions) {
+  void add(Committer committer, Call call, long commit, @Nullable ByteBuffer exceptions) {
     Entry last = entries.peekLast();
     boolean isWaiting = last != null && last.commit() >= commit;
-    if (last != null && last.commit() == commit && !last.exceptions().hasRemaining()) {
-      entries.removeLast();
+    int byteCount = call.byteCount();
+    if (exceptions != null && last != null && last.commit() == commit && last.isPlainVote()) {
+      byteCount += entries.removeLast().call().byteCount();
     }
-    entries.add(new Entry(call, commit, exceptions));
-    if (!isWaiting || exceptions.hasRemaining()) {
+    var entry = new Entry(call.withByteCount(byteCount), commit, exceptions);
+    entries.add(entry);
+    if (!isWaiting || !entry.isPlainVote()) {
       committer.runWhenDurable(
-          commit, exceptions.remaining(), () -> release(committer.getDurableCommit()));
+          commit,
+          exceptions == null ? 0 : exceptions.remaining(),
+          () -> release(committer.getDurableCommit()));
     }
   }
 
   private void release(long durableCommit) {
     while (!entries.isEmpty() && entries.getFirst().commit() <= durableCommit) {
       Entry entry = entries.removeFirst();
-      entry.call().acknowledge(entry.exceptions());
+      if (entry.exceptions() == null) {
+        entry.call().replyPaced(Status.NOT_VOTING);
+      } else {
+        entry.call().acknowledge(entry.exceptions());
+      }
     }
   }
 }

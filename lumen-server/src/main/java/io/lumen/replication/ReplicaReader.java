@@ -13,6 +13,8 @@ import io.lumen.protocol.ProtocolException;
 import io.lumen.protocol.RecordBatch;
 import io.lumen.protocol.Records;
 import io.lumen.protocol.Status;
+import io.lumen.quorum.HomeGroup;
+import io.lumen.quorum.ProbeReply;
 import java.nio.ByteBuffer;
 
 /**
@@ -36,6 +38,8 @@ public final class ReplicaReader {
   /** The replies that wait for a commit. */
   private long heldBytes;
 
+  private long saturationReportNanos;
+
   /** {@code gapListener} is told when a coordinator reports that this node has missed writes. */
   public ReplicaReader(
       NodeContext context,
@@ -48,6 +52,7 @@ public final class ReplicaReader {
     this.epochFence = epochFence;
     this.maxQueuedBytes = maxQueuedBytes;
     this.gapListener = gapListener;
+    saturationReportNanos = context.scheduler.getNanos();
     lookup = new RecordLookup(context.store, maxQueuedBytes);
   }
 
@@ -86,23 +91,37 @@ public final class ReplicaReader {
     return commit <= context.committer.getDurableCommit();
   }
 
-  /**
-   * Replies OK if this home votes on the partition, with two flags: whether it refuses new keys,
-   * and whether it lags behind the input of this connection.
-   */
+  /** Replies OK if this home votes on the partition. The body is a {@link ProbeReply}. */
   public void handleProbe(Call call, Frame frame) {
     var source = new ByteSource(frame.body());
     int partition = source.getUnsignedShort();
     if (partition >= Partitions.COUNT) {
       throw new ProtocolException("Invalid probe: partition=" + partition);
     }
-    if (source.getBoolean()) {
+    long missedCopyCount = source.getLong();
+    if (missedCopyCount > 0) {
+      context.statistics.missedCopyCount += missedCopyCount;
       gapListener.run();
     }
+    if (source.getBoolean()) {
+      recordSaturation();
+    }
     Status fenceStatus = epochFence.checkPartition(frame.epoch(), frame.requiredEpoch(), partition);
-    output.clear().putBoolean(context.store.refusesNewKeys());
-    output.putBoolean(call.connection().hasInputBacklog());
-    call.replyPaced(checkVoting(fenceStatus, partition), output.toBuffer());
+    var reply =
+        new ProbeReply(
+            context.store.refusesNewKeys(),
+            call.connection().hasInputBacklog(),
+            call.caller().countSenders());
+    call.replyPaced(checkVoting(fenceStatus, partition), reply.encode());
+  }
+
+  /** A sender's writes wait for this node's credit. It says so again for as long as they do. */
+  private void recordSaturation() {
+    long nowNanos = context.scheduler.getNanos();
+    if (nowNanos - saturationReportNanos < 4 * HomeGroup.REPORT_INTERVAL_NANOS) {
+      context.statistics.saturatedNanos.addAndGet(nowNanos - saturationReportNanos);
+    }
+    saturationReportNanos = nowNanos;
   }
 
   /** Lists the keys at the start of an interval. A scan then reads them, so they need no fsync. */

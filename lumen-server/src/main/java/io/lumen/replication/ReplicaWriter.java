@@ -64,7 +64,6 @@ public final class ReplicaWriter {
     long deadlineNanos = context.scheduler.getNanos() + frame.getRemainingNanos();
     waitingWrites.add(new WaitingWrite(call, frame.copy(), acknowledgements, deadlineNanos));
     waitingBytes += frame.getSize() + WAITING_OVERHEAD_BYTES;
-    call.caller().addWaitingWrites(1);
   }
 
   private void scheduleRetry() {
@@ -85,7 +84,6 @@ public final class ReplicaWriter {
         }
       }
       waitingBytes -= waitingWrites.remove().frame().getSize() + WAITING_OVERHEAD_BYTES;
-      write.call().caller().addWaitingWrites(-1);
     }
   }
 
@@ -117,7 +115,8 @@ public final class ReplicaWriter {
       ByteBuffer exceptions = hasExceptions ? encodeExceptions() : Frame.EMPTY_BODY;
       acknowledgements.add(context.committer, call, context.store.getPendingCommit(), exceptions);
     } else {
-      call.replyPaced(Status.NOT_VOTING);
+      // The reply renews credit, so it too waits for the disk.
+      acknowledgements.add(context.committer, call, context.store.getPendingCommit(), null);
     }
     context.committer.requestCommit();
     return true;

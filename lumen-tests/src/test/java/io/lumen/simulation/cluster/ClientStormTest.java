@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.lumen.metrics.NodeStatistics;
 import io.lumen.protocol.Outcome;
 import io.lumen.simulation.NetworkConditions;
 import io.lumen.simulation.SimulatedProcess;
@@ -71,21 +72,21 @@ class ClientStormTest {
   }
 
   @Test
-  void homeWithAFullCommitBufferReadsNoFurtherCopiesUntilItHasRoom() {
+  void homeWithAHungDiskLosesCopiesAndIsToldOfEach() {
     List<Gateway> clients = List.of(cluster.addDirectClient());
     runLoad(clients, 10, 50, 32);
     SimulatedNode slowNode = cluster.getNodes().getLast();
-    SimulatedProcess clientProcess = clients.getFirst().thread().getProcess();
 
     slowNode.getDisk().setHung(true);
     runLoad(clients, 200, 2, 1000);
     assertAllSaved();
     cluster.getSimulation().runFor(MILLISECONDS.toNanos(100));
-    assertThat(clientProcess.getUnacknowledgedBytes()).isGreaterThan(100_000);
 
     slowNode.getDisk().setHung(false);
     cluster.getSimulation().runFor(SECONDS.toNanos(2));
-    assertThat(slowNode.getContext().statistics.replicaWriteCount).isEqualTo(replies.size());
+    NodeStatistics statistics = slowNode.getContext().statistics;
+    assertThat(statistics.missedCopyCount).isPositive();
+    assertThat(statistics.replicaWriteCount + statistics.missedCopyCount).isEqualTo(replies.size());
   }
 
   @Test

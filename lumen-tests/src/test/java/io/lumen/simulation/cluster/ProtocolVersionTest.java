@@ -44,13 +44,13 @@ class ProtocolVersionTest extends RingChangeFixture {
 
   @Test
   void overlappingRangesConnect() {
-    assertThat(findConnectionFailure(Versions.CURRENT.withProtocols(2, 3))).isEmpty();
+    assertThat(findConnectionFailure(Versions.CURRENT.withProtocols(3, 4))).isEmpty();
   }
 
   @Test
   void laterClientReportsBothRanges() {
-    assertThat(findConnectionFailure(Versions.CURRENT.withProtocols(3, 4)))
-        .contains("the node supports version 2", "this process supports versions 3 to 4")
+    assertThat(findConnectionFailure(Versions.CURRENT.withProtocols(4, 5)))
+        .contains("the node supports version 3", "this process supports versions 4 to 5")
         .endsWith("upgrade the node");
   }
 
@@ -59,7 +59,7 @@ class ProtocolVersionTest extends RingChangeFixture {
     truncateHandshakes(ownAddress, nodeAddress);
 
     assertThat(findConnectionFailure(Versions.CURRENT))
-        .contains("the client supports version 1", "the node supports version 2")
+        .contains("the client supports version 1", "the node supports version 3")
         .endsWith("upgrade the client");
   }
 
@@ -68,7 +68,7 @@ class ProtocolVersionTest extends RingChangeFixture {
     truncateHandshakes(nodeAddress, ownAddress);
 
     assertThat(findConnectionFailure(Versions.CURRENT))
-        .contains("the node supports version 1", "this process supports version 2");
+        .contains("the node supports version 1", "this process supports version 3");
   }
 
   @Test
@@ -76,12 +76,12 @@ class ProtocolVersionTest extends RingChangeFixture {
     List<ByteBuffer> replies = new ArrayList<>();
     endpoint.receiveDatagrams((_, reply) -> replies.add(new ByteSink().put(reply).toBuffer()));
 
-    for (byte[] datagram : new byte[][] {{4, 3, 'L', 'M', 9}, {4, 3, 'L', 'M'}}) {
+    for (byte[] datagram : new byte[][] {{5, 4, 'L', 'M', 9}, {5, 4, 'L', 'M'}}) {
       thread.execute(() -> endpoint.send(nodeAddress, ByteBuffer.wrap(datagram)));
     }
     runForSeconds(1);
 
-    assertThat(replies).containsExactly(ByteBuffer.wrap(new byte[] {2, 2, 'L', 'M'}));
+    assertThat(replies).containsExactly(ByteBuffer.wrap(new byte[] {3, 3, 'L', 'M'}));
   }
 
   @Test

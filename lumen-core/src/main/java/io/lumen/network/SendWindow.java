@@ -1,0 +1,58 @@
+package io.lumen.network;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.lumen.protocol.TrafficClass;
+
+/** The unanswered bytes of one traffic class on one connection, and the node's limit on them. */
+public final class SendWindow {
+  /** Otherwise senders that were busy one after another could later use their grants together. */
+  private static final long IDLE_GRANT_LIFETIME_NANOS = SECONDS.toNanos(2);
+
+  /** A smaller packet costs a node much more than its records do. */
+  public static final int EFFICIENT_PACKET_BYTES = 16 << 10;
+
+  private final int initialCreditBytes;
+  private int creditBytes;
+  private long grantNanos;
+  private long pendingBytes;
+
+  /** No request of this class below this ID is pending; see {@link PendingRequests}. */
+  long oldestId;
+
+  SendWindow(TrafficClass trafficClass) {
+    initialCreditBytes = trafficClass.getInitialCreditBytes();
+    creditBytes = initialCreditBytes;
+  }
+
+  void addPendingBytes(int delta) {
+    pendingBytes += delta;
+  }
+
+  void setCreditBytes(int byteCount, long nowNanos) {
+    creditBytes = byteCount;
+    grantNanos = nowNanos;
+  }
+
+  public long getPendingBytes() {
+    return pendingBytes;
+  }
+
+  public int getCreditBytes(long nowNanos) {
+    if (pendingBytes == 0 && nowNanos - grantNanos > IDLE_GRANT_LIFETIME_NANOS) {
+      creditBytes = initialCreditBytes;
+    }
+    return creditBytes;
+  }
+
+  /**
+   * Returns the size up to which frames may be sent, or 0 if the sender must wait. It waits for
+   * much of the credit unless all of {@code waitingBytes} fit: if each answer released a frame, the
+   * frames of an overloaded node would become ever smaller.
+   */
+  public int getAvailableBytes(long waitingBytes, long nowNanos) {
+    long availableBytes = getCreditBytes(nowNanos) - pendingBytes;
+    int minBytes = Math.max(creditBytes / 2, Math.min(creditBytes, EFFICIENT_PACKET_BYTES));
+    return availableBytes >= Math.min(waitingBytes, minBytes) ? (int) availableBytes : 0;
+  }
+}

@@ -1,0 +1,93 @@
+package io.lumen.routing;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.LongConsumer;
+
+/**
+ * The unanswered writes, or the unanswered reads, of one router. It decides who gives way when
+ * queues wait for credit. While another queue flows, a slow one is refused what it could not send
+ * in time, once it has more memory than is free. While none flows, the producers are slowed.
+ */
+final class Backlog {
+  /** What a queue tells its backlog. */
+  interface Queue {
+    /** Returns whether it has recently been sending, without waiting for credit. */
+    boolean isFlowing(long nowNanos);
+
+    /** Returns the bytes that its homes answer in this time, at their recent rate. */
+    long predictAnsweredBytes(long durationNanos, long nowNanos);
+  }
+
+  /** How long a wait for credit, or a send, describes a queue. */
+  static final long RECENT_NANOS = SECONDS.toNanos(1);
+
+  private static final long MIN_PRODUCER_LIMIT_BYTES = 64 << 10;
+
+  private final long maxBytes;
+  private final long timeoutNanos;
+  private final List<Queue> queues = new ArrayList<>();
+  private LongConsumer limitListener = unused -> {};
+  private long pendingBytes;
+  private long creditWaitNanos;
+  private long producerLimitBytes = Long.MAX_VALUE;
+  private boolean hasFlowingQueue;
+
+  Backlog(long maxBytes, long timeoutNanos, long nowNanos) {
+    this.maxBytes = maxBytes;
+    this.timeoutNanos = timeoutNanos;
+    creditWaitNanos = nowNanos - RECENT_NANOS;
+  }
+
+  /** The listener gets each new limit on the bytes that blocking producers keep unanswered. */
+  void setLimitListener(LongConsumer listener) {
+    limitListener = listener;
+  }
+
+  void addQueue(Queue queue) {
+    queues.add(queue);
+  }
+
+  void removeQueue(Queue queue) {
+    queues.remove(queue);
+  }
+
+  void addPendingBytes(long delta) {
+    pendingBytes += delta;
+  }
+
+  boolean hasRoom(int byteCount) {
+    return pendingBytes == 0 || pendingBytes + byteCount <= maxBytes;
+  }
+
+  void recordCreditWait(long nowNanos) {
+    creditWaitNanos = nowNanos;
+  }
+
+  /** Returns whether a queue with this many unsent bytes must refuse further records. */
+  boolean mustShed(Queue queue, long unsentBytes, long nowNanos) {
+    return hasFlowingQueue
+        && unsentBytes > Math.max(maxBytes - pendingBytes, maxBytes / (2L * queues.size()))
+        && unsentBytes
+            > queue.predictAnsweredBytes(SendMargin.getMaxWaitNanos(timeoutNanos), nowNanos);
+  }
+
+  /** Call it after the queues have sent what they can. */
+  void update(long nowNanos) {
+    boolean isCongested = nowNanos - creditWaitNanos < RECENT_NANOS;
+    long limitBytes = MIN_PRODUCER_LIMIT_BYTES;
+    hasFlowingQueue = false;
+    for (int index = 0; isCongested && !hasFlowingQueue && index < queues.size(); index++) {
+      hasFlowingQueue = queues.get(index).isFlowing(nowNanos);
+      limitBytes += queues.get(index).predictAnsweredBytes(timeoutNanos / 3, nowNanos);
+    }
+    limitBytes =
+        isCongested && !hasFlowingQueue && limitBytes < maxBytes ? limitBytes : Long.MAX_VALUE;
+    if (limitBytes != producerLimitBytes) {
+      producerLimitBytes = limitBytes;
+      limitListener.accept(limitBytes);
+    }
+  }
+}

@@ -1,0 +1,8 @@
+package io.lumen.routing;
+
+import io.lumen.network.Pacer;
+import io.lumen.quorum.Coordinator;
+import io.lumen.quorum.HomeGroup;
+
+/** The homes that an operation is sent to, and the means of sending. */
+record Destination(HomeGroup homes, Coordinator coordinator, Pacer pacer, BodyBuffer bodyBuffer) {}

@@ -1,0 +1,170 @@
+package io.lumen.routing;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.lumen.quorum.HomeGroup;
+import io.lumen.ring.ReplicaSet;
+import java.util.Arrays;
+import java.util.stream.IntStream;
+
+/**
+ * What all queues of one replica set know about its homes: which to connect to, which is preferred,
+ * and for how long a quorum has been missing.
+ */
+final class HomeTracker {
+  private static final long MAX_HOLD_NANOS = MILLISECONDS.toNanos(850);
+
+  /** A sender that reaches no quorum waits this long before it asks a home to try. */
+  private static final long FALLBACK_DELAY_NANOS = MILLISECONDS.toNanos(100);
+
+  /**
+   * The same, while the missing homes are connected. After a pause, each answers in its own time.
+   */
+  private static final long STALL_FALLBACK_DELAY_NANOS = MILLISECONDS.toNanos(800);
+
+  /** Longer than the directory takes to learn of a node that has failed for everyone. */
+  private static final long CUT_OFF_NANOS = SECONDS.toNanos(3);
+
+  /** A preferred home that is paused accepts a connection, but never completes its handshake. */
+  private static final long MAX_CONNECT_WAIT_NANOS = MILLISECONDS.toNanos(1500);
+
+  /** The first writes wait this long for the third home's connection, rather than skip it. */
+  private static final long THIRD_HOME_WAIT_NANOS = MILLISECONDS.toNanos(100);
+
+  private static final long REFUSAL_PENALTY_NANOS = SECONDS.toNanos(1);
+
+  /** After this long without a request, or after a pause of this process, no probe is recent. */
+  private static final long MAX_REFRESH_GAP_NANOS = MILLISECONDS.toNanos(250);
+
+  final HomeGroup homes;
+  final HomeBalancer.Preference preference;
+
+  private final Directory directory;
+  private final long[] penaltyEndNanos;
+
+  /** Until then, a forwarding sender connects only to its preferred home, unless that one fails. */
+  private long standbyConnectNanos;
+
+  private long lastRefreshNanos;
+  private long lastQuorumNanos;
+  private long lastReachableNanos;
+  private long firstQuorumNanos;
+
+  private long fallbackStartNanos;
+
+  private boolean hasSeenQuorum;
+  private boolean isDirect;
+
+  HomeTracker(
+      HomeGroup homes,
+      HomeBalancer.Preference preference,
+      Directory directory,
+      long nowNanos,
+      long standbyDelayNanos) {
+    this.homes = homes;
+    this.preference = preference;
+    this.directory = directory;
+    penaltyEndNanos = new long[homes.getHomeCount()];
+    Arrays.fill(penaltyEndNanos, nowNanos);
+    standbyConnectNanos = nowNanos + standbyDelayNanos;
+    lastRefreshNanos = nowNanos - 2 * MAX_REFRESH_GAP_NANOS;
+  }
+
+  /** Brings the knowledge of the homes up to date. Call it before any selection of a route. */
+  void refresh(long nowNanos, boolean hasDirectPath) {
+    isDirect = hasDirectPath;
+    int preferredIndex = getPreferredIndex();
+    boolean needsAllHomes = isDirect || isLocal() || nowNanos - standbyConnectNanos >= 0;
+    if (!needsAllHomes
+        && (homes.getLink(preferredIndex).hasFailed()
+            || homes.getUnconfirmedNanos(preferredIndex, nowNanos) > MAX_CONNECT_WAIT_NANOS
+            || isAvoided(preferredIndex, nowNanos))) {
+      standbyConnectNanos = nowNanos;
+      needsAllHomes = true;
+    }
+    homes.refresh(nowNanos, needsAllHomes ? homes.getAllMask() : 1 << preferredIndex);
+    boolean hasGap = nowNanos - lastRefreshNanos > MAX_REFRESH_GAP_NANOS;
+    lastRefreshNanos = nowNanos;
+    firstQuorumNanos = hasSeenQuorum ? firstQuorumNanos : nowNanos;
+    hasSeenQuorum |= hasQuorum();
+    if (hasGap || hasQuorum()) {
+      lastQuorumNanos = nowNanos;
+    }
+    if (hasGap || getTargetMask() != 0) {
+      lastReachableNanos = nowNanos;
+    }
+    if (hasGap || hasQuorum() || getTargetMask() == 0) {
+      fallbackStartNanos = nowNanos;
+    }
+  }
+
+  boolean isDirect() {
+    return isDirect;
+  }
+
+  boolean isLocal() {
+    return homes.getLocalIndex() >= 0;
+  }
+
+  boolean hasQuorum() {
+    return homes.isQuorum(homes.getConfirmedMask());
+  }
+
+  /** Returns the homes that can be forwarded to. */
+  int getTargetMask() {
+    return homes.getConfirmedMask() & ReplicaSet.OLD_HOME_MASK;
+  }
+
+  int getPreferredIndex() {
+    return isLocal() ? homes.getLocalIndex() : preference.getHomeIndex();
+  }
+
+  /** Connects to every home from the next refresh on. */
+  void requireAllHomes() {
+    standbyConnectNanos = lastRefreshNanos;
+  }
+
+  /** A home could not serve a forwarded request, so the others are preferred for a while. */
+  void recordRefusal(int homeIndex, long nowNanos) {
+    penaltyEndNanos[homeIndex] = nowNanos + REFUSAL_PENALTY_NANOS;
+  }
+
+  boolean isAvoided(int homeIndex, long nowNanos) {
+    return isSuspected(homeIndex) || nowNanos - penaltyEndNanos[homeIndex] < 0;
+  }
+
+  /** Returns whether probes have found no quorum, or no home, for as long as work may be held. */
+  boolean hasHoldExpired(boolean needsQuorum, long nowNanos) {
+    return nowNanos - (needsQuorum ? lastQuorumNanos : lastReachableNanos) > MAX_HOLD_NANOS;
+  }
+
+  /** Returns whether a sender with no quorum should still wait for one, rather than forward. */
+  boolean isAwaitingQuorum(long nowNanos) {
+    long delayNanos =
+        homes.isQuorum(homes.findConnectedMask())
+            ? STALL_FALLBACK_DELAY_NANOS
+            : FALLBACK_DELAY_NANOS;
+    return nowNanos - fallbackStartNanos < delayNanos
+        || homes.isQuorum(homes.findCandidateMask(nowNanos));
+  }
+
+  boolean isAwaitingThirdHome(long nowNanos) {
+    return nowNanos - firstQuorumNanos < THIRD_HOME_WAIT_NANOS
+        && IntStream.range(0, homes.getHomeCount()).anyMatch(it -> homes.isOpening(it, nowNanos));
+  }
+
+  /** Such a home would miss every direct write, although the other homes can reach it. */
+  boolean isCutOffFromLiveHome(long nowNanos) {
+    for (int index = 0; index < homes.getHomeCount(); index++) {
+      if (homes.getUnconfirmedNanos(index, nowNanos) > CUT_OFF_NANOS && !isSuspected(index)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private boolean isSuspected(int homeIndex) {
+    return directory.isSuspected(homes.getLink(homeIndex).getDiskId());
+  }
+}

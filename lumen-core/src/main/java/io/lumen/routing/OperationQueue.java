@@ -1,0 +1,374 @@
+package io.lumen.routing;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.lumen.network.DecayingSum;
+import io.lumen.protocol.Limits;
+import io.lumen.protocol.Outcome;
+import io.lumen.protocol.TrafficClass;
+import io.lumen.quorum.HomeGroup;
+import io.lumen.quorum.RequestMetrics;
+import io.lumen.quorum.Round;
+import java.util.ArrayDeque;
+
+/**
+ * The operations of one kind for one replica set, from their submission to their answer. It decides
+ * when each is sent, hedged, retried and given up. A burst waits here, until there is credit for
+ * it.
+ *
+ * <p>Invariant: writes are first sent in the order of their submission, and take a new route only
+ * when the earlier ones are complete, are on that route too, or have met a failure or a stall.
+ */
+final class OperationQueue implements Operation.Listener, Backlog.Queue {
+  /** A write that has taken this long has met a stall, so later ones may pass it. */
+  private static final long MAX_ORDER_WAIT_NANOS = SECONDS.toNanos(1);
+
+  /** A relayed record that has no route after this part of its timeout is sent to its homes. */
+  private static final int RELAY_TIMEOUT_PERCENT = 40;
+
+  private static final long RATE_TIME_CONSTANT_NANOS = SECONDS.toNanos(1);
+
+  private final OperationKind kind;
+  private final Destination destination;
+  private final HomeTracker tracker;
+  private final Backlog backlog;
+  private final QueueEnvironment environment;
+  private final LatencyEstimator latencies = new LatencyEstimator();
+  private final RouteSelector routes;
+  private final UnsentBatches unsent;
+  private final ArrayDeque<Operation> startedOperations = new ArrayDeque<>();
+  private final DecayingSum answeredBytes;
+  private final ResendBudget.Account budget;
+  private int writeRoute = RouteSelector.NO_ROUTE;
+  private long lastProcessNanos;
+  private long lastSendNanos;
+  private long lastCreditWaitNanos;
+
+  OperationQueue(
+      OperationKind kind,
+      Destination destination,
+      HomeTracker tracker,
+      QueueEnvironment environment) {
+    this.kind = kind;
+    this.destination = destination;
+    this.tracker = tracker;
+    this.environment = environment;
+    backlog = environment.getBacklog(kind.isWrite());
+    routes = new RouteSelector(kind, tracker, latencies);
+    unsent = new UnsentBatches(kind, destination, this);
+    lastProcessNanos = environment.scheduler().getNanos();
+    answeredBytes = new DecayingSum(lastProcessNanos);
+    budget = environment.budget().new Account(lastProcessNanos);
+    lastSendNanos = lastProcessNanos - Backlog.RECENT_NANOS;
+    lastCreditWaitNanos = lastSendNanos - 2 * environment.config().timeoutNanos();
+  }
+
+  /** Adds or refuses one record, and returns whether that has filled a batch. */
+  boolean addRecord(Request request, int index) {
+    if (backlog.mustShed(this, unsent.getByteCount(), lastProcessNanos) && hasStandingQueue()) {
+      request.finishRecord(index, Outcome.OVERLOADED);
+      return false;
+    }
+    return unsent.addRecord(request, index);
+  }
+
+  /** The rate of a queue that has just received a burst says nothing about its capacity. */
+  private boolean hasStandingQueue() {
+    return lastProcessNanos - unsent.getFirst().startNanos > RATE_TIME_CONSTANT_NANOS;
+  }
+
+  void addListing(KeyListing listing) {
+    tracker.requireAllHomes();
+    startedOperations.add(listing);
+  }
+
+  /**
+   * Hedges, retries and expires operations, and sends the waiting batches. Returns whether any
+   * operation remains.
+   *
+   * @param flushNanos batches that were opened after this time wait for the next flush
+   */
+  boolean processOperations(long nowNanos, long flushNanos) {
+    lastProcessNanos = nowNanos;
+    for (int remaining = startedOperations.size(); remaining > 0; remaining--) {
+      Operation operation = startedOperations.remove();
+      if (!operation.isDone()) {
+        resendIfDue(operation, nowNanos);
+        startedOperations.add(operation);
+      }
+    }
+    if (!unsent.isEmpty() && unsent.getFirst().startNanos - flushNanos <= 0) {
+      sendBatches(nowNanos);
+    }
+    return !startedOperations.isEmpty() || !unsent.isEmpty();
+  }
+
+  /** Hands all operations back, in order, because the homes have changed. */
+  void close() {
+    backlog.removeQueue(this);
+    while (!unsent.isEmpty()) {
+      startedOperations.add(unsent.removeFirst(Integer.MAX_VALUE));
+    }
+    startedOperations.stream()
+        .filter(it -> !it.isDone())
+        .forEach(it -> it.resubmitRemainder(environment.resubmitter()));
+  }
+
+  /** Sends or fails the waiting batches, up to the first that must wait further. */
+  void sendBatches(long nowNanos) {
+    long waitingBytes = unsent.getByteCount();
+    while (!unsent.isEmpty()) {
+      Batch first = unsent.getFirst();
+      int route = routes.selectRoute(first, nowNanos);
+      if (mustGiveUp(first, route, nowNanos)) {
+        giveUp(unsent.removeFirst(Integer.MAX_VALUE), route, nowNanos);
+        continue;
+      }
+      int availableBytes = findAvailableBytes(route, waitingBytes, nowNanos);
+      if (availableBytes == 0
+          || (kind.isWrite()
+              && route != writeRoute
+              && hasEarlierWriteOnOtherRoute(route, nowNanos))) {
+        return;
+      }
+      // Further frames share this one's packet, so they may use any credit.
+      waitingBytes = 1;
+      writeRoute = route;
+      lastSendNanos = nowNanos;
+      Batch batch = unsent.removeFirst(availableBytes);
+      startedOperations.add(batch);
+      send(batch, route, nowNanos);
+    }
+  }
+
+  private void resendIfDue(Operation operation, long nowNanos) {
+    Operation.Attempt attempt = operation.getLastAttempt();
+    OperationState state = operation.getState();
+    if (nowNanos - operation.getDeadlineNanos() >= 0
+        || (state == OperationState.FORBIDDEN && !operation.mayHaveApplied())) {
+      operation.fail();
+    } else if (state == OperationState.FORBIDDEN) {
+      return;
+    } else if (attempt != null && routes.canSucceed(attempt)) {
+      if (routes.isLate(attempt, nowNanos)) {
+        hedge(operation, attempt, nowNanos);
+      }
+    } else if (state == OperationState.BYPASSING) {
+      // Open attempts are awaited for a while, so that a refusal stays certain.
+      if (!operation.hasOpenAttempt() || hasRelayTimedOut(operation, nowNanos)) {
+        leaveRelayPath(operation);
+      }
+    } else if (operation.isRetryDue(nowNanos)) {
+      int route = routes.selectRoute(operation, nowNanos);
+      if (mustGiveUp(operation, route, nowNanos)) {
+        giveUp(operation, route, nowNanos);
+      } else if (findAvailableBytes(route, 1, nowNanos) > 0 && tryTakeBudget(operation, nowNanos)) {
+        send(operation, route, nowNanos);
+      }
+    }
+  }
+
+  private void hedge(Operation operation, Operation.Attempt attempt, long nowNanos) {
+    tracker.requireAllHomes();
+    int route = routes.selectHedgeRoute(operation, attempt, nowNanos);
+    if (route != RouteSelector.NO_ROUTE
+        && getAvailableBytes(route, 1, nowNanos) > 0
+        && tryTakeBudget(operation, nowNanos)) {
+      environment
+          .metrics()
+          .recordEvents(RequestMetrics.Event.HEDGED_READ, kind.isWrite() ? 0 : 1, 0);
+      send(operation, route, nowNanos);
+    }
+  }
+
+  private boolean tryTakeBudget(Operation operation, long nowNanos) {
+    return !operation.isResend() || budget.tryTake(operation.getCostBytes(), nowNanos);
+  }
+
+  private void send(Operation operation, int route, long nowNanos) {
+    if (operation.isResend()) {
+      environment
+          .metrics()
+          .recordEvents(RequestMetrics.Event.RESENT, operation.getRecordCount(), 0);
+    }
+    int homeMask = route == Operation.DIRECT ? selectHomes(operation, nowNanos) : 1 << route;
+    operation.send(route, homeMask, nowNanos);
+    destination.homes().sendReports(homeMask, nowNanos);
+  }
+
+  /** A resend leaves out no home, because the first attempt may have failed for lack of it. */
+  private int selectHomes(Operation operation, long nowNanos) {
+    HomeGroup homes = destination.homes();
+    if (kind.isWrite()) {
+      int writableMask = destination.coordinator().findWritableMask(homes);
+      return operation.isResend() ? writableMask : homes.removeLaggingHomes(writableMask, nowNanos);
+    }
+    return operation.isResend() || kind == OperationKind.LISTING
+        ? homes.getConfirmedMask()
+        : routes.selectReadHomes(nowNanos);
+  }
+
+  /** As {@link #getAvailableBytes}, for an operation that waits if the result is 0. */
+  private int findAvailableBytes(int route, long waitingBytes, long nowNanos) {
+    if (route == RouteSelector.NO_ROUTE) {
+      return 0;
+    }
+    int availableBytes = getAvailableBytes(route, waitingBytes, nowNanos);
+    if (availableBytes == 0) {
+      lastCreditWaitNanos = nowNanos;
+      backlog.recordCreditWait(nowNanos);
+      if (kind == OperationKind.WRITE) {
+        HomeGroup homes = destination.homes();
+        homes.recordCreditWait(route == Operation.DIRECT ? homes.getAllMask() : 1 << route);
+      }
+    }
+    return availableBytes;
+  }
+
+  /** Returns the bytes that the nodes on the route accept. A third home need not accept any. */
+  private int getAvailableBytes(int route, long waitingBytes, long nowNanos) {
+    HomeGroup homes = destination.homes();
+    TrafficClass trafficClass = routes.getTrafficClass(route);
+    return route == Operation.DIRECT
+        ? homes.findQuorumCredit(
+            destination.coordinator().findWritableMask(homes), trafficClass, waitingBytes, nowNanos)
+        : homes.getLink(route).getWindow(trafficClass).getAvailableBytes(waitingBytes, nowNanos);
+  }
+
+  private boolean hasEarlierWriteOnOtherRoute(int route, long nowNanos) {
+    for (Operation operation : startedOperations) {
+      Operation.Attempt attempt = operation.getLastAttempt();
+      if (!operation.isDone()
+          && attempt != null
+          && attempt.route != route
+          && nowNanos - attempt.sendNanos < MAX_ORDER_WAIT_NANOS
+          && !attempt.isPartlyAnswered()
+          && routes.canSucceed(attempt)
+          && (attempt.route == Operation.DIRECT || !routes.isLate(attempt, nowNanos))) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private boolean mustGiveUp(Operation operation, int route, long nowNanos) {
+    return !canMeetDeadline(operation, route, nowNanos)
+        || (route == RouteSelector.NO_ROUTE && !tryHold(operation, nowNanos));
+  }
+
+  private boolean canMeetDeadline(Operation operation, int route, long nowNanos) {
+    long marginNanos =
+        wasDelayedByCredit(operation) && !operation.hasOpenAttempt()
+            ? SendMargin.computeNanos(operation.getTimeoutNanos(), latencies.getMeanNanos(route))
+            : 0;
+    return operation.getDeadlineNanos() - nowNanos > marginNanos;
+  }
+
+  private boolean wasDelayedByCredit(Operation operation) {
+    return lastCreditWaitNanos - operation.startNanos >= 0;
+  }
+
+  /**
+   * Returns whether an operation with no route waits for one. Suspicion alone refuses nothing: it
+   * waits, unsent, until the probes have failed.
+   */
+  private boolean tryHold(Operation operation, long nowNanos) {
+    environment.directory().requestRefresh(null);
+    // The largest request must fit, because the first one of a router waits for its probes.
+    long maxHeldBytes = environment.config().maxQueuedBytes() + Limits.MAX_REQUEST_BYTES;
+    if (operation.getLastAttempt() == null && unsent.getByteCount() > maxHeldBytes) {
+      operation.recordOverload();
+      return false;
+    } else if (mustLeaveRelayPath(operation, nowNanos)) {
+      return false;
+    } else if (routes.isRoutePending(operation, nowNanos)) {
+      return true;
+    } else if (operation.mayHaveApplied() || operation.getState() == OperationState.RETRYABLE) {
+      operation.forgetRefusals();
+      return true;
+    }
+    return operation.getTriedMask() == 0 && !routes.hasHoldExpired(nowNanos);
+  }
+
+  private static boolean hasRelayTimedOut(Operation operation, long nowNanos) {
+    return nowNanos - operation.startNanos
+        > operation.getTimeoutNanos() * RELAY_TIMEOUT_PERCENT / 100;
+  }
+
+  private boolean mustLeaveRelayPath(Operation operation, long nowNanos) {
+    return hasRelayTimedOut(operation, nowNanos)
+        && (kind.isRelayed() ? tryTakeBudget(operation, nowNanos) : operation.hasRelayedRecords());
+  }
+
+  private void giveUp(Operation operation, int route, long nowNanos) {
+    if (route != RouteSelector.NO_ROUTE) {
+      operation.recordOverload();
+      operation.fail();
+    } else if (canMeetDeadline(operation, route, nowNanos)
+        && (kind.isRelayed() || operation.hasRelayedRecords())) {
+      leaveRelayPath(operation);
+    } else {
+      operation.fail();
+    }
+  }
+
+  /**
+   * A sender sends what its relay has not answered to the homes, whose state alone decides the
+   * outcome. A relay fails what it cannot pass on, so that its sender does that.
+   */
+  private void leaveRelayPath(Operation operation) {
+    operation.failRelayedRecords();
+    operation.transitionTo(OperationState.DONE);
+    // The dispatcher is iterating over its queues.
+    environment.scheduler().execute(() -> operation.resubmitRemainder(environment.resubmitter()));
+  }
+
+  @Override
+  public void onAttemptEnded(Operation operation, Operation.Attempt attempt, Round.Result result) {
+    if (result == Round.Result.COMPLETE) {
+      recordSuccess(attempt, environment.scheduler().getNanos());
+    }
+    if (!operation.isDone()) {
+      tracker.requireAllHomes();
+    }
+    if (!operation.isDone() || !unsent.isEmpty()) {
+      destination.pacer().requestFlush();
+    }
+  }
+
+  private void recordSuccess(Operation.Attempt attempt, long nowNanos) {
+    answeredBytes.addAndGet(attempt.byteCount, nowNanos, RATE_TIME_CONSTANT_NANOS);
+    environment.budget().recordSuccess(attempt.costBytes);
+    if (!attempt.isPartlyAnswered()) {
+      latencies.addSample(attempt.route, nowNanos - attempt.sendNanos);
+    }
+    if (kind.isWrite()) {
+      // The token may have been replaced since a write was forbidden.
+      environment.refusalListener().accept(null);
+    }
+    tracker.preference.recordLatency(attempt.route, nowNanos - attempt.sendNanos);
+  }
+
+  @Override
+  public void onHomeRefused(int homeIndex) {
+    tracker.recordRefusal(homeIndex, environment.scheduler().getNanos());
+  }
+
+  @Override
+  public void onForbidden(String reason) {
+    environment.refusalListener().accept(reason);
+  }
+
+  @Override
+  public boolean isFlowing(long nowNanos) {
+    return nowNanos - lastSendNanos < Backlog.RECENT_NANOS
+        && nowNanos - lastCreditWaitNanos >= Backlog.RECENT_NANOS;
+  }
+
+  @Override
+  public long predictAnsweredBytes(long durationNanos, long nowNanos) {
+    long recentBytes = answeredBytes.addAndGet(0, nowNanos, RATE_TIME_CONSTANT_NANOS);
+    return (long)
+        ((double) recentBytes * (double) durationNanos / (double) RATE_TIME_CONSTANT_NANOS);
+  }
+}

@@ -1,0 +1,27 @@
+package io.lumen.routing;
+
+import io.lumen.network.Scheduler;
+import io.lumen.quorum.RequestMetrics;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What the queues of one router share.
+ *
+ * @param resubmitter takes the records that must go to their own homes under the newest ring
+ * @param refusalListener gets the reason of a forbidden request, and null after a write succeeds
+ */
+record QueueEnvironment(
+    Scheduler scheduler,
+    Directory directory,
+    RequestMetrics metrics,
+    RouterConfig config,
+    ResendBudget budget,
+    Backlog writeBacklog,
+    Backlog readBacklog,
+    Request.Sink resubmitter,
+    Consumer<@Nullable String> refusalListener) {
+  Backlog getBacklog(boolean isWrite) {
+    return isWrite ? writeBacklog : readBacklog;
+  }
+}

@@ -1,0 +1,61 @@
+package io.lumen.routing;
+
+import org.jspecify.annotations.Nullable;
+
+/** The queues for one replica set: one for each kind of operation that it has been sent. */
+final class ReplicaSetQueues {
+  private static final int KIND_COUNT = OperationKind.values().length;
+
+  final Destination destination;
+  final HomeTracker tracker;
+
+  private final QueueEnvironment environment;
+  private final @Nullable OperationQueue[] queues = new OperationQueue[KIND_COUNT];
+  private boolean isActive;
+
+  ReplicaSetQueues(Destination destination, HomeTracker tracker, QueueEnvironment environment) {
+    this.destination = destination;
+    this.tracker = tracker;
+    this.environment = environment;
+  }
+
+  int getSetIndex() {
+    return destination.homes().getReplicaSet().index();
+  }
+
+  @SuppressWarnings("EnumOrdinal") // An array is iterated without an allocation.
+  OperationQueue getQueue(OperationKind kind) {
+    OperationQueue queue = queues[kind.ordinal()];
+    if (queue == null) {
+      queue = new OperationQueue(kind, destination, tracker, environment);
+      queues[kind.ordinal()] = queue;
+      environment.getBacklog(kind.isWrite()).addQueue(queue);
+    }
+    return queue;
+  }
+
+  /** Call it when adding work. Returns true if there was none at the last processing. */
+  boolean activate() {
+    boolean wasActive = isActive;
+    isActive = true;
+    return !wasActive;
+  }
+
+  /** See {@link OperationQueue#processOperations}. */
+  boolean processOperations(long nowNanos, long flushNanos) {
+    isActive = false;
+    for (OperationQueue queue : queues) {
+      isActive |= queue != null && queue.processOperations(nowNanos, flushNanos);
+    }
+    return isActive;
+  }
+
+  /** Hands all operations back, because the homes have changed. */
+  void close() {
+    for (OperationQueue queue : queues) {
+      if (queue != null) {
+        queue.close();
+      }
+    }
+  }
+}

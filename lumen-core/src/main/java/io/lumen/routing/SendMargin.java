@@ -1,0 +1,28 @@
+package io.lumen.routing;
+
+/**
+ * The time that an operation must have left if it is sent under overload. One that expired in
+ * flight would take the capacity of another, and end as TIMEOUT instead of OVERLOADED.
+ */
+final class SendMargin {
+  /**
+   * The mean latency alone is not enough: one of many clients completes too few frames to follow a
+   * sudden rise.
+   */
+  private static final int TIMEOUT_PER_MIN_MARGIN = 4;
+
+  private static final int MARGIN_PER_LATENCY = 3;
+
+  private SendMargin() {}
+
+  static long computeNanos(long timeoutNanos, long meanLatencyNanos) {
+    return Math.max(
+        timeoutNanos / TIMEOUT_PER_MIN_MARGIN,
+        Math.min(MARGIN_PER_LATENCY * meanLatencyNanos, timeoutNanos / 2));
+  }
+
+  /** Returns the longest that an operation waits for credit. */
+  static long getMaxWaitNanos(long timeoutNanos) {
+    return timeoutNanos - computeNanos(timeoutNanos, 0);
+  }
+}

@@ -1,0 +1,74 @@
+package io.lumen.routing;
+
+import java.util.ArrayDeque;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** The records of one queue that wait for their first attempt, in order, as batches. */
+final class UnsentBatches {
+  private final OperationKind kind;
+  private final Destination destination;
+  private final Operation.Listener listener;
+  private final ArrayDeque<Batch> batches = new ArrayDeque<>();
+
+  /** The last batch, while it takes further records. */
+  private @Nullable Batch openBatch;
+
+  private int previousRecordCount;
+  private long byteCount;
+
+  UnsentBatches(OperationKind kind, Destination destination, Operation.Listener listener) {
+    this.kind = kind;
+    this.destination = destination;
+    this.listener = listener;
+  }
+
+  /** Adds a record, and returns whether that has filled a batch. */
+  boolean addRecord(Request request, int index) {
+    Batch batch = openBatch;
+    if (batch == null || !batch.acceptsRequest(request)) {
+      batch = createBatch(request);
+      openBatch = batch;
+      batches.add(batch);
+    }
+    byteCount += batch.addRecord(request, index);
+    if (batch.isFull()) {
+      openBatch = null;
+    }
+    return batch.isFull();
+  }
+
+  private Batch createBatch(Request first) {
+    return kind.isWrite()
+        ? new WriteBatch(kind, destination, listener, first, previousRecordCount)
+        : new ReadBatch(kind, destination, listener, first, previousRecordCount);
+  }
+
+  boolean isEmpty() {
+    return batches.isEmpty();
+  }
+
+  long getByteCount() {
+    return byteCount;
+  }
+
+  Batch getFirst() {
+    return batches.element();
+  }
+
+  /** Removes the first batch, or its first records; only the last may exceed {@code maxBytes}. */
+  Batch removeFirst(int maxBytes) {
+    Batch first = batches.element();
+    Batch removed = first;
+    if (first.getByteCount() > maxBytes && first.getSlotCount() > 1) {
+      removed = createBatch(Objects.requireNonNull(first.getRequest(0)));
+      first.moveFirstRecords(removed, maxBytes);
+    } else {
+      batches.remove();
+      openBatch = batches.isEmpty() ? null : openBatch;
+    }
+    byteCount -= removed.getByteCount();
+    previousRecordCount = removed.getSlotCount();
+    return removed;
+  }
+}
