@@ -59,6 +59,14 @@ public final class FrameRule {
     return hasMatched;
   }
 
+  Address getSource() {
+    return source;
+  }
+
+  Address getDestination() {
+    return destination;
+  }
+
   Action getAction() {
     return action;
   }
@@ -67,9 +75,12 @@ public final class FrameRule {
     return rewriter.apply(frame);
   }
 
+  boolean appliesTo(Address frameSource, Address frameDestination) {
+    return source.equals(frameSource) && destination.equals(frameDestination);
+  }
+
   boolean matchFrame(Address frameSource, Address frameDestination, Frame frame) {
-    boolean isMatch =
-        source.equals(frameSource) && destination.equals(frameDestination) && predicate.test(frame);
+    boolean isMatch = appliesTo(frameSource, frameDestination) && predicate.test(frame);
     hasMatched |= isMatch;
     return isMatch;
   }

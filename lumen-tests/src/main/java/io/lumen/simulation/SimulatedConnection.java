@@ -95,7 +95,7 @@ final class SimulatedConnection implements Connection {
   private void sendPacket() {
     if (!unflushedFrames.isEmpty() && !isOutputShutDown && process.isAlive()) {
       thread.consumeCpu(CpuCosts.PACKET_NANOS + unflushedBytes * CpuCosts.SENT_BYTE_NANOS);
-      long delayNanos = thread.getTaskNanos() + network.drawReliableDelayNanos();
+      long delayNanos = thread.getTaskNanos() + drawDelayNanos();
       long packetOffset = sentBytes;
       for (ByteBuffer bytes : unflushedFrames) {
         process.getSentFrames().recordMessage(bytes.capacity());
@@ -171,7 +171,7 @@ final class SimulatedConnection implements Connection {
     long windowEnd = isFlushed ? getWindowEnd() : 0;
     segments.removeIf(segment -> segment.bytes() == null || segment.streamOffset() >= windowEnd);
     isOutputShutDown = true;
-    appendSegment(0, network.drawReliableDelayNanos(), true, null);
+    appendSegment(0, drawDelayNanos(), true, null);
   }
 
   /** Loses the frames in transit, without notifying the peer. */
@@ -184,6 +184,10 @@ final class SimulatedConnection implements Connection {
       isTransmissionScheduled = true;
       simulation.schedule(delayNanos, this::transmitSegment);
     }
+  }
+
+  private long drawDelayNanos() {
+    return network.drawReliableDelayNanos(process.getAddress(), remoteHost.address);
   }
 
   private long getWindowEnd() {

@@ -36,6 +36,7 @@ public final class SimulatedDisk {
 
   private static final double[] SURVIVAL_PROBABILITIES = {0, 0, 0.5, 0.9, 0.99, 1};
   private static final int MAX_CORRUPTION_ATTEMPTS = 1000;
+  private static final long HEALTHY_MAX_LATENCY_NANOS = 2_000_000;
 
   private final RandomGenerator random;
   private final Bandwidth bandwidth = new Bandwidth();
@@ -44,7 +45,7 @@ public final class SimulatedDisk {
   private long fingerprint;
   private @Nullable Handle handle;
   private long minLatencyNanos = 200_000;
-  private long maxLatencyNanos = 2_000_000;
+  private long maxLatencyNanos = HEALTHY_MAX_LATENCY_NANOS;
   private long capacityBytes = Long.MAX_VALUE;
   private boolean isHung;
   private boolean isFailing;
@@ -117,6 +118,15 @@ public final class SimulatedDisk {
   /** Makes commits complete without persisting anything, for mutation tests. */
   public void setFsyncIgnored(boolean isFsyncIgnored) {
     this.isFsyncIgnored = isFsyncIgnored;
+  }
+
+  /** Returns whether the disk is slow, hung, failing or limited in capacity. */
+  public boolean isImpaired() {
+    return maxLatencyNanos > HEALTHY_MAX_LATENCY_NANOS
+        || bandwidth.isLimited()
+        || isHung
+        || isFailing
+        || capacityBytes != Long.MAX_VALUE;
   }
 
   /** Ends the process. Its unsynced writes stay readable, until a later crash loses them. */

@@ -31,12 +31,14 @@ public final class SimulatedNetwork {
   private final List<FrameRule> rules = new ArrayList<>();
   private final Set<SimulatedConnection> stalledConnections = new LinkedHashSet<>();
   private final CRC32C checksum = new CRC32C();
+  private final LinkHistory history;
   private NetworkConditions conditions = NetworkConditions.HEALTHY;
   private int socketBufferBytes = 256 << 10;
 
   public SimulatedNetwork(Simulation simulation) {
     this.simulation = simulation;
     this.random = simulation.createRandom();
+    this.history = new LinkHistory(simulation);
   }
 
   /** Powers the machine on if necessary, and starts a process. A client needs an address too. */
@@ -60,6 +62,7 @@ public final class SimulatedNetwork {
 
   public void setConditions(NetworkConditions newConditions) {
     conditions = newConditions;
+    history.recordGlobalFaultEnd();
   }
 
   /** Sets the capacity of each connection's kernel buffers and of each datagram receive buffer. */
@@ -94,7 +97,12 @@ public final class SimulatedNetwork {
 
   /** Ends all partitions. Stalled connections resume within one retransmission timeout. */
   public void heal() {
-    hosts.values().forEach(host -> host.blockedDestinations.clear());
+    for (SimulatedHost source : hosts.values()) {
+      hosts.values().stream()
+          .filter(destination -> source.blockedDestinations.get(destination.index))
+          .forEach(destination -> history.recordFaultEnd(source.address, destination.address));
+      source.blockedDestinations.clear();
+    }
     retryStalledConnections(RETRANSMISSION_TIMEOUT_NANOS);
   }
 
@@ -107,7 +115,27 @@ public final class SimulatedNetwork {
   /** Deactivates the rule, and releases the frames that it holds. */
   public void removeRule(FrameRule rule) {
     rules.remove(rule);
+    if (rule.hasMatched()) {
+      history.recordFaultEnd(rule.getSource(), rule.getDestination());
+    }
     retryStalledConnections(conditions.maxDelayNanos());
+  }
+
+  public boolean isLinkLimited(Address address) {
+    return getHost(address).inboundLink.isLimited();
+  }
+
+  /** Returns whether no partition, rule or loss has affected the pair from that virtual time on. */
+  public boolean isHealthySince(Address first, Address second, long sinceNanos) {
+    return isDirectionHealthySince(first, second, sinceNanos)
+        && isDirectionHealthySince(second, first, sinceNanos);
+  }
+
+  private boolean isDirectionHealthySince(Address source, Address destination, long sinceNanos) {
+    return conditions.equals(NetworkConditions.HEALTHY)
+        && getHost(source).canReach(getHost(destination))
+        && rules.stream().noneMatch(it -> it.hasMatched() && it.appliesTo(source, destination))
+        && history.getLastFaultEndNanos(source, destination) < sinceNanos;
   }
 
   SimulatedHost getHost(Address address) {
@@ -132,10 +160,11 @@ public final class SimulatedNetwork {
   }
 
   /** Returns a one-way delay plus the exponential backoff after each consecutive loss. */
-  long drawReliableDelayNanos() {
+  long drawReliableDelayNanos(Address source, Address destination) {
     long delayNanos = drawDelayNanos();
     for (int shift = 0; shift <= MAX_BACKOFF_SHIFT && drawLoss(); shift++) {
       delayNanos += RETRANSMISSION_TIMEOUT_NANOS << shift;
+      history.recordFault(source, destination, delayNanos);
     }
     return delayNanos;
   }

@@ -35,6 +35,9 @@ public final class SimulatedThread implements Scheduler {
   private long busyNanos;
   private boolean isInTask;
 
+  /** The virtual time at which the last pause or limit ended. */
+  private long impairmentEndNanos = Long.MIN_VALUE;
+
   /** Whether the time of the last task has yet to elapse. */
   private boolean isBusy;
 
@@ -81,7 +84,15 @@ public final class SimulatedThread implements Scheduler {
     if (!(share > 0)) {
       throw new IllegalArgumentException("share must be positive, but is " + share);
     }
+    if (cpuShare != UNLIMITED_CPU) {
+      impairmentEndNanos = simulation.getNanos();
+    }
     cpuShare = share;
+  }
+
+  /** Returns whether the thread was neither paused nor limited from that virtual time on. */
+  public boolean isUnimpairedSince(long sinceNanos) {
+    return isRunnable() && cpuShare == UNLIMITED_CPU && impairmentEndNanos < sinceNanos;
   }
 
   /** Returns the virtual time that all tasks so far have taken. */
@@ -130,6 +141,7 @@ public final class SimulatedThread implements Scheduler {
   }
 
   void scheduleWakeUp() {
+    impairmentEndNanos = simulation.getNanos();
     simulation.schedule(process.drawWakeUpNanos(), this::drainBacklog);
   }
 

@@ -56,6 +56,7 @@ public final class CheckedRequests {
               var records = new RecordList();
               versions.forEach(it -> records.add(it.meter.key, it.sequence, it.value));
               List<WriteAttempt> attempts = versions.stream().map(WriteAttempt::new).toList();
+              var request = cluster.getAvailability().beginWrite(gateway, records);
               cluster.trace("%s writes %s", gateway, versions);
               await(
                   gateway,
@@ -65,6 +66,7 @@ public final class CheckedRequests {
                     for (int index = 0; index < outcomes.length; index++) {
                       attempts.get(index).finish(outcomes[index]);
                     }
+                    request.checkOutcomes(outcomes);
                     result.complete(List.of(outcomes));
                   });
             });
@@ -81,6 +83,7 @@ public final class CheckedRequests {
               var keys = new RecordList();
               meters.forEach(meter -> keys.addKey(meter.key));
               List<ReadAttempt> attempts = meters.stream().map(ReadAttempt::new).toList();
+              var request = cluster.getAvailability().beginRead(gateway, keys);
               cluster.trace("%s reads %s", gateway, meters);
               await(
                   gateway,
@@ -94,6 +97,7 @@ public final class CheckedRequests {
                           hasFailed ? FAILED : attempts.get(index).finish(reply.records(), index));
                     }
                     cluster.trace("%s read %s: %s", gateway, meters, sequences);
+                    request.checkResult(reply);
                     result.complete(sequences);
                   });
             });

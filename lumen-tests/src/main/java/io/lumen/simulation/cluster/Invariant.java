@@ -17,6 +17,8 @@ public enum Invariant {
   SCAN("a scan returns each acknowledged key of its partitions once"),
   SCRUB("scrubbing repairs the damage that recovery would meet, and reports no other"),
   SINGLE_RING("every epoch has one ring"),
+  AVAILABILITY("a key with a healthy quorum that has room does not fail"),
+  GOODPUT("a quorum that needs slow homes acknowledges what they can store"),
   LIVENESS("without faults, the cluster serves and its ring becomes stable");
 
   private final String description;

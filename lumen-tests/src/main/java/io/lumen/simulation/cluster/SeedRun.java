@@ -42,6 +42,9 @@ public final class SeedRun {
   private SeedRun(long seed, boolean isTraced) {
     random = new SplittableRandom(~seed);
     var settings = new ClusterSettings(Duration.ofSeconds(random.nextInt(1, 10)), isTraced);
+    if (random.nextBoolean()) {
+      settings = settings.withMinRelaySetCount(2);
+    }
     int nodeCount = NODE_COUNTS[random.nextInt(NODE_COUNTS.length)];
     cluster =
         seed % OVERLAPPING_SEED_INTERVAL == 0

@@ -47,11 +47,13 @@ public final class SimulatedCluster {
   private final List<SimulatedNode> nodes = new ArrayList<>();
   private final List<Gateway> clients = new ArrayList<>();
   private final Map<Gateway, Supplier<List<Address>>> knownAddresses = new HashMap<>();
+  private final Map<Gateway, RemoteDirectory> directories = new HashMap<>();
   private final List<NodeListener> listeners = new ArrayList<>();
   private final Meters meters = new Meters();
   private final RingHistory rings;
   private final DurabilityChecker durability;
   private final ReplicaChecker replicas;
+  private final AvailabilityChecker availability;
   private final CheckedRequests requests;
   private final Operator operator;
   private int addressCount;
@@ -69,6 +71,7 @@ public final class SimulatedCluster {
     rings = new RingHistory(this);
     durability = new DurabilityChecker(this);
     replicas = new ReplicaChecker(this);
+    availability = new AvailabilityChecker(this);
     requests = new CheckedRequests(this);
     operator = new Operator(this);
     listeners.addAll(List.of(rings, replicas));
@@ -130,8 +133,15 @@ public final class SimulatedCluster {
     SimulatedThread thread = process.createThread("event-loop");
     SimulatedEndpoint endpoint = process.createEndpoint(thread);
     var directory = new RemoteDirectory(thread, endpoint, simulation.createRandom(), getSeeds());
-    var router = Router.forClient(thread, endpoint, directory, config, simulation.createRandom());
+    var router =
+        Router.forClient(
+            thread,
+            endpoint,
+            directory,
+            config.withMinRelaySetCount(settings.minRelaySetCount()),
+            simulation.createRandom());
     clients.add(new Gateway(router, thread));
+    directories.put(clients.getLast(), directory);
     List<Address> seeds = getSeeds();
     knownAddresses.put(
         clients.getLast(),
@@ -143,6 +153,10 @@ public final class SimulatedCluster {
                         .map(it -> directory.findAddress(it.diskId())))
                 .toList());
     return directory;
+  }
+
+  boolean knowsRing(Gateway client) {
+    return requireNonNull(directories.get(client)).getRing() != null;
   }
 
   /**
@@ -302,6 +316,10 @@ public final class SimulatedCluster {
 
   public ReplicaChecker getReplicas() {
     return replicas;
+  }
+
+  public AvailabilityChecker getAvailability() {
+    return availability;
   }
 
   public CheckedRequests getRequests() {

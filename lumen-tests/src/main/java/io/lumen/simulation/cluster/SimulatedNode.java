@@ -240,6 +240,13 @@ public final class SimulatedNode {
     storageConfig = config;
   }
 
+  /** Kills the process, and starts one whose table has this limit. */
+  public void restartWithMemoryLimit(long limitBytes) {
+    kill();
+    storageConfig = storageConfig.withMemoryLimitBytes(limitBytes);
+    start();
+  }
+
   /** Makes the next start that of a release which supports this feature level. */
   public void setSupportedFeatureLevel(int level) {
     supportedFeatureLevel = level;

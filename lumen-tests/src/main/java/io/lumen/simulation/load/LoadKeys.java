@@ -25,14 +25,19 @@ public final class LoadKeys {
 
   private final byte[][] keys;
   private final long[] sentSequences;
+  private final long[] acknowledgementCounts;
 
   /** The highest sequence of each key that was acknowledged or read. */
   private final long[] confirmedSequences;
 
   /** Creates {@code keyCount} keys whose partitions pass {@code partitionFilter}. */
   public LoadKeys(int keyCount, IntPredicate partitionFilter) {
+    this(FIRST_KEY_NUMBER, keyCount, partitionFilter);
+  }
+
+  private LoadKeys(int firstKeyNumber, int keyCount, IntPredicate partitionFilter) {
     keys =
-        IntStream.range(FIRST_KEY_NUMBER, Integer.MAX_VALUE)
+        IntStream.range(firstKeyNumber, Integer.MAX_VALUE)
             .mapToObj(number -> (Meters.UNTRACKED_KEY_PREFIX + number).getBytes(UTF_8))
             .filter(key -> partitionFilter.test(Partitions.compute(key)))
             .limit(keyCount)
@@ -40,6 +45,25 @@ public final class LoadKeys {
     sentSequences = new long[keyCount];
     Arrays.fill(sentSequences, Records.ABSENT);
     confirmedSequences = sentSequences.clone();
+    acknowledgementCounts = new long[keyCount];
+  }
+
+  /** Creates keys of all partitions that no instance from the constructor has. */
+  static LoadKeys createUnusedKeys(int keyCount) {
+    return new LoadKeys(2 * FIRST_KEY_NUMBER, keyCount, _ -> true);
+  }
+
+  long countWrites(IntPredicate partitionFilter) {
+    return selectKeys(partitionFilter).mapToLong(index -> sentSequences[index] + 1).sum();
+  }
+
+  long countAcknowledgements(IntPredicate partitionFilter) {
+    return selectKeys(partitionFilter).mapToLong(index -> acknowledgementCounts[index]).sum();
+  }
+
+  private IntStream selectKeys(IntPredicate partitionFilter) {
+    return IntStream.range(0, keys.length)
+        .filter(index -> partitionFilter.test(Partitions.compute(keys[index])));
   }
 
   int getKeyCount() {
@@ -58,7 +82,12 @@ public final class LoadKeys {
     return confirmedSequences[keyIndex];
   }
 
-  void confirmSequence(int keyIndex, long sequence) {
+  void recordAcknowledgement(int keyIndex, long sequence) {
+    acknowledgementCounts[keyIndex]++;
+    confirmSequence(keyIndex, sequence);
+  }
+
+  private void confirmSequence(int keyIndex, long sequence) {
     confirmedSequences[keyIndex] = Math.max(confirmedSequences[keyIndex], sequence);
   }
 

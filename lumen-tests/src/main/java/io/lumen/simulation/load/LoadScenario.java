@@ -34,7 +34,11 @@ public final class LoadScenario {
 
   /** Starts the nodes. Every call of the load will have {@code batchSize} records or keys. */
   public LoadScenario(long seed, int nodeCount, int batchSize) {
-    cluster = new SimulatedCluster(seed, nodeCount, ClusterSettings.FOR_LOAD);
+    this(new SimulatedCluster(seed, nodeCount, ClusterSettings.FOR_LOAD), batchSize);
+  }
+
+  LoadScenario(SimulatedCluster cluster, int batchSize) {
+    this.cluster = cluster;
     this.batchSize = batchSize;
   }
 
@@ -58,11 +62,15 @@ public final class LoadScenario {
 
   /** Adds a stream with rates of 0. Second 0 begins with the first one. */
   public LoadStream addStream(String name, List<Gateway> gateways, LoadKeys keys) {
+    return addStream(name, gateways, keys, batchSize);
+  }
+
+  LoadStream addStream(String name, List<Gateway> gateways, LoadKeys keys, int recordsPerCall) {
     if (streams.isEmpty()) {
       startNanos = cluster.getSimulation().getNanos();
       sampleCounters();
     }
-    var stream = new LoadStream(cluster.getSimulation(), startNanos, gateways, keys, batchSize);
+    var stream = new LoadStream(cluster, startNanos, gateways, keys, recordsPerCall);
     streams.put(name, stream);
     return stream;
   }

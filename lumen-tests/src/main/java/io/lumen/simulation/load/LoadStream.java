@@ -8,7 +8,9 @@ import io.lumen.protocol.Outcome;
 import io.lumen.routing.ReadResult;
 import io.lumen.routing.Router;
 import io.lumen.simulation.Simulation;
+import io.lumen.simulation.cluster.AvailabilityChecker;
 import io.lumen.simulation.cluster.Gateway;
+import io.lumen.simulation.cluster.SimulatedCluster;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -23,6 +25,7 @@ import java.util.random.RandomGenerator;
  */
 public final class LoadStream {
   private final Simulation simulation;
+  private final AvailabilityChecker availability;
   private final RandomGenerator random;
   private final List<Gateway> gateways;
   private final LoadKeys keys;
@@ -34,7 +37,7 @@ public final class LoadStream {
   private final CallTimer readTimer = new CallTimer(index -> new Call(index).sendRead());
 
   LoadStream(
-      Simulation simulation,
+      SimulatedCluster cluster,
       long startNanos,
       List<Gateway> gateways,
       LoadKeys keys,
@@ -44,7 +47,8 @@ public final class LoadStream {
           "Each gateway needs the keys of one call: keyCount=%d, gatewayCount=%d, batchSize=%d"
               .formatted(keys.getKeyCount(), gateways.size(), batchSize));
     }
-    this.simulation = simulation;
+    simulation = cluster.getSimulation();
+    availability = cluster.getAvailability();
     this.startNanos = startNanos;
     this.gateways = List.copyOf(gateways);
     this.keys = keys;
@@ -115,6 +119,7 @@ public final class LoadStream {
   private final class Call {
     private final long dueNanos = simulation.getNanos();
     private final int gatewayIndex;
+    private final Gateway gateway;
     private final int[] keyIndexes = new int[batchSize];
 
     /** What a write sends, or the least that a read must return. */
@@ -122,6 +127,7 @@ public final class LoadStream {
 
     Call(int gatewayIndex) {
       this.gatewayIndex = gatewayIndex;
+      gateway = gateways.get(gatewayIndex);
     }
 
     void sendWrite() {
@@ -132,7 +138,8 @@ public final class LoadStream {
         keyIndexes[index] = gatewayIndex * ownKeyCount + ownKeyIndex;
         sequences[index] = keys.addNextReading(keyIndexes[index], records);
       }
-      submitRequest(router -> router.write(records), this::finishWrite);
+      Consumer<Outcome[]> checker = availability.beginWrite(gateway, records)::checkOutcomes;
+      submitRequest(router -> router.write(records), checker.andThen(this::finishWrite));
     }
 
     void sendRead() {
@@ -141,12 +148,12 @@ public final class LoadStream {
         keyIndexes[index] = random.nextInt(keys.getKeyCount());
         sequences[index] = keys.addKey(keyIndexes[index], records);
       }
-      submitRequest(router -> router.readEach(records), this::finishRead);
+      Consumer<ReadResult> checker = availability.beginRead(gateway, records)::checkResult;
+      submitRequest(router -> router.readEach(records), checker.andThen(this::finishRead));
     }
 
     private <T> void submitRequest(
         Function<Router, CompletableFuture<T>> request, Consumer<T> handler) {
-      Gateway gateway = gateways.get(gatewayIndex);
       gateway
           .thread()
           .execute(() -> simulation.runOnCompletion(request.apply(gateway.router()), handler));
@@ -159,7 +166,7 @@ public final class LoadStream {
         statistics.recordWrite(outcomes[index], simulation.getNanos() - dueNanos);
         savedCount += outcomes[index] == Outcome.SAVED ? 1 : 0;
         if (outcomes[index].isAcknowledged()) {
-          keys.confirmSequence(keyIndexes[index], sequences[index]);
+          keys.recordAcknowledgement(keyIndexes[index], sequences[index]);
         }
       }
       getStatisticsAt(simulation.getNanos()).recordGoodput(gatewayIndex, savedCount);

@@ -1,0 +1,173 @@
+package io.lumen.simulation.cluster;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.lumen.client.RecordList;
+import io.lumen.network.Address;
+import io.lumen.protocol.Outcome;
+import io.lumen.protocol.RecordBatch;
+import io.lumen.protocol.Records;
+import io.lumen.ring.Member;
+import io.lumen.ring.ReplicaSet;
+import io.lumen.routing.ReadResult;
+import io.lumen.storage.RecordStore;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * Checks that a record fails only for a cause at its own homes, whatever else is in its request.
+ *
+ * <p>A record must succeed if its gateway, a quorum of its homes and the links between all these
+ * were healthy from {@link #RECOVERY_NANOS} before the request until its answer, and its replica
+ * set did not change. For a write, a home counts only if it has room, or if the record does not
+ * grow.
+ */
+public final class AvailabilityChecker {
+  /** How long a fault may still fail new requests after it has ended. */
+  private static final long RECOVERY_NANOS = SECONDS.toNanos(3);
+
+  /** A table with less free memory than this may refuse a record that grows. */
+  private static final long MIN_FREE_BYTES = 1 << 20;
+
+  private final SimulatedCluster cluster;
+  private final NodeHealth health;
+  private final RecordBatch lookupBatch = new RecordBatch();
+  private boolean isStarted;
+
+  AvailabilityChecker(SimulatedCluster cluster) {
+    this.cluster = cluster;
+    health = new NodeHealth(cluster);
+  }
+
+  /** Checks all later failures. */
+  void start() {
+    isStarted = true;
+    health.startSampling();
+  }
+
+  /** Call it when the gateway's router gets {@code records}, which must then stay unchanged. */
+  public Request beginWrite(Gateway gateway, RecordList records) {
+    return new Request(gateway, records, true);
+  }
+
+  public Request beginRead(Gateway gateway, RecordList keys) {
+    return new Request(gateway, keys, false);
+  }
+
+  /** One call of a router. */
+  public final class Request {
+    private final Gateway gateway;
+    private final RecordList records;
+    private final boolean isWrite;
+    private final long sinceNanos = cluster.getSimulation().getNanos() - RECOVERY_NANOS;
+
+    /** The records that would have grown each nearly full table, at the start or at the answer. */
+    private final Map<SimulatedNode, BitSet> growingIndexes = new HashMap<>();
+
+    private boolean isAnswered;
+
+    private Request(Gateway gateway, RecordList records, boolean isWrite) {
+      this.gateway = gateway;
+      this.records = records;
+      this.isWrite = isWrite;
+      findGrowingRecords();
+    }
+
+    public void checkOutcomes(Outcome[] outcomes) {
+      for (int index = 0; index < outcomes.length; index++) {
+        if (!outcomes[index].isAcknowledged() && outcomes[index] != Outcome.CONFLICT) {
+          checkFailure(index, outcomes[index]);
+        }
+      }
+    }
+
+    public void checkResult(ReadResult result) {
+      result.failures().forEach((index, failure) -> checkFailure(index, failure.getOutcome()));
+    }
+
+    private void checkFailure(int index, Outcome outcome) {
+      if (!isStarted || !health.isHealthySince(gateway, sinceNanos)) {
+        return;
+      }
+      if (!isAnswered) {
+        isAnswered = true;
+        findGrowingRecords();
+      }
+      int partition = Records.computePartition(records.getBuffer(), records.getOffset(index));
+      ReplicaSet set = cluster.getRings().getLatest().getReplicaSet(partition);
+      List<SimulatedNode> quorum = new ArrayList<>();
+      int homeMask = 0;
+      for (int homeIndex = 0; homeIndex < set.homes().size(); homeIndex++) {
+        SimulatedNode home = cluster.getNode(set.homes().get(homeIndex));
+        if (canVote(set, homeIndex)
+            && !growingIndexes.getOrDefault(home, new BitSet()).get(index)
+            && isConnected(gateway.getAddress(), home)
+            && quorum.stream().allMatch(other -> isConnected(other.getAddress(), home))) {
+          quorum.add(home);
+          homeMask |= 1 << homeIndex;
+        }
+      }
+      if (set.isQuorum(homeMask)) {
+        Invariant.AVAILABILITY.check(
+            false,
+            "the %s of %s@%d through %s at %.6f is %s at %.6f, although %s could serve it",
+            isWrite ? "write" : "read",
+            new String(records.getKey(index), UTF_8).strip(),
+            partition,
+            gateway,
+            (sinceNanos + RECOVERY_NANOS) / 1e9,
+            outcome,
+            cluster.getSimulation().getNanos() / 1e9,
+            quorum);
+      }
+    }
+
+    /** A new home votes while it is still copying. */
+    private boolean canVote(ReplicaSet set, int homeIndex) {
+      Member member = set.homes().get(homeIndex);
+      SimulatedNode home = cluster.getNode(member);
+      return health.isHealthySince(home, sinceNanos)
+          && home.getDiskId() == member.diskId()
+          && !set.hasChangedSince(health.getEpochAt(home, sinceNanos))
+          && (!ReplicaSet.isOldHome(homeIndex) || health.isVotingSince(home, sinceNanos));
+    }
+
+    private boolean isConnected(Address address, SimulatedNode home) {
+      return cluster.getNetwork().isHealthySince(address, home.getAddress(), sinceNanos);
+    }
+
+    private void findGrowingRecords() {
+      if (!isStarted || !isWrite) {
+        return;
+      }
+      for (SimulatedNode node : cluster.getRunningNodes()) {
+        RecordStore store = node.getNode().getStore();
+        if (store.getMemoryLimitBytes() - store.getMemoryBytes() < MIN_FREE_BYTES) {
+          BitSet indexes = growingIndexes.computeIfAbsent(node, _ -> new BitSet());
+          for (int index = 0; index < records.size(); index++) {
+            markIfGrowing(store, index, indexes);
+          }
+        }
+      }
+    }
+
+    private void markIfGrowing(RecordStore store, int index, BitSet indexes) {
+      int recordOffset = records.getOffset(index);
+      int recordBytes = Records.getSize(records.getBuffer(), recordOffset);
+      ByteBuffer record = records.getBuffer().slice(recordOffset, recordBytes);
+      store.lookUp(
+          lookupBatch.wrapRecords(record.order(ByteOrder.LITTLE_ENDIAN)),
+          (_, buffer, offset, _) -> {
+            if (buffer == null || Records.getSize(buffer, offset) < recordBytes) {
+              indexes.set(index);
+            }
+          });
+    }
+  }
+}
