@@ -20,25 +20,61 @@ import java.util.SplittableRandom;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.Parameter;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.provider.MethodSource;
 
 /**
- * Opens a data directory of format version 1. Never regenerate the fixture: a change that fails
+ * Opens a data directory of each released format. Never regenerate a fixture: a change that fails
  * this test needs a new format version.
  *
- * <p>It is node-0 of three nodes with the small profile, stopped cleanly after node-2's disk was
+ * <p>Each is node-0 of three nodes with the small profile, stopped cleanly after node-2's disk was
  * replaced and the log was cleaned and recycled.
  */
+@ParameterizedClass
+@MethodSource("getFixtures")
 class FormatFixtureTest {
-  private static final long DISK_ID = 0x1a6fc4c41764ce9bL;
+  /** {@code diskIds} are those of node-0 to node-2. Receive times are in Unix seconds. */
+  record Fixture(
+      int formatVersion,
+      long clusterId,
+      List<Long> diskIds,
+      long minReceiveTime,
+      long maxReceiveTime) {}
+
+  /** Written by commit 5585528. */
+  private static final Fixture FORMAT_1 =
+      new Fixture(
+          1,
+          0x4da4aeee38fa1273L,
+          List.of(0x1a6fc4c41764ce9bL, 0x03e66e31f6757076L, 0xd45c6d5b38c5b1c8L),
+          0,
+          0);
+
+  /** Written by commit 8fcc7be. */
+  private static final Fixture FORMAT_2 =
+      new Fixture(
+          2,
+          0x88a72c38bac346cdL,
+          List.of(0xcff38897680815b9L, 0xe450acec6b6e9375L, 0x5171c168b0ddf36cL),
+          1_799_430_079,
+          1_799_430_082);
+
   private static final int[] VALUE_LENGTHS = {0, 1, 17, 200, 1000, 4096};
 
   private final BlockingScheduler scheduler = new BlockingScheduler();
 
+  @Parameter Fixture fixture;
   @TempDir Path directory;
+
+  static List<Fixture> getFixtures() {
+    return List.of(FORMAT_1, FORMAT_2);
+  }
 
   @BeforeEach
   void extractFixture() throws Exception {
-    Path archive = Path.of(getClass().getResource("/data-directory-format-1.tar.gz").toURI());
+    String name = "/data-directory-format-%d.tar.gz".formatted(fixture.formatVersion());
+    Path archive = Path.of(getClass().getResource(name).toURI());
     CommandResult result =
         CommandResult.runProcess(
             CommandResult.createProcess("tar", "-xzf", archive, "-C", directory));
@@ -48,7 +84,7 @@ class FormatFixtureTest {
   @Test
   void copyTakesNewDiskIdAndKeepsEverything() {
     try (RecordStore store = openStore(StorageConfig.SMALL)) {
-      assertThat(store.getDiskId()).isNotEqualTo(DISK_ID);
+      assertThat(store.getDiskId()).isNotEqualTo(fixture.diskIds().getFirst());
       assertThat(store.getLossReason()).contains("copy");
       assertContentIsComplete(store);
     }
@@ -57,25 +93,27 @@ class FormatFixtureTest {
   @Test
   void declaredMoveKeepsDiskIdAndEverything() {
     try (RecordStore store = openStore(StorageConfig.DEFAULT.withMovedDirectory(true))) {
-      assertThat(store.getDiskId()).isEqualTo(DISK_ID);
+      assertThat(store.getDiskId()).isEqualTo(fixture.diskIds().getFirst());
       assertThat(store.getLossReason()).isNull();
       assertContentIsComplete(store);
     }
   }
 
   @Test
-  void logOfBothFormatsKeepsEverythingUntilFormat1IsRetired() {
+  void appendedLogKeepsEverythingUntilTheOldCommitsAreRetired() {
     StorageConfig config = StorageConfig.SMALL.withMovedDirectory(true);
     long copiedBytes = 0;
     long recordBytes = 0;
     for (int restartCount = 0; restartCount < 8; restartCount++) {
       try (RecordStore store = openStore(config)) {
-        assertThat(store.getDiskId()).isEqualTo(DISK_ID);
+        assertThat(store.getDiskId()).isEqualTo(fixture.diskIds().getFirst());
         assertContentIsComplete(store);
         store.visit(
             0,
             Positions.END,
-            (buffer, offset, _) -> assertThat(Records.getReceiveTime(buffer, offset)).isZero());
+            (buffer, offset, _) ->
+                assertThat(Records.getReceiveTime(buffer, offset))
+                    .isBetween(fixture.minReceiveTime(), fixture.maxReceiveTime()));
         for (int commitCount = 0; commitCount <= 40 * restartCount; commitCount++) {
           store.putMetadata("padding", new byte[1]);
           store.startCommit();
@@ -93,22 +131,22 @@ class FormatFixtureTest {
     return RecordStore.open(disk, config, "node-0", "rack-0", new SplittableRandom(1), scheduler);
   }
 
-  private static void assertContentIsComplete(RecordStore store) {
+  private void assertContentIsComplete(RecordStore store) {
     List<Version> actual = new ArrayList<>();
     store.visit(
         0, Positions.END, (buffer, offset, _) -> actual.add(Version.decode(buffer, offset)));
     assertThat(actual).containsExactlyInAnyOrderElementsOf(createExpectedVersions());
 
     Ring ring = RingCodec.decode(new ByteSource(store.getMetadata("ring")));
-    assertThat(ring.getClusterId()).isEqualTo(0x4da4aeee38fa1273L);
+    assertThat(ring.getClusterId()).isEqualTo(fixture.clusterId());
     assertThat(ring.getEpoch()).isEqualTo(3);
     assertThat(ring.isStable()).isTrue();
     assertThat(ring.getMembers())
         .extracting(Member::name, Member::rack, Member::diskId)
         .containsExactlyInAnyOrder(
-            tuple("node-0", "rack-0", DISK_ID),
-            tuple("node-1", "rack-1", 0x03e66e31f6757076L),
-            tuple("node-2", "rack-2", 0xd45c6d5b38c5b1c8L));
+            tuple("node-0", "rack-0", fixture.diskIds().getFirst()),
+            tuple("node-1", "rack-1", fixture.diskIds().get(1)),
+            tuple("node-2", "rack-2", fixture.diskIds().get(2)));
     assertThat(List.of("paxos", "witnesses", "addresses"))
         .allSatisfy(key -> assertThat(store.getMetadata(key)).as(key).isNotEmpty());
   }
