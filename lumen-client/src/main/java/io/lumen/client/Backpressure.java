@@ -1,71 +1,125 @@
 package io.lumen.client;
 
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
 import io.lumen.protocol.Limits;
+import io.lumen.routing.Router;
 import java.time.Duration;
-import java.util.concurrent.Semaphore;
-import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.ReentrantLock;
 
-/** Bounds the bytes of a client's unanswered requests, and ends their admission. Thread-safe. */
+/**
+ * Bounds the bytes of a client's unanswered writes or reads, and ends their admission. Thread-safe.
+ */
 final class Backpressure {
-  /** The permits that a request takes besides its bytes, for the objects that track it. */
-  private static final int REQUEST_OVERHEAD_BYTES = 512;
-
   private final int maxPendingBytes;
 
-  /** A batch takes no more permits than this, so that other callers proceed during a long one. */
-  private final int maxRequestPermits;
+  /** A batch counts as no more than this, so that other callers proceed during a long one. */
+  private final int maxRequestBytes;
 
-  /** Fair, so that small requests do not starve a large one. */
-  private final Semaphore permits;
+  /**
+   * Held by the caller that has waited longest, so that small requests do not starve a large one.
+   */
+  private final ReentrantLock waitLock = new ReentrantLock(true);
 
-  private volatile boolean isClosed;
+  private long pendingBytes;
+  private long producerLimitBytes = Long.MAX_VALUE;
+  private boolean isClosed;
 
   Backpressure(int maxPendingBytes) {
     this.maxPendingBytes = maxPendingBytes;
-    maxRequestPermits =
+    maxRequestBytes =
         Math.min(maxPendingBytes, Math.max(Limits.MAX_REQUEST_BYTES, maxPendingBytes / 2));
-    permits = new Semaphore(maxPendingBytes, true);
   }
 
-  /** Returns whether the request was admitted within {@code maxBlock}. */
+  /**
+   * Makes the callers that can block wait while this much is unanswered. Their requests would
+   * otherwise expire in a queue, and each refusal would admit another.
+   */
+  synchronized void setProducerLimit(long byteCount) {
+    producerLimitBytes = byteCount;
+    notifyAll();
+  }
+
+  /**
+   * Returns whether the request was admitted within {@code maxBlock}. An interrupted thread does
+   * not wait.
+   */
   boolean admitRequest(int byteCount, Duration maxBlock) {
-    boolean isAdmitted = !isClosed && acquirePermits(countPermits(byteCount), maxBlock);
-    if (isClosed) {
-      permits.release(isAdmitted ? countPermits(byteCount) : 0);
-      throw new IllegalStateException("The client is closed");
+    if (!maxBlock.isZero()) {
+      try {
+        return (!waitLock.isLocked() && tryAdmit(byteCount, true))
+            || awaitAdmission(byteCount, System.nanoTime() + maxBlock.toNanos());
+      } catch (InterruptedException e) {
+        Thread.currentThread().interrupt();
+      }
     }
-    return isAdmitted;
+    return tryAdmit(byteCount, false);
   }
 
-  void finishRequest(int byteCount) {
-    permits.release(countPermits(byteCount));
+  private synchronized boolean tryAdmit(int byteCount, boolean canBlock) {
+    if (isClosed) {
+      throw new IllegalStateException("The client is closed");
+    } else if (pendingBytes + countBytes(byteCount) > maxPendingBytes
+        || (canBlock && pendingBytes >= producerLimitBytes)) {
+      return false;
+    }
+    pendingBytes += countBytes(byteCount);
+    return true;
   }
 
-  boolean isClosed() {
-    return isClosed;
+  private boolean awaitAdmission(int byteCount, long deadlineNanos) throws InterruptedException {
+    if (!waitLock.tryLock(deadlineNanos - System.nanoTime(), NANOSECONDS)) {
+      return false;
+    }
+    try {
+      synchronized (this) {
+        while (!tryAdmit(byteCount, true)) {
+          long remainingNanos = deadlineNanos - System.nanoTime();
+          if (remainingNanos <= 0) {
+            return false;
+          }
+          NANOSECONDS.timedWait(this, remainingNanos);
+        }
+        return true;
+      }
+    } finally {
+      waitLock.unlock();
+    }
+  }
+
+  /** An admitted request has given up a part of its memory. */
+  synchronized void shrinkRequest(int oldByteCount, int newByteCount) {
+    pendingBytes -= countBytes(oldByteCount) - countBytes(newByteCount);
+    notifyAll();
+  }
+
+  synchronized void finishRequest(int byteCount) {
+    pendingBytes -= countBytes(byteCount);
+    notifyAll();
+  }
+
+  synchronized void refuseRequests() {
+    isClosed = true;
+    notifyAll();
   }
 
   /** Refuses further requests, and waits for the admitted ones to finish. */
-  void close() {
-    isClosed = true;
-    permits.acquireUninterruptibly(maxPendingBytes);
-    // This wakes the callers that began to wait meanwhile.
-    permits.release(maxPendingBytes);
-  }
-
-  private int countPermits(int byteCount) {
-    return (int) Math.min((long) byteCount + REQUEST_OVERHEAD_BYTES, maxRequestPermits);
-  }
-
-  private boolean acquirePermits(int permitCount, Duration maxBlock) {
-    try {
-      // A caller that cannot wait takes free permits ahead of those that can.
-      return maxBlock.isZero()
-          ? permits.tryAcquire(permitCount)
-          : permits.tryAcquire(permitCount, maxBlock.toNanos(), TimeUnit.NANOSECONDS);
-    } catch (InterruptedException e) {
-      Thread.currentThread().interrupt();
-      return false;
+  synchronized void close() {
+    refuseRequests();
+    boolean wasInterrupted = false;
+    while (pendingBytes > 0) {
+      try {
+        wait();
+      } catch (InterruptedException e) {
+        wasInterrupted = true;
+      }
     }
+    if (wasInterrupted) {
+      Thread.currentThread().interrupt();
+    }
+  }
+
+  private long countBytes(int byteCount) {
+    return Math.min((long) byteCount + Router.REQUEST_OVERHEAD_BYTES, maxRequestBytes);
   }
 }

@@ -62,7 +62,7 @@ final class BatchSplitter {
   }
 
   /** Once a result exceeds its size limit, the remaining keys fail as OVERLOADED. */
-  private CompletableFuture<ReadResult> readOmittedKeys(RecordList keys, ReadResult result) {
+  CompletableFuture<ReadResult> readOmittedKeys(RecordList keys, ReadResult result) {
     if (result.records().getByteCount() <= ReadResult.MAX_BYTES) {
       return CompletableFuture.completedFuture(result);
     }
@@ -114,7 +114,7 @@ final class BatchSplitter {
         .thenComposeAsync(unused -> runRemainingParts(unsentParts, operation), executor);
   }
 
-  private static boolean fitsOnePart(RecordList records) {
+  static boolean fitsOnePart(RecordList records) {
     return records.size() <= Limits.MAX_REQUEST_RECORDS && records.getByteCount() <= MAX_PART_BYTES;
   }
 

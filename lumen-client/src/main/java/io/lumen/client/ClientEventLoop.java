@@ -1,5 +1,7 @@
 package io.lumen.client;
 
+import static java.util.concurrent.TimeUnit.SECONDS;
+
 import io.lumen.network.NettyNetwork;
 import io.lumen.network.NettyScheduler;
 import io.lumen.network.Network;
@@ -15,6 +17,8 @@ import java.util.function.Supplier;
 
 /** The I/O thread of one client, and the passage of calls to it from other threads. */
 final class ClientEventLoop implements AutoCloseable {
+  private static final ThreadLocal<Boolean> IS_IO_THREAD = ThreadLocal.withInitial(() -> false);
+
   private final EventLoop eventLoop = NettyNetwork.startEventLoop("lumen-client");
   private final EventLoop handshakeLoop = NettyNetwork.startEventLoop("lumen-client-handshake");
   private final Scheduler scheduler = new NettyScheduler(eventLoop);
@@ -25,6 +29,7 @@ final class ClientEventLoop implements AutoCloseable {
     Credentials credentials =
         options.credentials() == null ? null : options.credentials().withMonitor(monitor);
     network = new NettyNetwork(eventLoop, handshakeLoop, null, credentials);
+    scheduler.execute(() -> IS_IO_THREAD.set(true));
   }
 
   Scheduler getScheduler() {
@@ -43,44 +48,49 @@ final class ClientEventLoop implements AutoCloseable {
     }
   }
 
-  boolean isCurrentThread() {
-    return eventLoop.inEventLoop();
+  /** Returns whether the current thread is the I/O thread of any client. */
+  static boolean isIoThread() {
+    return IS_IO_THREAD.get();
   }
 
   /** Starts an asynchronous operation on the I/O thread. */
-  <T> CompletableFuture<T> submit(Supplier<CompletableFuture<T>> operation) {
-    return submit(operation, () -> false);
-  }
-
-  /**
-   * The same, but without waking the thread if it is about to wake by itself. A wake-up costs more
-   * than a small request.
-   */
   @SuppressWarnings("FutureReturnValueIgnored") // thenCompose unwraps the nested future.
-  <T> CompletableFuture<T> submit(
-      Supplier<CompletableFuture<T>> operation, BooleanSupplier isWakeUpDue) {
+  <T> CompletableFuture<T> submit(Supplier<CompletableFuture<T>> operation) {
     if (eventLoop.isShuttingDown()) {
       throw new IllegalStateException("The client is closed");
     }
-    var started =
-        CompletableFuture.supplyAsync(operation, ((AbstractEventExecutor) eventLoop)::lazyExecute);
+    return CompletableFuture.supplyAsync(operation, eventLoop).thenCompose(future -> future);
+  }
+
+  /**
+   * Runs a task on the I/O thread, without waking it if it is about to wake by itself. A wake-up
+   * costs more than a small request.
+   */
+  void execute(Runnable task, BooleanSupplier isWakeUpDue) {
+    ((AbstractEventExecutor) eventLoop).lazyExecute(task);
     // Checked after queueing the task, so that a wake-up that has just passed cannot miss it.
     if (!isWakeUpDue.getAsBoolean()) {
       scheduler.execute(() -> {});
     }
-    return started.thenCompose(future -> future);
   }
 
   /** Runs an operation and waits for its result, throwing its exception unwrapped. */
-  <T> T await(Supplier<CompletableFuture<T>> operation) {
-    if (isCurrentThread()) {
-      throw new IllegalStateException("A blocking call on the client's I/O thread would deadlock");
+  static <T> T await(Supplier<CompletableFuture<T>> operation) {
+    if (isIoThread()) {
+      throw new IllegalStateException("A blocking call on a client's I/O thread could deadlock");
     }
     try {
       return operation.get().join();
     } catch (CompletionException e) {
       throw e.getCause() instanceof RuntimeException cause ? cause : e;
     }
+  }
+
+  /** As {@link #close}, without waiting, so the I/O thread may call it. */
+  @SuppressWarnings("FutureReturnValueIgnored") // Nothing depends on the threads' end.
+  void beginClose() {
+    handshakeLoop.parent().shutdownGracefully(0, 1, SECONDS);
+    eventLoop.parent().shutdownGracefully(0, 1, SECONDS);
   }
 
   @Override

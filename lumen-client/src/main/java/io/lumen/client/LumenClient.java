@@ -7,19 +7,11 @@ import io.lumen.protocol.Partitions;
 import io.lumen.protocol.Records;
 import io.lumen.ring.PartitionRange;
 import io.lumen.ring.Ring;
-import io.lumen.routing.Directory;
 import io.lumen.routing.ReadResult;
-import io.lumen.routing.RemoteDirectory;
-import io.lumen.routing.Router;
-import io.lumen.routing.RouterConfig;
 import java.util.Collections;
 import java.util.List;
-import java.util.Objects;
 import java.util.Optional;
-import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
-import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -37,7 +29,7 @@ import java.util.stream.Stream;
  * <p>A write reports every result, failures included, as an {@link Outcome}. A read or scan that
  * fails throws {@link LumenException}. Input beyond a limit throws {@link
  * IllegalArgumentException}, and nothing is sent. Credentials that do not permit a request throw
- * {@link AdminClient.RefusedException}. Futures complete on the client's I/O thread, so their
+ * {@link AdminClient.RefusedException}. Futures complete on an I/O thread of the client, so their
  * callbacks must not block. Asynchronous methods block only under backpressure, for at most {@link
  * ClientOptions#maxBlock}.
  */
@@ -49,26 +41,11 @@ public final class LumenClient implements AutoCloseable {
   public static final PartitionRange ALL_PARTITIONS = PartitionRange.ALL;
 
   private static final int SCAN_PAGE_RECORDS = 2000;
-  private static final long CONNECT_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
 
-  private final ClientEventLoop eventLoop;
   private final RequestSubmitter submitter;
-  private final Directory directory;
 
-  private LumenClient(ClientOptions options, ClientEventLoop eventLoop, RemoteDirectory directory) {
-    this.eventLoop = eventLoop;
-    this.directory = directory;
-    var config =
-        RouterConfig.forClient(
-            options.timeout().toNanos(), options.linger().toNanos(), options.maxPendingBytes());
-    var router =
-        Router.forClient(
-            eventLoop.getScheduler(),
-            eventLoop.getNetwork(),
-            directory,
-            config,
-            new SplittableRandom());
-    submitter = new RequestSubmitter(options, eventLoop, directory, router);
+  private LumenClient(ClientOptions options) {
+    submitter = new RequestSubmitter(options);
   }
 
   /** Connects with default settings to seeds of the form {@code HOST:PORT[,HOST:PORT...]}. */
@@ -83,47 +60,7 @@ public final class LumenClient implements AutoCloseable {
    * @throws AuthenticationException if the credentials are the cause of that
    */
   public static LumenClient connect(ClientOptions options) {
-    var eventLoop = new ClientEventLoop(options);
-    var connected = new CompletableFuture<LumenClient>();
-    Supplier<CompletableFuture<LumenClient>> start =
-        () -> {
-          var directory =
-              new RemoteDirectory(
-                  eventLoop.getScheduler(),
-                  eventLoop.getNetwork(),
-                  new SplittableRandom(),
-                  options.seeds());
-          long deadlineNanos = System.nanoTime() + options.timeout().toNanos();
-          pollRing(options, eventLoop, directory, deadlineNanos, connected);
-          return connected;
-        };
-    try {
-      return eventLoop.await(() -> eventLoop.submit(start));
-    } catch (RuntimeException e) {
-      eventLoop.close();
-      eventLoop.checkAuthentication();
-      throw e;
-    }
-  }
-
-  private static void pollRing(
-      ClientOptions options,
-      ClientEventLoop eventLoop,
-      RemoteDirectory directory,
-      long deadlineNanos,
-      CompletableFuture<LumenClient> connected) {
-    if (directory.getRing() != null) {
-      connected.complete(new LumenClient(options, eventLoop, directory));
-    } else if (System.nanoTime() - deadlineNanos >= 0) {
-      String detail = "no seed supplied a ring; " + directory.getLastFailure();
-      connected.completeExceptionally(new LumenException(Outcome.UNAVAILABLE, detail));
-    } else {
-      eventLoop
-          .getScheduler()
-          .schedule(
-              CONNECT_POLL_NANOS,
-              () -> pollRing(options, eventLoop, directory, deadlineNanos, connected));
-    }
+    return new LumenClient(options);
   }
 
   /** Returns the partition of a key: 0 to {@link #PARTITION_COUNT} - 1. */
@@ -136,9 +73,7 @@ public final class LumenClient implements AutoCloseable {
    * indexes have the same homes, so a call with only their keys never waits for other nodes.
    */
   public int[] getReplicaSetIndexes() {
-    Supplier<CompletableFuture<Ring>> query =
-        () -> CompletableFuture.completedFuture(Objects.requireNonNull(directory.getRing()));
-    Ring ring = eventLoop.await(() -> eventLoop.submit(query));
+    Ring ring = submitter.getRing();
     return IntStream.range(0, PARTITION_COUNT).map(ring::getReplicaSetIndex).toArray();
   }
 
@@ -149,7 +84,7 @@ public final class LumenClient implements AutoCloseable {
 
   /** Writes one reading. */
   public Outcome put(byte[] key, long sequence, byte[] value) {
-    return eventLoop.await(() -> putAsync(key, sequence, value));
+    return ClientEventLoop.await(() -> putAsync(key, sequence, value));
   }
 
   /** Writes one reading. The arrays are copied before this returns. */
@@ -162,7 +97,7 @@ public final class LumenClient implements AutoCloseable {
 
   /** Writes readings, not atomically, and returns the outcome of each. */
   public List<Outcome> putAll(List<Reading> readings) {
-    return eventLoop.await(() -> putAllAsync(readings));
+    return ClientEventLoop.await(() -> putAllAsync(readings));
   }
 
   /** Writes readings, not atomically; the future has the outcome of each. */
@@ -183,7 +118,7 @@ public final class LumenClient implements AutoCloseable {
 
   /** Returns the latest reading of the key, if it was ever written. */
   public Optional<Reading> get(byte[] key) {
-    return eventLoop.await(() -> getAsync(key));
+    return ClientEventLoop.await(() -> getAsync(key));
   }
 
   /** Reads the latest reading of the key. */
@@ -195,7 +130,7 @@ public final class LumenClient implements AutoCloseable {
    * Returns the latest reading of each key, in order. Each is read by itself, not as a snapshot.
    */
   public List<Optional<Reading>> getAll(List<byte[]> keys) {
-    return eventLoop.await(() -> getAllAsync(keys));
+    return ClientEventLoop.await(() -> getAllAsync(keys));
   }
 
   /** Reads the latest reading of each key, in order. */
@@ -222,7 +157,7 @@ public final class LumenClient implements AutoCloseable {
 
   /** As {@link #getAll}, but a key that fails does not fail the others. */
   public List<KeyResult> getEach(List<byte[]> keys) {
-    return eventLoop.await(() -> getEachAsync(keys));
+    return ClientEventLoop.await(() -> getEachAsync(keys));
   }
 
   /** Reads each key, in order; a key that fails does not fail the others. */
@@ -256,7 +191,7 @@ public final class LumenClient implements AutoCloseable {
 
   /** Returns one page of about {@code count} records; start with cursor 0. */
   public ScanPage scan(long cursor, PartitionRange partitions, int count) {
-    return eventLoop.await(() -> scanAsync(cursor, partitions, count));
+    return ClientEventLoop.await(() -> scanAsync(cursor, partitions, count));
   }
 
   /** Reads one page of about {@code count} records; start with cursor 0. */
@@ -266,7 +201,7 @@ public final class LumenClient implements AutoCloseable {
 
   /** Returns what each home of the key holds. This is a diagnostic, not a quorum read. */
   public List<Location> locate(byte[] key) {
-    return eventLoop.await(() -> submitter.submitQuery(router -> router.locate(key)));
+    return ClientEventLoop.await(() -> submitter.submitQuery(router -> router.locate(key)));
   }
 
   /** Returns the outcomes and latencies of this client's calls so far. */
@@ -277,7 +212,7 @@ public final class LumenClient implements AutoCloseable {
   /** Waits for the requests in flight, which end by their deadlines, and closes the connections. */
   @Override
   public void close() {
-    if (eventLoop.isCurrentThread()) {
+    if (ClientEventLoop.isIoThread()) {
       throw new IllegalStateException("Closing the client on its I/O thread would deadlock");
     }
     submitter.close();

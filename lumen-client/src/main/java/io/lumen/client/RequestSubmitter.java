@@ -1,8 +1,8 @@
 package io.lumen.client;
 
 import io.lumen.protocol.Outcome;
+import io.lumen.ring.Ring;
 import io.lumen.routing.ReadResult;
-import io.lumen.routing.RemoteDirectory;
 import io.lumen.routing.Router;
 import java.time.Duration;
 import java.util.Arrays;
@@ -11,7 +11,9 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Passes the calls of any thread to a client's router, with backpressure, splitting and statistics.
@@ -20,36 +22,38 @@ import java.util.function.Function;
  * none of the bookkeeping.
  */
 final class RequestSubmitter {
-  private final ClientEventLoop eventLoop;
-  private final RemoteDirectory directory;
-  private final Router router;
-  private final BatchSplitter splitter;
-  private final Backpressure backpressure;
+  private final Backpressure writeBackpressure;
+  private final Backpressure readBackpressure;
+  private final WorkerPool workers;
   private final Duration maxBlock;
   private final StatisticsRecorder writes = new StatisticsRecorder();
   private final StatisticsRecorder reads = new StatisticsRecorder();
 
-  RequestSubmitter(
-      ClientOptions options, ClientEventLoop eventLoop, RemoteDirectory directory, Router router) {
-    this.directory = directory;
-    this.eventLoop = eventLoop;
-    this.router = router;
-    splitter =
-        new BatchSplitter(eventLoop.getScheduler()::execute, router::write, router::readEach);
-    backpressure = new Backpressure(options.maxPendingBytes());
+  /** Connects, and waits for the ring. */
+  RequestSubmitter(ClientOptions options) {
+    writeBackpressure = new Backpressure(options.maxPendingBytes());
+    readBackpressure = new Backpressure(options.maxPendingBytes());
     maxBlock = Objects.requireNonNullElse(options.maxBlock(), options.timeout());
+    workers = new WorkerPool(options, writeBackpressure, readBackpressure);
   }
 
   CompletableFuture<List<Outcome>> submitWrite(RecordList records) {
     long startNanos = System.nanoTime();
-    return submitBatch(records, splitter::writeRecords, RequestSubmitter::refuseWrite)
+    int recordCount = records.size();
+    AdmittedCall call = admitCall(writeBackpressure, records);
+    CompletableFuture<Outcome[]> result =
+        call == null
+            ? CompletableFuture.completedFuture(repeatOutcome(recordCount, Outcome.OVERLOADED))
+            : call.start(call::writeRecords, cause -> repeatOutcome(recordCount, Outcome.TIMEOUT));
+    return result
         .thenApply(
             outcomes -> {
               writes.recordWrite(startNanos, outcomes);
-              if (outcomes.length > 0
+              if (call != null
+                  && recordCount > 0
                   && Arrays.stream(outcomes).allMatch(Outcome.UNAVAILABLE::equals)) {
-                checkConnection();
-                checkWritePermission();
+                call.worker.checkConnection();
+                call.worker.checkWritePermission();
               }
               return Arrays.asList(outcomes);
             })
@@ -58,13 +62,20 @@ final class RequestSubmitter {
 
   CompletableFuture<ReadResult> submitRead(RecordList keys) {
     long startNanos = System.nanoTime();
-    return submitBatch(keys, splitter::readKeys, RequestSubmitter::refuseRead)
+    AdmittedCall call = admitCall(readBackpressure, keys);
+    CompletableFuture<ReadResult> future =
+        call == null
+            ? CompletableFuture.completedFuture(failKeys(keys, createOverloadException()))
+            : call.start(
+                call::readKeys, cause -> failKeys(Objects.requireNonNull(call.snapshot), cause));
+    return future
         .thenApply(
             result -> {
               reads.recordRead(startNanos, result);
-              if (!result.failures().isEmpty()
+              if (call != null
+                  && !result.failures().isEmpty()
                   && result.failures().size() == result.records().size()) {
-                checkConnection();
+                call.worker.checkConnection();
               }
               return result;
             })
@@ -73,78 +84,131 @@ final class RequestSubmitter {
 
   /** Submits a request that carries no records, and succeeds or fails as a whole. */
   <T> CompletableFuture<T> submitQuery(Function<Router, CompletableFuture<T>> query) {
-    if (!admitRequest(0)) {
+    AdmittedCall call = admitCall(readBackpressure, new RecordList(0, 0));
+    if (call == null) {
       return CompletableFuture.failedFuture(createOverloadException());
     }
-    return eventLoop
-        .submit(() -> query.apply(router))
-        .whenComplete((result, failure) -> backpressure.finishRequest(0))
+    return call.start(
+            state -> query.apply(state.router()),
+            cause -> {
+              throw cause;
+            })
         .exceptionallyCompose(
             failure -> {
-              checkConnection();
+              call.worker.checkConnection();
               return CompletableFuture.failedFuture(failure);
             });
+  }
+
+  Ring getRing() {
+    return workers.getRing();
   }
 
   ClientStatistics getStatistics() {
     return new ClientStatistics(writes.getStatistics(), reads.getStatistics());
   }
 
-  synchronized void close() {
-    if (!backpressure.isClosed()) {
-      backpressure.close();
-      eventLoop.await(() -> eventLoop.submit(router::drain));
-      eventLoop.close();
-    }
+  void close() {
+    readBackpressure.refuseRequests();
+    writeBackpressure.close();
+    readBackpressure.close();
+    workers.close();
   }
 
-  private <T> CompletableFuture<T> submitBatch(
-      RecordList records,
-      Function<RecordList, CompletableFuture<T>> operation,
-      Function<RecordList, T> refusal) {
+  private @Nullable AdmittedCall admitCall(Backpressure backpressure, RecordList records) {
     int byteCount = records.getByteCount();
-    if (!admitRequest(byteCount)) {
-      return CompletableFuture.completedFuture(refusal.apply(records));
+    if (!backpressure.admitRequest(
+        byteCount, ClientEventLoop.isIoThread() ? Duration.ZERO : maxBlock)) {
+      return null;
     }
-    RecordList snapshot = records.openSnapshot();
-    return eventLoop
-        .submit(() -> operation.apply(snapshot), router::isFlushPending)
-        .whenComplete(
-            (result, failure) -> {
-              snapshot.closeSnapshot();
-              backpressure.finishRequest(byteCount);
-            });
-  }
-
-  private boolean admitRequest(int byteCount) {
-    return backpressure.admitRequest(
-        byteCount, eventLoop.isCurrentThread() ? Duration.ZERO : maxBlock);
-  }
-
-  /** Call it after a failure: it throws if the credentials or a new cluster ID are the cause. */
-  private void checkConnection() {
-    eventLoop.checkAuthentication();
-    String clusterChange = directory.findClusterChange();
-    if (clusterChange != null) {
-      throw new ClusterChangedException(clusterChange);
+    try {
+      return new AdmittedCall(workers.selectWorker(), backpressure, records.openSnapshot());
+    } catch (RuntimeException | Error e) {
+      backpressure.finishRequest(byteCount);
+      throw e;
     }
   }
 
-  /** A token that may not write is a configuration error, which no outcome describes. */
-  private void checkWritePermission() {
-    String reason = router.getRefusalReason();
-    if (reason != null) {
-      throw new AdminClient.RefusedException(reason);
+  /** A call that holds its part of the backpressure, and a snapshot of its records. */
+  private static final class AdmittedCall {
+    final ClientWorker worker;
+    final Backpressure backpressure;
+
+    /** The deadline runs from here, so it includes the wait for a busy I/O thread. */
+    final long startNanos = System.nanoTime();
+
+    /** Null once the router has copied the records that have no answer yet. */
+    @Nullable RecordList snapshot;
+
+    int byteCount;
+
+    AdmittedCall(ClientWorker worker, Backpressure backpressure, RecordList snapshot) {
+      this.worker = worker;
+      this.backpressure = backpressure;
+      this.snapshot = snapshot;
+      byteCount = snapshot.getByteCount();
+    }
+
+    /** {@code fallback} gives the result if the worker fails. */
+    <T> CompletableFuture<T> start(
+        Function<ClientWorker.State, CompletableFuture<T>> operation,
+        Function<LumenException, T> fallback) {
+      return worker
+          .submitCall(operation)
+          .handle(
+              (result, cause) -> {
+                backpressure.finishRequest(byteCount);
+                if (cause instanceof ClientWorker.FailureException) {
+                  // The snapshot stays open, because the stopping thread may still send its
+                  // records.
+                  return fallback.apply(
+                      new LumenException(Outcome.TIMEOUT, String.valueOf(cause.getMessage())));
+                }
+                closeSnapshot();
+                if (cause != null) {
+                  throw new CompletionException(LumenException.unwrap(cause));
+                }
+                return result;
+              });
+    }
+
+    CompletableFuture<Outcome[]> writeRecords(ClientWorker.State state) {
+      RecordList records = Objects.requireNonNull(snapshot);
+      return BatchSplitter.fitsOnePart(records)
+          ? state.router().write(records, new Outcome[records.size()], startNanos, this::onShrunk)
+          : state.splitter().writeRecords(records);
+    }
+
+    CompletableFuture<ReadResult> readKeys(ClientWorker.State state) {
+      RecordList keys = Objects.requireNonNull(snapshot);
+      return BatchSplitter.fitsOnePart(keys)
+          ? state
+              .router()
+              .readEach(keys, startNanos)
+              .thenCompose(result -> state.splitter().readOmittedKeys(keys, result))
+          : state.splitter().readKeys(keys);
+    }
+
+    private void onShrunk(int newByteCount) {
+      closeSnapshot();
+      backpressure.shrinkRequest(byteCount, newByteCount);
+      byteCount = newByteCount;
+    }
+
+    private void closeSnapshot() {
+      if (snapshot != null) {
+        snapshot.closeSnapshot();
+        snapshot = null;
+      }
     }
   }
 
-  private static Outcome[] refuseWrite(RecordList records) {
-    return Collections.nCopies(records.size(), Outcome.OVERLOADED).toArray(Outcome[]::new);
+  private static Outcome[] repeatOutcome(int count, Outcome outcome) {
+    return Collections.nCopies(count, outcome).toArray(Outcome[]::new);
   }
 
-  private static ReadResult refuseRead(RecordList keys) {
+  private static ReadResult failKeys(RecordList keys, LumenException failure) {
     var result = new ReadResult(new RecordList(keys.size(), keys.getByteCount()), new HashMap<>());
-    LumenException failure = createOverloadException();
     for (int index = 0; index < keys.size(); index++) {
       result.records().set(index, keys.getBuffer(), keys.getOffset(index));
       result.failures().put(index, failure);

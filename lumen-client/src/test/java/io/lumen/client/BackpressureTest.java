@@ -21,6 +21,28 @@ class BackpressureTest {
   }
 
   @Test
+  void interruptedThreadIsAdmittedIfThereIsRoom() {
+    Thread.currentThread().interrupt();
+    boolean isAdmitted = backpressure.admitRequest(1, Duration.ofSeconds(5));
+
+    assertThat(Thread.interrupted()).isTrue();
+    assertThat(isAdmitted).isTrue();
+  }
+
+  @Test
+  void producerLimitDelaysOnlyCallersThatCanBlock() {
+    backpressure.setProducerLimit(1000);
+    assertThat(backpressure.admitRequest(5000, Duration.ofMillis(1))).isTrue();
+    assertThat(backpressure.admitRequest(1, Duration.ofMillis(1))).isFalse();
+    assertThat(backpressure.admitRequest(1, Duration.ZERO)).isTrue();
+
+    backpressure.finishRequest(1);
+    backpressure.shrinkRequest(5000, 100);
+
+    assertThat(backpressure.admitRequest(1, Duration.ofMillis(1))).isTrue();
+  }
+
+  @Test
   void closeWaitsForAdmittedRequestsAndRefusesLaterOnes() throws InterruptedException {
     assertThat(backpressure.admitRequest(1, Duration.ZERO)).isTrue();
     Thread closer = Thread.ofPlatform().start(backpressure::close);

@@ -26,12 +26,16 @@ final class Backlog {
 
   private static final long MIN_PRODUCER_LIMIT_BYTES = 64 << 10;
 
+  /** For the first timeout of a congestion, so that a pause does not block a light producer. */
+  private static final long INITIAL_PRODUCER_LIMIT_BYTES = 1 << 20;
+
   private final long maxBytes;
   private final long timeoutNanos;
   private final List<Queue> queues = new ArrayList<>();
   private LongConsumer limitListener = unused -> {};
   private long pendingBytes;
   private long creditWaitNanos;
+  private long congestionStartNanos;
   private long producerLimitBytes = Long.MAX_VALUE;
   private boolean hasFlowingQueue;
 
@@ -63,7 +67,12 @@ final class Backlog {
   }
 
   void recordCreditWait(long nowNanos) {
+    congestionStartNanos = isCongested(nowNanos) ? congestionStartNanos : nowNanos;
     creditWaitNanos = nowNanos;
+  }
+
+  private boolean isCongested(long nowNanos) {
+    return nowNanos - creditWaitNanos < RECENT_NANOS;
   }
 
   /** Returns whether a queue with this many unsent bytes must refuse further records. */
@@ -76,8 +85,11 @@ final class Backlog {
 
   /** Call it after the queues have sent what they can. */
   void update(long nowNanos) {
-    boolean isCongested = nowNanos - creditWaitNanos < RECENT_NANOS;
-    long limitBytes = MIN_PRODUCER_LIMIT_BYTES;
+    boolean isCongested = isCongested(nowNanos);
+    long limitBytes =
+        nowNanos - congestionStartNanos < timeoutNanos
+            ? INITIAL_PRODUCER_LIMIT_BYTES
+            : MIN_PRODUCER_LIMIT_BYTES;
     hasFlowingQueue = false;
     for (int index = 0; isCongested && !hasFlowingQueue && index < queues.size(); index++) {
       hasFlowingQueue = queues.get(index).isFlowing(nowNanos);

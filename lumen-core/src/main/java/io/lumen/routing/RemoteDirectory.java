@@ -62,6 +62,7 @@ public final class RemoteDirectory implements Directory, LinkOwner {
 
   private volatile String lastFailure = "no reply";
   private volatile @Nullable String clusterChange;
+  private volatile @Nullable Topology lastTopology;
 
   /** Starts polling. Call it on the scheduler's thread. */
   public RemoteDirectory(
@@ -203,10 +204,21 @@ public final class RemoteDirectory implements Directory, LinkOwner {
     if (ring != null && !topology.ring().descendsFrom(ring) && !recordDisagreement()) {
       return "its ring is outdated";
     }
+    adoptTopology(topology);
+    return null;
+  }
+
+  /** A member that {@code topology} has no address for keeps its known one. */
+  public void adoptTopology(Topology topology) {
     ring = topology.ring();
     endpoints.putAll(topology.endpoints());
     endpoints.keySet().removeIf(diskId -> topology.ring().findMember(diskId) == null);
-    return null;
+    lastTopology = topology;
+  }
+
+  /** Returns the last adopted topology, if there is one. Callable from any thread. */
+  public @Nullable Topology getTopology() {
+    return lastTopology;
   }
 
   /** Returns whether the disagreement has lasted for {@link #DISAGREEMENT_TIMEOUT_NANOS}. */

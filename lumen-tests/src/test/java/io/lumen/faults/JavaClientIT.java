@@ -18,6 +18,7 @@ import io.lumen.protocol.Limits;
 import io.lumen.protocol.Outcome;
 import io.lumen.ring.Member;
 import io.lumen.ring.Ring;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -56,6 +57,27 @@ class JavaClientIT extends ClusterTestBase {
     }
 
     assertKeysHave(2);
+  }
+
+  @Test
+  void endsEveryCallAndRecoversAfterTheApplicationHeldAllDirectMemory() throws Exception {
+    startCluster(3);
+    Process process =
+        new ProcessBuilder(
+                Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                "-XX:MaxDirectMemorySize=128m",
+                "--enable-native-access=ALL-UNNAMED",
+                "-cp",
+                System.getProperty("java.class.path"),
+                DirectMemoryApplication.class.getName(),
+                cluster.getClientOptions().seeds().getFirst().toString())
+            .redirectError(ProcessBuilder.Redirect.DISCARD)
+            .start();
+    closeAfterTest((AutoCloseable) process::destroyForcibly);
+
+    assertThat(process.waitFor(1, MINUTES)).as("the application has ended").isTrue();
+    assertThat(process.inputReader().lines())
+        .containsExactly("without memory: [TIMEOUT]", "with memory: [SAVED]", "closed");
   }
 
   @Test

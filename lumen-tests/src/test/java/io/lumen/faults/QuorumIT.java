@@ -116,7 +116,7 @@ class QuorumIT extends ClusterTestBase {
   void writesBeyondEveryWindowAreRefusedUnsent() {
     writeKeys(1);
     cluster.pauseNodes();
-    // 30 MB exceed the three windows of 8 MiB, but not the client's own limit.
+    // 30 MB exceed any credit, but not the client's own limit.
     for (int request = 0; request < 2; request++) {
       List<Reading> backlog =
           IntStream.range(0, 1000)
@@ -125,7 +125,7 @@ class QuorumIT extends ClusterTestBase {
       var _ = client.putAllAsync(backlog);
     }
 
-    assertThat(client.putAll(createReadings(2))).containsOnly(Outcome.OVERLOADED);
+    assertThat(client.putAll(createReadings(2))).containsOnly(Outcome.UNAVAILABLE);
 
     cluster.resumeNodes();
     assertKeysHave(1);

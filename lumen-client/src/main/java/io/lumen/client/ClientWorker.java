@@ -1,0 +1,200 @@
+package io.lumen.client;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.lumen.network.Scheduler;
+import io.lumen.protocol.Outcome;
+import io.lumen.routing.RemoteDirectory;
+import io.lumen.routing.Router;
+import io.lumen.routing.RouterConfig;
+import io.lumen.routing.Topology;
+import java.time.Duration;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One I/O thread of a client, with its own connections, directory and router.
+ *
+ * <p>Invariant: every call ends. After an exception on that thread, such as a lack of direct
+ * memory, the router's state is unknown. The worker then fails its calls with {@link
+ * FailureException}, and stops for good.
+ */
+final class ClientWorker {
+  private static final long CONNECT_POLL_NANOS = MILLISECONDS.toNanos(2);
+
+  /** The worker has stopped. A write may or may not have been sent. */
+  static final class FailureException extends RuntimeException {
+    private static final long serialVersionUID = 1;
+
+    FailureException(Throwable cause) {
+      super("the client's I/O thread failed: " + cause, cause);
+    }
+  }
+
+  final ClientEventLoop eventLoop;
+
+  /** Completed by the thread's first task, so every call finds it complete. */
+  private final CompletableFuture<State> state;
+
+  private final Set<CompletableFuture<?>> openCalls = ConcurrentHashMap.newKeySet();
+  private volatile @Nullable FailureException failure;
+
+  /** What lives on the I/O thread. */
+  record State(RemoteDirectory directory, Router router, BatchSplitter splitter) {}
+
+  /** Without a {@code topology} from another worker, requests must follow {@link #awaitRing}. */
+  ClientWorker(ClientOptions options, @Nullable Topology topology) {
+    eventLoop = new ClientEventLoop(options);
+    state = new CompletableFuture<>();
+    eventLoop
+        .getScheduler()
+        .execute(
+            () -> {
+              Thread.currentThread()
+                  .setUncaughtExceptionHandler((thread, cause) -> stopAfterFailure(cause));
+              state.complete(createState(options, topology));
+            });
+  }
+
+  private State createState(ClientOptions options, @Nullable Topology topology) {
+    Scheduler scheduler = eventLoop.getScheduler();
+    var directory =
+        new RemoteDirectory(
+            scheduler, eventLoop.getNetwork(), new SplittableRandom(), options.seeds());
+    if (topology != null) {
+      directory.adoptTopology(topology);
+    }
+    var config =
+        RouterConfig.forClient(
+            options.timeout().toNanos(), options.linger().toNanos(), options.maxPendingBytes());
+    var router =
+        Router.forClient(
+            scheduler, eventLoop.getNetwork(), directory, config, new SplittableRandom());
+    return new State(
+        directory, router, new BatchSplitter(scheduler::execute, router::write, router::readEach));
+  }
+
+  /** Returns null until the thread has started. */
+  @Nullable State findState() {
+    return state.isDone() ? state.join() : null;
+  }
+
+  boolean hasFailed() {
+    return failure != null;
+  }
+
+  /** Waits until a seed has supplied the ring. */
+  void awaitRing(Duration timeout) {
+    long deadlineNanos = System.nanoTime() + timeout.toNanos();
+    var found = new CompletableFuture<Boolean>();
+    ClientEventLoop.await(
+        () ->
+            submitCall(
+                current -> {
+                  pollRing(current.directory(), deadlineNanos, found);
+                  return found;
+                }));
+  }
+
+  private void pollRing(
+      RemoteDirectory directory, long deadlineNanos, CompletableFuture<Boolean> found) {
+    if (directory.getRing() != null) {
+      found.complete(true);
+    } else if (System.nanoTime() - deadlineNanos >= 0) {
+      String detail = "no seed supplied a ring; " + directory.getLastFailure();
+      found.completeExceptionally(new LumenException(Outcome.UNAVAILABLE, detail));
+    } else {
+      eventLoop
+          .getScheduler()
+          .schedule(CONNECT_POLL_NANOS, () -> pollRing(directory, deadlineNanos, found));
+    }
+  }
+
+  /** Starts an operation on the I/O thread. */
+  <T> CompletableFuture<T> submitCall(Function<State, CompletableFuture<T>> operation) {
+    var call = new CompletableFuture<T>();
+    openCalls.add(call);
+    // Read after the call was added, so that either this thread or the failing one ends it.
+    FailureException knownFailure = failure;
+    if (knownFailure != null) {
+      call.completeExceptionally(knownFailure);
+      return call;
+    }
+    try {
+      eventLoop.execute(() -> startCall(operation, call), this::isWakeUpDue);
+    } catch (RejectedExecutionException e) {
+      call.completeExceptionally(new FailureException(e));
+    }
+    return call;
+  }
+
+  private boolean isWakeUpDue() {
+    State current = findState();
+    return current != null && current.router().isFlushPending();
+  }
+
+  @SuppressWarnings("FutureReturnValueIgnored") // The result goes to call.
+  private <T> void startCall(
+      Function<State, CompletableFuture<T>> operation, CompletableFuture<T> call) {
+    if (hasFailed()) {
+      return;
+    }
+    try {
+      operation.apply(state.join()).whenComplete((result, cause) -> endCall(call, result, cause));
+    } catch (IllegalArgumentException e) {
+      endCall(call, null, e);
+    } catch (RuntimeException | Error e) {
+      stopAfterFailure(e);
+    }
+  }
+
+  private <T> void endCall(
+      CompletableFuture<T> call, @Nullable T result, @Nullable Throwable cause) {
+    openCalls.remove(call);
+    if (cause == null) {
+      call.complete(result);
+    } else {
+      call.completeExceptionally(cause);
+    }
+  }
+
+  private void stopAfterFailure(Throwable cause) {
+    if (!hasFailed()) {
+      var exception = new FailureException(cause);
+      failure = exception;
+      eventLoop.beginClose();
+      openCalls.forEach(call -> call.completeExceptionally(exception));
+      System.getLogger(LumenClient.class.getName())
+          .log(System.Logger.Level.ERROR, "An I/O thread failed, and will be replaced", cause);
+    }
+  }
+
+  /** Call it after a failure: it throws if the credentials or a new cluster ID are the cause. */
+  void checkConnection() {
+    eventLoop.checkAuthentication();
+    State current = findState();
+    String clusterChange = current == null ? null : current.directory().findClusterChange();
+    if (clusterChange != null) {
+      throw new ClusterChangedException(clusterChange);
+    }
+  }
+
+  /** A token that may not write is a configuration error, which no outcome describes. */
+  void checkWritePermission() {
+    String reason = state.join().router().getRefusalReason();
+    if (reason != null) {
+      throw new AdminClient.RefusedException(reason);
+    }
+  }
+
+  /** Delivers the third copies of the answered writes, and closes the connections. */
+  void close() {
+    submitCall(current -> current.router().drain()).exceptionally(cause -> false).join();
+    eventLoop.close();
+  }
+}

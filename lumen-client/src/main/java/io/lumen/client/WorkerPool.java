@@ -1,0 +1,128 @@
+package io.lumen.client;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.lumen.network.Scheduler;
+import io.lumen.ring.Ring;
+import io.lumen.routing.Router;
+import io.lumen.routing.Topology;
+import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The workers of a client: one, or more while one core does not suffice. A worker that has failed
+ * is replaced at the next call. Thread-safe.
+ */
+final class WorkerPool {
+  private static final int MAX_WORKER_COUNT = 8;
+  private static final long LOAD_SAMPLE_NANOS = MILLISECONDS.toNanos(250);
+
+  /** While the cause of a failure lasts, calls fail at once instead of each starting a thread. */
+  private static final long MIN_REPLACEMENT_INTERVAL_NANOS = MILLISECONDS.toNanos(100);
+
+  private final ClientOptions options;
+  private final Backpressure writes;
+  private final Backpressure reads;
+  private final List<ClientWorker> workers = new ArrayList<>();
+
+  /** One core is left for the application. */
+  private final WorkerCount workerCount =
+      new WorkerCount(Math.min(MAX_WORKER_COUNT, Runtime.getRuntime().availableProcessors() - 1));
+
+  private @Nullable Topology topology;
+  private volatile int activeCount = 1;
+  private int nextIndex;
+  private long replacementNanos = System.nanoTime();
+
+  /** Connects, and waits for the ring. */
+  WorkerPool(ClientOptions options, Backpressure writes, Backpressure reads) {
+    this.options = options;
+    this.writes = writes;
+    this.reads = reads;
+    ClientWorker first = startWorker(0);
+    workers.add(first);
+    try {
+      first.awaitRing(options.timeout());
+      topology = findTopology();
+    } catch (RuntimeException e) {
+      first.eventLoop.close();
+      first.eventLoop.checkAuthentication();
+      throw e;
+    }
+  }
+
+  /** Returns the worker for the next call. */
+  synchronized ClientWorker selectWorker() {
+    nextIndex = nextIndex + 1 < activeCount ? nextIndex + 1 : 0;
+    if (nextIndex == workers.size()) {
+      workers.add(startWorker(nextIndex));
+    } else if (workers.get(nextIndex).hasFailed() && System.nanoTime() - replacementNanos >= 0) {
+      replacementNanos = System.nanoTime() + MIN_REPLACEMENT_INTERVAL_NANOS;
+      workers.set(nextIndex, startWorker(nextIndex));
+    }
+    return workers.get(nextIndex);
+  }
+
+  Ring getRing() {
+    return Objects.requireNonNull(findTopology()).ring();
+  }
+
+  private synchronized @Nullable Topology findTopology() {
+    ClientWorker.State first = workers.isEmpty() ? null : workers.get(0).findState();
+    topology = first == null ? topology : first.directory().getTopology();
+    return topology;
+  }
+
+  @SuppressWarnings("FutureReturnValueIgnored") // A failed worker is replaced.
+  private ClientWorker startWorker(int index) {
+    var worker = new ClientWorker(options, findTopology());
+    if (index == 0) {
+      worker.submitCall(
+          state -> {
+            observeWorker(worker.eventLoop.getScheduler(), state.router());
+            return CompletableFuture.completedFuture(true);
+          });
+    }
+    return worker;
+  }
+
+  /** The workers get the calls in turn, so the first one stands for all. */
+  private void observeWorker(Scheduler scheduler, Router router) {
+    router.setProducerLimitListener(true, limit -> writes.setProducerLimit(scaleLimit(limit)));
+    router.setProducerLimitListener(false, limit -> reads.setProducerLimit(scaleLimit(limit)));
+    sampleLoad(scheduler);
+  }
+
+  private long scaleLimit(long workerLimitBytes) {
+    return Math.min(workerLimitBytes, Integer.MAX_VALUE) * activeCount;
+  }
+
+  private void sampleLoad(Scheduler scheduler) {
+    ThreadMXBean threads = ManagementFactory.getThreadMXBean();
+    long startNanos = scheduler.getNanos();
+    long startCpuNanos = threads.getCurrentThreadCpuTime();
+    scheduler.schedule(
+        LOAD_SAMPLE_NANOS,
+        () -> {
+          double cpuNanos = (double) (threads.getCurrentThreadCpuTime() - startCpuNanos);
+          activeCount =
+              workerCount.recordLoad(cpuNanos / (double) (scheduler.getNanos() - startNanos));
+          sampleLoad(scheduler);
+        });
+  }
+
+  /** No call may be in progress. */
+  void close() {
+    List<ClientWorker> closedWorkers;
+    synchronized (this) {
+      closedWorkers = List.copyOf(workers);
+      workers.clear();
+    }
+    closedWorkers.forEach(ClientWorker::close);
+  }
+}
