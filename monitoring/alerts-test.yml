@@ -10,18 +10,30 @@ tests:
       - {series: 'lumen_nodes{job="lumen", instance="c", state="DOWN"}', values: 0x10}
     alert_rule_test:
       - {eval_time: 4m, alertname: LumenNodeDown, exp_alerts: []}
-  - name: a second rack with a DOWN node is critical
+  - name: partitions without a quorum are critical, unless only an isolated node reports them
     interval: 30s
     input_series:
-      - {series: 'lumen_rack_down_nodes{job="lumen", instance="a", peer_rack="r0"}', values: 5x10}
-      - {series: 'lumen_rack_down_nodes{job="lumen", instance="a", peer_rack="r1"}', values: 0x4 1x5}
+      - {series: 'lumen_partitions{job="lumen", instance="a", state="unavailable"}', values: 16384x10}
+      - {series: 'lumen_partitions{job="lumen", instance="b", state="unavailable"}', values: 0x4 164x5}
+      - {series: 'lumen_partitions{job="lumen", instance="c", state="unavailable"}', values: 0x4 164x5}
     alert_rule_test:
-      - {eval_time: 2m, alertname: LumenTwoRacksAffected, exp_alerts: []}
+      - {eval_time: 2m, alertname: LumenPartitionsUnavailable, exp_alerts: []}
       - eval_time: 4m
-        alertname: LumenTwoRacksAffected
+        alertname: LumenPartitionsUnavailable
         exp_alerts:
           - exp_labels: {job: lumen, severity: critical}
-            exp_annotations: {summary: "Nodes are DOWN in 2 racks, so some keys may have no quorum."}
+            exp_annotations: {summary: "164 of 16384 partitions have no quorum; 'lumen status' names the nodes."}
+  - name: one meter that has reset its sequence raises an alert, and one replay does not
+    interval: 30s
+    input_series:
+      - {series: 'lumen_writes_total{job="lumen-reset", outcome="SUPERSEDED"}', values: 0+2x80}
+      - {series: 'lumen_writes_total{job="lumen-replay", outcome="SUPERSEDED"}', values: 0 90000x79}
+    alert_rule_test:
+      - eval_time: 35m
+        alertname: LumenWritesSuperseded
+        exp_alerts:
+          - exp_labels: {job: lumen-reset, severity: warning}
+            exp_annotations: {summary: "Writes keep being SUPERSEDED, so a meter may have reset its sequence."}
   - name: superseded writes are no failures, and timeouts are
     interval: 30s
     input_series:

@@ -16,12 +16,43 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "Nodes that are DOWN: {{ $value }}."
-      - alert: LumenTwoRacksAffected
-        expr: count by (job) (quantile by (job, peer_rack) (0.5, lumen_rack_down_nodes) >= 1) >= 2
+      - alert: LumenPartitionsUnavailable
+        expr: quantile by (job) (0.5, lumen_partitions{state="unavailable"}) > 0
         for: 30s
         labels: {severity: critical}
         annotations:
-          summary: "Nodes are DOWN in {{ $value }} racks, so some keys may have no quorum."
+          summary: "{{ $value }} of 16384 partitions have no quorum; 'lumen status' names the nodes."
+      - alert: LumenPartitionsFull
+        expr: quantile by (job) (0.5, lumen_full_partitions) > 0
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $value }} of 16384 partitions refuse new keys."
+      - alert: LumenPartitionsDegraded
+        expr: quantile by (job) (0.5, lumen_partitions{state="degraded"}) > 0
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} of 16384 partitions have fewer than three healthy homes."
+      - alert: LumenNodeProblem
+        expr: lumen_problems == 1
+        for: 30s
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} has the problem {{ $labels.problem }}; 'lumen status' gives the remedy."
+      # From the peers' view, because the fault may also stop the scrapes of the node itself.
+      - alert: LumenNodeSlow
+        expr: quantile by (job) (0.5, lumen_nodes{state="SLOW"}) >= 1
+        for: 30s
+        labels: {severity: warning}
+        annotations:
+          summary: "Nodes that miss copies: {{ $value }}; 'lumen status' gives the cause."
+      - alert: LumenNodeEvicted
+        expr: quantile by (job) (0.5, lumen_evicted_nodes) >= 1
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "Evicted nodes that have neither rejoined nor been removed: {{ $value }}."
       - alert: LumenWritesFailing
         expr: >
           sum by (job) (rate(lumen_writes_total{outcome=~"UNAVAILABLE|OVERLOADED|TIMEOUT"}[2m]))
@@ -91,6 +122,12 @@ groups:
           summary: "{{ $value | humanize }} replica writes per second are left to repair."
   - name: lumen-meters
     rules:
+      - alert: LumenWritesSuperseded
+        expr: sum by (job) (rate(lumen_writes_total{outcome="SUPERSEDED"}[2m])) > 0
+        for: 30m
+        labels: {severity: warning}
+        annotations:
+          summary: "Writes keep being SUPERSEDED, so a meter may have reset its sequence."
       - alert: LumenSequenceConflicts
         expr: sum by (job) (rate(lumen_writes_total{outcome="CONFLICT"}[10m])) > 0
         for: 15m

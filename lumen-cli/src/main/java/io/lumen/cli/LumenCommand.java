@@ -41,7 +41,7 @@ import picocli.CommandLine.UnmatchedArgumentException;
       NodeCommand.class,
       InitCommand.class,
       ClusterCommand.class,
-      StatusCommand.class,
+      StatusCommand.class, CheckStopCommand.class,
       LocateCommand.class,
       PutCommand.class,
       GetCommand.class,

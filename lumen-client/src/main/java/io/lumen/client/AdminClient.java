@@ -56,6 +56,11 @@ public final class AdminClient implements AutoCloseable {
     return callSeeds(FrameType.GET_STATUS, Frame.EMPTY_BODY).decodeText();
   }
 
+  /** Returns whether these nodes may stop together, as the JSON of {@code lumen check-stop}. */
+  public String checkStop(List<String> names) {
+    return callSeeds(FrameType.CHECK_STOP, Frame.encodeText(String.join("\n", names))).decodeText();
+  }
+
   /**
    * Returns a seed's ring and the members' addresses; refused before the ring exists.
    *

@@ -82,7 +82,9 @@ public enum FrameType {
   /** As {@link #READ}, for keys of any replica sets, to any node. It uses no further relay. */
   RELAY_READ(Role.READ),
   /** The results that a relayed request has so far. A {@link #REPLY} with the rest follows. */
-  PARTIAL_REPLY(Role.NONE);
+  PARTIAL_REPLY(Role.NONE),
+  /** Node names, one on each line; the reply tells, as JSON, whether they may stop. */
+  CHECK_STOP(Role.READ);
 
   private final Role requiredRole;
 

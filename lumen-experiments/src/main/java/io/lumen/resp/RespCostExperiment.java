@@ -91,7 +91,7 @@ public final class RespCostExperiment implements Backend {
                 Directory.class.getClassLoader(), new Class<?>[] {Directory.class}, (_, _, _) -> 0);
     var limits = new GatewayLimits(64 << 20, 48 << 20, 256 << 20, ReadResult.MAX_BYTES);
     var gateway = new RecordGateway(this, new NettyScheduler(channel.eventLoop()), limits);
-    new RespService(gateway, "node", unusedDirectory, Authenticator.OPEN)
+    new RespService(gateway, "node", unusedDirectory, () -> ClusterSummary.EMPTY, Authenticator.OPEN)
         .initializeChannel(channel);
     return channel;
   }

@@ -1,5 +1,7 @@
 package io.lumen.health;
 
+import java.util.List;
+import java.util.ArrayList;
 import io.lumen.membership.CopyComparison;
 import io.lumen.membership.Membership;
 import io.lumen.peer.PeerLinks;
@@ -33,19 +35,24 @@ final class CopySampler {
     }
   }
 
-  /** Returns the current window and starts the next one, or returns null if it has not ended. */
+  /**
+   * Returns the current window and starts the next one. Returns null if it has not ended, or if no
+   * co-replica's heartbeats span half of it: a congested link drops those too, and their absence
+   * does not show that this node keeps up.
+   */
   @Nullable CopyWindow pollWindow(long nowNanos) {
-    long durationNanos = nowNanos - startNanos;
-    if (durationNanos < windowNanos) {
+    if (nowNanos - startNanos < windowNanos) {
       return null;
     }
     Map<Long, CopyComparison> firstComparisons = startComparisons;
     startWindow(nowNanos);
-    CopyWindow window = CopyWindow.EMPTY;
-    for (Map.Entry<Long, CopyComparison> first : firstComparisons.entrySet()) {
-      CopyComparison last = startComparisons.getOrDefault(first.getKey(), first.getValue());
-      window = window.addWindow(CopyWindow.computeBetween(first.getValue(), last, durationNanos));
-    }
-    return window;
+    List<CopyWindow> windows = new ArrayList<>();
+    firstComparisons.forEach((diskId, first) -> {
+      CopyComparison last = startComparisons.getOrDefault(diskId, first);
+      if (last.arrivalNanos() - first.arrivalNanos() >= windowNanos / 2) {
+        windows.add(CopyWindow.computeBetween(first, last));
+      }
+    });
+    return windows.stream().reduce(CopyWindow::addWindow).orElse(null);
   }
 }

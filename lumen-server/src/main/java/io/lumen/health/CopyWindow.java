@@ -18,14 +18,15 @@ record CopyWindow(long expectedCount, long receivedCount, int keepingUpMargin) {
   /** A home that limits its senders for more than this part of a window does not keep up. */
   private static final double MAX_SATURATED_FRACTION = 0.5;
 
-  /** Returns the window between two heartbeats of one co-replica, {@code durationNanos} apart. */
-  static CopyWindow computeBetween(CopyComparison first, CopyComparison last, long durationNanos) {
+  /** Returns the window between two heartbeats of one co-replica. */
+  static CopyWindow computeBetween(CopyComparison first, CopyComparison last) {
     long expectedCount = last.peerReport().copyCount() - first.peerReport().copyCount();
     long receivedCount = last.ownCopyCount() - first.ownCopyCount();
     if (first.peerRunId() != last.peerRunId() || expectedCount <= 0 || receivedCount < 0) {
       return EMPTY;
     }
-    long saturatedNanos = last.peerReport().saturatedNanos() - first.peerReport().saturatedNanos();
+    long durationNanos = last.arrivalNanos() - first.arrivalNanos();
+long saturatedNanos = last.peerReport().saturatedNanos() - first.peerReport().saturatedNanos();
     // A surplus over a co-replica that misses copies itself must not hide a deficit elsewhere.
     return new CopyWindow(
         expectedCount,

@@ -1,5 +1,6 @@
 package io.lumen.health;
 
+import io.lumen.membership.Problem;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.lumen.membership.LocalProblems;
@@ -67,8 +68,9 @@ public final class HealthChecks {
     slownessDetector.recordDelays(lagNanos, pendingCommitAgeNanos);
     CopyWindow window = slownessSampler.pollWindow(nowNanos);
     if (window != null) {
-      // A node that does not vote yet is not ready anyway, and may have no copies sent to it.
-      slownessDetector.recordWindow(isVoting ? window : CopyWindow.EMPTY, pollReportedDrops());
+      // A node that cannot vote misses copies for a cause that is already reported.
+boolean canVote = isVoting && problems.getProblems().stream().noneMatch(Problem::preventsVoting);
+slownessDetector.recordWindow(canVote ? window : CopyWindow.EMPTY, pollReportedDrops());
     }
     if (!isVoting) {
 

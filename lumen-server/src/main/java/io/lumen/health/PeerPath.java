@@ -39,7 +39,7 @@ final class PeerPath {
   PeerPath(long diskId, Membership membership, PeerLinks links) {
     this.diskId = diskId;
     this.membership = membership;
-    this.links = links;
+    this.links = links; connectionNumberBeforeFailure = links.getLink(diskId).getConnectionNumber();
   }
 
   void startRound() {

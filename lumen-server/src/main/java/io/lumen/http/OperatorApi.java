@@ -1,5 +1,6 @@
 package io.lumen.http;
 
+import io.lumen.status.ClusterHealth;
 import static io.netty.handler.codec.http.HttpMethod.GET;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
@@ -45,7 +46,8 @@ final class OperatorApi {
     return List.of(
         new Route(GET, "/v1/status", Role.READ, 0, this::getStatus),
         new Route(GET, "/health/ready", Role.NONE, 0, request -> completedFuture(getReadiness())),
-        new Route(GET, "/metrics", Role.READ, 0, request -> getMetrics()),
+        new Route(GET, "/health/live", Role.NONE, 0, request -> completedFuture(getLiveness())),
+new Route(GET, "/metrics", Role.READ, 0, request -> getMetrics()),
         new Route(GET, "/v1/status/history", Role.READ, 0, this::getHistory),
         new Route(GET, "/v1/ring", Role.READ, 0, this::getRing),
         createFileRoute("/", "index.html", "text/html; charset=utf-8"),
@@ -57,7 +59,9 @@ final class OperatorApi {
   }
 
   private CompletableFuture<Response> getStatus(Request request) {
-    return completedFuture(Response.createJson(StatusJson.encode(node)));
+    var health = new CompletableFuture<ClusterHealth>();
+node.getClusterMonitor().surveyHealth(health::complete);
+return health.thenApply(result -> Response.createJson(StatusJson.encodeStatus(node, result)));
   }
 
   private CompletableFuture<Response> getHistory(Request request) {
@@ -78,13 +82,18 @@ final class OperatorApi {
 
   /** Needs no token, so it tells nothing but the answer. */
   private Response getReadiness() {
-    boolean isReady = node.isVoting();
+    boolean isReady = node.isReady();
     return Response.createJson(
         isReady ? HttpResponseStatus.OK : HttpResponseStatus.SERVICE_UNAVAILABLE,
         JsonWriter.encodeObject(json -> json.writeBooleanField("ready", isReady)));
   }
 
-  private CompletableFuture<Response> getMetrics() {
+  /** Any answer shows that the event loop runs. A restart would not cure the other problems. */
+  private static Response getLiveness() {
+    return Response.createJson(JsonWriter.encodeObject(json -> json.writeBooleanField("live", true)));
+  }
+
+private CompletableFuture<Response> getMetrics() {
     List<Metric> metrics = new ArrayList<>(NodeMetrics.collect(node));
     return CompletableFuture.supplyAsync(
         () -> {

@@ -39,7 +39,7 @@ final class FailureDetector {
   private final NodeTable table;
   private final LocalNode localNode;
   private final Outbox outbox;
-  private final KernelProbe kernelProbe;
+  private final KernelProbe kernelProbe; private final Surveyor surveyor;
   private final Consumer<NodeRecord> verdictConsumer;
   private final Map<Peer, Observation> observations = new LinkedHashMap<>();
   private final Map<Peer, Long> subscriberExpiryNanos = new LinkedHashMap<>();
@@ -52,14 +52,13 @@ final class FailureDetector {
       NodeTable table,
       LocalNode localNode,
       Outbox outbox,
-      KernelProbe kernelProbe,
-      Consumer<NodeRecord> verdictConsumer) {
+      KernelProbe kernelProbe, Surveyor surveyor, Consumer<NodeRecord> verdictConsumer) {
     this.config = config;
     this.clock = clock;
     this.table = table;
     this.localNode = localNode;
     this.outbox = outbox;
-    this.kernelProbe = kernelProbe;
+    this.kernelProbe = kernelProbe; this.surveyor = surveyor;
     this.verdictConsumer = verdictConsumer;
   }
 
@@ -279,7 +278,7 @@ final class FailureDetector {
     outbox.send(
         peer.record.address(),
         new Heartbeat(
-            isPeriodic, isSubscribing, load, localNode.readCopies(peer), table.getViewDigest()));
+            isPeriodic, isSubscribing, load, localNode.readCopies(peer), surveyor.getLatestTotals(), table.getViewDigest()));
   }
 
   private static List<Address> getAddresses(Collection<Peer> peers) {

@@ -1,5 +1,8 @@
 package io.lumen.membership;
 
+import java.util.function.Consumer;
+import io.lumen.membership.Message.ReportAnswer;
+import io.lumen.membership.Message.ReportRequest;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.lumen.membership.Message.Heartbeat;
@@ -46,7 +49,7 @@ public final class Membership {
   private final NodeTable table;
   private final Outbox outbox;
   private final AntiEntropy antiEntropy;
-  private final RecordMerger merger;
+  private final RecordMerger merger; private final Surveyor surveyor;
   private final FailureDetector detector;
   private final RateLimiter epochLimiter;
   private final RateLimiter wrongClusterLogLimiter;
@@ -83,7 +86,8 @@ public final class Membership {
     outbox = new Outbox(localNode, sender);
     antiEntropy = new AntiEntropy(table, outbox, random);
     antiEntropy.addSeeds(seeds);
-    detector = new FailureDetector(config, clock, table, localNode, outbox, probe, this::onVerdict);
+    surveyor = new Surveyor(config, scheduler, table, localNode, outbox, listener);
+detector = new FailureDetector(config, clock, table, localNode, outbox, probe, surveyor, this::onVerdict);
     RumorSpreader rumors = new RumorSpreader(config, scheduler, table, localNode, outbox, random);
     merger = new RecordMerger(config, scheduler, table, localNode, outbox, rumors, detector);
     epochLimiter = new RateLimiter(scheduler, 2 * config.heartbeatIntervalNanos());
@@ -200,7 +204,18 @@ public final class Membership {
     return peer == null ? 0 : peer.udpDatagramCount.get();
   }
 
-  /** Returns how many times this node saw a peer become DOWN. */
+  /** Asks every live node for its report, and calls back on the heartbeat thread. The previous survey must have ended. */
+  public void startSurvey(Consumer<Survey> callback) {
+    scheduler.execute(() -> surveyor.startSurvey(callback));
+  }
+
+  /** Returns the totals of the latest survey that this node has heard of, whoever ran it. */
+  public ClusterTotals getTotals() { return surveyor.getLatestTotals().totals(); }
+
+  /** Returns how long ago {@link #getTotals} arrived at this node. */
+  public long getTotalsAgeNanos() { return surveyor.getTotalsAgeNanos(); }
+
+/** Returns how many times this node saw a peer become DOWN. */
   public long getDownVerdictCount() {
     return table.getDownVerdictCount();
   }
@@ -282,15 +297,17 @@ public final class Membership {
       case Heartbeat heartbeat -> {
         sender.copyComparison =
             new CopyComparison(
-                record.runId(), heartbeat.copies(), localNode.readCopies(sender).copyCount());
-        detector.onHeartbeat(sender, heartbeat);
+                record.runId(), heartbeat.copies(), localNode.readCopies(sender).copyCount(), scheduler.getNanos());
+        detector.onHeartbeat(sender, heartbeat); surveyor.mergeTotals(heartbeat.totals());
         antiEntropy.onViewDigest(record.address(), heartbeat.viewDigest());
       }
       case Update update -> merger.mergeUpdate(record.address(), update);
       case SyncRequest request -> antiEntropy.onSyncRequest(record.address(), request);
       case ProbeRequest request -> detector.onProbeRequest(sender, request);
       case ProbeReport report -> detector.onProbeReport(sender, report);
-      case WrongCluster _ -> throw new IllegalStateException("WrongCluster is never admitted");
+      case ReportRequest request -> surveyor.onRequest(sender, request);
+case ReportAnswer answer -> surveyor.onAnswer(sender, answer);
+case WrongCluster _ -> throw new IllegalStateException("WrongCluster is never admitted");
     }
     boolean isCorrection =
         datagram.message() instanceof Update update && update.origin() == Origin.CORRECTION;

@@ -1,5 +1,6 @@
 package io.lumen.membership;
 
+import java.util.function.Consumer;
 import io.lumen.network.Address;
 
 /** Receives membership events on the heartbeat thread, which it must not block. */
@@ -11,4 +12,7 @@ public interface MembershipListener {
    * The peer at {@code address} has a newer ring. Repeated, at a limited rate, until it is here.
    */
   void onNewerEpoch(Address address, int epoch);
+
+  /** A survey asks for this node's report. {@code receiver} may be called on any thread. */
+  default void onReportRequested(Consumer<NodeReport> receiver) {}
 }

@@ -15,7 +15,7 @@ sealed interface Message {
       boolean isPeriodic,
       boolean isSubscribing,
       LoadReport load,
-      CopyReport copies,
+      CopyReport copies, VersionedTotals totals,
       long viewDigest)
       implements Message {}
 
@@ -33,7 +33,12 @@ sealed interface Message {
   /** Answers a datagram of another cluster. Never answered. */
   record WrongCluster() implements Message {}
 
-  /** Why records were sent. Ordinals are sent: append only. */
+  /** Asks for the receiver's part of a {@link Survey}. */
+  record ReportRequest(long surveyId) implements Message {}
+
+  record ReportAnswer(long surveyId, NodeReport report) implements Message {}
+
+/** Why records were sent. Ordinals are sent: append only. */
   enum Origin {
     /** Recent changes, which the receiver passes on if they are new to it. */
     RUMOR,

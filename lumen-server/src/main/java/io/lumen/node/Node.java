@@ -1,5 +1,8 @@
 package io.lumen.node;
 
+import java.util.function.Consumer;
+import io.lumen.status.ClusterMonitor;
+import io.lumen.membership.NodeReport;
 import io.lumen.health.HealthChecks;
 import io.lumen.membership.CopyReport;
 import io.lumen.membership.LocalState;
@@ -70,7 +73,7 @@ public final class Node implements StatusSource {
   private final NodeContext context;
   private final VotingState voting;
   private final HealthMonitor health;
-  private final Membership membership;
+  private final Membership membership; private final ClusterMonitor clusterMonitor;
   private final HealthChecks healthChecks;
   private final FeatureSupport featureSupport;
   private final VersionFence versionFence;
@@ -132,7 +135,8 @@ public final class Node implements StatusSource {
     links = new PeerLinks(context, network, witnesses, events, this::createSession);
     healthChecks =
         new HealthChecks(context, membership, links, profile.membership.heartbeatIntervalNanos());
-    startupCheck = new StartupCheck(context, voting, links);
+    clusterMonitor = new ClusterMonitor(this, scheduler, profile.membership.heartbeatIntervalNanos());
+startupCheck = new StartupCheck(context, voting, links);
     router = createRouter(context, links, routerConfig, environment.random().split());
     forwarded = new ForwardedRequests(context, epochFence, router, routerConfig.maxQueuedBytes());
     catchUp = new CatchUp(context, voting, links, this::updatePhase);
@@ -160,8 +164,7 @@ public final class Node implements StatusSource {
             new Acceptor(context, voting),
             ringChanger.getOperatorHandlers(),
             copyChecker,
-            healthChecks,
-            this);
+            healthChecks, new StatusRequests(this), this);
   }
 
   private static Router createRouter(
@@ -182,7 +185,7 @@ public final class Node implements StatusSource {
     context.store.setListener(events);
     membership.addSeeds(KnownAddresses.load(context.store));
     ringLearner.loadRing();
-    healthChecks.start();
+    healthChecks.start(); clusterMonitor.start();
     scheduler.repeat(config.profile().tickNanos, this::tick);
     scheduler.repeat(PERSIST_INTERVAL_NANOS, this::persistPeerState);
     scheduler.repeat(CopyProgress.REPORT_INTERVAL_NANOS, this::updatePhase);
@@ -332,7 +335,9 @@ public final class Node implements StatusSource {
     return membership;
   }
 
-  @Override
+  @Override public ClusterMonitor getClusterMonitor() { return clusterMonitor; }
+
+@Override
   public RecordStore getStore() {
     return context.store;
   }
@@ -416,7 +421,9 @@ public final class Node implements StatusSource {
                   context.store.getRecoveredCommit()));
     }
 
-    @Override
+    @Override public void onReportRequested(Consumer<NodeReport> receiver) { scheduler.execute(() -> receiver.accept(clusterMonitor.createReport())); }
+
+@Override
     public void onViewChanged() {
       scheduler.execute(links::connectCoReplicas);
     }

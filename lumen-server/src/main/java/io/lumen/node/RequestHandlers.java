@@ -29,7 +29,7 @@ record RequestHandlers(
     OperatorHandlers operatorHandlers,
     CopyChecker copyChecker,
     HealthChecks healthChecks,
-    StatusSource status) {
+    StatusRequests statusRequests, StatusSource status) {
   void dispatch(Call call, Frame frame, Acknowledgements acknowledgements) {
 
     switch (frame.type()) {
@@ -58,7 +58,8 @@ record RequestHandlers(
       case GET_USAGE -> copyChecker.handleGetUsage(call, frame);
       case CHECK_PATH -> healthChecks.getNetworkCheck().handleCheckPath(call);
       case GOSSIP -> healthChecks.getGossipTunnel().handleGossip(call, frame);
-      case GET_STATUS -> call.reply(Frame.encodeText(StatusJson.render(status)));
+      case GET_STATUS -> statusRequests.handleGetStatus(call);
+case CHECK_STOP -> statusRequests.handleCheckStop(call, frame);
       case START_SCRUB -> call.reply(status.getStore().getScrubber().requestPass().encode());
       case GET_SCRUB_STATUS -> call.reply(status.getStore().getScrubber().getStatus().encode());
       case GET_READINESS -> call.reply(Frame.encodeText(status.describeStartup()));

@@ -1,5 +1,7 @@
 package io.lumen.resp;
 
+import io.lumen.status.ClusterSummary;
+import java.util.function.Supplier;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.lumen.client.LumenException;
@@ -28,9 +30,9 @@ final class ClusterCommands {
   private record SlotRange(int first, int last, Master master) {}
 
   private final String nodeName;
-  private final Directory directory;
+  private final Directory directory; private final Supplier<ClusterSummary> summarySupplier;
 
-  ClusterCommands(String nodeName, Directory directory) {
+  ClusterCommands(String nodeName, Directory directory, Supplier<ClusterSummary> summarySupplier) { this.summarySupplier = summarySupplier;
     this.nodeName = nodeName;
     this.directory = directory;
   }
@@ -44,7 +46,7 @@ final class ClusterCommands {
     switch (arguments.getKeyword(0)) {
       case "SLOTS" -> writeSlots(computeSlotRanges(self, rackIndex), writer);
       case "NODES" -> writer.writeBulk(formatNodes(self, rackIndex));
-      case "INFO" -> writer.writeBulk(formatInfo());
+      case "INFO" -> writer.writeBulk(ClusterInfo.formatInfo(directory.getRing(), summarySupplier.get()));
       case "MYID" -> writer.writeBulk(computeNodeId(nodeName));
       case "KEYSLOT" -> {
         arguments.checkPresent(1, "key");
@@ -136,17 +138,5 @@ final class ClusterCommands {
     return ring == null ? 0 : ring.getEpoch();
   }
 
-  private String formatInfo() {
-    Ring ring = directory.getRing();
-    int slotCount = ring == null ? 0 : Partitions.COUNT;
-    int memberCount = ring == null ? 0 : ring.getMembers().size();
-    return """
-    cluster_state:%s\r
-    cluster_slots_assigned:%d\r
-    cluster_known_nodes:%d\r
-    cluster_size:%d\r
-    cluster_current_epoch:%d\r
-    """
-        .formatted(ring == null ? "fail" : "ok", slotCount, memberCount, memberCount, getEpoch());
-  }
+  
 }

@@ -1,5 +1,7 @@
 package io.lumen.resp;
 
+import java.util.function.Supplier;
+import io.lumen.status.ClusterSummary;
 import io.lumen.gateway.RecordGateway;
 import io.lumen.routing.Directory;
 import io.netty.channel.Channel;
@@ -23,11 +25,11 @@ public final class RespService {
   private int clientCount;
 
   public RespService(
-      RecordGateway gateway, String nodeName, Directory directory, Authenticator authenticator) {
+      RecordGateway gateway, String nodeName, Directory directory, Supplier<ClusterSummary> summarySupplier, Authenticator authenticator) {
     this.gateway = gateway;
     this.nodeName = nodeName;
     this.authenticator = authenticator;
-    clusterCommands = new ClusterCommands(nodeName, directory);
+    clusterCommands = new ClusterCommands(nodeName, directory, summarySupplier);
   }
 
   int getClientCount() {

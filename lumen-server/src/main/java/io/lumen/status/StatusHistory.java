@@ -129,7 +129,7 @@ public final class StatusHistory {
     return interval.getValueAtPercentile(99);
   }
 
-  private static long countWrites(NodeStatistics statistics, boolean isAcknowledged) {
+  static long countWrites(NodeStatistics statistics, boolean isAcknowledged) {
     return Arrays.stream(Outcome.values())
         .filter(outcome -> outcome.isAcknowledged() == isAcknowledged)
         .mapToLong(statistics::getWriteCount)

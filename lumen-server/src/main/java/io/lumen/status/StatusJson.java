@@ -1,5 +1,15 @@
 package io.lumen.status;
 
+import io.lumen.ring.MaintenanceWindow;
+import java.time.Instant;
+import io.lumen.membership.NodeReport;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+import java.util.LinkedHashMap;
+import io.lumen.membership.Problem;
+import java.util.Objects;
+import io.lumen.network.Scheduler;
+import io.lumen.membership.ClusterTotals;
+import java.util.function.ToLongFunction;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.core.JsonGenerator;
@@ -19,35 +29,40 @@ import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-/** One node's view of the cluster, as the JSON of {@code /v1/status}; see docs/http.md. */
+/** The surveyed cluster, as the JSON of {@code /v1/status}; see docs/http.md. */
 public final class StatusJson {
   /** Shorter names first, so that node-2 precedes node-10. */
   private static final Comparator<NodeInfo> NAME_ORDER =
       Comparator.<NodeInfo>comparingInt(info -> info.name().length()).thenComparing(NodeInfo::name);
 
-  private final StatusSource node;
-  private final @Nullable Ring ring;
+  private record ReportField(String name, ToLongFunction<NodeReport> reader) {}
+
+  private static final List<ReportField> REPORT_FIELDS = List.of(
+    new ReportField("pending_partitions", NodeReport::pendingPartitionCount),
+    new ReportField("record_count", report -> report.usage().recordCount()),
+    new ReportField("memory_bytes", report -> report.usage().memoryBytes()),
+    new ReportField("memory_limit_bytes", report -> report.usage().memoryLimitBytes()),
+    new ReportField("disk_bytes", report -> report.usage().diskBytes()),
+    new ReportField("disk_free_bytes", report -> report.usage().freeDiskBytes()));
+
+private final StatusSource node;
+  private final ClusterHealth health; private final Scheduler scheduler; private final List<EventLog.Event> events; private final @Nullable Ring ring;
   private final JsonGenerator json;
   private final Map<Long, Integer> partitionCounts = new HashMap<>();
   private int movingPartitionCount;
 
-  private StatusJson(StatusSource node, JsonGenerator json) {
+  private StatusJson(StatusSource node, ClusterHealth health, JsonGenerator json) {
     this.node = node;
     this.json = json;
-    ring = node.getDirectory().getRing();
+    this.health = health; scheduler = node.getClusterMonitor().getScheduler(); events = node.getClusterMonitor().listEvents(); ring = health.getRing();
     if (ring != null) {
       ring.getReplicaSets().forEach(this::countPartitions);
     }
   }
 
-  /** Call it on the node's event loop. Before the first ring, the epoch is 0. */
-  public static String render(StatusSource node) {
-    return new String(encode(node), UTF_8);
-  }
-
-  /** As {@link #render}, in UTF-8. */
-  public static byte[] encode(StatusSource node) {
-    return JsonWriter.encodeObject(json -> new StatusJson(node, json).writeStatus());
+  /** Returns UTF-8. Call it on the node's event loop. Before the first ring, the epoch is 0. */
+  public static byte[] encodeStatus(StatusSource node, ClusterHealth health) {
+    return JsonWriter.encodeObject(json -> new StatusJson(node, health, json).writeStatus());
   }
 
   /** Returns a cluster or disk ID as 16 hexadecimal digits. */
@@ -66,7 +81,7 @@ public final class StatusJson {
   }
 
   private void countPartitions(ReplicaSet set) {
-    int partitionCount = set.ranges().stream().mapToInt(PartitionRange::getSize).sum();
+    int partitionCount = ClusterHealth.countPartitions(set);
     set.homes().forEach(home -> partitionCounts.merge(home.diskId(), partitionCount, Integer::sum));
     movingPartitionCount += set.isMoving() ? partitionCount : 0;
   }
@@ -79,18 +94,73 @@ public final class StatusJson {
     json.writeNumberField("moving_partitions", movingPartitionCount);
     json.writeStringField("name", node.getName());
     json.writeBooleanField("voting", node.isVoting());
-    json.writeStringField("activity", node.getActivity());
+    json.writeBooleanField("ready", node.isReady()); json.writeNumberField("time_ms", scheduler.getUnixMillis()); json.writeStringField("activity", node.getActivity());
     json.writeNumberField("record_count", node.getStore().getRecordCount());
     json.writeNumberField("pending_partitions", node.getPendingPartitionCount());
-    json.writeObjectFieldStart("counters");
+    writePartitions(); writeTotals(); json.writeObjectFieldStart("counters");
     for (Metric metric : NodeMetrics.collect(node)) {
       writeCounter(metric);
     }
     json.writeEndObject();
     json.writeArrayFieldStart("nodes");
-    List<NodeInfo> nodes = node.getMembership().getView().getNodes();
-    for (NodeInfo info : nodes.stream().sorted(NAME_ORDER).toList()) {
+    for (NodeInfo info : health.listNodes().stream().sorted(NAME_ORDER).toList()) {
       writeNode(info);
+    }
+    json.writeEndArray();
+    writeFormerNodes();
+    writeEvents();
+  }
+
+  private void writePartitions() throws IOException {
+    ClusterHealth.PartitionCounts counts = health.computePartitionCounts();
+    json.writeObjectFieldStart("partitions");
+    for (Map.Entry<String, Integer> entry : counts.toStateMap().entrySet()) {
+      json.writeNumberField(entry.getKey(), entry.getValue());
+    }
+    json.writeEndObject();
+    json.writeNumberField("full_partitions", counts.fullCount());
+  }
+
+  private void writeTotals() throws IOException {
+    ClusterTotals totals = health.computeTotals();
+    json.writeObjectFieldStart("cluster");
+    json.writeNumberField("record_count", totals.estimateRecordCount());
+    json.writeNumberField("writes_per_second", Math.round(totals.writesPerSecond()));
+    json.writeNumberField("reads_per_second", Math.round(totals.readsPerSecond()));
+    // Rounded up, so that rare failures do not show as none.
+    json.writeNumberField("failed_writes_per_second", (long) Math.ceil(totals.failedWritesPerSecond()));
+    json.writeNumberField("failed_reads_per_second", (long) Math.ceil(totals.failedReadsPerSecond()));
+    json.writeEndObject();
+  }
+
+  private void writeFormerNodes() throws IOException {
+    Map<String, Member> membersByName = new LinkedHashMap<>();
+    if (ring != null) {
+      ring.getFormerMembers().forEach(member -> membersByName.put(member.name(), member));
+      ring.getMembers().forEach(member -> membersByName.remove(member.name()));
+    }
+    json.writeArrayFieldStart("former_nodes");
+    for (Member member : membersByName.values()) {
+      json.writeStartObject();
+      json.writeStringField("name", member.name());
+      json.writeStringField("rack", member.rack());
+      json.writeStringField("disk_id", formatId(member.diskId()));
+      json.writeStringField("reason", ring != null && ring.isEvicted(member.name()) ? "EVICTED" : "REMOVED");
+      json.writeEndObject();
+    }
+    json.writeEndArray();
+  }
+
+  private void writeEvents() throws IOException {
+    json.writeArrayFieldStart("events");
+    for (EventLog.Event event : events) {
+      json.writeStartObject();
+      json.writeNumberField("time_ms", event.unixMillis());
+      json.writeStringField("kind", event.kind());
+      json.writeStringField("node", event.nodeName());
+      json.writeStringField("new_state", Objects.toString(event.state(), null));
+      json.writeStringField("text", event.text());
+      json.writeEndObject();
     }
     json.writeEndArray();
   }
@@ -114,7 +184,7 @@ public final class StatusJson {
     json.writeStartObject();
     json.writeStringField("name", info.name());
     json.writeStringField("rack", info.rack());
-    json.writeStringField("state", info.state().name());
+    json.writeStringField("state", health.getState(info).name());
     writePhi(json, node.getMembership().getPhi(info.diskId()));
     json.writeBooleanField(
         "voting", info.voting() && member != null && info.state() != NodeState.DOWN);
@@ -123,9 +193,52 @@ public final class StatusJson {
     json.writeBooleanField("in_ring", member != null);
     json.writeStringField("transition", member == null ? null : member.transition().name());
     json.writeNumberField("copied_epoch", info.copiedEpoch());
-    json.writeStringField("evidence", info.evidence());
-    json.writeNumberField(
-        "share", partitionCounts.getOrDefault(info.diskId(), 0) / (double) Partitions.COUNT);
+    json.writeStringField("evidence", health.describeEvidence(info));
+json.writeNumberField("state_since_ms", findStateStartMillis(info));
+MaintenanceWindow maintenance = ring == null ? null : ring.findMaintenance(info.name(), scheduler.getUnixMillis());
+json.writeStringField("maintenance_until", maintenance == null ? null : Instant.ofEpochMilli(maintenance.endUnixMillis()).toString());
+json.writeBooleanField("responsive", health.isResponsive(info));
+json.writeBooleanField("ready", health.isReady(info));
+    int partitionCount = partitionCounts.getOrDefault(info.diskId(), 0);
+    json.writeNumberField("partition_count", partitionCount);
+    json.writeNumberField("share", partitionCount / (double) Partitions.COUNT);
+    writeProblems(info.problems());
+    writeReport(health.findReport(info));
     json.writeEndObject();
+  }
+
+  /** A state that only a survey has found is as old as its event. */
+  private long findStateStartMillis(NodeInfo info) {
+    if (health.getState(info) != info.state()) {
+      for (EventLog.Event event : events.reversed()) {
+        if (event.state() != null && info.name().equals(event.nodeName())) {
+          return event.unixMillis();
+        }
+      }
+    }
+    return scheduler.getUnixMillis() - NANOSECONDS.toMillis(scheduler.getNanos() - info.stateSinceNanos());
+  }
+
+  private void writeProblems(List<Problem> problems) throws IOException {
+    json.writeArrayFieldStart("problems");
+    for (Problem problem : problems) {
+      json.writeStartObject();
+      json.writeStringField("code", problem.name());
+      json.writeStringField("cause", problem.getCause());
+      json.writeStringField("remedy", problem.getRemedy());
+      json.writeEndObject();
+    }
+    json.writeEndArray();
+  }
+
+  private void writeReport(@Nullable NodeReport report) throws IOException {
+    json.writeStringField("activity", report == null ? null : report.activity());
+    for (ReportField field : REPORT_FIELDS) {
+      if (report == null) {
+        json.writeNullField(field.name());
+      } else {
+        json.writeNumberField(field.name(), field.reader().applyAsLong(report));
+      }
+    }
   }
 }

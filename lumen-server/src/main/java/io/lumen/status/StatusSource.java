@@ -16,6 +16,8 @@ public interface StatusSource {
 
   RecordStore getStore();
 
+ClusterMonitor getClusterMonitor();
+
   NodeStatistics getStatistics();
 
   /** Returns whether this node is in the ring and votes on all its partitions. */

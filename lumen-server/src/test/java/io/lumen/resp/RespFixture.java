@@ -1,5 +1,6 @@
 package io.lumen.resp;
 
+import io.lumen.status.ClusterSummary;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import io.lumen.gateway.FakeBackend;
@@ -37,7 +38,7 @@ final class RespFixture implements Directory {
     var limits = new GatewayLimits(maxMemoryBytes, maxMemoryBytes / 4, maxMemoryBytes, 32 << 20);
     service =
         new RespService(
-            new RecordGateway(backend, scheduler, limits), "node-1", this, authenticator);
+            new RecordGateway(backend, scheduler, limits), "node-1", this, () -> ClusterSummary.EMPTY, authenticator);
   }
 
   static String encode(String... words) {

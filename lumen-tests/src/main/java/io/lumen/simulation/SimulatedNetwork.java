@@ -1,5 +1,6 @@
 package io.lumen.simulation;
 
+import java.util.function.BiPredicate;
 import io.lumen.network.Address;
 import io.lumen.protocol.Frame;
 import java.nio.ByteBuffer;
@@ -33,7 +34,8 @@ public final class SimulatedNetwork {
   private final CRC32C checksum = new CRC32C();
   private final LinkHistory history;
   private NetworkConditions conditions = NetworkConditions.HEALTHY;
-  private int socketBufferBytes = 256 << 10;
+  private BiPredicate<Address, Address> datagramFilter = (_, _) -> false;
+private int socketBufferBytes = 256 << 10;
 
   public SimulatedNetwork(Simulation simulation) {
     this.simulation = simulation;
@@ -106,7 +108,12 @@ public final class SimulatedNetwork {
     retryStalledConnections(RETRANSMISSION_TIMEOUT_NANOS);
   }
 
-  /** Activates and returns the rule. */
+  /** Drops the datagrams whose source and destination match, in place of the previous filter. */
+  public void dropDatagrams(BiPredicate<Address, Address> filter) { datagramFilter = filter; }
+
+  boolean isDatagramDropped(Address source, Address destination) { return datagramFilter.test(source, destination); }
+
+/** Activates and returns the rule. */
   public FrameRule addRule(FrameRule rule) {
     rules.add(rule);
     return rule;

@@ -1,5 +1,10 @@
 package io.lumen.faults;
 
+import java.net.http.HttpClient;
+import io.lumen.membership.Problem;
+import java.net.URI;
+import java.net.http.HttpResponse.BodyHandlers;
+import java.net.http.HttpRequest;
 import static io.lumen.cli.CommandResult.createProcess;
 import static io.lumen.cli.CommandResult.runProcess;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -145,6 +150,32 @@ class DiskFaultIT extends ClusterTestBase {
   }
 
   @Test
+  void hungFsyncIsReportedAndSigtermStillStopsTheNode() throws Exception {
+    startWithFsyncFaults();
+    LocalNode node = cluster.getNode("node-1");
+    assertThat(fetchHealthStatus(node, "ready")).isEqualTo(200);
+
+    delayFsync(node.name(), HANG_MILLIS);
+    writeKeys(1);
+
+    waitForLog(node, "DISK_STALLED", Problem.DISK_STALLED.getRemedy());
+    assertThat(fetchHealthStatus(node, "ready")).isEqualTo(503);
+    assertThat(fetchHealthStatus(node, "live")).isEqualTo(200);
+    waitUntil(() -> runCommand("status").output().contains(Problem.DISK_STALLED.getRemedy()));
+    ProcessHandle.of(node.pid()).orElseThrow().destroy();
+    waitUntil(() -> !node.isRunning());
+    startAndWait();
+    assertEveryHomeHas(1);
+  }
+
+  private static int fetchHealthStatus(LocalNode node, String name) throws Exception {
+    var uri = URI.create("http://%s:%d/health/%s".formatted(node.host(), node.httpPort(), name));
+    try (var http = HttpClient.newHttpClient()) {
+      return http.send(HttpRequest.newBuilder(uri).build(), BodyHandlers.discarding()).statusCode();
+    }
+  }
+
+@Test
   void oneHungFsyncFailsNoRequestAndTwoAcknowledgeNothing() throws Exception {
     startWithFsyncFaults();
     BackgroundLoad load = startLoad();

@@ -1,0 +1,54 @@
+package io.lumen.cli;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.util.ArrayList;
+import com.fasterxml.jackson.core.JsonProcessingException;
+import java.util.concurrent.Callable;
+import java.util.List;
+import io.lumen.client.AdminClient;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Parameters;
+
+@Command(
+    name = "check-stop",
+    description = {
+      "Check whether these nodes may stop now; it stops nothing.",
+      "Exits with 0 if every partition keeps a quorum without them, and otherwise with 1. A home that is SLOW, or does not yet keep up after its start, cannot replace a stopped one."
+    },
+    footer = {"%nExample:", "  lumen check-stop node-4 && systemctl restart lumen"})
+final class CheckStopCommand implements Callable<Integer> {
+  @Mixin ConnectionOptions connection;
+  @Mixin Output output;
+
+  @Parameters(arity = "1..*", paramLabel = "NAME", description = "The nodes to stop together.")
+  List<String> names = new ArrayList<>();
+
+  @Override
+  public Integer call() throws JsonProcessingException {
+    try (AdminClient admin = connection.connectAdmin()) {
+      JsonNode result = new ObjectMapper().readTree(admin.checkStop(names));
+      output.printResult(result, () -> formatResult(result));
+      return result.path("safe").asBoolean() ? 0 : 1;
+    }
+  }
+
+  private String formatResult(JsonNode result) {
+    String nameList = Output.escapeText(String.join(", ", names));
+    if (result.path("safe").asBoolean()) {
+      return "Every partition keeps a quorum without %s.".formatted(nameList);
+    }
+    var text =
+        new StringBuilder(
+            "Do not stop %s: %d partitions would have no quorum that takes their writes."
+                .formatted(nameList, result.path("affected_partitions").asInt()));
+    for (JsonNode node : result.path("blocking_nodes")) {
+      String line =
+          "%s is %s: %s"
+              .formatted(node.path("name").asText(), node.path("state").asText(), node.path("reason").asText());
+      text.append("\n  ").append(Output.escapeText(line));
+    }
+    return text.toString();
+  }
+}

@@ -1,0 +1,94 @@
+#!/usr/bin/env bash
+# The time until a peer's status shows each fault of node-2, and until it clears, on three nodes with
+# TLS at the fleet's load per node. FAULTS selects the faults; those named all_* overload every node.
+# Run it as root under "unshare --net", after bin/lumen has built. It needs cgroup v1.
+# shellcheck source=/dev/null disable=SC2154
+source "$(dirname "$0")/common.sh"
+
+faults=${FAULTS:-disk cpu network pauses large_packets tcp udp all_disks all_cpus all_links}
+cgroup=/sys/fs/cgroup/cpu/lumen-problem-times-$$
+subject=127.1.0.3
+
+limit_disk() { echo "$2" >"$directory/$(get_pid "$1")"; }
+limit_cpu() { echo $(($2 * 500)) >"$cgroup-$1/cpu.cfs_quota_us"; }
+drop_packets() { nft add rule ip faults input "$@" drop; }
+
+limit_link() {
+  tc class add dev lo parent 1: classid "1:$(($1 + 1))" htb rate "$2mbps" quantum 1500
+  tc qdisc add dev lo parent "1:$(($1 + 1))" bfifo limit 256k
+  tc filter add dev lo parent 1: protocol ip u32 match ip dst "127.1.0.$(($1 + 1))" flowid "1:$(($1 + 1))"
+}
+
+# Disk and link limits are in MB/s, of the 6.5 that the load needs; CPU limits in percent of a core.
+start_fault() {
+  tc qdisc add dev lo root handle 1: htb
+  case $1 in
+    disk) limit_disk 2 4 ;;
+    cpu) limit_cpu 2 "${CPU_PERCENT:-5}" ;;
+    network) limit_link 2 4 ;;
+    large_packets) for field in saddr daddr; do drop_packets ip $field $subject meta length gt 1500; done ;;
+    tcp) for field in sport dport; do drop_packets tcp $field "$port-$((port + 6))" ip saddr $subject; done ;;
+    udp) for field in saddr daddr; do drop_packets ip $field $subject meta l4proto udp; done ;;
+    all_disks) for index in 0 1 2; do limit_disk $index "4.$((4 - 2 * index))"; done ;;
+    all_cpus) for index in 0 1 2; do limit_cpu $index "${CPU_PERCENT:-5}"; done ;;
+    all_links) for index in 0 1 2; do limit_link $index "4.$((4 - 2 * index))"; done ;;
+  esac
+}
+
+end_faults() {
+  tc qdisc delete dev lo root
+  nft flush chain ip faults input
+  for index in 0 1 2; do
+    rm -f "$directory/$(get_pid $index)"
+    echo -1 >"$cgroup-$index/cpu.cfs_quota_us"
+  done
+}
+
+list_problems() { fetch_path 0 /v1/status | grep -oP '"code":"\K\w+' | paste -sd, || true; }
+
+wait_during_fault() {
+  if [[ $1 == pauses ]]; then
+    kill -STOP "$(get_pid 2)" && sleep 2 && kill -CONT "$(get_pid 2)" && sleep 8
+  else
+    sleep 0.5
+  fi
+}
+
+measure_fault() {
+  local problems="" report_seconds
+  start_fault "$1"
+  SECONDS=0
+  while [[ -z $problems ]] && ((SECONDS < ${FAULT_SECONDS:-90})); do
+    wait_during_fault "$1"
+    problems=$(list_problems)
+  done
+  report_seconds=$SECONDS
+  end_faults
+  SECONDS=0
+  while [[ -n $(list_problems) ]] && ((SECONDS < 120)); do sleep 0.5; done
+  echo "$1: ${problems:-no problem} after $report_seconds s, clear $SECONDS s after its end"
+  sleep 15
+}
+
+release_resources() {
+  jobs -pr | xargs -r kill
+  stop_cluster
+  rmdir "$cgroup"-*
+}
+
+[[ $(ip -o link show up) == "" ]] || { echo "run this script under: unshare --net" >&2 && exit 2; }
+ip link set lo mtu 9000 up
+nft 'add table ip faults; add chain ip faults input { type filter hook input priority 0; }'
+cc -shared -fPIC -o "$directory.so" "$(dirname "$0")/disk-bandwidth.c"
+use_tls
+start_cluster 3 env "LD_PRELOAD=$directory.so" "DISK_BANDWIDTH_DIRECTORY=$directory"
+trap release_resources EXIT
+for index in 0 1 2; do
+  mkdir "$cgroup-$index"
+  echo 50000 >"$cgroup-$index/cpu.cfs_period_us"
+  get_pid $index >"$cgroup-$index/cgroup.procs"
+done
+"$lumen" bench --credentials "$directory.credentials" --meters 400000 --write-rate 27000 --duration 3600 \
+  >"$directory/load.log" 2>&1 &
+sleep 30
+for fault in $faults; do measure_fault "$fault"; done

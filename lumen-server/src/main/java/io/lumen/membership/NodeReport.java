@@ -1,0 +1,50 @@
+package io.lumen.membership;
+
+import io.lumen.protocol.ByteSink;
+import io.lumen.protocol.ByteSource;
+import java.util.List;
+import java.util.stream.Stream;
+/**
+ * One node's answer to a {@link Survey}. The constructor truncates it to fit one datagram.
+ *
+ * @param hasStarted whether it votes, and has kept up with its co-replicas since it began to
+ * @param pausedDiskIds the nodes that it observes, whose kernel answers while they are silent
+ */
+public record NodeReport(
+    boolean hasStarted,
+    String activity,
+    int pendingPartitionCount,
+    Usage usage,
+    ClusterTotals share,
+    List<Long> pausedDiskIds) {
+  private static final int MAX_ACTIVITY_LENGTH = 180;
+  private static final int MAX_PAUSED_COUNT = 8;
+
+  /** What a node's store holds and uses. */
+  public record Usage(
+      long recordCount, long memoryBytes, long memoryLimitBytes, long diskBytes, long freeDiskBytes) {}
+
+  public NodeReport {
+    activity = activity.substring(0, Math.min(activity.length(), MAX_ACTIVITY_LENGTH));
+    pausedDiskIds = pausedDiskIds.stream().limit(MAX_PAUSED_COUNT).toList();
+  }
+
+  static NodeReport decode(ByteSource source) {
+    return new NodeReport(
+        source.getBoolean(),
+        source.getString(),
+        source.getUnsignedShort(),
+        new Usage(source.getLong(), source.getLong(), source.getLong(), source.getLong(), source.getLong()),
+        ClusterTotals.decode(source),
+        Stream.generate(source::getLong).limit(source.getUnsignedByte()).toList());
+  }
+
+  void encode(ByteSink sink) {
+    sink.putBoolean(hasStarted).putString(activity).putShort(pendingPartitionCount);
+    sink.putLong(usage.recordCount()).putLong(usage.memoryBytes()).putLong(usage.memoryLimitBytes());
+    sink.putLong(usage.diskBytes()).putLong(usage.freeDiskBytes());
+    share.encode(sink);
+    sink.putByte(pausedDiskIds.size());
+    pausedDiskIds.forEach(sink::putLong);
+  }
+}

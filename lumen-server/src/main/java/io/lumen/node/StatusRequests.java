@@ -1,0 +1,62 @@
+package io.lumen.node;
+
+import io.lumen.status.StatusSource;
+import io.lumen.status.ClusterHealth;
+import io.lumen.status.StopCheck;
+import io.lumen.status.JsonWriter;
+import java.util.List;
+import io.lumen.protocol.Frame;
+import java.util.function.Consumer;
+import io.lumen.peer.Call;
+import io.lumen.status.StatusJson;
+import java.util.Set;
+import java.nio.ByteBuffer;
+/** Answers the peer port's requests that need a survey of the cluster. */
+final class StatusRequests {
+  private static final int MAX_PENDING_COUNT = 64;
+  private static final int MAX_NAME_LIST_BYTES = 128 << 10;
+
+  private final StatusSource node;
+  private int pendingCount;
+
+  StatusRequests(StatusSource node) {
+    this.node = node;
+  }
+
+  void handleGetStatus(Call call) {
+    runAfterSurvey(call, health -> call.reply(ByteBuffer.wrap(StatusJson.encodeStatus(node, health))));
+  }
+
+  void handleCheckStop(Call call, Frame frame) {
+    if (frame.body().remaining() > MAX_NAME_LIST_BYTES) {
+      call.refuse(
+          "the names must be at most %d bytes, but are %d bytes"
+              .formatted(MAX_NAME_LIST_BYTES, frame.body().remaining()));
+      return;
+    }
+    Set<String> names = Set.copyOf(List.of(frame.decodeText().split("\n", -1)));
+    runAfterSurvey(
+        call,
+        health -> {
+          try {
+            call.reply(ByteBuffer.wrap(JsonWriter.encodeObject(new StopCheck(health, names))));
+          } catch (IllegalArgumentException e) {
+            call.refuse(String.valueOf(e.getMessage()));
+          }
+        });
+  }
+
+  private void runAfterSurvey(Call call, Consumer<ClusterHealth> action) {
+    if (pendingCount == MAX_PENDING_COUNT) {
+      call.refuse("too many status requests are waiting: limit=" + MAX_PENDING_COUNT);
+      return;
+    }
+    pendingCount++;
+    node.getClusterMonitor()
+        .surveyHealth(
+            health -> {
+              pendingCount--;
+              action.accept(health);
+            });
+  }
+}

@@ -1,0 +1,162 @@
+package io.lumen.status;
+
+import io.lumen.membership.NodeReport;
+import io.lumen.ring.Member;
+import io.lumen.protocol.Partitions;
+import java.util.Set;
+import io.lumen.membership.Problem;
+import io.lumen.ring.PartitionRange;
+import java.util.function.Predicate;
+import java.util.Map;
+import io.lumen.membership.Survey;
+import java.util.HashSet;
+import io.lumen.membership.ClusterTotals;
+import io.lumen.ring.Ring;
+import io.lumen.membership.NodeState;
+import io.lumen.membership.NodeInfo;
+import java.util.List;
+import io.lumen.membership.MembershipView;
+import org.jspecify.annotations.Nullable;
+import io.lumen.ring.ReplicaSet;
+import java.util.TreeMap;
+/** The state of every node and partition at one instant: a membership view, corrected by a survey. */
+public final class ClusterHealth {
+  private final @Nullable Ring ring;
+  private final MembershipView view;
+  private final Survey survey;
+  private final Set<Long> pausedDiskIds = new HashSet<>();
+
+  /**
+   * The partitions by their homes. The first three add up to all partitions.
+   *
+   * @param healthyCount three homes vote and have no problem
+   * @param degradedCount a quorum votes
+   * @param unavailableCount no quorum votes
+   * @param fullCount those degraded partitions in which no quorum has room for new keys
+   */
+  public record PartitionCounts(
+      int healthyCount, int degradedCount, int unavailableCount, int fullCount) {
+    /** Returns the three states under their public names. */
+    Map<String, Integer> toStateMap() {
+      return new TreeMap<>(
+          Map.of("healthy", healthyCount, "degraded", degradedCount, "unavailable", unavailableCount));
+    }
+  }
+
+  ClusterHealth(@Nullable Ring ring, MembershipView view, Survey survey) {
+    this.ring = ring;
+    this.view = view;
+    this.survey = survey;
+    survey.reportsByDiskId().values().forEach(report -> pausedDiskIds.addAll(report.pausedDiskIds()));
+  }
+
+  static int countPartitions(ReplicaSet set) {
+    return set.ranges().stream().mapToInt(PartitionRange::getSize).sum();
+  }
+
+  @Nullable Ring getRing() {
+    return ring;
+  }
+
+  ClusterTotals computeTotals() {
+    return survey.computeTotals();
+  }
+
+  /** Returns the nodes, without the stopped ones that have left the ring: those are no incident. */
+  List<NodeInfo> listNodes() {
+    return view.getNodes().stream()
+        .filter(node -> node.state() != NodeState.DOWN || ring == null || findMember(node) != null)
+        .toList();
+  }
+
+  @Nullable Member findMember(NodeInfo node) {
+    return ring == null ? null : ring.findMember(node.diskId());
+  }
+
+  @Nullable NodeReport findReport(NodeInfo node) {
+    return survey.reportsByDiskId().get(node.diskId());
+  }
+
+  boolean isResponsive(NodeInfo node) {
+    return node.state() != NodeState.DOWN
+        && !survey.unansweredDiskIds().contains(node.diskId())
+        && (!node.isSilent() || findReport(node) != null);
+  }
+
+  NodeState getState(NodeInfo node) {
+    return switch (node.state()) {
+      case SLOW, DOWN -> node.state();
+      case BUSY -> node.isSilent() && isResponsive(node) ? NodeState.ALIVE : NodeState.BUSY;
+      case ALIVE, SUSPECT -> {
+        if (isResponsive(node)) {
+          yield NodeState.ALIVE;
+        }
+        yield pausedDiskIds.contains(node.diskId()) ? NodeState.BUSY : NodeState.SUSPECT;
+      }
+    };
+  }
+
+  /** Explains the state without the figures of the log, which describe only its first moment. */
+  String describeEvidence(NodeInfo node) {
+    return switch (getState(node)) {
+      case ALIVE -> node.state() == NodeState.ALIVE ? node.evidence() : "it answers";
+      case BUSY ->
+          node.state() == NodeState.BUSY && !node.isSilent()
+              ? "its event loop or its disk lags"
+              : "its process is paused: it sends no heartbeats, but its kernel accepts connections";
+      case SUSPECT -> node.hasAddress() ? "it does not answer" : node.evidence();
+      case SLOW, DOWN -> node.evidence();
+    };
+  }
+
+  /** Returns whether the node's votes count now. A joining home votes before its copy ends. */
+  boolean canVote(NodeInfo node) {
+    Member member = findMember(node);
+    return member != null
+        && (member.isJoining() ? node.report().isVerified() : node.voting())
+        && isResponsive(node)
+        && node.problems().stream().noneMatch(Problem::preventsVoting);
+  }
+
+  boolean isHealthy(NodeInfo node) {
+    return canVote(node) && node.problems().stream().noneMatch(Problem::preventsReadiness);
+  }
+
+  boolean isReady(NodeInfo node) {
+    NodeReport report = findReport(node);
+    return isHealthy(node) && report != null && report.hasStarted();
+  }
+
+  boolean acceptsNewKeys(NodeInfo node) {
+    return canVote(node)
+        && node.problems().stream().noneMatch(it -> it.getEffect() == Problem.Effect.REFUSES_NEW_KEYS);
+  }
+
+  /** Returns the bit mask of the homes that match. */
+  int findHomeMask(ReplicaSet set, Predicate<NodeInfo> predicate) {
+    int mask = 0;
+    for (int homeIndex = 0; homeIndex < set.homes().size(); homeIndex++) {
+      NodeInfo node = view.find(set.homes().get(homeIndex).diskId());
+      mask |= node != null && predicate.test(node) ? 1 << homeIndex : 0;
+    }
+    return mask;
+  }
+
+  /** Before the first ring, every partition is unavailable. */
+  public PartitionCounts computePartitionCounts() {
+    int healthyCount = 0;
+    int availableCount = 0;
+    int fullCount = 0;
+    for (ReplicaSet set : ring == null ? List.<ReplicaSet>of() : ring.getReplicaSets()) {
+      if (set.isQuorum(findHomeMask(set, this::canVote))) {
+        int count = countPartitions(set);
+        int unhealthyMask = ReplicaSet.OLD_HOME_MASK & ~findHomeMask(set, this::isHealthy);
+        availableCount += count;
+        healthyCount += unhealthyMask == 0 ? count : 0;
+        fullCount += set.isQuorum(findHomeMask(set, this::acceptsNewKeys)) ? 0 : count;
+      }
+    }
+    return new PartitionCounts(
+        healthyCount, availableCount - healthyCount, Partitions.COUNT - availableCount, fullCount);
+  }
+}

@@ -1,0 +1,119 @@
+package io.lumen.status;
+
+import io.lumen.membership.ClusterTotals;
+import io.lumen.ring.Ring;
+import io.lumen.membership.NodeReport;
+import java.util.ArrayList;
+import io.lumen.membership.Survey;
+import io.lumen.membership.NodeState;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import io.lumen.membership.NodeInfo;
+import java.util.List;
+import static java.util.concurrent.TimeUnit.SECONDS;
+import java.util.function.Consumer;
+import io.lumen.network.Scheduler;
+/**
+ * What one node knows about the whole cluster. Use it on the node's event loop.
+ *
+ * <p>An operator's request runs a survey. Metrics and CLUSTER INFO, which every node serves all the
+ * time, send nothing: they use gossip, and the totals that heartbeats spread from the latest survey.
+ * A node refreshes those totals once they are older than a timeout that grows with its rank among
+ * the live nodes. So normally only the first node does, and the next takes over with no election.
+ */
+public final class ClusterMonitor {
+  private static final long TICK_NANOS = SECONDS.toNanos(1);
+
+  /** Enough heartbeats for new totals to reach the next ranks before their timeouts. */
+  private static final int HEARTBEATS_PER_SURVEY = 8;
+
+  /** Limits periodic surveys to 50 requests a second, at any cluster size. */
+  private static final long SURVEY_NANOS_PER_NODE = MILLISECONDS.toNanos(20);
+
+  private final StatusSource node;
+  private final Scheduler scheduler;
+  private final long minSurveyIntervalNanos;
+  private final NodeReporter reporter;
+  private final EventLog eventLog; private final QuorumLog quorumLog = new QuorumLog();
+  private final List<Consumer<ClusterHealth>> surveyCallbacks = new ArrayList<>();
+private Survey latestSurvey = Survey.EMPTY;
+  private long latestSurveyNanos;
+  
+
+  public ClusterMonitor(StatusSource node, Scheduler scheduler, long heartbeatIntervalNanos) {
+    this.node = node;
+    this.scheduler = scheduler;
+    minSurveyIntervalNanos = HEARTBEATS_PER_SURVEY * heartbeatIntervalNanos;
+    reporter = new NodeReporter(node, scheduler);
+    eventLog = new EventLog(scheduler);
+  }
+
+  public void start() {
+    scheduler.repeat(TICK_NANOS, this::runTick);
+  }
+
+  /** Returns the health as gossip and this node's own observations show it. */
+  public ClusterHealth getGossipedHealth() {
+    return createHealth(Survey.EMPTY);
+  }
+
+  public ClusterSummary getSummary() {
+ ClusterHealth.PartitionCounts counts = getGossipedHealth().computePartitionCounts();
+ ClusterTotals totals = node.getMembership().getTotals();
+ return new ClusterSummary(counts.degradedCount(), counts.unavailableCount(), totals.estimateRecordCount(), Math.round(totals.writesPerSecond()), Math.round(totals.readsPerSecond()));
+}
+
+/** Asks every node, or joins the survey in progress, and calls back on the event loop. */
+  public void surveyHealth(Consumer<ClusterHealth> callback) {
+    if (surveyCallbacks.isEmpty()) {
+      node.getMembership().startSurvey(survey -> scheduler.execute(() -> adoptSurvey(survey)));
+    }
+    surveyCallbacks.add(callback);
+  }
+
+  public NodeReport createReport() {
+    return reporter.createReport(getGossipedHealth());
+  }
+
+  List<EventLog.Event> listEvents() {
+    return eventLog.listEvents();
+  }
+
+  Scheduler getScheduler() {
+    return scheduler;
+  }
+
+  private void adoptSurvey(Survey survey) {
+    latestSurvey = survey;
+    latestSurveyNanos = scheduler.getNanos();
+    ClusterHealth health = createHealth(survey);
+    eventLog.recordChanges(health);
+    List<Consumer<ClusterHealth>> callbacks = List.copyOf(surveyCallbacks); surveyCallbacks.clear(); callbacks.forEach(callback -> callback.accept(health));
+  }
+
+  private ClusterHealth createHealth(Survey survey) {
+    return new ClusterHealth(node.getDirectory().getRing(), node.getMembership().getView(), survey);
+  }
+
+  private void runTick() {
+    reporter.recordSample();
+    eventLog.recordChanges(createHealth(latestSurvey));
+    Ring ring = node.getDirectory().getRing();
+if (ring == null) { return; }
+quorumLog.checkQuorums(getGossipedHealth(), ring.findReplicaSets(node.getStore().getDiskId()));
+if (isSurveyDue()) {
+      surveyHealth(_ -> {});
+    }
+  }
+
+  private boolean isSurveyDue() {
+    List<NodeInfo> nodes = node.getMembership().getView().getNodes();
+    long intervalNanos = Math.max(minSurveyIntervalNanos, nodes.size() * SURVEY_NANOS_PER_NODE);
+    // The event log needs to know when a node that this one found silent answers again.
+    if (!latestSurvey.unansweredDiskIds().isEmpty()) {
+      return scheduler.getNanos() - latestSurveyNanos >= intervalNanos;
+    }
+    long diskId = node.getStore().getDiskId();
+    long rank = nodes.stream().filter(it -> it.diskId() < diskId && it.state() != NodeState.DOWN).count();
+    return node.getMembership().getTotalsAgeNanos() >= (1 + 2 * rank) * intervalNanos;
+  }
+}

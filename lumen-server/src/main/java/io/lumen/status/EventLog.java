@@ -1,0 +1,138 @@
+package io.lumen.status;
+
+import java.util.ArrayDeque;
+import io.lumen.ring.Member;
+import java.util.HashMap;
+import java.util.Deque;
+import io.lumen.membership.Problem;
+import io.lumen.network.Scheduler;
+import java.util.Map;
+import io.lumen.ring.Ring;
+import java.util.ArrayList;
+import io.lumen.membership.NodeState;
+import io.lumen.membership.NodeInfo;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+/** The latest changes of node states, problems and the ring, in words and with wall-clock times. */
+final class EventLog {
+  private static final int MAX_EVENT_COUNT = 200;
+  private static final int MAX_LISTED_MEMBERS = 5;
+
+  /**
+   * One change.
+   *
+   * @param kind "state", "problem" or "ring"
+   */
+  record Event(
+      long unixMillis, String kind, @Nullable String nodeName, @Nullable NodeState state, String text) {}
+
+  private record Condition(NodeState state, List<Problem> problems) {}
+
+  private static final Condition HEALTHY = new Condition(NodeState.ALIVE, List.of());
+
+  private final Scheduler scheduler;
+  private final Deque<Event> events = new ArrayDeque<>();
+  private Map<Long, Condition> unhealthyConditions = Map.of();
+  private @Nullable Ring ring;
+
+  EventLog(Scheduler scheduler) {
+    this.scheduler = scheduler;
+  }
+
+  /** Returns the events, oldest first. */
+  List<Event> listEvents() {
+    return List.copyOf(events);
+  }
+
+  /** Records the differences from the previous call. */
+  void recordChanges(ClusterHealth health) {
+    Ring newRing = health.getRing();
+    if (newRing != null && (ring == null || ring.getEpoch() != newRing.getEpoch())) {
+      addEvent("ring", null, null, "Epoch %d: %s".formatted(newRing.getEpoch(), describeRing(newRing)));
+      ring = newRing;
+    }
+    Map<Long, Condition> conditions = new HashMap<>();
+    for (NodeInfo node : health.listNodes()) {
+      // A starting node has heard of no member yet, which is not a change of theirs.
+      if (node.hasAddress() || node.state() == NodeState.DOWN) {
+        var condition = new Condition(health.getState(node), node.problems());
+        recordNodeChanges(health, node, unhealthyConditions.getOrDefault(node.diskId(), HEALTHY));
+        if (!condition.equals(HEALTHY)) {
+          conditions.put(node.diskId(), condition);
+        }
+      }
+    }
+    unhealthyConditions = conditions;
+  }
+
+  private void recordNodeChanges(ClusterHealth health, NodeInfo node, Condition previous) {
+    String name = node.name();
+    NodeState state = health.getState(node);
+    if (state != previous.state()) {
+      addEvent("state", name, state, "%s is %s: %s".formatted(name, state, health.describeEvidence(node)));
+    }
+    for (Problem problem : node.problems()) {
+      if (!previous.problems().contains(problem)) {
+        addEvent("problem", name, null, "%s reports %s: %s".formatted(name, problem, problem.getCause()));
+      }
+    }
+    for (Problem problem : previous.problems()) {
+      if (!node.problems().contains(problem)) {
+        addEvent("problem", name, null, "%s no longer reports %s".formatted(name, problem));
+      }
+    }
+  }
+
+  private String describeRing(Ring newRing) {
+    List<String> changes = new ArrayList<>();
+    for (Member member : newRing.getMembers()) {
+      if (member.transition() != Member.Transition.NONE) {
+        changes.add(member.name() + " is being " + describeTransition(member));
+      }
+    }
+    if (ring != null && newRing.isStable()) {
+      addCompletedChanges(ring, newRing, changes);
+    }
+    if (changes.isEmpty()) {
+      return "the ring has %d members".formatted(newRing.getMembers().size());
+    }
+    int listedCount = Math.min(changes.size(), MAX_LISTED_MEMBERS);
+    return String.join(", ", changes.subList(0, listedCount))
+        + (listedCount < changes.size() ? " and %d more".formatted(changes.size() - listedCount) : "");
+  }
+
+  /** {@code oldRing} is the joint epoch, or an earlier one if that was too brief to be seen. */
+  private static void addCompletedChanges(Ring oldRing, Ring newRing, List<String> changes) {
+    for (Member former : newRing.getFormerMembers()) {
+      Member old = oldRing.findMember(former.diskId());
+      if (old != null && !old.isJoining()) {
+        changes.add(former.name() + " was " + describeTransition(former));
+      }
+    }
+    for (Member member : newRing.getMembers()) {
+      Member old = oldRing.findMember(member.diskId());
+      if (old == null || old.isJoining()) {
+        changes.add(member.name() + " was added");
+      }
+    }
+    if (changes.isEmpty() && !oldRing.isStable()) {
+      changes.add("the ring change was aborted");
+    }
+  }
+
+  private static String describeTransition(Member member) {
+    return switch (member.transition()) {
+      case NONE, JOINING -> "added";
+      case REMOVING -> "removed";
+      case EVICTING -> "evicted";
+      case LOST, REPLACED -> "replaced after the loss of its disk";
+    };
+  }
+
+  private void addEvent(String kind, @Nullable String nodeName, @Nullable NodeState state, String text) {
+    events.addLast(new Event(scheduler.getUnixMillis(), kind, nodeName, state, text));
+    if (events.size() > MAX_EVENT_COUNT) {
+      events.removeFirst();
+    }
+  }
+}

@@ -1,0 +1,100 @@
+package io.lumen.status;
+
+import io.lumen.membership.NodeReport;
+import java.util.ArrayDeque;
+import io.lumen.ring.Ring;
+import io.lumen.storage.RecordStore;
+import io.lumen.membership.NodeState;
+import io.lumen.membership.NodeInfo;
+import java.util.List;
+import java.util.Deque;
+import io.lumen.ring.PartitionRange;
+import io.lumen.ring.ReplicaSet;
+import io.lumen.metrics.NodeStatistics;
+import io.lumen.membership.ClusterTotals;
+import io.lumen.protocol.Positions;
+import io.lumen.network.Scheduler;
+/** Creates this node's answers to surveys, with its share of the cluster's totals. */
+final class NodeReporter {
+  /** Rates are means since the oldest of this many samples. */
+  private static final int SAMPLE_COUNT = 5;
+
+  private record Sample(
+      long nanos, long writeCount, long readCount, long failedWriteCount, long failedReadCount) {}
+
+  private final StatusSource node;
+  private final Scheduler scheduler;
+  private final Deque<Sample> samples = new ArrayDeque<>();
+
+  NodeReporter(StatusSource node, Scheduler scheduler) {
+    this.node = node;
+    this.scheduler = scheduler;
+    samples.add(new Sample(scheduler.getNanos(), 0, 0, 0, 0));
+  }
+
+  void recordSample() {
+    samples.addLast(createSample());
+    if (samples.size() > SAMPLE_COUNT) {
+      samples.removeFirst();
+    }
+  }
+
+  private Sample createSample() {
+    NodeStatistics statistics = node.getStatistics();
+    return new Sample(
+        scheduler.getNanos(),
+        StatusHistory.countWrites(statistics, true),
+        statistics.readCount,
+        StatusHistory.countWrites(statistics, false),
+        statistics.failedReadCount);
+  }
+
+  NodeReport createReport(ClusterHealth health) {
+    RecordStore store = node.getStore();
+    return new NodeReport(
+        node.hasStarted(),
+        node.hasStarted() ? node.getActivity() : node.describeStartup(),
+        node.getPendingPartitionCount(),
+        new NodeReport.Usage(
+            store.getRecordCount(),
+            store.getMemoryBytes(),
+            store.getMemoryLimitBytes(),
+            store.getDiskBytes(),
+            store.getUsableDiskBytes()),
+        computeShare(health),
+        node.getMembership().getView().getNodes().stream()
+            .filter(peer -> peer.isSilent() && peer.state() == NodeState.BUSY)
+            .map(NodeInfo::diskId)
+            .toList());
+  }
+
+  /** The first healthy home of a replica set counts its records, or else the first voting one. */
+  private ClusterTotals computeShare(ClusterHealth health) {
+    RecordStore store = node.getStore();
+    Ring ring = health.getRing();
+    int partitionCount = 0;
+    long recordCount = 0;
+    for (ReplicaSet set : ring == null ? List.<ReplicaSet>of() : ring.findReplicaSets(store.getDiskId())) {
+      int votingMask = health.findHomeMask(set, health::canVote) & ReplicaSet.OLD_HOME_MASK;
+      int currentMask = votingMask & health.findHomeMask(set, health::isHealthy);
+      int countingIndex = Integer.numberOfTrailingZeros(currentMask == 0 ? votingMask : currentMask);
+      if (countingIndex == set.findHome(store.getDiskId())) {
+        for (PartitionRange range : set.ranges()) {
+          partitionCount += range.getSize();
+          recordCount +=
+              store.countRecords(Positions.getStart(range.first()), Positions.getStart(range.last() + 1));
+        }
+      }
+    }
+    Sample first = samples.getFirst();
+    Sample last = createSample();
+    float seconds = Math.max(1, (last.nanos() - first.nanos()) / 1e9f);
+    return new ClusterTotals(
+        partitionCount,
+        recordCount,
+        (last.writeCount() - first.writeCount()) / seconds,
+        (last.readCount() - first.readCount()) / seconds,
+        (last.failedWriteCount() - first.failedWriteCount()) / seconds,
+        (last.failedReadCount() - first.failedReadCount()) / seconds);
+  }
+}
