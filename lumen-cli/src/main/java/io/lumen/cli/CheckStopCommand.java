@@ -1,12 +1,12 @@
 package io.lumen.cli;
 
-import com.fasterxml.jackson.databind.JsonNode;
-import java.util.ArrayList;
 import com.fasterxml.jackson.core.JsonProcessingException;
-import java.util.concurrent.Callable;
-import java.util.List;
-import io.lumen.client.AdminClient;
+import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import io.lumen.client.AdminClient;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Parameters;
@@ -46,7 +46,10 @@ final class CheckStopCommand implements Callable<Integer> {
     for (JsonNode node : result.path("blocking_nodes")) {
       String line =
           "%s is %s: %s"
-              .formatted(node.path("name").asText(), node.path("state").asText(), node.path("reason").asText());
+              .formatted(
+                  node.path("name").asText(),
+                  node.path("state").asText(),
+                  node.path("reason").asText());
       text.append("\n  ").append(Output.escapeText(line));
     }
     return text.toString();

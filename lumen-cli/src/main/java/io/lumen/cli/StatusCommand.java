@@ -1,30 +1,32 @@
 package io.lumen.cli;
 
-import io.lumen.protocol.Partitions;
-import picocli.CommandLine.Option;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import io.lumen.client.AdminClient;
+import io.lumen.protocol.Partitions;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
 
 @Command(
     name = "status",
     description = {
       "Show whether every key is available, the cluster's totals, and each node's state and problems.",
-"The first seed that answers asks all other nodes. PHI is shown for the nodes that it observes."
+      "The first seed that answers asks all other nodes. PHI is shown for the nodes that it observes."
     },
     footer = {"%nExample:", "  lumen status --check --seed 127.0.0.1:7403"})
 final class StatusCommand implements Callable<Integer> {
   @Mixin ConnectionOptions connection;
   @Mixin Output output;
 
-  @Option(names = "--check", description = "Exit with 1 unless every partition has three healthy homes and takes writes.")
+  @Option(
+      names = "--check",
+      description = "Exit with 1 unless every partition has three healthy homes and takes writes.")
   boolean isCheck;
 
   @Override
@@ -33,7 +35,7 @@ final class StatusCommand implements Callable<Integer> {
       JsonNode status = new ObjectMapper().readTree(admin.getStatus());
       output.printResult(status, () -> formatStatus(status));
       boolean isHealthy = status.path("partitions").path("healthy").asInt() == Partitions.COUNT;
-return isCheck && !isHealthy ? 1 : 0;
+      return isCheck && !isHealthy ? 1 : 0;
     }
   }
 
@@ -77,30 +79,53 @@ return isCheck && !isHealthy ? 1 : 0;
     JsonNode partitions = status.path("partitions");
     int unavailableCount = partitions.path("unavailable").asInt();
     int fullCount = status.path("full_partitions").asInt();
-    String text = "Partitions: %d healthy, %d degraded, %d unavailable".formatted(partitions.path("healthy").asInt(), partitions.path("degraded").asInt(), unavailableCount);
+    String text =
+        "Partitions: %d healthy, %d degraded, %d unavailable"
+            .formatted(
+                partitions.path("healthy").asInt(),
+                partitions.path("degraded").asInt(),
+                unavailableCount);
     if (unavailableCount > 0) {
-      text += formatNumber(partitions.path("unavailable"), " (%.2f%% of the keys)", 100.0 / Partitions.COUNT);
+      text +=
+          formatNumber(
+              partitions.path("unavailable"), " (%.2f%% of the keys)", 100.0 / Partitions.COUNT);
     }
     return fullCount == 0 ? text : text + "; %d refuse new keys".formatted(fullCount);
   }
 
   private static String formatTotals(JsonNode totals) {
-    return "Totals: %d records, %d writes/s (%d more fail), %d reads/s (%d more fail)".formatted(
-      totals.path("record_count").asLong(), totals.path("writes_per_second").asLong(), totals.path("failed_writes_per_second").asLong(), totals.path("reads_per_second").asLong(), totals.path("failed_reads_per_second").asLong());
+    return "Totals: %d records, %d writes/s (%d more fail), %d reads/s (%d more fail)"
+        .formatted(
+            totals.path("record_count").asLong(),
+            totals.path("writes_per_second").asLong(),
+            totals.path("failed_writes_per_second").asLong(),
+            totals.path("reads_per_second").asLong(),
+            totals.path("failed_reads_per_second").asLong());
   }
 
   private static void addNotices(JsonNode status, List<String> lines) {
     for (JsonNode node : status.path("nodes")) {
       if (node.hasNonNull("maintenance_until")) {
- lines.add("%s is in maintenance until %s.".formatted(formatText(node.path("name")), formatText(node.path("maintenance_until"))));
-}
-for (JsonNode problem : node.path("problems")) {
-        lines.add("%s has the problem %s: %s.\n  Remedy: %s.".formatted(formatText(node.path("name")), formatText(problem.path("code")), formatText(problem.path("cause")), formatText(problem.path("remedy"))));
+        lines.add(
+            "%s is in maintenance until %s."
+                .formatted(
+                    formatText(node.path("name")), formatText(node.path("maintenance_until"))));
+      }
+      for (JsonNode problem : node.path("problems")) {
+        lines.add(
+            "%s has the problem %s: %s.\n  Remedy: %s."
+                .formatted(
+                    formatText(node.path("name")),
+                    formatText(problem.path("code")),
+                    formatText(problem.path("cause")),
+                    formatText(problem.path("remedy"))));
       }
     }
     for (JsonNode node : status.path("former_nodes")) {
       if (node.path("reason").asText().equals("EVICTED")) {
-        lines.add("%1$s was evicted.\n  Remedy: repair and restart it, or run 'lumen remove %1$s'.".formatted(formatText(node.path("name"))));
+        lines.add(
+            "%1$s was evicted.\n  Remedy: repair and restart it, or run 'lumen remove %1$s'."
+                .formatted(formatText(node.path("name"))));
       }
     }
   }

@@ -14,6 +14,7 @@ import io.lumen.protocol.Outcome;
 import io.lumen.ring.PartitionRange;
 import io.lumen.routing.Directory;
 import io.lumen.routing.ReadResult;
+import io.lumen.status.ClusterSummary;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.channel.embedded.EmbeddedChannel;
@@ -91,7 +92,8 @@ public final class RespCostExperiment implements Backend {
                 Directory.class.getClassLoader(), new Class<?>[] {Directory.class}, (_, _, _) -> 0);
     var limits = new GatewayLimits(64 << 20, 48 << 20, 256 << 20, ReadResult.MAX_BYTES);
     var gateway = new RecordGateway(this, new NettyScheduler(channel.eventLoop()), limits);
-    new RespService(gateway, "node", unusedDirectory, () -> ClusterSummary.EMPTY, Authenticator.OPEN)
+    new RespService(
+            gateway, "node", unusedDirectory, () -> ClusterSummary.EMPTY, Authenticator.OPEN)
         .initializeChannel(channel);
     return channel;
   }

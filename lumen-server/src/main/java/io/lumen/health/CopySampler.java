@@ -1,11 +1,11 @@
 package io.lumen.health;
 
-import java.util.List;
-import java.util.ArrayList;
 import io.lumen.membership.CopyComparison;
 import io.lumen.membership.Membership;
 import io.lumen.peer.PeerLinks;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -47,12 +47,13 @@ final class CopySampler {
     Map<Long, CopyComparison> firstComparisons = startComparisons;
     startWindow(nowNanos);
     List<CopyWindow> windows = new ArrayList<>();
-    firstComparisons.forEach((diskId, first) -> {
-      CopyComparison last = startComparisons.getOrDefault(diskId, first);
-      if (last.arrivalNanos() - first.arrivalNanos() >= windowNanos / 2) {
-        windows.add(CopyWindow.computeBetween(first, last));
-      }
-    });
+    firstComparisons.forEach(
+        (diskId, first) -> {
+          CopyComparison last = startComparisons.getOrDefault(diskId, first);
+          if (last.arrivalNanos() - first.arrivalNanos() >= windowNanos / 2) {
+            windows.add(CopyWindow.computeBetween(first, last));
+          }
+        });
     return windows.stream().reduce(CopyWindow::addWindow).orElse(null);
   }
 }

@@ -26,7 +26,7 @@ record CopyWindow(long expectedCount, long receivedCount, int keepingUpMargin) {
       return EMPTY;
     }
     long durationNanos = last.arrivalNanos() - first.arrivalNanos();
-long saturatedNanos = last.peerReport().saturatedNanos() - first.peerReport().saturatedNanos();
+    long saturatedNanos = last.peerReport().saturatedNanos() - first.peerReport().saturatedNanos();
     // A surplus over a co-replica that misses copies itself must not hide a deficit elsewhere.
     return new CopyWindow(
         expectedCount,

@@ -1,10 +1,10 @@
 package io.lumen.health;
 
-import io.lumen.membership.Problem;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.lumen.membership.LocalProblems;
 import io.lumen.membership.Membership;
+import io.lumen.membership.Problem;
 import io.lumen.network.Scheduler;
 import io.lumen.peer.NodeContext;
 import io.lumen.peer.PeerLinks;
@@ -69,8 +69,9 @@ public final class HealthChecks {
     CopyWindow window = slownessSampler.pollWindow(nowNanos);
     if (window != null) {
       // A node that cannot vote misses copies for a cause that is already reported.
-boolean canVote = isVoting && problems.getProblems().stream().noneMatch(Problem::preventsVoting);
-slownessDetector.recordWindow(canVote ? window : CopyWindow.EMPTY, pollReportedDrops());
+      boolean canVote =
+          isVoting && problems.getProblems().stream().noneMatch(Problem::preventsVoting);
+      slownessDetector.recordWindow(canVote ? window : CopyWindow.EMPTY, pollReportedDrops());
     }
     if (!isVoting) {
 

@@ -39,7 +39,8 @@ final class PeerPath {
   PeerPath(long diskId, Membership membership, PeerLinks links) {
     this.diskId = diskId;
     this.membership = membership;
-    this.links = links; connectionNumberBeforeFailure = links.getLink(diskId).getConnectionNumber();
+    this.links = links;
+    connectionNumberBeforeFailure = links.getLink(diskId).getConnectionNumber();
   }
 
   void startRound() {

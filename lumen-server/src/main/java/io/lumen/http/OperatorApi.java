@@ -1,6 +1,5 @@
 package io.lumen.http;
 
-import io.lumen.status.ClusterHealth;
 import static io.netty.handler.codec.http.HttpMethod.GET;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
@@ -10,6 +9,7 @@ import io.lumen.metrics.Metric;
 import io.lumen.metrics.ProcessMetrics;
 import io.lumen.metrics.PrometheusText;
 import io.lumen.protocol.Role;
+import io.lumen.status.ClusterHealth;
 import io.lumen.status.JsonWriter;
 import io.lumen.status.NodeMetrics;
 import io.lumen.status.RingJson;
@@ -47,7 +47,7 @@ final class OperatorApi {
         new Route(GET, "/v1/status", Role.READ, 0, this::getStatus),
         new Route(GET, "/health/ready", Role.NONE, 0, request -> completedFuture(getReadiness())),
         new Route(GET, "/health/live", Role.NONE, 0, request -> completedFuture(getLiveness())),
-new Route(GET, "/metrics", Role.READ, 0, request -> getMetrics()),
+        new Route(GET, "/metrics", Role.READ, 0, request -> getMetrics()),
         new Route(GET, "/v1/status/history", Role.READ, 0, this::getHistory),
         new Route(GET, "/v1/ring", Role.READ, 0, this::getRing),
         createFileRoute("/", "index.html", "text/html; charset=utf-8"),
@@ -60,8 +60,8 @@ new Route(GET, "/metrics", Role.READ, 0, request -> getMetrics()),
 
   private CompletableFuture<Response> getStatus(Request request) {
     var health = new CompletableFuture<ClusterHealth>();
-node.getClusterMonitor().surveyHealth(health::complete);
-return health.thenApply(result -> Response.createJson(StatusJson.encodeStatus(node, result)));
+    node.getClusterMonitor().surveyHealth(health::complete);
+    return health.thenApply(result -> Response.createJson(StatusJson.encodeStatus(node, result)));
   }
 
   private CompletableFuture<Response> getHistory(Request request) {
@@ -90,10 +90,11 @@ return health.thenApply(result -> Response.createJson(StatusJson.encodeStatus(no
 
   /** Any answer shows that the event loop runs. A restart would not cure the other problems. */
   private static Response getLiveness() {
-    return Response.createJson(JsonWriter.encodeObject(json -> json.writeBooleanField("live", true)));
+    return Response.createJson(
+        JsonWriter.encodeObject(json -> json.writeBooleanField("live", true)));
   }
 
-private CompletableFuture<Response> getMetrics() {
+  private CompletableFuture<Response> getMetrics() {
     List<Metric> metrics = new ArrayList<>(NodeMetrics.collect(node));
     return CompletableFuture.supplyAsync(
         () -> {

@@ -3,6 +3,7 @@ package io.lumen.membership;
 import io.lumen.protocol.ByteSink;
 import io.lumen.protocol.ByteSource;
 import io.lumen.protocol.Partitions;
+
 /**
  * The keys and request rates of the cluster, or one node's share of them. Each key and each request
  * is in exactly one node's share.

@@ -1,11 +1,11 @@
 package io.lumen.membership;
 
-import io.lumen.membership.Message.ReportAnswer;
-import io.lumen.membership.Message.ReportRequest;
 import io.lumen.membership.Message.Heartbeat;
 import io.lumen.membership.Message.Origin;
 import io.lumen.membership.Message.ProbeReport;
 import io.lumen.membership.Message.ProbeRequest;
+import io.lumen.membership.Message.ReportAnswer;
+import io.lumen.membership.Message.ReportRequest;
 import io.lumen.membership.Message.SyncRequest;
 import io.lumen.membership.Message.Update;
 import io.lumen.membership.Message.WrongCluster;
@@ -39,7 +39,9 @@ record Datagram(long clusterId, int epoch, long durableCommit, NodeRecord sender
   private static final int SYNC_REQUEST = 2;
   private static final int PROBE_REQUEST = 3;
   private static final int PROBE_REPORT = 4;
-  private static final int WRONG_CLUSTER = 5; private static final int REPORT_REQUEST = 6; private static final int REPORT_ANSWER = 7;
+  private static final int WRONG_CLUSTER = 5;
+  private static final int REPORT_REQUEST = 6;
+  private static final int REPORT_ANSWER = 7;
 
   static Versions decodeVersions(ByteSource source) {
     int highest = source.getUnsignedByte();
@@ -98,7 +100,8 @@ record Datagram(long clusterId, int epoch, long durableCommit, NodeRecord sender
               source.getBoolean(),
               source.getBoolean(),
               new LoadReport(source.getLong(), source.getLong(), source.getLong()),
-              new CopyReport(source.getLong(), source.getLong()), VersionedTotals.decode(source),
+              new CopyReport(source.getLong(), source.getLong()),
+              VersionedTotals.decode(source),
               source.getLong());
       case UPDATE -> {
         Origin origin = source.getEnum(Origin.values());
@@ -113,8 +116,8 @@ record Datagram(long clusterId, int epoch, long durableCommit, NodeRecord sender
       case PROBE_REQUEST -> new ProbeRequest(source.getLong());
       case PROBE_REPORT -> new ProbeReport(source.getLong(), source.getEnum(Evidence.values()));
       case WRONG_CLUSTER -> new WrongCluster();
-case REPORT_REQUEST -> new ReportRequest(source.getLong());
-case REPORT_ANSWER -> new ReportAnswer(source.getLong(), NodeReport.decode(source));
+      case REPORT_REQUEST -> new ReportRequest(source.getLong());
+      case REPORT_ANSWER -> new ReportAnswer(source.getLong(), NodeReport.decode(source));
       default -> throw new ProtocolException("Unknown message: type=" + type);
     };
   }
@@ -129,7 +132,8 @@ case REPORT_ANSWER -> new ReportAnswer(source.getLong(), NodeReport.decode(sourc
         sink.putBoolean(heartbeat.isSubscribing()).putLong(load.eventLoopLagNanos());
         sink.putLong(load.pendingCommitAgeNanos()).putLong(load.queuedBytes());
         sink.putLong(heartbeat.copies().copyCount()).putLong(heartbeat.copies().saturatedNanos());
-        heartbeat.totals().encode(sink); sink.putLong(heartbeat.viewDigest());
+        heartbeat.totals().encode(sink);
+        sink.putLong(heartbeat.viewDigest());
       }
       case Update update -> {
         sink.putByte(UPDATE).putByte(update.origin().ordinal()).putByte(update.records().size());
@@ -145,8 +149,9 @@ case REPORT_ANSWER -> new ReportAnswer(source.getLong(), NodeReport.decode(sourc
               .putLong(report.subjectDiskId())
               .putByte(report.evidence().ordinal());
       case WrongCluster _ -> sink.putByte(WRONG_CLUSTER);
-case ReportRequest request -> sink.putByte(REPORT_REQUEST).putLong(request.surveyId());
-case ReportAnswer answer -> answer.report().encode(sink.putByte(REPORT_ANSWER).putLong(answer.surveyId()));
+      case ReportRequest request -> sink.putByte(REPORT_REQUEST).putLong(request.surveyId());
+      case ReportAnswer answer ->
+          answer.report().encode(sink.putByte(REPORT_ANSWER).putLong(answer.surveyId()));
     }
   }
 }

@@ -39,7 +39,8 @@ final class FailureDetector {
   private final NodeTable table;
   private final LocalNode localNode;
   private final Outbox outbox;
-  private final KernelProbe kernelProbe; private final Surveyor surveyor;
+  private final KernelProbe kernelProbe;
+  private final Surveyor surveyor;
   private final Consumer<NodeRecord> verdictConsumer;
   private final Map<Peer, Observation> observations = new LinkedHashMap<>();
   private final Map<Peer, Long> subscriberExpiryNanos = new LinkedHashMap<>();
@@ -52,13 +53,16 @@ final class FailureDetector {
       NodeTable table,
       LocalNode localNode,
       Outbox outbox,
-      KernelProbe kernelProbe, Surveyor surveyor, Consumer<NodeRecord> verdictConsumer) {
+      KernelProbe kernelProbe,
+      Surveyor surveyor,
+      Consumer<NodeRecord> verdictConsumer) {
     this.config = config;
     this.clock = clock;
     this.table = table;
     this.localNode = localNode;
     this.outbox = outbox;
-    this.kernelProbe = kernelProbe; this.surveyor = surveyor;
+    this.kernelProbe = kernelProbe;
+    this.surveyor = surveyor;
     this.verdictConsumer = verdictConsumer;
   }
 
@@ -278,7 +282,12 @@ final class FailureDetector {
     outbox.send(
         peer.record.address(),
         new Heartbeat(
-            isPeriodic, isSubscribing, load, localNode.readCopies(peer), surveyor.getLatestTotals(), table.getViewDigest()));
+            isPeriodic,
+            isSubscribing,
+            load,
+            localNode.readCopies(peer),
+            surveyor.getLatestTotals(),
+            table.getViewDigest()));
   }
 
   private static List<Address> getAddresses(Collection<Peer> peers) {

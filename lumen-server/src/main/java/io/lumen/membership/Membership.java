@@ -1,14 +1,13 @@
 package io.lumen.membership;
 
-import java.util.function.Consumer;
-import io.lumen.membership.Message.ReportAnswer;
-import io.lumen.membership.Message.ReportRequest;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.lumen.membership.Message.Heartbeat;
 import io.lumen.membership.Message.Origin;
 import io.lumen.membership.Message.ProbeReport;
 import io.lumen.membership.Message.ProbeRequest;
+import io.lumen.membership.Message.ReportAnswer;
+import io.lumen.membership.Message.ReportRequest;
 import io.lumen.membership.Message.SyncRequest;
 import io.lumen.membership.Message.Update;
 import io.lumen.membership.Message.WrongCluster;
@@ -23,6 +22,7 @@ import io.lumen.ring.Ring;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -49,7 +49,8 @@ public final class Membership {
   private final NodeTable table;
   private final Outbox outbox;
   private final AntiEntropy antiEntropy;
-  private final RecordMerger merger; private final Surveyor surveyor;
+  private final RecordMerger merger;
+  private final Surveyor surveyor;
   private final FailureDetector detector;
   private final RateLimiter epochLimiter;
   private final RateLimiter wrongClusterLogLimiter;
@@ -87,7 +88,9 @@ public final class Membership {
     antiEntropy = new AntiEntropy(table, outbox, random);
     antiEntropy.addSeeds(seeds);
     surveyor = new Surveyor(config, scheduler, table, localNode, outbox, listener);
-detector = new FailureDetector(config, clock, table, localNode, outbox, probe, surveyor, this::onVerdict);
+    detector =
+        new FailureDetector(
+            config, clock, table, localNode, outbox, probe, surveyor, this::onVerdict);
     RumorSpreader rumors = new RumorSpreader(config, scheduler, table, localNode, outbox, random);
     merger = new RecordMerger(config, scheduler, table, localNode, outbox, rumors, detector);
     epochLimiter = new RateLimiter(scheduler, 2 * config.heartbeatIntervalNanos());
@@ -204,18 +207,25 @@ detector = new FailureDetector(config, clock, table, localNode, outbox, probe, s
     return peer == null ? 0 : peer.udpDatagramCount.get();
   }
 
-  /** Asks every live node for its report, and calls back on the heartbeat thread. The previous survey must have ended. */
+  /**
+   * Asks every live node for its report, and calls back on the heartbeat thread. The previous
+   * survey must have ended.
+   */
   public void startSurvey(Consumer<Survey> callback) {
     scheduler.execute(() -> surveyor.startSurvey(callback));
   }
 
   /** Returns the totals of the latest survey that this node has heard of, whoever ran it. */
-  public ClusterTotals getTotals() { return surveyor.getLatestTotals().totals(); }
+  public ClusterTotals getTotals() {
+    return surveyor.getLatestTotals().totals();
+  }
 
   /** Returns how long ago {@link #getTotals} arrived at this node. */
-  public long getTotalsAgeNanos() { return surveyor.getTotalsAgeNanos(); }
+  public long getTotalsAgeNanos() {
+    return surveyor.getTotalsAgeNanos();
+  }
 
-/** Returns how many times this node saw a peer become DOWN. */
+  /** Returns how many times this node saw a peer become DOWN. */
   public long getDownVerdictCount() {
     return table.getDownVerdictCount();
   }
@@ -297,8 +307,12 @@ detector = new FailureDetector(config, clock, table, localNode, outbox, probe, s
       case Heartbeat heartbeat -> {
         sender.copyComparison =
             new CopyComparison(
-                record.runId(), heartbeat.copies(), localNode.readCopies(sender).copyCount(), scheduler.getNanos());
-        detector.onHeartbeat(sender, heartbeat); surveyor.mergeTotals(heartbeat.totals());
+                record.runId(),
+                heartbeat.copies(),
+                localNode.readCopies(sender).copyCount(),
+                scheduler.getNanos());
+        detector.onHeartbeat(sender, heartbeat);
+        surveyor.mergeTotals(heartbeat.totals());
         antiEntropy.onViewDigest(record.address(), heartbeat.viewDigest());
       }
       case Update update -> merger.mergeUpdate(record.address(), update);
@@ -306,8 +320,8 @@ detector = new FailureDetector(config, clock, table, localNode, outbox, probe, s
       case ProbeRequest request -> detector.onProbeRequest(sender, request);
       case ProbeReport report -> detector.onProbeReport(sender, report);
       case ReportRequest request -> surveyor.onRequest(sender, request);
-case ReportAnswer answer -> surveyor.onAnswer(sender, answer);
-case WrongCluster _ -> throw new IllegalStateException("WrongCluster is never admitted");
+      case ReportAnswer answer -> surveyor.onAnswer(sender, answer);
+      case WrongCluster _ -> throw new IllegalStateException("WrongCluster is never admitted");
     }
     boolean isCorrection =
         datagram.message() instanceof Update update && update.origin() == Origin.CORRECTION;

@@ -1,7 +1,7 @@
 package io.lumen.membership;
 
-import java.util.function.Consumer;
 import io.lumen.network.Address;
+import java.util.function.Consumer;
 
 /** Receives membership events on the heartbeat thread, which it must not block. */
 public interface MembershipListener {

@@ -15,7 +15,8 @@ sealed interface Message {
       boolean isPeriodic,
       boolean isSubscribing,
       LoadReport load,
-      CopyReport copies, VersionedTotals totals,
+      CopyReport copies,
+      VersionedTotals totals,
       long viewDigest)
       implements Message {}
 
@@ -38,7 +39,7 @@ sealed interface Message {
 
   record ReportAnswer(long surveyId, NodeReport report) implements Message {}
 
-/** Why records were sent. Ordinals are sent: append only. */
+  /** Why records were sent. Ordinals are sent: append only. */
   enum Origin {
     /** Recent changes, which the receiver passes on if they are new to it. */
     RUMOR,

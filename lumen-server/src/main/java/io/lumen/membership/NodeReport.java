@@ -4,6 +4,7 @@ import io.lumen.protocol.ByteSink;
 import io.lumen.protocol.ByteSource;
 import java.util.List;
 import java.util.stream.Stream;
+
 /**
  * One node's answer to a {@link Survey}. The constructor truncates it to fit one datagram.
  *
@@ -22,7 +23,11 @@ public record NodeReport(
 
   /** What a node's store holds and uses. */
   public record Usage(
-      long recordCount, long memoryBytes, long memoryLimitBytes, long diskBytes, long freeDiskBytes) {}
+      long recordCount,
+      long memoryBytes,
+      long memoryLimitBytes,
+      long diskBytes,
+      long freeDiskBytes) {}
 
   public NodeReport {
     activity = activity.substring(0, Math.min(activity.length(), MAX_ACTIVITY_LENGTH));
@@ -34,14 +39,21 @@ public record NodeReport(
         source.getBoolean(),
         source.getString(),
         source.getUnsignedShort(),
-        new Usage(source.getLong(), source.getLong(), source.getLong(), source.getLong(), source.getLong()),
+        new Usage(
+            source.getLong(),
+            source.getLong(),
+            source.getLong(),
+            source.getLong(),
+            source.getLong()),
         ClusterTotals.decode(source),
         Stream.generate(source::getLong).limit(source.getUnsignedByte()).toList());
   }
 
   void encode(ByteSink sink) {
     sink.putBoolean(hasStarted).putString(activity).putShort(pendingPartitionCount);
-    sink.putLong(usage.recordCount()).putLong(usage.memoryBytes()).putLong(usage.memoryLimitBytes());
+    sink.putLong(usage.recordCount())
+        .putLong(usage.memoryBytes())
+        .putLong(usage.memoryLimitBytes());
     sink.putLong(usage.diskBytes()).putLong(usage.freeDiskBytes());
     share.encode(sink);
     sink.putByte(pausedDiskIds.size());

@@ -1,14 +1,16 @@
 package io.lumen.membership;
 
-import java.util.LinkedHashMap;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
-import io.lumen.network.Scheduler;
-import java.util.Map;
-import java.util.function.Consumer;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
+
 import io.lumen.membership.Message.ReportAnswer;
 import io.lumen.membership.Message.ReportRequest;
+import io.lumen.network.Scheduler;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
 /**
  * Runs this node's {@link Survey}s, one at a time, and answers those of others. A survey costs each
  * asked node one datagram each way, and changes no node record, so it causes no gossip.
@@ -43,7 +45,8 @@ final class Surveyor {
     final Map<Long, NodeReport> reports = new LinkedHashMap<>();
     final Consumer<Survey> callback;
 
-    Run(long id, Consumer<Survey> callback) { this.callback = callback;
+    Run(long id, Consumer<Survey> callback) {
+      this.callback = callback;
       this.id = id;
     }
   }

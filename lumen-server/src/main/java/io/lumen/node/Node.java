@@ -1,13 +1,11 @@
 package io.lumen.node;
 
-import java.util.function.Consumer;
-import io.lumen.status.ClusterMonitor;
-import io.lumen.membership.NodeReport;
 import io.lumen.health.HealthChecks;
 import io.lumen.membership.CopyReport;
 import io.lumen.membership.LocalState;
 import io.lumen.membership.Membership;
 import io.lumen.membership.MembershipListener;
+import io.lumen.membership.NodeReport;
 import io.lumen.metrics.NodeStatistics;
 import io.lumen.network.Address;
 import io.lumen.network.ConnectionHandler;
@@ -34,6 +32,7 @@ import io.lumen.routing.Directory;
 import io.lumen.routing.Router;
 import io.lumen.routing.RouterConfig;
 import io.lumen.routing.RouterEnvironment;
+import io.lumen.status.ClusterMonitor;
 import io.lumen.status.StatusSource;
 import io.lumen.storage.RecordStore;
 import io.lumen.storage.StorageListener;
@@ -49,6 +48,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -73,7 +73,8 @@ public final class Node implements StatusSource {
   private final NodeContext context;
   private final VotingState voting;
   private final HealthMonitor health;
-  private final Membership membership; private final ClusterMonitor clusterMonitor;
+  private final Membership membership;
+  private final ClusterMonitor clusterMonitor;
   private final HealthChecks healthChecks;
   private final FeatureSupport featureSupport;
   private final VersionFence versionFence;
@@ -135,8 +136,9 @@ public final class Node implements StatusSource {
     links = new PeerLinks(context, network, witnesses, events, this::createSession);
     healthChecks =
         new HealthChecks(context, membership, links, profile.membership.heartbeatIntervalNanos());
-    clusterMonitor = new ClusterMonitor(this, scheduler, profile.membership.heartbeatIntervalNanos());
-startupCheck = new StartupCheck(context, voting, links);
+    clusterMonitor =
+        new ClusterMonitor(this, scheduler, profile.membership.heartbeatIntervalNanos());
+    startupCheck = new StartupCheck(context, voting, links);
     router = createRouter(context, links, routerConfig, environment.random().split());
     forwarded = new ForwardedRequests(context, epochFence, router, routerConfig.maxQueuedBytes());
     catchUp = new CatchUp(context, voting, links, this::updatePhase);
@@ -164,7 +166,9 @@ startupCheck = new StartupCheck(context, voting, links);
             new Acceptor(context, voting),
             ringChanger.getOperatorHandlers(),
             copyChecker,
-            healthChecks, new StatusRequests(this), this);
+            healthChecks,
+            new StatusRequests(this),
+            this);
   }
 
   private static Router createRouter(
@@ -185,7 +189,8 @@ startupCheck = new StartupCheck(context, voting, links);
     context.store.setListener(events);
     membership.addSeeds(KnownAddresses.load(context.store));
     ringLearner.loadRing();
-    healthChecks.start(); clusterMonitor.start();
+    healthChecks.start();
+    clusterMonitor.start();
     scheduler.repeat(config.profile().tickNanos, this::tick);
     scheduler.repeat(PERSIST_INTERVAL_NANOS, this::persistPeerState);
     scheduler.repeat(CopyProgress.REPORT_INTERVAL_NANOS, this::updatePhase);
@@ -335,9 +340,12 @@ startupCheck = new StartupCheck(context, voting, links);
     return membership;
   }
 
-  @Override public ClusterMonitor getClusterMonitor() { return clusterMonitor; }
+  @Override
+  public ClusterMonitor getClusterMonitor() {
+    return clusterMonitor;
+  }
 
-@Override
+  @Override
   public RecordStore getStore() {
     return context.store;
   }
@@ -421,9 +429,12 @@ startupCheck = new StartupCheck(context, voting, links);
                   context.store.getRecoveredCommit()));
     }
 
-    @Override public void onReportRequested(Consumer<NodeReport> receiver) { scheduler.execute(() -> receiver.accept(clusterMonitor.createReport())); }
+    @Override
+    public void onReportRequested(Consumer<NodeReport> receiver) {
+      scheduler.execute(() -> receiver.accept(clusterMonitor.createReport()));
+    }
 
-@Override
+    @Override
     public void onViewChanged() {
       scheduler.execute(links::connectCoReplicas);
     }

@@ -183,7 +183,11 @@ public final class NodeProcess implements AutoCloseable {
         callOnEventLoop(
             () ->
                 new RespService(
-                    gateway, node.getName(), node.getDirectory(), node.getClusterMonitor()::getSummary, access::authenticateToken));
+                    gateway,
+                    node.getName(),
+                    node.getDirectory(),
+                    node.getClusterMonitor()::getSummary,
+                    access::authenticateToken));
     var http = callOnEventLoop(() -> new HttpService(gateway, node, scheduler, access));
     listeners.listen(Port.RESP, address.getRespPort(), resp::initializeChannel);
     listeners.listen(Port.HTTP, address.getHttpPort(), http::initializeChannel);

@@ -11,7 +11,6 @@ import io.lumen.replication.Acknowledgements;
 import io.lumen.replication.ForwardedRequests;
 import io.lumen.replication.ReplicaReader;
 import io.lumen.replication.ReplicaWriter;
-import io.lumen.status.StatusJson;
 import io.lumen.status.StatusSource;
 import io.lumen.topology.Acceptor;
 import io.lumen.topology.CopyChecker;
@@ -29,7 +28,8 @@ record RequestHandlers(
     OperatorHandlers operatorHandlers,
     CopyChecker copyChecker,
     HealthChecks healthChecks,
-    StatusRequests statusRequests, StatusSource status) {
+    StatusRequests statusRequests,
+    StatusSource status) {
   void dispatch(Call call, Frame frame, Acknowledgements acknowledgements) {
 
     switch (frame.type()) {
@@ -59,7 +59,7 @@ record RequestHandlers(
       case CHECK_PATH -> healthChecks.getNetworkCheck().handleCheckPath(call);
       case GOSSIP -> healthChecks.getGossipTunnel().handleGossip(call, frame);
       case GET_STATUS -> statusRequests.handleGetStatus(call);
-case CHECK_STOP -> statusRequests.handleCheckStop(call, frame);
+      case CHECK_STOP -> statusRequests.handleCheckStop(call, frame);
       case START_SCRUB -> call.reply(status.getStore().getScrubber().requestPass().encode());
       case GET_SCRUB_STATUS -> call.reply(status.getStore().getScrubber().getStatus().encode());
       case GET_READINESS -> call.reply(Frame.encodeText(status.describeStartup()));

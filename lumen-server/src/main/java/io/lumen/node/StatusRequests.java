@@ -1,16 +1,17 @@
 package io.lumen.node;
 
-import io.lumen.status.StatusSource;
-import io.lumen.status.ClusterHealth;
-import io.lumen.status.StopCheck;
-import io.lumen.status.JsonWriter;
-import java.util.List;
-import io.lumen.protocol.Frame;
-import java.util.function.Consumer;
 import io.lumen.peer.Call;
+import io.lumen.protocol.Frame;
+import io.lumen.status.ClusterHealth;
+import io.lumen.status.JsonWriter;
 import io.lumen.status.StatusJson;
-import java.util.Set;
+import io.lumen.status.StatusSource;
+import io.lumen.status.StopCheck;
 import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
+
 /** Answers the peer port's requests that need a survey of the cluster. */
 final class StatusRequests {
   private static final int MAX_PENDING_COUNT = 64;
@@ -24,7 +25,8 @@ final class StatusRequests {
   }
 
   void handleGetStatus(Call call) {
-    runAfterSurvey(call, health -> call.reply(ByteBuffer.wrap(StatusJson.encodeStatus(node, health))));
+    runAfterSurvey(
+        call, health -> call.reply(ByteBuffer.wrap(StatusJson.encodeStatus(node, health))));
   }
 
   void handleCheckStop(Call call, Frame frame) {

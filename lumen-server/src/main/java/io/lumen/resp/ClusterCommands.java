@@ -1,7 +1,5 @@
 package io.lumen.resp;
 
-import io.lumen.status.ClusterSummary;
-import java.util.function.Supplier;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.lumen.client.LumenException;
@@ -11,6 +9,7 @@ import io.lumen.protocol.Partitions;
 import io.lumen.ring.Member;
 import io.lumen.ring.Ring;
 import io.lumen.routing.Directory;
+import io.lumen.status.ClusterSummary;
 import io.netty.channel.Channel;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -18,6 +17,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,9 +30,11 @@ final class ClusterCommands {
   private record SlotRange(int first, int last, Master master) {}
 
   private final String nodeName;
-  private final Directory directory; private final Supplier<ClusterSummary> summarySupplier;
+  private final Directory directory;
+  private final Supplier<ClusterSummary> summarySupplier;
 
-  ClusterCommands(String nodeName, Directory directory, Supplier<ClusterSummary> summarySupplier) { this.summarySupplier = summarySupplier;
+  ClusterCommands(String nodeName, Directory directory, Supplier<ClusterSummary> summarySupplier) {
+    this.summarySupplier = summarySupplier;
     this.nodeName = nodeName;
     this.directory = directory;
   }
@@ -46,7 +48,8 @@ final class ClusterCommands {
     switch (arguments.getKeyword(0)) {
       case "SLOTS" -> writeSlots(computeSlotRanges(self, rackIndex), writer);
       case "NODES" -> writer.writeBulk(formatNodes(self, rackIndex));
-      case "INFO" -> writer.writeBulk(ClusterInfo.formatInfo(directory.getRing(), summarySupplier.get()));
+      case "INFO" ->
+          writer.writeBulk(ClusterInfo.formatInfo(directory.getRing(), summarySupplier.get()));
       case "MYID" -> writer.writeBulk(computeNodeId(nodeName));
       case "KEYSLOT" -> {
         arguments.checkPresent(1, "key");
@@ -137,6 +140,4 @@ final class ClusterCommands {
     Ring ring = directory.getRing();
     return ring == null ? 0 : ring.getEpoch();
   }
-
-  
 }

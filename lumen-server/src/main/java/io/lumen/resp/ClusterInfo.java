@@ -1,11 +1,12 @@
 package io.lumen.resp;
 
-import io.lumen.ring.Ring;
-import java.util.Map;
-import java.util.LinkedHashMap;
-import io.lumen.status.ClusterSummary;
 import io.lumen.protocol.Partitions;
+import io.lumen.ring.Ring;
+import io.lumen.status.ClusterSummary;
+import java.util.LinkedHashMap;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
+
 /** The text of CLUSTER INFO. */
 final class ClusterInfo {
   private ClusterInfo() {}

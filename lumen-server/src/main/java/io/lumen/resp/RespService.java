@@ -1,12 +1,12 @@
 package io.lumen.resp;
 
-import java.util.function.Supplier;
-import io.lumen.status.ClusterSummary;
 import io.lumen.gateway.RecordGateway;
 import io.lumen.routing.Directory;
+import io.lumen.status.ClusterSummary;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.WriteBufferWaterMark;
+import java.util.function.Supplier;
 
 /** The RESP port of one node. Not thread-safe: the node's event loop serves every connection. */
 public final class RespService {
@@ -25,7 +25,11 @@ public final class RespService {
   private int clientCount;
 
   public RespService(
-      RecordGateway gateway, String nodeName, Directory directory, Supplier<ClusterSummary> summarySupplier, Authenticator authenticator) {
+      RecordGateway gateway,
+      String nodeName,
+      Directory directory,
+      Supplier<ClusterSummary> summarySupplier,
+      Authenticator authenticator) {
     this.gateway = gateway;
     this.nodeName = nodeName;
     this.authenticator = authenticator;

@@ -1,25 +1,28 @@
 package io.lumen.status;
 
-import io.lumen.membership.NodeReport;
-import io.lumen.ring.Member;
-import io.lumen.protocol.Partitions;
-import java.util.Set;
-import io.lumen.membership.Problem;
-import io.lumen.ring.PartitionRange;
-import java.util.function.Predicate;
-import java.util.Map;
-import io.lumen.membership.Survey;
-import java.util.HashSet;
 import io.lumen.membership.ClusterTotals;
-import io.lumen.ring.Ring;
-import io.lumen.membership.NodeState;
-import io.lumen.membership.NodeInfo;
-import java.util.List;
 import io.lumen.membership.MembershipView;
-import org.jspecify.annotations.Nullable;
+import io.lumen.membership.NodeInfo;
+import io.lumen.membership.NodeReport;
+import io.lumen.membership.NodeState;
+import io.lumen.membership.Problem;
+import io.lumen.membership.Survey;
+import io.lumen.protocol.Partitions;
+import io.lumen.ring.Member;
+import io.lumen.ring.PartitionRange;
 import io.lumen.ring.ReplicaSet;
+import io.lumen.ring.Ring;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
-/** The state of every node and partition at one instant: a membership view, corrected by a survey. */
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The state of every node and partition at one instant: a membership view, corrected by a survey.
+ */
 public final class ClusterHealth {
   private final @Nullable Ring ring;
   private final MembershipView view;
@@ -39,7 +42,8 @@ public final class ClusterHealth {
     /** Returns the three states under their public names. */
     Map<String, Integer> toStateMap() {
       return new TreeMap<>(
-          Map.of("healthy", healthyCount, "degraded", degradedCount, "unavailable", unavailableCount));
+          Map.of(
+              "healthy", healthyCount, "degraded", degradedCount, "unavailable", unavailableCount));
     }
   }
 
@@ -47,7 +51,10 @@ public final class ClusterHealth {
     this.ring = ring;
     this.view = view;
     this.survey = survey;
-    survey.reportsByDiskId().values().forEach(report -> pausedDiskIds.addAll(report.pausedDiskIds()));
+    survey
+        .reportsByDiskId()
+        .values()
+        .forEach(report -> pausedDiskIds.addAll(report.pausedDiskIds()));
   }
 
   static int countPartitions(ReplicaSet set) {
@@ -129,7 +136,8 @@ public final class ClusterHealth {
 
   boolean acceptsNewKeys(NodeInfo node) {
     return canVote(node)
-        && node.problems().stream().noneMatch(it -> it.getEffect() == Problem.Effect.REFUSES_NEW_KEYS);
+        && node.problems().stream()
+            .noneMatch(it -> it.getEffect() == Problem.Effect.REFUSES_NEW_KEYS);
   }
 
   /** Returns the bit mask of the homes that match. */

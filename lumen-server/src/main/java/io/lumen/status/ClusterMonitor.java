@@ -1,24 +1,27 @@
 package io.lumen.status;
 
-import io.lumen.membership.ClusterTotals;
-import io.lumen.ring.Ring;
-import io.lumen.membership.NodeReport;
-import java.util.ArrayList;
-import io.lumen.membership.Survey;
-import io.lumen.membership.NodeState;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
-import io.lumen.membership.NodeInfo;
-import java.util.List;
 import static java.util.concurrent.TimeUnit.SECONDS;
-import java.util.function.Consumer;
+
+import io.lumen.membership.ClusterTotals;
+import io.lumen.membership.NodeInfo;
+import io.lumen.membership.NodeReport;
+import io.lumen.membership.NodeState;
+import io.lumen.membership.Survey;
 import io.lumen.network.Scheduler;
+import io.lumen.ring.Ring;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+
 /**
  * What one node knows about the whole cluster. Use it on the node's event loop.
  *
  * <p>An operator's request runs a survey. Metrics and CLUSTER INFO, which every node serves all the
- * time, send nothing: they use gossip, and the totals that heartbeats spread from the latest survey.
- * A node refreshes those totals once they are older than a timeout that grows with its rank among
- * the live nodes. So normally only the first node does, and the next takes over with no election.
+ * time, send nothing: they use gossip, and the totals that heartbeats spread from the latest
+ * survey. A node refreshes those totals once they are older than a timeout that grows with its rank
+ * among the live nodes. So normally only the first node does, and the next takes over with no
+ * election.
  */
 public final class ClusterMonitor {
   private static final long TICK_NANOS = SECONDS.toNanos(1);
@@ -33,11 +36,11 @@ public final class ClusterMonitor {
   private final Scheduler scheduler;
   private final long minSurveyIntervalNanos;
   private final NodeReporter reporter;
-  private final EventLog eventLog; private final QuorumLog quorumLog = new QuorumLog();
+  private final EventLog eventLog;
+  private final QuorumLog quorumLog = new QuorumLog();
   private final List<Consumer<ClusterHealth>> surveyCallbacks = new ArrayList<>();
-private Survey latestSurvey = Survey.EMPTY;
+  private Survey latestSurvey = Survey.EMPTY;
   private long latestSurveyNanos;
-  
 
   public ClusterMonitor(StatusSource node, Scheduler scheduler, long heartbeatIntervalNanos) {
     this.node = node;
@@ -57,12 +60,17 @@ private Survey latestSurvey = Survey.EMPTY;
   }
 
   public ClusterSummary getSummary() {
- ClusterHealth.PartitionCounts counts = getGossipedHealth().computePartitionCounts();
- ClusterTotals totals = node.getMembership().getTotals();
- return new ClusterSummary(counts.degradedCount(), counts.unavailableCount(), totals.estimateRecordCount(), Math.round(totals.writesPerSecond()), Math.round(totals.readsPerSecond()));
-}
+    ClusterHealth.PartitionCounts counts = getGossipedHealth().computePartitionCounts();
+    ClusterTotals totals = node.getMembership().getTotals();
+    return new ClusterSummary(
+        counts.degradedCount(),
+        counts.unavailableCount(),
+        totals.estimateRecordCount(),
+        Math.round(totals.writesPerSecond()),
+        Math.round(totals.readsPerSecond()));
+  }
 
-/** Asks every node, or joins the survey in progress, and calls back on the event loop. */
+  /** Asks every node, or joins the survey in progress, and calls back on the event loop. */
   public void surveyHealth(Consumer<ClusterHealth> callback) {
     if (surveyCallbacks.isEmpty()) {
       node.getMembership().startSurvey(survey -> scheduler.execute(() -> adoptSurvey(survey)));
@@ -87,7 +95,9 @@ private Survey latestSurvey = Survey.EMPTY;
     latestSurveyNanos = scheduler.getNanos();
     ClusterHealth health = createHealth(survey);
     eventLog.recordChanges(health);
-    List<Consumer<ClusterHealth>> callbacks = List.copyOf(surveyCallbacks); surveyCallbacks.clear(); callbacks.forEach(callback -> callback.accept(health));
+    List<Consumer<ClusterHealth>> callbacks = List.copyOf(surveyCallbacks);
+    surveyCallbacks.clear();
+    callbacks.forEach(callback -> callback.accept(health));
   }
 
   private ClusterHealth createHealth(Survey survey) {
@@ -98,9 +108,11 @@ private Survey latestSurvey = Survey.EMPTY;
     reporter.recordSample();
     eventLog.recordChanges(createHealth(latestSurvey));
     Ring ring = node.getDirectory().getRing();
-if (ring == null) { return; }
-quorumLog.checkQuorums(getGossipedHealth(), ring.findReplicaSets(node.getStore().getDiskId()));
-if (isSurveyDue()) {
+    if (ring == null) {
+      return;
+    }
+    quorumLog.checkQuorums(getGossipedHealth(), ring.findReplicaSets(node.getStore().getDiskId()));
+    if (isSurveyDue()) {
       surveyHealth(_ -> {});
     }
   }
@@ -113,7 +125,8 @@ if (isSurveyDue()) {
       return scheduler.getNanos() - latestSurveyNanos >= intervalNanos;
     }
     long diskId = node.getStore().getDiskId();
-    long rank = nodes.stream().filter(it -> it.diskId() < diskId && it.state() != NodeState.DOWN).count();
+    long rank =
+        nodes.stream().filter(it -> it.diskId() < diskId && it.state() != NodeState.DOWN).count();
     return node.getMembership().getTotalsAgeNanos() >= (1 + 2 * rank) * intervalNanos;
   }
 }

@@ -1,6 +1,7 @@
 package io.lumen.status;
 
 import io.lumen.protocol.Partitions;
+
 /** The state of the keys and the cluster's totals, as a node knows them without a survey. */
 public record ClusterSummary(
     int degradedPartitionCount,

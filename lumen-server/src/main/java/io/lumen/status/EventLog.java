@@ -1,18 +1,19 @@
 package io.lumen.status;
 
-import java.util.ArrayDeque;
-import io.lumen.ring.Member;
-import java.util.HashMap;
-import java.util.Deque;
+import io.lumen.membership.NodeInfo;
+import io.lumen.membership.NodeState;
 import io.lumen.membership.Problem;
 import io.lumen.network.Scheduler;
-import java.util.Map;
+import io.lumen.ring.Member;
 import io.lumen.ring.Ring;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
-import io.lumen.membership.NodeState;
-import io.lumen.membership.NodeInfo;
+import java.util.Deque;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
+
 /** The latest changes of node states, problems and the ring, in words and with wall-clock times. */
 final class EventLog {
   private static final int MAX_EVENT_COUNT = 200;
@@ -24,7 +25,11 @@ final class EventLog {
    * @param kind "state", "problem" or "ring"
    */
   record Event(
-      long unixMillis, String kind, @Nullable String nodeName, @Nullable NodeState state, String text) {}
+      long unixMillis,
+      String kind,
+      @Nullable String nodeName,
+      @Nullable NodeState state,
+      String text) {}
 
   private record Condition(NodeState state, List<Problem> problems) {}
 
@@ -48,7 +53,8 @@ final class EventLog {
   void recordChanges(ClusterHealth health) {
     Ring newRing = health.getRing();
     if (newRing != null && (ring == null || ring.getEpoch() != newRing.getEpoch())) {
-      addEvent("ring", null, null, "Epoch %d: %s".formatted(newRing.getEpoch(), describeRing(newRing)));
+      addEvent(
+          "ring", null, null, "Epoch %d: %s".formatted(newRing.getEpoch(), describeRing(newRing)));
       ring = newRing;
     }
     Map<Long, Condition> conditions = new HashMap<>();
@@ -69,11 +75,19 @@ final class EventLog {
     String name = node.name();
     NodeState state = health.getState(node);
     if (state != previous.state()) {
-      addEvent("state", name, state, "%s is %s: %s".formatted(name, state, health.describeEvidence(node)));
+      addEvent(
+          "state",
+          name,
+          state,
+          "%s is %s: %s".formatted(name, state, health.describeEvidence(node)));
     }
     for (Problem problem : node.problems()) {
       if (!previous.problems().contains(problem)) {
-        addEvent("problem", name, null, "%s reports %s: %s".formatted(name, problem, problem.getCause()));
+        addEvent(
+            "problem",
+            name,
+            null,
+            "%s reports %s: %s".formatted(name, problem, problem.getCause()));
       }
     }
     for (Problem problem : previous.problems()) {
@@ -98,7 +112,9 @@ final class EventLog {
     }
     int listedCount = Math.min(changes.size(), MAX_LISTED_MEMBERS);
     return String.join(", ", changes.subList(0, listedCount))
-        + (listedCount < changes.size() ? " and %d more".formatted(changes.size() - listedCount) : "");
+        + (listedCount < changes.size()
+            ? " and %d more".formatted(changes.size() - listedCount)
+            : "");
   }
 
   /** {@code oldRing} is the joint epoch, or an earlier one if that was too brief to be seen. */
@@ -129,7 +145,8 @@ final class EventLog {
     };
   }
 
-  private void addEvent(String kind, @Nullable String nodeName, @Nullable NodeState state, String text) {
+  private void addEvent(
+      String kind, @Nullable String nodeName, @Nullable NodeState state, String text) {
     events.addLast(new Event(scheduler.getUnixMillis(), kind, nodeName, state, text));
     if (events.size() > MAX_EVENT_COUNT) {
       events.removeFirst();

@@ -1,16 +1,16 @@
 package io.lumen.status;
 
-import io.lumen.ring.Member;
-import io.lumen.membership.Problem;
 import io.lumen.membership.ClusterTotals;
 import io.lumen.membership.Membership;
 import io.lumen.membership.NodeInfo;
 import io.lumen.membership.NodeState;
+import io.lumen.membership.Problem;
 import io.lumen.metrics.LatencyBuckets;
 import io.lumen.metrics.Metric;
 import io.lumen.metrics.NodeStatistics;
 import io.lumen.protocol.Outcome;
 import io.lumen.protocol.ScrubStatus;
+import io.lumen.ring.Member;
 import io.lumen.ring.Ring;
 import io.lumen.storage.RecordStore;
 import java.util.ArrayList;
@@ -34,7 +34,9 @@ public final class NodeMetrics {
     collector.addDataPath(node.getStatistics());
     collector.addCredentials(node.getStatistics());
     collector.addRing(node);
-    collector.addMembership(node); collector.addHealth(node); collector.addTotals(node.getMembership().getTotals());
+    collector.addMembership(node);
+    collector.addHealth(node);
+    collector.addTotals(node.getMembership().getTotals());
     collector.addStorage(node.getStore());
     return collector.metrics;
   }
@@ -86,8 +88,17 @@ public final class NodeMetrics {
     addGauge("ring_epoch", "Ring epoch; 0 before the first.", ring == null ? 0 : ring.getEpoch());
     addGauge("ring_members", "Nodes in the ring.", ring == null ? 0 : ring.getMembers().size());
     addGauge("ring_changing", "1 during a ring change.", ring == null || ring.isStable() ? 0 : 1);
-    addGauge("evicted_nodes", "Evicted nodes that have neither rejoined nor been removed.", ring == null ? 0 : ring.getFormerMembers().stream().map(Member::name).distinct().filter(ring::isEvicted).count());
-addGauge("voting", "1 if this node votes on all its partitions.", node.isVoting() ? 1 : 0);
+    addGauge(
+        "evicted_nodes",
+        "Evicted nodes that have neither rejoined nor been removed.",
+        ring == null
+            ? 0
+            : ring.getFormerMembers().stream()
+                .map(Member::name)
+                .distinct()
+                .filter(ring::isEvicted)
+                .count());
+    addGauge("voting", "1 if this node votes on all its partitions.", node.isVoting() ? 1 : 0);
     addGauge(
         "pending_partitions",
         "Partitions still to catch up on or copy.",
@@ -130,7 +141,8 @@ addGauge("voting", "1 if this node votes on all its partitions.", node.isVoting(
       problemFlags.put(problem.name(), problems.contains(problem) ? 1.0 : 0.0);
     }
     addGauges("problems", "1 for each problem that this node has.", "problem", problemFlags);
-    ClusterHealth.PartitionCounts counts = node.getClusterMonitor().getGossipedHealth().computePartitionCounts();
+    ClusterHealth.PartitionCounts counts =
+        node.getClusterMonitor().getGossipedHealth().computePartitionCounts();
     Map<String, Double> stateCounts = new LinkedHashMap<>();
     counts.toStateMap().forEach((state, count) -> stateCounts.put(state, count.doubleValue()));
     addGauges("partitions", "The cluster's partitions by availability.", "state", stateCounts);
@@ -139,11 +151,15 @@ addGauge("voting", "1 if this node votes on all its partitions.", node.isVoting(
 
   private void addTotals(ClusterTotals totals) {
     addGauge("cluster_records", "Keys in the cluster.", totals.estimateRecordCount());
-    addGauge("cluster_writes_per_second", "Acknowledged writes in the cluster.", Math.round(totals.writesPerSecond()));
-    addGauge("cluster_reads_per_second", "Reads in the cluster.", Math.round(totals.readsPerSecond()));
+    addGauge(
+        "cluster_writes_per_second",
+        "Acknowledged writes in the cluster.",
+        Math.round(totals.writesPerSecond()));
+    addGauge(
+        "cluster_reads_per_second", "Reads in the cluster.", Math.round(totals.readsPerSecond()));
   }
 
-private void addStorage(RecordStore store) {
+  private void addStorage(RecordStore store) {
     addGauge("records", "Records stored on this node.", store.getRecordCount());
     addGauge("record_bytes", "Encoded size of the stored records.", store.getRecordBytes());
     addGauge("table_memory_bytes", "Memory of the records and indexes.", store.getMemoryBytes());

@@ -1,19 +1,20 @@
 package io.lumen.status;
 
-import io.lumen.membership.NodeReport;
-import java.util.ArrayDeque;
-import io.lumen.ring.Ring;
-import io.lumen.storage.RecordStore;
-import io.lumen.membership.NodeState;
+import io.lumen.membership.ClusterTotals;
 import io.lumen.membership.NodeInfo;
-import java.util.List;
-import java.util.Deque;
+import io.lumen.membership.NodeReport;
+import io.lumen.membership.NodeState;
+import io.lumen.metrics.NodeStatistics;
+import io.lumen.network.Scheduler;
+import io.lumen.protocol.Positions;
 import io.lumen.ring.PartitionRange;
 import io.lumen.ring.ReplicaSet;
-import io.lumen.metrics.NodeStatistics;
-import io.lumen.membership.ClusterTotals;
-import io.lumen.protocol.Positions;
-import io.lumen.network.Scheduler;
+import io.lumen.ring.Ring;
+import io.lumen.storage.RecordStore;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+
 /** Creates this node's answers to surveys, with its share of the cluster's totals. */
 final class NodeReporter {
   /** Rates are means since the oldest of this many samples. */
@@ -74,15 +75,18 @@ final class NodeReporter {
     Ring ring = health.getRing();
     int partitionCount = 0;
     long recordCount = 0;
-    for (ReplicaSet set : ring == null ? List.<ReplicaSet>of() : ring.findReplicaSets(store.getDiskId())) {
+    for (ReplicaSet set :
+        ring == null ? List.<ReplicaSet>of() : ring.findReplicaSets(store.getDiskId())) {
       int votingMask = health.findHomeMask(set, health::canVote) & ReplicaSet.OLD_HOME_MASK;
       int currentMask = votingMask & health.findHomeMask(set, health::isHealthy);
-      int countingIndex = Integer.numberOfTrailingZeros(currentMask == 0 ? votingMask : currentMask);
+      int countingIndex =
+          Integer.numberOfTrailingZeros(currentMask == 0 ? votingMask : currentMask);
       if (countingIndex == set.findHome(store.getDiskId())) {
         for (PartitionRange range : set.ranges()) {
           partitionCount += range.getSize();
           recordCount +=
-              store.countRecords(Positions.getStart(range.first()), Positions.getStart(range.last() + 1));
+              store.countRecords(
+                  Positions.getStart(range.first()), Positions.getStart(range.last() + 1));
         }
       }
     }

@@ -1,12 +1,13 @@
 package io.lumen.status;
 
-import java.util.Set;
-import java.util.stream.IntStream;
-import org.slf4j.LoggerFactory;
-import java.util.TreeSet;
-import org.slf4j.Logger;
 import io.lumen.ring.ReplicaSet;
 import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.IntStream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
 /** Logs when partitions of this node lose their quorum, and when all have one again. */
 final class QuorumLog {
   private static final Logger LOG = LoggerFactory.getLogger(QuorumLog.class);

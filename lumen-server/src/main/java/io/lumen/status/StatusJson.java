@@ -1,32 +1,30 @@
 package io.lumen.status;
 
-import io.lumen.ring.MaintenanceWindow;
-import java.time.Instant;
-import io.lumen.membership.NodeReport;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
-import java.util.LinkedHashMap;
-import io.lumen.membership.Problem;
-import java.util.Objects;
-import io.lumen.network.Scheduler;
-import io.lumen.membership.ClusterTotals;
-import java.util.function.ToLongFunction;
-import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.core.JsonGenerator;
+import io.lumen.membership.ClusterTotals;
 import io.lumen.membership.NodeInfo;
+import io.lumen.membership.NodeReport;
 import io.lumen.membership.NodeState;
+import io.lumen.membership.Problem;
 import io.lumen.metrics.Metric;
+import io.lumen.network.Scheduler;
 import io.lumen.protocol.Partitions;
+import io.lumen.ring.MaintenanceWindow;
 import io.lumen.ring.Member;
-import io.lumen.ring.PartitionRange;
 import io.lumen.ring.ReplicaSet;
 import io.lumen.ring.Ring;
 import java.io.IOException;
+import java.time.Instant;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HexFormat;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /** The surveyed cluster, as the JSON of {@code /v1/status}; see docs/http.md. */
@@ -37,16 +35,20 @@ public final class StatusJson {
 
   private record ReportField(String name, ToLongFunction<NodeReport> reader) {}
 
-  private static final List<ReportField> REPORT_FIELDS = List.of(
-    new ReportField("pending_partitions", NodeReport::pendingPartitionCount),
-    new ReportField("record_count", report -> report.usage().recordCount()),
-    new ReportField("memory_bytes", report -> report.usage().memoryBytes()),
-    new ReportField("memory_limit_bytes", report -> report.usage().memoryLimitBytes()),
-    new ReportField("disk_bytes", report -> report.usage().diskBytes()),
-    new ReportField("disk_free_bytes", report -> report.usage().freeDiskBytes()));
+  private static final List<ReportField> REPORT_FIELDS =
+      List.of(
+          new ReportField("pending_partitions", NodeReport::pendingPartitionCount),
+          new ReportField("record_count", report -> report.usage().recordCount()),
+          new ReportField("memory_bytes", report -> report.usage().memoryBytes()),
+          new ReportField("memory_limit_bytes", report -> report.usage().memoryLimitBytes()),
+          new ReportField("disk_bytes", report -> report.usage().diskBytes()),
+          new ReportField("disk_free_bytes", report -> report.usage().freeDiskBytes()));
 
-private final StatusSource node;
-  private final ClusterHealth health; private final Scheduler scheduler; private final List<EventLog.Event> events; private final @Nullable Ring ring;
+  private final StatusSource node;
+  private final ClusterHealth health;
+  private final Scheduler scheduler;
+  private final List<EventLog.Event> events;
+  private final @Nullable Ring ring;
   private final JsonGenerator json;
   private final Map<Long, Integer> partitionCounts = new HashMap<>();
   private int movingPartitionCount;
@@ -54,7 +56,10 @@ private final StatusSource node;
   private StatusJson(StatusSource node, ClusterHealth health, JsonGenerator json) {
     this.node = node;
     this.json = json;
-    this.health = health; scheduler = node.getClusterMonitor().getScheduler(); events = node.getClusterMonitor().listEvents(); ring = health.getRing();
+    this.health = health;
+    scheduler = node.getClusterMonitor().getScheduler();
+    events = node.getClusterMonitor().listEvents();
+    ring = health.getRing();
     if (ring != null) {
       ring.getReplicaSets().forEach(this::countPartitions);
     }
@@ -94,10 +99,14 @@ private final StatusSource node;
     json.writeNumberField("moving_partitions", movingPartitionCount);
     json.writeStringField("name", node.getName());
     json.writeBooleanField("voting", node.isVoting());
-    json.writeBooleanField("ready", node.isReady()); json.writeNumberField("time_ms", scheduler.getUnixMillis()); json.writeStringField("activity", node.getActivity());
+    json.writeBooleanField("ready", node.isReady());
+    json.writeNumberField("time_ms", scheduler.getUnixMillis());
+    json.writeStringField("activity", node.getActivity());
     json.writeNumberField("record_count", node.getStore().getRecordCount());
     json.writeNumberField("pending_partitions", node.getPendingPartitionCount());
-    writePartitions(); writeTotals(); json.writeObjectFieldStart("counters");
+    writePartitions();
+    writeTotals();
+    json.writeObjectFieldStart("counters");
     for (Metric metric : NodeMetrics.collect(node)) {
       writeCounter(metric);
     }
@@ -128,8 +137,10 @@ private final StatusSource node;
     json.writeNumberField("writes_per_second", Math.round(totals.writesPerSecond()));
     json.writeNumberField("reads_per_second", Math.round(totals.readsPerSecond()));
     // Rounded up, so that rare failures do not show as none.
-    json.writeNumberField("failed_writes_per_second", (long) Math.ceil(totals.failedWritesPerSecond()));
-    json.writeNumberField("failed_reads_per_second", (long) Math.ceil(totals.failedReadsPerSecond()));
+    json.writeNumberField(
+        "failed_writes_per_second", (long) Math.ceil(totals.failedWritesPerSecond()));
+    json.writeNumberField(
+        "failed_reads_per_second", (long) Math.ceil(totals.failedReadsPerSecond()));
     json.writeEndObject();
   }
 
@@ -145,7 +156,8 @@ private final StatusSource node;
       json.writeStringField("name", member.name());
       json.writeStringField("rack", member.rack());
       json.writeStringField("disk_id", formatId(member.diskId()));
-      json.writeStringField("reason", ring != null && ring.isEvicted(member.name()) ? "EVICTED" : "REMOVED");
+      json.writeStringField(
+          "reason", ring != null && ring.isEvicted(member.name()) ? "EVICTED" : "REMOVED");
       json.writeEndObject();
     }
     json.writeEndArray();
@@ -194,11 +206,14 @@ private final StatusSource node;
     json.writeStringField("transition", member == null ? null : member.transition().name());
     json.writeNumberField("copied_epoch", info.copiedEpoch());
     json.writeStringField("evidence", health.describeEvidence(info));
-json.writeNumberField("state_since_ms", findStateStartMillis(info));
-MaintenanceWindow maintenance = ring == null ? null : ring.findMaintenance(info.name(), scheduler.getUnixMillis());
-json.writeStringField("maintenance_until", maintenance == null ? null : Instant.ofEpochMilli(maintenance.endUnixMillis()).toString());
-json.writeBooleanField("responsive", health.isResponsive(info));
-json.writeBooleanField("ready", health.isReady(info));
+    json.writeNumberField("state_since_ms", findStateStartMillis(info));
+    MaintenanceWindow maintenance =
+        ring == null ? null : ring.findMaintenance(info.name(), scheduler.getUnixMillis());
+    json.writeStringField(
+        "maintenance_until",
+        maintenance == null ? null : Instant.ofEpochMilli(maintenance.endUnixMillis()).toString());
+    json.writeBooleanField("responsive", health.isResponsive(info));
+    json.writeBooleanField("ready", health.isReady(info));
     int partitionCount = partitionCounts.getOrDefault(info.diskId(), 0);
     json.writeNumberField("partition_count", partitionCount);
     json.writeNumberField("share", partitionCount / (double) Partitions.COUNT);
@@ -216,7 +231,8 @@ json.writeBooleanField("ready", health.isReady(info));
         }
       }
     }
-    return scheduler.getUnixMillis() - NANOSECONDS.toMillis(scheduler.getNanos() - info.stateSinceNanos());
+    return scheduler.getUnixMillis()
+        - NANOSECONDS.toMillis(scheduler.getNanos() - info.stateSinceNanos());
   }
 
   private void writeProblems(List<Problem> problems) throws IOException {

@@ -16,7 +16,7 @@ public interface StatusSource {
 
   RecordStore getStore();
 
-ClusterMonitor getClusterMonitor();
+  ClusterMonitor getClusterMonitor();
 
   NodeStatistics getStatistics();
 

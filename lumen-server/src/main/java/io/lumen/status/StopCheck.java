@@ -1,20 +1,21 @@
 package io.lumen.status;
 
-import io.lumen.membership.NodeReport;
-import io.lumen.ring.Ring;
-import java.util.TreeSet;
-import io.lumen.ring.Member;
-import io.lumen.membership.Problem;
-import io.lumen.membership.NodeState;
-import java.util.HashSet;
-import io.lumen.membership.NodeInfo;
 import com.fasterxml.jackson.core.JsonGenerator;
+import io.lumen.membership.NodeInfo;
+import io.lumen.membership.NodeReport;
+import io.lumen.membership.NodeState;
+import io.lumen.membership.Problem;
+import io.lumen.ring.Member;
 import io.lumen.ring.ReplicaSet;
+import io.lumen.ring.Ring;
 import java.io.IOException;
+import java.util.HashSet;
 import java.util.Set;
+import java.util.TreeSet;
+
 /**
- * Whether some nodes may stop. Every partition must keep a quorum. One that loses a voter must keep a
- * quorum that can take its load: a home that is SLOW, or has yet to keep up, does not count.
+ * Whether some nodes may stop. Every partition must keep a quorum. One that loses a voter must keep
+ * a quorum that can take its load: a home that is SLOW, or has yet to keep up, does not count.
  */
 public final class StopCheck implements JsonWriter {
   private final ClusterHealth health;

@@ -149,7 +149,7 @@ paths:
   /v1/status:
     get:
       operationId: getStatus
-      summary: This node's view of the cluster
+      summary: The state of the keys and of every node
       responses:
         "200":
           description: The view.
@@ -176,11 +176,18 @@ paths:
   /health/ready:
     get:
       operationId: getReadiness
-      summary: Whether this node is in the ring and votes on all its partitions
+      summary: Whether this node votes on all its partitions, keeps up, and can store and replicate
       security: []
       responses:
         "200": {description: Ready.}
         "503": {description: Not ready.}
+  /health/live:
+    get:
+      operationId: getLiveness
+      summary: Whether this node's event loop runs
+      security: []
+      responses:
+        "200": {description: Live.}
   /metrics:
     get:
       operationId: getMetrics
@@ -263,6 +270,44 @@ components:
         activity: {type: string}
         record_count: {type: integer, format: int64}
         pending_partitions: {type: integer}
+        ready: {type: boolean}
+        time_ms: {type: integer, format: int64, description: This node's Unix time.}
+        partitions:
+          type: object
+          properties:
+            healthy: {type: integer, description: Three homes vote and can store.}
+            degraded: {type: integer, description: A quorum votes.}
+            unavailable: {type: integer, description: No quorum votes.}
+        full_partitions: {type: integer, description: Degraded partitions that refuse new keys.}
+        cluster:
+          type: object
+          description: Each key and request counts once. Rates are means of the last 5 s.
+          properties:
+            record_count: {type: integer, format: int64}
+            writes_per_second: {type: integer}
+            reads_per_second: {type: integer}
+            failed_writes_per_second: {type: integer}
+            failed_reads_per_second: {type: integer}
+        former_nodes:
+          type: array
+          items:
+            type: object
+            properties:
+              name: {type: string}
+              rack: {type: string}
+              disk_id: {type: string}
+              reason: {type: string, enum: [EVICTED, REMOVED]}
+        events:
+          type: array
+          description: The last 200 changes that this node saw, oldest first.
+          items:
+            type: object
+            properties:
+              time_ms: {type: integer, format: int64}
+              kind: {type: string, enum: [state, problem, ring]}
+              node: {type: string, nullable: true}
+              new_state: {type: string, nullable: true}
+              text: {type: string}
         counters: {type: object, description: The lumen_*_total counters of /metrics.}
         nodes:
           type: array
@@ -272,7 +317,27 @@ components:
       properties:
         name: {type: string}
         rack: {type: string}
-        state: {type: string, enum: [ALIVE, BUSY, SUSPECT, DOWN]}
+        state: {type: string, enum: [ALIVE, BUSY, SLOW, SUSPECT, DOWN]}
+        state_since_ms: {type: integer, format: int64}
+        ready: {type: boolean}
+        maintenance_until: {type: string, format: date-time, nullable: true}
+        problems:
+          type: array
+          items:
+            type: object
+            properties:
+              code: {type: string}
+              cause: {type: string}
+              remedy: {type: string}
+        partition_count: {type: integer}
+        responsive: {type: boolean, description: "If false, the next seven fields are null."}
+        activity: {type: string, nullable: true}
+        pending_partitions: {type: integer, nullable: true}
+        record_count: {type: integer, format: int64, nullable: true}
+        memory_bytes: {type: integer, format: int64, nullable: true}
+        memory_limit_bytes: {type: integer, format: int64, nullable: true}
+        disk_bytes: {type: integer, format: int64, nullable: true}
+        disk_free_bytes: {type: integer, format: int64, nullable: true}
         phi: {type: number, nullable: true, description: Null unless this node observes that one.}
         voting: {type: boolean}
         address: {type: string, nullable: true}

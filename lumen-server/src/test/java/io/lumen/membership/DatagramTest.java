@@ -1,8 +1,5 @@
 package io.lumen.membership;
 
-import io.lumen.protocol.Partitions;
-import io.lumen.membership.Message.ReportAnswer;
-import io.lumen.membership.Message.ReportRequest;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -10,12 +7,15 @@ import io.lumen.membership.Message.Heartbeat;
 import io.lumen.membership.Message.Origin;
 import io.lumen.membership.Message.ProbeReport;
 import io.lumen.membership.Message.ProbeRequest;
+import io.lumen.membership.Message.ReportAnswer;
+import io.lumen.membership.Message.ReportRequest;
 import io.lumen.membership.Message.SyncRequest;
 import io.lumen.membership.Message.Update;
 import io.lumen.membership.Message.WrongCluster;
 import io.lumen.membership.NodeRecord.Status;
 import io.lumen.network.Address;
 import io.lumen.protocol.ByteSink;
+import io.lumen.protocol.Partitions;
 import io.lumen.protocol.ProtocolException;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
@@ -65,7 +65,9 @@ class DatagramTest {
     NodeRecord largest = createRecord("n".repeat(128), "r".repeat(128), "h".repeat(255));
     List<Message> messages =
         List.of(
-            new Update(Origin.SYNC, List.of(largest)), createSyncRequest(new SplittableRandom(1)), createAnswer(new SplittableRandom(1), "€".repeat(1_000), 1_000));
+            new Update(Origin.SYNC, List.of(largest)),
+            createSyncRequest(new SplittableRandom(1)),
+            createAnswer(new SplittableRandom(1), "€".repeat(1_000), 1_000));
 
     for (Message message : messages) {
       assertThat(encode(new Datagram(1, 1, 1, largest, message)).length)
@@ -107,7 +109,8 @@ class DatagramTest {
                 random.nextBoolean(),
                 random.nextBoolean(),
                 load,
-                new CopyReport(random.nextLong(), random.nextLong()), new VersionedTotals(random.nextLong(), createTotals(random)),
+                new CopyReport(random.nextLong(), random.nextLong()),
+                new VersionedTotals(random.nextLong(), createTotals(random)),
                 random.nextLong()),
             new Update(
                 selectConstant(Origin.values(), random),
@@ -115,7 +118,9 @@ class DatagramTest {
             createSyncRequest(random),
             new ProbeRequest(random.nextLong()),
             new ProbeReport(random.nextLong(), selectConstant(Evidence.values(), random)),
-            new ReportRequest(random.nextLong()), createAnswer(random, "copying", random.nextInt(9)), new WrongCluster());
+            new ReportRequest(random.nextLong()),
+            createAnswer(random, "copying", random.nextInt(9)),
+            new WrongCluster());
     return new Datagram(
         random.nextLong(),
         random.nextInt(),
@@ -125,15 +130,36 @@ class DatagramTest {
   }
 
   private static ClusterTotals createTotals(RandomGenerator random) {
- return new ClusterTotals(random.nextInt(), random.nextLong(), random.nextFloat(), random.nextFloat(), random.nextFloat(), random.nextFloat());
-}
+    return new ClusterTotals(
+        random.nextInt(),
+        random.nextLong(),
+        random.nextFloat(),
+        random.nextFloat(),
+        random.nextFloat(),
+        random.nextFloat());
+  }
 
-private static ReportAnswer createAnswer(RandomGenerator random, String activity, int pausedCount) {
- var usage = new NodeReport.Usage(random.nextLong(), random.nextLong(), random.nextLong(), random.nextLong(), random.nextLong());
- return new ReportAnswer(random.nextLong(), new NodeReport(random.nextBoolean(), activity, random.nextInt(Partitions.COUNT + 1), usage, createTotals(random), random.longs(pausedCount).boxed().toList()));
-}
+  private static ReportAnswer createAnswer(
+      RandomGenerator random, String activity, int pausedCount) {
+    var usage =
+        new NodeReport.Usage(
+            random.nextLong(),
+            random.nextLong(),
+            random.nextLong(),
+            random.nextLong(),
+            random.nextLong());
+    return new ReportAnswer(
+        random.nextLong(),
+        new NodeReport(
+            random.nextBoolean(),
+            activity,
+            random.nextInt(Partitions.COUNT + 1),
+            usage,
+            createTotals(random),
+            random.longs(pausedCount).boxed().toList()));
+  }
 
-private static SyncRequest createSyncRequest(RandomGenerator random) {
+  private static SyncRequest createSyncRequest(RandomGenerator random) {
     return new SyncRequest(random.ints(NodeTable.BUCKET_COUNT).boxed().toList());
   }
 

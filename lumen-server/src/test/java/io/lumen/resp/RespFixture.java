@@ -1,6 +1,5 @@
 package io.lumen.resp;
 
-import io.lumen.status.ClusterSummary;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import io.lumen.gateway.FakeBackend;
@@ -10,6 +9,7 @@ import io.lumen.gateway.RecordGateway;
 import io.lumen.network.Address;
 import io.lumen.ring.Ring;
 import io.lumen.routing.Directory;
+import io.lumen.status.ClusterSummary;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelOutboundBuffer;
@@ -38,7 +38,11 @@ final class RespFixture implements Directory {
     var limits = new GatewayLimits(maxMemoryBytes, maxMemoryBytes / 4, maxMemoryBytes, 32 << 20);
     service =
         new RespService(
-            new RecordGateway(backend, scheduler, limits), "node-1", this, () -> ClusterSummary.EMPTY, authenticator);
+            new RecordGateway(backend, scheduler, limits),
+            "node-1",
+            this,
+            () -> ClusterSummary.EMPTY,
+            authenticator);
   }
 
   static String encode(String... words) {

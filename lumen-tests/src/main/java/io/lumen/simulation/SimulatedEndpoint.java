@@ -89,8 +89,10 @@ public final class SimulatedEndpoint implements Network, DatagramSender, KernelP
     byte[] bytes = new byte[datagram.remaining()];
     datagram.get(datagram.position(), bytes);
     process.getSentDatagrams().recordMessage(bytes.length);
-    if (network.isDatagramDropped(host.address, destination)) { return; }
-SimulatedHost remoteHost = network.getHost(destination);
+    if (network.isDatagramDropped(host.address, destination)) {
+      return;
+    }
+    SimulatedHost remoteHost = network.getHost(destination);
     transmitDatagram(remoteHost, bytes);
     if (network.drawBoolean(network.getConditions().duplicationProbability())) {
       transmitDatagram(remoteHost, bytes.clone());

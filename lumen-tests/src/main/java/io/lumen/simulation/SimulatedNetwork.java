@@ -1,6 +1,5 @@
 package io.lumen.simulation;
 
-import java.util.function.BiPredicate;
 import io.lumen.network.Address;
 import io.lumen.protocol.Frame;
 import java.nio.ByteBuffer;
@@ -11,6 +10,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.BiPredicate;
 import java.util.random.RandomGenerator;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
@@ -35,7 +35,7 @@ public final class SimulatedNetwork {
   private final LinkHistory history;
   private NetworkConditions conditions = NetworkConditions.HEALTHY;
   private BiPredicate<Address, Address> datagramFilter = (_, _) -> false;
-private int socketBufferBytes = 256 << 10;
+  private int socketBufferBytes = 256 << 10;
 
   public SimulatedNetwork(Simulation simulation) {
     this.simulation = simulation;
@@ -109,11 +109,15 @@ private int socketBufferBytes = 256 << 10;
   }
 
   /** Drops the datagrams whose source and destination match, in place of the previous filter. */
-  public void dropDatagrams(BiPredicate<Address, Address> filter) { datagramFilter = filter; }
+  public void dropDatagrams(BiPredicate<Address, Address> filter) {
+    datagramFilter = filter;
+  }
 
-  boolean isDatagramDropped(Address source, Address destination) { return datagramFilter.test(source, destination); }
+  boolean isDatagramDropped(Address source, Address destination) {
+    return datagramFilter.test(source, destination);
+  }
 
-/** Activates and returns the rule. */
+  /** Activates and returns the rule. */
   public FrameRule addRule(FrameRule rule) {
     rules.add(rule);
     return rule;

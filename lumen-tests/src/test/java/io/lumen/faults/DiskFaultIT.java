@@ -1,10 +1,5 @@
 package io.lumen.faults;
 
-import java.net.http.HttpClient;
-import io.lumen.membership.Problem;
-import java.net.URI;
-import java.net.http.HttpResponse.BodyHandlers;
-import java.net.http.HttpRequest;
 import static io.lumen.cli.CommandResult.createProcess;
 import static io.lumen.cli.CommandResult.runProcess;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -16,9 +11,14 @@ import io.lumen.client.Reading;
 import io.lumen.cluster.ClusterOptions;
 import io.lumen.cluster.LocalCluster;
 import io.lumen.cluster.LocalNode;
+import io.lumen.membership.Problem;
 import io.lumen.protocol.Limits;
 import io.lumen.protocol.Outcome;
 import java.io.IOException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse.BodyHandlers;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -175,7 +175,7 @@ class DiskFaultIT extends ClusterTestBase {
     }
   }
 
-@Test
+  @Test
   void oneHungFsyncFailsNoRequestAndTwoAcknowledgeNothing() throws Exception {
     startWithFsyncFaults();
     BackgroundLoad load = startLoad();

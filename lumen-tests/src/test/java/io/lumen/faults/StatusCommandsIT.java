@@ -1,19 +1,26 @@
 package io.lumen.faults;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import io.lumen.cluster.LocalNode;
-import org.junit.jupiter.api.Test;
-import io.lumen.ring.Member;
+
 import io.lumen.cli.CommandResult;
+import io.lumen.cluster.LocalNode;
+import io.lumen.ring.Member;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import redis.clients.jedis.Jedis;
+
 /** What the command line, RESP and HTTP report while real nodes stop. */
 class StatusCommandsIT extends ClusterTestBase {
   @Test
   void checkStopGatesARollingRestartAndStatusReportsLostQuorums() throws Exception {
     startCluster(6);
     writeKeys(1);
-    waitUntil(() -> runCommand("status", "--check").assertSuccess().output().contains("Totals: 1000 records"));
+    waitUntil(
+        () ->
+            runCommand("status", "--check")
+                .assertSuccess()
+                .output()
+                .contains("Totals: 1000 records"));
     assertThat(fetchClusterInfo("node-0")).contains("cluster_state:ok", "cluster_slots_ok:16384");
     assertThat(runCommand("check-stop", "node-9").errors()).contains("no node named 'node-9'");
     List<String> homes = getRing().getReplicaSet(0).homes().stream().map(Member::name).toList();
@@ -35,9 +42,11 @@ class StatusCommandsIT extends ClusterTestBase {
     assertThat(load.stopAndVerify()).as("failed requests").isZero();
 
     cluster.killNodes(homes.get(1));
-    assertThat(runCommand("status").assertSuccess().output()).contains("8192 unavailable (50.00% of the keys)");
+    assertThat(runCommand("status").assertSuccess().output())
+        .contains("8192 unavailable (50.00% of the keys)");
     waitForLog(cluster.getNode(homes.get(2)), "8192 partitions of this node have no quorum");
-    assertThat(fetchClusterInfo(homes.get(2))).contains("cluster_state:partial", "cluster_slots_fail:8192");
+    assertThat(fetchClusterInfo(homes.get(2)))
+        .contains("cluster_state:partial", "cluster_slots_fail:8192");
 
     startAndWait();
     runCommand("status", "--check").assertSuccess();

@@ -1,19 +1,20 @@
 package io.lumen.simulation.health;
 
-import java.util.ArrayList;
-import java.util.Collections;
-import org.junit.jupiter.api.Test;
-import java.util.function.LongSupplier;
-import io.lumen.simulation.cluster.SimulatedNode;
-import com.fasterxml.jackson.databind.JsonNode;
-import java.util.Comparator;
-import io.lumen.membership.ClusterTotals;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
-import java.util.List;
-import static org.assertj.core.api.Assertions.assertThat;
 import static io.lumen.simulation.health.MonitoredCluster.KEY_COUNT;
 import static io.lumen.simulation.health.MonitoredCluster.findNode;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.lumen.membership.ClusterTotals;
+import io.lumen.simulation.cluster.SimulatedNode;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.LongSupplier;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What any one node reports about the whole cluster, and what that costs. */
 class ClusterStatusTest {
@@ -31,7 +32,8 @@ class ClusterStatusTest {
       assertThat(gossiped.estimateRecordCount()).isEqualTo(KEY_COUNT);
       assertThat(gossiped.readsPerSecond()).isBetween(300f, 500f);
     }
-    JsonNode totals = monitored.fetchStatus(monitored.cluster.getRunningNodes().getLast()).path("cluster");
+    JsonNode totals =
+        monitored.fetchStatus(monitored.cluster.getRunningNodes().getLast()).path("cluster");
     assertThat(totals.path("record_count").asInt()).isEqualTo(KEY_COUNT);
     assertThat(totals.path("writes_per_second").asInt()).isBetween(1_800, 2_200);
     assertThat(totals.path("failed_writes_per_second").asInt()).isZero();
@@ -53,12 +55,14 @@ class ClusterStatusTest {
     JsonNode status = monitored.fetchStatus(source);
 
     assertThat(findNode(status, paused).path("state").asText()).isEqualTo("BUSY");
-    assertThat(status.at("/partitions/degraded")).isEqualTo(findNode(status, paused).get("partition_count"));
+    assertThat(status.at("/partitions/degraded"))
+        .isEqualTo(findNode(status, paused).get("partition_count"));
     paused.getProcess().resume();
     monitored.runSeconds(60);
     JsonNode lastEvent = monitored.fetchStatus(source).path("events").findParents("text").getLast();
     assertThat(lastEvent.path("text").asText()).startsWith(paused + " is ALIVE");
-    assertThat(lastEvent.path("time_ms").asLong() - status.path("time_ms").asLong()).isBetween(0L, 4_000L);
+    assertThat(lastEvent.path("time_ms").asLong() - status.path("time_ms").asLong())
+        .isBetween(0L, 4_000L);
   }
 
   @Test
@@ -78,7 +82,8 @@ class ClusterStatusTest {
         .map(node -> node.path("name").asText() + " " + node.path("reason").asText())
         .containsExactlyInAnyOrder(removed + " REMOVED", evicted + " EVICTED");
     assertThat(String.join("\n", status.path("events").findValuesAsText("text")))
-        .containsSubsequence(removed + " was removed", evicted + " is DOWN", evicted + " was evicted")
+        .containsSubsequence(
+            removed + " was removed", evicted + " is DOWN", evicted + " was evicted")
         .doesNotContain(removed + " is DOWN");
   }
 
@@ -105,7 +110,8 @@ class ClusterStatusTest {
       }
     }
 
-    assertThat(refused).containsExactlyInAnyOrderElementsOf(monitored.nodes.subList(1, isOneDown ? 3 : 1));
+    assertThat(refused)
+        .containsExactlyInAnyOrderElementsOf(monitored.nodes.subList(1, isOneDown ? 3 : 1));
     assertThat(monitored.countFailures()).isZero();
   }
 
@@ -116,14 +122,19 @@ class ClusterStatusTest {
     long idleByteCount = countDatagramBytes(monitored, () -> {});
     monitored.nodes.getFirst().getProcess().pause();
 
-    long byteCount = countDatagramBytes(monitored, () -> monitored.fetchStatus(monitored.nodes.getLast()));
+    long byteCount =
+        countDatagramBytes(monitored, () -> monitored.fetchStatus(monitored.nodes.getLast()));
 
     assertThat((double) byteCount / idleByteCount).isLessThan(1.1);
   }
 
   /** Returns the bytes that all nodes send by UDP in 20 s, with one call of the action a second. */
   private static long countDatagramBytes(MonitoredCluster monitored, Runnable action) {
-    LongSupplier counter = () -> monitored.nodes.stream().mapToLong(it -> it.getProcess().getSentDatagrams().getByteCount()).sum();
+    LongSupplier counter =
+        () ->
+            monitored.nodes.stream()
+                .mapToLong(it -> it.getProcess().getSentDatagrams().getByteCount())
+                .sum();
     long startCount = counter.getAsLong();
     for (int second = 0; second < 20; second++) {
       action.run();

@@ -1,26 +1,28 @@
 package io.lumen.simulation.health;
 
-import java.util.function.BooleanSupplier;
-import java.util.stream.Stream;
-import io.lumen.status.StopCheck;
-import java.util.stream.Collectors;
-import java.util.List;
-import io.lumen.simulation.load.LoadKeys;
-import io.lumen.simulation.load.LoadStream;
-import java.util.concurrent.CompletableFuture;
-import java.io.IOException;
 import static org.assertj.core.api.Assertions.assertThat;
-import io.lumen.status.StatusJson;
-import java.util.Set;
-import io.lumen.simulation.cluster.SimulatedNode;
-import java.io.UncheckedIOException;
-import io.lumen.status.ClusterMonitor;
-import com.fasterxml.jackson.databind.ObjectMapper;
-import io.lumen.simulation.load.LoadScenario;
-import io.lumen.simulation.cluster.SimulatedCluster;
-import io.lumen.status.ClusterHealth;
-import java.util.function.Function;
+
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import io.lumen.simulation.cluster.SimulatedCluster;
+import io.lumen.simulation.cluster.SimulatedNode;
+import io.lumen.simulation.load.LoadKeys;
+import io.lumen.simulation.load.LoadScenario;
+import io.lumen.simulation.load.LoadStream;
+import io.lumen.status.ClusterHealth;
+import io.lumen.status.ClusterMonitor;
+import io.lumen.status.StatusJson;
+import io.lumen.status.StopCheck;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
 /** A simulated cluster under open-loop load, with the requests that an operator makes. */
 final class MonitoredCluster {
   static final int KEY_COUNT = 600;
@@ -44,8 +46,6 @@ final class MonitoredCluster {
     stream.setWriteRate(writesPerSecond);
     runSeconds(6);
   }
-
-  
 
   void runSeconds(int seconds) {
     second += seconds;
@@ -72,7 +72,10 @@ final class MonitoredCluster {
   /** Returns "NAME PROBLEM" for each problem that a running node has. */
   List<String> listProblems() {
     return cluster.getRunningNodes().stream()
-        .flatMap(node -> node.getNode().getMembership().getLocalProblems().getProblems().stream().map(problem -> node + " " + problem))
+        .flatMap(
+            node ->
+                node.getNode().getMembership().getLocalProblems().getProblems().stream()
+                    .map(problem -> node + " " + problem))
         .toList();
   }
 
@@ -98,7 +101,10 @@ final class MonitoredCluster {
   private <T> T runSurvey(SimulatedNode source, Function<ClusterHealth, T> reader) {
     var result = new CompletableFuture<T>();
     ClusterMonitor monitor = source.getNode().getClusterMonitor();
-    source.getContext().scheduler.execute(() -> monitor.surveyHealth(health -> result.complete(reader.apply(health))));
+    source
+        .getContext()
+        .scheduler
+        .execute(() -> monitor.surveyHealth(health -> result.complete(reader.apply(health))));
     return cluster.join(result);
   }
 

@@ -1,32 +1,33 @@
 package io.lumen.simulation.health;
 
-import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
-import java.util.function.Predicate;
-import io.lumen.simulation.FrameRule;
-import java.io.PrintStream;
-import org.junit.jupiter.params.ParameterizedTest;
-import java.util.List;
+import static io.lumen.simulation.health.MonitoredCluster.findNode;
 import static java.nio.charset.StandardCharsets.UTF_8;
-import java.util.ArrayList;
-import io.lumen.simulation.load.LoadKeys;
-import io.lumen.membership.Problem;
-import io.lumen.simulation.load.LoadStream;
-import io.lumen.simulation.SimulatedNetwork;
-import io.lumen.simulation.cluster.ClusterSettings;
 import static org.assertj.core.api.Assertions.assertThat;
-import io.lumen.simulation.cluster.SimulatedNode;
-import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeEach;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.lumen.membership.Problem;
 import io.lumen.network.Address;
 import io.lumen.protocol.Frame;
-import org.junit.jupiter.params.provider.ValueSource;
-import java.io.ByteArrayOutputStream;
-import org.junit.jupiter.params.provider.CsvSource;
-import com.fasterxml.jackson.databind.JsonNode;
-import java.nio.file.Path;
 import io.lumen.protocol.Partitions;
-import static io.lumen.simulation.health.MonitoredCluster.findNode;
+import io.lumen.simulation.FrameRule;
+import io.lumen.simulation.SimulatedNetwork;
+import io.lumen.simulation.cluster.ClusterSettings;
+import io.lumen.simulation.cluster.SimulatedNode;
+import io.lumen.simulation.load.LoadKeys;
+import io.lumen.simulation.load.LoadStream;
+import java.io.ByteArrayOutputStream;
+import java.io.PrintStream;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Predicate;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Each fault that heartbeats do not show is in the log, the status and an alert within 30 s, and
@@ -56,8 +57,13 @@ class ProblemReportIT {
   }
 
   @ParameterizedTest
-  @CsvSource({"0, 600, PEER_TCP_BLOCKED", "1500, 600, LARGE_PACKETS_DROPPED", "1500, 0, LARGE_PACKETS_DROPPED"})
-  void reportsDroppedTcpPackets(int maxFrameBytes, int writeRate, Problem problem) throws Exception {
+  @CsvSource({
+    "0, 600, PEER_TCP_BLOCKED",
+    "1500, 600, LARGE_PACKETS_DROPPED",
+    "1500, 0, LARGE_PACKETS_DROPPED"
+  })
+  void reportsDroppedTcpPackets(int maxFrameBytes, int writeRate, Problem problem)
+      throws Exception {
     monitored.stream.setWriteRate(writeRate);
     List<FrameRule> rules = holdFrames(monitored.cluster.getAddresses(), maxFrameBytes);
 
@@ -76,7 +82,8 @@ class ProblemReportIT {
 
     monitored.runSeconds(REPORT_SECONDS);
 
-    assertThat(monitored.listProblems()).containsExactlyInAnyOrder(subject + " PEER_UNREACHABLE", coReplica + " PEER_UNREACHABLE");
+    assertThat(monitored.listProblems())
+        .containsExactlyInAnyOrder(subject + " PEER_UNREACHABLE", coReplica + " PEER_UNREACHABLE");
     assertThat(log.toString(UTF_8)).contains("peer=" + subject, "peer=" + coReplica);
     rules.forEach(network::removeRule);
     monitored.assertWithin(REPORT_SECONDS, "it clears", () -> monitored.listProblems().isEmpty());
@@ -96,13 +103,15 @@ class ProblemReportIT {
   @CsvSource({"true, true", "true, false", "false, true"})
   void reportsBlockedUdpAndEvictsNothing(boolean isInbound, boolean isOutbound) throws Exception {
     Address address = subject.getAddress();
-    network.dropDatagrams((from, to) -> (isOutbound && from.equals(address)) || (isInbound && to.equals(address)));
+    network.dropDatagrams(
+        (from, to) -> (isOutbound && from.equals(address)) || (isInbound && to.equals(address)));
 
     assertReported(Problem.UDP_BLOCKED);
     monitored.stream.setWriteRate(20);
     monitored.runSeconds(400);
     assertThat(monitored.cluster.getRings().getLatest().getFormerMembers()).isEmpty();
-    assertThat(monitored.nodes).allMatch(node -> node.getNode().getMembership().getDownVerdictCount() == 0);
+    assertThat(monitored.nodes)
+        .allMatch(node -> node.getNode().getMembership().getDownVerdictCount() == 0);
 
     network.dropDatagrams((_, _) -> false);
     assertCleared(Problem.UDP_BLOCKED);
@@ -111,15 +120,16 @@ class ProblemReportIT {
 
   @Test
   void nodeThatStartsWithoutUdpSaysSo() {
-    network.dropDatagrams((_, to) -> to.equals(subject.getAddress()));
+    network.dropDatagrams((from, to) -> List.of(from, to).contains(subject.getAddress()));
     subject.kill();
- monitored.runSeconds(1); // The datagrams in flight must not reach the new process.
- subject.start();
+    monitored.runSeconds(1); // The datagrams in flight must not reach the new process.
+    subject.start();
 
     monitored.runSeconds(REPORT_SECONDS);
 
     assertThat(log.toString(UTF_8)).contains(subject + " has the problem NO_GOSSIP", "allow UDP");
-    assertThat(findNode(monitored.fetchStatus(subject), subject).findValuesAsText("code")).containsExactly("NO_GOSSIP");
+    assertThat(findNode(monitored.fetchStatus(subject), subject).findValuesAsText("code"))
+        .containsExactly("NO_GOSSIP");
   }
 
   @Test
@@ -154,7 +164,8 @@ class ProblemReportIT {
 
   private void restartSubject(long memoryLimitBytes) {
     subject.kill();
-    subject.setStorageConfig(ClusterSettings.FOR_LOAD.storage().withMemoryLimitBytes(memoryLimitBytes));
+    subject.setStorageConfig(
+        ClusterSettings.FOR_LOAD.storage().withMemoryLimitBytes(memoryLimitBytes));
     subject.start();
     monitored.assertWithin(REPORT_SECONDS, "it votes", subject::isVoting);
   }
@@ -162,7 +173,8 @@ class ProblemReportIT {
   /** Ends the load too, so that the problem must clear without a write. */
   private void fillSubject() {
     var keys = new LoadKeys(400_000, monitored.scenario.selectPartitions(subject));
-    LoadStream filler = monitored.scenario.addStream("new keys", monitored.cluster.getClients(), keys);
+    LoadStream filler =
+        monitored.scenario.addStream("new keys", monitored.cluster.getClients(), keys);
     filler.setWriteRate(5_000);
     monitored.assertWithin(80, "it is full", subject.getNode().getStore()::refusesNewKeys);
     filler.setWriteRate(0);
@@ -178,9 +190,11 @@ class ProblemReportIT {
     monitored.runSeconds(REPORT_SECONDS);
 
     JsonNode status = monitored.fetchStatus(source);
-    int expectedCount = isSharingKeys ? findNode(status, subject).get("partition_count").asInt() : 0;
+    int expectedCount =
+        isSharingKeys ? findNode(status, subject).get("partition_count").asInt() : 0;
     assertThat(status.at("/partitions/unavailable").asInt(-1)).isEqualTo(expectedCount);
-    assertThat(log.toString(UTF_8).contains("partitions of this node have no quorum")).isEqualTo(isSharingKeys);
+    assertThat(log.toString(UTF_8).contains("partitions of this node have no quorum"))
+        .isEqualTo(isSharingKeys);
     assertFiring("severity=\"critical\"", isSharingKeys);
     assertFiring("alertname=\"LumenNodeDown\"", true);
 
@@ -199,7 +213,8 @@ class ProblemReportIT {
     assertThat(entry.findValuesAsText("remedy")).containsExactly(problem.getRemedy());
     boolean isWorking = problem == Problem.UDP_BLOCKED;
     assertThat(subject.getNode().isReady()).isEqualTo(isWorking);
-    assertThat(status.at("/partitions/degraded").asInt()).isEqualTo(isWorking ? 0 : entry.get("partition_count").asInt());
+    assertThat(status.at("/partitions/degraded").asInt())
+        .isEqualTo(isWorking ? 0 : entry.get("partition_count").asInt());
     assertFiring("instance=\"%s\",problem=\"%s\"".formatted(subject, problem), true);
   }
 

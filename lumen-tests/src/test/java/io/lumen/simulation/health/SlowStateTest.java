@@ -1,16 +1,16 @@
 package io.lumen.simulation.health;
 
-import io.lumen.membership.Problem;
-import org.junit.jupiter.api.Test;
-import io.lumen.simulation.cluster.SimulatedNode;
-import org.junit.jupiter.params.provider.CsvSource;
-import com.fasterxml.jackson.databind.JsonNode;
-import org.junit.jupiter.params.ParameterizedTest;
-import io.lumen.protocol.Partitions;
-import static org.assertj.core.api.Assertions.assertThat;
 import static io.lumen.simulation.health.MonitoredCluster.findNode;
+import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.JsonNode;
+import io.lumen.membership.Problem;
+import io.lumen.protocol.Partitions;
+import io.lumen.simulation.cluster.SimulatedNode;
 import io.lumen.simulation.load.Resource;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 
 /** Which nodes become SLOW, and when a restarted one is ready. */
@@ -22,7 +22,12 @@ class SlowStateTest {
   private final SimulatedNode peer = monitored.nodes.get(1);
 
   @ParameterizedTest
-  @CsvSource({"DISK, 0.5, SLOW_DISK", "DISK, 0.95, SLOW_DISK", "CPU, 0.3, SLOW_CPU", "LINK, 0.5, SLOW_NETWORK"})
+  @CsvSource({
+    "DISK, 0.5, SLOW_DISK",
+    "DISK, 0.95, SLOW_DISK",
+    "CPU, 0.3, SLOW_CPU",
+    "LINK, 0.5, SLOW_NETWORK"
+  })
   void homeThatMissesCopiesIsSlowUntilItKeepsUp(Resource resource, double share, Problem cause) {
     monitored.scenario.limitCapacity(subject, resource, share * WRITES_PER_SECOND);
 
