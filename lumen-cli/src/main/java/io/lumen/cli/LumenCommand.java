@@ -50,6 +50,7 @@ import picocli.CommandLine.UnmatchedArgumentException;
       ExportCommand.class,
       VerifyCommand.class,
       RemoveCommand.class,
+      MaintenanceCommand.class,
       AbortChangeCommand.class,
       RecoverCommand.class,
       CredentialsCommand.class,

@@ -11,11 +11,13 @@ import io.lumen.protocol.Status;
 import io.lumen.ring.Member;
 import io.lumen.routing.Topology;
 import java.nio.ByteBuffer;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Operator requests to single nodes. Unlike {@link LumenClient}, it works before a ring exists.
@@ -86,6 +88,15 @@ public final class AdminClient implements AutoCloseable {
   /** Asks to give up lost disks, accepting data loss. Repeat it like {@link #requestRemoval}. */
   public String requestRecovery() {
     return callSeeds(FrameType.RECOVER, Frame.EMPTY_BODY).decodeText();
+  }
+
+  /**
+   * Asks that no node evicts this one before {@code end}; null ends its maintenance. Repeat it,
+   * with the same arguments, like {@link #requestRemoval}.
+   */
+  public String requestMaintenance(String name, @Nullable Instant end) {
+    ByteSink body = new ByteSink().putString(name).putLong(end == null ? 0 : end.toEpochMilli());
+    return callSeeds(FrameType.SET_MAINTENANCE, body.toBuffer()).decodeText();
   }
 
   /** Asks to abort the ring change of a joint epoch. Repeat it like {@link #requestRemoval}. */

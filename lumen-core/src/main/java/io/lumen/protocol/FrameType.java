@@ -84,7 +84,11 @@ public enum FrameType {
   /** The results that a relayed request has so far. A {@link #REPLY} with the rest follows. */
   PARTIAL_REPLY(Role.NONE),
   /** Node names, one on each line; the reply tells, as JSON, whether they may stop. */
-  CHECK_STOP(Role.READ);
+  CHECK_STOP(Role.READ),
+  /**
+   * A node name and the int64 Unix milliseconds until which it is not evicted, or 0 to end that.
+   */
+  SET_MAINTENANCE(Role.ADMIN);
 
   private final Role requiredRole;
 

@@ -165,12 +165,20 @@ public final class RingChanges {
     return buildStableRing(stable, stable.getMembers(), metadata, false);
   }
 
-  /** Returns the next epoch, which has exactly these maintenance windows. Nothing moves. */
-  public static Ring setMaintenanceWindows(Ring stable, List<MaintenanceWindow> windows) {
-    var metadata = new MetadataBuilder(stable);
-    metadata.maintenanceWindows.clear();
-    metadata.maintenanceWindows.addAll(windows);
-    return buildStableRing(stable, stable.getMembers(), metadata, false);
+  /**
+   * Returns the next stable epoch with the old homes, in which {@code windows} replace those of the
+   * same names. It drops the windows that have ended at {@code nowUnixMillis}.
+   */
+  public static Ring setMaintenance(
+      Ring ring, List<MaintenanceWindow> windows, long nowUnixMillis) {
+    Ring next = abort(ring);
+    var metadata = new MetadataBuilder(next);
+    for (MaintenanceWindow window : windows) {
+      metadata.maintenanceWindows.removeIf(it -> it.name().equals(window.name()));
+      metadata.maintenanceWindows.add(window);
+    }
+    metadata.maintenanceWindows.removeIf(it -> it.endUnixMillis() <= nowUnixMillis);
+    return copyRing(next, next.getEpoch(), metadata, next.getArcs());
   }
 
   /**

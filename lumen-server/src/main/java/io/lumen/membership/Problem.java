@@ -65,7 +65,11 @@ public enum Problem {
   CREDENTIALS_NOT_RELOADED(
       Effect.WARNING,
       "a credentials file was invalid at the last SIGHUP, so it uses earlier credentials",
-      "correct the file that its log names, and send the node SIGHUP");
+      "correct the file that its log names, and send the node SIGHUP"),
+  ABANDONED_RING(
+      Effect.CANNOT_VOTE,
+      "most nodes hold a ring that conflicts with its own, because of a forced recovery",
+      "restart it; if the problem remains, set its data directory aside and start it with an empty one");
 
   /** What a problem does to its node. Every effect but {@link #WARNING} makes it not ready. */
   public enum Effect {

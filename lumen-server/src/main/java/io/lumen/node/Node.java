@@ -145,7 +145,9 @@ public final class Node implements StatusSource {
     lifecycle =
         new NodeLifecycle(config.name(), context, voting, catchUp, featureSupport, membership);
     repair = new BackgroundRepair(context, voting, links, profile.repairIntervalNanos);
-    ringLearner = new RingLearner(context, network, links, this::onRingChanged);
+    ringLearner =
+        new RingLearner(
+            context, voting, network, links, membership.getLocalProblems(), this::onRingChanged);
     copyChecker = new CopyChecker(context, voting, links, startupCheck);
     ringChanger =
         new RingChanger(

@@ -101,7 +101,8 @@ final class NodeLifecycle {
             voting.isVerified(),
             catchUp.getCopyStepCount(),
             context.getVersions().supportedFeatureLevel(),
-            featureSupport.getRecordedLevel());
+            featureSupport.getRecordedLevel(),
+            context.store.getRecoveredCommit());
     var state =
         new LocalState(
             context.getDiskId(),

@@ -53,6 +53,7 @@ record RequestHandlers(
       case INITIALIZE -> operatorHandlers.handleInitialize(call, frame);
       case REMOVE -> operatorHandlers.handleRemove(call, frame);
       case RECOVER -> operatorHandlers.handleRecover(call);
+      case SET_MAINTENANCE -> operatorHandlers.handleSetMaintenance(call, frame);
       case ABORT_CHANGE -> operatorHandlers.handleAbortChange(call, frame);
       case CHECK_COPY -> copyChecker.handleCheckCopy(call, frame);
       case GET_USAGE -> copyChecker.handleGetUsage(call, frame);

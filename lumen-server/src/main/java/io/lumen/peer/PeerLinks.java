@@ -29,6 +29,7 @@ public final class PeerLinks implements LinkOwner {
   private final Witnesses witnesses;
   private final PeerListener listener;
   private final LinkPool pool;
+  private final RollbackNotifier rollbackNotifier;
   private final Set<Long> coReplicaDiskIds = new LinkedHashSet<>();
 
   private int highestReplyEpoch;
@@ -46,6 +47,7 @@ public final class PeerLinks implements LinkOwner {
     this.witnesses = witnesses;
     this.listener = listener;
     pool = new LinkPool(context.scheduler, network, this, context.directory::findAddress);
+    rollbackNotifier = new RollbackNotifier(witnesses, pool);
   }
 
   public LinkPool getPool() {
@@ -107,6 +109,7 @@ public final class PeerLinks implements LinkOwner {
 
   public void tick(long nowNanos) {
     connectCoReplicas();
+    rollbackNotifier.connectRolledBackNodes(context.directory.getView());
     pool.expireLinks(nowNanos);
   }
 

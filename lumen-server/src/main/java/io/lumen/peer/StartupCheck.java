@@ -1,8 +1,11 @@
 package io.lumen.peer;
 
+import io.lumen.membership.NodeInfo;
 import io.lumen.ring.Member;
 import io.lumen.ring.Ring;
+import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -11,8 +14,9 @@ import java.util.concurrent.TimeUnit;
 
 /**
  * Decides when enough witnesses have answered for a member's disk to count as intact: one other
- * home at least, and then each of the others or its timeout. A witness with evidence of a rollback
- * does not establish a link, so an established link is an answer in favour.
+ * home at least, and then each other home and each heartbeat observer, or its timeout. A witness
+ * with evidence of a rollback does not establish a link, so an established link is an answer in
+ * favour.
  */
 public final class StartupCheck {
   private static final long WITNESS_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
@@ -67,20 +71,26 @@ public final class StartupCheck {
   }
 
   /**
-   * Connects to the witnesses, and returns whether one has answered and each other one has answered
-   * or timed out. A node may poll its future witnesses before it joins.
+   * Connects to these homes and to this node's observers, and returns whether one of the homes has
+   * answered and each other witness has answered or timed out. A node may poll its future witnesses
+   * before it joins.
    */
-  public boolean pollWitnesses(Set<Long> diskIds) {
+  public boolean pollWitnesses(Set<Long> homeDiskIds) {
     long nowNanos = context.scheduler.getNanos();
     if (nowNanos - lastPollNanos > MAX_POLL_GAP_NANOS) {
       silentSinceNanos.clear();
     }
     lastPollNanos = nowNanos;
+    Set<Long> diskIds = new LinkedHashSet<>(homeDiskIds);
+    List<NodeInfo> nodes = context.directory.getView().getNodes();
+    addObservers(nodes, diskIds);
+    addObservers(nodes.reversed(), diskIds);
     List<Long> answered = diskIds.stream().filter(links::checkReachable).toList();
-    boolean isComplete = !answered.isEmpty();
+    boolean hasHomeAnswered = !Collections.disjoint(homeDiskIds, answered);
+    boolean isComplete = hasHomeAnswered;
     for (long diskId : diskIds) {
       // A timeout runs from the first answer: before it, this node may simply be cut off.
-      if (answered.isEmpty() || answered.contains(diskId)) {
+      if (!hasHomeAnswered || answered.contains(diskId)) {
         silentSinceNanos.remove(diskId);
       } else {
         isComplete &=
@@ -89,5 +99,27 @@ public final class StartupCheck {
       }
     }
     return isComplete;
+  }
+
+  /**
+   * Adds, for each rack, the first live member that follows this node cyclically in {@code nodes}.
+   * Membership chooses those as observers, in both directions of the disk ID order.
+   */
+  private void addObservers(List<NodeInfo> nodes, Set<Long> diskIds) {
+    Ring ring = context.currentRing.getRing();
+    int ownIndex = nodes.stream().map(NodeInfo::diskId).toList().indexOf(context.getDiskId());
+    if (ring == null || ownIndex < 0) {
+      return;
+    }
+    Set<String> racks = new HashSet<>();
+    for (int distance = 1; distance < nodes.size() && racks.size() < Ring.RACK_COUNT; distance++) {
+      NodeInfo node = nodes.get((ownIndex + distance) % nodes.size());
+      if (Witnesses.canExchangeEvidence(node)
+          && ring.findMember(node.diskId()) != null
+          && !node.name().equals(nodes.get(ownIndex).name())
+          && racks.add(node.rack())) {
+        diskIds.add(node.diskId());
+      }
+    }
   }
 }

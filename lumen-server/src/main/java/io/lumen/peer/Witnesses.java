@@ -1,6 +1,8 @@
 package io.lumen.peer;
 
 import io.lumen.membership.Membership;
+import io.lumen.membership.NodeInfo;
+import io.lumen.membership.NodeState;
 import io.lumen.protocol.ByteSink;
 import io.lumen.protocol.ByteSource;
 import io.lumen.protocol.Hello;
@@ -12,8 +14,8 @@ import java.util.Map;
 /**
  * The highest durable commit that this node has seen from each other disk, and from which run.
  *
- * <p>Invariant: a run's commits are recorded only after its handshake has passed {@link
- * #isRolledBack}, so a rolled-back disk cannot overwrite the evidence against it.
+ * <p>Invariant: a run's commits are recorded only after its recovered commit, from its handshake or
+ * from gossip, has been checked, so a rolled-back disk cannot overwrite the evidence against it.
  */
 public final class Witnesses {
   private static final String METADATA_KEY = "witnesses";
@@ -51,18 +53,31 @@ public final class Witnesses {
   public boolean isRolledBack(Hello hello) {
     Entry entry = getEntry(hello.diskId());
     observeHeartbeats(hello.diskId(), entry);
-    // Heartbeats are evidence even if their run never completed a handshake with this node.
-    long earlierCommit =
-        Math.max(
-            entry.runId == hello.runId() ? 0 : entry.commit,
-            membership.getHighestCommitOfOtherRuns(hello.diskId(), hello.runId()));
-    if (earlierCommit > hello.recoveredCommit()) {
+    if (hasLaterCommit(hello.diskId(), hello.runId(), hello.recoveredCommit())) {
       return true;
     }
     admissionCount += entry.admittedRunId == hello.runId() ? 0 : 1;
     entry.admittedRunId = hello.runId();
     observe(hello, hello.recoveredCommit());
     return false;
+  }
+
+  /** Returns whether gossip shows a run of this node that a handshake would find rolled back. */
+  boolean isRolledBack(NodeInfo node) {
+    return node.hasAddress()
+        && hasLaterCommit(node.diskId(), node.runId(), node.report().recoveredCommit());
+  }
+
+  /** Any two live nodes can be each other's witnesses, whether or not they share a partition. */
+  static boolean canExchangeEvidence(NodeInfo node) {
+    return node.state() != NodeState.DOWN;
+  }
+
+  private boolean hasLaterCommit(long diskId, long runId, long recoveredCommit) {
+    Entry entry = entries.get(diskId);
+    // Datagrams are evidence even if their run never completed a handshake with this node.
+    return (entry != null && entry.runId != runId && entry.commit > recoveredCommit)
+        || membership.getHighestCommitOfOtherRuns(diskId, runId) > recoveredCommit;
   }
 
   /** Returns the run of the disk's last accepted handshake, or 0 if there was none. */
@@ -85,6 +100,18 @@ public final class Witnesses {
     update(entry, entry.admittedRunId, membership.getWitnessedCommit(diskId, entry.admittedRunId));
   }
 
+  /** Records the heartbeats of the nodes that this one observes, also without a connection. */
+  private void observeSubjects() {
+    for (NodeInfo node : membership.getView().getNodes()) {
+      if (!Double.isNaN(membership.getPhi(node.diskId())) && !isRolledBack(node)) {
+        update(
+            getEntry(node.diskId()),
+            node.runId(),
+            membership.getWitnessedCommit(node.diskId(), node.runId()));
+      }
+    }
+  }
+
   private void update(Entry entry, long runId, long commit) {
     if (commit > entry.commit) {
       entry.runId = runId;
@@ -103,6 +130,7 @@ public final class Witnesses {
    */
   public void persist(Ring ring) {
     entries.forEach(this::observeHeartbeats);
+    observeSubjects();
     if (!hasChanged || store.getPendingCommit() <= persistedCommit) {
       return;
     }

@@ -3,6 +3,7 @@ package io.lumen.topology;
 import io.lumen.membership.MembershipView;
 import io.lumen.membership.NodeInfo;
 import io.lumen.membership.NodeState;
+import io.lumen.membership.Problem;
 import io.lumen.membership.TopologyReport;
 import io.lumen.ring.ChangeBackoff;
 import io.lumen.ring.Member;
@@ -49,6 +50,7 @@ final class ClusterSnapshot {
     for (NodeInfo node : view.getNodes()) {
       if (ring.findMember(node.diskId()) == null
           && node.state() != NodeState.DOWN
+          && !node.problems().contains(Problem.ABANDONED_RING)
           && ring.getRacks().contains(node.rack())
           && !ring.wasRemoved(node.diskId())
           && !ring.wasReplaced(node.diskId())

@@ -13,6 +13,7 @@ import io.lumen.protocol.FrameType;
 import io.lumen.protocol.Status;
 import io.lumen.ring.PartitionRange;
 import io.lumen.ring.ReplicaSet;
+import io.lumen.ring.Ring;
 import io.lumen.storage.RecordStore;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -52,7 +53,8 @@ public final class CopyChecker {
 
   /** Replies OK, or OVERLOADED or UNAVAILABLE with the reason. */
   public void handleCheckCopy(Call call, Frame frame) {
-    pendingChecks.add(new Check(call, CopyRequest.decode(new ByteSource(frame.body()))));
+    pendingChecks.add(
+        new Check(call, frame.epoch(), CopyRequest.decode(new ByteSource(frame.body()))));
   }
 
   /** Replies, as a source, with the {@link StoreUsage} of the requested partitions. */
@@ -100,6 +102,15 @@ public final class CopyChecker {
     return "";
   }
 
+  /** Returns false if a forced epoch may separate this node's ring from the proposer's. */
+  private boolean isOnSameBranch(int proposerEpoch) {
+    Ring ring = context.currentRing.getRing();
+    return ring == null
+        || (proposerEpoch > ring.getEpoch()
+            ? proposerEpoch - ring.getEpoch() < RecoveryHandler.MIN_FORCED_EPOCH_STEP
+            : ring.descendsFromEpoch(proposerEpoch));
+  }
+
   private String describeDisk(long diskId) {
     NodeInfo node = context.directory.getView().find(diskId);
     return node == null ? Long.toHexString(diskId) : node.name() + " at " + node.address();
@@ -108,13 +119,15 @@ public final class CopyChecker {
   /** One CHECK_COPY request, from its arrival to its reply. */
   private final class Check {
     final Call call;
+    final int proposerEpoch;
     final CopyRequest request;
     final long startNanos = context.scheduler.getNanos();
     final Set<Long> sourceDiskIds = new LinkedHashSet<>();
     final Set<Long> answeredDiskIds = new LinkedHashSet<>();
     final List<List<StoreUsage>> estimatesByPart = new ArrayList<>();
 
-    Check(Call call, CopyRequest request) {
+    Check(Call call, int proposerEpoch, CopyRequest request) {
+      this.proposerEpoch = proposerEpoch;
       this.call = call;
       this.request = request;
       request.parts().forEach(this::requestEstimates);
@@ -143,7 +156,9 @@ public final class CopyChecker {
     void replyIfComplete() {
       boolean hasSources =
           estimatesByPart.stream().allMatch(it -> it.size() >= ReplicaSet.QUORUM_SIZE);
-      boolean canVote = voting.isVerified() || startupCheck.pollWitnesses(sourceDiskIds);
+      boolean canAdopt = isOnSameBranch(proposerEpoch);
+      boolean canVote =
+          canAdopt && (voting.isVerified() || startupCheck.pollWitnesses(sourceDiskIds));
       boolean isExpired = context.scheduler.getNanos() - startNanos > TIMEOUT_NANOS;
       if (!((hasSources && canVote) || isExpired) || !pendingChecks.remove(this)) {
         return;
@@ -155,6 +170,8 @@ public final class CopyChecker {
                     .map(StoreUsage::merge)
                     .reduce(StoreUsage.ZERO, StoreUsage::add));
         sendReply(shortage.isEmpty() ? Status.OK : Status.OVERLOADED, shortage);
+      } else if (!canAdopt) {
+        sendReply(Status.UNAVAILABLE, "has not adopted epoch " + proposerEpoch);
       } else {
         List<String> silentSources =
             sourceDiskIds.stream()

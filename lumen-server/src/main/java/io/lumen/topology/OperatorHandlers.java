@@ -7,31 +7,23 @@ import io.lumen.peer.NodeContext;
 import io.lumen.protocol.ByteSource;
 import io.lumen.protocol.Frame;
 import io.lumen.protocol.Status;
+import io.lumen.ring.MaintenanceWindow;
 import io.lumen.ring.Member;
 import io.lumen.ring.Ring;
 import io.lumen.topology.OperatorRequests.Removal;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.function.Supplier;
-import java.util.random.RandomGenerator;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
-/** Answers the requests of the commands init, remove, abort-change and recover. */
+/** Answers the requests of the commands init, remove, maintenance, abort-change and recover. */
 public final class OperatorHandlers {
-  private static final Logger LOG = LoggerFactory.getLogger(OperatorHandlers.class);
-
-  /** Puts a forced epoch above any that the lost acceptors may have chosen. */
-  private static final int MIN_FORCED_EPOCH_STEP = 1000;
-
-  /** The step is random, so that two rings forced at once differ in epoch, and the higher wins. */
-  private static final int MAX_FORCED_EPOCH_STEP = 1_000_000;
+  private static final int MAX_MAINTENANCE_HOURS = 30 * 24;
 
   private final NodeContext context;
   private final RingLearner learner;
-  private final Proposer proposer;
+  private final RecoveryHandler recovery;
   private final OperatorRequests requests;
-  private final RandomGenerator random;
   private final Function<Ring, ClusterSnapshot> snapshotFactory;
   private final Supplier<String> waitReasonSupplier;
 
@@ -41,16 +33,14 @@ public final class OperatorHandlers {
   OperatorHandlers(
       NodeContext context,
       RingLearner learner,
-      Proposer proposer,
+      RecoveryHandler recovery,
       OperatorRequests requests,
-      RandomGenerator random,
       Function<Ring, ClusterSnapshot> snapshotFactory,
       Supplier<String> waitReasonSupplier) {
     this.context = context;
     this.learner = learner;
-    this.proposer = proposer;
+    this.recovery = recovery;
     this.requests = requests;
-    this.random = random;
     this.snapshotFactory = snapshotFactory;
     this.waitReasonSupplier = waitReasonSupplier;
   }
@@ -93,7 +83,7 @@ public final class OperatorHandlers {
         // The operator switches the machine off next.
         replyWhenRingIsStored(call);
       } else {
-        call.refuse("the ring of epoch %d has no node named '%s'".formatted(ring.getEpoch(), name));
+        call.refuse(describeUnknownName(ring, name));
       }
     } else {
       Removal removal = requests.registerRemoval(name, context.scheduler.getNanos());
@@ -118,6 +108,51 @@ public final class OperatorHandlers {
             .checkBackoff(member.diskId(), Member.Transition.REMOVING)
             .waitReason()
         : removal.failure;
+  }
+
+  /**
+   * Registers the window in the body, or with an end of 0 the removal of that node's window, and
+   * replies like {@link #handleRemove}.
+   */
+  public void handleSetMaintenance(Call call, Frame frame) {
+    var source = new ByteSource(frame.body());
+    var window = new MaintenanceWindow(source.getString(), source.getLong());
+    Ring ring = context.currentRing.getRing();
+    String failure =
+        ring == null ? "the node has no ring yet" : findMaintenanceFailure(ring, window);
+    if (ring == null || !failure.isEmpty()) {
+      call.refuse(failure);
+    } else if (OperatorRequests.isApplied(window, ring)) {
+      replyWhenRingIsStored(call);
+    } else {
+      requests.registerMaintenance(window, context.scheduler.getNanos());
+      replyWithWaitReason(call);
+    }
+  }
+
+  private String findMaintenanceFailure(Ring ring, MaintenanceWindow window) {
+    String name = window.name();
+    if (ring.findMember(name) == null && !ring.isEvicted(name)) {
+      return describeUnknownName(ring, name);
+    }
+    if (window.endUnixMillis() == 0 || OperatorRequests.isApplied(window, ring)) {
+      return "";
+    }
+    if (ring.findMember(name) == null) {
+      return "%s was already evicted; it rejoins after a restart".formatted(name);
+    }
+    long nowUnixMillis = context.scheduler.getUnixMillis();
+    long remainingMillis = window.endUnixMillis() - nowUnixMillis;
+    if (remainingMillis <= 0
+        || TimeUnit.MILLISECONDS.toHours(remainingMillis) > MAX_MAINTENANCE_HOURS) {
+      return "the maintenance must end within the next %d hours by the node's clock: endUnixMillis=%d, nodeUnixMillis=%d"
+          .formatted(MAX_MAINTENANCE_HOURS, window.endUnixMillis(), nowUnixMillis);
+    }
+    return "";
+  }
+
+  private static String describeUnknownName(Ring ring, String name) {
+    return "the ring of epoch %d has no node named '%s'".formatted(ring.getEpoch(), name);
   }
 
   /** Registers the abort of the joint epoch in the body, and replies like {@link #handleRemove}. */
@@ -165,37 +200,7 @@ public final class OperatorHandlers {
     if (ring == null) {
       call.refuse("the node has no ring yet");
     } else {
-      call.reply(Frame.encodeText(runRecoveryStep(ring)));
+      call.reply(Frame.encodeText(recovery.runStep(ring)));
     }
-  }
-
-  private String runRecoveryStep(Ring ring) {
-    ClusterSnapshot snapshot = snapshotFactory.apply(ring);
-    if (!snapshot.getUnreachedNames().isEmpty()) {
-      // Each may show that a member's disk is lost, and may hold records for the merge.
-      return "connecting to " + String.join(", ", snapshot.getUnreachedNames());
-    }
-    boolean canChoose = !snapshot.checkPaxosQuorum().isBlocked();
-    if (!ring.isStable() && canChoose) {
-      return "waiting for the ring change of epoch " + ring.getEpoch();
-    }
-    Ring stable = ring.isStable() ? ring : RingChanges.abort(ring);
-    int epoch =
-        ring.getEpoch()
-            + (canChoose ? 1 : random.nextInt(MIN_FORCED_EPOCH_STEP, MAX_FORCED_EPOCH_STEP));
-    Plan plan =
-        new Planner(stable, snapshotFactory.apply(stable), Planner.CopyCheck.SKIP, 0)
-            .planRecovery(epoch, !canChoose);
-    Ring next = plan.ring();
-    if (next == null) {
-      return plan.waitReason();
-    }
-    if (!canChoose) {
-      LOG.warn("Forcing epoch {} on an operator's request: most acceptors are gone", epoch);
-      learner.announceRing(next);
-    } else if (!proposer.isBusy()) {
-      proposer.proposeRing(ring, next);
-    }
-    return "agreeing on epoch " + epoch;
   }
 }

@@ -1,11 +1,13 @@
 package io.lumen.topology;
 
+import io.lumen.ring.MaintenanceWindow;
+import io.lumen.ring.Ring;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 
-/** The removals and the abort that operators are waiting for. Commands repeat their requests. */
+/** The changes that operators are waiting for. Commands repeat their requests. */
 final class OperatorRequests {
   private static final long LIFETIME_NANOS = TimeUnit.SECONDS.toNanos(10);
 
@@ -17,6 +19,9 @@ final class OperatorRequests {
     String failure = "";
   }
 
+  private record MaintenanceRequest(MaintenanceWindow window, long lastRequestNanos) {}
+
+  private final Map<String, MaintenanceRequest> maintenanceByName = new LinkedHashMap<>();
   private final Map<String, Removal> removalsByName = new LinkedHashMap<>();
   private int epochToAbort;
 
@@ -30,7 +35,33 @@ final class OperatorRequests {
     removalsByName.remove(name);
   }
 
-  void expireRemovals(long nowNanos) {
+  /** Returns whether the ring has this window or, if its end is 0, none for that name. */
+  static boolean isApplied(MaintenanceWindow requested, Ring ring) {
+    MaintenanceWindow stored = ring.findMaintenance(requested.name(), 0);
+    return requested.endUnixMillis() == (stored == null ? 0 : stored.endUnixMillis());
+  }
+
+  void registerMaintenance(MaintenanceWindow window, long nowNanos) {
+    maintenanceByName.put(window.name(), new MaintenanceRequest(window, nowNanos));
+  }
+
+  List<MaintenanceWindow> getMaintenanceWindows() {
+    return maintenanceByName.values().stream().map(MaintenanceRequest::window).toList();
+  }
+
+  /** Drops the windows that are applied or over, so that none is proposed again. */
+  void onRingChanged(Ring ring, long nowUnixMillis) {
+    maintenanceByName
+        .values()
+        .removeIf(
+            it ->
+                isApplied(it.window(), ring)
+                    || (it.window().endUnixMillis() != 0
+                        && it.window().endUnixMillis() <= nowUnixMillis));
+  }
+
+  void expireRequests(long nowNanos) {
+    maintenanceByName.values().removeIf(it -> nowNanos - it.lastRequestNanos() > LIFETIME_NANOS);
     removalsByName.values().removeIf(it -> nowNanos - it.lastRequestNanos > LIFETIME_NANOS);
   }
 
@@ -65,6 +96,6 @@ final class OperatorRequests {
   }
 
   boolean hasRequests(int epoch) {
-    return !removalsByName.isEmpty() || isAbortRequested(epoch);
+    return !removalsByName.isEmpty() || !maintenanceByName.isEmpty() || isAbortRequested(epoch);
   }
 }

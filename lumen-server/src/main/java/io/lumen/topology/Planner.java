@@ -1,6 +1,7 @@
 package io.lumen.topology;
 
 import io.lumen.allocation.RingChanges;
+import io.lumen.ring.ChangeBackoff;
 import io.lumen.ring.Member;
 import io.lumen.ring.Member.Transition;
 import io.lumen.ring.ReplicaSet;
@@ -30,8 +31,6 @@ final class Planner {
   /** Nodes that join and leave together. */
   private record Change(List<Member> joining, Map<Long, Transition> leaving) {}
 
-  private static final int MAX_DOWN_PERCENT = 5;
-
   private final Ring ring;
   private final ClusterSnapshot snapshot;
   private final CopyCheck copyCheck;
@@ -49,7 +48,7 @@ final class Planner {
   }
 
   /** Plans what is due, in this order: replacements, a higher feature level, other changes. */
-  Plan planStable(Collection<String> namesToRemove, long evictionDelayNanos) {
+  Plan planStable(Collection<String> namesToRemove, List<Member> membersToEvict) {
     Map<Long, Transition> removed = new LinkedHashMap<>();
     for (String name : namesToRemove) {
       Member member = ring.findMember(name);
@@ -78,11 +77,11 @@ final class Planner {
         changes.add(new Change(List.of(candidate), Map.of()));
       }
     }
-    Map<Long, Transition> evicted = findEvictions(evictionDelayNanos);
-    evicted
-        .keySet()
-        .removeIf(
-            diskId -> removed.containsKey(diskId) || isBackingOff(diskId, Transition.EVICTING));
+    Map<Long, Transition> evicted = new LinkedHashMap<>();
+    membersToEvict.stream()
+        .filter(it -> !snapshot.isSuperseded(it) && !removed.containsKey(it.diskId()))
+        .filter(it -> !isBackingOff(it.diskId(), Transition.EVICTING))
+        .forEach(it -> evicted.put(it.diskId(), Transition.EVICTING));
     if (!evicted.isEmpty()) {
       changes.add(new Change(List.of(), evicted));
     }
@@ -138,33 +137,7 @@ final class Planner {
     return fallback.isActive() ? fallback : Plan.blockOn(plan.waitReason());
   }
 
-  /** Returns whether so many members are down that it looks like a partition or a power cut. */
-  boolean isEvictionSuspended() {
-    List<Member> down = ring.getMembers().stream().filter(it -> snapshot.isDown(it, 0)).toList();
-    long evictedCount =
-        ring.getFormerMembers().stream()
-            .filter(it -> it.transition() == Transition.EVICTING)
-            .count();
-    long nodeCount = ring.getMembers().size() + evictedCount;
-    boolean isRackDown =
-        !down.isEmpty() && ring.getRacks().stream().anyMatch(rack -> !hasOtherMember(rack, down));
-    return isRackDown
-        || down.size() + evictedCount > Math.max(1, nodeCount * MAX_DOWN_PERCENT / 100);
-  }
-
-  private Map<Long, Transition> findEvictions(long evictionDelayNanos) {
-    Map<Long, Transition> evictions = new LinkedHashMap<>();
-    if (!isEvictionSuspended()) {
-      ring.getMembers().stream()
-          .filter(
-              member ->
-                  snapshot.isDown(member, evictionDelayNanos) && !snapshot.isSuperseded(member))
-          .forEach(member -> evictions.put(member.diskId(), Transition.EVICTING));
-    }
-    return evictions;
-  }
-
-  private boolean hasOtherMember(String rack, List<Member> excluded) {
+  static boolean hasOtherMember(Ring ring, String rack, List<Member> excluded) {
     return ring.getMembers().stream()
         .anyMatch(it -> it.rack().equals(rack) && !excluded.contains(it));
   }
@@ -214,7 +187,7 @@ final class Planner {
     List<Member> leaving =
         ring.getMembers().stream().filter(it -> change.leaving().containsKey(it.diskId())).toList();
     for (String rack : ring.getRacks()) {
-      if (!hasOtherMember(rack, leaving)
+      if (!hasOtherMember(ring, rack, leaving)
           && change.joining().stream().noneMatch(it -> it.rack().equals(rack))) {
         return Plan.blockOn("rack %s would have no node; start another node in it".formatted(rack));
       }
@@ -238,7 +211,24 @@ final class Planner {
         }
       }
     }
-    return checkCopies(joint, copiedSets);
+    return checkCopies(delayRejoins(joint), copiedSets);
+  }
+
+  /** Outside the ring a slow node has no load and looks healthy, so it would rejoin at once. */
+  private Ring delayRejoins(Ring joint) {
+    return RingChanges.addBackoffs(
+        joint,
+        joint.getMembers().stream()
+            .filter(it -> it.transition() == Transition.EVICTING && !snapshot.isDown(it, 0))
+            .map(
+                it ->
+                    BackoffPolicy.createBackoff(
+                        ring,
+                        it.diskId(),
+                        ChangeBackoff.Scope.REJOIN,
+                        List.of(snapshot.getRun(it)),
+                        it.name() + " was evicted as SLOW"))
+            .toList());
   }
 
   /** Asks all new homes at once. A failed check outranks a pending one. */

@@ -6,8 +6,10 @@ import io.lumen.membership.NodeState;
 import io.lumen.peer.NodeContext;
 import io.lumen.peer.PeerLinks;
 import io.lumen.ring.ChangeBackoff;
+import io.lumen.ring.MaintenanceWindow;
 import io.lumen.ring.Member;
 import io.lumen.ring.Ring;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongPredicate;
 import java.util.random.RandomGenerator;
@@ -33,7 +35,8 @@ public final class RingChanger {
   private final NodeContext context;
   private final PeerLinks links;
   private final Proposer proposer;
-  private final long evictionDelayNanos;
+  private final RingLearner learner;
+  private final EvictionPolicy evictions;
   private final CopyChecker copyChecker;
   private final CopyCheckCache copyChecks;
   private final OperatorHandlers operatorHandlers;
@@ -44,9 +47,6 @@ public final class RingChanger {
   private long lastIdleNanos;
   private long nextPlanNanos;
   private long nextLogNanos;
-
-  /** The last time at which eviction was suspended, or this node did not check it. */
-  private long evictionSuspendedNanos;
 
   private int blockedPlanCount;
   private String waitReason = "";
@@ -61,14 +61,16 @@ public final class RingChanger {
       long evictionDelayNanos) {
     this.context = context;
     this.links = links;
-    this.evictionDelayNanos = evictionDelayNanos;
+    this.learner = learner;
+    evictions = new EvictionPolicy(evictionDelayNanos, context.scheduler.getNanos());
     proposer = new Proposer(context, links, learner, random);
     this.copyChecker = copyChecker;
     copyChecks = new CopyCheckCache(context.scheduler, links);
+    var recovery =
+        new RecoveryHandler(context, links, learner, proposer, random, this::takeSnapshot);
     operatorHandlers =
         new OperatorHandlers(
-            context, learner, proposer, requests, random, this::takeSnapshot, this::getWaitReason);
-    evictionSuspendedNanos = context.scheduler.getNanos();
+            context, learner, recovery, requests, this::takeSnapshot, this::getWaitReason);
   }
 
   public OperatorHandlers getOperatorHandlers() {
@@ -85,6 +87,7 @@ public final class RingChanger {
     proposer.onRingChanged();
     copyChecks.onRingChanged();
     progress.onRingChanged(ring);
+    requests.onRingChanged(ring, context.scheduler.getUnixMillis());
     for (ChangeBackoff backoff : backoffs.startTimers(ring, ringSinceNanos)) {
       LOG.warn(
           "Epoch {} delays the ring changes of a node, because {}: diskId={}, delaySeconds={}",
@@ -105,7 +108,8 @@ public final class RingChanger {
   public void tick(long nowNanos) {
     copyChecker.tick();
     copyChecks.removeUnusedEntries(nowNanos);
-    requests.expireRemovals(nowNanos);
+    requests.expireRequests(nowNanos);
+    learner.tick(nowNanos);
     progress.recordSample(context.directory.getView(), nowNanos);
     Ring ring = context.currentRing.getRing();
     if (ring == null || proposer.isBusy() || nowNanos - nextPlanNanos < 0) {
@@ -116,7 +120,7 @@ public final class RingChanger {
     if (rank < PROPOSER_COUNT) {
       plan = planNextEpoch(ring, nowNanos);
     } else {
-      evictionSuspendedNanos = nowNanos;
+      evictions.restartDelay(nowNanos);
       plan = context.currentRing.findSelf() == null ? diagnoseOwnJoin(ring) : Plan.NONE;
     }
     Ring next = plan.ring();
@@ -149,19 +153,25 @@ public final class RingChanger {
 
   private Plan planNextEpoch(Ring ring, long nowNanos) {
     ClusterSnapshot snapshot = takeSnapshot(ring);
-    var planner = new Planner(ring, snapshot, copyChecks, blockedPlanCount);
-    if (planner.isEvictionSuspended()) {
-      evictionSuspendedNanos = nowNanos;
+    long nowUnixMillis = context.scheduler.getUnixMillis();
+    List<Member> membersToEvict =
+        evictions.findDueMembers(ring, context.directory.getView(), nowNanos, nowUnixMillis);
+    List<MaintenanceWindow> windows = requests.getMaintenanceWindows();
+    if (windows.stream().anyMatch(window -> ring.isStable() || abortsEviction(window, ring))) {
+      return Plan.propose(RingChanges.setMaintenance(ring, windows, nowUnixMillis));
     }
     if (!ring.isStable()) {
       return planJoint(ring, snapshot, nowNanos - ringSinceNanos);
     }
-    // The delay starts again when a mass outage ends, or the last node to return would be evicted.
-    long minDownNanos =
-        nowNanos - evictionSuspendedNanos < evictionDelayNanos
-            ? Long.MAX_VALUE
-            : evictionDelayNanos;
-    return planner.planStable(requests.getNamesToRemove(), minDownNanos);
+    return new Planner(ring, snapshot, copyChecks, blockedPlanCount)
+        .planStable(requests.getNamesToRemove(), membersToEvict);
+  }
+
+  private static boolean abortsEviction(MaintenanceWindow window, Ring joint) {
+    Member member = joint.findMember(window.name());
+    return window.endUnixMillis() != 0
+        && member != null
+        && member.transition() == Member.Transition.EVICTING;
   }
 
   private Plan planJoint(Ring joint, ClusterSnapshot snapshot, long ageNanos) {

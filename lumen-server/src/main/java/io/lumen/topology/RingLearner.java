@@ -1,18 +1,16 @@
 package io.lumen.topology;
 
+import io.lumen.membership.LocalProblems;
 import io.lumen.network.Address;
-import io.lumen.network.Link;
-import io.lumen.network.LinkOwner;
 import io.lumen.network.Network;
 import io.lumen.peer.Call;
 import io.lumen.peer.NodeContext;
 import io.lumen.peer.PeerLinks;
+import io.lumen.peer.VotingState;
 import io.lumen.protocol.ByteSource;
 import io.lumen.protocol.Frame;
 import io.lumen.protocol.FrameType;
-import io.lumen.protocol.Hello;
 import io.lumen.protocol.Status;
-import io.lumen.protocol.Versions;
 import io.lumen.ring.Member;
 import io.lumen.ring.PartitionRange;
 import io.lumen.ring.ReplicaSet;
@@ -33,17 +31,23 @@ import org.slf4j.LoggerFactory;
  * Learns, stores and spreads chosen rings.
  *
  * <p>Invariant: a ring takes effect at once, and is written to the log in the same step, so
- * anything that waits for a flush afterwards also waits for the ring.
+ * anything that waits for a flush afterwards also waits for the ring. Each adopted ring descends
+ * from the one before.
  */
 public final class RingLearner {
   private static final Logger LOG = LoggerFactory.getLogger(RingLearner.class);
   private static final String METADATA_KEY = "ring";
   private static final int MIN_STORING_RACKS = 2;
   private static final long FETCH_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
-  private static final long FETCH_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(5);
+  private static final long DURABILITY_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
+
+  /** After this many polls a client is refused, and asks a node whose disk may be faster. */
+  private static final int MAX_DURABILITY_POLL_COUNT = 50;
 
   private final NodeContext context;
-  private final Network network;
+  private final RingFetcher fetcher;
+  private final RingConflicts conflicts;
+  private final VotingState voting;
   private final PeerLinks links;
   private final Consumer<Ring> listener;
   private long nextFetchNanos;
@@ -55,12 +59,18 @@ public final class RingLearner {
   private final Set<String> storingRacks = new LinkedHashSet<>();
 
   private int confirmationRoundCount;
-  private @Nullable String versionMismatch;
 
   public RingLearner(
-      NodeContext context, Network network, PeerLinks links, Consumer<Ring> listener) {
+      NodeContext context,
+      VotingState voting,
+      Network network,
+      PeerLinks links,
+      LocalProblems problems,
+      Consumer<Ring> listener) {
     this.context = context;
-    this.network = network;
+    fetcher = new RingFetcher(context, network, this::onRingFetched);
+    conflicts = new RingConflicts(context, fetcher, problems);
+    this.voting = voting;
     this.links = links;
     this.listener = listener;
     nextFetchNanos = context.scheduler.getNanos();
@@ -68,7 +78,11 @@ public final class RingLearner {
 
   /** Returns why this release is too old to fetch the cluster's ring, or null. */
   @Nullable String getVersionMismatch() {
-    return versionMismatch;
+    return fetcher.getVersionMismatch();
+  }
+
+  void tick(long nowNanos) {
+    conflicts.tick(nowNanos);
   }
 
   /** Puts the stored ring, if there is one, into effect. */
@@ -79,12 +93,9 @@ public final class RingLearner {
     }
   }
 
-  /** Adopts a chosen ring if it is of this cluster and newer. */
-  public void adoptRing(Ring ring) {
+  private void adoptRing(Ring ring) {
     Ring current = context.currentRing.getRing();
-    if (current == null
-        || (ring.getClusterId() == current.getClusterId()
-            && ring.getEpoch() > current.getEpoch())) {
+    if (current == null || (ring.descendsFrom(current) && ring.getEpoch() > current.getEpoch())) {
       context.store.putMetadata(METADATA_KEY, RingCodec.encode(ring));
       ringCommit = context.store.getPendingCommit();
       storingRacks.clear();
@@ -175,58 +186,74 @@ public final class RingLearner {
 
   /** Replies OK if this node already holds that ring, or a later one, durably. */
   public void handleAnnouncement(Call call, Frame frame) {
-    adoptRing(RingCodec.decode(new ByteSource(frame.body())));
-    call.reply(context.committer.getDurableCommit() >= ringCommit ? Status.OK : Status.UNAVAILABLE);
+    Ring ring = RingCodec.decode(new ByteSource(frame.body()));
+    if (conflicts.checkConflict(ring, call.caller().getDiskId())) {
+      call.refuse("the node holds a conflicting ring: epoch=" + context.currentRing.getEpoch());
+      return;
+    }
+    adoptRing(ring);
+    call.reply(isRingDurable() ? Status.OK : Status.UNAVAILABLE);
   }
 
+  /** Replies with the members' addresses, and with the ring unless the sender has that epoch. */
   public void handleGetTopology(Call call, Frame frame) {
     Ring ring = context.currentRing.getRing();
     if (ring == null) {
       call.refuse("the node has no ring yet; a new cluster needs 'lumen init'");
-    } else {
+    } else if (conflicts.isAbandoned()) {
+      call.refuse("the node holds an abandoned ring: epoch=" + ring.getEpoch());
+    } else if (frame.epoch() == ring.getEpoch() || isRingDurable() || !voting.isVerified()) {
+      // An unverified disk cannot commit. If all nodes lose its ring, RemoteDirectory leaves it
+      // too.
       call.reply(Topology.encode(ring, context.directory, frame.epoch()));
+    } else {
+      replyWhenDurable(
+          call,
+          Topology.encode(ring, context.directory, frame.epoch()),
+          ringCommit,
+          MAX_DURABILITY_POLL_COUNT);
     }
+  }
+
+  private void replyWhenDurable(Call call, ByteBuffer body, long commit, int remainingPollCount) {
+    if (context.committer.getDurableCommit() >= commit) {
+      call.reply(body);
+    } else if (remainingPollCount == 0) {
+      call.refuse("the node has not stored its ring yet");
+    } else {
+      context.scheduler.schedule(
+          DURABILITY_POLL_NANOS,
+          () -> replyWhenDurable(call, body, commit, remainingPollCount - 1));
+    }
+  }
+
+  private boolean isRingDurable() {
+    return context.committer.getDurableCommit() >= ringCommit;
   }
 
   /** Fetches the ring from a node that has a newer one, unless a fetch has just begun. */
   public void fetchRing(Address address) {
     long nowNanos = context.scheduler.getNanos();
-    if (nowNanos - nextFetchNanos < 0) {
+    if (nowNanos - nextFetchNanos < 0 || conflicts.hasConflictAt(address)) {
       return;
     }
     nextFetchNanos = nowNanos + FETCH_INTERVAL_NANOS;
-    Ring known = context.currentRing.getRing();
-    var owner =
-        new LinkOwner() {
-          @Override
-          public Hello getHello() {
-            return Hello.forClient(known == null ? 0 : known.getClusterId(), context.getVersions());
-          }
+    fetcher.fetchRing(address);
+  }
 
-          @Override
-          public void onVersionMismatch(Versions remote) {
-            Versions own = context.getVersions();
-            if (own.isTooOldFor(remote)) {
-              versionMismatch = own.describeMismatch("this node", remote, address.toString());
-            }
-          }
-
-          @Override
-          public int getEpoch() {
-            return known == null ? 0 : known.getEpoch();
-          }
-        };
-    new Link(context.scheduler, network, owner, Link.ANY_DISK)
-        .callOnce(
-            address,
-            FrameType.GET_TOPOLOGY,
-            Frame.EMPTY_BODY,
-            FETCH_TIMEOUT_NANOS,
-            (link, reply) -> {
-              if (reply != null && reply.status() == Status.OK) {
-                nextFetchNanos = context.scheduler.getNanos();
-                adoptRing(Topology.decode(reply.body(), known).ring());
-              }
-            });
+  private void onRingFetched(Ring ring, long sourceDiskId) {
+    Ring own = context.currentRing.getRing();
+    if (own != null && conflicts.checkConflict(ring, sourceDiskId)) {
+      // The side with the higher epoch fetches nothing, so it learns of the conflict only from
+      // this.
+      links.call(
+          sourceDiskId,
+          FrameType.ANNOUNCE_RING,
+          ByteBuffer.wrap(RingCodec.encode(own)),
+          (link, reply) -> {});
+    } else {
+      nextFetchNanos = context.scheduler.getNanos();
+      adoptRing(ring);
+    }
   }
 }

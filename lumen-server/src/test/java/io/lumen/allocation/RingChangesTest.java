@@ -10,14 +10,52 @@ import io.lumen.ring.PartitionRange;
 import io.lumen.ring.ReplicaSet;
 import io.lumen.ring.Ring;
 import io.lumen.ring.RingCodec;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import org.junit.jupiter.api.Test;
 
 class RingChangesTest {
+  /** Grows a tree of rings, in which each has at most one successor that is not forced. */
+  @Property(seed = "1", tries = 10)
+  void ringDescendsFromExactlyItsAncestors(@ForAll long seed) {
+    var random = new SplittableRandom(seed);
+    List<Ring> rings = new ArrayList<>(List.of(RandomRings.createStable(random)));
+    Map<Ring, Ring> parents = new HashMap<>();
+    Set<Ring> continued = new HashSet<>();
+    while (rings.size() < 20) {
+      Ring parent = rings.get(random.nextInt(rings.size()));
+      Ring child;
+      if (random.nextInt(3) > 0 && continued.add(parent)) {
+        child = RingChanges.abort(parent);
+      } else {
+        int epoch = parent.getEpoch() + random.nextInt(1000, 30_000_000);
+        child =
+            RingChanges.markForced(
+                RingChanges.begin(parent, epoch, Ring.Kind.RECOVERY, List.of(), Map.of()),
+                parent.getEpoch());
+      }
+      parents.put(child, parent);
+      rings.add(child);
+    }
+
+    for (Ring ring : rings) {
+      assertThat(rings)
+          .filteredOn(ring::descendsFrom)
+          .containsExactlyInAnyOrderElementsOf(
+              Stream.iterate(ring, Objects::nonNull, parents::get).toList());
+    }
+  }
+
   @Property(seed = "1", tries = 15)
   void epochsKeepHomesAndFenceEveryMovedPartition(@ForAll long seed) {
     var random = new SplittableRandom(seed);

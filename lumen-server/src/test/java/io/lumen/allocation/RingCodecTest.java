@@ -39,7 +39,7 @@ class RingCodecTest {
             RingChanges.finish(joint),
             RingChanges.markForced(joint, 1),
             RingChanges.addBackoffs(joint, List.of(backoff)),
-            RingChanges.setMaintenanceWindows(stable, List.of(window)))) {
+            RingChanges.setMaintenance(stable, List.of(window), Long.MIN_VALUE))) {
       Ring decoded = RingCodec.decode(new ByteSource(RingCodec.encode(ring)));
 
       assertThat(decoded).hasToString(ring.toString());

@@ -193,7 +193,8 @@ class DatagramTest {
             random.nextBoolean(),
             random.nextInt(),
             random.nextInt(1 << 16),
-            random.nextInt(1 << 16)),
+            random.nextInt(1 << 16),
+            random.nextLong()),
         "nœud-" + random.nextInt(1_000),
         "rack-" + random.nextInt(3),
         new Address("10.0.0." + random.nextInt(256), random.nextInt(1, 65_536)));

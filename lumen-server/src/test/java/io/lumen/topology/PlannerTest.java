@@ -27,6 +27,7 @@ class PlannerTest {
   private static final long DELAY_NANOS = MINUTES.toNanos(5);
 
   private final Map<Integer, NodeState> states = new HashMap<>();
+  private long stateSinceNanos;
 
   @Test
   void evictsNodeOnlyAfterDelay() {
@@ -43,6 +44,25 @@ class PlannerTest {
     IntStream.range(0, downCount).forEach(index -> states.put(3 * index, NodeState.DOWN));
 
     assertThat(findEvicted(createRing(nodeCount))).hasSize(expectedCount);
+  }
+
+  @Test
+  void slowNodeCountsTowardTheLimit() {
+    states.put(0, NodeState.SLOW);
+    assertThat(findEvicted(createRing(9))).containsExactly("node-0");
+    states.put(1, NodeState.DOWN);
+    assertThat(findEvicted(createRing(9))).isEmpty();
+  }
+
+  @Test
+  void delayContinuesWhenSlowNodeGoesDown() {
+    Ring ring = createRing(9);
+    var evictions = new EvictionPolicy(DELAY_NANOS, 0);
+    states.put(0, NodeState.SLOW);
+    assertThat(plan(ring, 0, evictions)).isEqualTo(Plan.NONE);
+    states.put(0, NodeState.DOWN);
+    stateSinceNanos = DELAY_NANOS - 1;
+    assertThat(plan(ring, DELAY_NANOS, evictions).ring()).isNotNull();
   }
 
   @Test
@@ -103,12 +123,16 @@ class PlannerTest {
 
   /** Plans when every member has been in its state for {@code elapsedNanos}. */
   private Plan plan(Ring ring, long elapsedNanos) {
+    return plan(ring, elapsedNanos, new EvictionPolicy(DELAY_NANOS, 0));
+  }
+
+  private Plan plan(Ring ring, long elapsedNanos, EvictionPolicy evictions) {
     var view = new MembershipView.Builder();
     ring.getMembers().forEach(member -> view.put(describe(member)));
     var snapshot =
         new ClusterSnapshot(ring, view.build(), elapsedNanos, new BackoffPolicy(), diskId -> true);
-    return new Planner(ring, snapshot, Planner.CopyCheck.SKIP, 0)
-        .planStable(List.of(), DELAY_NANOS);
+    List<Member> due = evictions.findDueMembers(ring, view.build(), elapsedNanos, 0);
+    return new Planner(ring, snapshot, Planner.CopyCheck.SKIP, 0).planStable(List.of(), due);
   }
 
   private NodeInfo describe(Member member) {
@@ -123,7 +147,7 @@ class PlannerTest {
         true,
         0,
         TopologyReport.NONE,
-        0,
+        stateSinceNanos,
         "",
         false,
         List.of());

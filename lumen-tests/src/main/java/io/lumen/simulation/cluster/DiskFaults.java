@@ -40,6 +40,8 @@ final class DiskFaults implements FaultGroup {
         List.of(Fault.ERASED_DISK, Fault.CORRUPT_DISK, Fault.COPIED_DISK, Fault.ROLLED_BACK_DISK)) {
       mix.registerConditional(fault, node -> loseDisk(fault, node));
     }
+    mix.registerConditional(
+        Fault.ROLLBACK_WITHOUT_CO_REPLICAS, diskLosses::tryRollBackWithoutCoReplicas);
     mix.registerConditional(Fault.REPLACED_NODE_RETURN, this::replaceMachine);
   }
 

@@ -2,6 +2,7 @@ package io.lumen.simulation.cluster;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import io.lumen.ring.Member;
 import io.lumen.ring.Ring;
 import io.lumen.simulation.SimulatedDisk;
 import java.util.ArrayList;
@@ -10,6 +11,7 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
@@ -68,6 +70,10 @@ final class DiskLosses {
 
   /** Damages the node's disk, unless that would exceed the promises. */
   boolean tryLose(Fault fault, SimulatedNode node) {
+    return tryLose(fault, node, List.of());
+  }
+
+  private boolean tryLose(Fault fault, SimulatedNode node, List<SimulatedNode> excludedWitnesses) {
     if (!canLose(node)) {
       return false;
     }
@@ -84,11 +90,11 @@ final class DiskLosses {
       return true;
     }
     // Damage to the last commit looks like a torn tail, and so is a rollback too.
-    if (!hasWitness(node, after)) {
+    if (!hasWitness(node, after, excludedWitnesses)) {
       return false;
     }
     faultTerminator.run();
-    if (!hasWitness(node, after)) {
+    if (!hasWitness(node, after, excludedWitnesses)) {
       // Ending a graceful stop has restarted the witness.
       return false;
     }
@@ -127,8 +133,11 @@ final class DiskLosses {
     }
   }
 
-  /** A witness is a running node that has shared a partition with this disk in every ring. */
-  private boolean hasWitness(SimulatedNode node, StoreContent restored) {
+  /**
+   * A witness is any running node that has been in every ring with this disk, and is not leaving.
+   */
+  private boolean hasWitness(
+      SimulatedNode node, StoreContent restored, List<SimulatedNode> excluded) {
     long diskId = restored.diskId();
     if (diskId != node.getDiskId()) {
       return false;
@@ -142,17 +151,47 @@ final class DiskLosses {
           witness.getNode().getMembership().getWitnessedCommit(diskId, node.getContext().runId);
       long requestCommit = witness.getRun().witnessedCommits.getOrDefault(diskId, 0L);
       if (Math.max(heardCommit, requestCommit) > restored.commit()
+          && !witness.equals(node)
+          && !excluded.contains(witness)
           && !rings.isEmpty()
-          && rings.stream().allMatch(ring -> areCoReplicas(ring, diskId, witness.getDiskId()))) {
+          && rings.stream()
+              .allMatch(
+                  ring -> ring.findMember(diskId) != null && isStayingMember(ring, witness))) {
         return true;
       }
     }
     return false;
   }
 
-  private static boolean areCoReplicas(Ring ring, long diskId, long otherDiskId) {
-    return ring.findCoReplicas(diskId).stream()
-        .anyMatch(member -> member.diskId() == otherDiskId && !member.isLeaving());
+  private static boolean isStayingMember(Ring ring, SimulatedNode node) {
+    Member member = ring.findMember(node.getDiskId());
+    return member != null && !member.isLeaving();
+  }
+
+  /**
+   * Rolls the disk back while all its co-replicas are stopped, so that only a node which shares no
+   * partition with it can expose that. They start again once it has a new disk ID.
+   */
+  boolean tryRollBackWithoutCoReplicas(SimulatedNode node) {
+    List<SimulatedNode> coReplicas =
+        cluster.getRings().getLatest().findCoReplicas(node.getDiskId()).stream()
+            .map(cluster::getNode)
+            .filter(it -> !it.equals(node))
+            .toList();
+    if (!tryLose(Fault.ROLLED_BACK_DISK, node, coReplicas)) {
+      return false;
+    }
+    coReplicas.forEach(SimulatedNode::kill);
+    startAfterDetection(coReplicas);
+    return true;
+  }
+
+  private void startAfterDetection(List<SimulatedNode> nodes) {
+    if (isAwaitingWitness() && !Objects.requireNonNull(rolledBackNode).isRetired()) {
+      cluster.getSimulation().schedule(SECONDS.toNanos(1), () -> startAfterDetection(nodes));
+    } else {
+      nodes.forEach(SimulatedNode::start);
+    }
   }
 
   private void lose(SimulatedNode node, Consumer<SimulatedDisk> damage) {

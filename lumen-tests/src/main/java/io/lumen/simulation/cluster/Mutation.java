@@ -27,6 +27,7 @@ public enum Mutation {
   UNORDERED_PATH_CHANGE("routing.OperationQueue", "hasEarlierWriteOnOtherRoute", 0),
   ANY_HALF_OF_ACCEPTORS("topology.PaxosQuorum", "spansMoreRacks", 1),
   NO_RECOVERY_RESERVE("repair.CatchUp$Task", "needsRecoveryReserve", 0),
+  ONLY_CO_REPLICA_WITNESSES("peer.Witnesses", "canExchangeEvidence", 0),
   NO_PROGRESS_TIMEOUT("topology.CopyProgress", "isStalled", 0);
 
   private final String className;

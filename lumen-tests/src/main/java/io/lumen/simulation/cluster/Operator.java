@@ -6,6 +6,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import io.lumen.network.Address;
 import io.lumen.network.Link;
 import io.lumen.network.LinkOwner;
+import io.lumen.network.ReplyHandler;
 import io.lumen.protocol.ByteSink;
 import io.lumen.protocol.Frame;
 import io.lumen.protocol.FrameType;
@@ -66,6 +67,12 @@ public final class Operator {
     repeat(FrameType.RECOVER, Frame.EMPTY_BODY, Operator::isComplete, () -> {});
   }
 
+  /** Sends one request of a recovery to this node. */
+  void requestRecoveryStep(SimulatedNode node) {
+    thread.execute(
+        () -> call(node.getAddress(), FrameType.RECOVER, Frame.EMPTY_BODY, (link, reply) -> {}));
+  }
+
   /** Runs until the cluster is stable, or the longest backoff in its ring has ended. */
   void waitForBackoffs() {
     int delaySeconds =
@@ -95,24 +102,27 @@ public final class Operator {
     thread.execute(() -> send(type, body, isDone, action));
   }
 
+  private void call(Address address, FrameType type, ByteBuffer body, ReplyHandler handler) {
+    new Link(thread, endpoint, LinkOwner.ANONYMOUS, Link.ANY_DISK)
+        .callOnce(address, type, body, REPLY_TIMEOUT_NANOS, handler);
+  }
+
   private void send(FrameType type, ByteBuffer body, Predicate<Frame> isDone, Runnable action) {
     List<Address> seeds = cluster.getSeeds();
     Address seed = seeds.get(random.nextInt(seeds.size()));
-    new Link(thread, endpoint, LinkOwner.ANONYMOUS, Link.ANY_DISK)
-        .callOnce(
-            seed,
-            type,
-            body,
-            REPLY_TIMEOUT_NANOS,
-            (link, reply) -> {
-              String text = reply == null ? "no reply" : reply.status() + " " + reply.decodeText();
-              cluster.trace("%s at %s: %s", type, seed, text);
-              if (reply != null && isDone.test(reply)) {
-                pendingCount--;
-                action.run();
-              } else {
-                thread.schedule(REPEAT_NANOS, () -> send(type, body, isDone, action));
-              }
-            });
+    call(
+        seed,
+        type,
+        body,
+        (link, reply) -> {
+          String text = reply == null ? "no reply" : reply.status() + " " + reply.decodeText();
+          cluster.trace("%s at %s: %s", type, seed, text);
+          if (reply != null && isDone.test(reply)) {
+            pendingCount--;
+            action.run();
+          } else {
+            thread.schedule(REPEAT_NANOS, () -> send(type, body, isDone, action));
+          }
+        });
   }
 }

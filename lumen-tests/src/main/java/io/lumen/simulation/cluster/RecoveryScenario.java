@@ -12,6 +12,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 
 /**
@@ -50,7 +51,7 @@ final class RecoveryScenario {
     Invariant.P9.check(
         sequences.getFirst() == CheckedRequests.FAILED, "%s was read with two homes lost", meter);
     workload.drain();
-    acceptLoss(lostHomes);
+    acceptLoss(cluster, home -> isLost(home, lostHomes));
     cluster.trace("the operator recovers %s", lostHomes);
     cluster.getOperator().recover();
     if (random.nextBoolean()) {
@@ -82,11 +83,11 @@ final class RecoveryScenario {
   }
 
   /** Requires of each key that lost its quorum only what the disks of its homes still hold. */
-  private void acceptLoss(List<Member> lostHomes) {
+  static void acceptLoss(SimulatedCluster cluster, Predicate<Member> isLost) {
     Map<SimulatedNode, StoreContent> contents = new HashMap<>();
     for (Meter meter : cluster.getMeters().getAll()) {
       List<Member> homes = cluster.getHomes(meter);
-      if (homes.stream().filter(home -> isLost(home, lostHomes)).count() > 1) {
+      if (homes.stream().filter(isLost).count() > 1) {
         meter.acceptLossAbove(
             homes.stream()
                 .map(

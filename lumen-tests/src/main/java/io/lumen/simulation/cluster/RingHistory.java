@@ -16,6 +16,7 @@ public final class RingHistory implements NodeListener {
   private final TreeMap<Integer, Ring> ringsByEpoch = new TreeMap<>();
   private final Map<Integer, byte[]> encodingsByEpoch = new HashMap<>();
   private final Map<SimulatedNode, Ring> checkedRings = new HashMap<>();
+  private final Set<Integer> abandonedEpochs = new HashSet<>();
   private final Set<Long> replacedDiskIds = new HashSet<>();
 
   RingHistory(SimulatedCluster cluster) {
@@ -26,7 +27,9 @@ public final class RingHistory implements NodeListener {
   @SuppressWarnings("ReferenceEquality") // Rings are immutable, and each instance is checked once.
   public void onTask(SimulatedNode node) {
     Ring ring = node.getRing();
-    if (ring == null || checkedRings.put(node, ring) == ring) {
+    if (ring == null
+        || abandonedEpochs.contains(ring.getEpoch())
+        || checkedRings.put(node, ring) == ring) {
       return;
     }
     cluster.trace("%s adopts %s", node, ring);
@@ -49,6 +52,11 @@ public final class RingHistory implements NodeListener {
   /** Checks from now on that no new ring has the disk, whose name another disk has taken. */
   void forbidReadmission(long diskId) {
     replacedDiskIds.add(diskId);
+  }
+
+  /** Forgets the latest ring: a forced one, without which the cluster continues. */
+  void abandonLatest() {
+    abandonedEpochs.add(ringsByEpoch.pollLastEntry().getKey());
   }
 
   boolean isEmpty() {

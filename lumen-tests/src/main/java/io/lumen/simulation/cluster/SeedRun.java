@@ -27,6 +27,9 @@ public final class SeedRun {
   /** Every seed that is a multiple of this begins with two lost disks and a recovery. */
   private static final int RECOVERY_SEED_INTERVAL = 10;
 
+  /** Every other seed that is a multiple of this begins with interrupted forced recoveries. */
+  private static final int REPEATED_RECOVERY_SEED_INTERVAL = 13;
+
   /** Every seed that is a multiple of this begins with a ring whose replica sets overlap. */
   private static final int OVERLAPPING_SEED_INTERVAL = 3;
 
@@ -88,6 +91,8 @@ public final class SeedRun {
       injectFaults(EnumSet.range(Fault.LOSSY_NETWORK, Fault.FULL_DISK), random.nextInt(2, 10));
       new RecoveryScenario(cluster, workload).run();
       workload.start();
+    } else if (simulation.getSeed() % REPEATED_RECOVERY_SEED_INTERVAL == 0) {
+      counters.put("abandoned rings", (long) new RepeatedRecoveryScenario(cluster, workload).run());
     }
     LastingFaults lastingFaults = injectFaults(EnumSet.allOf(Fault.class), random.nextInt(10, 40));
     simulation.runFor(random.nextLong(SECONDS.toNanos(1)));

@@ -26,6 +26,7 @@ class MutationTest {
         "ONE_COPY_SOURCE",
         "NO_EPOCH_FENCE",
         "NO_JOINT_QUORUM",
+        "ONLY_CO_REPLICA_WITNESSES",
         "VOTE_WITHOUT_CAPACITY"
       })
   void randomSeedsDetect(Mutation mutation) {

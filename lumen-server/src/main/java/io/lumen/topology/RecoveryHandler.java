@@ -1,0 +1,153 @@
+package io.lumen.topology;
+
+import io.lumen.allocation.RingChanges;
+import io.lumen.peer.NodeContext;
+import io.lumen.peer.PeerLinks;
+import io.lumen.protocol.Frame;
+import io.lumen.protocol.FrameType;
+import io.lumen.ring.Member;
+import io.lumen.ring.Ring;
+import io.lumen.ring.RingCodec;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Answers the requests of the command recover.
+ *
+ * <p>Without a Paxos quorum it forces an epoch. Every live member of that epoch first confirms that
+ * it holds this node's ring, because a member with a later one would refuse the forced ring.
+ */
+final class RecoveryHandler {
+  private static final Logger LOG = LoggerFactory.getLogger(RecoveryHandler.class);
+
+  /** Puts a forced epoch above any that the lost acceptors may have chosen. */
+  static final int MIN_FORCED_EPOCH_STEP = 1000;
+
+  /**
+   * The step is random, up to this fraction of the remaining epochs: at first 33 million. Two
+   * branches then share no epoch, which the epoch fence relies on.
+   */
+  private static final int FORCED_EPOCH_STEP_DIVISOR = 64;
+
+  private static final long CONFIRMATION_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
+
+  private final NodeContext context;
+  private final PeerLinks links;
+  private final RingLearner learner;
+  private final Proposer proposer;
+  private final RandomGenerator random;
+  private final Function<Ring, ClusterSnapshot> snapshotFactory;
+  private @Nullable Confirmation confirmation;
+
+  RecoveryHandler(
+      NodeContext context,
+      PeerLinks links,
+      RingLearner learner,
+      Proposer proposer,
+      RandomGenerator random,
+      Function<Ring, ClusterSnapshot> snapshotFactory) {
+    this.context = context;
+    this.links = links;
+    this.learner = learner;
+    this.proposer = proposer;
+    this.random = random;
+    this.snapshotFactory = snapshotFactory;
+  }
+
+  /** Takes a recovery one step further, and returns what it is waiting for. */
+  String runStep(Ring ring) {
+    ClusterSnapshot snapshot = snapshotFactory.apply(ring);
+    if (!snapshot.getUnreachedNames().isEmpty()) {
+      // Each may show that a member's disk is lost, and may hold records for the merge.
+      return "connecting to " + String.join(", ", snapshot.getUnreachedNames());
+    }
+    boolean canChoose = !snapshot.checkPaxosQuorum().isBlocked();
+    if (!ring.isStable() && canChoose) {
+      return "waiting for the ring change of epoch " + ring.getEpoch();
+    }
+    Ring stable = ring.isStable() ? ring : RingChanges.abort(ring);
+    int epoch = canChoose ? ring.getEpoch() + 1 : drawForcedEpoch(ring.getEpoch());
+    Plan plan =
+        new Planner(stable, snapshotFactory.apply(stable), Planner.CopyCheck.SKIP, 0)
+            .planRecovery(epoch, !canChoose);
+    Ring next = plan.ring();
+    if (next == null) {
+      return plan.waitReason();
+    }
+    if (!canChoose) {
+      return forceEpoch(ring, next, snapshot);
+    }
+    if (!proposer.isBusy()) {
+      proposer.proposeRing(ring, next);
+    }
+    return "agreeing on epoch " + epoch;
+  }
+
+  private int drawForcedEpoch(int parentEpoch) {
+    return parentEpoch
+        + MIN_FORCED_EPOCH_STEP
+        + random.nextInt((Integer.MAX_VALUE - parentEpoch) / FORCED_EPOCH_STEP_DIVISOR);
+  }
+
+  private String forceEpoch(Ring parent, Ring next, ClusterSnapshot snapshot) {
+    Confirmation running = confirmation;
+    if (running == null || !running.isValid()) {
+      running = new Confirmation(parent, RingChanges.markForced(next, parent.getEpoch()), snapshot);
+      confirmation = running;
+      running.sendRequests();
+    }
+    return "waiting for %s to confirm epoch %d"
+        .formatted(ClusterSnapshot.joinNames(running.pendingMembers), parent.getEpoch());
+  }
+
+  /** One round of requests to the live members of a ring that is about to be forced. */
+  private final class Confirmation {
+    final long startNanos = context.scheduler.getNanos();
+    final Ring parent;
+    final Ring forced;
+    final List<Member> pendingMembers;
+
+    Confirmation(Ring parent, Ring forced, ClusterSnapshot snapshot) {
+      this.parent = parent;
+      this.forced = forced;
+      pendingMembers = new ArrayList<>(forced.getMembers());
+      pendingMembers.removeIf(member -> snapshot.isGone(member, 0));
+    }
+
+    boolean isValid() {
+      return context.currentRing.getEpoch() == parent.getEpoch()
+          && context.scheduler.getNanos() - startNanos < CONFIRMATION_TIMEOUT_NANOS;
+    }
+
+    void sendRequests() {
+      ByteBuffer body = ByteBuffer.wrap(RingCodec.encode(parent));
+      for (Member member : List.copyOf(pendingMembers)) {
+        links.call(
+            member.diskId(),
+            FrameType.ANNOUNCE_RING,
+            body,
+            (link, reply) -> handleReply(member, reply));
+      }
+    }
+
+    void handleReply(Member member, @Nullable Frame reply) {
+      if (reply == null || reply.epoch() != parent.getEpoch() || !isValid()) {
+        return;
+      }
+      pendingMembers.remove(member);
+      if (pendingMembers.isEmpty()) {
+        LOG.warn(
+            "Forcing epoch {} on an operator's request: most acceptors are gone",
+            forced.getEpoch());
+        learner.announceRing(forced);
+      }
+    }
+  }
+}
