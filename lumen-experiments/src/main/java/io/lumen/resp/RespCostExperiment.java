@@ -90,7 +90,7 @@ public final class RespCostExperiment implements Backend {
         (Directory)
             Proxy.newProxyInstance(
                 Directory.class.getClassLoader(), new Class<?>[] {Directory.class}, (_, _, _) -> 0);
-    var limits = new GatewayLimits(64 << 20, 48 << 20, 256 << 20, ReadResult.MAX_BYTES);
+    var limits = new GatewayLimits(64 << 20, 48 << 20, 256 << 20, 256 << 20, ReadResult.MAX_BYTES);
     var gateway = new RecordGateway(this, new NettyScheduler(channel.eventLoop()), limits);
     new RespService(
             gateway, "node", unusedDirectory, () -> ClusterSummary.EMPTY, Authenticator.OPEN)
@@ -110,6 +110,9 @@ public final class RespCostExperiment implements Backend {
       channel.releaseOutbound();
     }
   }
+
+  @Override
+ public int findSetIndex(int partition) { return 0; }
 
   @Override
   public CompletableFuture<Outcome[]> write(RecordList records, Outcome[] outcomes) {

@@ -1,5 +1,7 @@
 package io.lumen.gateway;
 
+import io.lumen.ring.Ring;
+import io.lumen.routing.Directory;
 import io.lumen.client.Location;
 import io.lumen.client.RecordList;
 import io.lumen.client.ScanPage;
@@ -21,8 +23,17 @@ public interface Backend {
 
   CompletableFuture<List<Location>> locate(byte[] key);
 
+  /** Returns the index of the partition's replica set, or {@link Quota#MIXED_SETS} without a ring. */
+  int findSetIndex(int partition);
+
   /** The production backend. */
-  record Routed(Router router) implements Backend {
+  record Routed(Router router, Directory directory) implements Backend {
+    @Override
+    public int findSetIndex(int partition) {
+      Ring ring = directory.getRing();
+      return ring == null ? Quota.MIXED_SETS : ring.getReplicaSetIndex(partition);
+    }
+
     @Override
     public CompletableFuture<Outcome[]> write(RecordList records, Outcome[] outcomes) {
       return router.write(records, outcomes);

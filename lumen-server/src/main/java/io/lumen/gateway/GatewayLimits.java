@@ -8,9 +8,10 @@ import io.lumen.protocol.Limits;
  * @param inputBytes the limit on buffered input
  * @param writeBytes the limit on the records of writes in flight
  * @param replyBytes the limit on the results of reads in flight plus the unsent replies
+ * @param socketBytes the limit on the kernel's buffers of the sockets
  * @param maxResultBytes the largest result of one read
  */
-public record GatewayLimits(long inputBytes, long writeBytes, long replyBytes, int maxResultBytes) {
+public record GatewayLimits(long inputBytes, long writeBytes, long replyBytes, long socketBytes, int maxResultBytes) {
   /** The buffer of the one request that is exempt from {@code inputBytes}. */
   private static final int EXEMPT_INPUT_BYTES = Limits.MAX_REQUEST_BYTES / 2 * 3;
 

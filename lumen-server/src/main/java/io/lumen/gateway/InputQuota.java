@@ -16,6 +16,9 @@ import org.jspecify.annotations.Nullable;
  * pool, and to prevent a deadlock one connection of each is exempt until its request is consumed.
  */
 final class InputQuota {
+  /** The end of a read usually splits a command, and leaves a remainder of about this size. */
+  private static final int MAX_REMAINDER_BYTES = 4 << 10;
+
   /** The connections of one size class. */
   private static final class Pool {
     final long limitBytes;
@@ -111,7 +114,7 @@ final class InputQuota {
 
     /** Returns whether the socket may be read. If not, the connection is resumed when it may. */
     boolean requestRead() {
-      if (heldBytes == 0 || isExempt() || (!isWaiting && getPool().hasRoom())) {
+      if (heldBytes == 0 || isExempt() || mayCompleteRemainder() || (!isWaiting && getPool().hasRoom())) {
         return true;
       }
       if (!isWaiting) {
@@ -120,6 +123,11 @@ final class InputQuota {
         resumeScheduler.run();
       }
       return false;
+    }
+
+    /** Requests that wait for a stalled replica set can fill the pool and hold its exemption. */
+    private boolean mayCompleteRemainder() {
+      return heldBytes <= MAX_REMAINDER_BYTES && smallPool.usedBytes < 2 * smallPool.limitBytes;
     }
 
     boolean isWaiting() {

@@ -1,32 +1,46 @@
 package io.lumen.gateway;
 
+import org.agrona.collections.Int2ObjectHashMap;
+import org.jspecify.annotations.Nullable;
 import java.util.LinkedHashSet;
 import java.util.SequencedSet;
 
 /**
  * A node-wide limit on the bytes of requests in flight. It delays requests and refuses none.
  *
- * <p>Connections are admitted in the order in which they had to wait, and none extends its pipeline
- * beyond an equal share. A quarter of the limit is kept for the small first request of a
- * connection, which so does not queue behind batches. A request that is larger than the rest runs
- * alone.
+ * <p>The connections whose requests go to one replica set form a group, and so do all those with
+ * mixed keys. A group takes at most two thirds of what the others leave, so the requests for a
+ * stalled set leave room for the rest. Within a group, connections are admitted in the order in which
+ * they had to wait, and none extends its pipeline beyond an equal share.
+ *
+ * <p>A quarter of the limit is kept for the small first request of a connection, which so does not
+ * queue behind batches. A request that is larger than the rest runs alone.
  */
 public final class Quota {
+  /** The set index of a request whose keys may belong to several replica sets. */
+  public static final int MIXED_SETS = -1;
+
   /** Covers one record of the largest size, in every encoding. */
   static final int SMALL_REQUEST_BYTES = 128 << 10;
 
   private final long smallLimitBytes;
   private final long sharedLimitBytes;
   private final Runnable resumeScheduler;
-  private final SequencedSet<Share> waiters = new LinkedHashSet<>();
+  private final Int2ObjectHashMap<Group> groupsBySetIndex = new Int2ObjectHashMap<>();
+  private final Group mixedGroup = getGroup(MIXED_SETS);
+
+  /** The groups with waiters, which take turns. */
+  private final SequencedSet<Group> waitingGroups = new LinkedHashSet<>();
+
+  /** Whether a request that is within its group's limit waits for room. No other overtakes it. */
+  private boolean isRoomAwaited;
+
   private long smallBytes;
   private long sharedBytes;
 
   /** The memory that finished requests still occupy: replies that their clients have not taken. */
   private long retainedBytes;
 
-  /** The shares that hold bytes or wait. */
-  private int activeCount;
 
   /** {@code resumeScheduler} schedules a call of {@link #resumeWaiters} in a task of its own. */
   Quota(long limitBytes, Runnable resumeScheduler) {
@@ -48,14 +62,37 @@ public final class Quota {
 
   /** Returns whether requests wait while a large part of the limit is only retained. */
   boolean isBlockedByRetainedBytes() {
-    return !waiters.isEmpty() && retainedBytes > smallLimitBytes;
+    return isRoomAwaited && retainedBytes > smallLimitBytes;
   }
 
-  /** Resumes the waiters in order, up to the first whose request does not fit. */
+  /** Resumes the waiters within their groups' limits, up to the first that finds no room. */
   void resumeWaiters() {
-    while (!waiters.isEmpty() && hasRoom(waiters.getFirst().requestedBytes)) {
-      waiters.getFirst().resume();
+    while (true) {
+      Share next = findNextWaiter();
+      isRoomAwaited = next != null && !hasRoom(next.requestedBytes);
+      if (next == null || isRoomAwaited) {
+        return;
+      }
+      waitingGroups.addLast(next.group);
+      next.resume();
     }
+  }
+
+  private @Nullable Share findNextWaiter() {
+    for (Group group : waitingGroups) {
+      if (group.allowsShared(group.waiters.getFirst().requestedBytes)) {
+        return group.waiters.getFirst();
+      }
+    }
+    return null;
+  }
+
+  private Group getGroup(int setIndex) {
+    return groupsBySetIndex.computeIfAbsent(setIndex, _ -> new Group());
+  }
+
+  private static long computeGroupLimit(long poolLimitBytes, long otherGroupsBytes) {
+    return (poolLimitBytes - otherGroupsBytes) * 2 / 3;
   }
 
   private boolean hasRoom(long byteCount) {
@@ -64,16 +101,40 @@ public final class Quota {
   }
 
   private void scheduleResume() {
-    if (!waiters.isEmpty()) {
+    if (!waitingGroups.isEmpty()) {
       resumeScheduler.run();
     }
   }
 
-  /** One connection's part of the quota. It releases its requests in the order of acquisition. */
+  /** The sums over the shares of one set index. Its first request is exempt from its limits. */
+  private final class Group {
+    final SequencedSet<Share> waiters = new LinkedHashSet<>();
+    long heldSmallBytes;
+    long heldSharedBytes;
+
+    /** The shares that hold bytes or wait. */
+    int activeCount;
+
+    long getSharedLimitBytes() {
+      return computeGroupLimit(sharedLimitBytes, sharedBytes - heldSharedBytes);
+    }
+
+    boolean allowsShared(long byteCount) {
+      return heldSharedBytes == 0 || heldSharedBytes + byteCount <= getSharedLimitBytes();
+    }
+
+    boolean allowsSmall(long byteCount) {
+      return heldSmallBytes == 0
+          || heldSmallBytes + byteCount <= computeGroupLimit(smallLimitBytes, smallBytes - heldSmallBytes);
+    }
+  }
+
+  /** One connection's part of the quota. */
   public final class Share {
     private final Runnable onResume;
-    private long heldBytes;
+    private Group group = mixedGroup;
     private long heldSmallBytes;
+    private long heldSharedBytes;
 
     /** The size of the request that waits, or 0. */
     private long requestedBytes;
@@ -85,43 +146,62 @@ public final class Quota {
     }
 
     /**
-     * Acquires a positive {@code byteCount}, or returns false. The caller then tries again when it
-     * is resumed, and after each of its own releases.
+     * Acquires a positive {@code byteCount} for keys of {@code setIndex}, or returns false. The
+     * caller then tries again when it is resumed, and after each of its own releases.
      */
-    public boolean tryAcquire(long byteCount) {
+    public boolean tryAcquire(long byteCount, int setIndex) {
+      long heldBytes = getHeldBytes();
+      Group requested = getGroup(setIndex);
+      moveTo(heldBytes == 0 || requested == group ? requested : mixedGroup);
       if (heldBytes == 0
           && byteCount <= SMALL_REQUEST_BYTES
-          && smallBytes + byteCount <= smallLimitBytes) {
+          && smallBytes + byteCount <= smallLimitBytes
+          && group.allowsSmall(byteCount)) {
         cancelWait();
-        smallBytes += byteCount;
-        heldSmallBytes = byteCount;
-      } else if (heldBytes > 0
-          && (heldBytes + byteCount) * Math.max(2, activeCount) > sharedLimitBytes) {
-        return false;
-      } else if ((isResuming || waiters.isEmpty()) && hasRoom(byteCount)) {
+        update(byteCount, 0, 0);
+        return true;
+      }
+      if (heldBytes > 0 && exceedsEqualShare(heldBytes + byteCount)) {
         cancelWait();
-        sharedBytes += byteCount;
-      } else {
-        update(heldBytes, byteCount);
-        waiters.add(this);
-        scheduleResume();
         return false;
       }
-      update(heldBytes + byteCount, 0);
-      return true;
+      if (isNext() && group.allowsShared(byteCount) && hasRoom(byteCount)) {
+        cancelWait();
+        update(heldSmallBytes, heldSharedBytes + byteCount, 0);
+        return true;
+      }
+      update(heldSmallBytes, heldSharedBytes, byteCount);
+      group.waiters.add(this);
+      waitingGroups.add(group);
+      scheduleResume();
+      return false;
+    }
+
+    private boolean isNext() {
+      return isResuming || (!isRoomAwaited && group.waiters.isEmpty());
+    }
+
+    private boolean exceedsEqualShare(long byteCount) {
+      return 2 * byteCount > sharedLimitBytes
+          || byteCount * group.activeCount > group.getSharedLimitBytes();
     }
 
     public void release(long byteCount) {
       long releasedSmallBytes = Math.min(byteCount, heldSmallBytes);
-      heldSmallBytes -= releasedSmallBytes;
-      smallBytes -= releasedSmallBytes;
-      sharedBytes -= byteCount - releasedSmallBytes;
-      update(heldBytes - byteCount, requestedBytes);
+      update(
+          heldSmallBytes - releasedSmallBytes,
+          heldSharedBytes - (byteCount - releasedSmallBytes),
+          requestedBytes);
       scheduleResume();
     }
 
-    public void releaseAll() {
-      release(heldBytes);
+    /** Releases what this share holds beyond {@code byteCount}. */
+    public void shrinkTo(long byteCount) {
+      release(Math.max(0, getHeldBytes() - byteCount));
+    }
+
+    private long getHeldBytes() {
+      return heldSmallBytes + heldSharedBytes;
     }
 
     boolean isWaiting() {
@@ -130,9 +210,12 @@ public final class Quota {
 
     void cancelWait() {
       if (isWaiting()) {
-        waiters.remove(this);
-        update(heldBytes, 0);
         scheduleResume();
+        group.waiters.remove(this);
+        if (group.waiters.isEmpty()) {
+          waitingGroups.remove(group);
+        }
+        update(heldSmallBytes, heldSharedBytes, 0);
       }
     }
 
@@ -143,11 +226,29 @@ public final class Quota {
       isResuming = false;
     }
 
-    private void update(long newHeldBytes, long newRequestedBytes) {
-      activeCount +=
-          Long.signum(newHeldBytes + newRequestedBytes) - Long.signum(heldBytes + requestedBytes);
-      heldBytes = newHeldBytes;
+    private void moveTo(Group next) {
+      if (next != group) {
+        cancelWait();
+        addToGroup(-1);
+        group = next;
+        addToGroup(1);
+      }
+    }
+
+    private void update(long newSmallBytes, long newSharedBytes, long newRequestedBytes) {
+      addToGroup(-1);
+      smallBytes += newSmallBytes - heldSmallBytes;
+      sharedBytes += newSharedBytes - heldSharedBytes;
+      heldSmallBytes = newSmallBytes;
+      heldSharedBytes = newSharedBytes;
       requestedBytes = newRequestedBytes;
+      addToGroup(1);
+    }
+
+    private void addToGroup(int sign) {
+      group.heldSmallBytes += sign * heldSmallBytes;
+      group.heldSharedBytes += sign * heldSharedBytes;
+      group.activeCount += sign * Long.signum(getHeldBytes() + requestedBytes);
     }
   }
 }

@@ -1,5 +1,6 @@
 package io.lumen.gateway;
 
+import java.util.function.IntUnaryOperator;
 import io.lumen.network.ReadSizer;
 import io.lumen.network.Scheduler;
 import io.lumen.protocol.Records;
@@ -26,6 +27,9 @@ import org.slf4j.LoggerFactory;
  * <p>Not thread-safe: the node's event loop owns it.
  */
 public final class RecordGateway {
+  /** A connection may hold back this many bytes of replies; more fill packets anyway. */
+  public static final int MAX_DEFERRED_REPLY_BYTES = 16 << 10;
+
   static final long TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
 
   /** A reply that is unsent for this long has a slow reader. A pause of this node adds one tick. */
@@ -34,8 +38,8 @@ public final class RecordGateway {
   /** A paused connection can still hold the plaintext of one TLS record. */
   private static final int INPUT_BYTES_PER_CONNECTION = 16 << 10;
 
-  /** Without it the kernel takes megabytes for each slow reader, and charges them to the cgroup. */
-  private static final long MAX_UNSENT_KERNEL_BYTES = 32 << 10;
+  /** A batch counts as one replica set's if this many evenly spaced keys are. */
+  private static final int SAMPLED_KEY_COUNT = 8;
 
   private static final Logger LOG = LoggerFactory.getLogger(RecordGateway.class);
 
@@ -43,6 +47,7 @@ public final class RecordGateway {
   private final Scheduler scheduler;
   private final GatewayLimits limits;
   private final InputQuota inputQuota;
+  private final SocketQuota socketQuota;
   private final Quota writeQuota;
   private final Quota replyQuota;
   private final Set<Account> accountsWithUnsentBytes = new LinkedHashSet<>();
@@ -57,6 +62,7 @@ public final class RecordGateway {
     this.scheduler = scheduler;
     this.limits = limits;
     inputQuota = new InputQuota(limits.inputBytes(), this::scheduleResume);
+    socketQuota = new SocketQuota(limits.socketBytes());
     writeQuota = new Quota(limits.writeBytes(), this::scheduleResume);
     replyQuota = new Quota(limits.replyBytes(), this::scheduleResume);
   }
@@ -73,6 +79,20 @@ public final class RecordGateway {
   /** Returns the largest possible result of reading {@code keyCount} keys. */
   public long computeResultBytes(int keyCount) {
     return Math.min(Math.max(1L, keyCount) * Records.MAX_BYTES, limits.maxResultBytes());
+  }
+
+  /** Returns the set index for {@link Quota.Share#tryAcquire} of a request with {@code keyCount} keys. */
+  public int findSetIndex(int keyCount, IntUnaryOperator partitionByKeyIndex) {
+    int sampleCount = Math.min(keyCount, SAMPLED_KEY_COUNT);
+    int setIndex = Quota.MIXED_SETS;
+    for (int sample = 0; sample < sampleCount; sample++) {
+      int found = backend.findSetIndex(partitionByKeyIndex.applyAsInt(sample * keyCount / sampleCount));
+      if (sample > 0 && found != setIndex) {
+        return Quota.MIXED_SETS;
+      }
+      setIndex = found;
+    }
+    return setIndex;
   }
 
   public long getBufferedByteCount() {
@@ -92,7 +112,6 @@ public final class RecordGateway {
     var account = new Account(channel, onResume);
     accountCount++;
     ReadSizer.forChannel(channel).setLargeReadCondition(account.input::hasRoomForLargeRead);
-    channel.config().setOption(EpollChannelOption.TCP_NOTSENT_LOWAT, MAX_UNSENT_KERNEL_BYTES);
     channel.closeFuture().addListener(_ -> account.close());
     return account;
   }
@@ -148,6 +167,7 @@ public final class RecordGateway {
     public final Quota.Share reads;
 
     private final InputQuota.Share input;
+    private final SocketQuota.Share socket;
     private final Channel channel;
     private long unsentBytes;
 
@@ -159,6 +179,7 @@ public final class RecordGateway {
 
     private Account(Channel channel, Runnable onResume) {
       this.channel = channel;
+      socket = socketQuota.new Share(channel);
       input = inputQuota.new Share(onResume);
       writes = writeQuota.new Share(onResume);
       reads = replyQuota.new Share(onResume);
@@ -167,6 +188,23 @@ public final class RecordGateway {
     /** Returns whether the socket may be read. If not, the connection is resumed when it may. */
     public boolean requestRead() {
       return input.requestRead();
+    }
+
+    /** Resumes or pauses the reading of the socket. The call may close the channel. */
+    public void setReading(boolean isReading) {
+      channel.config().setAutoRead(isReading);
+      chargeSocket();
+    }
+
+    private void chargeSocket() {
+      if (!isClosed && !socket.tryCharge(!channel.config().isAutoRead(), isOutputBlocked())) {
+        evict();
+      }
+    }
+
+    /** Shorter replies may only be waiting for the other replies of their packet. */
+    private boolean isOutputBlocked() {
+      return unsentBytes >= MAX_DEFERRED_REPLY_BYTES;
     }
 
     /** Returns whether the connection waits for this node's memory, and not for its client. */
@@ -203,6 +241,7 @@ public final class RecordGateway {
         markTick = tickCount;
       }
       setUnsentBytes(writtenByteCount - sentByteCount);
+      chargeSocket();
       // Only reads reserve their replies beforehand.
       while (replyQuota.getRetainedBytes() > limits.getMaxUnsentBytes()) {
         evictLargest(_ -> true);
@@ -242,6 +281,7 @@ public final class RecordGateway {
       if (!isClosed) {
         isClosed = true;
         accountCount--;
+ socket.release();
         input.setHeldBytes(0);
         setUnsentBytes(0);
         writes.cancelWait();

@@ -132,9 +132,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     isProcessing = false;
     account.setInputBytes(input.getCapacity() + bodyCapacity);
     // Reading again after the end of the input would close the channel before the last response.
-    channel
-        .config()
-        .setAutoRead(
+    account.setReading(
             !hasInput()
                 && !input.isShutDown()
                 && (state == State.RESPONDING || account.requestRead()));
@@ -250,8 +248,8 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   private void releaseRequest() {
     bodyCapacity = 0;
     account.setInputBytes(input.getCapacity());
-    account.writes.releaseAll();
-    account.reads.releaseAll();
+    account.writes.shrinkTo(0);
+    account.reads.shrinkTo(0);
   }
 
   /** Answers a request that was not read to its end, after which no other can follow. */

@@ -1,5 +1,6 @@
 package io.lumen.http;
 
+import io.lumen.gateway.Quota;
 import static io.lumen.protocol.Limits.MAX_REQUEST_BYTES;
 import static io.lumen.protocol.Limits.MAX_VALUE_BYTES;
 import static io.netty.handler.codec.http.HttpMethod.GET;
@@ -105,28 +106,32 @@ final class RecordApi {
   private CompletableFuture<Outcome[]> writeAndRelease(Request request, RecordList records) {
     return request
         .admission()
-        .acquire(request.account().writes, records.getByteCount() + REQUEST_OVERHEAD_BYTES)
+        .acquire(request.account().writes, records.getByteCount() + REQUEST_OVERHEAD_BYTES, findSetIndex(records))
         .thenCompose(_ -> backend.write(records, new Outcome[records.size()]))
         .whenComplete((outcomes, failure) -> records.release());
   }
 
   private CompletableFuture<RecordList> readRecords(Request request, RecordList keys) {
-    return reserveResult(request, keys.size())
+    return reserveResult(request, keys.size(), findSetIndex(keys))
         .thenCompose(_ -> backend.readEach(keys))
         .thenApply(ReadResult::getRecordsOrThrow);
   }
 
+  private int findSetIndex(RecordList records) {
+    return gateway.findSetIndex(records.size(), index -> Records.computePartition(records.getBuffer(), records.getOffset(index)));
+  }
+
   /** Base64 makes the response a third larger than the result. */
-  private CompletableFuture<Boolean> reserveResult(Request request, int keyCount) {
+  private CompletableFuture<Boolean> reserveResult(Request request, int keyCount, int setIndex) {
     return request
         .admission()
-        .acquire(request.account().reads, gateway.computeResultBytes(keyCount) / 3 * 4);
+        .acquire(request.account().reads, gateway.computeResultBytes(keyCount) / 3 * 4, setIndex);
   }
 
   private CompletableFuture<Response> getBatch(Request request) {
     return parseBody(request, RecordJson::parseKeys)
         .thenComposeAsync(keys -> readRecords(request, keys), eventLoop)
-        .thenCompose(records -> encodeRecords(records, json -> {}));
+        .thenCompose(records -> encodeRecords(request, records, json -> {}));
   }
 
   private CompletableFuture<Response> putBatch(Request request) {
@@ -144,11 +149,11 @@ final class RecordApi {
             toInt(query.takeNumber("first_partition", 0)),
             toInt(query.takeNumber("last_partition", Partitions.COUNT - 1)));
     query.checkAllTaken();
-    return reserveResult(request, Limits.MAX_REQUEST_RECORDS)
+    return reserveResult(request, Limits.MAX_REQUEST_RECORDS, Quota.MIXED_SETS)
         .thenCompose(_ -> backend.scan(cursor, partitions, count))
         .thenCompose(
             page ->
-                encodeRecords(
+                encodeRecords(request,
                     page.records(),
                     json -> json.writeStringField("cursor", Long.toString(page.cursor()))));
   }
@@ -174,8 +179,9 @@ final class RecordApi {
         selectExecutor(request.body().getSize()));
   }
 
-  private CompletableFuture<Response> encodeRecords(RecordList records, JsonWriter otherFields) {
+  private CompletableFuture<Response> encodeRecords(Request request, RecordList records, JsonWriter otherFields) {
     int byteCount = RecordJson.estimateBytes(records);
+ request.account().reads.shrinkTo((long) records.getBuffer().capacity() + byteCount);
     JsonWriter body =
         json -> {
           otherFields.writeFields(json);

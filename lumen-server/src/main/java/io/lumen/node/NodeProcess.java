@@ -178,7 +178,7 @@ public final class NodeProcess implements AutoCloseable {
       Address address,
       AccessControl access)
       throws IOException {
-    var gateway = new RecordGateway(new Backend.Routed(node.getRouter()), scheduler, limits);
+    var gateway = new RecordGateway(new Backend.Routed(node.getRouter(), node.getDirectory()), scheduler, limits);
     var resp =
         callOnEventLoop(
             () ->

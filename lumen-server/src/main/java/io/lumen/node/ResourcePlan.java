@@ -27,12 +27,15 @@ public final class ResourcePlan {
   private static final int CONNECTION_BYTES = 40 * KIB;
 
   /** Connections get a part of the memory above this size only; the fixed parts need the rest. */
-  private static final long CONNECTION_FLOOR_BYTES = 384 * MIB;
+  private static final long CONNECTION_FLOOR_BYTES = 416 * MIB;
 
   private static final int MIN_CONNECTION_COUNT = 256;
 
   /** The links to stalled co-replicas that are full at once: one for each other rack. */
   private static final int LINK_COUNT = 2;
+
+  /** The kernel's buffers of about 400 paused connections. */
+  private static final long MIN_SOCKET_BYTES = 32 * MIB;
 
   private static final long MIN_TABLE_BYTES = 16 * MIB;
 
@@ -70,6 +73,7 @@ public final class ResourcePlan {
             computeShare(heapBytes, 16, 64 * MIB),
             computeShare(heapBytes, 24, 48 * MIB),
             computeShare(heapBytes, 7, 256 * MIB),
+Math.max(MIN_SOCKET_BYTES, memoryBytes / 8 - MIN_SOCKET_BYTES),
             computeShare(heapBytes, 16, ReadResult.MAX_BYTES));
     spareBufferBytes = computeShare(heapBytes, 16, 64 * MIB);
     clientFrameBytes = computeShare(memoryBytes, 24, 512 * MIB);
@@ -127,16 +131,16 @@ public final class ResourcePlan {
         + LINK_COUNT * router.maxQueuedBytes();
   }
 
-  /** For the kernel's socket buffers and page tables, and for fragmentation. */
+  /** For page tables, and for the peer port's socket buffers, which credit bounds. */
   private long getReserveBytes() {
-    return memoryBytes / 16;
+    return memoryBytes / 64;
   }
 
   private long sumBytesBesidesStorage() {
     return heapBytes
         + RUNTIME_BYTES
         + sumNetworkBufferBytes()
-        + connectionBytes
+        + connectionBytes + gateway.socketBytes()
         + getReserveBytes();
   }
 
@@ -148,14 +152,14 @@ public final class ResourcePlan {
 
   @Override
   public String toString() {
-    return "memoryMiB=%d, tableMiB=%d, heapMiB=%d, commitBuffersMiB=%d, networkBuffersMiB=%d, connectionsMiB=%d, runtimeMiB=%d, reserveMiB=%d, %s"
+    return "memoryMiB=%d, tableMiB=%d, heapMiB=%d, commitBuffersMiB=%d, networkBuffersMiB=%d, connectionsMiB=%d, socketBuffersMiB=%d, runtimeMiB=%d, reserveMiB=%d, %s"
         .formatted(
             memoryBytes / MIB,
             storage.memoryLimitBytes() / MIB,
             heapBytes / MIB,
             2 * storage.commitBufferBytes() / MIB,
             sumNetworkBufferBytes() / MIB,
-            connectionBytes / MIB,
+            connectionBytes / MIB, gateway.socketBytes() / MIB,
             RUNTIME_BYTES / MIB,
             getReserveBytes() / MIB,
             descriptors);

@@ -1,5 +1,6 @@
 package io.lumen.resp;
 
+import io.lumen.protocol.Partitions;
 import io.lumen.gateway.Quota;
 import io.lumen.gateway.RecordGateway;
 import io.lumen.protocol.Records;
@@ -122,7 +123,9 @@ final class CommandPipeline {
         isWrite
             ? computeWriteBytes(recordCount, encodedByteCount)
             : gateway.computeResultBytes(recordCount);
-    Run run = tryReserve(isWrite, isWrite ? findAwaitedReadGroup() : group, reservedBytes);
+    int stride = isWrite ? 3 : 1;
+    int setIndex = gateway.findSetIndex(recordCount, index -> computePartition(arguments, stride * index));
+    Run run = tryReserve(isWrite, isWrite ? findAwaitedReadGroup() : group, reservedBytes, setIndex);
     if (run == null) {
       return false;
     }
@@ -148,11 +151,10 @@ final class CommandPipeline {
     if (followsUnfinishedRead(keyHashes[0])) {
       return 0;
     }
-    Run run =
-        tryReserve(
-            true,
-            KeyOrder.NO_GROUP,
-            computeWriteBytes(puts.getCount(), puts.getEncodedByteCount()));
+    long reservedBytes = computeWriteBytes(puts.getCount(), puts.getEncodedByteCount());
+    // The first key suffices: a pipeline counts as mixed once two of its requests differ.
+    int setIndex = gateway.getBackend().findSetIndex(puts.computePartition(input, 0));
+    Run run = tryReserve(true, KeyOrder.NO_GROUP, reservedBytes, setIndex);
     if (run == null) {
       return 0;
     }
@@ -195,10 +197,10 @@ final class CommandPipeline {
   }
 
   /** Returns the matching open run with {@code byteCount} more reserved, or null to wait. */
-  private @Nullable Run tryReserve(boolean isWrite, long readGroup, long byteCount) {
+  private @Nullable Run tryReserve(boolean isWrite, long readGroup, long byteCount, int setIndex) {
     Run run = findOpenRun(isWrite, readGroup);
     long requiredBytes = byteCount + (run == null ? RUN_OVERHEAD_BYTES : 0);
-    if (!getShare(isWrite).tryAcquire(requiredBytes)) {
+    if (!getShare(isWrite).tryAcquire(requiredBytes, setIndex)) {
       return null;
     }
     if (isEmpty()) {
@@ -213,6 +215,10 @@ final class CommandPipeline {
     }
     run.reservedByteCount += requiredBytes;
     return run;
+  }
+
+  private static int computePartition(Arguments arguments, int keyIndex) {
+    return Partitions.compute(arguments.getBuffer(), arguments.getOffset(keyIndex), arguments.getLength(keyIndex));
   }
 
   private void hashKeys(Arguments arguments, boolean isWrite) {
@@ -300,8 +306,20 @@ final class CommandPipeline {
     startReadyRuns();
   }
 
-  private void startReadyRuns() {
+  private void removeDoneRuns() {
+    for (Run run : sealedRuns) {
+      // Its reply may wait long for an earlier write, and must not block other readers meanwhile.
+      if (run.state == Run.State.DONE && !run.isWrite) {
+        long excessBytes = Math.max(0, run.reservedByteCount - RUN_OVERHEAD_BYTES - run.computeResultBytes());
+        run.reservedByteCount -= excessBytes;
+        account.reads.release(excessBytes);
+      }
+    }
     sealedRuns.removeIf(run -> run.state == Run.State.DONE);
+  }
+
+  private void startReadyRuns() {
+    removeDoneRuns();
     firstUnfinishedReadGroup = group;
     boolean hasEarlierWrite = false;
     for (Run run : sealedRuns) {
@@ -322,7 +340,7 @@ final class CommandPipeline {
 
   /** Writes the replies that are ready, up to the first command that is not. */
   void writeReplies(ReplyWriter writer) {
-    sealedRuns.removeIf(run -> run.state == Run.State.DONE);
+    removeDoneRuns();
     for (Run run = commandRuns.peekFirst();
         run != null && run.state == Run.State.DONE;
         run = commandRuns.peekFirst()) {

@@ -1,5 +1,6 @@
 package io.lumen.resp;
 
+import io.lumen.protocol.Partitions;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import io.lumen.client.RecordList;
@@ -121,6 +122,10 @@ final class PutBatch {
 
   int getEncodedByteCount() {
     return encodedByteCount;
+  }
+
+  int computePartition(ByteBuffer input, int index) {
+    return Partitions.compute(input, keyOffsets[index], keyLengths[index]);
   }
 
   /** Returns the array whose first {@link #getCount} elements are the keys' hashes. */

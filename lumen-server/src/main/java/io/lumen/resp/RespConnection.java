@@ -1,5 +1,6 @@
 package io.lumen.resp;
 
+import io.lumen.gateway.Quota;
 import io.lumen.client.LumenException;
 import io.lumen.gateway.Failures;
 import io.lumen.gateway.RecordGateway;
@@ -40,8 +41,8 @@ final class RespConnection extends ChannelInboundHandlerAdapter {
   /** Other connections and the replication protocol run after this many commands. */
   private static final int MAX_COST_PER_TURN = 4096;
 
-  /** Replies up to this size wait for the others of their group; more fill packets anyway. */
-  private static final int MAX_DEFERRED_BYTES = 16 << 10;
+  /** A waiting connection is read up to this size, so a lone request is charged no socket buffer. */
+  private static final int MIN_PAUSED_INPUT_BYTES = 1 << 10;
 
   private static final int SESSION_COMMAND_COST = 256;
 
@@ -69,6 +70,7 @@ final class RespConnection extends ChannelInboundHandlerAdapter {
   private @Nullable String closingError;
 
   private int maxPutCount = PutBatch.MAX_COUNT;
+  private boolean isAwaitingInput;
   private boolean isInputShutdown;
   private boolean isProcessingScheduled;
   private boolean isCheckScheduled;
@@ -161,15 +163,17 @@ final class RespConnection extends ChannelInboundHandlerAdapter {
       writer.flush();
       channel.writeAndFlush(Unpooled.EMPTY_BUFFER).addListener(ChannelFutureListener.CLOSE);
     }
-    if (!pipeline.isInsideGroup() || writer.getUnsentByteCount() >= MAX_DEFERRED_BYTES) {
+    if (!pipeline.isInsideGroup() || writer.getUnsentByteCount() >= RecordGateway.MAX_DEFERRED_REPLY_BYTES) {
       writer.flush();
     }
     writer.updateAccount();
     account.setInputBytes(input.getBytes().capacity());
-    boolean isReading = needsInput && account.requestRead();
-    channel.config().setAutoRead(isReading);
+    isAwaitingInput = needsInput && account.requestRead();
+    boolean hasLittleInput = input.getBytes().remaining() < MIN_PAUSED_INPUT_BYTES;
+    boolean isReadingAhead = !needsInput && hasLittleInput && !isInputShutdown && closingError == null;
+    account.setReading(isAwaitingInput || (isReadingAhead && account.requestRead()));
     // A request that waits for this node is not the client's delay.
-    hasProgressed |= !isReading;
+    hasProgressed |= !isAwaitingInput;
     scheduleCheck();
   }
 
@@ -276,7 +280,7 @@ final class RespConnection extends ChannelInboundHandlerAdapter {
 
   private boolean startQuery(Command command, int keyCount) {
     queryReservation = service.gateway.computeResultBytes(keyCount);
-    if (!account.reads.tryAcquire(queryReservation)) {
+    if (!account.reads.tryAcquire(queryReservation, Quota.MIXED_SETS)) {
       return false;
     }
     CompletableFuture<Consumer<ReplyWriter>> query;
@@ -315,7 +319,7 @@ final class RespConnection extends ChannelInboundHandlerAdapter {
   }
 
   private boolean hasUnfinishedRequest() {
-    return channel.config().isAutoRead()
+    return isAwaitingInput
         && (input.getBytes().hasRemaining() || parser.isInsideRequest());
   }
 

@@ -75,6 +75,12 @@ final class Run {
     onEnd.run();
   }
 
+  /** Returns the most memory that the result of this finished read can take. */
+  long computeResultBytes() {
+    return Objects.requireNonNull(result).records().getBuffer().capacity()
+        + (long) overlapIndexes.size() * Records.MAX_BYTES;
+  }
+
   private boolean isMergeable(ReadResult read) {
     for (int position = 0; position < overlapIndexes.size(); position++) {
       int index = overlapIndexes.getInt(position);

@@ -75,6 +75,12 @@ public final class FakeBackend implements Backend {
     request.run();
   }
 
+  /** Each partition is a replica set. */
+  @Override
+  public int findSetIndex(int partition) {
+    return partition;
+  }
+
   private Outcome apply(RecordList records, int index) {
     var reading =
         new Reading(records.getKey(index), records.getSequence(index), records.getValue(index));

@@ -1,5 +1,6 @@
 package io.lumen.gateway;
 
+import java.util.function.IntSupplier;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.channel.ChannelInboundHandlerAdapter;
@@ -22,11 +23,13 @@ class RecordGatewayTest {
 
   private final ManualScheduler scheduler = new ManualScheduler();
   private final GatewayLimits limits =
-      new GatewayLimits(LIMIT_BYTES, LIMIT_BYTES, LIMIT_BYTES, 8 * MIB);
+      new GatewayLimits(LIMIT_BYTES, LIMIT_BYTES, LIMIT_BYTES, LIMIT_BYTES, 8 * MIB);
   private final RecordGateway gateway = new RecordGateway(new FakeBackend(), scheduler, limits);
 
   /** The owner of each read in flight, oldest first. */
   private final ArrayDeque<Reader> readsInFlight = new ArrayDeque<>();
+
+  private IntSupplier setIndexes = () -> 0;
 
   /** A connection that starts reads of one size for as long as it may. */
   private final class Reader {
@@ -43,7 +46,7 @@ class RecordGatewayTest {
     }
 
     void startReads() {
-      while (remainingCount > 0 && channel.isOpen() && account.reads.tryAcquire(requestBytes)) {
+      while (remainingCount > 0 && channel.isOpen() && account.reads.tryAcquire(requestBytes, setIndexes.getAsInt())) {
         remainingCount--;
         readsInFlight.add(this);
       }
@@ -65,13 +68,15 @@ class RecordGatewayTest {
   }
 
   static IntStream provideSeeds() {
-    return IntStream.range(0, 50);
+    return IntStream.range(0, 100);
   }
 
   @ParameterizedTest
   @MethodSource("provideSeeds")
   void admitsEveryRequestWithinTheLimit(int seed) {
     var random = new Random(seed);
+    var setRandom = new Random(seed);
+    setIndexes = () -> setRandom.nextInt(1 + seed / 50 * 3);
     List<Reader> readers =
         Stream.generate(() -> new Reader(1 << random.nextInt(10, 26), random.nextInt(1, 40)))
             .limit(30)
@@ -161,6 +166,18 @@ class RecordGatewayTest {
 
     assertThat(largest.channel.isOpen()).isFalse();
     assertThat(other.channel.isOpen()).isTrue();
+  }
+
+  @Test
+  void keepsTheReceiveBuffersOfPausedConnectionsWithinTheLimit() {
+    List<Reader> readers = Stream.generate(() -> new Reader(1, 0)).limit(1_000).toList();
+
+    for (int round = 0; round < 2; round++) {
+      readers.forEach(reader -> reader.account.setReading(false));
+      // Three quarters of 16 MiB, at 64 KiB each.
+      assertThat(readers).filteredOn(reader -> reader.channel.isOpen()).hasSize(192);
+      readers.forEach(reader -> reader.account.setReading(true));
+    }
   }
 
   @Test

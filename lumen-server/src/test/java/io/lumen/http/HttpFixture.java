@@ -29,7 +29,7 @@ final class HttpFixture implements AutoCloseable {
       new RecordGateway(
           backend,
           scheduler,
-          new GatewayLimits(MEMORY_BYTES, MEMORY_BYTES, MEMORY_BYTES, MEMORY_BYTES / 2));
+          new GatewayLimits(MEMORY_BYTES, MEMORY_BYTES, MEMORY_BYTES, 64 << 20, MEMORY_BYTES / 2));
   private final List<Route> routes =
       new RecordApi(gateway, scheduler::execute, scheduler::execute).createRoutes();
 

@@ -1,0 +1,86 @@
+package io.lumen.resp;
+
+import static io.lumen.resp.RespFixture.encode;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.lumen.resp.RespFixture.Client;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Requests that do not end leave memory for others. A hash tag selects the replica set. */
+class IsolationTest {
+  private static final String LARGE_VALUE = "v".repeat(60_000);
+
+  private final RespFixture fixture = new RespFixture(Authenticator.OPEN, 32 << 20);
+  private final List<Runnable> pending = fixture.backend.pendingRequests;
+
+  private List<Client> sendFromEach(int clientCount, String requests) {
+    List<Client> clients = Stream.generate(fixture::connect).limit(clientCount).toList();
+    clients.forEach(client -> client.send(requests));
+    return clients;
+  }
+
+  /** The requests that are pending at the call never end. */
+  private void assertPipelineIsAnswered(String request, String expectedReply) {
+    fixture.scheduler.runTasks();
+    pending.clear();
+    Client client = fixture.connect();
+
+    client.send(request.repeat(3));
+
+    assertThat(client.receiveAll()).isEqualTo(expectedReply.repeat(3));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"GET stalled", "MGET {s}1 {s}2 {s}3 {s}4", "MGET {h}1 {s}2 {s}3 {s}4"})
+  void readsOfAStalledSetDelayNoOtherSet(String stalledRead) {
+    sendFromEach(600, stalledRead + "\r\n");
+
+    assertPipelineIsAnswered("GET healthy\r\nEXISTS {h}1 {h}2 {h}3 {h}4\r\n", "$-1\r\n:0\r\n");
+  }
+
+  @Test
+  void writesOfAStalledSetDelayNoOtherSet() {
+    sendFromEach(150, encode("METER.PUT", "stalled", "1", LARGE_VALUE));
+
+    assertPipelineIsAnswered(encode("METER.PUT", "healthy", "1", LARGE_VALUE), "+SAVED\r\n");
+  }
+
+  @Test
+  void readsWhoseRepliesWaitForStalledWritesDelayNoOtherReader() {
+    List<Client> clients = sendFromEach(200, "METER.PUT {k}0 1 v\r\n");
+    pending.clear();
+    for (Client client : clients) {
+      client.send("GET {k}1\r\n".repeat(10));
+      assertThat(client.receiveAll()).isEmpty();
+    }
+
+    assertPipelineIsAnswered("EXISTS {k}1 {k}2 {k}3 {k}4\r\n", ":0\r\n");
+  }
+
+  @Test
+  void aBurstOfLoneReadsIsChargedNoSocketBuffers() {
+    List<Client> clients = sendFromEach(2_000, "GET key\r\n");
+
+    assertThat(clients).allSatisfy(client -> assertThat(client.receiveAll()).isEqualTo("$-1\r\n"));
+  }
+
+  @Test
+  void inputOfStalledPipelinesDelaysNoSplitCommand() {
+    String requests = encode("METER.PUT", "stalled", "1", LARGE_VALUE);
+    sendFromEach(300, requests);
+    Client exempt = fixture.connect();
+    exempt.send(requests.substring(0, 100));
+    fixture.scheduler.runTasks();
+    exempt.send(requests.substring(100));
+    Client client = fixture.connect();
+
+    client.send("GET hea");
+    client.receive();
+
+    assertThat(client.config().isAutoRead()).isTrue();
+  }
+}
