@@ -21,7 +21,7 @@
   <build>
     <finalName>lumen-cli</finalName>
     <plugins>
-      <!-- target/lib is what bin/lumen runs: the jars and the JVM options files. -->
+      <!-- target/lib is what bin/lumen runs: the jars, their native libraries and the JVM options files. -->
       <plugin>
         <artifactId>maven-jar-plugin</artifactId>
         <configuration>
@@ -38,6 +38,17 @@
             <configuration>
               <includeScope>runtime</includeScope>
               <outputDirectory>${project.build.directory}/lib</outputDirectory>
+            </configuration>
+          </execution>
+          <execution>
+            <id>unpack-native-libraries</id>
+            <phase>prepare-package</phase>
+            <goals><goal>unpack-dependencies</goal></goals>
+            <configuration>
+              <includeClassifiers>linux-x86_64</includeClassifiers>
+              <includes>META-INF/native/*.so</includes>
+              <fileMappers><org.codehaus.plexus.components.io.filemappers.FlattenFileMapper/></fileMappers>
+              <outputDirectory>${project.build.directory}/lib/native</outputDirectory>
             </configuration>
           </execution>
         </executions>

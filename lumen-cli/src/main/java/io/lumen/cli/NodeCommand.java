@@ -44,6 +44,10 @@ import picocli.CommandLine.Spec;
     })
 final class NodeCommand implements Callable<Integer> {
   private static final Pattern LABEL = Pattern.compile("[A-Za-z0-9][A-Za-z0-9._-]{0,62}");
+
+  /** An IP address, or a name that is meant to be loopback. */
+  private static final Pattern LOOPBACK_HOST = Pattern.compile("[\\d.]+|.*:.*|(?i).*localhost.*");
+
   private static final int MAX_PEER_PORT = 65_533;
   private static final Duration DEFAULT_WARM_UP = Duration.ofSeconds(10);
 
@@ -102,6 +106,12 @@ final class NodeCommand implements Callable<Integer> {
       paramLabel = "P",
       description = "Peer TCP and UDP on P, RESP on P+1, HTTP on P+2. Default: 7400.")
   int port = 7400;
+
+  @Option(
+      names = "--bind-port",
+      paramLabel = "B",
+      description = "Listen on B to B+2, and only advertise --port; for forwarded ports.")
+  @Nullable Integer bindPort;
 
   @Option(
       names = "--seeds",
@@ -164,7 +174,10 @@ final class NodeCommand implements Callable<Integer> {
             memoryLimitBytes);
     var listener =
         new ListenerConfig(
-            bindHost == null ? host : bindHost, credentials.directory, credentials.isPlaintext);
+            bindHost == null ? host : bindHost,
+            requireNonNullElse(bindPort, port),
+            credentials.directory,
+            credentials.isPlaintext);
     try {
       listener.checkExposure();
     } catch (IllegalArgumentException e) {
@@ -173,7 +186,10 @@ final class NodeCommand implements Callable<Integer> {
     WarmUp.checkAotCache();
     Duration defaultWarmUp = profile == Profile.SMALL ? Duration.ZERO : DEFAULT_WARM_UP;
     WarmUp.warmUpNewNode(
-        dataDirectory, port, credentials, requireNonNullElse(warmUpDuration, defaultWarmUp));
+        dataDirectory,
+        listener.bindPort(),
+        credentials,
+        requireNonNullElse(warmUpDuration, defaultWarmUp));
     NodeProcess node = NodeProcess.start(config, listener, dataDirectory);
     startedNode.complete(node);
     Runtime.getRuntime().addShutdownHook(new Thread(node::close, "lumen-shutdown"));
@@ -195,10 +211,16 @@ final class NodeCommand implements Callable<Integer> {
     }
   }
 
-  private void checkAddress() {
-    if (port < 1 || port > MAX_PEER_PORT) {
-      throw createUsageError("--port must be 1 to %d, but is %d".formatted(MAX_PEER_PORT, port));
+  private void checkPort(String option, int value) {
+    if (value < 1 || value > MAX_PEER_PORT) {
+      throw createUsageError(
+          "%s must be 1 to %d, but is %d".formatted(option, MAX_PEER_PORT, value));
     }
+  }
+
+  private void checkAddress() {
+    checkPort("--port", port);
+    checkPort("--bind-port", requireNonNullElse(bindPort, port));
     InetAddress address;
     try {
       address = InetAddress.getByName(host);
@@ -209,6 +231,12 @@ final class NodeCommand implements Callable<Integer> {
     if (host.isEmpty() || address.isAnyLocalAddress()) {
       throw createUsageError(
           "--host must be the address at which peers reach this node, but is '%s'".formatted(host));
+    }
+    if (address.isLoopbackAddress() && bindHost == null && !LOOPBACK_HOST.matcher(host).matches()) {
+      throw createUsageError(
+          ("--host %s resolves to the loopback address %s, which other machines cannot reach; correct /etc/hosts,"
+                  + " give an IP address, or add --bind")
+              .formatted(host, address.getHostAddress()));
     }
   }
 

@@ -35,7 +35,9 @@ final class NodeSettings implements IDefaultValueProvider {
   }
 
   private static @Nullable String readVariable(String key) {
-    return System.getenv("LUMEN_" + key.toUpperCase(Locale.ROOT).replace('-', '_'));
+    String value = System.getenv("LUMEN_" + key.toUpperCase(Locale.ROOT).replace('-', '_'));
+    // Kubernetes sets LUMEN_PORT=tcp://ADDRESS:PORT in every pod once a service is named "lumen".
+    return value != null && key.equals("port") && value.contains("://") ? null : value;
   }
 
   private @Nullable String findFileSetting(CommandSpec command, String key) {

@@ -61,7 +61,8 @@ final class ScratchCluster implements AutoCloseable {
               NodeConfig.DEFAULT_EVICTION_DELAY,
               0);
       var listener =
-          new ListenerConfig(address.host(), credentials.directory, credentials.isPlaintext);
+          new ListenerConfig(
+              address.host(), address.port(), credentials.directory, credentials.isPlaintext);
       nodes.add(NodeProcess.startScratch(config, listener, directory.resolve(name)));
     }
     long deadlineNanos = System.nanoTime() + START_TIMEOUT.toNanos();

@@ -36,8 +36,9 @@ final class WarmUp {
   static void checkAotCache() {
     if (!System.getProperty("java.vm.info").contains("sharing")) {
       LOG.warn(
-          "The AOT cache does not match this JDK or the jars' modification times, so starts are"
-              + " slower; run bin/create-aot-cache: javaVersion={}",
+          "The JVM did not use the AOT cache, so starts are slower. If the JDK or the jars'"
+              + " modification times have changed, run bin/create-aot-cache. A Java agent, a module"
+              + " option or ZGC also disables it: javaVersion={}",
           Runtime.version());
     }
   }

@@ -31,10 +31,11 @@ final class NodeLauncher {
     javaCommand.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
     javaCommand.addAll(readJvmOptions("common"));
     javaCommand.addAll(readJvmOptions("node-" + options.profile()));
+    javaCommand.add("-Djava.library.path=" + System.getProperty("java.library.path"));
     // Nodes share this JVM's class path, and so its AOT cache; bin/lumen has the same exception.
     if (!options.profile().equals(ClusterOptions.SMALL_PROFILE)) {
       ManagementFactory.getRuntimeMXBean().getInputArguments().stream()
-          .filter(option -> option.startsWith("-XX:AOTCache="))
+          .filter(option -> option.matches("(-XX:AOTCache|--add-modules)=.*"))
           .forEach(javaCommand::add);
     }
     Pattern.compile("\\s+")

@@ -112,7 +112,9 @@ public final class RespCostExperiment implements Backend {
   }
 
   @Override
- public int findSetIndex(int partition) { return 0; }
+  public int findSetIndex(int partition) {
+    return 0;
+  }
 
   @Override
   public CompletableFuture<Outcome[]> write(RecordList records, Outcome[] outcomes) {

@@ -1,12 +1,12 @@
 package io.lumen.gateway;
 
-import io.lumen.ring.Ring;
-import io.lumen.routing.Directory;
 import io.lumen.client.Location;
 import io.lumen.client.RecordList;
 import io.lumen.client.ScanPage;
 import io.lumen.protocol.Outcome;
 import io.lumen.ring.PartitionRange;
+import io.lumen.ring.Ring;
+import io.lumen.routing.Directory;
 import io.lumen.routing.ReadResult;
 import io.lumen.routing.Router;
 import java.util.List;
@@ -23,7 +23,9 @@ public interface Backend {
 
   CompletableFuture<List<Location>> locate(byte[] key);
 
-  /** Returns the index of the partition's replica set, or {@link Quota#MIXED_SETS} without a ring. */
+  /**
+   * Returns the index of the partition's replica set, or {@link Quota#MIXED_SETS} without a ring.
+   */
   int findSetIndex(int partition);
 
   /** The production backend. */

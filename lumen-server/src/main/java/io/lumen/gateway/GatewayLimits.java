@@ -11,7 +11,8 @@ import io.lumen.protocol.Limits;
  * @param socketBytes the limit on the kernel's buffers of the sockets
  * @param maxResultBytes the largest result of one read
  */
-public record GatewayLimits(long inputBytes, long writeBytes, long replyBytes, long socketBytes, int maxResultBytes) {
+public record GatewayLimits(
+    long inputBytes, long writeBytes, long replyBytes, long socketBytes, int maxResultBytes) {
   /** The buffer of the one request that is exempt from {@code inputBytes}. */
   private static final int EXEMPT_INPUT_BYTES = Limits.MAX_REQUEST_BYTES / 2 * 3;
 

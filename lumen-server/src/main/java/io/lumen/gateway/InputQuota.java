@@ -114,7 +114,10 @@ final class InputQuota {
 
     /** Returns whether the socket may be read. If not, the connection is resumed when it may. */
     boolean requestRead() {
-      if (heldBytes == 0 || isExempt() || mayCompleteRemainder() || (!isWaiting && getPool().hasRoom())) {
+      if (heldBytes == 0
+          || isExempt()
+          || mayCompleteRemainder()
+          || (!isWaiting && getPool().hasRoom())) {
         return true;
       }
       if (!isWaiting) {

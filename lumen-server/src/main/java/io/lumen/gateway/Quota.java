@@ -1,17 +1,17 @@
 package io.lumen.gateway;
 
-import org.agrona.collections.Int2ObjectHashMap;
-import org.jspecify.annotations.Nullable;
 import java.util.LinkedHashSet;
 import java.util.SequencedSet;
+import org.agrona.collections.Int2ObjectHashMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A node-wide limit on the bytes of requests in flight. It delays requests and refuses none.
  *
  * <p>The connections whose requests go to one replica set form a group, and so do all those with
  * mixed keys. A group takes at most two thirds of what the others leave, so the requests for a
- * stalled set leave room for the rest. Within a group, connections are admitted in the order in which
- * they had to wait, and none extends its pipeline beyond an equal share.
+ * stalled set leave room for the rest. Within a group, connections are admitted in the order in
+ * which they had to wait, and none extends its pipeline beyond an equal share.
  *
  * <p>A quarter of the limit is kept for the small first request of a connection, which so does not
  * queue behind batches. A request that is larger than the rest runs alone.
@@ -40,7 +40,6 @@ public final class Quota {
 
   /** The memory that finished requests still occupy: replies that their clients have not taken. */
   private long retainedBytes;
-
 
   /** {@code resumeScheduler} schedules a call of {@link #resumeWaiters} in a task of its own. */
   Quota(long limitBytes, Runnable resumeScheduler) {
@@ -125,7 +124,8 @@ public final class Quota {
 
     boolean allowsSmall(long byteCount) {
       return heldSmallBytes == 0
-          || heldSmallBytes + byteCount <= computeGroupLimit(smallLimitBytes, smallBytes - heldSmallBytes);
+          || heldSmallBytes + byteCount
+              <= computeGroupLimit(smallLimitBytes, smallBytes - heldSmallBytes);
     }
   }
 

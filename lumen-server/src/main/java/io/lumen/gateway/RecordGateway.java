@@ -1,16 +1,15 @@
 package io.lumen.gateway;
 
-import java.util.function.IntUnaryOperator;
 import io.lumen.network.ReadSizer;
 import io.lumen.network.Scheduler;
 import io.lumen.protocol.Records;
 import io.netty.channel.Channel;
-import io.netty.channel.epoll.EpollChannelOption;
 import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.function.IntUnaryOperator;
 import java.util.function.Predicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -81,12 +80,16 @@ public final class RecordGateway {
     return Math.min(Math.max(1L, keyCount) * Records.MAX_BYTES, limits.maxResultBytes());
   }
 
-  /** Returns the set index for {@link Quota.Share#tryAcquire} of a request with {@code keyCount} keys. */
+  /**
+   * Returns the set index for {@link Quota.Share#tryAcquire} of a request with {@code keyCount}
+   * keys.
+   */
   public int findSetIndex(int keyCount, IntUnaryOperator partitionByKeyIndex) {
     int sampleCount = Math.min(keyCount, SAMPLED_KEY_COUNT);
     int setIndex = Quota.MIXED_SETS;
     for (int sample = 0; sample < sampleCount; sample++) {
-      int found = backend.findSetIndex(partitionByKeyIndex.applyAsInt(sample * keyCount / sampleCount));
+      int found =
+          backend.findSetIndex(partitionByKeyIndex.applyAsInt(sample * keyCount / sampleCount));
       if (sample > 0 && found != setIndex) {
         return Quota.MIXED_SETS;
       }
@@ -281,7 +284,7 @@ public final class RecordGateway {
       if (!isClosed) {
         isClosed = true;
         accountCount--;
- socket.release();
+        socket.release();
         input.setHeldBytes(0);
         setUnsentBytes(0);
         writes.cancelWait();

@@ -133,9 +133,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     account.setInputBytes(input.getCapacity() + bodyCapacity);
     // Reading again after the end of the input would close the channel before the last response.
     account.setReading(
-            !hasInput()
-                && !input.isShutDown()
-                && (state == State.RESPONDING || account.requestRead()));
+        !hasInput() && !input.isShutDown() && (state == State.RESPONDING || account.requestRead()));
     if (input.isShutDown() && state != State.RESPONDING) {
       channel.close();
     }
@@ -179,6 +177,8 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   }
 
   private void receiveHead(HttpRequest head) {
+    RequestHeads.convertToOriginForm(head);
+    RequestHeads.checkBodyEncoding(head);
     String path = new QueryStringDecoder(head.uri()).rawPath();
     long bodyBytes = HttpUtil.getContentLength(head, 0L);
     Route route;

@@ -1,6 +1,5 @@
 package io.lumen.http;
 
-import io.lumen.gateway.Quota;
 import static io.lumen.protocol.Limits.MAX_REQUEST_BYTES;
 import static io.lumen.protocol.Limits.MAX_VALUE_BYTES;
 import static io.netty.handler.codec.http.HttpMethod.GET;
@@ -10,6 +9,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import io.lumen.client.RecordList;
 import io.lumen.gateway.Backend;
+import io.lumen.gateway.Quota;
 import io.lumen.gateway.RecordGateway;
 import io.lumen.http.Route.Request;
 import io.lumen.protocol.ByteSink;
@@ -106,7 +106,10 @@ final class RecordApi {
   private CompletableFuture<Outcome[]> writeAndRelease(Request request, RecordList records) {
     return request
         .admission()
-        .acquire(request.account().writes, records.getByteCount() + REQUEST_OVERHEAD_BYTES, findSetIndex(records))
+        .acquire(
+            request.account().writes,
+            records.getByteCount() + REQUEST_OVERHEAD_BYTES,
+            findSetIndex(records))
         .thenCompose(_ -> backend.write(records, new Outcome[records.size()]))
         .whenComplete((outcomes, failure) -> records.release());
   }
@@ -118,7 +121,9 @@ final class RecordApi {
   }
 
   private int findSetIndex(RecordList records) {
-    return gateway.findSetIndex(records.size(), index -> Records.computePartition(records.getBuffer(), records.getOffset(index)));
+    return gateway.findSetIndex(
+        records.size(),
+        index -> Records.computePartition(records.getBuffer(), records.getOffset(index)));
   }
 
   /** Base64 makes the response a third larger than the result. */
@@ -153,7 +158,8 @@ final class RecordApi {
         .thenCompose(_ -> backend.scan(cursor, partitions, count))
         .thenCompose(
             page ->
-                encodeRecords(request,
+                encodeRecords(
+                    request,
                     page.records(),
                     json -> json.writeStringField("cursor", Long.toString(page.cursor()))));
   }
@@ -179,9 +185,10 @@ final class RecordApi {
         selectExecutor(request.body().getSize()));
   }
 
-  private CompletableFuture<Response> encodeRecords(Request request, RecordList records, JsonWriter otherFields) {
+  private CompletableFuture<Response> encodeRecords(
+      Request request, RecordList records, JsonWriter otherFields) {
     int byteCount = RecordJson.estimateBytes(records);
- request.account().reads.shrinkTo((long) records.getBuffer().capacity() + byteCount);
+    request.account().reads.shrinkTo((long) records.getBuffer().capacity() + byteCount);
     JsonWriter body =
         json -> {
           otherFields.writeFields(json);

@@ -6,7 +6,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Lets the one request of an HTTP connection wait for a {@link Quota}. Event loop only. */
 final class RequestAdmission {
-  private record Waiter(Quota.Share share, long byteCount, int setIndex, CompletableFuture<Boolean> admitted) {}
+  private record Waiter(
+      Quota.Share share, long byteCount, int setIndex, CompletableFuture<Boolean> admitted) {}
 
   private @Nullable Waiter waiter;
   private boolean isClosed;

@@ -10,11 +10,12 @@ import org.jspecify.annotations.Nullable;
  * Where a node's ports listen, and who may use them.
  *
  * @param bindHost the address to listen on and send from; it may differ from the advertised host
+ * @param bindPort the peer port to listen on; it may differ from the advertised port
  * @param credentialsDirectory null for none, which is allowed only on loopback
  * @param isPlaintext whether a node with credentials does without TLS
  */
 public record ListenerConfig(
-    String bindHost, @Nullable Path credentialsDirectory, boolean isPlaintext) {
+    String bindHost, int bindPort, @Nullable Path credentialsDirectory, boolean isPlaintext) {
   /** Throws {@link IllegalArgumentException} if the ports would be open to other machines. */
   public void checkExposure() throws UnknownHostException {
     if (credentialsDirectory == null && !InetAddress.getByName(bindHost).isLoopbackAddress()) {

@@ -101,7 +101,7 @@ public final class NodeProcess implements AutoCloseable {
   private void open(NodeConfig config, ListenerConfig listener, Path dataDirectory)
       throws IOException {
     AccessControl access = listener.loadAccessControl();
-    Address address = config.address();
+    var address = new Address(config.address().host(), listener.bindPort());
     InetAddress bindAddress = InetAddress.getByName(listener.bindHost());
     ResourcePlan plan = planResources(config);
     var admission = new ConnectionAdmission(plan.descriptors, scheduler);
@@ -178,7 +178,9 @@ public final class NodeProcess implements AutoCloseable {
       Address address,
       AccessControl access)
       throws IOException {
-    var gateway = new RecordGateway(new Backend.Routed(node.getRouter(), node.getDirectory()), scheduler, limits);
+    var gateway =
+        new RecordGateway(
+            new Backend.Routed(node.getRouter(), node.getDirectory()), scheduler, limits);
     var resp =
         callOnEventLoop(
             () ->

@@ -73,7 +73,7 @@ public final class ResourcePlan {
             computeShare(heapBytes, 16, 64 * MIB),
             computeShare(heapBytes, 24, 48 * MIB),
             computeShare(heapBytes, 7, 256 * MIB),
-Math.max(MIN_SOCKET_BYTES, memoryBytes / 8 - MIN_SOCKET_BYTES),
+            Math.max(MIN_SOCKET_BYTES, memoryBytes / 8 - MIN_SOCKET_BYTES),
             computeShare(heapBytes, 16, ReadResult.MAX_BYTES));
     spareBufferBytes = computeShare(heapBytes, 16, 64 * MIB);
     clientFrameBytes = computeShare(memoryBytes, 24, 512 * MIB);
@@ -140,7 +140,8 @@ Math.max(MIN_SOCKET_BYTES, memoryBytes / 8 - MIN_SOCKET_BYTES),
     return heapBytes
         + RUNTIME_BYTES
         + sumNetworkBufferBytes()
-        + connectionBytes + gateway.socketBytes()
+        + connectionBytes
+        + gateway.socketBytes()
         + getReserveBytes();
   }
 
@@ -159,7 +160,8 @@ Math.max(MIN_SOCKET_BYTES, memoryBytes / 8 - MIN_SOCKET_BYTES),
             heapBytes / MIB,
             2 * storage.commitBufferBytes() / MIB,
             sumNetworkBufferBytes() / MIB,
-            connectionBytes / MIB, gateway.socketBytes() / MIB,
+            connectionBytes / MIB,
+            gateway.socketBytes() / MIB,
             RUNTIME_BYTES / MIB,
             getReserveBytes() / MIB,
             descriptors);

@@ -1,8 +1,8 @@
 package io.lumen.resp;
 
-import io.lumen.protocol.Partitions;
 import io.lumen.gateway.Quota;
 import io.lumen.gateway.RecordGateway;
+import io.lumen.protocol.Partitions;
 import io.lumen.protocol.Records;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
@@ -124,8 +124,10 @@ final class CommandPipeline {
             ? computeWriteBytes(recordCount, encodedByteCount)
             : gateway.computeResultBytes(recordCount);
     int stride = isWrite ? 3 : 1;
-    int setIndex = gateway.findSetIndex(recordCount, index -> computePartition(arguments, stride * index));
-    Run run = tryReserve(isWrite, isWrite ? findAwaitedReadGroup() : group, reservedBytes, setIndex);
+    int setIndex =
+        gateway.findSetIndex(recordCount, index -> computePartition(arguments, stride * index));
+    Run run =
+        tryReserve(isWrite, isWrite ? findAwaitedReadGroup() : group, reservedBytes, setIndex);
     if (run == null) {
       return false;
     }
@@ -218,7 +220,8 @@ final class CommandPipeline {
   }
 
   private static int computePartition(Arguments arguments, int keyIndex) {
-    return Partitions.compute(arguments.getBuffer(), arguments.getOffset(keyIndex), arguments.getLength(keyIndex));
+    return Partitions.compute(
+        arguments.getBuffer(), arguments.getOffset(keyIndex), arguments.getLength(keyIndex));
   }
 
   private void hashKeys(Arguments arguments, boolean isWrite) {
@@ -310,7 +313,8 @@ final class CommandPipeline {
     for (Run run : sealedRuns) {
       // Its reply may wait long for an earlier write, and must not block other readers meanwhile.
       if (run.state == Run.State.DONE && !run.isWrite) {
-        long excessBytes = Math.max(0, run.reservedByteCount - RUN_OVERHEAD_BYTES - run.computeResultBytes());
+        long excessBytes =
+            Math.max(0, run.reservedByteCount - RUN_OVERHEAD_BYTES - run.computeResultBytes());
         run.reservedByteCount -= excessBytes;
         account.reads.release(excessBytes);
       }

@@ -1,10 +1,10 @@
 package io.lumen.resp;
 
-import io.lumen.protocol.Partitions;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import io.lumen.client.RecordList;
 import io.lumen.protocol.Limits;
+import io.lumen.protocol.Partitions;
 import io.lumen.protocol.Records;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;

@@ -1,8 +1,8 @@
 package io.lumen.resp;
 
-import io.lumen.gateway.Quota;
 import io.lumen.client.LumenException;
 import io.lumen.gateway.Failures;
+import io.lumen.gateway.Quota;
 import io.lumen.gateway.RecordGateway;
 import io.lumen.protocol.Limits;
 import io.lumen.protocol.ProtocolException;
@@ -41,7 +41,9 @@ final class RespConnection extends ChannelInboundHandlerAdapter {
   /** Other connections and the replication protocol run after this many commands. */
   private static final int MAX_COST_PER_TURN = 4096;
 
-  /** A waiting connection is read up to this size, so a lone request is charged no socket buffer. */
+  /**
+   * A waiting connection is read up to this size, so a lone request is charged no socket buffer.
+   */
   private static final int MIN_PAUSED_INPUT_BYTES = 1 << 10;
 
   private static final int SESSION_COMMAND_COST = 256;
@@ -163,14 +165,16 @@ final class RespConnection extends ChannelInboundHandlerAdapter {
       writer.flush();
       channel.writeAndFlush(Unpooled.EMPTY_BUFFER).addListener(ChannelFutureListener.CLOSE);
     }
-    if (!pipeline.isInsideGroup() || writer.getUnsentByteCount() >= RecordGateway.MAX_DEFERRED_REPLY_BYTES) {
+    if (!pipeline.isInsideGroup()
+        || writer.getUnsentByteCount() >= RecordGateway.MAX_DEFERRED_REPLY_BYTES) {
       writer.flush();
     }
     writer.updateAccount();
     account.setInputBytes(input.getBytes().capacity());
     isAwaitingInput = needsInput && account.requestRead();
     boolean hasLittleInput = input.getBytes().remaining() < MIN_PAUSED_INPUT_BYTES;
-    boolean isReadingAhead = !needsInput && hasLittleInput && !isInputShutdown && closingError == null;
+    boolean isReadingAhead =
+        !needsInput && hasLittleInput && !isInputShutdown && closingError == null;
     account.setReading(isAwaitingInput || (isReadingAhead && account.requestRead()));
     // A request that waits for this node is not the client's delay.
     hasProgressed |= !isAwaitingInput;
@@ -319,8 +323,7 @@ final class RespConnection extends ChannelInboundHandlerAdapter {
   }
 
   private boolean hasUnfinishedRequest() {
-    return isAwaitingInput
-        && (input.getBytes().hasRemaining() || parser.isInsideRequest());
+    return isAwaitingInput && (input.getBytes().hasRemaining() || parser.isInsideRequest());
   }
 
   /** Runs once a period while the connection holds memory or an unfinished request. */

@@ -30,6 +30,12 @@ final class Libc {
   private static final int STATX_BTIME = 0x800;
   private static final int STATX_BYTES = 256;
   private static final long FS_IOC_GETVERSION = 0x80087601L;
+  private static final long FS_IOC_SETFLAGS = 0x40086602L;
+  private static final long FS_NOCOW_FL = 0x800000;
+  private static final long BTRFS_IOC_INO_LOOKUP = 0xd0009412L;
+  private static final int INO_LOOKUP_BYTES = 4096;
+  private static final long BTRFS_ROOT_INODE = 256;
+  private static final int O_RDONLY_CLOEXEC = 0x80000;
   private static final int ENOSPC = 28;
   private static final int EDQUOT = 122;
 
@@ -81,7 +87,7 @@ final class Libc {
 
   /** Allocates the blocks of an existing file. Returns false if the disk or the quota is full. */
   static boolean allocateBlocks(Path file, long sizeBytes) throws IOException {
-    int descriptor = openFile(file);
+    int descriptor = openFile(file, O_WRONLY_CLOEXEC);
     int error = (int) call("posix_fallocate", descriptor, 0, sizeBytes, 0, 0);
     call("close", descriptor, 0, 0, 0, 0);
     if (error != 0 && error != ENOSPC && error != EDQUOT) {
@@ -102,19 +108,47 @@ final class Libc {
 
   /** Returns the number that changes when an inode is reused, or 0 if the file has none. */
   static long getInodeGeneration(Path file) throws IOException {
-    int descriptor = openFile(file);
     try (Arena arena = Arena.ofConfined()) {
       MemorySegment generation = arena.allocate(JAVA_LONG);
-      call("ioctl", descriptor, FS_IOC_GETVERSION, generation.address(), 0, 0);
-      call("close", descriptor, 0, 0, 0, 0);
+      callIoctl(file, FS_IOC_GETVERSION, generation);
       return generation.get(JAVA_LONG, 0);
     }
   }
 
-  private static int openFile(Path file) throws IOException {
+  /** Returns the ID of the path's btrfs subvolume, or 0 on another file system. */
+  static long getSubvolumeId(Path path) throws IOException {
+    try (Arena arena = Arena.ofConfined()) {
+      // The first two fields are the subvolume ID, which the call sets, and an inode.
+      MemorySegment lookup = arena.allocate(INO_LOOKUP_BYTES, Long.BYTES);
+      lookup.setAtIndex(JAVA_LONG, 1, BTRFS_ROOT_INODE);
+      callIoctl(path, BTRFS_IOC_INO_LOOKUP, lookup);
+      return lookup.getAtIndex(JAVA_LONG, 0);
+    }
+  }
+
+  /** Makes btrfs overwrite in place the files that are created in the directory from now on. */
+  static void disableCopyOnWrite(Path directory) throws IOException {
+    try (Arena arena = Arena.ofConfined()) {
+      if (!callIoctl(directory, FS_IOC_SETFLAGS, arena.allocateFrom(JAVA_LONG, FS_NOCOW_FL))) {
+        throw new IOException(
+            "btrfs refused to disable copy-on-write; this user must own the directory");
+      }
+    }
+  }
+
+  /** Returns whether the call succeeded. */
+  private static boolean callIoctl(Path path, long request, MemorySegment argument)
+      throws IOException {
+    int descriptor = openFile(path, O_RDONLY_CLOEXEC);
+    int result = (int) call("ioctl", descriptor, request, argument.address(), 0, 0);
+    call("close", descriptor, 0, 0, 0, 0);
+    return result == 0;
+  }
+
+  private static int openFile(Path file, int flags) throws IOException {
     try (Arena arena = Arena.ofConfined()) {
       long pathAddress = arena.allocateFrom(file.toString()).address();
-      int descriptor = (int) call("open", pathAddress, O_WRONLY_CLOEXEC, 0, 0, 0);
+      int descriptor = (int) call("open", pathAddress, flags, 0, 0, 0);
       if (descriptor < 0) {
         throw new IOException("open failed: path=" + file);
       }

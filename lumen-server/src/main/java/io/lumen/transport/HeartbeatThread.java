@@ -44,6 +44,13 @@ import org.slf4j.LoggerFactory;
 public final class HeartbeatThread implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(HeartbeatThread.class);
   private static final int RECEIVE_BUFFER_BYTES = 1 << 20;
+
+  /**
+   * A probe stays connected for this part of its timeout. A proxy accepts for a dead node too, but
+   * then closes the connection, which a paused node cannot do.
+   */
+  private static final int PROBE_HOLD_DIVISOR = 20;
+
   private static final String REFUSED_ERROR_TEXT = "error(-111)"; // ECONNREFUSED
   private static final Comparator<KernelProbe.Result> RESULT_PRECEDENCE =
       Comparator.comparingInt(
@@ -173,24 +180,38 @@ public final class HeartbeatThread implements AutoCloseable {
             .group(group)
             .channel(EpollSocketChannel.class)
             .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, (int) NANOSECONDS.toMillis(timeoutNanos))
-            .handler(new ChannelInboundHandlerAdapter())
+            .handler(new ProbeHandler())
             .connect(target, new InetSocketAddress(localAddress.getAddress(), 0));
     var _ =
         future.addListener(
             _ -> {
-              var _ = future.channel().close();
-              scheduler.execute(() -> callback.accept(classifyResult(future)));
+              long delayNanos = future.isSuccess() ? timeoutNanos / PROBE_HOLD_DIVISOR : 0;
+              scheduler.schedule(
+                  delayNanos,
+                  () -> {
+                    KernelProbe.Result result = classifyResult(future);
+                    var _ = future.channel().close();
+                    callback.accept(result);
+                  });
             });
   }
 
   private static KernelProbe.Result classifyResult(ChannelFuture future) {
     if (future.isSuccess()) {
-      return KernelProbe.Result.ACCEPTED;
+      // A live node at its connection limit closes too, so this is no refusal.
+      return future.channel().isActive() ? KernelProbe.Result.ACCEPTED : KernelProbe.Result.SILENT;
     }
     // Netty reports most errors as ConnectException, local ones too; only its text has the errno.
     return String.valueOf(future.cause().getMessage()).contains(REFUSED_ERROR_TEXT)
         ? KernelProbe.Result.REFUSED
         : KernelProbe.Result.SILENT;
+  }
+
+  private static final class ProbeHandler extends ChannelInboundHandlerAdapter {
+    @Override
+    public void exceptionCaught(ChannelHandlerContext context, Throwable reset) {
+      var _ = context.close();
+    }
   }
 
   private final class DatagramHandler extends SimpleChannelInboundHandler<DatagramPacket> {

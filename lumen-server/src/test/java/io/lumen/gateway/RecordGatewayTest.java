@@ -1,6 +1,5 @@
 package io.lumen.gateway;
 
-import java.util.function.IntSupplier;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.channel.ChannelInboundHandlerAdapter;
@@ -10,6 +9,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.TimeUnit;
+import java.util.function.IntSupplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -46,7 +46,9 @@ class RecordGatewayTest {
     }
 
     void startReads() {
-      while (remainingCount > 0 && channel.isOpen() && account.reads.tryAcquire(requestBytes, setIndexes.getAsInt())) {
+      while (remainingCount > 0
+          && channel.isOpen()
+          && account.reads.tryAcquire(requestBytes, setIndexes.getAsInt())) {
         remainingCount--;
         readsInFlight.add(this);
       }

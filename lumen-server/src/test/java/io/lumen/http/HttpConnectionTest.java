@@ -9,6 +9,8 @@ import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class HttpConnectionTest {
   private static final String LARGE_READ =
@@ -25,6 +27,35 @@ class HttpConnectionTest {
     client.receiveAll();
 
     assertThat(fixture.uncaughtExceptions).containsExactly(fixture.backend.injectedFailure);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "Content-Range: bytes 0-0/9, 400",
+    "Content-Encoding: gzip, 415",
+    "Transfer-Encoding: gzip, 501",
+    "Content-Encoding: Identity, 200"
+  })
+  void storesNoFragmentAndNoCompressedBytes(String header, int expectedStatus) {
+    Client client = fixture.connect();
+
+    client.send(
+        "PUT /v1/meters/k HTTP/1.1\r\nLumen-Sequence: 1\r\n"
+            + header
+            + "\r\nTransfer-Encoding: chunked\r\n\r\n1\r\nv\r\n0\r\n\r\n");
+
+    assertThat(client.receiveAll()).startsWith("HTTP/1.1 " + expectedStatus);
+    assertThat(fixture.backend.readingsByKey).hasSize(expectedStatus == 200 ? 1 : 0);
+  }
+
+  @Test
+  void acceptsATargetInAbsoluteForm() {
+    Client client = fixture.connect();
+
+    client.send("PUT HTTP://localhost:7402/v1/meters/a://b HTTP/1.1\r\nLumen-Sequence: 1\r\n\r\n");
+
+    assertThat(client.receiveAll()).startsWith("HTTP/1.1 200");
+    assertThat(fixture.backend.readingsByKey).containsOnlyKeys("a://b");
   }
 
   @Test

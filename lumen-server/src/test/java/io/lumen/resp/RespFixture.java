@@ -35,7 +35,8 @@ final class RespFixture implements Directory {
   }
 
   RespFixture(Authenticator authenticator, long maxMemoryBytes) {
-    var limits = new GatewayLimits(maxMemoryBytes, maxMemoryBytes / 4, maxMemoryBytes, 64 << 20, 32 << 20);
+    var limits =
+        new GatewayLimits(maxMemoryBytes, maxMemoryBytes / 4, maxMemoryBytes, 64 << 20, 32 << 20);
     service =
         new RespService(
             new RecordGateway(backend, scheduler, limits),

@@ -15,6 +15,7 @@ import java.net.ServerSocket;
 import java.net.Socket;
 import java.nio.ByteBuffer;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
@@ -59,6 +60,19 @@ class HeartbeatThreadTest {
       }
 
       assertThat(probePort(thread, port)).isEqualTo(Result.REFUSED);
+    }
+  }
+
+  @Test
+  void takesNoProxyWithoutABackendForAPausedNode() throws Exception {
+    try (HeartbeatThread thread = HeartbeatThread.start(OWN_ADDRESS);
+        ServerSocket proxy = new ServerSocket(0, 8, LOOPBACK)) {
+      var result = new FutureTask<>(() -> probePort(thread, proxy.getLocalPort()));
+      Thread.ofPlatform().start(result);
+
+      proxy.accept().close();
+
+      assertThat(result.get()).isEqualTo(Result.SILENT);
     }
   }
 

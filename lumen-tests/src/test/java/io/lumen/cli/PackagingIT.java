@@ -18,6 +18,8 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.DisabledIfSystemProperty;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The tarball and the client artifact, used outside the checkout. */
 class PackagingIT {
@@ -53,6 +55,8 @@ class PackagingIT {
     builder.command().addFirst(launcher.toString());
     builder.environment().remove("JAVA_HOME");
     builder.environment().put("LUMEN_SEED", SEED);
+    // No user can create a file in this temporary directory.
+    builder.environment().put("LUMEN_JAVA_OPTIONS", "-Djava.io.tmpdir=/proc");
     return builder;
   }
 
@@ -72,6 +76,17 @@ class PackagingIT {
     long pid = LocalCluster.open(directory.resolve("data")).getNode("node-0").pid();
 
     assertThat(Files.readString(Path.of("/proc/" + pid + "/maps"))).contains("lib/lumen.aot");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"-Dcom.sun.management.jmxremote.local.only=true", "-XX:StartFlightRecording"})
+  @DisabledIfSystemProperty(named = "it.test", matches = ".+", disabledReason = "no cache is built")
+  void monitoringOptionsKeepTheAotCache(String option) throws Exception {
+    ProcessBuilder builder = createLauncher("--version");
+    builder.environment().put("LUMEN_JAVA_OPTIONS", option + " -showversion");
+
+    assertThat(runProcess(builder).assertSuccess().errors()).contains("sharing");
   }
 
   @Test

@@ -1,0 +1,55 @@
+package io.lumen.http;
+
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpHeaderValues;
+import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import io.netty.util.AsciiString;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/** The rules of HTTP that hold for the head of every request. */
+final class RequestHeads {
+  private static final Pattern ABSOLUTE_TARGET =
+      Pattern.compile("https?://([^/?]*)/?(.*)", Pattern.CASE_INSENSITIVE | Pattern.DOTALL);
+
+  private RequestHeads() {}
+
+  /** Splits a target such as {@code http://host/path} into the Host header and the path. */
+  static void convertToOriginForm(HttpRequest head) {
+    Matcher target = ABSOLUTE_TARGET.matcher(head.uri());
+    if (target.matches()) {
+      head.headers().set(HttpHeaderNames.HOST, target.group(1));
+      head.setUri("/" + target.group(2));
+    }
+  }
+
+  /** Throws {@link HttpException} if the body is a fragment or is compressed. */
+  static void checkBodyEncoding(HttpRequest head) {
+    if (head.headers().contains(HttpHeaderNames.CONTENT_RANGE)) {
+      throw new HttpException(
+          HttpResponseStatus.BAD_REQUEST, "Content-Range is not supported; send the whole value");
+    }
+    checkHeader(
+        head,
+        HttpHeaderNames.CONTENT_ENCODING,
+        HttpHeaderValues.IDENTITY,
+        HttpResponseStatus.UNSUPPORTED_MEDIA_TYPE);
+    checkHeader(
+        head,
+        HttpHeaderNames.TRANSFER_ENCODING,
+        HttpHeaderValues.CHUNKED,
+        HttpResponseStatus.NOT_IMPLEMENTED);
+  }
+
+  private static void checkHeader(
+      HttpRequest head, AsciiString name, AsciiString supportedValue, HttpResponseStatus status) {
+    for (String value : head.headers().getAll(name)) {
+      if (!value.isEmpty() && !supportedValue.contentEqualsIgnoreCase(value)) {
+        throw new HttpException(
+            status,
+            "header %s must be absent or %s, but is %s".formatted(name, supportedValue, value));
+      }
+    }
+  }
+}

@@ -1,0 +1,128 @@
+package io.lumen.faults;
+
+import static io.lumen.cli.CommandResult.createProcess;
+import static io.lumen.cli.CommandResult.runLumen;
+import static io.lumen.cli.CommandResult.runProcess;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import io.lumen.cli.CommandResult;
+import io.lumen.cluster.FreePorts;
+import io.lumen.simulation.BlockingScheduler;
+import io.lumen.storage.Disk;
+import io.lumen.storage.FileDisk;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+
+/** File systems and network set-ups other than the usual ones. Mounting needs root. */
+class EnvironmentIT extends ClusterTestBase {
+  private final BlockingScheduler scheduler = new BlockingScheduler();
+  private final int port = FreePorts.reserve(6);
+
+  private Path mountImage(String mkfsCommand, String size) throws Exception {
+    Path mountPoint = Files.createDirectory(directory.resolve("mount"));
+    String script =
+        "truncate -s %s \"$0\" && %s \"$0\" && mount -o loop \"$0\" \"$1\""
+            .formatted(size, mkfsCommand);
+    CommandResult result =
+        runProcess(createProcess("sh", "-c", script, directory.resolve("image"), mountPoint));
+    assumeTrue(result.exitCode() == 0, result.errors());
+    closeAfterTest(() -> runProcess(createProcess("umount", mountPoint)).assertSuccess());
+    return mountPoint;
+  }
+
+  @Test
+  void refusesAFileSystemWithLargeBlocks() throws Exception {
+    Path mountPoint = mountImage("mkfs.xfs -q -b size=16384", "512m");
+
+    assertThatThrownBy(() -> FileDisk.open(mountPoint, scheduler).close())
+        .hasMessageContainingAll("blockBytes=16384", "ext4");
+  }
+
+  @Test
+  void btrfsSnapshotHasAnotherFingerprint() throws Exception {
+    Path mountPoint = mountImage("mkfs.btrfs -q", "256m");
+    FileDisk original = closeAfterTest(FileDisk.open(mountPoint, scheduler));
+    Path snapshot = mountPoint.resolve("snapshot");
+
+    runProcess(createProcess("btrfs", "subvolume", "snapshot", mountPoint, snapshot))
+        .assertSuccess();
+
+    String fingerprint = original.getFingerprint();
+    assertThat(closeAfterTest(FileDisk.open(snapshot, scheduler)).hasFingerprint(fingerprint))
+        .isFalse();
+    assertThat(original.hasFingerprint(fingerprint.replaceFirst("/.*", "")))
+        .as("the fingerprint that earlier releases stored")
+        .isTrue();
+  }
+
+  @Test
+  void fullBtrfsVolumeOverwritesAnAllocatedFile() throws Exception {
+    Path mountPoint = mountImage("mkfs.btrfs -q", "256m");
+    FileDisk disk = closeAfterTest(FileDisk.open(mountPoint.resolve("data"), scheduler));
+    ByteBuffer content = ByteBuffer.allocate(8 << 20);
+    disk.allocateFile("segment", content.capacity());
+
+    for (int round = 0; round < 3; round++) {
+      runProcess(createProcess("sh", "-c", "cat /dev/zero >>\"$0\"", mountPoint.resolve("filler")))
+          .assertFailure("No space left");
+      var failure = new CompletableFuture<Optional<Throwable>>();
+      disk.commit(
+          List.of(new Disk.Write("segment", 0, content)),
+          cause -> failure.complete(Optional.ofNullable(cause)));
+      scheduler.runUntil(failure::isDone);
+      assertThat(failure.join()).isEmpty();
+    }
+  }
+
+  /** The port comes from a file, which ranks below the variables. */
+  private ProcessBuilder createNodeProcess(String setting) throws Exception {
+    String settings = "name=a\nrack=a\nprofile=small\nport=%d\n%s\n".formatted(port, setting);
+    Path config = Files.writeString(directory.resolve("lumen.conf"), settings);
+    return createLumenProcess(
+        "node", "--config", config, "--data-directory", directory.resolve("data"));
+  }
+
+  /** Returns the node's log once it listens or has exited. */
+  private String startNode(ProcessBuilder builder) throws Exception {
+    Path log = directory.resolve("node.log");
+    Process node = builder.redirectError(log.toFile()).start();
+    closeAfterTest((AutoCloseable) () -> node.destroyForcibly().waitFor());
+    waitUntil(() -> !node.isAlive() || Files.readString(log).contains("is listening"));
+    return Files.readString(log);
+  }
+
+  @Test
+  void ignoresTheVariableOfAKubernetesService() throws Exception {
+    ProcessBuilder builder = createNodeProcess("");
+    builder.environment().put("LUMEN_PORT", "tcp://127.0.0.1:" + (port + 3));
+
+    assertThat(startNode(builder)).contains("is listening on 127.0.0.1:" + port);
+  }
+
+  @Test
+  void refusesAHostNameThatResolvesToLoopback() throws Exception {
+    Path hostsFile = Files.writeString(directory.resolve("hosts"), "127.0.1.1 a.test\n");
+    ProcessBuilder builder = createNodeProcess("host=a.test");
+    builder.command().add(2, "-Djdk.net.hosts.file=" + hostsFile);
+
+    assertThat(startNode(builder))
+        .contains("127.0.1.1", "/etc/hosts")
+        .doesNotContain("is listening");
+  }
+
+  @Test
+  void advertisesAnotherPortThanItBinds() throws Exception {
+    assertThat(startNode(createNodeProcess("bind-port=" + (port + 3)))).contains("is listening");
+
+    CommandResult status = runLumen("status", "--seed", "127.0.0.1:" + (port + 3), "--json");
+
+    assertThat(status.parseJson().at("/nodes/0/address").asText()).isEqualTo("127.0.0.1:" + port);
+  }
+}
