@@ -11,7 +11,9 @@ enum Column {
   KEY_ENCODING,
   VALUE_ENCODING,
   /** Identifies an export, and holds the marks of {@link ExportTotals}. */
-  LUMEN_EXPORT;
+  LUMEN_EXPORT,
+  LUMEN_RECEIVED_AT,
+  LUMEN_GENERATION;
 
   private static final Column[] ALL = values();
   static final int COUNT = ALL.length;

@@ -1,5 +1,7 @@
 package io.lumen.backup;
 
+import io.lumen.client.Reading;
+import static java.nio.charset.StandardCharsets.US_ASCII;
 import java.nio.ByteBuffer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -40,15 +42,20 @@ final class ExportTotals {
     return "%s:%s:%08x".formatted(END_MARK, recordCount, checksum);
   }
 
-  void addRecord(byte[] key, long sequence, byte[] value) {
+  void addRecord(BackupRecord record) {
+    Reading reading = record.reading();
     var crc = new CRC32C();
     crc.update(
         ByteBuffer.allocate(Long.BYTES + Integer.BYTES)
-            .putLong(sequence)
-            .putInt(key.length)
+            .putLong(reading.sequence())
+            .putInt(reading.key().length)
             .flip());
-    crc.update(key);
-    crc.update(value);
+    crc.update(reading.key());
+    crc.update(reading.value());
+    if (record.receiveTime() != BackupRecord.NO_RECEIVE_TIME) {
+      String label = record.isTombstone() ? record.getTombstoneLabel() : "";
+      crc.update((label + "," + record.receiveTime() + "," + record.formatGeneration()).getBytes(US_ASCII));
+    }
     recordCount++;
     checksum += (int) crc.getValue();
   }

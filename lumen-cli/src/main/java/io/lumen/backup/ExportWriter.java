@@ -18,7 +18,7 @@ final class ExportWriter {
   private final RecordEncoder encoder;
   private final OutputStream output;
   private final ExportTotals totals = new ExportTotals();
-  private @Nullable Reading lastReading;
+  private @Nullable BackupRecord lastRecord;
   private boolean hasStartRow;
 
   ExportWriter(RecordEncoder encoder, OutputStream output) {
@@ -27,9 +27,9 @@ final class ExportWriter {
   }
 
   /** Encodes the page outside the lock, and appends it. */
-  void writePage(List<Reading> page) throws IOException {
+  void writePage(List<BackupRecord> page) throws IOException {
     var pageTotals = new ExportTotals();
-    page.forEach(it -> pageTotals.addRecord(it.key(), it.sequence(), it.value()));
+    page.forEach(pageTotals::addRecord);
     var lines = new ByteArrayOutputStream();
     encoder.writeRecords(page.subList(takeMarkedRows(page), page.size()), "", lines);
     synchronized (this) {
@@ -39,11 +39,11 @@ final class ExportWriter {
   }
 
   /** Returns how many leading records of {@code page} became the last row or the first row. */
-  private synchronized int takeMarkedRows(List<Reading> page) throws IOException {
+  private synchronized int takeMarkedRows(List<BackupRecord> page) throws IOException {
     int index = 0;
-    if (lastReading == null && !page.isEmpty()) {
+    if (lastRecord == null && !page.isEmpty()) {
       encoder.writeHeader(output);
-      lastReading = page.get(index++);
+      lastRecord = page.get(index++);
     }
     if (!hasStartRow && index < page.size()) {
       encoder.writeRecords(List.of(page.get(index++)), ExportTotals.START_MARK, output);
@@ -54,11 +54,11 @@ final class ExportWriter {
 
   /** Completes the export. Call it only after every page has been written. */
   synchronized void writeEnd() throws IOException {
-    if (lastReading == null) {
+    if (lastRecord == null) {
       encoder.writeEmptyExport(output);
     } else {
       String mark = encoder.isForSpreadsheet() ? ExportTotals.END_MARK : totals.formatMark();
-      encoder.writeRecords(List.of(lastReading), mark, output);
+      encoder.writeRecords(List.of(lastRecord), mark, output);
     }
     output.flush();
   }

@@ -23,7 +23,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
-/** Writes the latest reading of every key once, scanning ranges of partitions in parallel. */
+/** Writes the latest version of every key once, scanning ranges of partitions in parallel. */
 public final class Exporter implements AutoCloseable {
   private static final int RANGE_BITS = 7;
   private static final int RANGE_COUNT = 1 << RANGE_BITS;
@@ -114,11 +114,12 @@ public final class Exporter implements AutoCloseable {
 
   private void exportRange(LumenClient client, PartitionRange range, ExportWriter writer)
       throws IOException, InterruptedException {
+    long clusterId = ClusterWriter.fetchClusterId(client);
     long cursor = 0;
     do {
       ScanPage page = scanPage(client, cursor, range);
       RecordList records = page.records();
-      writer.writePage(IntStream.range(0, records.size()).mapToObj(records::getReading).toList());
+      writer.writePage(IntStream.range(0, records.size()).mapToObj(index -> BackupRecord.fromVersion(records, index, clusterId)).toList());
       recordCount.addAndGet(records.size());
       cursor = page.cursor();
     } while (cursor != 0);
@@ -130,7 +131,7 @@ public final class Exporter implements AutoCloseable {
     var backoff = new Backoff(retryTimeout);
     while (true) {
       try {
-        return client.scan(cursor, range, PAGE_RECORDS);
+        return client.callRouter(router -> router.scanVersions(cursor, range, PAGE_RECORDS));
       } catch (LumenException e) {
         if (!backoff.awaitRetry()) {
           throw new BackupException(

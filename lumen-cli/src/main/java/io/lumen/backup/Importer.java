@@ -1,5 +1,6 @@
 package io.lumen.backup;
 
+import java.util.function.Predicate;
 import io.lumen.client.Reading;
 import io.lumen.protocol.Outcome;
 import java.io.IOException;
@@ -33,17 +34,20 @@ public final class Importer {
     }
   }
 
-  private record Entry(Reading reading, long lineNumber) {}
+  private record Entry(BackupRecord record, long lineNumber) {}
 
-  private final Function<List<Reading>, List<Outcome>> writer;
+  private final Function<List<BackupRecord>, List<Outcome>> writer;
+  private final Predicate<BackupRecord> isApplicable;
   private final Duration retryTimeout;
   private final TreeSet<Long> firstConflictLines = new TreeSet<>();
   private final long[] countsByOutcome = new long[Outcome.values().length];
   private List<Entry> batch = new ArrayList<>();
   private int batchByteCount;
+  private long skippedCount;
 
   /** A record that {@code writer} keeps failing for {@code retryTimeout} ends the import. */
-  public Importer(Function<List<Reading>, List<Outcome>> writer, Duration retryTimeout) {
+  public Importer(Function<List<BackupRecord>, List<Outcome>> writer, Predicate<BackupRecord> isApplicable, Duration retryTimeout) {
+    this.isApplicable = isApplicable;
     this.writer = writer;
     this.retryTimeout = retryTimeout;
   }
@@ -61,15 +65,23 @@ public final class Importer {
   public void importFrom(InputStream input, ReadingParser parser, Consumer<String> notices)
       throws IOException {
     try (var workers = new Workers(PARALLELISM)) {
-      parser.parse(input, notices, (reading, line) -> addEntry(new Entry(reading, line), workers));
+      parser.parse(input, notices, (record, line) -> addEntry(new Entry(record, line), workers));
       submitBatch(workers);
       workers.awaitAll();
+    }
+    if (skippedCount > 0) {
+      notices.accept("Skipped %,d reset rows, which apply only to their own cluster and with the admin role.".formatted(skippedCount));
     }
   }
 
   private void addEntry(Entry entry, Workers workers) {
+    if (!isApplicable.test(entry.record())) {
+      skippedCount++;
+      return;
+    }
     batch.add(entry);
-    batchByteCount += entry.reading().key().length + entry.reading().value().length;
+    Reading reading = entry.record().reading();
+    batchByteCount += reading.key().length + reading.value().length;
     if (batch.size() == MAX_BATCH_RECORDS || batchByteCount >= MAX_BATCH_BYTES) {
       submitBatch(workers);
     }
@@ -85,7 +97,7 @@ public final class Importer {
   private void writeBatch(List<Entry> entries) throws InterruptedException {
     var backoff = new Backoff(retryTimeout);
     for (List<Entry> remaining = entries; !remaining.isEmpty(); ) {
-      List<Outcome> outcomes = writer.apply(remaining.stream().map(Entry::reading).toList());
+      List<Outcome> outcomes = writer.apply(remaining.stream().map(Entry::record).toList());
       List<Entry> failed = recordOutcomes(remaining, outcomes);
       if (!failed.isEmpty() && !backoff.awaitRetry()) {
         Outcome outcome = outcomes.get(remaining.indexOf(failed.getFirst()));

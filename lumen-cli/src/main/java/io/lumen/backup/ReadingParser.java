@@ -53,13 +53,13 @@ public record ReadingParser(String sourceName, FileFormat format, Charset charse
   }
 
   /**
-   * Passes each reading and its line number to {@code consumer}. The parser is one row ahead, so a
+   * Passes each record and its line number to {@code consumer}. The parser is one row ahead, so a
    * row is passed on only once it is known to be complete.
    *
    * @throws BackupException at the first malformed row, or if the file is truncated, naming the
    *     line
    */
-  public void parse(InputStream input, Consumer<String> notices, ObjLongConsumer<Reading> consumer)
+  public void parse(InputStream input, Consumer<String> notices, ObjLongConsumer<BackupRecord> consumer)
       throws IOException {
     var source = new LineEndReader(openReader(input));
     RowParser rows = createRowParser(new BufferedReader(source), notices);
@@ -79,10 +79,10 @@ public record ReadingParser(String sourceName, FileFormat format, Charset charse
           notices.accept("Line %d is a totals row; it is skipped.".formatted(lineNumber));
           continue;
         }
-        Reading reading = row.toReading();
-        totalsFilter.addSequence(reading.sequence());
-        truncationCheck.addRow(row, reading);
-        consumer.accept(reading, lineNumber);
+        BackupRecord record = VersionCells.parseRow(row);
+        totalsFilter.addSequence(record.reading().sequence());
+        truncationCheck.addRow(row, record);
+        consumer.accept(truncationCheck.isExport() ? record.markExported() : record, lineNumber);
       }
       if (source.isEmpty) {
         throw new IllegalArgumentException("the file is truncated: it has 0 bytes");

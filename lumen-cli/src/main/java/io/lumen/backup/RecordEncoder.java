@@ -36,33 +36,46 @@ public record RecordEncoder(FileFormat format, boolean isForSpreadsheet) {
         .collect(Collectors.joining(",", isForSpreadsheet ? "\uFEFF" : "", "\n"));
   }
 
-  /** Writes each reading with {@code mark}, which may be empty, as its lumen_export cell. */
-  void writeRecords(List<Reading> readings, String mark, OutputStream output) throws IOException {
+  /** Writes each record with {@code mark}, which may be empty, as its lumen_export cell. */
+  void writeRecords(List<BackupRecord> records, String mark, OutputStream output) throws IOException {
     try (JsonGenerator generator = format.createGenerator(output)) {
       generator.disable(JsonGenerator.Feature.AUTO_CLOSE_TARGET);
-      for (Reading reading : readings) {
+      for (BackupRecord record : records) {
         if (format == FileFormat.CSV) {
-          writeRow(reading, mark, generator);
+          writeRow(record, mark, generator);
         } else {
-          writeObject(reading, mark, generator);
+          writeObject(record, mark, generator);
         }
       }
     }
   }
 
-  private void writeRow(Reading reading, String mark, JsonGenerator generator) throws IOException {
+  private void writeRow(BackupRecord record, String mark, JsonGenerator generator) throws IOException {
+    Reading reading = record.reading();
     generator.writeStartArray();
     CellEncoding keyEncoding = writeCell(reading.key(), generator);
-    if (isForSpreadsheet) {
-      generator.writeString("'" + reading.sequence());
+    writeNumber(reading.sequence(), generator);
+    String valueEncoding;
+    if (record.isTombstone()) {
+      generator.writeString("");
+      valueEncoding = record.getTombstoneLabel();
     } else {
-      generator.writeNumber(reading.sequence());
+      valueEncoding = writeCell(reading.value(), generator).label;
     }
-    CellEncoding valueEncoding = writeCell(reading.value(), generator);
     generator.writeString(keyEncoding.label);
-    generator.writeString(valueEncoding.label);
+    generator.writeString(valueEncoding);
     generator.writeString(mark);
+    writeNumber(record.receiveTime(), generator);
+    generator.writeString((isForSpreadsheet && record.generation() > 0 ? "'" : "") + record.formatGeneration());
     generator.writeEndArray();
+  }
+
+  private void writeNumber(long number, JsonGenerator generator) throws IOException {
+    if (isForSpreadsheet) {
+      generator.writeString("'" + number);
+    } else {
+      generator.writeNumber(number);
+    }
   }
 
   private CellEncoding writeCell(byte[] bytes, JsonGenerator generator) throws IOException {
@@ -76,14 +89,23 @@ public record RecordEncoder(FileFormat format, boolean isForSpreadsheet) {
     return encoding;
   }
 
-  private void writeObject(Reading reading, String mark, JsonGenerator generator)
+  private void writeObject(BackupRecord record, String mark, JsonGenerator generator)
       throws IOException {
+    Reading reading = record.reading();
     generator.writeStartObject();
     writeField(Column.KEY, Column.KEY_ENCODING, reading.key(), generator);
     generator.writeNumberField(Column.SEQUENCE.label, reading.sequence());
-    writeField(Column.VALUE, Column.VALUE_ENCODING, reading.value(), generator);
+    if (record.isTombstone()) {
+      generator.writeStringField(Column.VALUE_ENCODING.label, record.getTombstoneLabel());
+    } else {
+      writeField(Column.VALUE, Column.VALUE_ENCODING, reading.value(), generator);
+    }
     if (!mark.isEmpty()) {
       generator.writeStringField(Column.LUMEN_EXPORT.label, mark);
+    }
+    generator.writeNumberField(Column.LUMEN_RECEIVED_AT.label, record.receiveTime());
+    if (record.generation() > 0) {
+      generator.writeStringField(Column.LUMEN_GENERATION.label, record.formatGeneration());
     }
     generator.writeEndObject();
     generator.writeRaw('\n');

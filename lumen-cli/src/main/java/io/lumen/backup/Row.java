@@ -51,12 +51,17 @@ final class Row {
 
   /** Throws {@link IllegalArgumentException} if a cell is missing, malformed or too large. */
   Reading toReading() {
-    byte[] key = decode(Column.KEY, Column.KEY_ENCODING);
-    Limits.checkKeyLength(key.length);
-    long sequence = parseSequence(getRequiredCell(Column.SEQUENCE));
+    byte[] key = decodeKey();
+    long sequence = parseSequence();
     byte[] value = decode(Column.VALUE, Column.VALUE_ENCODING);
     Limits.checkValueLength(value.length);
     return new Reading(key, sequence, value);
+  }
+
+  byte[] decodeKey() {
+    byte[] key = decode(Column.KEY, Column.KEY_ENCODING);
+    Limits.checkKeyLength(key.length);
+    return key;
   }
 
   private String getRequiredCell(Column column) {
@@ -80,7 +85,8 @@ final class Row {
     return matcher.matches() ? Long.parseUnsignedLong(matcher.group(1)) : -1;
   }
 
-  private static long parseSequence(String cell) {
+  long parseSequence() {
+    String cell = getRequiredCell(Column.SEQUENCE);
     long sequence = findSequence(cell);
     if (sequence < 0) {
       throw new IllegalArgumentException(

@@ -22,6 +22,11 @@ final class TruncationCheck {
     isExport = hasExportHeader;
   }
 
+  /** Returns whether the header or a row so far has identified the file as an export. */
+  boolean isExport() {
+    return isExport;
+  }
+
   /** Checks a last row that no line end follows, before it is decoded. */
   void checkUnterminatedRow(Row row) {
     if (isExport || row.findCell(Column.LUMEN_EXPORT) != null || row.lacksHeaderColumn) {
@@ -29,8 +34,8 @@ final class TruncationCheck {
     }
   }
 
-  void addRow(Row row, Reading reading) {
-    actualTotals.addRecord(reading.key(), reading.sequence(), reading.value());
+  void addRow(Row row, BackupRecord record) {
+    actualTotals.addRecord(record);
     String cell = row.findCell(Column.LUMEN_EXPORT);
     if (cell == null) {
       return;

@@ -1,5 +1,6 @@
 package io.lumen.cli;
 
+import io.lumen.backup.ClusterWriter;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
@@ -52,7 +53,8 @@ final class ImportCommand implements Callable<Integer> {
     var parser = new ReadingParser(sourceName, transfer.chooseFormat(file), charset);
     try (InputStream input = isStandardInput ? System.in : Files.newInputStream(file);
         LumenClient client = connection.connectClient()) {
-      var importer = new Importer(client::putAll, transfer.retryTimeout);
+      var writer = new ClusterWriter(client);
+      var importer = new Importer(writer::writeRecords, writer::isApplicable, transfer.retryTimeout);
       String total = TransferOptions.isStream(file) ? "" : " of %,d".formatted(checkFile(parser));
 
       try {

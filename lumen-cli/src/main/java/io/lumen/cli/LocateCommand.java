@@ -42,14 +42,21 @@ final class LocateCommand implements Runnable {
           .put("name", location.home().name())
           .put("rack", location.home().rack())
           .put("reachable", location.isReachable())
-          .put("sequence", sequence);
-      String absence = location.isReachable() ? "none" : "UNREACHABLE";
+          .put("sequence", sequence)
+.put("deleted_sequence", location.deletedSequence() < 0 ? null : (Long) location.deletedSequence());
       rows.add(
           List.of(
               location.home().name(),
               location.home().rack(),
-              sequence == null ? absence : sequence.toString()));
+              sequence == null ? describeAbsence(location) : sequence.toString()));
     }
     output.printResult(json, () -> "Partition " + partition + "\n" + Output.formatTable(rows));
+  }
+
+  private static String describeAbsence(Location location) {
+    if (!location.isReachable()) {
+      return "UNREACHABLE";
+    }
+    return location.deletedSequence() < 0 ? "none" : "deleted up to " + location.deletedSequence();
   }
 }

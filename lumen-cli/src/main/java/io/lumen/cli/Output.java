@@ -1,5 +1,7 @@
 package io.lumen.cli;
 
+import io.lumen.protocol.Outcome;
+import io.lumen.client.LumenException;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -37,6 +39,14 @@ public final class Output {
   /** Prints the result, in the form that {@code --json} selects. */
   public void printResult(JsonNode json, Supplier<String> text) {
     command.commandLine().getOut().println(isJson ? json.toString() : text.get());
+  }
+
+  /** Prints the outcome of a write, and throws {@link LumenException} unless it is acknowledged. */
+  void reportOutcome(Outcome outcome) {
+    printResult(createObject().put("outcome", outcome.name()), outcome::name);
+    if (!outcome.isAcknowledged()) {
+      throw new LumenException(outcome);
+    }
   }
 
   public void printProgress(String message) {

@@ -32,11 +32,7 @@ final class PutCommand implements Runnable {
   @Override
   public void run() {
     try (LumenClient client = connection.connectClient()) {
-      Outcome outcome = client.put(key, sequence, value.getBytes(UTF_8));
-      output.printResult(Output.createObject().put("outcome", outcome.name()), outcome::name);
-      if (!outcome.isAcknowledged()) {
-        throw new LumenException(outcome);
-      }
+      output.reportOutcome(client.put(key, sequence, value.getBytes(UTF_8)));
     }
   }
 }

@@ -17,14 +17,15 @@ final class Quantities {
           "ms", Duration.ofMillis(1).toNanos(),
           "s", Duration.ofSeconds(1).toNanos(),
           "m", Duration.ofMinutes(1).toNanos(),
-          "h", Duration.ofHours(1).toNanos());
+          "h", Duration.ofHours(1).toNanos(),
+          "d", Duration.ofDays(1).toNanos());
   private static final Map<String, Long> BYTES_BY_UNIT =
       Map.of("", 1L, "k", 1L << 10, "m", 1L << 20, "g", 1L << 30, "t", 1L << 40);
 
   private Quantities() {}
 
   static Duration parseDuration(String text) {
-    String expected = "seconds, or a number with the unit ms, s, m or h";
+    String expected = "seconds, or a number with the unit ms, s, m, h or d";
     return Duration.ofNanos(
         parseQuantity(text, NANOS_BY_UNIT).orElseThrow(() -> createError(expected, text)));
   }

@@ -1,5 +1,7 @@
 package io.lumen.history;
 
+import java.util.concurrent.Executors;
+import java.util.stream.Stream;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import io.lumen.bench.ClientTransport;
@@ -35,6 +37,7 @@ public final class FaultTestRun {
   private static final Duration CONVERGENCE_TIMEOUT = Duration.ofMinutes(10);
   private static final Duration SETTLE_TIME = Duration.ofSeconds(1);
   private static final double UNLIMITED_SECONDS = 1e7;
+  private static final long LIFE_CYCLE_GAP_NANOS = Duration.ofMillis(20).toNanos();
   private static final double FIRST_FAULT_SECONDS = 5;
 
   private final LocalCluster cluster;
@@ -73,11 +76,15 @@ public final class FaultTestRun {
       CompletableFuture<Map<Fault, Integer>> injection =
           LoadRun.runInThread("faults", () -> injectRounds(faults, duration, isAtMemoryLimit))
               .whenComplete((_, _) -> run.stop());
+      var lifeCycle = new LifeCycleLoad("life-cycle-", new SplittableRandom(workload.randomSeed), System::nanoTime, recorder::record);
+      CompletableFuture<List<String>> lifeCycleKeys = LoadRun.runInThread("life-cycle", () -> runLifeCycleLoad(lifeCycle, options, injection));
       run.runLoad(schedule, List.of(recorder), second -> progress.accept(second.format()));
       try {
         report.put("faults", injection.join());
+        Stream<String> keys = Stream.concat(workload.streamKeys(), lifeCycleKeys.join().stream());
+        report.put("life_cycle_key_count", lifeCycleKeys.join().size());
         waitUntilConverged(admin);
-        inspectReplicas(recorder);
+        inspectReplicas(keys, recorder);
         try (var transport = new ClientTransport(cluster.getClientOptions())) {
           report.put(
               "verified_meter_count",
@@ -93,6 +100,19 @@ public final class FaultTestRun {
   /** Returns the figures of the run, by their JSON names. */
   public Map<String, Object> getReport() {
     return report;
+  }
+
+  /** Sends the load until {@code injection} ends, and returns its keys. */
+  private static List<String> runLifeCycleLoad(LifeCycleLoad load, ClientOptions options, CompletableFuture<?> injection) {
+    try (LumenClient client = LumenClient.connect(options); var listingThreads = Executors.newVirtualThreadPerTaskExecutor()) {
+      var gaps = new SplittableRandom(0);
+      while (!injection.isDone()) {
+        load.sendRequest(new ClientTarget(client, listingThreads));
+        LoadRun.sleepUntil(System.nanoTime() + (long) (gaps.nextExponential() * LIFE_CYCLE_GAP_NANOS));
+      }
+    }
+    load.finishHistory();
+    return load.getKeys();
   }
 
   private Map<Fault, Integer> injectRounds(
@@ -129,10 +149,10 @@ public final class FaultTestRun {
     report.put("convergence_seconds", (System.nanoTime() - waitStartNanos) / 1e9);
   }
 
-  private void inspectReplicas(HistoryRecorder recorder) {
+  private void inspectReplicas(Stream<String> keys, HistoryRecorder recorder) {
     printEvent("inspecting the replicas of every key");
     try (LumenClient client = LumenClient.connect(cluster.getClientOptions())) {
-      workload.streamKeys().parallel().forEach(key -> inspectKey(client, key, recorder));
+      keys.parallel().forEach(key -> inspectKey(client, key, recorder));
     }
   }
 

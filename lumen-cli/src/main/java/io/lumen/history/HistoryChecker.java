@@ -1,5 +1,6 @@
 package io.lumen.history;
 
+import java.util.Arrays;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import io.lumen.bench.Violations;
@@ -39,6 +40,7 @@ public final class HistoryChecker {
       long operationCount,
       long keyCount,
       long inspectionCount,
+      Map<Kind, Long> lifeCycleSuccessCounts,
       double writeSuccessPercent,
       double readSuccessPercent,
       Map<Rule, Long> violationCounts,
@@ -53,6 +55,7 @@ public final class HistoryChecker {
       report.put("operation_count", operationCount);
       report.put("key_count", keyCount);
       report.put("inspection_count", inspectionCount);
+      report.put("life_cycle_success_counts", lifeCycleSuccessCounts);
       report.put("write_success_percent", writeSuccessPercent);
       report.put("read_success_percent", readSuccessPercent);
       report.put("violations_by_rule", violationCounts);
@@ -111,7 +114,7 @@ public final class HistoryChecker {
             new KeyChecker(
                     unpack(key, words),
                     hasExistingData,
-                    (rule, description) -> report(violations, rule, description))
+                    (rule, operation, reason) -> report(violations, rule, operation.format().replace('\t', ' ') + ": " + reason))
                 .checkOperations());
     for (Kind kind : List.of(Kind.WRITE, Kind.READ)) {
       if (getSuccessPercent(kind) < minSuccessPercent) {
@@ -126,10 +129,15 @@ public final class HistoryChecker {
     for (Rule rule : Rule.values()) {
       counts.put(rule, violations.getOrDefault(rule, new Violations()).getCount());
     }
+    Map<Kind, Long> lifeCycleCounts = new EnumMap<>(Kind.class);
+    for (Kind kind : List.of(Kind.DELETE, Kind.RESET, Kind.SILENT)) {
+      lifeCycleCounts.put(kind, successCounts[KINDS.indexOf(kind)]);
+    }
     return new Verdict(
-        getCount(Kind.WRITE) + getCount(Kind.READ),
+        Arrays.stream(totalCounts).sum() - getCount(Kind.INSPECT),
         wordsByKey.size(),
         getCount(Kind.INSPECT),
+        lifeCycleCounts,
         getSuccessPercent(Kind.WRITE),
         getSuccessPercent(Kind.READ),
         counts,

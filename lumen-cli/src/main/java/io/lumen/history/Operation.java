@@ -1,5 +1,6 @@
 package io.lumen.history;
 
+import static java.util.concurrent.TimeUnit.SECONDS;
 import io.lumen.protocol.Outcome;
 import io.lumen.protocol.Records;
 import java.util.Locale;
@@ -10,8 +11,8 @@ import java.util.Locale;
  * @param startNanos a time before the request was sent, on one clock for the whole history
  * @param endNanos a time after its answer arrived
  * @param client who sent it; for an inspection, the replica
- * @param sequence what was written or returned; -1 for no version
- * @param valueHash any 32-bit hash of the value, in hexadecimal
+ * @param sequence what was written or returned; -1 for no version, and in a reset or a delete of the current reading
+ * @param valueHash any 32-bit hash of the value, in hexadecimal; in a listing, its seconds of silence
  * @param outcome a write's outcome; for a read, {@code SAVED} is written as {@code OK}
  */
 public record Operation(
@@ -32,7 +33,15 @@ public record Operation(
     WRITE,
     READ,
     /** What one replica held once faults and load had stopped. Its value hash is not used. */
-    INSPECT
+    INSPECT,
+    DELETE,
+    RESET,
+    /** What a complete listing of silent keys said about one key; the sequence is -1 if nothing. */
+    SILENT;
+
+    boolean isMutation() {
+      return this == WRITE || this == DELETE || this == RESET;
+    }
   }
 
   /** Parses a line, or throws {@link IllegalArgumentException}. */
@@ -69,7 +78,24 @@ public record Operation(
         key,
         Long.toString(sequence),
         Integer.toHexString(valueHash),
-        kind != Kind.WRITE && isSuccess() ? SUCCESS : outcome.name());
+        !kind.isMutation() && isSuccess() ? SUCCESS : outcome.name());
+  }
+
+  Operation withResult(long newEndNanos, Outcome newOutcome) {
+    return new Operation(startNanos, newEndNanos, client, kind, key, sequence, valueHash, newOutcome);
+  }
+
+  boolean hasSequence() {
+    return sequence != Records.ABSENT;
+  }
+
+  long getSilenceNanos() {
+    return SECONDS.toNanos(Integer.toUnsignedLong(valueHash));
+  }
+
+  /** Returns whether this is a write of the answer's sequence that began before the answer ended. */
+  boolean mayExplain(Operation answer) {
+    return kind == Kind.WRITE && sequence == answer.sequence && startNanos <= answer.endNanos;
   }
 
   boolean isSuccess() {

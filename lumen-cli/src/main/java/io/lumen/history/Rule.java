@@ -10,6 +10,8 @@ public enum Rule {
   P8("the replicas are equal at the end"),
   VALUE("every version that appears was sent, with that value"),
   OUTCOME("SAVED, SUPERSEDED and CONFLICT agree with the other writes"),
+  REVIVAL("a deleted or reset reading never appears again"),
+  SILENT("a listing has exactly the keys whose reading is old enough"),
   AVAILABILITY("enough writes and reads succeed");
 
   private final String description;

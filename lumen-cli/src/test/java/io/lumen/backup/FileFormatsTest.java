@@ -35,13 +35,17 @@ class FileFormatsTest {
     return new Reading(key.getBytes(UTF_8), sequence, value.getBytes(UTF_8));
   }
 
+  static List<BackupRecord> toRecords(List<Reading> readings) {
+    return readings.stream().map(it -> new BackupRecord(it, false, 1_800_000_000, 0, 0, true)).toList();
+  }
+
   private static List<Reading> parse(FileFormat format, byte[] content) throws IOException {
     List<Reading> readings = new ArrayList<>();
     new ReadingParser("input", format, UTF_8)
         .parse(
             new ByteArrayInputStream(content),
             notice -> {},
-            (reading, line) -> readings.add(reading));
+            (record, line) -> readings.add(record.reading()));
     return readings;
   }
 
@@ -55,7 +59,7 @@ class FileFormatsTest {
     // The writer moves its first record to the end.
     List<Reading> rotated = new ArrayList<>(readings);
     Collections.rotate(rotated, 1);
-    writer.writePage(rotated);
+    writer.writePage(toRecords(rotated));
     writer.writeEnd();
     return output.toByteArray();
   }
@@ -105,16 +109,16 @@ class FileFormatsTest {
 
     assertThat(new String(encode(FileFormat.CSV, readings), UTF_8).replace("\"", "").lines())
         .containsExactly(
-            "key,sequence,value,key_encoding,value_encoding,lumen_export",
-            "007,1,-1.5,,,start",
-            "k,2,'=A1,,apostrophe,end:2:7d4201f9");
+            "key,sequence,value,key_encoding,value_encoding,lumen_export,lumen_received_at,lumen_generation",
+            "007,1,-1.5,,,start,1800000000,",
+            "k,2,'=A1,,apostrophe,end:2:26eba4af,1800000000,");
     assertThat(
             new String(encode(new RecordEncoder(FileFormat.CSV, true), readings), UTF_8)
                 .replace("\"", ""))
-        .contains("\n'007,'1,'-1.5,apostrophe,apostrophe,start\n");
+        .contains("\n'007,'1,'-1.5,apostrophe,apostrophe,start,'1800000000,\n");
     assertThat(new String(encode(FileFormat.JSONL, readings), UTF_8))
         .endsWith(
-            "}\n{\"key\":\"k\",\"sequence\":2,\"value\":\"=A1\",\"lumen_export\":\"end:2:7d4201f9\"}\n");
+            "}\n{\"key\":\"k\",\"sequence\":2,\"value\":\"=A1\",\"lumen_export\":\"end:2:26eba4af\",\"lumen_received_at\":1800000000}\n");
   }
 
   @ParameterizedTest

@@ -33,10 +33,10 @@ class ImporterTest {
     var importer =
         new Importer(
             readings -> {
-              readings.forEach(reading -> sentSequences.add(reading.sequence()));
+              readings.forEach(record -> sentSequences.add(record.reading().sequence()));
               return replies.pop();
             },
-            Duration.ofMinutes(1));
+            _ -> true, Duration.ofMinutes(1));
 
     importThreeRecords(importer);
 
@@ -48,7 +48,7 @@ class ImporterTest {
   void namesTheLineThatCannotBeWritten() {
     var importer =
         new Importer(
-            readings -> List.of(Outcome.SAVED, Outcome.SAVED, Outcome.UNAVAILABLE), Duration.ZERO);
+            readings -> List.of(Outcome.SAVED, Outcome.SAVED, Outcome.UNAVAILABLE), _ -> true, Duration.ZERO);
 
     assertThatThrownBy(() -> importThreeRecords(importer))
         .isInstanceOf(BackupException.class)

@@ -50,6 +50,28 @@ class HistoryCheckerTest {
           newest write is superseded | OUTCOME | 0 1 write 1 a SUPERSEDED; 2 3 write 2 b SAVED
           refusal supersedes         | OUTCOME | 0 1 write 2 b UNAVAILABLE; 2 3 write 1 a SUPERSEDED
           duplicate conflicts        | OUTCOME | 0 1 write 1 a SAVED; 2 3 write 1 a CONFLICT
+          deleted and written again  |         | 0 1 write 1 a SAVED; 2 3 delete -1 0 SAVED; 4 5 read -1 0 OK; 6 7 write 1 a SUPERSEDED; 6 7 write 2 b SAVED; 8 9 read 2 b OK
+          deleted on every replica   |         | 0 1 write 1 a SAVED; 2 3 delete 1 0 SAVED; 4 5 inspect -1 0 OK
+          lower sequence after reset |         | 0 1 write 9 a SAVED; 2 3 reset -1 0 SAVED; 4 5 write 1 b SAVED; 6 7 read 1 b OK
+          write overlaps reset       |         | 0 3 write 9 a SAVED; 2 4 reset -1 0 SAVED; 5 6 write 1 b SUPERSEDED; 7 8 read 9 a OK
+          reset appears late         |         | 0 1 reset -1 0 TIMEOUT; 2 3 write 1 a SAVED; 4 5 read -1 0 OK
+          silent key is listed       |         | 0 1 write 1 a SAVED; 9000000000 9000000001 silent 1 2 OK
+          active key is not listed   |         | 0 1 write 1 a SAVED; 2 3 silent -1 2 OK
+          deleted reading is read    | REVIVAL | 0 1 write 1 a SAVED; 2 3 delete 1 0 SAVED; 4 5 read 1 a OK
+          current reading survives   | REVIVAL | 0 1 write 1 a SAVED; 2 3 delete -1 0 SAVED; 4 5 read 1 a OK
+          delete is unread           | REVIVAL | 0 1 write 1 a SAVED; 2 3 delete 1 0 TIMEOUT; 4 5 read -1 0 OK; 6 7 read 1 a OK
+          deleted key is listed      | REVIVAL | 0 1 write 1 a SAVED; 2 3 delete 1 0 SAVED; 4 5 silent 1 0 OK
+          reset reading is read      | REVIVAL | 0 1 write 9 a TIMEOUT; 2 3 reset -1 0 SAVED; 4 5 read 9 a OK
+          reset reading is stored    | REVIVAL | 0 1 write 9 a SAVED; 2 3 reset -1 0 SAVED; 4 5 inspect 9 0 OK
+          delete is lost             | P2      | 0 1 write 1 a SAVED; 2 3 delete 1 0 SAVED; 4 5 inspect 1 0 OK
+          delete hides higher write  | P3      | 0 1 write 2 a SAVED; 2 3 delete 1 0 TIMEOUT; 4 5 read -1 0 OK
+          delete hides later write   | P3      | 0 1 delete -1 0 TIMEOUT; 2 3 write 1 a SAVED; 4 5 read -1 0 OK
+          delete outlives reset      | P3      | 0 1 delete 9 0 TIMEOUT; 2 3 reset -1 0 SAVED; 4 5 write 1 a SAVED; 6 7 read -1 0 OK
+          repeated reset is late     | P3      | 0 1 reset -1 0 TIMEOUT; 2 3 reset -1 0 SAVED; 4 5 write 1 a SAVED; 6 7 read -1 0 OK
+          deleted sequence is saved  | OUTCOME | 0 1 delete 1 0 SAVED; 2 3 write 1 a SAVED
+          superseded after reset     | OUTCOME | 0 1 write 9 a SAVED; 2 3 reset -1 0 SAVED; 4 5 write 1 b SUPERSEDED
+          silent key is omitted      | SILENT  | 0 1 write 1 a SAVED; 9000000000 9000000001 silent -1 2 OK
+          active key is listed       | SILENT  | 0 1 write 1 a SAVED; 2 3 silent 1 2 OK
           """)
   void reportsExactlyTheViolatedRules(String name, String expectedRules, String history) {
     assertThat(findViolatedRules(parseHistory(history).checkRules(0, false)))

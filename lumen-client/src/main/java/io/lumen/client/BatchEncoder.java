@@ -1,5 +1,7 @@
 package io.lumen.client;
 
+import io.lumen.protocol.Records;
+import java.util.stream.IntStream;
 import io.lumen.protocol.Limits;
 import java.util.List;
 import java.util.function.BiConsumer;
@@ -19,15 +21,23 @@ final class BatchEncoder {
     return encodeElements("keys", keys, RecordList::addKey);
   }
 
-  /** Rejects a key without a sequence, which a list of keys or a read's result can hold. */
-  static void checkWritable(RecordList records) {
+  /**
+   * Returns the records as a writer sends them: a read's result is copied without its generations
+   * and receive times.
+   *
+   * @throws IllegalArgumentException for a key with no reading, from a list of keys or a result
+   */
+  static RecordList prepareWrite(RecordList records) {
     for (int index = 0; index < records.size(); index++) {
-      try {
-        Limits.checkSequence(records.getSequence(index));
-      } catch (IllegalArgumentException e) {
-        throw addIndex(e, "records", index);
+      long sequence = Records.getSequence(records.getBuffer(), records.getOffset(index));
+      if (sequence < 0 || records.getReceiveTime(index) != 0 || records.getGeneration(index) != 0) {
+        return encodeElements(
+            "records",
+            IntStream.range(0, records.size()).boxed().toList(),
+            (copy, each) -> copy.add(records.getKey(each), records.getSequence(each), records.getValue(each)));
       }
     }
+    return records;
   }
 
   private static <T> RecordList encodeElements(

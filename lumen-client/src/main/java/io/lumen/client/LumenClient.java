@@ -1,5 +1,9 @@
 package io.lumen.client;
 
+import io.lumen.protocol.SilenceFilter;
+import io.lumen.protocol.Limits;
+import java.time.Duration;
+import java.util.function.Function;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.lumen.protocol.Outcome;
@@ -41,6 +45,8 @@ public final class LumenClient implements AutoCloseable {
   public static final PartitionRange ALL_PARTITIONS = PartitionRange.ALL;
 
   private static final int SCAN_PAGE_RECORDS = 2000;
+  private static final int SILENT_PAGE_KEYS = 5000;
+  private static final int MAX_SILENT_PARTS = 100;
 
   private final RequestSubmitter submitter;
 
@@ -105,10 +111,68 @@ public final class LumenClient implements AutoCloseable {
     return submitter.submitWrite(BatchEncoder.encodeReadings(readings));
   }
 
-  /** Writes encoded records. The list can be reused as soon as this returns. */
+  /** Writes encoded readings and deletions. The list can be reused as soon as this returns. */
   public CompletableFuture<List<Outcome>> putAllAsync(RecordList records) {
-    BatchEncoder.checkWritable(records);
-    return submitter.submitWrite(records);
+    CompletableFuture<List<Outcome>> outcomes = submitter.submitWrite(BatchEncoder.prepareWrite(records));
+    return records.hasDeletion() ? LifeCycleCalls.translateRefusal(outcomes) : outcomes;
+  }
+
+  /** Deletes the current reading under the UTF-8 encoding of {@code key}. */
+  public Outcome delete(String key) {
+    return delete(key.getBytes(UTF_8));
+  }
+
+  /** Deletes the current reading. A key that has none is {@code SAVED}, and stays unchanged. */
+  public Outcome delete(byte[] key) {
+    return ClientEventLoop.await(() -> deleteAsync(key));
+  }
+
+  /** Deletes the readings up to {@code sequence} under the UTF-8 encoding of {@code key}. */
+  public Outcome delete(String key, long sequence) {
+    return delete(key.getBytes(UTF_8), sequence);
+  }
+
+  /**
+   * Deletes the readings up to {@code sequence}. Writes up to it are then {@code SUPERSEDED}, and a
+   * higher one brings the key back.
+   */
+  public Outcome delete(byte[] key, long sequence) {
+    return ClientEventLoop.await(() -> deleteAsync(key, sequence));
+  }
+
+  /** Starts {@link #delete(byte[])}. */
+  public CompletableFuture<Outcome> deleteAsync(byte[] key) {
+    return LifeCycleCalls.deleteCurrent(submitter, copyKey(key));
+  }
+
+  /** Starts {@link #delete(byte[], long)}. For batches, see {@link RecordList#addDeletion}. */
+  public CompletableFuture<Outcome> deleteAsync(byte[] key, long sequence) {
+    return putAllAsync(new RecordList().addDeletion(key, sequence)).thenApply(results -> results.get(0));
+  }
+
+  /** Resets the UTF-8 encoding of {@code key}. */
+  public void reset(String key) {
+    reset(key.getBytes(UTF_8));
+  }
+
+  /**
+   * Forgets the key's reading and sequence, so that the next write is saved whatever its sequence.
+   * It needs the admin role, and works 31 times for each key. Stop the old writer first.
+   *
+   * @throws LumenException if it fails; repeat it after a {@code TIMEOUT}
+   */
+  public void reset(byte[] key) {
+    ClientEventLoop.await(() -> resetAsync(key));
+  }
+
+  /** Starts {@link #reset(byte[])}. */
+  public CompletableFuture<Void> resetAsync(byte[] key) {
+    return LifeCycleCalls.resetKey(submitter, copyKey(key));
+  }
+
+  private static byte[] copyKey(byte[] key) {
+    Limits.checkKeyLength(key.length);
+    return key.clone();
   }
 
   /** Returns the latest reading under the UTF-8 encoding of {@code key}, if there is one. */
@@ -116,7 +180,7 @@ public final class LumenClient implements AutoCloseable {
     return get(key.getBytes(UTF_8));
   }
 
-  /** Returns the latest reading of the key, if it was ever written. */
+  /** Returns the latest reading of the key, if it has one. */
   public Optional<Reading> get(byte[] key) {
     return ClientEventLoop.await(() -> getAsync(key));
   }
@@ -197,6 +261,38 @@ public final class LumenClient implements AutoCloseable {
   /** Reads one page of about {@code count} records; start with cursor 0. */
   public CompletableFuture<ScanPage> scanAsync(long cursor, PartitionRange partitions, int count) {
     return submitter.submitQuery(router -> router.scan(cursor, partitions, count));
+  }
+
+  /** Streams each key that has had no new reading for {@code duration}, in no useful order. */
+  public Stream<SilentKey> scanSilent(Duration duration) {
+    return scanSilent(duration, "*", ALL_PARTITIONS);
+  }
+
+  /**
+   * Streams the silent keys of some partitions, with the guarantees of a scan and in bounded memory.
+   * Deleted and reset keys are not listed.
+   *
+   * @param duration counted in whole seconds, by the clocks of the nodes
+   * @param pattern a glob with {@code *}, {@code ?} and {@code [a-z]}, which the key must match
+   */
+  public Stream<SilentKey> scanSilent(Duration duration, String pattern, PartitionRange partitions) {
+    var filter = new SilenceFilter(duration.toSeconds(), pattern.getBytes(UTF_8));
+    int setCount = (int) IntStream.of(getReplicaSetIndexes()).distinct().count();
+    return new ParallelScan(
+            (cursor, part) ->
+                LifeCycleCalls.translateRefusal(submitter.submitQuery(router -> router.getLifeCycle().scanSilent(cursor, part, SILENT_PAGE_KEYS, filter))))
+        .streamPages(partitions, Math.min(2 * setCount, MAX_SILENT_PARTS))
+        .flatMap(page -> IntStream.range(0, page.size()).mapToObj(index -> new SilentKey(page, index)));
+  }
+
+  /**
+   * Runs a request of the backup commands on the router, and waits for it.
+   *
+   * @hidden
+   */
+  @SuppressWarnings("InvalidBlockTag") // Error Prone does not know the standard hidden tag.
+  public <T> T callRouter(Function<Router, CompletableFuture<T>> request) {
+    return ClientEventLoop.await(() -> submitter.submitQuery(request));
   }
 
   /** Returns what each home of the key holds. This is a diagnostic, not a quorum read. */

@@ -32,6 +32,7 @@ public final class RecordList {
   private ByteSink bytes;
   private int[] offsets;
   private int size;
+  private boolean hasDeletion;
 
   /** Creates an empty list. */
   public RecordList() {
@@ -55,6 +56,7 @@ public final class RecordList {
     bytes = origin.bytes.share();
     offsets = origin.offsets;
     size = origin.size;
+    hasDeletion = origin.hasDeletion;
   }
 
   /**
@@ -115,8 +117,28 @@ public final class RecordList {
    */
   public RecordList addDeletion(byte[] key, long sequence) {
     Limits.checkSequence(sequence);
+    return addTombstone(key, 0, sequence);
+  }
+
+  /**
+   * Returns whether a deletion or a tombstone was added to this list, or to the one it is a copy of.
+   *
+   * @hidden
+   */
+  public boolean hasDeletion() {
+    return hasDeletion;
+  }
+
+  /**
+   * Adds a tombstone; with the sequence -1, a reset marker.
+   *
+   * @hidden
+   */
+  public RecordList addTombstone(byte[] key, int generation, long sequence) {
     addKey(key);
     Records.setTombstone(getBuffer(), getOffset(size - 1), sequence);
+    Records.setGeneration(getBuffer(), getOffset(size - 1), generation);
+    hasDeletion = true;
     return this;
   }
 
@@ -151,6 +173,7 @@ public final class RecordList {
   public void clear() {
     detachFromSnapshots(getByteCount());
     size = 0;
+    hasDeletion = false;
     bytes.clear();
   }
 
@@ -161,6 +184,7 @@ public final class RecordList {
   public void release() {
     detachFromSnapshots(0);
     size = 0;
+    hasDeletion = false;
     bytes.release();
   }
 
@@ -202,6 +226,15 @@ public final class RecordList {
   /** Returns {@link Reading#receivedAt} of the reading at {@code index}, in Unix seconds. */
   public long getReceiveTime(int index) {
     return Records.getReceiveTime(getBuffer(), getOffset(index));
+  }
+
+  /**
+   * Returns the generation of the version at {@code index}.
+   *
+   * @hidden
+   */
+  public int getGeneration(int index) {
+    return Records.getGeneration(getBuffer(), getOffset(index));
   }
 
   /** Returns a copy of the value at {@code index}. */
@@ -254,6 +287,16 @@ public final class RecordList {
   }
 
   /**
+   * Adds the version entry of an encoded record.
+   *
+   * @hidden
+   */
+  public void addVersion(ByteBuffer source, int offset) {
+    reserveRecord(Records.getKeyLength(source, offset), 0);
+    Records.appendVersion(bytes, source, offset);
+  }
+
+  /**
    * Removes the keys that have no reading.
    *
    * @hidden
@@ -268,14 +311,19 @@ public final class RecordList {
     size = keptCount;
   }
 
-  /** Returns a new list with the records at {@code indexes}. */
-  RecordList copyRecords(int[] indexes) {
+  /**
+   * Returns a new list with the records at {@code indexes}.
+   *
+   * @hidden
+   */
+  public RecordList copyRecords(int[] indexes) {
     int byteCount =
         Arrays.stream(indexes).map(index -> Records.getSize(getBuffer(), getOffset(index))).sum();
     var copy = new RecordList(indexes.length, byteCount);
     for (int index : indexes) {
       copy.set(copy.size, getBuffer(), getOffset(index));
     }
+    copy.hasDeletion = hasDeletion;
     return copy;
   }
 

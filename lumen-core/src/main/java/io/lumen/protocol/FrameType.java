@@ -88,7 +88,14 @@ public enum FrameType {
   /**
    * A node name and the int64 Unix milliseconds until which it is not evicted, or 0 to end that.
    */
-  SET_MAINTENANCE(Role.ADMIN);
+  SET_MAINTENANCE(Role.ADMIN),
+  /**
+   * As {@link #LIST_VERSIONS}, with a {@link SilenceFilter}. The reply has the end of the part
+   * covered, the latest silent receive time, and durable version entries.
+   */
+  LIST_SILENT(Role.READ),
+  /** The reply is the {@link Role} of the connection. */
+  GET_ROLE(Role.READ);
 
   private final Role requiredRole;
 

@@ -51,6 +51,12 @@ public final class Records {
   public static final int MAX_GENERATION = -1 >>> GENERATION_SHIFT;
 
   /**
+   * The outcome code, after those of {@link Outcome}, of a client's record whose generation is not
+   * the stored one. It never reaches a caller.
+   */
+  public static final int GENERATION_MISMATCH_CODE = 6;
+
+  /**
    * The receive time of a client's record that a home must store as 0. In a client's write, 0 asks
    * for the home's clock.
    */

@@ -1,6 +1,6 @@
 package io.lumen.protocol;
 
-/** What a connection may do. Each role includes the ones before it. */
+/** What a connection may do. Each role includes the ones before it. Ordinals are wire codes. */
 public enum Role {
   NONE,
   READ,

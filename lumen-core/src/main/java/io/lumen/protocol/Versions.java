@@ -8,8 +8,11 @@ package io.lumen.protocol;
  */
 public record Versions(
     int lowestProtocol, int highestProtocol, int supportedFeatureLevel, int requiredFeatureLevel) {
+  /** The feature level from which there are tombstones, generations and silent listings. */
+  public static final int LIFE_CYCLE_LEVEL = 2;
+
   /** This release. Raise the feature level with each stored or wire feature that is added. */
-  public static final Versions CURRENT = new Versions(3, 3, 1, 0);
+  public static final Versions CURRENT = new Versions(3, 3, LIFE_CYCLE_LEVEL, 0);
 
   /** Release 0.1.0, which sends no range. */
   public static final Versions PROTOCOL_1 = new Versions(1, 1, 1, 0);
@@ -20,6 +23,12 @@ public record Versions(
         source.getUnsignedByte(),
         source.getUnsignedShort(),
         source.getUnsignedShort());
+  }
+
+  /** Explains the refusal of an operation that needs {@link #LIFE_CYCLE_LEVEL}. */
+  public static String describeMissingLifeCycle(int featureLevel) {
+    return "delete, reset and silent need feature level %d, but the cluster has level %d; it rises once every node is upgraded and running"
+        .formatted(LIFE_CYCLE_LEVEL, featureLevel);
   }
 
   public ByteSink encode(ByteSink sink) {

@@ -1,5 +1,6 @@
 package io.lumen.quorum;
 
+import io.lumen.protocol.Records;
 import io.lumen.protocol.ByteSource;
 import io.lumen.protocol.Fence;
 import io.lumen.protocol.Frame;
@@ -14,7 +15,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Counts the homes that report each record of a batch, or a higher version, as durable. A vote
  * lists its exceptions: pairs of an int16 index and an outcome byte. A record that a home had no
- * room for is listed as OVERLOADED, and has no vote from that home.
+ * room for is listed as OVERLOADED, and has no vote from that home. Nor has one that is listed with
+ * {@link Records#GENERATION_MISMATCH_CODE}.
  */
 public final class WriteRound extends Round {
   /** Receives the outcomes of a batch. An outcome may be repeated. */
@@ -22,6 +24,9 @@ public final class WriteRound extends Round {
     void onAllSaved();
 
     void onOutcome(int index, Outcome outcome);
+
+    /** A quorum has answered, but the record lacks the vote of a home with another generation. */
+    default void onGenerationMismatch(int index) {}
   }
 
   private static final Outcome[] OUTCOMES = Outcome.values();
@@ -39,8 +44,12 @@ public final class WriteRound extends Round {
   /** The homes that have answered, and stored the records that they had room for, or may have. */
   private int appliedMask;
 
-  /** For each record, its outcome so far and the homes that had no room for it. */
-  private record Exceptions(Outcome[] outcomes, byte[] fullMasks) {}
+  /** For each record, its outcome so far, and the homes with no room or another generation. */
+  private record Exceptions(Outcome[] outcomes, byte[] fullMasks, byte[] mismatchMasks) {
+    int getMismatchMask(int index) {
+      return mismatchMasks[index];
+    }
+  }
 
   WriteRound(
       HomeGroup homes,
@@ -63,7 +72,7 @@ public final class WriteRound extends Round {
       return;
     }
     if (exceptions == null) {
-      exceptions = new Exceptions(new Outcome[recordCount], new byte[recordCount]);
+      exceptions = new Exceptions(new Outcome[recordCount], new byte[recordCount], new byte[recordCount]);
       Arrays.fill(exceptions.outcomes(), Outcome.SAVED);
     }
     for (var source = new ByteSource(body); source.hasRemaining(); ) {
@@ -72,7 +81,12 @@ public final class WriteRound extends Round {
         throw new ProtocolException(
             "Invalid acknowledgement: index=%d, recordCount=%d".formatted(index, recordCount));
       }
-      Outcome outcome = source.getEnum(OUTCOMES);
+      int code = source.getUnsignedByte();
+      if (code == Records.GENERATION_MISMATCH_CODE) {
+        exceptions.mismatchMasks()[index] |= (byte) (1 << homeIndex);
+        continue;
+      }
+      Outcome outcome = ByteSource.toEnum(OUTCOMES, code);
       if (outcome == Outcome.OVERLOADED) {
         exceptions.fullMasks()[index] |= (byte) (1 << homeIndex);
         homes.requestProbe(homeIndex);
@@ -119,8 +133,10 @@ public final class WriteRound extends Round {
     for (int index = 0; index < recordCount; index++) {
       int fullMask = exceptions.fullMasks()[index];
       boolean isApplied = (appliedMask & ~fullMask) != 0;
-      if (hasQuorumWithRoom(mask, fullMask)) {
+      if (hasQuorumWithRoom(mask & ~exceptions.getMismatchMask(index), fullMask)) {
         listener.onOutcome(index, exceptions.outcomes()[index]);
+      } else if (hasQuorumWithRoom(mask, fullMask)) {
+        listener.onGenerationMismatch(index);
       } else if (isOverwrite && isApplied) {
         // The key exists, so the homes that lack it, such as those of a ring change, must add it.
         isDisputed = true;

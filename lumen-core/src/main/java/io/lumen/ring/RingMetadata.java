@@ -18,13 +18,14 @@ public record RingMetadata(
     List<MaintenanceWindow> maintenanceWindows,
     List<ForcedEpoch> forcedEpochs) {
 
-  public static final RingMetadata INITIAL =
-      new RingMetadata(Ring.INITIAL_FEATURE_LEVEL, List.of(), List.of(), List.of(), List.of());
-
   public RingMetadata {
     formerMembers = List.copyOf(formerMembers);
     backoffs = List.copyOf(backoffs);
     maintenanceWindows = List.copyOf(maintenanceWindows);
     forcedEpochs = List.copyOf(forcedEpochs);
+  }
+
+  public static RingMetadata createInitial(int featureLevel) {
+    return new RingMetadata(featureLevel, List.of(), List.of(), List.of(), List.of());
   }
 }

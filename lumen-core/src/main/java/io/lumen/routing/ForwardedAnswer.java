@@ -50,8 +50,9 @@ public final class ForwardedAnswer {
         takenCount++;
         outcome = request.findForwardedOutcome(index);
       }
-      body.getBuffer()
-          .put(index, (byte) (outcome == null ? ForwardedReply.OMITTED : outcome.ordinal()));
+      int code = outcome == null ? ForwardedReply.OMITTED : outcome.ordinal();
+      boolean isMismatch = outcome == Outcome.TIMEOUT && request.isMismatch(index);
+      body.getBuffer().put(index, (byte) (isMismatch ? Records.GENERATION_MISMATCH_CODE : code));
       if (outcome == Outcome.SAVED && records != null) {
         Records.appendCopy(body, records.getBuffer(), records.getOffset(index));
       }

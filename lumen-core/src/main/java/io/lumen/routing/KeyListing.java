@@ -1,5 +1,8 @@
 package io.lumen.routing;
 
+import io.lumen.protocol.SilenceFilter;
+import io.lumen.protocol.FrameType;
+import org.jspecify.annotations.Nullable;
 import io.lumen.client.LumenException;
 import io.lumen.network.Scheduler;
 import io.lumen.protocol.ByteSink;
@@ -18,9 +21,13 @@ final class KeyListing extends Operation {
   /** A key list is at most this large in the usual case. */
   private static final int TYPICAL_ENTRY_BYTES = 64;
 
-  /** About {@code count} keys of the positions {@code [from, to)}, and where they go. */
+  /**
+   * About {@code count} keys of the positions {@code [from, to)}, and where they go.
+   *
+   * @param filter null to list every key
+   */
   record Query(
-      long from, long to, int count, long deadlineNanos, CompletableFuture<KeyUnion> result) {}
+      long from, long to, int count, @Nullable SilenceFilter filter, long deadlineNanos, CompletableFuture<KeyUnion> result) {}
 
   private final Query query;
   private final Scheduler scheduler;
@@ -59,12 +66,14 @@ final class KeyListing extends Operation {
             .orElseThrow();
     long end = Math.min(query.to(), range.getEndPosition());
     var attempt = new ListAttempt(nowNanos, new KeyUnion(end));
-    ByteBuffer body =
-        new ByteSink().putLong(query.from()).putLong(end).putInt(query.count()).toBuffer();
+    ByteSink sink = new ByteSink().putLong(query.from()).putLong(end).putInt(query.count());
+    SilenceFilter filter = query.filter();
+    FrameType type = filter == null ? FrameType.LIST_VERSIONS : FrameType.LIST_SILENT;
+    ByteBuffer body = (filter == null ? sink : filter.encode(sink)).toBuffer();
     attempt.round =
         destination
             .coordinator()
-            .listKeys(destination.homes(), homeMask, body, getDeadlineNanos(), attempt);
+            .listKeys(destination.homes(), homeMask, type, body, getDeadlineNanos(), attempt);
     return attempt;
   }
 
@@ -92,6 +101,9 @@ final class KeyListing extends Operation {
       var source = new ByteSource(reply);
       long listEnd = source.getLong();
       Positions.checkInterval(query.from(), listEnd);
+      if (query.filter() != null) {
+ union.addCutoff(source.getLong());
+}
       union.addList(source.getRemainder(), listEnd);
     }
 

@@ -1,5 +1,7 @@
 package io.lumen.routing;
 
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
 import io.lumen.client.RecordList;
 import io.lumen.protocol.ByteSink;
 import io.lumen.protocol.Positions;
@@ -14,9 +16,24 @@ final class KeyUnion {
   /** One home's version entries, which cover the positions before {@code end}. */
   private record KeyList(ByteBuffer versions, long end) {}
 
+  /**
+   * The keys of durable lists.
+   *
+   * @param agreedVersions the versions that every list has, each with its earliest receive time
+   * @param disputedKeys the other keys, which only a read can decide
+   */
+  record Candidates(RecordList agreedVersions, RecordList disputedKeys) {}
+
+  @FunctionalInterface
+  private interface EntryVisitor {
+    /** {@code keyIndex} is the index of the entry's key in the union. */
+    void visit(int keyIndex, ByteBuffer versions, int offset);
+  }
+
   private final List<KeyList> lists = new ArrayList<>();
   private int entryCount;
   private long end;
+  private long cutoff = Long.MAX_VALUE;
 
   KeyUnion(long requestedEnd) {
     end = requestedEnd;
@@ -39,6 +56,53 @@ final class KeyUnion {
 
   /** Returns each key before {@link #getEnd} once, and frees the lists. */
   RecordList takeKeys() {
+    return mergeLists((keyIndex, versions, offset) -> {});
+  }
+
+  /** Records the latest receive time that one home counts as silent. */
+  void addCutoff(long homeCutoff) {
+    cutoff = Math.min(cutoff, homeCutoff);
+  }
+
+  /** Returns the latest receive time that every list counts as silent. */
+  long getCutoff() {
+    return cutoff;
+  }
+
+  /** As {@link #takeKeys}, but separates the keys on which all lists agree. */
+  Candidates takeCandidates() {
+    int listCount = lists.size();
+    int[] agreementCounts = new int[entryCount];
+    var firstVersions = new RecordList(entryCount, lists.get(0).versions().limit());
+    RecordList keys =
+        mergeLists(
+            (keyIndex, versions, offset) ->
+                agreementCounts[keyIndex] += mergeVersion(firstVersions, keyIndex, versions, offset) ? 1 : 0);
+    IntPredicate isAgreed = index -> isUnanimous(agreementCounts[index], listCount);
+    return new Candidates(
+        firstVersions.copyRecords(IntStream.range(0, keys.size()).filter(isAgreed).toArray()),
+        keys.copyRecords(IntStream.range(0, keys.size()).filter(isAgreed.negate()).toArray()));
+  }
+
+  private static boolean isUnanimous(int agreementCount, int listCount) {
+    return agreementCount == listCount;
+  }
+
+  /** Returns whether the entry is its key's first or equals that, and keeps the earlier received. */
+  private static boolean mergeVersion(RecordList firstVersions, int keyIndex, ByteBuffer versions, int offset) {
+    if (keyIndex == firstVersions.size()) {
+      firstVersions.set(keyIndex, versions, offset);
+      return true;
+    }
+    int firstOffset = firstVersions.getOffset(keyIndex);
+    boolean isEqual = Records.compareVersions(versions, offset, firstVersions.getBuffer(), firstOffset) == 0;
+    if (isEqual && Records.isReceivedEarlier(versions, offset, firstVersions.getBuffer(), firstOffset)) {
+      firstVersions.set(keyIndex, versions, offset);
+    }
+    return isEqual;
+  }
+
+  private RecordList mergeLists(EntryVisitor visitor) {
     var keys = new RecordList(entryCount, lists.get(0).versions().limit());
     // Open addressing, at most half full. A slot holds an index of keys plus 1, or 0 when free.
     int[] slots = new int[Integer.highestOneBit(entryCount + 1) << 2];
@@ -53,6 +117,9 @@ final class KeyUnion {
           keys.addKey(
               versions, offset + Records.HEADER_BYTES, Records.getKeyLength(versions, offset));
           slots[slot] = keys.size();
+        }
+        if (slots[slot] != 0) {
+          visitor.visit(slots[slot] - 1, versions, offset);
         }
       }
     }

@@ -84,6 +84,7 @@ final class Locator {
     ByteBuffer body = reply.body();
     ReadRound.checkRecords(body, 1);
     highestReplyEpoch = Math.max(highestReplyEpoch, reply.epoch());
-    return new Location(home, true, Records.getSequence(body, body.position()));
+    long sequence = Records.getSequence(body, body.position());
+    return Records.isTombstone(body, body.position()) ? new Location(home, true, Records.ABSENT, sequence) : new Location(home, true, sequence);
   }
 }

@@ -69,6 +69,11 @@ abstract sealed class Request {
   /** An abandoned attempt may have applied the record, so it can only fail as TIMEOUT. */
   void markIndeterminate(int index) {}
 
+  /** Returns whether the record has ended with a generation mismatch. */
+  boolean isMismatch(int index) {
+    return false;
+  }
+
   final boolean isWrite() {
     return this instanceof Write;
   }
@@ -132,6 +137,8 @@ abstract sealed class Request {
     /** Until this is set, every outcome is SAVED, which so costs no reference store per record. */
     private boolean hasOtherOutcomes;
 
+    private @Nullable Mismatches mismatches;
+
     Write(
         RecordList records, Outcome[] outcomes, Origin origin, long startNanos, long timeoutNanos) {
       super(records, origin, startNanos, timeoutNanos);
@@ -148,6 +155,28 @@ abstract sealed class Request {
             isRefusal && outcomes[index] == Outcome.TIMEOUT ? Outcome.TIMEOUT : outcome;
       }
       countRecord(index);
+    }
+
+    /** Ends a record for the caller's {@link Restamper}, with TIMEOUT unless that decides it. */
+    void finishMismatch(int index) {
+      if (mismatches == null) {
+        mismatches = new Mismatches(recordCount);
+      }
+      mismatches.addRecord(getRecords(), index);
+      finishRecord(index, Outcome.TIMEOUT);
+    }
+
+    @Nullable Mismatches getMismatches() {
+      return mismatches;
+    }
+
+    Outcome[] getOutcomes() {
+      return outcomes;
+    }
+
+    @Override
+    boolean isMismatch(int index) {
+      return mismatches != null && mismatches.containsRequestIndex(index);
     }
 
     boolean isAllSaved() {

@@ -52,6 +52,8 @@ public final class Router {
   private final RouterConfig config;
   private final Dispatcher dispatcher;
   private final RequestShrinker shrinker;
+  private final PlainOperations plainOperations = new UncountedOperations();
+  private final RecordLifeCycle lifeCycle;
   private int pendingCount;
 
   /** The requests since the last flush, and those of that flush. */
@@ -65,6 +67,7 @@ public final class Router {
     scheduler = environment.scheduler();
     dispatcher = new Dispatcher(environment, config);
     shrinker = new RequestShrinker(scheduler, dispatcher.getBacklog(true));
+    lifeCycle = new RecordLifeCycle(environment, config.timeoutNanos(), plainOperations);
     environment.pacer().setSource(new BatchSource());
   }
 
@@ -79,7 +82,14 @@ public final class Router {
         RouterEnvironment.forClient(scheduler, network, directory, config, random), config);
   }
 
-  /** Writes the records; the future has one outcome for each, and never fails. */
+  public RecordLifeCycle getLifeCycle() {
+    return lifeCycle;
+  }
+
+  /**
+   * Writes readings and deletions; the future has one outcome for each. It fails only with a {@link
+   * LifeCycleException}, if the cluster does not support deletions yet.
+   */
   public CompletableFuture<Outcome[]> write(RecordList records) {
     return write(records, new Outcome[records.size()]);
   }
@@ -103,10 +113,12 @@ public final class Router {
     var request =
         new Request.Write(
             records, outcomes, Request.Origin.CALLER, startNanos, config.timeoutNanos());
-    return submitOwn(request, shrinkListener, () -> outcomes);
+    return records.hasDeletion()
+        ? lifeCycle.runIfSupported(() -> submitOwn(request, shrinkListener, () -> outcomes))
+        : submitOwn(request, shrinkListener, () -> outcomes);
   }
 
-  /** Reads the keys; the result has a record for each, with sequence -1 if it was never written. */
+  /** Reads the keys; the result has a record for each, with sequence -1 if it has no reading. */
   public CompletableFuture<RecordList> read(RecordList keys) {
     return readEach(keys).thenApply(ReadResult::getRecordsOrThrow);
   }
@@ -171,33 +183,30 @@ public final class Router {
    * @throws IllegalArgumentException if an argument is out of range
    */
   public CompletableFuture<ScanPage> scan(long cursor, PartitionRange partitions, int count) {
+    return scanVersions(cursor, partitions, count).thenApply(page -> { page.records().removeAbsent(); return page; });
+  }
+
+  /** As {@link #scan}, with the tombstones. */
+  public CompletableFuture<ScanPage> scanVersions(long cursor, PartitionRange partitions, int count) {
     checkScanArguments(cursor, partitions, count);
-    if (!dispatcher.updateRing()) {
-      return CompletableFuture.failedFuture(new LumenException(Outcome.UNAVAILABLE));
-    }
     var query =
         new KeyListing.Query(
             cursor == 0 ? partitions.getStartPosition() : cursor,
             partitions.getEndPosition(),
-            Math.min(count, MAX_SCAN_COUNT),
+            Math.min(count, MAX_SCAN_COUNT), null,
             scheduler.getNanos() + config.timeoutNanos(),
             new CompletableFuture<>());
-    dispatcher.addListing(query);
-    environment.pacer().requestFlush();
-    return query.result().thenCompose(union -> readPage(union, query.to()));
+    return plainOperations.listKeys(query).thenCompose(union -> readPage(union, query.to()));
   }
 
   private CompletableFuture<ScanPage> readPage(KeyUnion union, long scanEnd) {
     long cursor = union.getEnd() == scanEnd ? 0 : union.getEnd();
     return read(union.takeKeys())
         .thenApply(
-            records -> {
-              records.removeAbsent();
-              return new ScanPage(records, cursor);
-            });
+            records -> new ScanPage(records, cursor));
   }
 
-  private static void checkScanArguments(long cursor, PartitionRange partitions, int count) {
+  static void checkScanArguments(long cursor, PartitionRange partitions, int count) {
     if (partitions.first() < 0
         || partitions.getSize() < 1
         || partitions.last() >= Partitions.COUNT) {
@@ -271,18 +280,25 @@ public final class Router {
   }
 
   /** Only the caller's own router counts a request, so that the metrics have it once. */
+  @SuppressWarnings("FutureReturnValueIgnored") // The last stage only schedules a task.
   private <T> CompletableFuture<T> submitOwn(
       Request request, @Nullable IntConsumer shrinkListener, Supplier<T> result) {
     var future = new CompletableFuture<T>();
-    submit(
-        request,
-        environment.isNode() ? 0 : REQUEST_OVERHEAD_BYTES,
-        shrinkListener,
-        () -> {
+    Runnable answer = () -> {
           long latencyMicros = NANOSECONDS.toMicros(scheduler.getNanos() - request.startNanos);
           request.recordMetrics(
               environment.metrics(), (int) Math.min(latencyMicros, Integer.MAX_VALUE));
           future.complete(result.get());
+        };
+    submit(request,         environment.isNode() ? 0 : REQUEST_OVERHEAD_BYTES,
+        shrinkListener,
+
+        () -> {
+          if (request instanceof Request.Write write && write.getMismatches() != null) {
+            lifeCycle.getRestamper().restampRecords(write).whenComplete((unused, failure) -> scheduler.execute(answer));
+          } else {
+            answer.run();
+          }
         });
     return future;
   }
@@ -335,6 +351,36 @@ public final class Router {
       flushedCount = unflushedCount;
       unflushedCount = 0;
       dispatcher.flush();
+    }
+  }
+
+  private final class UncountedOperations implements PlainOperations {
+    @Override
+    public CompletableFuture<Request.Write> write(RecordList records, long deadlineNanos) {
+      long nowNanos = scheduler.getNanos();
+      return submitUncounted(new Request.Write(records, new Outcome[records.size()], Request.Origin.CALLER, nowNanos, deadlineNanos - nowNanos));
+    }
+
+    @Override
+    public CompletableFuture<ReadResult> read(RecordList keys, long deadlineNanos) {
+      long nowNanos = scheduler.getNanos();
+      return submitUncounted(new Request.Read(keys, Request.Origin.CALLER, nowNanos, deadlineNanos - nowNanos, config.maxResultBytes())).thenApply(Request.Read::getResult);
+    }
+
+    @Override
+    public CompletableFuture<KeyUnion> listKeys(KeyListing.Query query) {
+      if (!dispatcher.updateRing()) {
+        return CompletableFuture.failedFuture(new LumenException(Outcome.UNAVAILABLE));
+      }
+      dispatcher.addListing(query);
+      environment.pacer().requestFlush();
+      return query.result();
+    }
+
+    private <R extends Request> CompletableFuture<R> submitUncounted(R request) {
+      var future = new CompletableFuture<R>();
+      submit(request, REQUEST_OVERHEAD_BYTES, null, () -> future.complete(request));
+      return future;
     }
   }
 }

@@ -1,5 +1,6 @@
 package io.lumen.routing;
 
+import io.lumen.protocol.Records;
 import io.lumen.protocol.ByteSource;
 import io.lumen.protocol.FrameType;
 import io.lumen.protocol.Outcome;
@@ -66,11 +67,19 @@ final class WriteBatch extends Batch {
     }
 
     @Override
+    public void onGenerationMismatch(int index) {
+      if (takeRequest(getSlot(index)) instanceof Request.Write request) {
+        request.finishMismatch(getIndex(getSlot(index)));
+      }
+    }
+
+    @Override
     void deliverForwardedReply(ByteBuffer body) {
       if (!body.hasRemaining()) {
         onAllSaved();
         return;
       }
+      int codesOffset = body.position();
       @Nullable Outcome[] outcomes = ForwardedReply.decodeOutcomes(new ByteSource(body), count);
       for (int index = 0; index < count; index++) {
         Outcome outcome = outcomes[index];
@@ -79,6 +88,8 @@ final class WriteBatch extends Batch {
             case UNAVAILABLE, OVERLOADED, TIMEOUT -> deliverFailure(index, outcome);
             default -> finishSlot(getSlot(index), outcome);
           }
+        } else if (body.get(codesOffset + index) == Records.GENERATION_MISMATCH_CODE) {
+          onGenerationMismatch(index);
         }
       }
     }

@@ -53,13 +53,13 @@ class RecordLifeCycleTest {
   }
 
   @Test
-  void clientWriteHasOnlyLiveRecordsOfGeneration0() {
+  void batchReportsTombstonesAndGenerations() {
     var batch = new RecordBatch();
     for (ByteBuffer record : List.of(createLive(1, 1, 5), createTombstone(0, 1))) {
       batch.wrapRecords(concatenate(createLive(0, 1, 5), record, createLive(0, 1, 5)));
-      assertThatThrownBy(batch::checkClientWrite).isInstanceOf(ProtocolException.class);
+      assertThat(batch.hasLifeCycleBits()).isTrue();
     }
-    assertThat(batch.wrapRecords(createLive(0, 1, 5)).checkClientWrite().getCount()).isEqualTo(1);
+    assertThat(batch.wrapRecords(createLive(0, 1, 5)).hasLifeCycleBits()).isFalse();
   }
 
   @Test

@@ -1,5 +1,6 @@
 package io.lumen.resp;
 
+import io.lumen.protocol.SilenceFilter;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import com.sun.management.ThreadMXBean;
@@ -136,6 +137,21 @@ public final class RespCostExperiment implements Backend {
 
   @Override
   public CompletableFuture<List<Location>> locate(byte[] key) {
+    throw new UnsupportedOperationException("The experiment only writes");
+  }
+
+  @Override
+  public CompletableFuture<Outcome> deleteKey(byte[] key, long sequence) {
+    throw new UnsupportedOperationException("The experiment only writes");
+  }
+
+  @Override
+  public CompletableFuture<Outcome> resetKey(byte[] key) {
+    throw new UnsupportedOperationException("The experiment only writes");
+  }
+
+  @Override
+  public CompletableFuture<ScanPage> scanSilent(long cursor, PartitionRange partitions, int count, SilenceFilter filter) {
     throw new UnsupportedOperationException("The experiment only writes");
   }
 }

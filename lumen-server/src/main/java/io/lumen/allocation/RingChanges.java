@@ -1,5 +1,6 @@
 package io.lumen.allocation;
 
+import io.lumen.protocol.Versions;
 import com.dynatrace.hash4j.hashing.HashStream64;
 import com.dynatrace.hash4j.hashing.Hashing;
 import io.lumen.protocol.Partitions;
@@ -33,13 +34,18 @@ public final class RingChanges {
     return create(nodes, TokenAllocator.TOKENS_PER_NODE);
   }
 
+  /** Returns the first ring, with the feature level of this release. */
+  public static Ring create(List<Member> nodes, int tokensPerNode) {
+    return create(nodes, tokensPerNode, Versions.CURRENT.supportedFeatureLevel());
+  }
+
   /**
    * Returns the first ring. Its cluster ID is a hash of the disk IDs, so two concurrent
    * initializations of the same nodes create the same ring.
    *
    * @throws IllegalArgumentException unless the nodes have distinct names and three racks
    */
-  public static Ring create(List<Member> nodes, int tokensPerNode) {
+  public static Ring create(List<Member> nodes, int tokensPerNode, int featureLevel) {
     List<Member> members =
         nodes.stream()
             .sorted(
@@ -60,7 +66,7 @@ public final class RingChanges {
     long[][] owners = TokenAllocator.allocate(groupByRack(members, racks), tokensPerNode);
     List<Ring.Arc> arcs = buildArcs(members, owners, owners, partition -> 1);
     return new Ring(
-        clusterId.getAsLong() | 1, 1, Ring.Kind.STABLE, RingMetadata.INITIAL, members, arcs);
+        clusterId.getAsLong() | 1, 1, Ring.Kind.STABLE, RingMetadata.createInitial(featureLevel), members, arcs);
   }
 
   /**

@@ -1,5 +1,7 @@
 package io.lumen.http;
 
+import org.jspecify.annotations.Nullable;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.QueryStringDecoder;
 import java.util.HashMap;
@@ -11,7 +13,7 @@ final class Query {
   private final Map<String, List<String>> parameters;
 
   Query(HttpRequest head) {
-    parameters = new HashMap<>(new QueryStringDecoder(head.uri()).parameters());
+    parameters = new HashMap<>(new QueryStringDecoder(head.uri(), ISO_8859_1).parameters());
   }
 
   long takeNumber(String name, long defaultValue) {
@@ -19,6 +21,15 @@ final class Query {
     return values == null
         ? defaultValue
         : RecordJson.parseNonNegative(name, String.join(",", values));
+  }
+
+  /** Returns the percent-decoded bytes of a parameter, or null if it is absent. */
+  byte @Nullable [] takeBytes(String name) {
+    List<String> values = parameters.remove(name);
+    if (values != null && values.size() > 1) {
+      throw new IllegalArgumentException("the query parameter %s is given twice".formatted(name));
+    }
+    return values == null ? null : values.getFirst().getBytes(ISO_8859_1);
   }
 
   void checkAllTaken() {

@@ -1,5 +1,9 @@
 package io.lumen.http;
 
+import org.jspecify.annotations.Nullable;
+import io.lumen.protocol.SilenceFilter;
+import io.netty.handler.codec.http.HttpMethod;
+import java.util.Arrays;
 import static io.lumen.protocol.Limits.MAX_REQUEST_BYTES;
 import static io.lumen.protocol.Limits.MAX_VALUE_BYTES;
 import static io.netty.handler.codec.http.HttpMethod.GET;
@@ -37,6 +41,8 @@ import java.util.function.Function;
 final class RecordApi {
   private static final String RECORD_PATH_PREFIX = "/v1/meters/";
   private static final AsciiString SEQUENCE_HEADER = AsciiString.of("Lumen-Sequence");
+  private static final AsciiString RECEIVED_AT_HEADER = AsciiString.of("Lumen-Received-At");
+  private static final String RESET_SUFFIX = ":reset";
   private static final int DEFAULT_SCAN_COUNT = 1_000;
   private static final long REQUEST_OVERHEAD_BYTES = 1 << 10;
 
@@ -60,6 +66,9 @@ final class RecordApi {
     return List.of(
         new Route(GET, recordPath, Role.READ, 0, this::getRecord),
         new Route(PUT, recordPath, Role.WRITE, MAX_VALUE_BYTES, this::putRecord),
+        new Route(HttpMethod.DELETE, recordPath, Role.WRITE, 0, this::deleteRecord),
+        new Route(POST, recordPath + RESET_SUFFIX, Role.ADMIN, 0, this::resetRecord),
+        new Route(GET, "/v1/meters:silent", Role.READ, 0, this::scanSilent),
         new Route(POST, "/v1/meters:batchGet", Role.READ, MAX_REQUEST_BYTES, this::getBatch),
         new Route(POST, "/v1/meters:batchPut", Role.WRITE, MAX_REQUEST_BYTES, this::putBatch),
         new Route(GET, "/v1/meters", Role.READ, 0, this::scanRecords));
@@ -71,21 +80,21 @@ final class RecordApi {
             records -> {
               long sequence = records.getSequence(0);
               if (sequence == Records.ABSENT) {
-                return Response.createError(HttpResponseStatus.NOT_FOUND, "key was never written");
+                return Response.createError(HttpResponseStatus.NOT_FOUND, "key has no reading");
               }
+              long receiveTime = records.getReceiveTime(0);
               ByteBuffer value = RecordJson.sliceValue(records, 0);
               ByteBuf content =
                   ByteBufAllocator.DEFAULT.ioBuffer(value.remaining()).writeBytes(value);
               records.release();
               return new Response(
                       HttpResponseStatus.OK, HttpHeaderValues.APPLICATION_OCTET_STREAM, content)
-                  .setHeader(SEQUENCE_HEADER, sequence);
+                  .setHeader(SEQUENCE_HEADER, sequence).setHeader(RECEIVED_AT_HEADER, receiveTime);
             });
   }
 
   private CompletableFuture<Response> putRecord(Request request) {
-    String header = String.join(",", request.head().headers().getAll(SEQUENCE_HEADER));
-    long sequence = RecordJson.parseNonNegative("header Lumen-Sequence", header);
+    long sequence = parseSequence(request);
     byte[] key = decodeKey(request);
     ByteSink value = request.body();
     RecordList records =
@@ -101,6 +110,25 @@ final class RecordApi {
     value.release();
     return writeAndRelease(request, records)
         .thenApply(outcomes -> Response.forOutcome(outcomes[0]));
+  }
+
+  private static long parseSequence(Request request) {
+    String header = String.join(",", request.head().headers().getAll(SEQUENCE_HEADER));
+    return RecordJson.parseNonNegative("header Lumen-Sequence", header);
+  }
+
+  private CompletableFuture<Response> deleteRecord(Request request) {
+    // A sequence that is misplaced in the query must not turn into a delete of the current reading.
+    new Query(request.head()).checkAllTaken();
+    long sequence = request.head().headers().contains(SEQUENCE_HEADER) ? parseSequence(request) : Records.ABSENT;
+    byte[] key = decodeKey(request);
+    return reserveResult(request, 1, backend.findSetIndex(Partitions.compute(key))).thenCompose(_ -> backend.deleteKey(key, sequence)).thenApply(Response::forOutcome);
+  }
+
+  private CompletableFuture<Response> resetRecord(Request request) {
+    byte[] keyAndSuffix = decodeKey(request);
+    byte[] key = Arrays.copyOf(keyAndSuffix, keyAndSuffix.length - RESET_SUFFIX.length());
+    return reserveResult(request, 1, backend.findSetIndex(Partitions.compute(key))).thenCompose(_ -> backend.resetKey(key)).thenApply(Response::forOutcome);
   }
 
   private CompletableFuture<Outcome[]> writeAndRelease(Request request, RecordList records) {
@@ -136,7 +164,7 @@ final class RecordApi {
   private CompletableFuture<Response> getBatch(Request request) {
     return parseBody(request, RecordJson::parseKeys)
         .thenComposeAsync(keys -> readRecords(request, keys), eventLoop)
-        .thenCompose(records -> encodeRecords(request, records, json -> {}));
+        .thenCompose(records -> encodeRecords(request, records, true, json -> {}));
   }
 
   private CompletableFuture<Response> putBatch(Request request) {
@@ -146,7 +174,20 @@ final class RecordApi {
   }
 
   private CompletableFuture<Response> scanRecords(Request request) {
+    return scanPage(request, new Query(request.head()), null);
+  }
+
+  private CompletableFuture<Response> scanSilent(Request request) {
     var query = new Query(request.head());
+    long seconds = query.takeNumber("seconds", -1);
+    if (seconds < 0) {
+      throw new IllegalArgumentException("the query parameter seconds is required");
+    }
+    return scanPage(request, query, new SilenceFilter(seconds, query.takeBytes("match")));
+  }
+
+  /** Returns a page of records, or with a {@code filter} one of silent keys. */
+  private CompletableFuture<Response> scanPage(Request request, Query query, @Nullable SilenceFilter filter) {
     long cursor = query.takeNumber("cursor", 0);
     int count = toInt(query.takeNumber("count", DEFAULT_SCAN_COUNT));
     var partitions =
@@ -155,12 +196,11 @@ final class RecordApi {
             toInt(query.takeNumber("last_partition", Partitions.COUNT - 1)));
     query.checkAllTaken();
     return reserveResult(request, Limits.MAX_REQUEST_RECORDS, Quota.MIXED_SETS)
-        .thenCompose(_ -> backend.scan(cursor, partitions, count))
+        .thenCompose(_ -> filter == null ? backend.scan(cursor, partitions, count) : backend.scanSilent(cursor, partitions, count, filter))
         .thenCompose(
             page ->
                 encodeRecords(
-                    request,
-                    page.records(),
+                    request, page.records(), filter == null,
                     json -> json.writeStringField("cursor", Long.toString(page.cursor()))));
   }
 
@@ -185,14 +225,13 @@ final class RecordApi {
         selectExecutor(request.body().getSize()));
   }
 
-  private CompletableFuture<Response> encodeRecords(
-      Request request, RecordList records, JsonWriter otherFields) {
+  private CompletableFuture<Response> encodeRecords(Request request, RecordList records, boolean hasValues, JsonWriter otherFields) {
     int byteCount = RecordJson.estimateBytes(records);
     request.account().reads.shrinkTo((long) records.getBuffer().capacity() + byteCount);
     JsonWriter body =
         json -> {
           otherFields.writeFields(json);
-          RecordJson.writeRecords(json, records);
+          RecordJson.writeRecords(json, records, hasValues);
           records.release();
         };
     return CompletableFuture.supplyAsync(

@@ -124,6 +124,8 @@ final class RecordJson {
           require(sequence == Records.ABSENT, "sequence is given twice");
           sequence = parseNonNegative(field, parser.getText());
         }
+        // The records of a response can be written again; the homes set their own time.
+        case "received_at" -> parseNonNegative(field, parser.getText());
         default -> throw new IllegalArgumentException("unknown field '" + field + "'");
       }
     }
@@ -202,8 +204,8 @@ final class RecordJson {
     return records.getByteCount() / 3 * 4 + (records.size() + 1) * MAX_FIELD_OVERHEAD_BYTES;
   }
 
-  /** Writes the field {@code records}, with null for a key that was never written. */
-  static void writeRecords(JsonGenerator json, RecordList records) throws IOException {
+  /** Writes the field {@code records}, with null for a key that has no reading. */
+  static void writeRecords(JsonGenerator json, RecordList records, boolean hasValues) throws IOException {
     json.writeArrayFieldStart("records");
     for (int index = 0; index < records.size(); index++) {
       long sequence = records.getSequence(index);
@@ -220,7 +222,10 @@ final class RecordJson {
         writeBase64(json, "key_base64", ByteBuffer.wrap(key));
       }
       json.writeStringField("sequence", Long.toString(sequence));
-      writeBase64(json, "value_base64", sliceValue(records, index));
+      if (hasValues) {
+        writeBase64(json, "value_base64", sliceValue(records, index));
+      }
+      json.writeNumberField("received_at", records.getReceiveTime(index));
       json.writeEndObject();
     }
     json.writeEndArray();

@@ -1,5 +1,6 @@
 package io.lumen.http;
 
+import io.lumen.routing.LifeCycleException;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.lumen.client.LumenException;
@@ -100,6 +101,7 @@ final class Response {
     return switch (cause) {
       case HttpException refusal -> refusal.getResponse();
       case LumenException failed -> forOutcome(failed.getOutcome(), message);
+      case LifeCycleException _ -> createError(HttpResponseStatus.CONFLICT, message);
       case IllegalArgumentException _ -> createError(HttpResponseStatus.BAD_REQUEST, message);
       default -> {
         NettyScheduler.reportUncaught(cause);

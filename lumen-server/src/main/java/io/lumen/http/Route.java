@@ -11,7 +11,7 @@ import java.util.function.Function;
 /**
  * One endpoint. Its role and body limit are checked before any of the body is buffered.
  *
- * @param path the exact path, or a prefix followed by {@code {key}}
+ * @param path the exact path, or one with {@code {key}} between a prefix and an optional suffix
  * @param handler runs on the event loop; it may throw, or complete the future on any thread
  */
 record Route(
@@ -34,8 +34,9 @@ record Route(
       RequestAdmission admission) {}
 
   boolean matchesPath(String requestPath) {
-    return path.endsWith(KEY_PARAMETER)
-        ? requestPath.regionMatches(0, path, 0, path.length() - KEY_PARAMETER.length())
-        : requestPath.equals(path);
+    int keyIndex = path.indexOf(KEY_PARAMETER);
+    return keyIndex < 0
+        ? requestPath.equals(path)
+        : requestPath.regionMatches(0, path, 0, keyIndex) && requestPath.endsWith(path.substring(keyIndex + KEY_PARAMETER.length()));
   }
 }

@@ -1,5 +1,6 @@
 package io.lumen.node;
 
+import io.lumen.replication.SilentLister;
 import io.lumen.health.HealthChecks;
 import io.lumen.membership.CopyReport;
 import io.lumen.membership.LocalState;
@@ -163,6 +164,7 @@ public final class Node implements StatusSource {
             new ReplicaWriter(context, voting, epochFence, routerConfig.maxQueuedBytes()),
             new ReplicaReader(
                 context, voting, epochFence, routerConfig.maxQueuedBytes(), repair::onGap),
+            new SilentLister(context, voting, epochFence, routerConfig.maxQueuedBytes()),
             new RepairSource(context, voting, epochFence),
             ringLearner,
             new Acceptor(context, voting),

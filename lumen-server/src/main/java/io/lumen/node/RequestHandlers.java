@@ -1,5 +1,7 @@
 package io.lumen.node;
 
+import io.lumen.replication.SilentLister;
+import io.lumen.protocol.ByteSink;
 import io.lumen.health.HealthChecks;
 import io.lumen.peer.Call;
 import io.lumen.protocol.Frame;
@@ -22,6 +24,7 @@ record RequestHandlers(
     ForwardedRequests forwarded,
     ReplicaWriter replicaWriter,
     ReplicaReader replicaReader,
+    SilentLister silentLister,
     RepairSource repairSource,
     RingLearner ringLearner,
     Acceptor acceptor,
@@ -44,6 +47,8 @@ record RequestHandlers(
       }
       case PROBE -> replicaReader.handleProbe(call, frame);
       case LIST_VERSIONS -> replicaReader.handleListVersions(call, frame);
+      case LIST_SILENT -> silentLister.handleListSilent(call, frame);
+      case GET_ROLE -> call.reply(new ByteSink(1).putByte(call.connection().getRole().ordinal()).toBuffer());
       case INSPECT -> replicaReader.handleInspect(call, frame);
       case GET_DIGESTS -> repairSource.handleGetDigests(call, frame);
       case FETCH_RECORDS -> repairSource.handleFetchRecords(call, frame);

@@ -41,8 +41,8 @@ public final class ForwardedRequests {
   }
 
   public void handleWrite(Call call, Frame frame) {
-    batch.wrapRecords(frame.body()).checkClientWrite();
-    if (admit(call, frame, batch, true)) {
+    batch.wrapRecords(frame.body());
+    if (LifeCycleGuard.checkRole(call, batch) && admit(call, frame, batch, true)) {
       serve(call, frame, batch, 0);
     }
   }

@@ -1,5 +1,6 @@
 package io.lumen.replication;
 
+import io.lumen.protocol.Records;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.lumen.peer.Call;
@@ -52,7 +53,7 @@ public final class ReplicaWriter {
 
   /** Handles REPLICATE, OVERWRITE and WRITE_BACK. */
   public void handleWrite(Call call, Frame frame, Acknowledgements acknowledgements) {
-    indexRecords(frame);
+    batch.wrapRecords(frame.body());
     if (waitingWrites.isEmpty() && tryApply(call, frame, acknowledgements)) {
       return;
     } else if (waitingBytes > maxWaitingBytes) {
@@ -77,20 +78,13 @@ public final class ReplicaWriter {
       if (context.scheduler.getNanos() - write.deadlineNanos() >= 0) {
         write.call().replyPaced(Status.OVERLOADED);
       } else {
-        indexRecords(write.frame());
+        batch.wrapRecords(write.frame().body());
         if (!tryApply(write.call(), write.frame(), write.acknowledgements())) {
           scheduleRetry();
           return;
         }
       }
       waitingBytes -= waitingWrites.remove().frame().getSize() + WAITING_OVERHEAD_BYTES;
-    }
-  }
-
-  private void indexRecords(Frame frame) {
-    batch.wrapRecords(frame.body());
-    if (frame.type() != FrameType.WRITE_BACK) {
-      batch.checkClientWrite();
     }
   }
 
@@ -101,12 +95,16 @@ public final class ReplicaWriter {
       call.replyPaced(status == Status.OK ? Status.UNAVAILABLE : status);
       return true;
     }
+    if (!LifeCycleGuard.checkRole(call, batch) || !LifeCycleGuard.checkFeatureLevel(call, batch, context.currentRing.getFeatureLevel())) {
+      return true;
+    }
     if (context.committer.isSaturated()
         || context.store.admit(batch, getPurpose(frame.type())) == Admission.Verdict.BUSY) {
       return false;
     }
     boolean isClientWrite = frame.type() != FrameType.WRITE_BACK;
     boolean hasExceptions = context.store.writeAdmitted(batch, isClientWrite, results) > 0;
+    LifeCycleGuard.logResets(batch, results);
     context.statistics.replicaWriteCount += batch.getCount();
     ReplicaSet set = context.currentRing.getReplicaSet(batch.getPartition(0));
     context.copyCounts.recordCopies(set, batch.getCount());
@@ -134,15 +132,16 @@ public final class ReplicaWriter {
   private ByteBuffer encodeExceptions() {
     var sink = new ByteSink();
     for (int index = 0; index < batch.getCount(); index++) {
-      Outcome outcome =
+      int code =
           switch (results[index]) {
-            case APPLIED, DUPLICATE -> Outcome.SAVED;
-            case SUPERSEDED -> Outcome.SUPERSEDED;
-            case CONFLICT -> Outcome.CONFLICT;
-            case REFUSED -> Outcome.OVERLOADED;
+            case APPLIED, DUPLICATE -> Outcome.SAVED.ordinal();
+            case SUPERSEDED -> Outcome.SUPERSEDED.ordinal();
+            case CONFLICT -> Outcome.CONFLICT.ordinal();
+            case REFUSED -> Outcome.OVERLOADED.ordinal();
+            case GENERATION_MISMATCH -> Records.GENERATION_MISMATCH_CODE;
           };
-      if (outcome != Outcome.SAVED) {
-        sink.putShort(index).putByte(outcome.ordinal());
+      if (code != Outcome.SAVED.ordinal()) {
+        sink.putShort(index).putByte(code);
       }
     }
     return sink.toBuffer();

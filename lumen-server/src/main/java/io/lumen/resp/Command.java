@@ -20,6 +20,9 @@ enum Command {
   EXISTS(Role.READ, Layout.KEYS, 1, Integer.MAX_VALUE),
   METER_LOCATE(Role.READ, Layout.KEYS, 1, 1),
   METER_SCAN(Role.READ, Layout.OPTIONS, 1, 6),
+  METER_SILENT(Role.READ, Layout.OPTIONS, 2, 9),
+  METER_DELETE(Role.WRITE, Layout.KEY_AND_SEQUENCE, 1, 2),
+  METER_RESET(Role.ADMIN, Layout.KEYS, 1, 1),
   SCAN(Role.READ, Layout.OPTIONS, 1, 7),
   PING(Role.READ, Layout.OPTIONS, 0, 1),
   ECHO(Role.READ, Layout.OPTIONS, 1, 1),
@@ -43,6 +46,8 @@ enum Command {
     /** Triples of key, sequence and value. */
     RECORDS(3),
     KEYS(1),
+    /** One key, and an optional sequence. */
+    KEY_AND_SEQUENCE(1),
     OPTIONS(1);
 
     final int argumentsPerRecord;
@@ -100,7 +105,12 @@ enum Command {
 
   /** Returns whether the command runs concurrently with its neighbours in a pipeline. */
   boolean isPipelined() {
-    return layout != Layout.OPTIONS && this != METER_LOCATE;
+    return layout != Layout.OPTIONS && !isSingleKeyQuery();
+  }
+
+  /** Returns whether the command is about one key, and waits until the pipeline is empty. */
+  boolean isSingleKeyQuery() {
+    return this == METER_LOCATE || this == METER_DELETE || this == METER_RESET;
   }
 
   /** Throws {@link IllegalArgumentException} unless this many arguments may follow the name. */

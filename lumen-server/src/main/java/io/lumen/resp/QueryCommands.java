@@ -1,5 +1,6 @@
 package io.lumen.resp;
 
+import io.lumen.protocol.SilenceFilter;
 import io.lumen.client.Location;
 import io.lumen.client.RecordList;
 import io.lumen.client.ScanPage;
@@ -15,7 +16,7 @@ import java.util.function.Predicate;
 import java.util.stream.IntStream;
 
 /**
- * SCAN, METER.SCAN and METER.LOCATE. Each future holds the action that writes the reply. Invalid
+ * The commands that need the cluster but are not pipelined. Each future holds the action that writes the reply. Invalid
  * arguments throw {@link IllegalArgumentException}.
  */
 final class QueryCommands {
@@ -25,32 +26,36 @@ final class QueryCommands {
 
   static CompletableFuture<Consumer<ReplyWriter>> start(
       Command command, Arguments arguments, Backend backend) {
-    if (command == Command.METER_LOCATE) {
-      return backend
-          .locate(arguments.copyBytes(0))
-          .thenApply(locations -> writer -> writeLocations(locations, writer));
-    }
-    return startScan(command == Command.METER_SCAN, arguments, backend);
+    return switch (command) {
+      case METER_LOCATE -> backend.locate(arguments.copyBytes(0)).thenApply(locations -> writer -> writeLocations(locations, writer));
+      case METER_DELETE -> LifeCycleCommands.startDelete(arguments, backend);
+      case METER_RESET -> LifeCycleCommands.startReset(arguments, backend);
+      default -> startScan(command, arguments, backend);
+    };
   }
 
   private static CompletableFuture<Consumer<ReplyWriter>> startScan(
-      boolean hasRecords, Arguments arguments, Backend backend) {
+      Command command, Arguments arguments, Backend backend) {
+    boolean hasRecords = command == Command.METER_SCAN;
+    boolean isSilent = command == Command.METER_SILENT;
     long cursor = arguments.parseNumber(0, "cursor", Long.MAX_VALUE);
     PartitionRange partitions = PartitionRange.ALL;
     int count = DEFAULT_SCAN_COUNT;
     Predicate<byte[]> filter = key -> true;
-    for (int index = 1; index < arguments.getCount(); index++) {
+    byte[] pattern = null;
+    for (int index = isSilent ? 2 : 1; index < arguments.getCount(); index++) {
       String option = arguments.getKeyword(index);
       if (option.equals("COUNT")) {
         count = (int) arguments.parseNumber(++index, "COUNT", Integer.MAX_VALUE);
-      } else if (option.equals("PARTITIONS") && hasRecords) {
+      } else if (option.equals("PARTITIONS") && command != Command.SCAN) {
         int first = (int) arguments.parseNumber(++index, "first partition", Partitions.COUNT - 1);
         int last = (int) arguments.parseNumber(++index, "last partition", Partitions.COUNT - 1);
         partitions = new PartitionRange(first, last);
       } else if (option.equals("MATCH") && !hasRecords) {
         arguments.checkPresent(++index, "pattern");
-        filter = filter.and(new GlobPattern(arguments.copyBytes(index))::matches);
-      } else if (option.equals("TYPE") && !hasRecords) {
+        pattern = arguments.copyBytes(index);
+        filter = filter.and(new GlobPattern(pattern)::matches);
+      } else if (option.equals("TYPE") && command == Command.SCAN) {
         arguments.checkPresent(++index, "type");
         boolean isString = arguments.getKeyword(index).equals("STRING");
         filter = filter.and(key -> isString);
@@ -59,22 +64,32 @@ final class QueryCommands {
             "syntax error: unknown option '%s'".formatted(arguments.abbreviate(index)));
       }
     }
+    if (isSilent) {
+      long seconds = arguments.parseNumber(1, "seconds", SilenceFilter.MAX_SECONDS);
+      return backend.scanSilent(cursor, partitions, count, new SilenceFilter(seconds, pattern)).thenApply(page -> writer -> writeRecords(page, false, writer));
+    }
     Predicate<byte[]> keyFilter = filter;
     return backend
         .scan(cursor, partitions, count)
         .thenApply(
             page ->
                 hasRecords
-                    ? writer -> writeRecords(page, writer)
+                    ? writer -> writeRecords(page, true, writer)
                     : writer -> writeKeys(page, keyFilter, writer));
   }
 
-  private static void writeRecords(ScanPage page, ReplyWriter writer) {
+  /** Writes the key, the sequence, and the value or else the receive time of each record. */
+  private static void writeRecords(ScanPage page, boolean hasValues, ReplyWriter writer) {
     RecordList records = page.records();
     writer.writeArrayHeader(2).writeDecimal(page.cursor()).writeArrayHeader(records.size());
     for (int index = 0; index < records.size(); index++) {
       writer.writeArrayHeader(3).writeKey(records, index);
-      writer.writeDecimal(records.getSequence(index)).writeValue(records, index);
+      writer.writeDecimal(records.getSequence(index));
+      if (hasValues) {
+        writer.writeValue(records, index);
+      } else {
+        writer.writeDecimal(records.getReceiveTime(index));
+      }
     }
     records.release();
   }

@@ -1,5 +1,6 @@
 package io.lumen.resp;
 
+import io.lumen.routing.LifeCycleException;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.lumen.client.LumenException;
@@ -69,6 +70,10 @@ final class ReplyWriter {
 
   /** Writes the error for a failed Router call. Any other exception is an invariant violation. */
   void writeFailure(Throwable failure) {
+    if (LumenException.unwrap(failure) instanceof LifeCycleException refusal) {
+      writeError("ERR " + refusal.getMessage());
+      return;
+    }
     if (!(LumenException.unwrap(failure) instanceof LumenException cause)) {
       throw new IllegalStateException("A request failed without an outcome", failure);
     }

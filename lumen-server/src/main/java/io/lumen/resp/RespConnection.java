@@ -60,10 +60,10 @@ final class RespConnection extends ChannelInboundHandlerAdapter {
 
   private CommandPipeline pipeline;
 
-  /** The one scan, or the consecutive locates, in flight; the requests after them wait. */
+  /** The one scan, or the consecutive locates or deletes, in flight; the requests after them wait. */
   private final ArrayDeque<CompletableFuture<Consumer<ReplyWriter>>> queries = new ArrayDeque<>(1);
 
-  private boolean isLocating;
+  private Command queryCommand = Command.SCAN;
 
   /** What each of {@link #queries} holds of the gateway's quota for reads. */
   private long queryReservation;
@@ -232,9 +232,9 @@ final class RespConnection extends ChannelInboundHandlerAdapter {
     return false;
   }
 
-  /** A locate changes nothing, so it need not wait for the locates before it. */
+  /** Locates commute, and so do deletes, so neither waits for those of its kind before it. */
   private boolean canOverlapQueries(Result result) {
-    return isLocating && result == Result.COMMAND && parser.getCommand() == Command.METER_LOCATE;
+    return result == Result.COMMAND && parser.getCommand() == queryCommand && (queryCommand == Command.METER_LOCATE || queryCommand == Command.METER_DELETE);
   }
 
   /** Executes the next commands together if they are METER.PUTs; returns their number. */
@@ -265,9 +265,9 @@ final class RespConnection extends ChannelInboundHandlerAdapter {
     }
     Command command = parser.getCommand();
     try {
-      if (command == Command.METER_LOCATE) {
+      if (command.isSingleKeyQuery()) {
         return startQuery(command, 1);
-      } else if (command == Command.SCAN || command == Command.METER_SCAN) {
+      } else if (command == Command.SCAN || command == Command.METER_SCAN || command == Command.METER_SILENT) {
         return startQuery(command, Limits.MAX_REQUEST_RECORDS);
       }
       session.execute(command, parser.getArguments());
@@ -295,7 +295,7 @@ final class RespConnection extends ChannelInboundHandlerAdapter {
       throw e;
     }
     queries.addLast(query);
-    isLocating = command == Command.METER_LOCATE;
+    queryCommand = command;
     query.whenComplete((reply, failure) -> scheduleProcessing());
     return true;
   }

@@ -134,7 +134,7 @@ final class Run {
     return repliedCount == records.size();
   }
 
-  private static void writeOutcome(Outcome outcome, ReplyWriter writer) {
+  static void writeOutcome(Outcome outcome, ReplyWriter writer) {
     if (outcome == Outcome.SAVED) {
       writer.writeSaved();
     } else if (outcome.isAcknowledged()) {

@@ -229,7 +229,7 @@ final class Session {
           new Description(
               command.wireName.toLowerCase(Locale.ROOT),
               command.maxArgumentCount == command.minArgumentCount ? arity : -arity,
-              command.requiredRole == Role.WRITE ? "write" : "readonly",
+              command.requiredRole.includes(Role.WRITE) ? "write" : "readonly",
               command.layout == Command.Layout.OPTIONS ? 0 : 1));
     }
     UnsupportedCommands.WRITES.forEach(

@@ -211,10 +211,10 @@ public final class RecordStore implements AutoCloseable {
    * Keeps the higher of the stored and the given version of each key. The caller has checked the
    * capacity.
    *
-   * @param isClientWrite whether a conflicting stored version always stays, and the stored copies
+   * @param isClientWrite whether a stored version that conflicts or has another generation stays, and the stored copies
    *     get the current time as their receive time. The batch itself never changes.
    * @param results receives the result of each record
-   * @return the number of {@code SUPERSEDED} and {@code CONFLICT} results
+   * @return the number of results other than {@code APPLIED} and {@code DUPLICATE}
    */
   public int write(RecordBatch batch, boolean isClientWrite, WriteResult[] results) {
     long commit = log.getOpenCommit();
@@ -236,6 +236,9 @@ public final class RecordStore implements AutoCloseable {
       }
       long entry = table.findEntryAfterOverwrite(batch, i);
       WriteResult result = entry == Entries.NONE ? WriteResult.APPLIED : classify(batch, i, entry);
+      if (isClientWrite && hasOtherGeneration(batch, i, entry)) {
+        result = WriteResult.GENERATION_MISMATCH;
+      }
       results[i] = result;
       if (result == WriteResult.APPLIED
           || (result == WriteResult.CONFLICT
@@ -246,7 +249,7 @@ public final class RecordStore implements AutoCloseable {
         appendRun(batch, runStart, i, receiveTime);
         runStart = i + 1;
       }
-      if (result == WriteResult.SUPERSEDED || result == WriteResult.CONFLICT) {
+      if (result != WriteResult.APPLIED && result != WriteResult.DUPLICATE) {
         rejectedCount++;
       }
     }
@@ -415,6 +418,14 @@ public final class RecordStore implements AutoCloseable {
 
   private boolean hasUncommittedChanges() {
     return getUncommittedBytes() > 0 || metadata.isDirty();
+  }
+
+  /** Only a reset marker may raise a key's generation; an absent key has generation 0. */
+  private boolean hasOtherGeneration(RecordBatch batch, int i, long entry) {
+    int storedGeneration = entry == Entries.NONE ? 0 : Records.getGeneration(table.getBuffer(entry), RecordTable.getOffset(entry));
+    int generation = Records.getGeneration(batch.getBuffer(), batch.getOffset(i));
+    return generation < storedGeneration
+        || (generation > storedGeneration && !Records.isResetMarker(batch.getBuffer(), batch.getOffset(i)));
   }
 
   private WriteResult classify(RecordBatch batch, int i, long entry) {

@@ -14,5 +14,7 @@ public enum WriteResult {
   /** A live version of the same generation and sequence was stored with another value hash. */
   CONFLICT,
   /** The table or the disk has no capacity for the record. Nothing was applied. */
-  REFUSED
+  REFUSED,
+  /** A client's record has another generation than the stored version. Nothing was applied. */
+  GENERATION_MISMATCH
 }

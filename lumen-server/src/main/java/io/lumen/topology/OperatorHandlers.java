@@ -1,5 +1,6 @@
 package io.lumen.topology;
 
+import io.lumen.allocation.TokenAllocator;
 import io.lumen.allocation.RingChanges;
 import io.lumen.membership.NodeState;
 import io.lumen.peer.Call;
@@ -60,7 +61,7 @@ public final class OperatorHandlers {
     } else {
       Ring ring;
       try {
-        ring = RingChanges.create(nodes);
+        ring = RingChanges.create(nodes, TokenAllocator.TOKENS_PER_NODE, findCommonFeatureLevel());
       } catch (IllegalArgumentException e) {
         call.refuse(String.valueOf(e.getMessage()));
         return;
@@ -68,6 +69,15 @@ public final class OperatorHandlers {
       learner.announceRing(ring);
       call.reply(Status.OK);
     }
+  }
+
+  /** A node that has reported no level yet is taken to run this release. */
+  private int findCommonFeatureLevel() {
+    return context.directory.getView().getNodes().stream()
+        .filter(node -> node.state() != NodeState.DOWN)
+        .mapToInt(node -> node.report().supportedFeatureLevel())
+.filter(level -> level >= Ring.INITIAL_FEATURE_LEVEL)
+        .reduce(context.getVersions().supportedFeatureLevel(), Math::min);
   }
 
   /** Registers a removal, and replies with what it is waiting for: nothing once it is final. */

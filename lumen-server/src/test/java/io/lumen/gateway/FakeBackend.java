@@ -1,5 +1,6 @@
 package io.lumen.gateway;
 
+import io.lumen.protocol.SilenceFilter;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import io.lumen.client.Location;
@@ -142,5 +143,33 @@ public final class FakeBackend implements Backend {
                 new Location(new Member("a", "rack-0", 1), true, 7),
                 new Location(new Member("b", "rack-1", 2), true, -1),
                 new Location(new Member("c", "rack-2", 3), false, -1)));
+  }
+
+  /** Keeps no tombstone. */
+  @Override
+  public CompletableFuture<Outcome> deleteKey(byte[] key, long sequence) {
+    String name = new String(key, ISO_8859_1);
+    return defer(
+        () -> {
+          Reading stored = readingsByKey.get(name);
+          if (name.equals(UNAVAILABLE_KEY)) {
+            return Outcome.UNAVAILABLE;
+          } else if (stored != null && sequence >= 0 && stored.sequence() > sequence) {
+            return Outcome.SUPERSEDED;
+          }
+          readingsByKey.remove(name);
+          return Outcome.SAVED;
+        });
+  }
+
+  @Override
+  public CompletableFuture<Outcome> resetKey(byte[] key) {
+    return deleteKey(key, Long.MAX_VALUE);
+  }
+
+  /** Every key is silent. */
+  @Override
+  public CompletableFuture<ScanPage> scanSilent(long cursor, PartitionRange partitions, int count, SilenceFilter filter) {
+    return scan(cursor, partitions, count);
   }
 }

@@ -194,7 +194,7 @@ class HttpApiIT {
             .toList();
     assertThat(paths).contains("/v1/meters/{key}", "/v1/meters:batchPut", "/v1/status");
     for (String path : paths) {
-      assertThat(http.sendRequest("DELETE", path.replace("{key}", "k"), new byte[0]).status())
+      assertThat(http.sendRequest("PATCH", path.replace("{key}", "k"), new byte[0]).status())
           .as(path)
           .isEqualTo(405);
     }

@@ -104,6 +104,11 @@ class StoredLifeCycleTest {
 
   private WriteResult applyToModel(Fields record, boolean isClientWrite, long time) {
     Fields stored = model.get(record.key());
+    int storedGeneration = stored == null ? 0 : stored.generation();
+    boolean isReset = record.sequence() == Records.ABSENT && record.generation() > storedGeneration;
+    if (isClientWrite && record.generation() != storedGeneration && !isReset) {
+      return WriteResult.GENERATION_MISMATCH;
+    }
     int order = stored == null ? 1 : Fields.ORDER_IGNORING_VALUES.compare(record, stored);
     int valueOrder = order == 0 ? Long.compare(getValueHash(record), getValueHash(stored)) : 0;
     if (order > 0 || (valueOrder > 0 && !isClientWrite)) {

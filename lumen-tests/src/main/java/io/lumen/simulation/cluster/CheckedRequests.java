@@ -286,6 +286,9 @@ public final class CheckedRequests {
       }
       RecordList records = page.get().records();
       for (int index = 0; index < records.size(); index++) {
+        if (!Meters.isTracked(records.getBuffer(), records.getOffset(index))) {
+          continue;
+        }
         Version version =
             cluster.getMeters().identify(records.getBuffer(), records.getOffset(index));
         ReadAttempt attempt = unseenMeters.remove(version.meter);

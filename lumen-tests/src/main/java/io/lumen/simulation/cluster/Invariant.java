@@ -16,6 +16,7 @@ public enum Invariant {
   OUTCOME("SAVED, SUPERSEDED and CONFLICT mean what the interface says"),
   SCAN("a scan returns each acknowledged key of its partitions once"),
   SCRUB("scrubbing repairs the damage that recovery would meet, and reports no other"),
+  LIFE_CYCLE("deletes, resets and silent listings obey the rules of the history checker"),
   SINGLE_RING("every epoch has one ring"),
   AVAILABILITY("a key with a healthy quorum that has room does not fail"),
   GOODPUT("a quorum that needs slow homes acknowledges what they can store"),

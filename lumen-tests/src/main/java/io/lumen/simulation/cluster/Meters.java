@@ -32,6 +32,10 @@ public final class Meters {
     return meters;
   }
 
+  static boolean isTracked(ByteBuffer buffer, int offset) {
+    return buffer.get(offset + Records.HEADER_BYTES) != UNTRACKED_KEY_PREFIX.charAt(0);
+  }
+
   /** Returns the version that an encoded record holds, and checks that it may be seen. */
   Version identify(ByteBuffer buffer, int offset) {
     Meter meter = metersByKey.get(ByteBuffer.wrap(Records.copyKey(buffer, offset)));
@@ -46,7 +50,7 @@ public final class Meters {
         0,
         Positions.END,
         (buffer, offset, commit) -> {
-          if (buffer.get(offset + Records.HEADER_BYTES) != UNTRACKED_KEY_PREFIX.charAt(0)) {
+          if (isTracked(buffer, offset)) {
             Version version = identify(buffer, offset);
             versions.put(version.meter, version);
           }

@@ -28,7 +28,18 @@ public enum Mutation {
   ANY_HALF_OF_ACCEPTORS("topology.PaxosQuorum", "spansMoreRacks", 1),
   NO_RECOVERY_RESERVE("repair.CatchUp$Task", "needsRecoveryReserve", 0),
   ONLY_CO_REPLICA_WITNESSES("peer.Witnesses", "canExchangeEvidence", 0),
-  NO_PROGRESS_TIMEOUT("topology.CopyProgress", "isStalled", 0);
+  NO_PROGRESS_TIMEOUT("topology.CopyProgress", "isStalled", 0),
+  NO_GENERATION_CHECK("storage.RecordStore", "hasOtherGeneration", 0),
+  MISMATCH_IS_A_VOTE("quorum.WriteRound$Exceptions", "getMismatchMask", 0),
+  NO_RESTAMPING("routing.Restamper$Policy", "mayRestamp", 0),
+  RESTAMP_EVERY_WRITE("routing.Restamper$Policy", "mayRestamp", 1),
+  RESET_WITHOUT_ADMIN_ROLE("replication.LifeCycleGuard", "checkRole", 1),
+  TOMBSTONE_BELOW_FEATURE_LEVEL("replication.LifeCycleGuard", "checkFeatureLevel", 1),
+  ANY_RECEIVE_TIME("protocol.Records", "isReceivedEarlier", 0),
+  SILENT_FROM_ONE_LIST("routing.KeyUnion", "isUnanimous", 1),
+  SILENT_WITHOUT_FINAL_FILTER("routing.SilentScan", "isSilent", 1),
+  SILENT_WITHOUT_TOMBSTONES("replication.SilentLister$Listing", "mayHideSilentVersion", 0),
+  SILENT_BEFORE_FSYNC("replication.SilentLister$Listing", "requireCommit", null);
 
   private final String className;
   private final String methodName;

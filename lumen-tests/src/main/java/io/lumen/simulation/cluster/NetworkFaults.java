@@ -30,6 +30,7 @@ final class NetworkFaults implements FaultGroup {
           FrameType.READ_RECORDS,
           FrameType.WRITE_BACK,
           FrameType.LIST_VERSIONS,
+          FrameType.LIST_SILENT,
           FrameType.FETCH_RECORDS);
 
   private final SimulatedCluster cluster;

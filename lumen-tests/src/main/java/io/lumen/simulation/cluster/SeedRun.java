@@ -1,5 +1,6 @@
 package io.lumen.simulation.cluster;
 
+import java.util.Optional;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
@@ -32,6 +33,9 @@ public final class SeedRun {
 
   /** Every seed that is a multiple of this begins with a ring whose replica sets overlap. */
   private static final int OVERLAPPING_SEED_INTERVAL = 3;
+
+  /** Every seed with remainder 1 has deletes, resets and silent listings. */
+  private static final int LIFE_CYCLE_SEED_INTERVAL = 2;
 
   /** The result of a seed; {@code failure} is null if it passed. */
   public record Result(
@@ -94,6 +98,9 @@ public final class SeedRun {
     } else if (simulation.getSeed() % REPEATED_RECOVERY_SEED_INTERVAL == 0) {
       counters.put("abandoned rings", (long) new RepeatedRecoveryScenario(cluster, workload).run());
     }
+    Optional<LifeCycleTraffic> lifeCycle =
+        simulation.getSeed() % LIFE_CYCLE_SEED_INTERVAL == 1 ? Optional.of(new LifeCycleTraffic(cluster)) : Optional.empty();
+    lifeCycle.ifPresent(traffic -> traffic.start(workload));
     LastingFaults lastingFaults = injectFaults(EnumSet.allOf(Fault.class), random.nextInt(10, 40));
     simulation.runFor(random.nextLong(SECONDS.toNanos(1)));
     workload.drain();
@@ -110,6 +117,7 @@ public final class SeedRun {
     simulation.runFor(SECONDS.toNanos(6));
     cluster.waitUntilStable();
     cluster.getDurability().checkAll(Invariant.P2, "at the end");
+    lifeCycle.ifPresent(traffic -> counters.putAll(traffic.checkHistory()));
     long orphanCount = cluster.replaceOrphanedClients();
     if (orphanCount > 0) {
       counters.put("clients with no live address", orphanCount);

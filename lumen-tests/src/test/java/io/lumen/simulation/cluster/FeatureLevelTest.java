@@ -1,5 +1,6 @@
 package io.lumen.simulation.cluster;
 
+import io.lumen.protocol.Versions;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -17,61 +18,63 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
-/** Nodes of releases with different feature levels. The fixture's client supports level 1. */
+/** Nodes of releases with different feature levels. The fixture's client supports {@link #LEVEL}. */
 class FeatureLevelTest extends RingChangeFixture {
+  private static final int LEVEL = Versions.CURRENT.supportedFeatureLevel();
+
   @Test
   void rollingUpgradeRaisesLevelToLowestSupportedOne() {
     startCluster(4);
     addMeters(20);
     for (int index = 0; index < 3; index++) {
-      restartWithLevel(getNode(index), 3);
+      restartWithLevel(getNode(index), LEVEL + 2);
       runForSeconds(10);
       assertAllMetersWritable();
     }
     assertThat(getRing().getEpoch()).isEqualTo(1);
 
-    restartWithLevel(getNode(3), 2);
+    restartWithLevel(getNode(3), LEVEL + 1);
 
     client = getNode(0).getGateway();
     while (cluster.getSimulation().getNanos() < SECONDS.toNanos(45)) {
       assertAllMetersWritable();
     }
     assertThat(getRing().getEpoch()).isEqualTo(2);
-    assertThat(getRing().getFeatureLevel()).isEqualTo(2);
+    assertThat(getRing().getFeatureLevel()).isEqualTo(LEVEL + 1);
   }
 
   @Test
   void lowerReleaseStartsOnlyWhileUpgradeIsUnfinished() {
     startCluster(3);
-    restartWithLevel(getNode(0), 2);
+    restartWithLevel(getNode(0), LEVEL + 1);
     runForSeconds(20);
-    restartWithLevel(getNode(0), 1);
+    restartWithLevel(getNode(0), LEVEL);
     cluster.waitUntilStable();
 
     upgradeAllNodes();
 
-    assertThatThrownBy(() -> restartWithLevel(getNode(0), 1))
+    assertThatThrownBy(() -> restartWithLevel(getNode(0), LEVEL))
         .isInstanceOf(StorageException.class)
-        .hasMessageContaining("requiredFeatureLevel=2, supportedFeatureLevel=1");
+        .hasMessageContaining("requiredFeatureLevel=%d, supportedFeatureLevel=%d", LEVEL + 1, LEVEL);
   }
 
   @Test
   void memberThatIsDeadOrHasNoDurableRecordBlocksRise() {
     startCluster(3);
-    restartWithLevel(getNode(2), 2);
+    restartWithLevel(getNode(2), LEVEL + 1);
     runForSeconds(5);
     getNode(2).getDisk().setHung(true);
-    restartWithLevel(getNode(0), 2);
-    restartWithLevel(getNode(1), 2);
+    restartWithLevel(getNode(0), LEVEL + 1);
+    restartWithLevel(getNode(1), LEVEL + 1);
     runForSeconds(20);
     getNode(2).powerOff();
     runForSeconds(40);
-    assertThat(getRing().getFeatureLevel()).isEqualTo(1);
+    assertThat(getRing().getFeatureLevel()).isEqualTo(LEVEL);
 
     getNode(2).getDisk().setHung(false);
     getNode(2).start();
 
-    assertWithinSeconds(20, () -> getRing().getFeatureLevel() == 2);
+    assertWithinSeconds(20, () -> getRing().getFeatureLevel() == LEVEL + 1);
   }
 
   @Test
@@ -83,7 +86,7 @@ class FeatureLevelTest extends RingChangeFixture {
     joiner.start();
 
     assertThatThrownBy(() -> runForSeconds(10))
-        .hasMessageContainingAll("node-3 stopped", "supports up to level 1", "has level 2");
+        .hasMessageContainingAll("node-3 stopped", "supports up to level " + LEVEL, "has level " + (LEVEL + 1));
     assertThat(getRing().getEpoch()).isEqualTo(2);
   }
 
@@ -92,22 +95,22 @@ class FeatureLevelTest extends RingChangeFixture {
     startCluster(3);
     upgradeAllNodes();
     SimulatedNode joiner = cluster.addNode("rack-0");
-    restartWithLevel(joiner, 2);
+    restartWithLevel(joiner, LEVEL + 1);
     assertThat(cluster.getSimulation().runUntil(joiner::isVoting, SECONDS.toNanos(10))).isTrue();
 
-    assertThatThrownBy(() -> restartWithLevel(joiner, 1)).isInstanceOf(StorageException.class);
+    assertThatThrownBy(() -> restartWithLevel(joiner, LEVEL)).isInstanceOf(StorageException.class);
   }
 
   @Test
   void lowerClientGetsNoVoteOnOpenConnections() {
     startCluster(3);
     client = cluster.addDirectClient();
-    cluster.getNodes().forEach(node -> restartWithLevel(node, 2));
+    cluster.getNodes().forEach(node -> restartWithLevel(node, LEVEL + 1));
     cluster.waitUntilStable();
     addMeters(1);
     Meter meter = meters.getFirst();
     long expectedSequence = meter.lastSequence;
-    assertWithinSeconds(20, () -> getRing().getFeatureLevel() == 2 && cluster.isStable());
+    assertWithinSeconds(20, () -> getRing().getFeatureLevel() == LEVEL + 1 && cluster.isStable());
 
     assertThat(writeMeter(meter).isAcknowledged()).as("isAcknowledged").isFalse();
 
@@ -118,10 +121,10 @@ class FeatureLevelTest extends RingChangeFixture {
   @Test
   void connectionOfLowerClientIsClosedAtItsFirstRequestAfterRise() {
     startCluster(3);
-    cluster.getNodes().forEach(node -> restartWithLevel(node, 2));
+    cluster.getNodes().forEach(node -> restartWithLevel(node, LEVEL + 1));
     Link link = createClientLink();
     assertThat(sendRequest(link, getNode(0), FrameType.GET_TOPOLOGY, Frame.EMPTY_BODY)).isNotNull();
-    assertWithinSeconds(20, () -> getNode(0).getRing().getFeatureLevel() == 2);
+    assertWithinSeconds(20, () -> getNode(0).getRing().getFeatureLevel() == LEVEL + 1);
     assertThat(link.isEstablished()).isTrue();
 
     Frame reply = sendRequest(link, getNode(0), FrameType.GET_TOPOLOGY, Frame.EMPTY_BODY);
@@ -133,7 +136,7 @@ class FeatureLevelTest extends RingChangeFixture {
   void replicaDoesNotVoteAboveLevelOfItsRing() {
     startCluster(3);
     addMeters(1);
-    cluster.getNodes().forEach(node -> restartWithLevel(node, 2));
+    cluster.getNodes().forEach(node -> restartWithLevel(node, LEVEL + 1));
     cluster.waitUntilStable();
     SimulatedNode outdated = getNode(2);
     List<FrameRule> rules =
@@ -146,13 +149,13 @@ class FeatureLevelTest extends RingChangeFixture {
                 getNode(0).getAddress(),
                 outdated.getAddress(),
                 frame -> frame.type() == FrameType.ANNOUNCE_RING));
-    assertWithinSeconds(20, () -> getRing().getFeatureLevel() == 2);
+    assertWithinSeconds(20, () -> getRing().getFeatureLevel() == LEVEL + 1);
     getNode(1).kill();
     client = getNode(0).getGateway();
 
     assertThat(writeMeter(meters.getFirst()).isAcknowledged()).as("isAcknowledged").isFalse();
 
-    assertThat(outdated.getRing().getFeatureLevel()).isEqualTo(1);
+    assertThat(outdated.getRing().getFeatureLevel()).isEqualTo(LEVEL);
     new FrameHolds(cluster).release(rules);
     runForSeconds(15);
     assertThat(writeMeter(meters.getFirst())).isEqualTo(Outcome.SAVED);
@@ -163,7 +166,7 @@ class FeatureLevelTest extends RingChangeFixture {
   void noRunningMemberSupportsLessThanRingRequires(long seed) {
     startCluster(seed, 3, ClusterSettings.DEFAULT);
     var random = new SplittableRandom(seed);
-    int[] levels = {1, 1, 1};
+    int[] levels = {LEVEL, LEVEL, LEVEL};
     for (int step = 0; step < 40; step++) {
       int index = random.nextInt(levels.length);
       // Mostly an upgrade, otherwise a downgrade to the ring's level or below it.
@@ -180,7 +183,7 @@ class FeatureLevelTest extends RingChangeFixture {
             .isGreaterThanOrEqualTo(getRing().getFeatureLevel());
       }
     }
-    assertThat(getRing().getFeatureLevel()).isGreaterThan(1);
+    assertThat(getRing().getFeatureLevel()).isGreaterThan(LEVEL);
   }
 
   static LongStream createSeeds() {
@@ -188,8 +191,8 @@ class FeatureLevelTest extends RingChangeFixture {
   }
 
   private void upgradeAllNodes() {
-    cluster.getNodes().forEach(node -> restartWithLevel(node, 2));
-    assertWithinSeconds(20, () -> getRing().getFeatureLevel() == 2);
+    cluster.getNodes().forEach(node -> restartWithLevel(node, LEVEL + 1));
+    assertWithinSeconds(20, () -> getRing().getFeatureLevel() == LEVEL + 1);
     runForSeconds(1);
   }
 

@@ -21,22 +21,9 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Who may set a record's receive time, generation and tombstone flag. */
+/** Who sets a record's receive time. */
 class RecordFieldsTest {
   private final SimulatedCluster cluster = new SimulatedCluster(1, 3, ClusterSettings.DEFAULT);
-
-  private static final class DiscardingConnection implements Connection {
-    @Override
-    public void send(Frame frame) {}
-
-    @Override
-    public long getQueuedBytes() {
-      return 0;
-    }
-
-    @Override
-    public void close() {}
-  }
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
@@ -65,20 +52,5 @@ class RecordFieldsTest {
               (buffer, offset, _) -> times.add(Records.getReceiveTime(buffer, offset)));
     }
     assertThat(times).hasSize(3).allMatch(time -> time >= startSeconds && time <= endSeconds);
-  }
-
-  @ParameterizedTest
-  @EnumSource(names = {"WRITE", "REPLICATE", "OVERWRITE"})
-  void clientsTombstoneIsMalformed(FrameType type) {
-    var tombstone = new ByteSink();
-    Records.appendTombstone(tombstone, new RecordList().addKey(new byte[1]).getBuffer(), 0, 0, 1);
-    ConnectionHandler session = cluster.getNodes().getFirst().getNode().createSession();
-    session.onOpened(new DiscardingConnection());
-    session.onFrame(new Frame(FrameType.HELLO, Status.OK, 1, 1, 0, 0, Hello.forClient(0).encode()));
-
-    assertThatThrownBy(
-            () -> session.onFrame(new Frame(type, Status.OK, 2, 1, 0, 0, tombstone.toBuffer())))
-        .isInstanceOf(ProtocolException.class)
-        .hasMessageContaining("generation 0");
   }
 }

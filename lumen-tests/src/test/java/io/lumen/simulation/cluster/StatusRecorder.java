@@ -1,5 +1,6 @@
 package io.lumen.simulation.cluster;
 
+import io.lumen.protocol.Role;
 import io.lumen.network.Connection;
 import io.lumen.protocol.Frame;
 import io.lumen.protocol.FrameType;
@@ -7,7 +8,16 @@ import io.lumen.protocol.Status;
 import java.util.List;
 
 /** A connection that appends the status of each reply to {@code statuses}. */
-record StatusRecorder(List<Status> statuses) implements Connection {
+record StatusRecorder(List<Status> statuses, Role role) implements Connection {
+  StatusRecorder(List<Status> statuses) {
+    this(statuses, Role.PEER);
+  }
+
+  @Override
+  public Role getRole() {
+    return role;
+  }
+
   @Override
   public void send(Frame frame) {
     if (frame.type() != FrameType.ANNOUNCE_RUNS) {

@@ -1,0 +1,70 @@
+package io.lumen.backup;
+
+import io.lumen.client.RecordList;
+import java.util.HexFormat;
+import io.lumen.protocol.Records;
+import java.nio.ByteBuffer;
+import io.lumen.client.Reading;
+
+/**
+ * One row of a file: a reading, and in an export the rest of its version.
+ *
+ * @param reading has no value unless the row is live, and the sequence -1 in a reset marker
+ * @param receiveTime in Unix seconds, or {@link #NO_RECEIVE_TIME}
+ * @param clusterId the only cluster in which {@code generation} has a meaning; 0 for generation 0
+ * @param isExported whether it is a row of an export, which never enters a later generation
+ */
+public record BackupRecord(
+    Reading reading, boolean isTombstone, long receiveTime, int generation, long clusterId, boolean isExported) {
+  static final long NO_RECEIVE_TIME = -1;
+
+  /** The value encodings of the rows with no value. Earlier releases reject them. */
+  static final String DELETED_LABEL = "deleted";
+
+  static final String RESET_LABEL = "reset";
+
+  static BackupRecord fromVersion(RecordList versions, int index, long clusterId) {
+    ByteBuffer buffer = versions.getBuffer();
+    int offset = versions.getOffset(index);
+    int generation = versions.getGeneration(index);
+    return new BackupRecord(
+        new Reading(versions.getKey(index), Records.getSequence(buffer, offset), versions.getValue(index)),
+        Records.isTombstone(buffer, offset),
+        versions.getReceiveTime(index),
+        generation,
+        generation == 0 ? 0 : clusterId,
+        true);
+  }
+
+  BackupRecord markExported() {
+    return new BackupRecord(reading, isTombstone, receiveTime, generation, clusterId, true);
+  }
+
+  boolean isResetMarker() {
+    return reading.sequence() == Records.ABSENT;
+  }
+
+  /** Returns the value encoding of a tombstone. */
+  String getTombstoneLabel() {
+    return isResetMarker() ? RESET_LABEL : DELETED_LABEL;
+  }
+
+  /** Returns the cell {@code GENERATION:CLUSTER_ID}, which is empty for generation 0. */
+  String formatGeneration() {
+    return generation == 0 ? "" : generation + ":" + HexFormat.of().toHexDigits(clusterId);
+  }
+
+  /** Adds the version to write, in {@code targetGeneration}. */
+  void addTo(RecordList versions, int targetGeneration) {
+    if (isTombstone) {
+      versions.addTombstone(reading.key(), targetGeneration, reading.sequence());
+    } else {
+      versions.add(reading.key(), reading.sequence(), reading.value());
+    }
+    int offset = versions.getOffset(versions.size() - 1);
+    Records.setGeneration(versions.getBuffer(), offset, targetGeneration);
+    if (receiveTime != NO_RECEIVE_TIME) {
+      Records.setRestoredReceiveTime(versions.getBuffer(), offset, receiveTime);
+    }
+  }
+}

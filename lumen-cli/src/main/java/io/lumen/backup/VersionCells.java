@@ -1,0 +1,59 @@
+package io.lumen.backup;
+
+import io.lumen.protocol.SilenceFilter;
+import java.util.HexFormat;
+import java.util.regex.Matcher;
+import io.lumen.protocol.Records;
+import io.lumen.client.Reading;
+import java.util.regex.Pattern;
+import java.util.Objects;
+
+/** Parses the cells of an export that go beyond a reading: tombstone, receive time and generation. */
+final class VersionCells {
+  private static final Pattern GENERATION = Pattern.compile("'?([1-9]|[12][0-9]|3[01]):([0-9a-f]{16})");
+
+  private VersionCells() {}
+
+  /** Throws {@link IllegalArgumentException} if a cell is missing, malformed or too large. */
+  static BackupRecord parseRow(Row row) {
+    String encoding = getCell(row, Column.VALUE_ENCODING);
+    boolean isResetMarker = encoding.equalsIgnoreCase(BackupRecord.RESET_LABEL);
+    boolean isTombstone = isResetMarker || encoding.equalsIgnoreCase(BackupRecord.DELETED_LABEL);
+    if (isTombstone && !getCell(row, Column.VALUE).isEmpty()) {
+      throw new IllegalArgumentException("value must be empty if value_encoding is " + encoding);
+    }
+    Reading reading =
+        isTombstone
+            ? new Reading(row.decodeKey(), isResetMarker ? Records.ABSENT : row.parseSequence(), new byte[0])
+            : row.toReading();
+    long receiveTime = parseReceiveTime(getCell(row, Column.LUMEN_RECEIVED_AT));
+    String generationCell = getCell(row, Column.LUMEN_GENERATION);
+    if (generationCell.isEmpty() && !isResetMarker) {
+      return new BackupRecord(reading, isTombstone, receiveTime, 0, 0, receiveTime != BackupRecord.NO_RECEIVE_TIME);
+    }
+    Matcher generation = GENERATION.matcher(generationCell);
+    if (!generation.matches()) {
+      throw new IllegalArgumentException(
+          "%s must be GENERATION:CLUSTER_ID, with a generation from 1 to %d, but is %s"
+              .formatted(Column.LUMEN_GENERATION.label, Records.MAX_GENERATION, Row.quote(generationCell)));
+    }
+    long clusterId = HexFormat.fromHexDigitsToLong(generation.group(2));
+    return new BackupRecord(reading, isTombstone, receiveTime, Integer.parseInt(generation.group(1)), clusterId, true);
+  }
+
+  private static long parseReceiveTime(String cell) {
+    if (cell.isEmpty()) {
+      return BackupRecord.NO_RECEIVE_TIME;
+    }
+    long seconds = Row.findSequence(cell);
+    if (seconds < 0 || seconds >= SilenceFilter.MAX_SECONDS) {
+      throw new IllegalArgumentException(
+          "%s must be Unix seconds, but is %s".formatted(Column.LUMEN_RECEIVED_AT.label, Row.quote(cell)));
+    }
+    return seconds;
+  }
+
+  private static String getCell(Row row, Column column) {
+    return Row.trim(Objects.requireNonNullElse(row.findCell(column), ""));
+  }
+}

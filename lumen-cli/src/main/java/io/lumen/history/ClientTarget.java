@@ -1,0 +1,46 @@
+package io.lumen.history;
+
+import java.util.stream.Collectors;
+import io.lumen.protocol.Outcome;
+import java.util.concurrent.CompletableFuture;
+import java.time.Duration;
+import java.util.concurrent.Executor;
+import java.util.Map;
+import io.lumen.client.SilentKey;
+import io.lumen.client.RecordList;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import java.util.List;
+import io.lumen.client.LumenClient;
+
+/** Sends a {@link LifeCycleLoad} through the public API of the Java client. */
+record ClientTarget(LumenClient client, Executor listingThreads) implements LifeCycleLoad.Target {
+  @Override
+  public CompletableFuture<Outcome> writeRecord(RecordList record) {
+    return client.putAllAsync(record).thenApply(List::getFirst);
+  }
+
+  @Override
+  public CompletableFuture<Outcome> deleteCurrent(byte[] key) {
+    return client.deleteAsync(key);
+  }
+
+  @Override
+  public CompletableFuture<Outcome> resetKey(byte[] key) {
+    return client.resetAsync(key).thenApply(_ -> Outcome.SAVED);
+  }
+
+  @Override
+  public CompletableFuture<RecordList> readKeys(RecordList keys) {
+    return client.getAllAsync(keys);
+  }
+
+  @Override
+  public CompletableFuture<Map<String, Long>> listSilent(int seconds, String pattern) {
+    return CompletableFuture.supplyAsync(
+        () ->
+            client
+                .scanSilent(Duration.ofSeconds(seconds), pattern, LumenClient.ALL_PARTITIONS)
+                .collect(Collectors.toMap(key -> new String(key.getKey(), UTF_8), SilentKey::getSequence)),
+        listingThreads);
+  }
+}

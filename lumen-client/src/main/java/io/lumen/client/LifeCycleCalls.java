@@ -1,0 +1,53 @@
+package io.lumen.client;
+
+import io.lumen.protocol.Outcome;
+import java.util.function.Function;
+import io.lumen.routing.Router;
+import io.lumen.routing.LifeCycleException;
+import io.lumen.routing.RecordLifeCycle;
+import java.util.concurrent.CompletableFuture;
+
+/** Starts deletes and resets, and reports their failures in the types of the public API. */
+final class LifeCycleCalls {
+  private LifeCycleCalls() {}
+
+  static CompletableFuture<Outcome> deleteCurrent(RequestSubmitter submitter, byte[] key) {
+    return submitMutation(submitter, lifeCycle -> lifeCycle.deleteCurrent(key))
+        .exceptionallyCompose(
+            failure ->
+                LumenException.unwrap(failure) instanceof LumenException e
+                    ? CompletableFuture.completedFuture(e.getOutcome())
+                    : CompletableFuture.failedFuture(failure));
+  }
+
+  static CompletableFuture<Void> resetKey(RequestSubmitter submitter, byte[] key) {
+    return submitMutation(submitter, lifeCycle -> lifeCycle.resetKeyAsAdmin(key)).thenAccept(outcome -> {});
+  }
+
+  static <T> CompletableFuture<T> translateRefusal(CompletableFuture<T> future) {
+    return future.exceptionallyCompose(
+        failure ->
+            CompletableFuture.failedFuture(
+                LumenException.unwrap(failure) instanceof LifeCycleException refusal
+                    ? new AdminClient.RefusedException(String.valueOf(refusal.getMessage()))
+                    : failure));
+  }
+
+  /** The future fails unless the outcome is acknowledged. */
+  private static CompletableFuture<Outcome> submitMutation(
+      RequestSubmitter submitter, Function<RecordLifeCycle, CompletableFuture<Outcome>> mutation) {
+    return translateRefusal(
+        submitter.submitQuery(
+            router -> mutation.apply(router.getLifeCycle()).thenApply(outcome -> requireAcknowledged(outcome, router))));
+  }
+
+  private static Outcome requireAcknowledged(Outcome outcome, Router router) {
+    String refusalReason = router.getRefusalReason();
+    if (outcome == Outcome.UNAVAILABLE && refusalReason != null) {
+      throw new AdminClient.RefusedException(refusalReason);
+    } else if (!outcome.isAcknowledged()) {
+      throw new LumenException(outcome);
+    }
+    return outcome;
+  }
+}

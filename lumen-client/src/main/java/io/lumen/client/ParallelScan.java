@@ -1,0 +1,56 @@
+package io.lumen.client;
+
+import java.util.Optional;
+import java.util.stream.Stream;
+import java.util.concurrent.CompletableFuture;
+import java.util.ArrayDeque;
+import io.lumen.ring.PartitionRange;
+
+/**
+ * Scans equal parts of a range of partitions at once. Each part is one page ahead of the consumer,
+ * which bounds the memory. Not thread-safe.
+ */
+final class ParallelScan {
+  /** Requests the page of a part that begins at a cursor. */
+  @FunctionalInterface
+  interface PageSource {
+    CompletableFuture<ScanPage> fetchPage(long cursor, PartitionRange part);
+  }
+
+  private record PendingPage(PartitionRange part, CompletableFuture<ScanPage> page) {}
+
+  private final PageSource source;
+  private final ArrayDeque<PendingPage> pendingPages = new ArrayDeque<>();
+
+  ParallelScan(PageSource source) {
+    this.source = source;
+  }
+
+  /** Streams the records of each page, with up to {@code maxPartCount} requests in flight. */
+  Stream<RecordList> streamPages(PartitionRange partitions, int maxPartCount) {
+    // An invalid range stays one part, so that the first page reports it.
+    int partCount = Math.max(1, Math.min(maxPartCount, partitions.getSize()));
+    for (int index = 0; index < partCount; index++) {
+      int first = partitions.first() + partitions.getSize() * index / partCount;
+      int end = partitions.first() + partitions.getSize() * (index + 1) / partCount;
+      requestPage(0, new PartitionRange(first, end - 1));
+    }
+    return Stream.iterate(takePage(), Optional::isPresent, previous -> takePage()).map(Optional::orElseThrow);
+  }
+
+  private void requestPage(long cursor, PartitionRange part) {
+    pendingPages.add(new PendingPage(part, source.fetchPage(cursor, part)));
+  }
+
+  private Optional<RecordList> takePage() {
+    PendingPage pending = pendingPages.poll();
+    if (pending == null) {
+      return Optional.empty();
+    }
+    ScanPage page = ClientEventLoop.await(pending::page);
+    if (page.cursor() != 0) {
+      requestPage(page.cursor(), pending.part());
+    }
+    return Optional.of(page.records());
+  }
+}

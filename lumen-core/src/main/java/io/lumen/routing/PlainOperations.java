@@ -1,0 +1,21 @@
+package io.lumen.routing;
+
+import java.util.concurrent.CompletableFuture;
+import io.lumen.protocol.Outcome;
+import io.lumen.client.RecordList;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The operations of a {@link Router} from which deletes, resets and silent listings are composed.
+ * They carry every version unchanged, and are not counted in the request metrics.
+ */
+interface PlainOperations {
+  /** The future has the finished request, with its outcomes and generation mismatches. */
+  CompletableFuture<Request.Write> write(RecordList records, long deadlineNanos);
+
+  /** Reads completely: a returned version, tombstones included, is durable on a quorum. */
+  CompletableFuture<ReadResult> read(RecordList keys, long deadlineNanos);
+
+  /** Starts the listing, and returns its {@link KeyListing.Query#result}. */
+  CompletableFuture<KeyUnion> listKeys(KeyListing.Query query);
+}

@@ -1,0 +1,117 @@
+package io.lumen.routing;
+
+import io.lumen.client.RecordList;
+import java.util.concurrent.CompletableFuture;
+import io.lumen.network.Scheduler;
+import io.lumen.protocol.Records;
+import java.nio.ByteBuffer;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import io.lumen.protocol.Outcome;
+import java.util.Objects;
+import java.util.Arrays;
+
+/**
+ * Decides the records of a write that a home answered with a generation mismatch. See
+ * journal/life-cycle.md.
+ *
+ * <p>Invariants: a record takes a generation only from a complete read, and only before the caller
+ * gets its answer. No vote on an earlier attempt counts. Another home may have applied that attempt,
+ * so every failure is TIMEOUT.
+ *
+ * <p>Each round makes progress: a quorum has answered the write, so the read meets a home that has
+ * stored the record or has another generation, and writes that home's version back.
+ */
+final class Restamper {
+  /** The generation in which a record is written. */
+  private enum Policy {
+    CURRENT_GENERATION,
+    OWN_GENERATION;
+
+    boolean mayRestamp() {
+      return this == CURRENT_GENERATION;
+    }
+  }
+
+  private final Scheduler scheduler;
+  private final PlainOperations operations;
+
+  Restamper(Scheduler scheduler, PlainOperations operations) {
+    this.scheduler = scheduler;
+    this.operations = operations;
+  }
+
+  /** Gives each mismatched record of a finished write its outcome in the key's current generation. */
+  CompletableFuture<Void> restampRecords(Request.Write write) {
+    return resolveMismatches(write, Policy.CURRENT_GENERATION);
+  }
+
+  /** Writes records that keep their generation. One that a reset has passed is SUPERSEDED. */
+  CompletableFuture<Outcome[]> writeUnchanged(RecordList records, long deadlineNanos) {
+    return writeRecords(records, deadlineNanos, Policy.OWN_GENERATION);
+  }
+
+  private CompletableFuture<Outcome[]> writeRecords(RecordList records, long deadlineNanos, Policy policy) {
+    return operations
+        .write(records, deadlineNanos)
+        .thenCompose(write -> resolveMismatches(write, policy).thenApply(unused -> write.getOutcomes()));
+  }
+
+  private CompletableFuture<Void> resolveMismatches(Request.Write write, Policy policy) {
+    Mismatches mismatches = write.getMismatches();
+    if (mismatches == null || isExpired(write)) {
+      return CompletableFuture.allOf();
+    }
+    var keys = new RecordList();
+    for (int index = 0; index < mismatches.records.size(); index++) {
+      keys.addKey(mismatches.records.getKey(index));
+    }
+    return operations.read(keys, write.deadlineNanos).thenCompose(read -> rewriteUndecided(write, mismatches, read, policy));
+  }
+
+  private CompletableFuture<Void> rewriteUndecided(Request.Write write, Mismatches mismatches, ReadResult read, Policy policy) {
+    Outcome[] outcomes = write.getOutcomes();
+    RecordList records = mismatches.records;
+    IntStream.Builder undecided = IntStream.builder();
+    for (int index = 0; index < records.size(); index++) {
+      if (read.failures().containsKey(index)) {
+        continue;
+      } else if (policy.mayRestamp()) {
+        Records.setGeneration(records.getBuffer(), records.getOffset(index), read.records().getGeneration(index));
+      }
+      Outcome outcome = compareWithStored(records, read.records(), index);
+      if (outcome != null) {
+        outcomes[mismatches.getRequestIndex(index)] = outcome;
+      } else if (!isExpired(write) && records.getGeneration(index) == read.records().getGeneration(index)) {
+        undecided.add(index);
+      }
+    }
+    read.records().release();
+    int[] indexes = undecided.build().toArray();
+    return writeRecords(records.copyRecords(indexes), write.deadlineNanos, policy)
+        .thenAccept(
+            results -> {
+              for (int index = 0; index < indexes.length; index++) {
+                if (results[index] != Outcome.UNAVAILABLE && results[index] != Outcome.OVERLOADED) {
+                  outcomes[mismatches.getRequestIndex(indexes[index])] = results[index];
+                }
+              }
+            });
+  }
+
+  /** Returns the outcome that the version on a quorum implies, or null if that version is lower. */
+  private static @Nullable Outcome compareWithStored(RecordList records, RecordList stored, int index) {
+    ByteBuffer buffer = records.getBuffer();
+    int offset = records.getOffset(index);
+    int order = Records.compareIgnoringValues(buffer, offset, stored.getBuffer(), stored.getOffset(index));
+    if (order != 0) {
+      return order < 0 ? Outcome.SUPERSEDED : null;
+    }
+    boolean isDuplicate = Records.compareVersions(buffer, offset, stored.getBuffer(), stored.getOffset(index)) == 0;
+    return isDuplicate ? Outcome.SAVED : Outcome.CONFLICT;
+  }
+
+  private boolean isExpired(Request request) {
+    return scheduler.getNanos() - request.deadlineNanos >= 0;
+  }
+}

@@ -1,0 +1,192 @@
+package io.lumen.replication;
+
+import io.lumen.protocol.SilenceFilter;
+import io.lumen.client.RecordList;
+import io.lumen.protocol.ByteSource;
+import java.util.ArrayDeque;
+import java.nio.ByteBuffer;
+import io.lumen.protocol.Frame;
+import java.util.stream.IntStream;
+import io.lumen.protocol.ByteSink;
+import io.lumen.protocol.Status;
+import io.lumen.peer.VotingState;
+import io.lumen.peer.NodeContext;
+import io.lumen.peer.Call;
+import io.lumen.protocol.Records;
+import io.lumen.peer.EpochFence;
+import io.lumen.storage.RecordVisitor;
+import io.lumen.protocol.Positions;
+import static java.util.concurrent.TimeUnit.MICROSECONDS;
+
+/**
+ * Answers LIST_SILENT as one home: lists the keys at the start of an interval whose version is old
+ * by this node's clock, or is a tombstone.
+ *
+ * <p>That reads every record's header. So listings run one after another, in short steps with a
+ * delay between them, and no number of dashboards can stall the event loop.
+ *
+ * <p>Invariant: a reply with status OK is a vote on each listed version. Every step has passed the
+ * epoch fence, and the versions are durable when they are sent.
+ */
+public final class SilentLister {
+  private static final int STEP_RECORDS = 8 << 10;
+  private static final long STEP_DELAY_NANOS = MICROSECONDS.toNanos(100);
+  private static final int MAX_STEPS_PER_LISTING = 32;
+  private static final int MAX_LISTED_RECORDS = 4096;
+  private static final int MAX_WAITING_LISTINGS = 256;
+
+  /** Matching a key against this many bytes of a pattern costs as much as reading its header. */
+  private static final int PATTERN_BYTES_PER_RECORD = 16;
+
+  private final NodeContext context;
+  private final VotingState voting;
+  private final EpochFence epochFence;
+  private final long maxQueuedBytes;
+  private final ArrayDeque<Listing> listings = new ArrayDeque<>();
+
+  public SilentLister(NodeContext context, VotingState voting, EpochFence epochFence, long maxQueuedBytes) {
+    this.context = context;
+    this.voting = voting;
+    this.epochFence = epochFence;
+    this.maxQueuedBytes = maxQueuedBytes;
+  }
+
+  public void handleListSilent(Call call, Frame frame) {
+    var listing = new Listing(call, frame.copy());
+    if (listings.size() == MAX_WAITING_LISTINGS) {
+      call.replyPaced(Status.OVERLOADED);
+      return;
+    }
+    listings.add(listing);
+    if (listings.size() == 1) {
+      context.scheduler.schedule(STEP_DELAY_NANOS, this::runStep);
+    }
+  }
+
+  private void runStep() {
+    if (listings.element().advance()) {
+      listings.remove();
+    }
+    if (!listings.isEmpty()) {
+      context.scheduler.schedule(STEP_DELAY_NANOS, this::runStep);
+    }
+  }
+
+  private final class Listing implements RecordVisitor {
+    private final Call call;
+    private final Frame request;
+    private final long from;
+    private final long to;
+    private final int maxCount;
+    private final SilenceFilter filter;
+    private final long cutoff;
+    private final long deadlineNanos;
+    private final RecordList candidates = new RecordList();
+
+    /** The candidates cover {@code [from, end)}. */
+    private long end;
+
+    private long requiredCommit;
+    private int stepCount;
+
+    Listing(Call call, Frame request) {
+      this.call = call;
+      this.request = request;
+      var source = new ByteSource(request.body());
+      from = source.getLong();
+      to = source.getLong();
+      Positions.checkInterval(from, to);
+      maxCount = Math.clamp(source.getInt(), 1, MAX_LISTED_RECORDS);
+      filter = SilenceFilter.decode(source);
+      cutoff = filter.computeCutoff(context.scheduler.getUnixMillis());
+      deadlineNanos = context.scheduler.getNanos() + request.getRemainingNanos();
+      end = from;
+    }
+
+    /** Runs one step, and returns whether the request is answered. */
+    boolean advance() {
+      Status status = checkRequest();
+      if (status != Status.OK) {
+        call.replyPaced(status);
+        return true;
+      }
+      int recordCount = STEP_RECORDS / (1 + filter.getPatternLength() / PATTERN_BYTES_PER_RECORD);
+      long start = end;
+      end = findStepEnd(start, recordCount);
+      context.store.visit(start, end, this);
+      boolean isComplete = end == to || candidates.size() >= maxCount || ++stepCount == MAX_STEPS_PER_LISTING;
+      if (isComplete) {
+        ByteBuffer reply = encodeReply();
+        context.committer.runWhenDurable(requiredCommit, reply.remaining(), () -> call.replyPaced(Status.OK, reply));
+      }
+      return isComplete;
+    }
+
+    private Status checkRequest() {
+      Status status = epochFence.checkInterval(request, from, to);
+      if (status != Status.OK) {
+        return status;
+      } else if (!voting.isVoting(context.currentRing.getReplicaSet(Positions.getPartition(from)))) {
+        return Status.NOT_VOTING;
+      }
+      boolean isOverloaded =
+          context.scheduler.getNanos() - deadlineNanos >= 0
+              || context.committer.isSaturated()
+              || call.connection().getQueuedBytes() > maxQueuedBytes;
+      return isOverloaded ? Status.OVERLOADED : Status.OK;
+    }
+
+    /** Prefers the end of a partition, because an end within one takes a sort to find. */
+    private long findStepEnd(long start, int maxRecords) {
+      long stepEnd = start;
+      for (long recordCount = 0; stepEnd < to; ) {
+        long partitionEnd = Math.min(to, Positions.getStart(Positions.getPartition(stepEnd) + 1));
+        recordCount += context.store.countRecords(stepEnd, partitionEnd);
+        if (recordCount > maxRecords) {
+          break;
+        }
+        stepEnd = partitionEnd;
+      }
+      return stepEnd > start ? stepEnd : context.store.limitInterval(start, to, maxRecords, Integer.MAX_VALUE);
+    }
+
+    @Override
+    public void visit(ByteBuffer buffer, int offset, long commit) {
+      if ((Records.getReceiveTime(buffer, offset) <= cutoff || mayHideSilentVersion(buffer, offset))
+          && filter.matchesKey(buffer, offset)) {
+        candidates.addVersion(buffer, offset);
+        requireCommit(commit);
+      }
+    }
+
+    /** A delete that timed out on this home alone leaves the reading on another. */
+    private static boolean mayHideSilentVersion(ByteBuffer buffer, int offset) {
+      return Records.isTombstone(buffer, offset);
+    }
+
+    private void requireCommit(long commit) {
+      requiredCommit = Math.max(requiredCommit, commit);
+    }
+
+    /** Encodes the candidates of the first {@link #maxCount} positions. */
+    private ByteBuffer encodeReply() {
+      boolean hasExcess = candidates.size() > maxCount;
+      if (hasExcess) {
+        end = IntStream.range(0, candidates.size()).mapToLong(this::computePosition).sorted().toArray()[maxCount - 1] + 1;
+      }
+      var reply = new ByteSink(2 * Long.BYTES + candidates.getByteCount()).putLong(end).putLong(cutoff);
+      for (int index = 0; index < candidates.size(); index++) {
+        if (!hasExcess || computePosition(index) < end) {
+          Records.appendCopy(reply, candidates.getBuffer(), candidates.getOffset(index));
+        }
+      }
+      return reply.toBuffer();
+    }
+
+    private long computePosition(int index) {
+      ByteBuffer buffer = candidates.getBuffer();
+      int offset = candidates.getOffset(index);
+      return Positions.compute(Records.computePartition(buffer, offset), Records.hashKey(buffer, offset));
+    }
+  }
+}

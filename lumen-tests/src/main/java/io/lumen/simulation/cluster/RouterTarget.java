@@ -1,0 +1,57 @@
+package io.lumen.simulation.cluster;
+
+import java.util.TreeMap;
+import io.lumen.protocol.SilenceFilter;
+import io.lumen.protocol.Outcome;
+import java.util.concurrent.CompletableFuture;
+import java.util.Map;
+import io.lumen.client.RecordList;
+import io.lumen.ring.PartitionRange;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import io.lumen.routing.Router;
+import io.lumen.history.LifeCycleLoad;
+
+/** Sends a {@link LifeCycleLoad} through a router. Call it on the router's thread. */
+record RouterTarget(Router router) implements LifeCycleLoad.Target {
+  /** Small enough that homes cut their lists. */
+  private static final int PAGE_KEYS = 2;
+
+  @Override
+  public CompletableFuture<Outcome> writeRecord(RecordList record) {
+    return router.write(record).thenApply(outcomes -> outcomes[0]);
+  }
+
+  @Override
+  public CompletableFuture<Outcome> deleteCurrent(byte[] key) {
+    return router.getLifeCycle().deleteCurrent(key);
+  }
+
+  @Override
+  public CompletableFuture<Outcome> resetKey(byte[] key) {
+    return router.getLifeCycle().resetKey(key);
+  }
+
+  @Override
+  public CompletableFuture<RecordList> readKeys(RecordList keys) {
+    return router.read(keys);
+  }
+
+  @Override
+  public CompletableFuture<Map<String, Long>> listSilent(int seconds, String pattern) {
+    return listFrom(0, new SilenceFilter(seconds, pattern.getBytes(UTF_8)), new TreeMap<>());
+  }
+
+  private CompletableFuture<Map<String, Long>> listFrom(long cursor, SilenceFilter filter, Map<String, Long> sequences) {
+    return router
+        .getLifeCycle()
+        .scanSilent(cursor, PartitionRange.ALL, PAGE_KEYS, filter)
+        .thenCompose(
+            page -> {
+              for (int index = 0; index < page.records().size(); index++) {
+                var key = new String(page.records().getKey(index), UTF_8);
+                Invariant.SCAN.check(sequences.put(key, page.records().getSequence(index)) == null, "%s is listed twice", key);
+              }
+              return page.cursor() == 0 ? CompletableFuture.completedFuture(sequences) : listFrom(page.cursor(), filter, sequences);
+            });
+  }
+}

@@ -1,0 +1,277 @@
+package io.lumen.simulation.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import io.lumen.simulation.FrameRule;
+import io.lumen.protocol.Records;
+import org.junit.jupiter.params.ParameterizedTest;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import io.lumen.routing.LifeCycleException;
+import io.lumen.protocol.RecordBatch;
+import io.lumen.client.ScanPage;
+import java.util.function.Function;
+import io.lumen.ring.PartitionRange;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import io.lumen.storage.WriteResult;
+import io.lumen.routing.Router;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import java.util.ArrayList;
+import java.util.List;
+import io.lumen.protocol.Outcome;
+import org.junit.jupiter.params.provider.ValueSource;
+import io.lumen.protocol.FrameType;
+import java.util.Collection;
+import org.junit.jupiter.api.Test;
+import io.lumen.protocol.SilenceFilter;
+import io.lumen.client.RecordList;
+import java.util.Map;
+
+/**
+ * Scripted executions of delete, reset and silent on the homes A, B and C. Background repair is
+ * blocked, so that only the requests change a home.
+ */
+class LifeCycleTest {
+  private static final byte[] KEY = (Meters.UNTRACKED_KEY_PREFIX + "meter").getBytes(UTF_8);
+  private static final byte[] VALUE = {1};
+
+  private final SimulatedCluster cluster = new SimulatedCluster(1, 3, ClusterSettings.DEFAULT);
+  private final SimulatedNode a = cluster.getNodes().get(0);
+  private final SimulatedNode b = cluster.getNodes().get(1);
+  private final SimulatedNode c = cluster.getNodes().get(2);
+  private final FrameHolds holds = new FrameHolds(cluster);
+  private Gateway gateway = cluster.addDirectClient();
+
+  LifeCycleTest() {
+    cluster.getNodes().forEach(node -> holds.drop(node, FrameType.GET_DIGESTS));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"direct", "forwarded", "node"})
+  void resetAcceptsAnySequenceAndDeleteOnlyAHigherOne(String path) {
+    gateway =
+        switch (path) {
+          case "forwarded" -> cluster.addForwardingClient();
+          case "node" -> a.getGateway();
+          default -> gateway;
+        };
+    assertThat(deleteCurrent()).isEqualTo(Outcome.SAVED);
+    assertThat(a.getNode().getStore().getRecordCount()).isZero();
+    assertThat(writeReading(Long.MAX_VALUE)).isEqualTo(Outcome.SAVED);
+    assertThat(resetKey()).isEqualTo(Outcome.SAVED);
+    assertThat(readSequence()).isEqualTo(Records.ABSENT);
+    assertThat(listSilent(0)).isEmpty();
+
+    assertThat(writeReading(5)).isEqualTo(Outcome.SAVED);
+    assertThat(writeReading(5)).isEqualTo(Outcome.SAVED);
+    assertThat(writeRecord(new RecordList().add(KEY, 5, new byte[0]))).isEqualTo(Outcome.CONFLICT);
+    assertThat(writeRecord(new RecordList().addDeletion(KEY, 4))).isEqualTo(Outcome.SUPERSEDED);
+    assertThat(listSilent(0)).containsExactly(5L);
+
+    assertThat(deleteCurrent()).isEqualTo(Outcome.SAVED);
+    assertThat(writeReading(5)).isEqualTo(Outcome.SUPERSEDED);
+    assertThat(listSilent(0)).isEmpty();
+    assertThat(callRouter(router -> router.scan(0, PartitionRange.ALL, 10)).records().size()).isZero();
+    assertThat(writeReading(6)).isEqualTo(Outcome.SAVED);
+    assertThat(readSequence()).isEqualTo(6);
+  }
+
+  @Test
+  void resetFailsInTheLastGeneration() {
+    for (int generation = 1; generation <= Records.MAX_GENERATION; generation++) {
+      assertThat(resetKey()).isEqualTo(Outcome.SAVED);
+    }
+    assertThat(writeReading(1)).isEqualTo(Outcome.SAVED);
+
+    assertThatThrownBy(this::resetKey).hasCauseInstanceOf(LifeCycleException.class);
+    assertThat(readSequence()).isEqualTo(1);
+  }
+
+  @Test
+  void delayedDeleteOfTheCurrentReadingDoesNotEnterTheNextGeneration() {
+    writeReading(9);
+    List<FrameRule> rules = holds.hold(List.of(gateway.getAddress()), cluster.getAddresses(), FrameType.REPLICATE);
+    CompletableFuture<Outcome> delete = startCall(router -> router.getLifeCycle().deleteCurrent(KEY));
+    cluster.getSimulation().runFor(MILLISECONDS.toNanos(20));
+    gateway = a.getGateway();
+    resetKey();
+    writeReading(1);
+    holds.release(rules);
+
+    assertThat(cluster.join(delete)).isEqualTo(Outcome.SUPERSEDED);
+    assertThat(readSequence()).isEqualTo(1);
+  }
+
+  /** The first reset has timed out on A alone, and the second reads B and C. */
+  @Test
+  void secondResetOutranksAWriteThatMetTheMarkerOfTheFirst() {
+    storeOn(new RecordList().addTombstone(KEY, 1, Records.ABSENT), a);
+    c.getProcess().pause();
+    assertThat(writeReading(7)).isEqualTo(Outcome.SAVED);
+    a.getProcess().pause();
+    c.getProcess().resume();
+    assertThat(resetKey()).isEqualTo(Outcome.SAVED);
+    a.getProcess().resume();
+    c.kill();
+
+    assertThat(readSequence()).isEqualTo(Records.ABSENT);
+  }
+
+  @Test
+  void restoredVersionKeepsItsGenerationAndReceiveTime() {
+    resetKey();
+    assertThat(restoreVersion(createReading(0, 9, 1000))).isEqualTo(Outcome.SUPERSEDED);
+    assertThat(readSequence()).isEqualTo(Records.ABSENT);
+
+    for (int receiveTime : new int[] {0, 1000}) {
+      assertThat(restoreVersion(createReading(3, receiveTime, receiveTime))).isEqualTo(Outcome.SAVED);
+      assertThat(readKey().getGeneration(0)).isEqualTo(3);
+      assertThat(readKey().getReceiveTime(0)).isEqualTo(receiveTime);
+    }
+    restoreVersion(createReading(3, 2000, getUnixSeconds() + 1000));
+    assertThat(readKey().getReceiveTime(0)).isLessThanOrEqualTo(getUnixSeconds());
+  }
+
+  @Test
+  void keyWhoseOldReadingIsOnOneHomeOnlyIsNotSilent() {
+    storeOn(createReading(0, 1, 1000), a);
+    storeOn(createReading(0, 2, getUnixSeconds()), b, c);
+    c.kill();
+
+    assertThat(listSilent(60)).isEmpty();
+  }
+
+  @Test
+  void earliestReceiveTimeCounts() {
+    for (List<SimulatedNode> homes : List.of(List.of(a, b), List.of(b, a))) {
+      long sequence = cluster.getNodes().indexOf(homes.getFirst());
+      c.kill();
+      storeOn(createReading(0, sequence, 1000), homes.getFirst());
+      storeOn(createReading(0, sequence, 2000), homes.getLast());
+
+      assertThat(readKey().getReceiveTime(0)).isEqualTo(1000);
+      assertThat(listSilent((int) getUnixSeconds() - 1500)).containsExactly(sequence);
+    }
+  }
+
+  /** The reading is on A and B, and a delete has timed out on A alone. */
+  @Test
+  void keyThatAListingOmitsAsDeletedStaysDeleted() {
+    storeOn(createReading(0, 1, 1000), a, b);
+    RecordList tombstone = new RecordList().addDeletion(KEY, 1);
+    Records.setRestoredReceiveTime(tombstone.getBuffer(), 0, getUnixSeconds());
+    storeOn(tombstone, a);
+    b.getProcess().pause();
+    assertThat(listSilent(60)).isEmpty();
+    a.kill();
+    b.getProcess().resume();
+
+    assertThat(listSilent(60)).isEmpty();
+  }
+
+  @Test
+  void listingWaitsUntilItsVersionsAreDurable() {
+    cluster.getNodes().forEach(node -> node.getDisk().setHung(true));
+    storeOn(createReading(0, 1, 1000), a, b, c);
+    CompletableFuture<Map<String, Long>> listing = startCall(router -> new RouterTarget(router).listSilent(0, "*"));
+    cluster.getSimulation().runFor(MILLISECONDS.toNanos(200));
+    assertThat(listing).isNotDone();
+
+    cluster.getNodes().forEach(node -> node.getDisk().setHung(false));
+    assertThat(cluster.join(listing).values()).containsExactly(1L);
+  }
+
+  /** One hash tag makes a partition larger than a step of the homes' listing. */
+  @ParameterizedTest
+  @ValueSource(ints = {70, 10_000})
+  void pagesListEachSilentKeyOnce(int pageCount) {
+    List<String> expectedKeys = new ArrayList<>();
+    for (int start = 0; start < 20_000; start += 1000) {
+      var records = new RecordList();
+      for (int index = start; index < start + 1000; index++) {
+        String key = Meters.UNTRACKED_KEY_PREFIX + (index % 4 == 0 ? "" : "{tag}") + index;
+        records.add(key.getBytes(UTF_8), index, VALUE);
+        Records.setRestoredReceiveTime(records.getBuffer(), records.getOffset(index - start), index % 3 == 0 ? 1000 : getUnixSeconds());
+        if (index % 3 == 0 && index % 10 != 7) {
+          expectedKeys.add(key);
+        }
+      }
+      storeOn(records, a, b, c);
+    }
+
+    var filter = new SilenceFilter(60, "*[^7]".getBytes(UTF_8));
+    List<String> keys = new ArrayList<>();
+    long cursor = 0;
+    do {
+      long from = cursor;
+      ScanPage page = callRouter(router -> router.getLifeCycle().scanSilent(from, PartitionRange.ALL, pageCount, filter));
+      assertThat(page.records().size()).isLessThanOrEqualTo(pageCount);
+      IntStream.range(0, page.records().size()).forEach(index -> keys.add(new String(page.records().getKey(index), UTF_8)));
+      cursor = page.cursor();
+    } while (cursor != 0);
+
+    assertThat(keys.stream().sorted().toList()).isEqualTo(expectedKeys.stream().sorted().toList());
+  }
+
+  private static RecordList createReading(int generation, long sequence, long receiveTime) {
+    RecordList record = new RecordList().add(KEY, sequence, VALUE);
+    Records.setGeneration(record.getBuffer(), 0, generation);
+    Records.setRestoredReceiveTime(record.getBuffer(), 0, receiveTime);
+    return record;
+  }
+
+  /** Stores the records as repair would. */
+  private void storeOn(RecordList records, SimulatedNode... nodes) {
+    var batch = new RecordBatch();
+    batch.wrapPrefix(records.getBuffer(), 0, records.getByteCount(), 0);
+    for (SimulatedNode node : nodes) {
+      node.getNode().getStore().write(batch, false, new WriteResult[records.size()]);
+      node.getGateway().thread().execute(node.getContext().committer::requestCommit);
+    }
+    cluster.getSimulation().runFor(MILLISECONDS.toNanos(50));
+  }
+
+  private long getUnixSeconds() {
+    return cluster.getSimulation().getUnixMillis() / 1000;
+  }
+
+  private Outcome writeReading(long sequence) {
+    return writeRecord(new RecordList().add(KEY, sequence, VALUE));
+  }
+
+  private Outcome writeRecord(RecordList record) {
+    return callRouter(router -> router.write(record))[0];
+  }
+
+  private Outcome restoreVersion(RecordList version) {
+    return callRouter(router -> router.getLifeCycle().restoreVersions(version))[0];
+  }
+
+  private Outcome deleteCurrent() {
+    return callRouter(router -> router.getLifeCycle().deleteCurrent(KEY));
+  }
+
+  private Outcome resetKey() {
+    return callRouter(router -> router.getLifeCycle().resetKey(KEY));
+  }
+
+  private RecordList readKey() {
+    return callRouter(router -> router.read(new RecordList().addKey(KEY)));
+  }
+
+  private long readSequence() {
+    return readKey().getSequence(0);
+  }
+
+  private Collection<Long> listSilent(int seconds) {
+    return callRouter(router -> new RouterTarget(router).listSilent(seconds, "*")).values();
+  }
+
+  private <T> T callRouter(Function<Router, CompletableFuture<T>> request) {
+    return cluster.join(startCall(request));
+  }
+
+  private <T> CompletableFuture<T> startCall(Function<Router, CompletableFuture<T>> request) {
+    return CompletableFuture.completedFuture(gateway.router()).thenComposeAsync(request, gateway.thread()::execute);
+  }
+}
