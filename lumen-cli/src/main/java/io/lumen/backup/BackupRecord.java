@@ -1,10 +1,10 @@
 package io.lumen.backup;
 
+import io.lumen.client.Reading;
 import io.lumen.client.RecordList;
-import java.util.HexFormat;
 import io.lumen.protocol.Records;
 import java.nio.ByteBuffer;
-import io.lumen.client.Reading;
+import java.util.HexFormat;
 
 /**
  * One row of a file: a reading, and in an export the rest of its version.
@@ -15,7 +15,12 @@ import io.lumen.client.Reading;
  * @param isExported whether it is a row of an export, which never enters a later generation
  */
 public record BackupRecord(
-    Reading reading, boolean isTombstone, long receiveTime, int generation, long clusterId, boolean isExported) {
+    Reading reading,
+    boolean isTombstone,
+    long receiveTime,
+    int generation,
+    long clusterId,
+    boolean isExported) {
   static final long NO_RECEIVE_TIME = -1;
 
   /** The value encodings of the rows with no value. Earlier releases reject them. */
@@ -28,7 +33,8 @@ public record BackupRecord(
     int offset = versions.getOffset(index);
     int generation = versions.getGeneration(index);
     return new BackupRecord(
-        new Reading(versions.getKey(index), Records.getSequence(buffer, offset), versions.getValue(index)),
+        new Reading(
+            versions.getKey(index), Records.getSequence(buffer, offset), versions.getValue(index)),
         Records.isTombstone(buffer, offset),
         versions.getReceiveTime(index),
         generation,

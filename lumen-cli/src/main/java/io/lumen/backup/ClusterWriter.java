@@ -1,15 +1,15 @@
 package io.lumen.backup;
 
-import java.util.ArrayList;
-import io.lumen.protocol.Role;
-import io.lumen.client.RecordList;
-import io.lumen.protocol.Partitions;
-import java.util.concurrent.CompletableFuture;
-import java.util.Iterator;
 import io.lumen.client.LumenClient;
-import org.jspecify.annotations.Nullable;
-import java.util.List;
+import io.lumen.client.RecordList;
 import io.lumen.protocol.Outcome;
+import io.lumen.protocol.Partitions;
+import io.lumen.protocol.Role;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Writes the rows of an import to a cluster. Thread-safe.
@@ -28,7 +28,8 @@ public final class ClusterWriter {
   }
 
   static long fetchClusterId(LumenClient client) {
-    return client.callRouter(router -> CompletableFuture.completedFuture(router.getLifeCycle().getClusterId()));
+    return client.callRouter(
+        router -> CompletableFuture.completedFuture(router.getLifeCycle().getClusterId()));
   }
 
   /** Returns false for a reset marker that cannot keep its generation, and so has no meaning. */
@@ -40,12 +41,15 @@ public final class ClusterWriter {
   public List<Outcome> writeRecords(List<BackupRecord> records) {
     var exported = new RecordList();
     var others = new RecordList();
-    records.forEach(record -> record.addTo(record.isExported() ? exported : others, chooseGeneration(record)));
+    records.forEach(
+        record -> record.addTo(record.isExported() ? exported : others, chooseGeneration(record)));
     Iterator<Outcome> exportedOutcomes =
-        List.of(client.callRouter(router -> router.getLifeCycle().restoreVersions(exported))).iterator();
+        List.of(client.callRouter(router -> router.getLifeCycle().restoreVersions(exported)))
+            .iterator();
     Iterator<Outcome> otherOutcomes = client.putAllAsync(others).join().iterator();
     List<Outcome> outcomes = new ArrayList<>();
-    records.forEach(record -> outcomes.add((record.isExported() ? exportedOutcomes : otherOutcomes).next()));
+    records.forEach(
+        record -> outcomes.add((record.isExported() ? exportedOutcomes : otherOutcomes).next()));
     return outcomes;
   }
 

@@ -1,7 +1,8 @@
 package io.lumen.backup;
 
-import io.lumen.client.Reading;
 import static java.nio.charset.StandardCharsets.US_ASCII;
+
+import io.lumen.client.Reading;
 import java.nio.ByteBuffer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -54,7 +55,9 @@ final class ExportTotals {
     crc.update(reading.value());
     if (record.receiveTime() != BackupRecord.NO_RECEIVE_TIME) {
       String label = record.isTombstone() ? record.getTombstoneLabel() : "";
-      crc.update((label + "," + record.receiveTime() + "," + record.formatGeneration()).getBytes(US_ASCII));
+      crc.update(
+          (label + "," + record.receiveTime() + "," + record.formatGeneration())
+              .getBytes(US_ASCII));
     }
     recordCount++;
     checksum += (int) crc.getValue();

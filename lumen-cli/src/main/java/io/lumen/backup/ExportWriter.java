@@ -1,6 +1,5 @@
 package io.lumen.backup;
 
-import io.lumen.client.Reading;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;

@@ -119,7 +119,10 @@ public final class Exporter implements AutoCloseable {
     do {
       ScanPage page = scanPage(client, cursor, range);
       RecordList records = page.records();
-      writer.writePage(IntStream.range(0, records.size()).mapToObj(index -> BackupRecord.fromVersion(records, index, clusterId)).toList());
+      writer.writePage(
+          IntStream.range(0, records.size())
+              .mapToObj(index -> BackupRecord.fromVersion(records, index, clusterId))
+              .toList());
       recordCount.addAndGet(records.size());
       cursor = page.cursor();
     } while (cursor != 0);

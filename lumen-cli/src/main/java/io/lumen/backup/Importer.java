@@ -1,6 +1,5 @@
 package io.lumen.backup;
 
-import java.util.function.Predicate;
 import io.lumen.client.Reading;
 import io.lumen.protocol.Outcome;
 import java.io.IOException;
@@ -11,6 +10,7 @@ import java.util.List;
 import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Predicate;
 
 /**
  * Writes the records of a file in parallel batches. A write never lowers a sequence, so failed
@@ -46,7 +46,10 @@ public final class Importer {
   private long skippedCount;
 
   /** A record that {@code writer} keeps failing for {@code retryTimeout} ends the import. */
-  public Importer(Function<List<BackupRecord>, List<Outcome>> writer, Predicate<BackupRecord> isApplicable, Duration retryTimeout) {
+  public Importer(
+      Function<List<BackupRecord>, List<Outcome>> writer,
+      Predicate<BackupRecord> isApplicable,
+      Duration retryTimeout) {
     this.isApplicable = isApplicable;
     this.writer = writer;
     this.retryTimeout = retryTimeout;
@@ -70,7 +73,9 @@ public final class Importer {
       workers.awaitAll();
     }
     if (skippedCount > 0) {
-      notices.accept("Skipped %,d reset rows, which apply only to their own cluster and with the admin role.".formatted(skippedCount));
+      notices.accept(
+          "Skipped %,d reset rows, which apply only to their own cluster and with the admin role."
+              .formatted(skippedCount));
     }
   }
 

@@ -2,7 +2,6 @@ package io.lumen.backup;
 
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.core.exc.StreamConstraintsException;
-import io.lumen.client.Reading;
 import java.io.BufferedReader;
 import java.io.FilterReader;
 import java.io.IOException;
@@ -59,7 +58,8 @@ public record ReadingParser(String sourceName, FileFormat format, Charset charse
    * @throws BackupException at the first malformed row, or if the file is truncated, naming the
    *     line
    */
-  public void parse(InputStream input, Consumer<String> notices, ObjLongConsumer<BackupRecord> consumer)
+  public void parse(
+      InputStream input, Consumer<String> notices, ObjLongConsumer<BackupRecord> consumer)
       throws IOException {
     var source = new LineEndReader(openReader(input));
     RowParser rows = createRowParser(new BufferedReader(source), notices);

@@ -37,7 +37,8 @@ public record RecordEncoder(FileFormat format, boolean isForSpreadsheet) {
   }
 
   /** Writes each record with {@code mark}, which may be empty, as its lumen_export cell. */
-  void writeRecords(List<BackupRecord> records, String mark, OutputStream output) throws IOException {
+  void writeRecords(List<BackupRecord> records, String mark, OutputStream output)
+      throws IOException {
     try (JsonGenerator generator = format.createGenerator(output)) {
       generator.disable(JsonGenerator.Feature.AUTO_CLOSE_TARGET);
       for (BackupRecord record : records) {
@@ -50,7 +51,8 @@ public record RecordEncoder(FileFormat format, boolean isForSpreadsheet) {
     }
   }
 
-  private void writeRow(BackupRecord record, String mark, JsonGenerator generator) throws IOException {
+  private void writeRow(BackupRecord record, String mark, JsonGenerator generator)
+      throws IOException {
     Reading reading = record.reading();
     generator.writeStartArray();
     CellEncoding keyEncoding = writeCell(reading.key(), generator);
@@ -66,7 +68,8 @@ public record RecordEncoder(FileFormat format, boolean isForSpreadsheet) {
     generator.writeString(valueEncoding);
     generator.writeString(mark);
     writeNumber(record.receiveTime(), generator);
-    generator.writeString((isForSpreadsheet && record.generation() > 0 ? "'" : "") + record.formatGeneration());
+    generator.writeString(
+        (isForSpreadsheet && record.generation() > 0 ? "'" : "") + record.formatGeneration());
     generator.writeEndArray();
   }
 

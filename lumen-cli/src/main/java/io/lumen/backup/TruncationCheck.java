@@ -1,7 +1,5 @@
 package io.lumen.backup;
 
-import io.lumen.client.Reading;
-
 /**
  * Verifies that a file is complete, as far as its content can show that. A failed check throws
  * {@link IllegalArgumentException}.

@@ -1,16 +1,19 @@
 package io.lumen.backup;
 
+import io.lumen.client.Reading;
+import io.lumen.protocol.Records;
 import io.lumen.protocol.SilenceFilter;
 import java.util.HexFormat;
-import java.util.regex.Matcher;
-import io.lumen.protocol.Records;
-import io.lumen.client.Reading;
-import java.util.regex.Pattern;
 import java.util.Objects;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 
-/** Parses the cells of an export that go beyond a reading: tombstone, receive time and generation. */
+/**
+ * Parses the cells of an export that go beyond a reading: tombstone, receive time and generation.
+ */
 final class VersionCells {
-  private static final Pattern GENERATION = Pattern.compile("'?([1-9]|[12][0-9]|3[01]):([0-9a-f]{16})");
+  private static final Pattern GENERATION =
+      Pattern.compile("'?([1-9]|[12][0-9]|3[01]):([0-9a-f]{16})");
 
   private VersionCells() {}
 
@@ -24,21 +27,27 @@ final class VersionCells {
     }
     Reading reading =
         isTombstone
-            ? new Reading(row.decodeKey(), isResetMarker ? Records.ABSENT : row.parseSequence(), new byte[0])
+            ? new Reading(
+                row.decodeKey(), isResetMarker ? Records.ABSENT : row.parseSequence(), new byte[0])
             : row.toReading();
     long receiveTime = parseReceiveTime(getCell(row, Column.LUMEN_RECEIVED_AT));
     String generationCell = getCell(row, Column.LUMEN_GENERATION);
     if (generationCell.isEmpty() && !isResetMarker) {
-      return new BackupRecord(reading, isTombstone, receiveTime, 0, 0, receiveTime != BackupRecord.NO_RECEIVE_TIME);
+      return new BackupRecord(
+          reading, isTombstone, receiveTime, 0, 0, receiveTime != BackupRecord.NO_RECEIVE_TIME);
     }
     Matcher generation = GENERATION.matcher(generationCell);
     if (!generation.matches()) {
       throw new IllegalArgumentException(
           "%s must be GENERATION:CLUSTER_ID, with a generation from 1 to %d, but is %s"
-              .formatted(Column.LUMEN_GENERATION.label, Records.MAX_GENERATION, Row.quote(generationCell)));
+              .formatted(
+                  Column.LUMEN_GENERATION.label,
+                  Records.MAX_GENERATION,
+                  Row.quote(generationCell)));
     }
     long clusterId = HexFormat.fromHexDigitsToLong(generation.group(2));
-    return new BackupRecord(reading, isTombstone, receiveTime, Integer.parseInt(generation.group(1)), clusterId, true);
+    return new BackupRecord(
+        reading, isTombstone, receiveTime, Integer.parseInt(generation.group(1)), clusterId, true);
   }
 
   private static long parseReceiveTime(String cell) {
@@ -48,7 +57,8 @@ final class VersionCells {
     long seconds = Row.findSequence(cell);
     if (seconds < 0 || seconds >= SilenceFilter.MAX_SECONDS) {
       throw new IllegalArgumentException(
-          "%s must be Unix seconds, but is %s".formatted(Column.LUMEN_RECEIVED_AT.label, Row.quote(cell)));
+          "%s must be Unix seconds, but is %s"
+              .formatted(Column.LUMEN_RECEIVED_AT.label, Row.quote(cell)));
     }
     return seconds;
   }

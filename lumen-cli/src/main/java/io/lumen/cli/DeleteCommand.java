@@ -1,10 +1,10 @@
 package io.lumen.cli;
 
-import picocli.CommandLine.Mixin;
-import picocli.CommandLine.Parameters;
 import io.lumen.client.LumenClient;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Parameters;
 
 @Command(
     name = "delete",
@@ -20,7 +20,11 @@ final class DeleteCommand implements Runnable {
   @Parameters(index = "0", paramLabel = "KEY", description = "1 to 256 bytes.")
   String key;
 
-  @Parameters(index = "1", arity = "0..1", paramLabel = "SEQUENCE", description = "0 to 2^63-1. Default: that of the current reading.")
+  @Parameters(
+      index = "1",
+      arity = "0..1",
+      paramLabel = "SEQUENCE",
+      description = "0 to 2^63-1. Default: that of the current reading.")
   @Nullable Long sequence;
 
   @Override

@@ -44,7 +44,8 @@ final class GetCommand implements Runnable {
         record.putNull("sequence").putNull("value");
         lines.add(key + "\t(not found)");
       } else {
-        Output.putBytes(record.put("sequence", reading.sequence()), "value", reading.value()).put("received_at", reading.receivedAt().getEpochSecond());
+        Output.putBytes(record.put("sequence", reading.sequence()), "value", reading.value())
+            .put("received_at", reading.receivedAt().getEpochSecond());
         lines.add(key + "\t" + reading.sequence() + "\t" + Output.escapeBytes(reading.value()));
       }
     }

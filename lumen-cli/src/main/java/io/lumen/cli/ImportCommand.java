@@ -1,10 +1,10 @@
 package io.lumen.cli;
 
-import io.lumen.backup.ClusterWriter;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.lumen.backup.BackupException;
+import io.lumen.backup.ClusterWriter;
 import io.lumen.backup.Importer;
 import io.lumen.backup.ReadingParser;
 import io.lumen.client.LumenClient;
@@ -54,7 +54,8 @@ final class ImportCommand implements Callable<Integer> {
     try (InputStream input = isStandardInput ? System.in : Files.newInputStream(file);
         LumenClient client = connection.connectClient()) {
       var writer = new ClusterWriter(client);
-      var importer = new Importer(writer::writeRecords, writer::isApplicable, transfer.retryTimeout);
+      var importer =
+          new Importer(writer::writeRecords, writer::isApplicable, transfer.retryTimeout);
       String total = TransferOptions.isStream(file) ? "" : " of %,d".formatted(checkFile(parser));
 
       try {

@@ -43,7 +43,9 @@ final class LocateCommand implements Runnable {
           .put("rack", location.home().rack())
           .put("reachable", location.isReachable())
           .put("sequence", sequence)
-.put("deleted_sequence", location.deletedSequence() < 0 ? null : (Long) location.deletedSequence());
+          .put(
+              "deleted_sequence",
+              location.deletedSequence() < 0 ? null : (Long) location.deletedSequence());
       rows.add(
           List.of(
               location.home().name(),

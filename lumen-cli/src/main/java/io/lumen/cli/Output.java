@@ -1,12 +1,12 @@
 package io.lumen.cli;
 
-import io.lumen.protocol.Outcome;
-import io.lumen.client.LumenException;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.lumen.client.LumenException;
+import io.lumen.protocol.Outcome;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Supplier;

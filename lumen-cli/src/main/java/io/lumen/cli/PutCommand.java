@@ -3,8 +3,6 @@ package io.lumen.cli;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.lumen.client.LumenClient;
-import io.lumen.client.LumenException;
-import io.lumen.protocol.Outcome;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Parameters;

@@ -1,10 +1,10 @@
 package io.lumen.cli;
 
-import picocli.CommandLine.Mixin;
-import picocli.CommandLine.Parameters;
 import io.lumen.client.LumenClient;
 import io.lumen.protocol.Outcome;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Parameters;
 
 @Command(
     name = "reset",

@@ -1,16 +1,17 @@
 package io.lumen.history;
 
-import java.util.stream.Collectors;
-import io.lumen.protocol.Outcome;
-import java.util.concurrent.CompletableFuture;
-import java.time.Duration;
-import java.util.concurrent.Executor;
-import java.util.Map;
-import io.lumen.client.SilentKey;
-import io.lumen.client.RecordList;
 import static java.nio.charset.StandardCharsets.UTF_8;
-import java.util.List;
+
 import io.lumen.client.LumenClient;
+import io.lumen.client.RecordList;
+import io.lumen.client.SilentKey;
+import io.lumen.protocol.Outcome;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.stream.Collectors;
 
 /** Sends a {@link LifeCycleLoad} through the public API of the Java client. */
 record ClientTarget(LumenClient client, Executor listingThreads) implements LifeCycleLoad.Target {
@@ -40,7 +41,9 @@ record ClientTarget(LumenClient client, Executor listingThreads) implements Life
         () ->
             client
                 .scanSilent(Duration.ofSeconds(seconds), pattern, LumenClient.ALL_PARTITIONS)
-                .collect(Collectors.toMap(key -> new String(key.getKey(), UTF_8), SilentKey::getSequence)),
+                .collect(
+                    Collectors.toMap(
+                        key -> new String(key.getKey(), UTF_8), SilentKey::getSequence)),
         listingThreads);
   }
 }

@@ -1,7 +1,5 @@
 package io.lumen.history;
 
-import java.util.concurrent.Executors;
-import java.util.stream.Stream;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import io.lumen.bench.ClientTransport;
@@ -26,7 +24,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executors;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -76,8 +76,14 @@ public final class FaultTestRun {
       CompletableFuture<Map<Fault, Integer>> injection =
           LoadRun.runInThread("faults", () -> injectRounds(faults, duration, isAtMemoryLimit))
               .whenComplete((_, _) -> run.stop());
-      var lifeCycle = new LifeCycleLoad("life-cycle-", new SplittableRandom(workload.randomSeed), System::nanoTime, recorder::record);
-      CompletableFuture<List<String>> lifeCycleKeys = LoadRun.runInThread("life-cycle", () -> runLifeCycleLoad(lifeCycle, options, injection));
+      var lifeCycle =
+          new LifeCycleLoad(
+              "life-cycle-",
+              new SplittableRandom(workload.randomSeed),
+              System::nanoTime,
+              recorder::record);
+      CompletableFuture<List<String>> lifeCycleKeys =
+          LoadRun.runInThread("life-cycle", () -> runLifeCycleLoad(lifeCycle, options, injection));
       run.runLoad(schedule, List.of(recorder), second -> progress.accept(second.format()));
       try {
         report.put("faults", injection.join());
@@ -103,12 +109,15 @@ public final class FaultTestRun {
   }
 
   /** Sends the load until {@code injection} ends, and returns its keys. */
-  private static List<String> runLifeCycleLoad(LifeCycleLoad load, ClientOptions options, CompletableFuture<?> injection) {
-    try (LumenClient client = LumenClient.connect(options); var listingThreads = Executors.newVirtualThreadPerTaskExecutor()) {
+  private static List<String> runLifeCycleLoad(
+      LifeCycleLoad load, ClientOptions options, CompletableFuture<?> injection) {
+    try (LumenClient client = LumenClient.connect(options);
+        var listingThreads = Executors.newVirtualThreadPerTaskExecutor()) {
       var gaps = new SplittableRandom(0);
       while (!injection.isDone()) {
         load.sendRequest(new ClientTarget(client, listingThreads));
-        LoadRun.sleepUntil(System.nanoTime() + (long) (gaps.nextExponential() * LIFE_CYCLE_GAP_NANOS));
+        LoadRun.sleepUntil(
+            System.nanoTime() + (long) (gaps.nextExponential() * LIFE_CYCLE_GAP_NANOS));
       }
     }
     load.finishHistory();

@@ -1,6 +1,5 @@
 package io.lumen.history;
 
-import java.util.Arrays;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import io.lumen.bench.Violations;
@@ -11,6 +10,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -114,7 +114,11 @@ public final class HistoryChecker {
             new KeyChecker(
                     unpack(key, words),
                     hasExistingData,
-                    (rule, operation, reason) -> report(violations, rule, operation.format().replace('\t', ' ') + ": " + reason))
+                    (rule, operation, reason) ->
+                        report(
+                            violations,
+                            rule,
+                            operation.format().replace('\t', ' ') + ": " + reason))
                 .checkOperations());
     for (Kind kind : List.of(Kind.WRITE, Kind.READ)) {
       if (getSuccessPercent(kind) < minSuccessPercent) {

@@ -1,16 +1,19 @@
 package io.lumen.history;
 
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.lumen.history.Operation.Kind;
+import io.lumen.protocol.Outcome;
+import io.lumen.protocol.Records;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.Predicate;
-import io.lumen.protocol.Outcome;
-import java.util.ArrayList;
-import java.util.NavigableMap;
-import java.util.List;
-import static java.util.concurrent.TimeUnit.SECONDS;
-import io.lumen.protocol.Records;
-import io.lumen.history.Operation.Kind;
 
-/** Checks the operations of one key: the origin of each version, and the order in each generation. */
+/**
+ * Checks the operations of one key: the origin of each version, and the order in each generation.
+ */
 final class KeyChecker {
   /** Receives each violation. */
   @FunctionalInterface
@@ -61,25 +64,30 @@ final class KeyChecker {
   }
 
   private void checkOrigin(Operation answer) {
-    boolean isOlderThanHistory = hasExistingData && writesBySequence.floorKey(answer.sequence()) == null;
+    boolean isOlderThanHistory =
+        hasExistingData && writesBySequence.floorKey(answer.sequence()) == null;
     if (!answer.hasSequence() || isOlderThanHistory) {
       return;
     }
-    Predicate<Operation> hasSameValue = write -> answer.kind() != Kind.READ || write.valueHash() == answer.valueHash();
+    Predicate<Operation> hasSameValue =
+        write -> answer.kind() != Kind.READ || write.valueHash() == answer.valueHash();
     Predicate<Operation> mayBeStored = hasSameValue.and(write -> !write.isRefused());
     if (!hasWrite(answer, hasSameValue)) {
       reporter.report(Rule.VALUE, answer, "this sequence and value had not been sent");
     } else if (!hasWrite(answer, mayBeStored)) {
       reporter.report(Rule.P6, answer, "every write of this version was refused");
-    } else if (!hasWrite(answer, mayBeStored.and(write -> !resets.isForgotten(write, answer.startNanos())))) {
+    } else if (!hasWrite(
+        answer, mayBeStored.and(write -> !resets.isForgotten(write, answer.startNanos())))) {
       reporter.report(Rule.REVIVAL, answer, "a reset followed every write of this version");
-    } else if (answer.kind() == Kind.SILENT && !hasWrite(answer, write -> isOldEnough(write, answer))) {
+    } else if (answer.kind() == Kind.SILENT
+        && !hasWrite(answer, write -> isOldEnough(write, answer))) {
       reporter.report(Rule.SILENT, answer, "this version was sent too recently");
     }
   }
 
   private static boolean isOldEnough(Operation write, Operation listing) {
-    return listing.endNanos() - write.startNanos() >= listing.getSilenceNanos() - RECEIVE_TIME_RESOLUTION_NANOS;
+    return listing.endNanos() - write.startNanos()
+        >= listing.getSilenceNanos() - RECEIVE_TIME_RESOLUTION_NANOS;
   }
 
   private void checkReplicas(List<Operation> inspections) {

@@ -1,27 +1,29 @@
 package io.lumen.history;
 
-import java.util.Arrays;
-import java.util.concurrent.CompletableFuture;
-import java.util.random.RandomGenerator;
-import io.lumen.client.RecordList;
-import java.nio.ByteBuffer;
-import java.util.stream.IntStream;
-import java.util.function.LongSupplier;
-import java.util.LinkedHashSet;
 import static java.nio.charset.StandardCharsets.UTF_8;
-import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
-import io.lumen.protocol.Outcome;
-import java.util.Map;
-import java.util.List;
+
 import io.lumen.client.LumenException;
-import java.util.Set;
-import io.lumen.protocol.Records;
+import io.lumen.client.RecordList;
 import io.lumen.history.Operation.Kind;
+import io.lumen.protocol.Outcome;
+import io.lumen.protocol.Records;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.LongSupplier;
+import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Races writes, deletes, resets, reads and silent listings on a few keys, and records their history.
- * It moves on from one group of keys to the next, so that no later write hides a revived reading.
+ * Races writes, deletes, resets, reads and silent listings on a few keys, and records their
+ * history. It moves on from one group of keys to the next, so that no later write hides a revived
+ * reading.
  *
  * <p>The fault test and the simulator both run it. Thread-safe.
  */
@@ -56,7 +58,11 @@ public final class LifeCycleLoad {
   private @Nullable Throwable unexpectedFailure;
   private int requestCount;
 
-  public LifeCycleLoad(String keyPrefix, RandomGenerator random, LongSupplier nanoClock, Consumer<Operation> history) {
+  public LifeCycleLoad(
+      String keyPrefix,
+      RandomGenerator random,
+      LongSupplier nanoClock,
+      Consumer<Operation> history) {
     this.keyPrefix = keyPrefix;
     this.random = random;
     this.nanoClock = nanoClock;
@@ -85,12 +91,16 @@ public final class LifeCycleLoad {
     }
   }
 
-  /** Records each unanswered mutation as a TIMEOUT, and throws if a request failed with no outcome. */
+  /**
+   * Records each unanswered mutation as a TIMEOUT, and throws if a request failed with no outcome.
+   */
   public synchronized void finishHistory() {
-    unansweredMutations.forEach(each -> history.accept(each.withResult(nanoClock.getAsLong(), Outcome.TIMEOUT)));
+    unansweredMutations.forEach(
+        each -> history.accept(each.withResult(nanoClock.getAsLong(), Outcome.TIMEOUT)));
     unansweredMutations.clear();
     if (unexpectedFailure != null) {
-      throw new IllegalStateException("A request failed without an outcome: " + unexpectedFailure, unexpectedFailure);
+      throw new IllegalStateException(
+          "A request failed without an outcome: " + unexpectedFailure, unexpectedFailure);
     }
   }
 
@@ -101,15 +111,21 @@ public final class LifeCycleLoad {
     int percentile = random.nextInt(100);
     if (percentile < 70) {
       int value = random.nextInt();
-      RecordList record = new RecordList().add(keyBytes, sequence, ByteBuffer.allocate(Integer.BYTES).putInt(value).array());
+      RecordList record =
+          new RecordList()
+              .add(keyBytes, sequence, ByteBuffer.allocate(Integer.BYTES).putInt(value).array());
       recordMutation(createOperation(Kind.WRITE, key, sequence, value), target.writeRecord(record));
     } else if (percentile < 80) {
-      recordMutation(createOperation(Kind.DELETE, key, sequence, 0), target.writeRecord(new RecordList().addDeletion(keyBytes, sequence)));
+      recordMutation(
+          createOperation(Kind.DELETE, key, sequence, 0),
+          target.writeRecord(new RecordList().addDeletion(keyBytes, sequence)));
     } else if (percentile < 91) {
-      recordMutation(createOperation(Kind.DELETE, key, Records.ABSENT, 0), target.deleteCurrent(keyBytes));
+      recordMutation(
+          createOperation(Kind.DELETE, key, Records.ABSENT, 0), target.deleteCurrent(keyBytes));
     } else {
       lastSequences[keyIndex] = 0;
-      recordMutation(createOperation(Kind.RESET, key, Records.ABSENT, 0), target.resetKey(keyBytes));
+      recordMutation(
+          createOperation(Kind.RESET, key, Records.ABSENT, 0), target.resetKey(keyBytes));
     }
   }
 
@@ -150,11 +166,21 @@ public final class LifeCycleLoad {
   }
 
   private void recordAnswer(Operation request, String key, long sequence, int valueHash) {
-    history.accept(new Operation(request.startNanos(), nanoClock.getAsLong(), request.client(), request.kind(), key, sequence, valueHash, Outcome.SAVED));
+    history.accept(
+        new Operation(
+            request.startNanos(),
+            nanoClock.getAsLong(),
+            request.client(),
+            request.kind(),
+            key,
+            sequence,
+            valueHash,
+            Outcome.SAVED));
   }
 
   @SuppressWarnings("FutureReturnValueIgnored") // finishHistory reports an unexpected failure.
-  private <T> void handleAnswer(CompletableFuture<T> answer, Consumer<T> onSuccess, Consumer<Outcome> onFailure) {
+  private <T> void handleAnswer(
+      CompletableFuture<T> answer, Consumer<T> onSuccess, Consumer<Outcome> onFailure) {
     answer.whenComplete(
         (result, failure) -> {
           synchronized (this) {
@@ -171,7 +197,8 @@ public final class LifeCycleLoad {
 
   private Operation createOperation(Kind kind, String key, long sequence, int valueHash) {
     long nowNanos = nanoClock.getAsLong();
-    return new Operation(nowNanos, nowNanos, "life-cycle", kind, key, sequence, valueHash, Outcome.TIMEOUT);
+    return new Operation(
+        nowNanos, nowNanos, "life-cycle", kind, key, sequence, valueHash, Outcome.TIMEOUT);
   }
 
   private String formatKey(int group, int keyIndex) {

@@ -1,6 +1,7 @@
 package io.lumen.history;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
+
 import io.lumen.protocol.Outcome;
 import io.lumen.protocol.Records;
 import java.util.Locale;
@@ -11,8 +12,10 @@ import java.util.Locale;
  * @param startNanos a time before the request was sent, on one clock for the whole history
  * @param endNanos a time after its answer arrived
  * @param client who sent it; for an inspection, the replica
- * @param sequence what was written or returned; -1 for no version, and in a reset or a delete of the current reading
- * @param valueHash any 32-bit hash of the value, in hexadecimal; in a listing, its seconds of silence
+ * @param sequence what was written or returned; -1 for no version, and in a reset or a delete of
+ *     the current reading
+ * @param valueHash any 32-bit hash of the value, in hexadecimal; in a listing, its seconds of
+ *     silence
  * @param outcome a write's outcome; for a read, {@code SAVED} is written as {@code OK}
  */
 public record Operation(
@@ -82,7 +85,8 @@ public record Operation(
   }
 
   Operation withResult(long newEndNanos, Outcome newOutcome) {
-    return new Operation(startNanos, newEndNanos, client, kind, key, sequence, valueHash, newOutcome);
+    return new Operation(
+        startNanos, newEndNanos, client, kind, key, sequence, valueHash, newOutcome);
   }
 
   boolean hasSequence() {
@@ -93,7 +97,9 @@ public record Operation(
     return SECONDS.toNanos(Integer.toUnsignedLong(valueHash));
   }
 
-  /** Returns whether this is a write of the answer's sequence that began before the answer ended. */
+  /**
+   * Returns whether this is a write of the answer's sequence that began before the answer ended.
+   */
   boolean mayExplain(Operation answer) {
     return kind == Kind.WRITE && sequence == answer.sequence && startNanos <= answer.endNanos;
   }

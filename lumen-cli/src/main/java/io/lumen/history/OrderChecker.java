@@ -1,20 +1,21 @@
 package io.lumen.history;
 
-import java.util.Comparator;
-import java.util.ArrayList;
 import static java.util.concurrent.TimeUnit.SECONDS;
-import java.util.TreeMap;
-import io.lumen.protocol.Outcome;
-import java.util.Collections;
-import java.util.NavigableMap;
-import java.util.List;
-import io.lumen.protocol.Records;
+
 import io.lumen.history.Operation.Kind;
+import io.lumen.protocol.Outcome;
+import io.lumen.protocol.Records;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 
 /**
  * Checks the order of one key's operations within one generation. The key is a max-register, so the
- * check needs no search for a linearization: each answer lies between a lower bound, from what ended
- * before it began, and an upper bound, from what began before it ended.
+ * check needs no search for a linearization: each answer lies between a lower bound, from what
+ * ended before it began, and an upper bound, from what began before it ended.
  */
 final class OrderChecker {
   /** A third home may store a write this much later than the two that acknowledged it. */
@@ -29,7 +30,9 @@ final class OrderChecker {
     }
 
     boolean isAbove(Rank other) {
-      return sequence == other.sequence ? isDeletion && !other.isDeletion : sequence > other.sequence;
+      return sequence == other.sequence
+          ? isDeletion && !other.isDeletion
+          : sequence > other.sequence;
     }
 
     Rank chooseHigher(Rank other) {
@@ -98,8 +101,13 @@ final class OrderChecker {
     }
     for (Operation delete : operations) {
       if (delete.kind() == Kind.DELETE && !delete.isRefused()) {
-        long maxDefault = hasExistingData ? Long.MAX_VALUE : sentWrites.getBefore(delete.endNanos() + 1).sequence();
-        sentDeletions.add(delete.startNanos(), Rank.forDeletion(delete.hasSequence() ? delete.sequence() : maxDefault));
+        long maxDefault =
+            hasExistingData
+                ? Long.MAX_VALUE
+                : sentWrites.getBefore(delete.endNanos() + 1).sequence();
+        sentDeletions.add(
+            delete.startNanos(),
+            Rank.forDeletion(delete.hasSequence() ? delete.sequence() : maxDefault));
       }
     }
   }
@@ -108,7 +116,8 @@ final class OrderChecker {
     operations.sort(Comparator.comparingLong(Operation::endNanos));
     for (Operation operation : operations) {
       if (operation.isSuccess() && operation.kind() != Kind.INSPECT) {
-        (operation.kind().isMutation() ? acknowledged : returned).add(operation.endNanos(), getLowestRank(operation));
+        (operation.kind().isMutation() ? acknowledged : returned)
+            .add(operation.endNanos(), getLowestRank(operation));
       }
     }
   }
@@ -119,12 +128,16 @@ final class OrderChecker {
       return new Rank(operation.sequence(), operation.kind() == Kind.DELETE);
     }
     Rank deletion = Rank.forDeletion(getLowerBound(operation.startNanos()).sequence());
-    return operation.kind() == Kind.SILENT || deletion.isAbove(getHighestRank(operation)) ? Rank.ABSENT : deletion;
+    return operation.kind() == Kind.SILENT || deletion.isAbove(getHighestRank(operation))
+        ? Rank.ABSENT
+        : deletion;
   }
 
   /** Returns the highest rank that explains an answer; an absent key may be any deletion. */
   private Rank getHighestRank(Operation answer) {
-    return answer.hasSequence() ? getLowestRank(answer) : sentDeletions.getBefore(answer.endNanos() + 1);
+    return answer.hasSequence()
+        ? getLowestRank(answer)
+        : sentDeletions.getBefore(answer.endNanos() + 1);
   }
 
   private void checkOutcome(Operation write) {
@@ -134,7 +147,8 @@ final class OrderChecker {
     Rank rank = getLowestRank(write);
     Rank acknowledgedBefore = acknowledged.getBefore(write.startNanos());
     if (write.outcome() == Outcome.SAVED && acknowledgedBefore.isAbove(rank)) {
-      reporter.report(Rule.OUTCOME, write, acknowledgedBefore + " was acknowledged before it began");
+      reporter.report(
+          Rule.OUTCOME, write, acknowledgedBefore + " was acknowledged before it began");
     } else if (write.outcome() == Outcome.SUPERSEDED && !getUpperBound(write).isAbove(rank)) {
       reporter.report(Rule.OUTCOME, write, "no higher sequence was sent");
     }
@@ -149,7 +163,9 @@ final class OrderChecker {
       reporter.report(Rule.REVIVAL, read, lowerBound + " took effect before it began");
       return;
     }
-    if (operations.stream().anyMatch(write -> write.mayExplain(read) && getLowerBound(write.startNanos()).isAbove(rank))) {
+    if (operations.stream()
+        .anyMatch(
+            write -> write.mayExplain(read) && getLowerBound(write.startNanos()).isAbove(rank))) {
       reporter.report(Rule.P5, read, "this version was sent after a higher one was stored");
     }
     Rank acknowledgedBefore = acknowledged.getBefore(read.startNanos());
@@ -166,7 +182,11 @@ final class OrderChecker {
       return;
     }
     long silenceNanos = listing.getSilenceNanos();
-    Rank old = getLowerBound(listing.startNanos() - silenceNanos - (silenceNanos == 0 ? 0 : MAX_RECEIVE_DELAY_NANOS));
+    Rank old =
+        getLowerBound(
+            listing.startNanos()
+                - silenceNanos
+                - (silenceNanos == 0 ? 0 : MAX_RECEIVE_DELAY_NANOS));
     if (old.isAbove(Rank.ABSENT) && !old.isDeletion() && !getUpperBound(listing).isAbove(old)) {
       reporter.report(Rule.SILENT, listing, old + " is old enough, and nothing newer was sent");
     }
@@ -174,8 +194,10 @@ final class OrderChecker {
 
   private void checkReplicas(List<Operation> inspections) {
     if (!inspections.isEmpty()) {
-      Operation newest = Collections.max(inspections, Comparator.comparingLong(Operation::sequence));
-      Rank lowerBound = getLowerBound(inspections.stream().mapToLong(Operation::startNanos).min().orElseThrow());
+      Operation newest =
+          Collections.max(inspections, Comparator.comparingLong(Operation::sequence));
+      Rank lowerBound =
+          getLowerBound(inspections.stream().mapToLong(Operation::startNanos).min().orElseThrow());
       if (lowerBound.isAbove(getHighestRank(newest))) {
         reporter.report(Rule.P2, newest, "no replica holds " + lowerBound);
       }

@@ -1,14 +1,14 @@
 package io.lumen.history;
 
-import java.util.Comparator;
+import io.lumen.history.Operation.Kind;
 import io.lumen.protocol.Outcome;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
-import io.lumen.history.Operation.Kind;
 
 /**
- * When the resets of one key may have taken effect. A history shows no generations, but an operation
- * that overlaps no such time is in the same generation as its neighbours.
+ * When the resets of one key may have taken effect. A history shows no generations, but an
+ * operation that overlaps no such time is in the same generation as its neighbours.
  */
 final class ResetTimeline {
   private final List<Operation> operations;
@@ -25,7 +25,10 @@ final class ResetTimeline {
             .toList();
   }
 
-  /** Returns whether a reset began after {@code write} had ended, and succeeded before {@code nanos}. */
+  /**
+   * Returns whether a reset began after {@code write} had ended, and succeeded before {@code
+   * nanos}.
+   */
   boolean isForgotten(Operation write, long nanos) {
     return findNextSuccessNanos(write) < nanos;
   }
@@ -40,7 +43,8 @@ final class ResetTimeline {
     for (Operation reset : resets) {
       periods.add(selectPeriod(fromNanos, reset.startNanos()));
       // A marker that timed out may appear until a later reset has reached its generation.
-      fromNanos = Math.max(fromNanos, reset.isSuccess() ? reset.endNanos() : findNextSuccessNanos(reset));
+      fromNanos =
+          Math.max(fromNanos, reset.isSuccess() ? reset.endNanos() : findNextSuccessNanos(reset));
     }
     periods.add(selectPeriod(fromNanos, Long.MAX_VALUE));
     return periods;
@@ -63,7 +67,9 @@ final class ResetTimeline {
     for (Operation operation : fromNanos < toNanos ? operations : List.<Operation>of()) {
       if (operation.startNanos() > fromNanos && operation.endNanos() < toNanos) {
         selected.add(operation);
-      } else if (operation.kind().isMutation() && !operation.isRefused() && !isForgotten(operation, fromNanos + 1)) {
+      } else if (operation.kind().isMutation()
+          && !operation.isRefused()
+          && !isForgotten(operation, fromNanos + 1)) {
         selected.add(operation.withResult(operation.endNanos(), Outcome.TIMEOUT));
       }
     }

@@ -36,7 +36,9 @@ class ExportIntegrityTest {
     var writer = new ExportWriter(encoder, output);
     writer.writePage(List.of());
     for (int index = 0; index < readings.size(); index += pageSize) {
-      writer.writePage(FileFormatsTest.toRecords(readings.subList(index, Math.min(index + pageSize, readings.size()))));
+      writer.writePage(
+          FileFormatsTest.toRecords(
+              readings.subList(index, Math.min(index + pageSize, readings.size()))));
     }
     writer.writeEnd();
     return output.toByteArray();
@@ -50,7 +52,10 @@ class ExportIntegrityTest {
   private static void parseInto(FileFormat format, byte[] content, List<Reading> readings)
       throws IOException {
     new ReadingParser("input", format, UTF_8)
-        .parse(new ByteArrayInputStream(content), _ -> {}, (record, _) -> readings.add(record.reading()));
+        .parse(
+            new ByteArrayInputStream(content),
+            _ -> {},
+            (record, _) -> readings.add(record.reading()));
   }
 
   private static List<Reading> parseText(FileFormat format, String content) throws IOException {

@@ -36,7 +36,9 @@ class FileFormatsTest {
   }
 
   static List<BackupRecord> toRecords(List<Reading> readings) {
-    return readings.stream().map(it -> new BackupRecord(it, false, 1_800_000_000, 0, 0, true)).toList();
+    return readings.stream()
+        .map(it -> new BackupRecord(it, false, 1_800_000_000, 0, 0, true))
+        .toList();
   }
 
   private static List<Reading> parse(FileFormat format, byte[] content) throws IOException {

@@ -36,7 +36,8 @@ class ImporterTest {
               readings.forEach(record -> sentSequences.add(record.reading().sequence()));
               return replies.pop();
             },
-            _ -> true, Duration.ofMinutes(1));
+            _ -> true,
+            Duration.ofMinutes(1));
 
     importThreeRecords(importer);
 
@@ -48,7 +49,9 @@ class ImporterTest {
   void namesTheLineThatCannotBeWritten() {
     var importer =
         new Importer(
-            readings -> List.of(Outcome.SAVED, Outcome.SAVED, Outcome.UNAVAILABLE), _ -> true, Duration.ZERO);
+            readings -> List.of(Outcome.SAVED, Outcome.SAVED, Outcome.UNAVAILABLE),
+            _ -> true,
+            Duration.ZERO);
 
     assertThatThrownBy(() -> importThreeRecords(importer))
         .isInstanceOf(BackupException.class)

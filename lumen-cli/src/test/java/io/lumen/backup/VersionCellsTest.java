@@ -1,51 +1,63 @@
 package io.lumen.backup;
 
-import java.util.List;
-import java.io.ByteArrayOutputStream;
-import static org.assertj.core.api.Assertions.assertThat;
-import net.jqwik.api.ForAll;
-import java.util.SplittableRandom;
-import net.jqwik.api.Property;
-import io.lumen.client.Reading;
-import org.junit.jupiter.api.Test;
-import java.util.stream.Stream;
-import io.lumen.protocol.SilenceFilter;
-import org.junit.jupiter.params.provider.CsvSource;
-import io.lumen.protocol.Records;
-import org.junit.jupiter.params.ParameterizedTest;
 import static java.nio.charset.StandardCharsets.UTF_8;
-import java.io.IOException;
-import java.io.ByteArrayInputStream;
-import java.util.ArrayList;
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.lumen.client.Reading;
+import io.lumen.protocol.Records;
+import io.lumen.protocol.SilenceFilter;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.stream.Stream;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Tombstones, receive times and generations in an export. */
 class VersionCellsTest {
-  private static final String HEADER = "key,sequence,value,value_encoding,lumen_received_at,lumen_generation\n";
+  private static final String HEADER =
+      "key,sequence,value,value_encoding,lumen_received_at,lumen_generation\n";
 
   @Property(tries = 300, seed = "1")
-  void everyKindOfVersionRoundTrips(@ForAll FileFormat format, @ForAll boolean isForSpreadsheet, @ForAll long seed) throws IOException {
+  void everyKindOfVersionRoundTrips(
+      @ForAll FileFormat format, @ForAll boolean isForSpreadsheet, @ForAll long seed)
+      throws IOException {
     var random = new SplittableRandom(seed);
     List<BackupRecord> records = Stream.generate(() -> drawRecord(random)).limit(5).toList();
 
-    assertThat(parseRecords(format, exportRecords(new RecordEncoder(format, isForSpreadsheet), records))).containsExactlyInAnyOrderElementsOf(records);
+    assertThat(
+            parseRecords(
+                format, exportRecords(new RecordEncoder(format, isForSpreadsheet), records)))
+        .containsExactlyInAnyOrderElementsOf(records);
   }
 
   @ParameterizedTest
   @CsvSource({"deleted,text", "1800000000,1800000001", "3:0,4:0"})
   void checksumCoversTheWholeVersion(String original, String replacement) throws IOException {
-    var record = new BackupRecord(new Reading("key", 7, new byte[0]), true, 1_800_000_000, 3, 1, true);
+    var record =
+        new BackupRecord(new Reading("key", 7, new byte[0]), true, 1_800_000_000, 3, 1, true);
     String content = exportRecords(new RecordEncoder(FileFormat.CSV, false), List.of(record));
 
-    assertThatThrownBy(() -> parseRecords(FileFormat.CSV, content.replace(original, replacement))).hasMessageContaining("truncated or modified");
+    assertThatThrownBy(() -> parseRecords(FileFormat.CSV, content.replace(original, replacement)))
+        .hasMessageContaining("truncated or modified");
   }
 
   @Test
   void exportWithoutReceiveTimesKeepsItsChecksumAndIsNeverRestamped() throws IOException {
-    String content = "key,sequence,value,key_encoding,value_encoding,lumen_export\n007,1,-1.5,,,start\nk,2,'=A1,,apostrophe,end:2:7d4201f9\n";
+    String content =
+        "key,sequence,value,key_encoding,value_encoding,lumen_export\n007,1,-1.5,,,start\nk,2,'=A1,,apostrophe,end:2:7d4201f9\n";
 
     assertThat(parseRecords(FileFormat.CSV, content)).hasSize(2).allMatch(BackupRecord::isExported);
-    assertThat(parseRecords(FileFormat.CSV, "key,sequence,value,received_at\na,1,v,noon\n")).hasSize(1).noneMatch(BackupRecord::isExported);
+    assertThat(parseRecords(FileFormat.CSV, "key,sequence,value,received_at\na,1,v,noon\n"))
+        .hasSize(1)
+        .noneMatch(BackupRecord::isExported);
   }
 
   @ParameterizedTest
@@ -59,7 +71,8 @@ class VersionCellsTest {
           a,1,v,,1800000000000,        | lumen_received_at must be Unix seconds
           """)
   void namesTheMalformedCell(String row, String expectedMessage) {
-    assertThatThrownBy(() -> parseRecords(FileFormat.CSV, HEADER + row + "\n")).hasMessageContaining("line 2: " + expectedMessage);
+    assertThatThrownBy(() -> parseRecords(FileFormat.CSV, HEADER + row + "\n"))
+        .hasMessageContaining("line 2: " + expectedMessage);
   }
 
   private static BackupRecord drawRecord(SplittableRandom random) {
@@ -68,10 +81,17 @@ class VersionCellsTest {
     long sequence = random.nextLong(isTombstone && generation > 0 ? Records.ABSENT : 0, 2);
     var reading = new Reading("key", sequence, new byte[isTombstone ? 0 : random.nextInt(2)]);
     long receiveTime = random.nextBoolean() ? 0 : random.nextLong(SilenceFilter.MAX_SECONDS);
-    return new BackupRecord(reading, isTombstone, receiveTime, generation, generation == 0 ? 0 : random.nextLong(), true);
+    return new BackupRecord(
+        reading,
+        isTombstone,
+        receiveTime,
+        generation,
+        generation == 0 ? 0 : random.nextLong(),
+        true);
   }
 
-  private static String exportRecords(RecordEncoder encoder, List<BackupRecord> records) throws IOException {
+  private static String exportRecords(RecordEncoder encoder, List<BackupRecord> records)
+      throws IOException {
     var output = new ByteArrayOutputStream();
     var writer = new ExportWriter(encoder, output);
     writer.writePage(records);
@@ -79,9 +99,14 @@ class VersionCellsTest {
     return output.toString(UTF_8);
   }
 
-  private static List<BackupRecord> parseRecords(FileFormat format, String content) throws IOException {
+  private static List<BackupRecord> parseRecords(FileFormat format, String content)
+      throws IOException {
     List<BackupRecord> records = new ArrayList<>();
-    new ReadingParser("input", format, UTF_8).parse(new ByteArrayInputStream(content.getBytes(UTF_8)), _ -> {}, (record, _) -> records.add(record));
+    new ReadingParser("input", format, UTF_8)
+        .parse(
+            new ByteArrayInputStream(content.getBytes(UTF_8)),
+            _ -> {},
+            (record, _) -> records.add(record));
     return records;
   }
 }

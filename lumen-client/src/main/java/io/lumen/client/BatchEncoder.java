@@ -1,10 +1,9 @@
 package io.lumen.client;
 
 import io.lumen.protocol.Records;
-import java.util.stream.IntStream;
-import io.lumen.protocol.Limits;
 import java.util.List;
 import java.util.function.BiConsumer;
+import java.util.stream.IntStream;
 
 /** Encodes and checks the arguments of batch methods. An exception names the invalid index. */
 final class BatchEncoder {
@@ -34,7 +33,8 @@ final class BatchEncoder {
         return encodeElements(
             "records",
             IntStream.range(0, records.size()).boxed().toList(),
-            (copy, each) -> copy.add(records.getKey(each), records.getSequence(each), records.getValue(each)));
+            (copy, each) ->
+                copy.add(records.getKey(each), records.getSequence(each), records.getValue(each)));
       }
     }
     return records;

@@ -1,11 +1,11 @@
 package io.lumen.client;
 
 import io.lumen.protocol.Outcome;
-import java.util.function.Function;
-import io.lumen.routing.Router;
 import io.lumen.routing.LifeCycleException;
 import io.lumen.routing.RecordLifeCycle;
+import io.lumen.routing.Router;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 
 /** Starts deletes and resets, and reports their failures in the types of the public API. */
 final class LifeCycleCalls {
@@ -21,7 +21,8 @@ final class LifeCycleCalls {
   }
 
   static CompletableFuture<Void> resetKey(RequestSubmitter submitter, byte[] key) {
-    return submitMutation(submitter, lifeCycle -> lifeCycle.resetKeyAsAdmin(key)).thenAccept(outcome -> {});
+    return submitMutation(submitter, lifeCycle -> lifeCycle.resetKeyAsAdmin(key))
+        .thenAccept(outcome -> {});
   }
 
   static <T> CompletableFuture<T> translateRefusal(CompletableFuture<T> future) {
@@ -38,7 +39,10 @@ final class LifeCycleCalls {
       RequestSubmitter submitter, Function<RecordLifeCycle, CompletableFuture<Outcome>> mutation) {
     return translateRefusal(
         submitter.submitQuery(
-            router -> mutation.apply(router.getLifeCycle()).thenApply(outcome -> requireAcknowledged(outcome, router))));
+            router ->
+                mutation
+                    .apply(router.getLifeCycle())
+                    .thenApply(outcome -> requireAcknowledged(outcome, router))));
   }
 
   private static Outcome requireAcknowledged(Outcome outcome, Router router) {

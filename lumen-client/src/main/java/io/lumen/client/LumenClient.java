@@ -1,21 +1,22 @@
 package io.lumen.client;
 
-import io.lumen.protocol.SilenceFilter;
-import io.lumen.protocol.Limits;
-import java.time.Duration;
-import java.util.function.Function;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.lumen.protocol.Limits;
 import io.lumen.protocol.Outcome;
 import io.lumen.protocol.Partitions;
 import io.lumen.protocol.Records;
+import io.lumen.protocol.SilenceFilter;
 import io.lumen.ring.PartitionRange;
 import io.lumen.ring.Ring;
 import io.lumen.routing.ReadResult;
+import io.lumen.routing.Router;
+import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -113,7 +114,8 @@ public final class LumenClient implements AutoCloseable {
 
   /** Writes encoded readings and deletions. The list can be reused as soon as this returns. */
   public CompletableFuture<List<Outcome>> putAllAsync(RecordList records) {
-    CompletableFuture<List<Outcome>> outcomes = submitter.submitWrite(BatchEncoder.prepareWrite(records));
+    CompletableFuture<List<Outcome>> outcomes =
+        submitter.submitWrite(BatchEncoder.prepareWrite(records));
     return records.hasDeletion() ? LifeCycleCalls.translateRefusal(outcomes) : outcomes;
   }
 
@@ -147,7 +149,8 @@ public final class LumenClient implements AutoCloseable {
 
   /** Starts {@link #delete(byte[], long)}. For batches, see {@link RecordList#addDeletion}. */
   public CompletableFuture<Outcome> deleteAsync(byte[] key, long sequence) {
-    return putAllAsync(new RecordList().addDeletion(key, sequence)).thenApply(results -> results.get(0));
+    return putAllAsync(new RecordList().addDeletion(key, sequence))
+        .thenApply(results -> results.get(0));
   }
 
   /** Resets the UTF-8 encoding of {@code key}. */
@@ -269,20 +272,27 @@ public final class LumenClient implements AutoCloseable {
   }
 
   /**
-   * Streams the silent keys of some partitions, with the guarantees of a scan and in bounded memory.
-   * Deleted and reset keys are not listed.
+   * Streams the silent keys of some partitions, with the guarantees of a scan and in bounded
+   * memory. Deleted and reset keys are not listed.
    *
    * @param duration counted in whole seconds, by the clocks of the nodes
    * @param pattern a glob with {@code *}, {@code ?} and {@code [a-z]}, which the key must match
    */
-  public Stream<SilentKey> scanSilent(Duration duration, String pattern, PartitionRange partitions) {
+  public Stream<SilentKey> scanSilent(
+      Duration duration, String pattern, PartitionRange partitions) {
     var filter = new SilenceFilter(duration.toSeconds(), pattern.getBytes(UTF_8));
     int setCount = (int) IntStream.of(getReplicaSetIndexes()).distinct().count();
     return new ParallelScan(
             (cursor, part) ->
-                LifeCycleCalls.translateRefusal(submitter.submitQuery(router -> router.getLifeCycle().scanSilent(cursor, part, SILENT_PAGE_KEYS, filter))))
+                LifeCycleCalls.translateRefusal(
+                    submitter.submitQuery(
+                        router ->
+                            router
+                                .getLifeCycle()
+                                .scanSilent(cursor, part, SILENT_PAGE_KEYS, filter))))
         .streamPages(partitions, Math.min(2 * setCount, MAX_SILENT_PARTS))
-        .flatMap(page -> IntStream.range(0, page.size()).mapToObj(index -> new SilentKey(page, index)));
+        .flatMap(
+            page -> IntStream.range(0, page.size()).mapToObj(index -> new SilentKey(page, index)));
   }
 
   /**

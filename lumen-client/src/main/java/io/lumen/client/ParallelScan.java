@@ -1,10 +1,10 @@
 package io.lumen.client;
 
-import java.util.Optional;
-import java.util.stream.Stream;
-import java.util.concurrent.CompletableFuture;
-import java.util.ArrayDeque;
 import io.lumen.ring.PartitionRange;
+import java.util.ArrayDeque;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 
 /**
  * Scans equal parts of a range of partitions at once. Each part is one page ahead of the consumer,
@@ -35,7 +35,8 @@ final class ParallelScan {
       int end = partitions.first() + partitions.getSize() * (index + 1) / partCount;
       requestPage(0, new PartitionRange(first, end - 1));
     }
-    return Stream.iterate(takePage(), Optional::isPresent, previous -> takePage()).map(Optional::orElseThrow);
+    return Stream.iterate(takePage(), Optional::isPresent, previous -> takePage())
+        .map(Optional::orElseThrow);
   }
 
   private void requestPage(long cursor, PartitionRange part) {

@@ -1,6 +1,7 @@
 package io.lumen.client;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.time.Instant;
 
 /** A key whose latest reading is older than the duration of {@link LumenClient#scanSilent}. */
@@ -32,6 +33,7 @@ public final class SilentKey {
 
   @Override
   public String toString() {
-    return "SilentKey[key=%s, sequence=%d, receivedAt=%s]".formatted(new String(key, UTF_8), sequence, getReceivedAt());
+    return "SilentKey[key=%s, sequence=%d, receivedAt=%s]"
+        .formatted(new String(key, UTF_8), sequence, getReceivedAt());
   }
 }

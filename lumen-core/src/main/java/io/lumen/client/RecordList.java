@@ -121,7 +121,8 @@ public final class RecordList {
   }
 
   /**
-   * Returns whether a deletion or a tombstone was added to this list, or to the one it is a copy of.
+   * Returns whether a deletion or a tombstone was added to this list, or to the one it is a copy
+   * of.
    *
    * @hidden
    */

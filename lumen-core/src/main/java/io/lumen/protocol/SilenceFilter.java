@@ -1,8 +1,8 @@
 package io.lumen.protocol;
 
 import java.nio.ByteBuffer;
-import org.jspecify.annotations.Nullable;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /** Selects the keys that match a pattern and have had no new reading for a duration. */
 public final class SilenceFilter {

@@ -1,12 +1,12 @@
 package io.lumen.quorum;
 
-import io.lumen.protocol.Records;
 import io.lumen.protocol.ByteSource;
 import io.lumen.protocol.Fence;
 import io.lumen.protocol.Frame;
 import io.lumen.protocol.FrameType;
 import io.lumen.protocol.Outcome;
 import io.lumen.protocol.ProtocolException;
+import io.lumen.protocol.Records;
 import io.lumen.protocol.Status;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
@@ -72,7 +72,8 @@ public final class WriteRound extends Round {
       return;
     }
     if (exceptions == null) {
-      exceptions = new Exceptions(new Outcome[recordCount], new byte[recordCount], new byte[recordCount]);
+      exceptions =
+          new Exceptions(new Outcome[recordCount], new byte[recordCount], new byte[recordCount]);
       Arrays.fill(exceptions.outcomes(), Outcome.SAVED);
     }
     for (var source = new ByteSource(body); source.hasRemaining(); ) {

@@ -1,14 +1,15 @@
 package io.lumen.routing;
 
-import io.lumen.protocol.Records;
 import io.lumen.protocol.ByteSource;
 import io.lumen.protocol.Outcome;
+import io.lumen.protocol.Records;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The body of a reply to a forwarded or relayed frame: one byte for each record of the frame, and
- * for a read then the record of each key whose byte is SAVED. The byte is an {@link Outcome}, {@link Records#GENERATION_MISMATCH_CODE} or
- * {@link #OMITTED}. The only reply to a write whose records are all SAVED is empty.
+ * for a read then the record of each key whose byte is SAVED. The byte is an {@link Outcome},
+ * {@link Records#GENERATION_MISMATCH_CODE} or {@link #OMITTED}. The only reply to a write whose
+ * records are all SAVED is empty.
  */
 final class ForwardedReply {
   /**
@@ -25,7 +26,10 @@ final class ForwardedReply {
     @Nullable Outcome[] outcomes = new Outcome[count];
     for (int index = 0; index < count; index++) {
       int code = source.getUnsignedByte();
-      outcomes[index] = code == OMITTED || code == Records.GENERATION_MISMATCH_CODE ? null : ByteSource.toEnum(OUTCOMES, code);
+      outcomes[index] =
+          code == OMITTED || code == Records.GENERATION_MISMATCH_CODE
+              ? null
+              : ByteSource.toEnum(OUTCOMES, code);
     }
     return outcomes;
   }

@@ -1,20 +1,20 @@
 package io.lumen.routing;
 
-import io.lumen.protocol.SilenceFilter;
-import io.lumen.protocol.FrameType;
-import org.jspecify.annotations.Nullable;
 import io.lumen.client.LumenException;
 import io.lumen.network.Scheduler;
 import io.lumen.protocol.ByteSink;
 import io.lumen.protocol.ByteSource;
+import io.lumen.protocol.FrameType;
 import io.lumen.protocol.Outcome;
 import io.lumen.protocol.Positions;
+import io.lumen.protocol.SilenceFilter;
 import io.lumen.quorum.ListRound;
 import io.lumen.quorum.Round;
 import io.lumen.ring.PartitionRange;
 import java.nio.ByteBuffer;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** Unites the keys that a quorum of homes lists at the start of an interval. */
 final class KeyListing extends Operation {
@@ -27,7 +27,12 @@ final class KeyListing extends Operation {
    * @param filter null to list every key
    */
   record Query(
-      long from, long to, int count, @Nullable SilenceFilter filter, long deadlineNanos, CompletableFuture<KeyUnion> result) {}
+      long from,
+      long to,
+      int count,
+      @Nullable SilenceFilter filter,
+      long deadlineNanos,
+      CompletableFuture<KeyUnion> result) {}
 
   private final Query query;
   private final Scheduler scheduler;
@@ -102,8 +107,8 @@ final class KeyListing extends Operation {
       long listEnd = source.getLong();
       Positions.checkInterval(query.from(), listEnd);
       if (query.filter() != null) {
- union.addCutoff(source.getLong());
-}
+        union.addCutoff(source.getLong());
+      }
       union.addList(source.getRemainder(), listEnd);
     }
 

@@ -1,7 +1,5 @@
 package io.lumen.routing;
 
-import java.util.function.IntPredicate;
-import java.util.stream.IntStream;
 import io.lumen.client.RecordList;
 import io.lumen.protocol.ByteSink;
 import io.lumen.protocol.Positions;
@@ -10,6 +8,8 @@ import io.lumen.protocol.Records;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
 
 /** Merges the key lists of several homes, with no object per key. */
 final class KeyUnion {
@@ -77,7 +77,8 @@ final class KeyUnion {
     RecordList keys =
         mergeLists(
             (keyIndex, versions, offset) ->
-                agreementCounts[keyIndex] += mergeVersion(firstVersions, keyIndex, versions, offset) ? 1 : 0);
+                agreementCounts[keyIndex] +=
+                    mergeVersion(firstVersions, keyIndex, versions, offset) ? 1 : 0);
     IntPredicate isAgreed = index -> isUnanimous(agreementCounts[index], listCount);
     return new Candidates(
         firstVersions.copyRecords(IntStream.range(0, keys.size()).filter(isAgreed).toArray()),
@@ -88,15 +89,20 @@ final class KeyUnion {
     return agreementCount == listCount;
   }
 
-  /** Returns whether the entry is its key's first or equals that, and keeps the earlier received. */
-  private static boolean mergeVersion(RecordList firstVersions, int keyIndex, ByteBuffer versions, int offset) {
+  /**
+   * Returns whether the entry is its key's first or equals that, and keeps the earlier received.
+   */
+  private static boolean mergeVersion(
+      RecordList firstVersions, int keyIndex, ByteBuffer versions, int offset) {
     if (keyIndex == firstVersions.size()) {
       firstVersions.set(keyIndex, versions, offset);
       return true;
     }
     int firstOffset = firstVersions.getOffset(keyIndex);
-    boolean isEqual = Records.compareVersions(versions, offset, firstVersions.getBuffer(), firstOffset) == 0;
-    if (isEqual && Records.isReceivedEarlier(versions, offset, firstVersions.getBuffer(), firstOffset)) {
+    boolean isEqual =
+        Records.compareVersions(versions, offset, firstVersions.getBuffer(), firstOffset) == 0;
+    if (isEqual
+        && Records.isReceivedEarlier(versions, offset, firstVersions.getBuffer(), firstOffset)) {
       firstVersions.set(keyIndex, versions, offset);
     }
     return isEqual;

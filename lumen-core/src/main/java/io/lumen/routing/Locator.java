@@ -85,6 +85,8 @@ final class Locator {
     ReadRound.checkRecords(body, 1);
     highestReplyEpoch = Math.max(highestReplyEpoch, reply.epoch());
     long sequence = Records.getSequence(body, body.position());
-    return Records.isTombstone(body, body.position()) ? new Location(home, true, Records.ABSENT, sequence) : new Location(home, true, sequence);
+    return Records.isTombstone(body, body.position())
+        ? new Location(home, true, Records.ABSENT, sequence)
+        : new Location(home, true, sequence);
   }
 }

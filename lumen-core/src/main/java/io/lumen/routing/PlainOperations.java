@@ -1,9 +1,7 @@
 package io.lumen.routing;
 
-import java.util.concurrent.CompletableFuture;
-import io.lumen.protocol.Outcome;
 import io.lumen.client.RecordList;
-import org.jspecify.annotations.Nullable;
+import java.util.concurrent.CompletableFuture;
 
 /**
  * The operations of a {@link Router} from which deletes, resets and silent listings are composed.

@@ -1,31 +1,32 @@
 package io.lumen.routing;
 
-import io.lumen.client.ScanPage;
-import io.lumen.client.RecordList;
-import io.lumen.protocol.ByteSource;
-import io.lumen.ring.PartitionRange;
-import io.lumen.protocol.FrameType;
-import io.lumen.protocol.Role;
-import io.lumen.protocol.Partitions;
-import java.util.concurrent.CompletableFuture;
-import java.util.function.Supplier;
-import io.lumen.protocol.Records;
-import io.lumen.protocol.SilenceFilter;
-import io.lumen.ring.Ring;
-import io.lumen.ring.Member;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
-import io.lumen.protocol.Frame;
-import java.util.List;
-import io.lumen.protocol.Outcome;
-import io.lumen.protocol.Versions;
-import java.util.function.BiFunction;
-import io.lumen.protocol.Status;
-import io.lumen.network.Scheduler;
+
 import io.lumen.client.LumenException;
+import io.lumen.client.RecordList;
+import io.lumen.client.ScanPage;
+import io.lumen.network.Scheduler;
+import io.lumen.protocol.ByteSource;
+import io.lumen.protocol.Frame;
+import io.lumen.protocol.FrameType;
+import io.lumen.protocol.Outcome;
+import io.lumen.protocol.Partitions;
+import io.lumen.protocol.Records;
+import io.lumen.protocol.Role;
+import io.lumen.protocol.SilenceFilter;
+import io.lumen.protocol.Status;
+import io.lumen.protocol.Versions;
+import io.lumen.ring.Member;
+import io.lumen.ring.PartitionRange;
+import io.lumen.ring.Ring;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
+import java.util.function.Supplier;
 
 /**
- * Deletes, resets and restores records, and lists silent keys, by a {@link Router}'s plain reads and
- * writes. It has that router's threading rules. See journal/life-cycle.md.
+ * Deletes, resets and restores records, and lists silent keys, by a {@link Router}'s plain reads
+ * and writes. It has that router's threading rules. See journal/life-cycle.md.
  *
  * <p>Invariant: a default sequence or a new generation comes from a complete read, and the version
  * that is built from it is never restamped.
@@ -59,7 +60,9 @@ public final class RecordLifeCycle {
     return getFeatureLevel() >= Versions.LIFE_CYCLE_LEVEL;
   }
 
-  /** Starts {@code operation} if the feature level permits tombstones: at once, if that is known. */
+  /**
+   * Starts {@code operation} if the feature level permits tombstones: at once, if that is known.
+   */
   public <T> CompletableFuture<T> runIfSupported(Supplier<CompletableFuture<T>> operation) {
     if (isSupported() || environment.directory().getRing() == null) {
       return operation.get(); // Without a ring, it ends as UNAVAILABLE.
@@ -81,7 +84,9 @@ public final class RecordLifeCycle {
     return replaceCurrent(
         key,
         (generation, sequence) ->
-            sequence == Records.ABSENT ? new RecordList() : new RecordList().addTombstone(key, generation, sequence));
+            sequence == Records.ABSENT
+                ? new RecordList()
+                : new RecordList().addTombstone(key, generation, sequence));
   }
 
   /** Starts the next generation of {@code key}. The caller has checked the admin role. */
@@ -92,15 +97,16 @@ public final class RecordLifeCycle {
   }
 
   /**
-   * As {@link #resetKey}, for a client. A node refuses a whole frame that has a forbidden marker, so
-   * this asks for the role first, and the client's other writes are not affected.
+   * As {@link #resetKey}, for a client. A node refuses a whole frame that has a forbidden marker,
+   * so this asks for the role first, and the client's other writes are not affected.
    */
   public CompletableFuture<Outcome> resetKeyAsAdmin(byte[] key) {
     return runIfSupported(() -> fetchRole(Partitions.compute(key)))
         .thenCompose(
             role -> {
               if (!role.includes(Role.ADMIN)) {
-                throw new LifeCycleException("a reset requires the role ADMIN, but the token has the role " + role);
+                throw new LifeCycleException(
+                    "a reset requires the role ADMIN, but the token has the role " + role);
               }
               return resetKey(key);
             });
@@ -109,13 +115,17 @@ public final class RecordLifeCycle {
   private static RecordList createResetMarker(byte[] key, int currentGeneration) {
     if (currentGeneration == Records.MAX_GENERATION) {
       throw new LifeCycleException(
-          "the key has been reset %d times, which is the limit; use another key".formatted(currentGeneration));
+          "the key has been reset %d times, which is the limit; use another key"
+              .formatted(currentGeneration));
     }
     return new RecordList().addTombstone(key, currentGeneration + 1, Records.ABSENT);
   }
 
-  /** Reads {@code key}, and writes what {@code replacement} builds from its generation and sequence. */
-  private CompletableFuture<Outcome> replaceCurrent(byte[] key, BiFunction<Integer, Long, RecordList> replacement) {
+  /**
+   * Reads {@code key}, and writes what {@code replacement} builds from its generation and sequence.
+   */
+  private CompletableFuture<Outcome> replaceCurrent(
+      byte[] key, BiFunction<Integer, Long, RecordList> replacement) {
     RecordList keys = new RecordList().addKey(key);
     long deadlineNanos = scheduler.getNanos() + timeoutNanos;
     return runIfSupported(() -> operations.read(keys, deadlineNanos))
@@ -127,7 +137,9 @@ public final class RecordLifeCycle {
               }
               RecordList current = read.records();
               return restamper
-                  .writeUnchanged(replacement.apply(current.getGeneration(0), current.getSequence(0)), deadlineNanos)
+                  .writeUnchanged(
+                      replacement.apply(current.getGeneration(0), current.getSequence(0)),
+                      deadlineNanos)
                   .thenApply(outcomes -> outcomes.length == 0 ? Outcome.SAVED : outcomes[0]);
             });
   }
@@ -137,7 +149,9 @@ public final class RecordLifeCycle {
    * generation, so one precedes each version above generation 0; that needs the admin role.
    */
   public CompletableFuture<Outcome[]> restoreVersions(RecordList versions) {
-    return versions.hasDeletion() ? runIfSupported(() -> writeAfterMarkers(versions)) : writeAfterMarkers(versions);
+    return versions.hasDeletion()
+        ? runIfSupported(() -> writeAfterMarkers(versions))
+        : writeAfterMarkers(versions);
   }
 
   private CompletableFuture<Outcome[]> writeAfterMarkers(RecordList versions) {
@@ -160,11 +174,14 @@ public final class RecordLifeCycle {
    *
    * @throws IllegalArgumentException if an argument is out of range
    */
-  public CompletableFuture<ScanPage> scanSilent(long cursor, PartitionRange partitions, int count, SilenceFilter filter) {
+  public CompletableFuture<ScanPage> scanSilent(
+      long cursor, PartitionRange partitions, int count, SilenceFilter filter) {
     Router.checkScanArguments(cursor, partitions, count);
     long from = cursor == 0 ? partitions.getStartPosition() : cursor;
     return runIfSupported(
-        () -> new SilentScan(scheduler, operations, timeoutNanos, filter, partitions.getEndPosition()).listFrom(from, count));
+        () ->
+            new SilentScan(scheduler, operations, timeoutNanos, filter, partitions.getEndPosition())
+                .listFrom(from, count));
   }
 
   /** Returns the role that the nodes grant this process, as the first of some homes reports it. */
@@ -185,7 +202,8 @@ public final class RecordLifeCycle {
                 }
               });
     }
-    scheduler.schedule(timeoutNanos, () -> role.completeExceptionally(new LumenException(Outcome.UNAVAILABLE)));
+    scheduler.schedule(
+        timeoutNanos, () -> role.completeExceptionally(new LumenException(Outcome.UNAVAILABLE)));
     return role;
   }
 

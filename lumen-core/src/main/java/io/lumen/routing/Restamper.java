@@ -1,23 +1,21 @@
 package io.lumen.routing;
 
 import io.lumen.client.RecordList;
-import java.util.concurrent.CompletableFuture;
 import io.lumen.network.Scheduler;
+import io.lumen.protocol.Outcome;
 import io.lumen.protocol.Records;
 import java.nio.ByteBuffer;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
-import io.lumen.protocol.Outcome;
-import java.util.Objects;
-import java.util.Arrays;
 
 /**
  * Decides the records of a write that a home answered with a generation mismatch. See
  * journal/life-cycle.md.
  *
  * <p>Invariants: a record takes a generation only from a complete read, and only before the caller
- * gets its answer. No vote on an earlier attempt counts. Another home may have applied that attempt,
- * so every failure is TIMEOUT.
+ * gets its answer. No vote on an earlier attempt counts. Another home may have applied that
+ * attempt, so every failure is TIMEOUT.
  *
  * <p>Each round makes progress: a quorum has answered the write, so the read meets a home that has
  * stored the record or has another generation, and writes that home's version back.
@@ -41,7 +39,9 @@ final class Restamper {
     this.operations = operations;
   }
 
-  /** Gives each mismatched record of a finished write its outcome in the key's current generation. */
+  /**
+   * Gives each mismatched record of a finished write its outcome in the key's current generation.
+   */
   CompletableFuture<Void> restampRecords(Request.Write write) {
     return resolveMismatches(write, Policy.CURRENT_GENERATION);
   }
@@ -51,10 +51,12 @@ final class Restamper {
     return writeRecords(records, deadlineNanos, Policy.OWN_GENERATION);
   }
 
-  private CompletableFuture<Outcome[]> writeRecords(RecordList records, long deadlineNanos, Policy policy) {
+  private CompletableFuture<Outcome[]> writeRecords(
+      RecordList records, long deadlineNanos, Policy policy) {
     return operations
         .write(records, deadlineNanos)
-        .thenCompose(write -> resolveMismatches(write, policy).thenApply(unused -> write.getOutcomes()));
+        .thenCompose(
+            write -> resolveMismatches(write, policy).thenApply(unused -> write.getOutcomes()));
   }
 
   private CompletableFuture<Void> resolveMismatches(Request.Write write, Policy policy) {
@@ -66,10 +68,13 @@ final class Restamper {
     for (int index = 0; index < mismatches.records.size(); index++) {
       keys.addKey(mismatches.records.getKey(index));
     }
-    return operations.read(keys, write.deadlineNanos).thenCompose(read -> rewriteUndecided(write, mismatches, read, policy));
+    return operations
+        .read(keys, write.deadlineNanos)
+        .thenCompose(read -> rewriteUndecided(write, mismatches, read, policy));
   }
 
-  private CompletableFuture<Void> rewriteUndecided(Request.Write write, Mismatches mismatches, ReadResult read, Policy policy) {
+  private CompletableFuture<Void> rewriteUndecided(
+      Request.Write write, Mismatches mismatches, ReadResult read, Policy policy) {
     Outcome[] outcomes = write.getOutcomes();
     RecordList records = mismatches.records;
     IntStream.Builder undecided = IntStream.builder();
@@ -77,12 +82,14 @@ final class Restamper {
       if (read.failures().containsKey(index)) {
         continue;
       } else if (policy.mayRestamp()) {
-        Records.setGeneration(records.getBuffer(), records.getOffset(index), read.records().getGeneration(index));
+        Records.setGeneration(
+            records.getBuffer(), records.getOffset(index), read.records().getGeneration(index));
       }
       Outcome outcome = compareWithStored(records, read.records(), index);
       if (outcome != null) {
         outcomes[mismatches.getRequestIndex(index)] = outcome;
-      } else if (!isExpired(write) && records.getGeneration(index) == read.records().getGeneration(index)) {
+      } else if (!isExpired(write)
+          && records.getGeneration(index) == read.records().getGeneration(index)) {
         undecided.add(index);
       }
     }
@@ -100,14 +107,17 @@ final class Restamper {
   }
 
   /** Returns the outcome that the version on a quorum implies, or null if that version is lower. */
-  private static @Nullable Outcome compareWithStored(RecordList records, RecordList stored, int index) {
+  private static @Nullable Outcome compareWithStored(
+      RecordList records, RecordList stored, int index) {
     ByteBuffer buffer = records.getBuffer();
     int offset = records.getOffset(index);
-    int order = Records.compareIgnoringValues(buffer, offset, stored.getBuffer(), stored.getOffset(index));
+    int order =
+        Records.compareIgnoringValues(buffer, offset, stored.getBuffer(), stored.getOffset(index));
     if (order != 0) {
       return order < 0 ? Outcome.SUPERSEDED : null;
     }
-    boolean isDuplicate = Records.compareVersions(buffer, offset, stored.getBuffer(), stored.getOffset(index)) == 0;
+    boolean isDuplicate =
+        Records.compareVersions(buffer, offset, stored.getBuffer(), stored.getOffset(index)) == 0;
     return isDuplicate ? Outcome.SAVED : Outcome.CONFLICT;
   }
 

@@ -183,17 +183,24 @@ public final class Router {
    * @throws IllegalArgumentException if an argument is out of range
    */
   public CompletableFuture<ScanPage> scan(long cursor, PartitionRange partitions, int count) {
-    return scanVersions(cursor, partitions, count).thenApply(page -> { page.records().removeAbsent(); return page; });
+    return scanVersions(cursor, partitions, count)
+        .thenApply(
+            page -> {
+              page.records().removeAbsent();
+              return page;
+            });
   }
 
   /** As {@link #scan}, with the tombstones. */
-  public CompletableFuture<ScanPage> scanVersions(long cursor, PartitionRange partitions, int count) {
+  public CompletableFuture<ScanPage> scanVersions(
+      long cursor, PartitionRange partitions, int count) {
     checkScanArguments(cursor, partitions, count);
     var query =
         new KeyListing.Query(
             cursor == 0 ? partitions.getStartPosition() : cursor,
             partitions.getEndPosition(),
-            Math.min(count, MAX_SCAN_COUNT), null,
+            Math.min(count, MAX_SCAN_COUNT),
+            null,
             scheduler.getNanos() + config.timeoutNanos(),
             new CompletableFuture<>());
     return plainOperations.listKeys(query).thenCompose(union -> readPage(union, query.to()));
@@ -201,9 +208,7 @@ public final class Router {
 
   private CompletableFuture<ScanPage> readPage(KeyUnion union, long scanEnd) {
     long cursor = union.getEnd() == scanEnd ? 0 : union.getEnd();
-    return read(union.takeKeys())
-        .thenApply(
-            records -> new ScanPage(records, cursor));
+    return read(union.takeKeys()).thenApply(records -> new ScanPage(records, cursor));
   }
 
   static void checkScanArguments(long cursor, PartitionRange partitions, int count) {
@@ -284,18 +289,23 @@ public final class Router {
   private <T> CompletableFuture<T> submitOwn(
       Request request, @Nullable IntConsumer shrinkListener, Supplier<T> result) {
     var future = new CompletableFuture<T>();
-    Runnable answer = () -> {
+    Runnable answer =
+        () -> {
           long latencyMicros = NANOSECONDS.toMicros(scheduler.getNanos() - request.startNanos);
           request.recordMetrics(
               environment.metrics(), (int) Math.min(latencyMicros, Integer.MAX_VALUE));
           future.complete(result.get());
         };
-    submit(request,         environment.isNode() ? 0 : REQUEST_OVERHEAD_BYTES,
+    submit(
+        request,
+        environment.isNode() ? 0 : REQUEST_OVERHEAD_BYTES,
         shrinkListener,
-
         () -> {
           if (request instanceof Request.Write write && write.getMismatches() != null) {
-            lifeCycle.getRestamper().restampRecords(write).whenComplete((unused, failure) -> scheduler.execute(answer));
+            lifeCycle
+                .getRestamper()
+                .restampRecords(write)
+                .whenComplete((unused, failure) -> scheduler.execute(answer));
           } else {
             answer.run();
           }
@@ -358,13 +368,26 @@ public final class Router {
     @Override
     public CompletableFuture<Request.Write> write(RecordList records, long deadlineNanos) {
       long nowNanos = scheduler.getNanos();
-      return submitUncounted(new Request.Write(records, new Outcome[records.size()], Request.Origin.CALLER, nowNanos, deadlineNanos - nowNanos));
+      return submitUncounted(
+          new Request.Write(
+              records,
+              new Outcome[records.size()],
+              Request.Origin.CALLER,
+              nowNanos,
+              deadlineNanos - nowNanos));
     }
 
     @Override
     public CompletableFuture<ReadResult> read(RecordList keys, long deadlineNanos) {
       long nowNanos = scheduler.getNanos();
-      return submitUncounted(new Request.Read(keys, Request.Origin.CALLER, nowNanos, deadlineNanos - nowNanos, config.maxResultBytes())).thenApply(Request.Read::getResult);
+      return submitUncounted(
+              new Request.Read(
+                  keys,
+                  Request.Origin.CALLER,
+                  nowNanos,
+                  deadlineNanos - nowNanos,
+                  config.maxResultBytes()))
+          .thenApply(Request.Read::getResult);
     }
 
     @Override

@@ -1,12 +1,12 @@
 package io.lumen.routing;
 
-import io.lumen.protocol.SilenceFilter;
-import io.lumen.client.ScanPage;
 import io.lumen.client.RecordList;
-import java.util.concurrent.CompletableFuture;
-import io.lumen.protocol.Limits;
+import io.lumen.client.ScanPage;
 import io.lumen.network.Scheduler;
+import io.lumen.protocol.Limits;
 import io.lumen.protocol.Records;
+import io.lumen.protocol.SilenceFilter;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 
 /**
@@ -33,7 +33,12 @@ final class SilentScan {
   private final long lastListingNanos;
   private final RecordList page = new RecordList();
 
-  SilentScan(Scheduler scheduler, PlainOperations operations, long timeoutNanos, SilenceFilter filter, long scanEnd) {
+  SilentScan(
+      Scheduler scheduler,
+      PlainOperations operations,
+      long timeoutNanos,
+      SilenceFilter filter,
+      long scanEnd) {
     this.scheduler = scheduler;
     this.operations = operations;
     this.filter = filter;
@@ -46,17 +51,24 @@ final class SilentScan {
   CompletableFuture<ScanPage> listFrom(long from, int count) {
     int pageCount = Math.min(count, Limits.MAX_REQUEST_RECORDS);
     int listingCount = Math.min(pageCount - page.size(), MAX_LISTING_COUNT);
-    var query = new KeyListing.Query(from, scanEnd, listingCount, filter, deadlineNanos, new CompletableFuture<>());
+    var query =
+        new KeyListing.Query(
+            from, scanEnd, listingCount, filter, deadlineNanos, new CompletableFuture<>());
     return operations
         .listKeys(query)
-        .thenCompose(union -> addCandidates(union).thenCompose(unused -> continueAt(union.getEnd(), pageCount)));
+        .thenCompose(
+            union ->
+                addCandidates(union).thenCompose(unused -> continueAt(union.getEnd(), pageCount)));
   }
 
   private CompletableFuture<ScanPage> continueAt(long position, int pageCount) {
-    if (position < scanEnd && page.size() < pageCount && scheduler.getNanos() - lastListingNanos < 0) {
+    if (position < scanEnd
+        && page.size() < pageCount
+        && scheduler.getNanos() - lastListingNanos < 0) {
       return listFrom(position, pageCount);
     }
-    return CompletableFuture.completedFuture(new ScanPage(page, position == scanEnd ? 0 : position));
+    return CompletableFuture.completedFuture(
+        new ScanPage(page, position == scanEnd ? 0 : position));
   }
 
   private CompletableFuture<Void> addCandidates(KeyUnion union) {
@@ -89,6 +101,7 @@ final class SilentScan {
   }
 
   private static boolean isSilent(RecordList versions, int index, long cutoff) {
-    return versions.getSequence(index) != Records.ABSENT && versions.getReceiveTime(index) <= cutoff;
+    return versions.getSequence(index) != Records.ABSENT
+        && versions.getReceiveTime(index) <= cutoff;
   }
 }

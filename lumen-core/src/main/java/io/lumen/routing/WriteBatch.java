@@ -1,10 +1,10 @@
 package io.lumen.routing;
 
-import io.lumen.protocol.Records;
 import io.lumen.protocol.ByteSource;
 import io.lumen.protocol.FrameType;
 import io.lumen.protocol.Outcome;
 import io.lumen.protocol.RecordBatch;
+import io.lumen.protocol.Records;
 import io.lumen.quorum.HomeGroup;
 import io.lumen.quorum.WriteRound;
 import java.nio.ByteBuffer;

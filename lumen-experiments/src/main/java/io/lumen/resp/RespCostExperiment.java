@@ -1,6 +1,5 @@
 package io.lumen.resp;
 
-import io.lumen.protocol.SilenceFilter;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import com.sun.management.ThreadMXBean;
@@ -12,6 +11,7 @@ import io.lumen.gateway.GatewayLimits;
 import io.lumen.gateway.RecordGateway;
 import io.lumen.network.NettyScheduler;
 import io.lumen.protocol.Outcome;
+import io.lumen.protocol.SilenceFilter;
 import io.lumen.ring.PartitionRange;
 import io.lumen.routing.Directory;
 import io.lumen.routing.ReadResult;
@@ -151,7 +151,8 @@ public final class RespCostExperiment implements Backend {
   }
 
   @Override
-  public CompletableFuture<ScanPage> scanSilent(long cursor, PartitionRange partitions, int count, SilenceFilter filter) {
+  public CompletableFuture<ScanPage> scanSilent(
+      long cursor, PartitionRange partitions, int count, SilenceFilter filter) {
     throw new UnsupportedOperationException("The experiment only writes");
   }
 }

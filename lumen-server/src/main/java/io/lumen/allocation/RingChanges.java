@@ -1,9 +1,9 @@
 package io.lumen.allocation;
 
-import io.lumen.protocol.Versions;
 import com.dynatrace.hash4j.hashing.HashStream64;
 import com.dynatrace.hash4j.hashing.Hashing;
 import io.lumen.protocol.Partitions;
+import io.lumen.protocol.Versions;
 import io.lumen.ring.ChangeBackoff;
 import io.lumen.ring.ForcedEpoch;
 import io.lumen.ring.MaintenanceWindow;
@@ -66,7 +66,12 @@ public final class RingChanges {
     long[][] owners = TokenAllocator.allocate(groupByRack(members, racks), tokensPerNode);
     List<Ring.Arc> arcs = buildArcs(members, owners, owners, partition -> 1);
     return new Ring(
-        clusterId.getAsLong() | 1, 1, Ring.Kind.STABLE, RingMetadata.createInitial(featureLevel), members, arcs);
+        clusterId.getAsLong() | 1,
+        1,
+        Ring.Kind.STABLE,
+        RingMetadata.createInitial(featureLevel),
+        members,
+        arcs);
   }
 
   /**

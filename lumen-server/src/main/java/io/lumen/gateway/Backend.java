@@ -1,12 +1,11 @@
 package io.lumen.gateway;
 
-import io.lumen.protocol.SilenceFilter;
-import io.lumen.routing.RecordLifeCycle;
-import io.lumen.protocol.Records;
 import io.lumen.client.Location;
 import io.lumen.client.RecordList;
 import io.lumen.client.ScanPage;
 import io.lumen.protocol.Outcome;
+import io.lumen.protocol.Records;
+import io.lumen.protocol.SilenceFilter;
 import io.lumen.ring.PartitionRange;
 import io.lumen.ring.Ring;
 import io.lumen.routing.Directory;
@@ -30,12 +29,14 @@ public interface Backend {
    * Returns the index of the partition's replica set, or {@link Quota#MIXED_SETS} without a ring.
    */
   int findSetIndex(int partition);
+
   /** Deletes the readings up to {@code sequence}; with {@link Records#ABSENT}, the current one. */
   CompletableFuture<Outcome> deleteKey(byte[] key, long sequence);
 
   CompletableFuture<Outcome> resetKey(byte[] key);
 
-  CompletableFuture<ScanPage> scanSilent(long cursor, PartitionRange partitions, int count, SilenceFilter filter);
+  CompletableFuture<ScanPage> scanSilent(
+      long cursor, PartitionRange partitions, int count, SilenceFilter filter);
 
   /** The production backend. */
   record Routed(Router router, Directory directory) implements Backend {
@@ -69,7 +70,9 @@ public interface Backend {
     public CompletableFuture<Outcome> deleteKey(byte[] key, long sequence) {
       return sequence == Records.ABSENT
           ? router.getLifeCycle().deleteCurrent(key)
-          : router.write(new RecordList().addDeletion(key, sequence)).thenApply(outcomes -> outcomes[0]);
+          : router
+              .write(new RecordList().addDeletion(key, sequence))
+              .thenApply(outcomes -> outcomes[0]);
     }
 
     @Override
@@ -78,7 +81,8 @@ public interface Backend {
     }
 
     @Override
-    public CompletableFuture<ScanPage> scanSilent(long cursor, PartitionRange partitions, int count, SilenceFilter filter) {
+    public CompletableFuture<ScanPage> scanSilent(
+        long cursor, PartitionRange partitions, int count, SilenceFilter filter) {
       return router.getLifeCycle().scanSilent(cursor, partitions, count, filter);
     }
   }

@@ -1,9 +1,5 @@
 package io.lumen.http;
 
-import org.jspecify.annotations.Nullable;
-import io.lumen.protocol.SilenceFilter;
-import io.netty.handler.codec.http.HttpMethod;
-import java.util.Arrays;
 import static io.lumen.protocol.Limits.MAX_REQUEST_BYTES;
 import static io.lumen.protocol.Limits.MAX_VALUE_BYTES;
 import static io.netty.handler.codec.http.HttpMethod.GET;
@@ -22,20 +18,24 @@ import io.lumen.protocol.Outcome;
 import io.lumen.protocol.Partitions;
 import io.lumen.protocol.Records;
 import io.lumen.protocol.Role;
+import io.lumen.protocol.SilenceFilter;
 import io.lumen.ring.PartitionRange;
 import io.lumen.routing.ReadResult;
 import io.lumen.status.JsonWriter;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.handler.codec.http.HttpHeaderValues;
+import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.QueryStringDecoder;
 import io.netty.util.AsciiString;
 import java.nio.ByteBuffer;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** The endpoints under {@code /v1/meters}. */
 final class RecordApi {
@@ -89,7 +89,8 @@ final class RecordApi {
               records.release();
               return new Response(
                       HttpResponseStatus.OK, HttpHeaderValues.APPLICATION_OCTET_STREAM, content)
-                  .setHeader(SEQUENCE_HEADER, sequence).setHeader(RECEIVED_AT_HEADER, receiveTime);
+                  .setHeader(SEQUENCE_HEADER, sequence)
+                  .setHeader(RECEIVED_AT_HEADER, receiveTime);
             });
   }
 
@@ -120,15 +121,22 @@ final class RecordApi {
   private CompletableFuture<Response> deleteRecord(Request request) {
     // A sequence that is misplaced in the query must not turn into a delete of the current reading.
     new Query(request.head()).checkAllTaken();
-    long sequence = request.head().headers().contains(SEQUENCE_HEADER) ? parseSequence(request) : Records.ABSENT;
+    long sequence =
+        request.head().headers().contains(SEQUENCE_HEADER)
+            ? parseSequence(request)
+            : Records.ABSENT;
     byte[] key = decodeKey(request);
-    return reserveResult(request, 1, backend.findSetIndex(Partitions.compute(key))).thenCompose(_ -> backend.deleteKey(key, sequence)).thenApply(Response::forOutcome);
+    return reserveResult(request, 1, backend.findSetIndex(Partitions.compute(key)))
+        .thenCompose(_ -> backend.deleteKey(key, sequence))
+        .thenApply(Response::forOutcome);
   }
 
   private CompletableFuture<Response> resetRecord(Request request) {
     byte[] keyAndSuffix = decodeKey(request);
     byte[] key = Arrays.copyOf(keyAndSuffix, keyAndSuffix.length - RESET_SUFFIX.length());
-    return reserveResult(request, 1, backend.findSetIndex(Partitions.compute(key))).thenCompose(_ -> backend.resetKey(key)).thenApply(Response::forOutcome);
+    return reserveResult(request, 1, backend.findSetIndex(Partitions.compute(key)))
+        .thenCompose(_ -> backend.resetKey(key))
+        .thenApply(Response::forOutcome);
   }
 
   private CompletableFuture<Outcome[]> writeAndRelease(Request request, RecordList records) {
@@ -187,7 +195,8 @@ final class RecordApi {
   }
 
   /** Returns a page of records, or with a {@code filter} one of silent keys. */
-  private CompletableFuture<Response> scanPage(Request request, Query query, @Nullable SilenceFilter filter) {
+  private CompletableFuture<Response> scanPage(
+      Request request, Query query, @Nullable SilenceFilter filter) {
     long cursor = query.takeNumber("cursor", 0);
     int count = toInt(query.takeNumber("count", DEFAULT_SCAN_COUNT));
     var partitions =
@@ -196,11 +205,17 @@ final class RecordApi {
             toInt(query.takeNumber("last_partition", Partitions.COUNT - 1)));
     query.checkAllTaken();
     return reserveResult(request, Limits.MAX_REQUEST_RECORDS, Quota.MIXED_SETS)
-        .thenCompose(_ -> filter == null ? backend.scan(cursor, partitions, count) : backend.scanSilent(cursor, partitions, count, filter))
+        .thenCompose(
+            _ ->
+                filter == null
+                    ? backend.scan(cursor, partitions, count)
+                    : backend.scanSilent(cursor, partitions, count, filter))
         .thenCompose(
             page ->
                 encodeRecords(
-                    request, page.records(), filter == null,
+                    request,
+                    page.records(),
+                    filter == null,
                     json -> json.writeStringField("cursor", Long.toString(page.cursor()))));
   }
 
@@ -225,7 +240,8 @@ final class RecordApi {
         selectExecutor(request.body().getSize()));
   }
 
-  private CompletableFuture<Response> encodeRecords(Request request, RecordList records, boolean hasValues, JsonWriter otherFields) {
+  private CompletableFuture<Response> encodeRecords(
+      Request request, RecordList records, boolean hasValues, JsonWriter otherFields) {
     int byteCount = RecordJson.estimateBytes(records);
     request.account().reads.shrinkTo((long) records.getBuffer().capacity() + byteCount);
     JsonWriter body =

@@ -205,7 +205,8 @@ final class RecordJson {
   }
 
   /** Writes the field {@code records}, with null for a key that has no reading. */
-  static void writeRecords(JsonGenerator json, RecordList records, boolean hasValues) throws IOException {
+  static void writeRecords(JsonGenerator json, RecordList records, boolean hasValues)
+      throws IOException {
     json.writeArrayFieldStart("records");
     for (int index = 0; index < records.size(); index++) {
       long sequence = records.getSequence(index);

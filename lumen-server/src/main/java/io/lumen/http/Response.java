@@ -1,11 +1,11 @@
 package io.lumen.http;
 
-import io.lumen.routing.LifeCycleException;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.lumen.client.LumenException;
 import io.lumen.network.NettyScheduler;
 import io.lumen.protocol.Outcome;
+import io.lumen.routing.LifeCycleException;
 import io.lumen.status.JsonWriter;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;

@@ -37,6 +37,7 @@ record Route(
     int keyIndex = path.indexOf(KEY_PARAMETER);
     return keyIndex < 0
         ? requestPath.equals(path)
-        : requestPath.regionMatches(0, path, 0, keyIndex) && requestPath.endsWith(path.substring(keyIndex + KEY_PARAMETER.length()));
+        : requestPath.regionMatches(0, path, 0, keyIndex)
+            && requestPath.endsWith(path.substring(keyIndex + KEY_PARAMETER.length()));
   }
 }

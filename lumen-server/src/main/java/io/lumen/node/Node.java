@@ -1,6 +1,5 @@
 package io.lumen.node;
 
-import io.lumen.replication.SilentLister;
 import io.lumen.health.HealthChecks;
 import io.lumen.membership.CopyReport;
 import io.lumen.membership.LocalState;
@@ -27,6 +26,7 @@ import io.lumen.repair.RepairSource;
 import io.lumen.replication.ForwardedRequests;
 import io.lumen.replication.ReplicaReader;
 import io.lumen.replication.ReplicaWriter;
+import io.lumen.replication.SilentLister;
 import io.lumen.ring.Member;
 import io.lumen.ring.Ring;
 import io.lumen.routing.Directory;

@@ -1,9 +1,8 @@
 package io.lumen.node;
 
-import io.lumen.replication.SilentLister;
-import io.lumen.protocol.ByteSink;
 import io.lumen.health.HealthChecks;
 import io.lumen.peer.Call;
+import io.lumen.protocol.ByteSink;
 import io.lumen.protocol.Frame;
 import io.lumen.protocol.ProtocolException;
 import io.lumen.protocol.Status;
@@ -13,6 +12,7 @@ import io.lumen.replication.Acknowledgements;
 import io.lumen.replication.ForwardedRequests;
 import io.lumen.replication.ReplicaReader;
 import io.lumen.replication.ReplicaWriter;
+import io.lumen.replication.SilentLister;
 import io.lumen.status.StatusSource;
 import io.lumen.topology.Acceptor;
 import io.lumen.topology.CopyChecker;
@@ -48,7 +48,8 @@ record RequestHandlers(
       case PROBE -> replicaReader.handleProbe(call, frame);
       case LIST_VERSIONS -> replicaReader.handleListVersions(call, frame);
       case LIST_SILENT -> silentLister.handleListSilent(call, frame);
-      case GET_ROLE -> call.reply(new ByteSink(1).putByte(call.connection().getRole().ordinal()).toBuffer());
+      case GET_ROLE ->
+          call.reply(new ByteSink(1).putByte(call.connection().getRole().ordinal()).toBuffer());
       case INSPECT -> replicaReader.handleInspect(call, frame);
       case GET_DIGESTS -> repairSource.handleGetDigests(call, frame);
       case FETCH_RECORDS -> repairSource.handleFetchRecords(call, frame);

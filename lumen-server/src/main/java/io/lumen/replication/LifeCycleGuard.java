@@ -1,21 +1,19 @@
 package io.lumen.replication;
 
-import io.lumen.protocol.Role;
-import org.slf4j.LoggerFactory;
-import io.lumen.protocol.RecordBatch;
-import org.slf4j.Logger;
 import io.lumen.peer.Call;
-import io.lumen.storage.WriteResult;
+import io.lumen.protocol.RecordBatch;
 import io.lumen.protocol.Records;
+import io.lumen.protocol.Role;
 import io.lumen.protocol.Versions;
-import java.net.URLEncoder;
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import io.lumen.storage.WriteResult;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Checks the tombstones and generations in a client's write, and logs its resets.
  *
- * <p>Invariant: only a reset marker raises the generation of a stored key, and the first node that a
- * marker reaches checks the admin role. Later hops have the peer role.
+ * <p>Invariant: only a reset marker raises the generation of a stored key, and the first node that
+ * a marker reaches checks the admin role. Later hops have the peer role.
  */
 final class LifeCycleGuard {
   private static final Logger LOG = LoggerFactory.getLogger(LifeCycleGuard.class);
@@ -44,7 +42,8 @@ final class LifeCycleGuard {
   static void logResets(RecordBatch batch, WriteResult[] results) {
     for (int index = 0; batch.hasResetMarker() && index < batch.getCount(); index++) {
       int offset = batch.getOffset(index);
-      if (results[index] == WriteResult.APPLIED && Records.isResetMarker(batch.getBuffer(), offset)) {
+      if (results[index] == WriteResult.APPLIED
+          && Records.isResetMarker(batch.getBuffer(), offset)) {
         LOG.info(
             "An administrator has reset a key: key={}, generation={}",
             escapeKey(Records.copyKey(batch.getBuffer(), offset)),
@@ -57,7 +56,10 @@ final class LifeCycleGuard {
   private static String escapeKey(byte[] key) {
     var text = new StringBuilder();
     for (byte next : key) {
-      text.append(next > ' ' && next <= '~' && next != '%' ? Character.toString(next) : "%%%02X".formatted(next));
+      text.append(
+          next > ' ' && next <= '~' && next != '%'
+              ? Character.toString(next)
+              : "%%%02X".formatted(next));
     }
     return text.toString();
   }

@@ -1,6 +1,5 @@
 package io.lumen.replication;
 
-import io.lumen.protocol.Records;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.lumen.peer.Call;
@@ -12,6 +11,7 @@ import io.lumen.protocol.Frame;
 import io.lumen.protocol.FrameType;
 import io.lumen.protocol.Outcome;
 import io.lumen.protocol.RecordBatch;
+import io.lumen.protocol.Records;
 import io.lumen.protocol.Status;
 import io.lumen.ring.ReplicaSet;
 import io.lumen.storage.Admission;
@@ -95,7 +95,8 @@ public final class ReplicaWriter {
       call.replyPaced(status == Status.OK ? Status.UNAVAILABLE : status);
       return true;
     }
-    if (!LifeCycleGuard.checkRole(call, batch) || !LifeCycleGuard.checkFeatureLevel(call, batch, context.currentRing.getFeatureLevel())) {
+    if (!LifeCycleGuard.checkRole(call, batch)
+        || !LifeCycleGuard.checkFeatureLevel(call, batch, context.currentRing.getFeatureLevel())) {
       return true;
     }
     if (context.committer.isSaturated()

@@ -1,22 +1,23 @@
 package io.lumen.replication;
 
-import io.lumen.protocol.SilenceFilter;
-import io.lumen.client.RecordList;
-import io.lumen.protocol.ByteSource;
-import java.util.ArrayDeque;
-import java.nio.ByteBuffer;
-import io.lumen.protocol.Frame;
-import java.util.stream.IntStream;
-import io.lumen.protocol.ByteSink;
-import io.lumen.protocol.Status;
-import io.lumen.peer.VotingState;
-import io.lumen.peer.NodeContext;
-import io.lumen.peer.Call;
-import io.lumen.protocol.Records;
-import io.lumen.peer.EpochFence;
-import io.lumen.storage.RecordVisitor;
-import io.lumen.protocol.Positions;
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
+
+import io.lumen.client.RecordList;
+import io.lumen.peer.Call;
+import io.lumen.peer.EpochFence;
+import io.lumen.peer.NodeContext;
+import io.lumen.peer.VotingState;
+import io.lumen.protocol.ByteSink;
+import io.lumen.protocol.ByteSource;
+import io.lumen.protocol.Frame;
+import io.lumen.protocol.Positions;
+import io.lumen.protocol.Records;
+import io.lumen.protocol.SilenceFilter;
+import io.lumen.protocol.Status;
+import io.lumen.storage.RecordVisitor;
+import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
+import java.util.stream.IntStream;
 
 /**
  * Answers LIST_SILENT as one home: lists the keys at the start of an interval whose version is old
@@ -44,7 +45,8 @@ public final class SilentLister {
   private final long maxQueuedBytes;
   private final ArrayDeque<Listing> listings = new ArrayDeque<>();
 
-  public SilentLister(NodeContext context, VotingState voting, EpochFence epochFence, long maxQueuedBytes) {
+  public SilentLister(
+      NodeContext context, VotingState voting, EpochFence epochFence, long maxQueuedBytes) {
     this.context = context;
     this.voting = voting;
     this.epochFence = epochFence;
@@ -114,10 +116,12 @@ public final class SilentLister {
       long start = end;
       end = findStepEnd(start, recordCount);
       context.store.visit(start, end, this);
-      boolean isComplete = end == to || candidates.size() >= maxCount || ++stepCount == MAX_STEPS_PER_LISTING;
+      boolean isComplete =
+          end == to || candidates.size() >= maxCount || ++stepCount == MAX_STEPS_PER_LISTING;
       if (isComplete) {
         ByteBuffer reply = encodeReply();
-        context.committer.runWhenDurable(requiredCommit, reply.remaining(), () -> call.replyPaced(Status.OK, reply));
+        context.committer.runWhenDurable(
+            requiredCommit, reply.remaining(), () -> call.replyPaced(Status.OK, reply));
       }
       return isComplete;
     }
@@ -126,7 +130,8 @@ public final class SilentLister {
       Status status = epochFence.checkInterval(request, from, to);
       if (status != Status.OK) {
         return status;
-      } else if (!voting.isVoting(context.currentRing.getReplicaSet(Positions.getPartition(from)))) {
+      } else if (!voting.isVoting(
+          context.currentRing.getReplicaSet(Positions.getPartition(from)))) {
         return Status.NOT_VOTING;
       }
       boolean isOverloaded =
@@ -147,7 +152,9 @@ public final class SilentLister {
         }
         stepEnd = partitionEnd;
       }
-      return stepEnd > start ? stepEnd : context.store.limitInterval(start, to, maxRecords, Integer.MAX_VALUE);
+      return stepEnd > start
+          ? stepEnd
+          : context.store.limitInterval(start, to, maxRecords, Integer.MAX_VALUE);
     }
 
     @Override
@@ -172,9 +179,15 @@ public final class SilentLister {
     private ByteBuffer encodeReply() {
       boolean hasExcess = candidates.size() > maxCount;
       if (hasExcess) {
-        end = IntStream.range(0, candidates.size()).mapToLong(this::computePosition).sorted().toArray()[maxCount - 1] + 1;
+        end =
+            IntStream.range(0, candidates.size())
+                    .mapToLong(this::computePosition)
+                    .sorted()
+                    .toArray()[maxCount - 1]
+                + 1;
       }
-      var reply = new ByteSink(2 * Long.BYTES + candidates.getByteCount()).putLong(end).putLong(cutoff);
+      var reply =
+          new ByteSink(2 * Long.BYTES + candidates.getByteCount()).putLong(end).putLong(cutoff);
       for (int index = 0; index < candidates.size(); index++) {
         if (!hasExcess || computePosition(index) < end) {
           Records.appendCopy(reply, candidates.getBuffer(), candidates.getOffset(index));
@@ -186,7 +199,8 @@ public final class SilentLister {
     private long computePosition(int index) {
       ByteBuffer buffer = candidates.getBuffer();
       int offset = candidates.getOffset(index);
-      return Positions.compute(Records.computePartition(buffer, offset), Records.hashKey(buffer, offset));
+      return Positions.compute(
+          Records.computePartition(buffer, offset), Records.hashKey(buffer, offset));
     }
   }
 }

@@ -1,6 +1,5 @@
 package io.lumen.resp;
 
-import io.lumen.protocol.SilenceFilter;
 import io.lumen.client.Location;
 import io.lumen.client.RecordList;
 import io.lumen.client.ScanPage;
@@ -8,6 +7,7 @@ import io.lumen.gateway.Backend;
 import io.lumen.protocol.GlobPattern;
 import io.lumen.protocol.Partitions;
 import io.lumen.protocol.Records;
+import io.lumen.protocol.SilenceFilter;
 import io.lumen.ring.PartitionRange;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -16,8 +16,8 @@ import java.util.function.Predicate;
 import java.util.stream.IntStream;
 
 /**
- * The commands that need the cluster but are not pipelined. Each future holds the action that writes the reply. Invalid
- * arguments throw {@link IllegalArgumentException}.
+ * The commands that need the cluster but are not pipelined. Each future holds the action that
+ * writes the reply. Invalid arguments throw {@link IllegalArgumentException}.
  */
 final class QueryCommands {
   private static final int DEFAULT_SCAN_COUNT = 500;
@@ -27,7 +27,10 @@ final class QueryCommands {
   static CompletableFuture<Consumer<ReplyWriter>> start(
       Command command, Arguments arguments, Backend backend) {
     return switch (command) {
-      case METER_LOCATE -> backend.locate(arguments.copyBytes(0)).thenApply(locations -> writer -> writeLocations(locations, writer));
+      case METER_LOCATE ->
+          backend
+              .locate(arguments.copyBytes(0))
+              .thenApply(locations -> writer -> writeLocations(locations, writer));
       case METER_DELETE -> LifeCycleCommands.startDelete(arguments, backend);
       case METER_RESET -> LifeCycleCommands.startReset(arguments, backend);
       default -> startScan(command, arguments, backend);
@@ -66,7 +69,9 @@ final class QueryCommands {
     }
     if (isSilent) {
       long seconds = arguments.parseNumber(1, "seconds", SilenceFilter.MAX_SECONDS);
-      return backend.scanSilent(cursor, partitions, count, new SilenceFilter(seconds, pattern)).thenApply(page -> writer -> writeRecords(page, false, writer));
+      return backend
+          .scanSilent(cursor, partitions, count, new SilenceFilter(seconds, pattern))
+          .thenApply(page -> writer -> writeRecords(page, false, writer));
     }
     Predicate<byte[]> keyFilter = filter;
     return backend

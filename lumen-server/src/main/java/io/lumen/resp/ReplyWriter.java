@@ -1,12 +1,12 @@
 package io.lumen.resp;
 
-import io.lumen.routing.LifeCycleException;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.lumen.client.LumenException;
 import io.lumen.client.RecordList;
 import io.lumen.gateway.RecordGateway;
 import io.lumen.protocol.Records;
+import io.lumen.routing.LifeCycleException;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import java.nio.ByteBuffer;

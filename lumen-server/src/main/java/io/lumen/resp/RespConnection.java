@@ -60,7 +60,9 @@ final class RespConnection extends ChannelInboundHandlerAdapter {
 
   private CommandPipeline pipeline;
 
-  /** The one scan, or the consecutive locates or deletes, in flight; the requests after them wait. */
+  /**
+   * The one scan, or the consecutive locates or deletes, in flight; the requests after them wait.
+   */
   private final ArrayDeque<CompletableFuture<Consumer<ReplyWriter>>> queries = new ArrayDeque<>(1);
 
   private Command queryCommand = Command.SCAN;
@@ -234,7 +236,9 @@ final class RespConnection extends ChannelInboundHandlerAdapter {
 
   /** Locates commute, and so do deletes, so neither waits for those of its kind before it. */
   private boolean canOverlapQueries(Result result) {
-    return result == Result.COMMAND && parser.getCommand() == queryCommand && (queryCommand == Command.METER_LOCATE || queryCommand == Command.METER_DELETE);
+    return result == Result.COMMAND
+        && parser.getCommand() == queryCommand
+        && (queryCommand == Command.METER_LOCATE || queryCommand == Command.METER_DELETE);
   }
 
   /** Executes the next commands together if they are METER.PUTs; returns their number. */
@@ -267,7 +271,9 @@ final class RespConnection extends ChannelInboundHandlerAdapter {
     try {
       if (command.isSingleKeyQuery()) {
         return startQuery(command, 1);
-      } else if (command == Command.SCAN || command == Command.METER_SCAN || command == Command.METER_SILENT) {
+      } else if (command == Command.SCAN
+          || command == Command.METER_SCAN
+          || command == Command.METER_SILENT) {
         return startQuery(command, Limits.MAX_REQUEST_RECORDS);
       }
       session.execute(command, parser.getArguments());

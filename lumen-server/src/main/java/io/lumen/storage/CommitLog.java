@@ -46,6 +46,9 @@ final class CommitLog {
   /** The commit in flight while it waits for its segments to be allocated. */
   private @Nullable CommitHeader waitingHeader;
 
+  /** No commit may reach beyond this position, from which zeros are being written. */
+  private long zeroingStart = Long.MAX_VALUE;
+
   private volatile long durableCommit;
   private volatile long commitStartNanos;
   private volatile boolean isCommitInFlight;
@@ -204,6 +207,33 @@ final class CommitLog {
     pool.requireSpace(endPosition);
   }
 
+  /**
+   * Starts to overwrite {@code [from, to)} of the segment with zeros, or returns false if the files
+   * are being changed. The range is either retired or beyond the end of the log.
+   */
+  boolean tryZeroRange(Segments.Segment segment, long from, long to, Runnable completion) {
+    if (to > startPosition && from < endPosition) {
+      throw new IllegalArgumentException(
+          "The range is live: from=%d, to=%d, startPosition=%d, endPosition=%d"
+              .formatted(from, to, startPosition, endPosition));
+    }
+    boolean isStarted =
+        pool.tryRunExclusively(
+            () -> disk.zeroRange(segment.getFileName(), from - segment.start(), to - from),
+            () -> {
+              zeroingStart = Long.MAX_VALUE;
+              completion.run();
+            });
+    if (isStarted && from >= endPosition) {
+      holdCommitsAt(from);
+    }
+    return isStarted;
+  }
+
+  private void holdCommitsAt(long position) {
+    zeroingStart = position;
+  }
+
   /** Stops the log and reports {@code cause}, unless it has stopped already. */
   void fail(Throwable cause) {
     if (!isStopped) {
@@ -235,7 +265,9 @@ final class CommitLog {
 
   private void writeWaitingCommit() {
     CommitHeader header = waitingHeader;
-    if (header != null && !isStopped && header.getEndPosition() <= segments.getWritableEnd()) {
+    if (header != null
+        && !isStopped
+        && header.getEndPosition() <= Math.min(zeroingStart, segments.getWritableEnd())) {
       waitingHeader = null;
       ByteBuffer data = sealedBuffer.seal(header);
       disk.commit(segments.split(header.position(), data), failure -> finish(header, failure));

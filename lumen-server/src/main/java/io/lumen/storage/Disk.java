@@ -53,6 +53,9 @@ public interface Disk extends AutoCloseable {
 
   void deleteFile(String fileName);
 
+  /** Overwrites whole blocks, which no commit is writing, with zeros. It is not atomic. */
+  void zeroRange(String fileName, long offset, long lengthBytes);
+
   /** Fills the remaining bytes of {@code target} from the device. */
   void read(String fileName, long offset, ByteBuffer target);
 

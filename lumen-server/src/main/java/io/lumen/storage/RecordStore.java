@@ -35,6 +35,7 @@ public final class RecordStore implements AutoCloseable {
   private final Segments segments;
   private final CommitLog log;
   private final LogCleaner cleaner;
+  private final LogEraser eraser;
   private final Admission admission;
   private final LiveTraffic liveTraffic;
   private final LogScrubber scrubber;
@@ -66,6 +67,7 @@ public final class RecordStore implements AutoCloseable {
     long logId = directory.getIdentity().logId();
     log = new CommitLog(disk, config, recovery, logId, eventLoop, table::getRecordBytes);
     cleaner = new LogCleaner(table, metadata, log, recovery, config, eventLoop);
+    eraser = new LogEraser(log, cleaner, segments, metadata, eventLoop);
     admission =
         new Admission(
             table, allocator, compactor, log, memoryLimitBytes, config.commitBufferBytes());
@@ -103,6 +105,7 @@ public final class RecordStore implements AutoCloseable {
   public void setListener(StorageListener listener) {
     log.setListener(listener);
     scrubber.startPeriodicPasses();
+    eraser.resumeErasure();
   }
 
   public LogScrubber getScrubber() {
@@ -211,8 +214,9 @@ public final class RecordStore implements AutoCloseable {
    * Keeps the higher of the stored and the given version of each key. The caller has checked the
    * capacity.
    *
-   * @param isClientWrite whether a stored version that conflicts or has another generation stays, and the stored copies
-   *     get the current time as their receive time. The batch itself never changes.
+   * @param isClientWrite whether a stored version that conflicts or has another generation stays,
+   *     and the stored copies get the current time as their receive time. The batch itself never
+   *     changes.
    * @param results receives the result of each record
    * @return the number of results other than {@code APPLIED} and {@code DUPLICATE}
    */
@@ -244,6 +248,10 @@ public final class RecordStore implements AutoCloseable {
           || (result == WriteResult.CONFLICT
               && !isClientWrite
               && table.compareVersions(batch, i, entry) > 0)) {
+        if (Records.isTombstone(batch.getBuffer(), batch.getOffset(i))
+            || hasOtherGeneration(batch, i, entry)) {
+          eraser.requestErasure();
+        }
         table.store(batch, i, commit, receiveTime);
       } else {
         appendRun(batch, runStart, i, receiveTime);
@@ -315,6 +323,7 @@ public final class RecordStore implements AutoCloseable {
     PartitionIndex index = table.removePartition(partition);
     if (index != null) {
       reclaimer.addIndex(index);
+      eraser.requestErasure(); // Later deletes of its keys will not reach this store.
     }
   }
 
@@ -422,10 +431,14 @@ public final class RecordStore implements AutoCloseable {
 
   /** Only a reset marker may raise a key's generation; an absent key has generation 0. */
   private boolean hasOtherGeneration(RecordBatch batch, int i, long entry) {
-    int storedGeneration = entry == Entries.NONE ? 0 : Records.getGeneration(table.getBuffer(entry), RecordTable.getOffset(entry));
+    int storedGeneration =
+        entry == Entries.NONE
+            ? 0
+            : Records.getGeneration(table.getBuffer(entry), RecordTable.getOffset(entry));
     int generation = Records.getGeneration(batch.getBuffer(), batch.getOffset(i));
     return generation < storedGeneration
-        || (generation > storedGeneration && !Records.isResetMarker(batch.getBuffer(), batch.getOffset(i)));
+        || (generation > storedGeneration
+            && !Records.isResetMarker(batch.getBuffer(), batch.getOffset(i)));
   }
 
   private WriteResult classify(RecordBatch batch, int i, long entry) {

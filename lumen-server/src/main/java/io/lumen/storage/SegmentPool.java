@@ -127,6 +127,28 @@ final class SegmentPool {
     startNextChange();
   }
 
+  /**
+   * Runs {@code operation} in the background while no segment is renamed or deleted, and then
+   * {@code completion}. Returns false if a change is in progress.
+   */
+  boolean tryRunExclusively(Runnable operation, Runnable completion) {
+    if (isBusy) {
+      return false;
+    }
+    isBusy = true;
+    disk.runInBackground(
+        operation,
+        failure -> {
+          isBusy = false;
+          if (failure == null) {
+            completion.run();
+            startNextChange();
+          }
+          listener.accept(failure);
+        });
+    return true;
+  }
+
   void stop() {
     isStopped = true;
   }

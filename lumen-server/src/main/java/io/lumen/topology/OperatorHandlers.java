@@ -1,7 +1,7 @@
 package io.lumen.topology;
 
-import io.lumen.allocation.TokenAllocator;
 import io.lumen.allocation.RingChanges;
+import io.lumen.allocation.TokenAllocator;
 import io.lumen.membership.NodeState;
 import io.lumen.peer.Call;
 import io.lumen.peer.NodeContext;
@@ -76,7 +76,7 @@ public final class OperatorHandlers {
     return context.directory.getView().getNodes().stream()
         .filter(node -> node.state() != NodeState.DOWN)
         .mapToInt(node -> node.report().supportedFeatureLevel())
-.filter(level -> level >= Ring.INITIAL_FEATURE_LEVEL)
+        .filter(level -> level >= Ring.INITIAL_FEATURE_LEVEL)
         .reduce(context.getVersions().supportedFeatureLevel(), Math::min);
   }
 

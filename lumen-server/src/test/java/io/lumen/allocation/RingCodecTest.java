@@ -61,7 +61,8 @@ class RingCodecTest {
                 + "02000300");
 
     assertThat(ring).hasToString("Ring[epoch=2, kind=JOINT, memberCount=4]");
-    assertThat(ring.getMetadata()).isEqualTo(RingMetadata.createInitial(Ring.INITIAL_FEATURE_LEVEL));
+    assertThat(ring.getMetadata())
+        .isEqualTo(RingMetadata.createInitial(Ring.INITIAL_FEATURE_LEVEL));
     assertThat(ring.getReplicaSet(0).homes()).map(Member::diskId).containsExactly(1L, 2L, 3L, 4L);
   }
 

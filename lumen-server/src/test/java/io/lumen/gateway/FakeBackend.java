@@ -1,6 +1,5 @@
 package io.lumen.gateway;
 
-import io.lumen.protocol.SilenceFilter;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import io.lumen.client.Location;
@@ -10,6 +9,7 @@ import io.lumen.client.RecordList;
 import io.lumen.client.ScanPage;
 import io.lumen.protocol.Outcome;
 import io.lumen.protocol.Records;
+import io.lumen.protocol.SilenceFilter;
 import io.lumen.ring.Member;
 import io.lumen.ring.PartitionRange;
 import io.lumen.routing.ReadResult;
@@ -169,7 +169,8 @@ public final class FakeBackend implements Backend {
 
   /** Every key is silent. */
   @Override
-  public CompletableFuture<ScanPage> scanSilent(long cursor, PartitionRange partitions, int count, SilenceFilter filter) {
+  public CompletableFuture<ScanPage> scanSilent(
+      long cursor, PartitionRange partitions, int count, SilenceFilter filter) {
     return scan(cursor, partitions, count);
   }
 }

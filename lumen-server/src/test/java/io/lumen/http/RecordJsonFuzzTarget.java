@@ -26,7 +26,9 @@ public final class RecordJsonFuzzTarget implements FuzzTarget {
     RecordList records = parseRecords(input);
     RecordList copy;
     try {
-      copy = parseRecords(JsonWriter.encodeObject(json -> RecordJson.writeRecords(json, records, true)));
+      copy =
+          parseRecords(
+              JsonWriter.encodeObject(json -> RecordJson.writeRecords(json, records, true)));
     } catch (IllegalArgumentException e) {
       throw new AssertionError("The JSON of a response does not parse", e);
     }

@@ -231,6 +231,11 @@ public final class SimulatedDisk {
     return sizes;
   }
 
+  /** Returns whether any file has {@code bytes} in it, live or not. */
+  public boolean containsBytes(byte[] bytes) {
+    return files.values().stream().anyMatch(file -> file.containsBytes(bytes));
+  }
+
   public long getUsedBytes() {
     return files.values().stream().mapToLong(SimulatedFile::getSizeBytes).sum();
   }
@@ -325,6 +330,11 @@ public final class SimulatedDisk {
     @Override
     public void deleteFile(String fileName) {
       change(fileName, () -> removeFile(fileName));
+    }
+
+    @Override
+    public void zeroRange(String fileName, long offset, long lengthBytes) {
+      change(fileName, () -> getFile(fileName).zeroRange(offset, lengthBytes));
     }
 
     @Override

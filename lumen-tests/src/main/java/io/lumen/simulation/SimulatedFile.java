@@ -1,6 +1,7 @@
 package io.lumen.simulation;
 
 import static io.lumen.storage.Disk.BLOCK_BYTES;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import java.nio.ByteBuffer;
 import java.util.Arrays;
@@ -64,6 +65,20 @@ final class SimulatedFile {
       view.get(block, 0, Math.min(BLOCK_BYTES, view.remaining()));
       unsyncedBlocks.put(blockIndex, block);
     }
+  }
+
+  /** Durably clears whole blocks. */
+  void zeroRange(long offset, long lengthBytes) {
+    int firstIndex = (int) (offset / BLOCK_BYTES);
+    int endIndex = (int) ((offset + lengthBytes) / BLOCK_BYTES);
+    Arrays.fill(durableBlocks, firstIndex, endIndex, ZERO_BLOCK);
+    unsyncedBlocks.keySet().removeIf(index -> index >= firstIndex && index < endIndex);
+  }
+
+  boolean containsBytes(byte[] bytes) {
+    byte[] content = new byte[(int) sizeBytes];
+    read(0, ByteBuffer.wrap(content));
+    return new String(content, ISO_8859_1).contains(new String(bytes, ISO_8859_1));
   }
 
   void sync() {

@@ -39,8 +39,11 @@ class FaultTestIT {
             .parseJson();
 
     assertThat(report.get("faults")).allMatch(count -> count.asInt() > 0);
-    assertThat(report.get("inspection_count").asLong()).isEqualTo(3 * (5000 + report.get("life_cycle_key_count").asLong()));
-    assertThat(report.get("life_cycle_success_counts")).hasSize(3).allMatch(count -> count.asInt() > 0);
+    assertThat(report.get("inspection_count").asLong())
+        .isEqualTo(3 * (5000 + report.get("life_cycle_key_count").asLong()));
+    assertThat(report.get("life_cycle_success_counts"))
+        .hasSize(3)
+        .allMatch(count -> count.asInt() > 0);
     runLumen("check-history", "--min-success-percent=50", directory.resolve("history.tsv"))
         .assertSuccess();
   }

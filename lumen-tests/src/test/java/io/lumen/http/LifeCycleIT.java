@@ -1,44 +1,47 @@
 package io.lumen.http;
 
-import static org.assertj.core.api.Assertions.assertThat;
-import java.util.stream.LongStream;
-import java.nio.file.Path;
-import io.lumen.client.Reading;
-import io.lumen.protocol.Records;
-import java.nio.file.Files;
 import static java.nio.charset.StandardCharsets.UTF_8;
-import io.lumen.client.SilentKey;
-import io.lumen.protocol.Role;
-import java.io.IOException;
-import io.lumen.cluster.ClusterOptions;
-import io.lumen.client.LumenClient;
-import io.lumen.client.ClientOptions;
-import java.time.Duration;
-import java.util.stream.Stream;
-import io.lumen.cluster.LocalNode;
-import java.nio.file.StandardCopyOption;
-import java.time.Instant;
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import io.lumen.credentials.CredentialsWriter;
-import org.junit.jupiter.api.io.TempDir;
-import java.util.stream.IntStream;
-import java.util.Arrays;
-import io.lumen.security.Credentials;
-import io.lumen.client.AdminClient;
-import java.util.List;
+
 import io.lumen.cli.CommandResult;
-import io.lumen.protocol.Outcome;
+import io.lumen.client.AdminClient;
+import io.lumen.client.ClientOptions;
+import io.lumen.client.LumenClient;
+import io.lumen.client.Reading;
+import io.lumen.client.RecordList;
+import io.lumen.client.SilentKey;
+import io.lumen.cluster.ClusterOptions;
 import io.lumen.cluster.LocalCluster;
+import io.lumen.cluster.LocalNode;
+import io.lumen.credentials.CredentialsWriter;
+import io.lumen.http.NodeHttpClient.Reply;
+import io.lumen.protocol.Outcome;
+import io.lumen.protocol.Records;
+import io.lumen.protocol.Role;
+import io.lumen.security.CredentialFiles;
+import io.lumen.security.Credentials;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
-import io.lumen.client.RecordList;
-import org.junit.jupiter.api.AfterAll;
-import io.lumen.security.CredentialFiles;
-import io.lumen.http.NodeHttpClient.Reply;
+import org.junit.jupiter.api.io.TempDir;
 import redis.clients.jedis.Jedis;
 import redis.clients.jedis.util.SafeEncoder;
 
-/** Delete, reset, silent and their backups through every interface of a cluster with credentials. */
+/**
+ * Delete, reset, silent and their backups through every interface of a cluster with credentials.
+ */
 class LifeCycleIT {
   private static final byte[] VALUE = {'v'};
 
@@ -58,7 +61,9 @@ class LifeCycleIT {
   }
 
   private static LocalCluster startCluster(String name) {
-    return LocalCluster.start(directory.resolve(name), ClusterOptions.onFreePorts(3).withCredentials(files.directory(), true));
+    return LocalCluster.start(
+        directory.resolve(name),
+        ClusterOptions.onFreePorts(3).withCredentials(files.directory(), true));
   }
 
   @AfterAll
@@ -74,10 +79,15 @@ class LifeCycleIT {
     try (LumenClient writer = connectClient(Role.WRITE);
         LumenClient reader = connectClient(Role.READ)) {
       writer.put(key, 9, VALUE);
-      assertThatThrownBy(() -> writer.reset(key)).isInstanceOf(AdminClient.RefusedException.class).hasMessageContaining("role ADMIN");
+      assertThatThrownBy(() -> writer.reset(key))
+          .isInstanceOf(AdminClient.RefusedException.class)
+          .hasMessageContaining("role ADMIN");
       assertThatThrownBy(() -> reader.delete(key)).hasMessageContaining("role WRITE");
-      assertThat(reader.get(key).orElseThrow().receivedAt().getEpochSecond()).isBetween(startSeconds, Instant.now().getEpochSecond());
-      assertThat(reader.scanSilent(Duration.ZERO, "java*", LumenClient.ALL_PARTITIONS)).extracting(SilentKey::getSequence).containsExactly(9L);
+      assertThat(reader.get(key).orElseThrow().receivedAt().getEpochSecond())
+          .isBetween(startSeconds, Instant.now().getEpochSecond());
+      assertThat(reader.scanSilent(Duration.ZERO, "java*", LumenClient.ALL_PARTITIONS))
+          .extracting(SilentKey::getSequence)
+          .containsExactly(9L);
 
       assertThat(writer.delete(key)).isEqualTo(Outcome.SAVED);
       assertThat(reader.get(key)).isEmpty();
@@ -86,7 +96,12 @@ class LifeCycleIT {
       assertThat(writer.putAllAsync(batch).join()).containsOnly(Outcome.SAVED);
       assertThat(reader.get(key)).contains(new Reading(key, 2, VALUE));
     }
-    assertThat(cluster.getNodes()).anySatisfy(home -> assertThat(home.getLogPath()).content().contains("has reset a key: key=java%0Akey, generation=1"));
+    assertThat(cluster.getNodes())
+        .anySatisfy(
+            home ->
+                assertThat(home.getLogPath())
+                    .content()
+                    .contains("has reset a key: key=java%0Akey, generation=1"));
   }
 
   @Test
@@ -94,35 +109,48 @@ class LifeCycleIT {
     assertThat(sendResp(Role.WRITE, "METER.PUT resp 9 v")).isEqualTo("SAVED");
     long receivedAt = client.get("resp").orElseThrow().receivedAt().getEpochSecond();
     assertThat(sendResp(Role.READ, "METER.SILENT 0 0 MATCH resp* PARTITIONS 0 16383 COUNT 9"))
-        .isIn(LongStream.rangeClosed(receivedAt - 1, receivedAt + 1).mapToObj("[0, [[resp, 9, %d]]]"::formatted).toList());
+        .isIn(
+            LongStream.rangeClosed(receivedAt - 1, receivedAt + 1)
+                .mapToObj("[0, [[resp, 9, %d]]]"::formatted)
+                .toList());
     assertThat(sendResp(Role.READ, "METER.SILENT 0 3600 MATCH resp*")).isEqualTo("[0, []]");
 
     assertThat(sendResp(Role.WRITE, "METER.DELETE resp 8")).isEqualTo("SUPERSEDED");
-    assertThatThrownBy(() -> sendResp(Role.WRITE, "METER.DELETE resp -1")).hasMessageStartingWith("ERR sequence must be");
+    assertThatThrownBy(() -> sendResp(Role.WRITE, "METER.DELETE resp -1"))
+        .hasMessageStartingWith("ERR sequence must be");
     assertThat(sendResp(Role.WRITE, "METER.DELETE resp")).isEqualTo("SAVED");
     assertThat(sendResp(Role.READ, "EXISTS resp")).isEqualTo("0");
     assertThat(sendResp(Role.WRITE, "METER.PUT resp 9 v")).isEqualTo("SUPERSEDED");
 
-    assertThatThrownBy(() -> sendResp(Role.WRITE, "METER.RESET resp")).hasMessageStartingWith("NOPERM");
+    assertThatThrownBy(() -> sendResp(Role.WRITE, "METER.RESET resp"))
+        .hasMessageStartingWith("NOPERM");
     assertThat(sendResp(Role.ADMIN, "METER.RESET resp")).isEqualTo("OK");
     assertThat(sendResp(Role.WRITE, "METER.PUT resp 1 w")).isEqualTo("SAVED");
     assertThat(sendResp(Role.READ, "METER.GET resp")).isEqualTo("[1, w]");
 
     IntStream.range(1, Records.MAX_GENERATION).forEach(_ -> client.reset("resp"));
-    assertThatThrownBy(() -> sendResp(Role.ADMIN, "METER.RESET resp")).hasMessageStartingWith("ERR the key has been reset 31 times");
+    assertThatThrownBy(() -> sendResp(Role.ADMIN, "METER.RESET resp"))
+        .hasMessageStartingWith("ERR the key has been reset 31 times");
   }
 
   @Test
   void httpDeletesResetsAndListsSilentKeys() throws Exception {
     String path = "/v1/meters/http%C3%A9";
     client.put("httpé", 9, VALUE);
-    assertThat(sendHttp(Role.READ, "GET", path).headers().firstValueAsLong("Lumen-Received-At").orElseThrow()).isPositive();
+    assertThat(
+            sendHttp(Role.READ, "GET", path)
+                .headers()
+                .firstValueAsLong("Lumen-Received-At")
+                .orElseThrow())
+        .isPositive();
     assertThat(sendHttp(Role.READ, "GET", "/v1/meters:silent?seconds=0&match=h*%C3%A9").getText())
-        .matches("\\Q{\"cursor\":\"0\",\"records\":[{\"key\":\"httpé\",\"sequence\":\"9\",\"received_at\":\\E\\d{10}}]}");
+        .matches(
+            "\\Q{\"cursor\":\"0\",\"records\":[{\"key\":\"httpé\",\"sequence\":\"9\",\"received_at\":\\E\\d{10}}]}");
     assertThat(sendHttp(Role.READ, "GET", "/v1/meters:silent").status()).isEqualTo(400);
 
     assertThat(sendHttp(Role.WRITE, "DELETE", path + "?sequence=8").status()).isEqualTo(400);
-    assertThat(sendHttp(Role.WRITE, "DELETE", path, "Lumen-Sequence", "8").getText()).contains("SUPERSEDED");
+    assertThat(sendHttp(Role.WRITE, "DELETE", path, "Lumen-Sequence", "8").getText())
+        .contains("SUPERSEDED");
     assertThat(sendHttp(Role.READ, "DELETE", path).status()).isEqualTo(403);
     assertThat(sendHttp(Role.WRITE, "DELETE", path).getText()).contains("SAVED");
     assertThat(sendHttp(Role.READ, "GET", path).status()).isEqualTo(404);
@@ -135,12 +163,18 @@ class LifeCycleIT {
   @Test
   void commandLineDeletesResetsAndListsSilentKeys() throws IOException {
     client.put("cli", 9, VALUE);
-    assertThat(runCommand(cluster, Role.READ, "silent", "--for=0s", "--match=cli*").output()).startsWith("cli\t9\t2");
-    assertThat(runCommand(cluster, Role.READ, "silent", "--for=1d", "--match=cli*", "--count").output()).isEqualTo("0\n");
+    assertThat(runCommand(cluster, Role.READ, "silent", "--for=0s", "--match=cli*").output())
+        .startsWith("cli\t9\t2");
+    assertThat(
+            runCommand(cluster, Role.READ, "silent", "--for=1d", "--match=cli*", "--count")
+                .output())
+        .isEqualTo("0\n");
 
-    assertThat(runCommand(cluster, Role.WRITE, "delete", "cli", 8).output()).isEqualTo("SUPERSEDED\n");
+    assertThat(runCommand(cluster, Role.WRITE, "delete", "cli", 8).output())
+        .isEqualTo("SUPERSEDED\n");
     assertThat(runCommand(cluster, Role.WRITE, "delete", "cli").output()).isEqualTo("SAVED\n");
-    assertThat(runCommand(cluster, Role.READ, "locate", "cli").output()).contains("deleted up to 9");
+    assertThat(runCommand(cluster, Role.READ, "locate", "cli").output())
+        .contains("deleted up to 9");
 
     runCommand(cluster, Role.WRITE, "reset", "cli").assertFailure("role ADMIN");
     assertThat(runCommand(cluster, Role.ADMIN, "reset", "cli").output()).isEqualTo("OK\n");
@@ -161,7 +195,8 @@ class LifeCycleIT {
     client.put("b-renewed", 1, VALUE);
     runCommand(cluster, Role.READ, "export", after).assertSuccess();
 
-    assertThat(runCommand(cluster, Role.ADMIN, "import", before).output()).contains("1 saved, 3 superseded");
+    assertThat(runCommand(cluster, Role.ADMIN, "import", before).output())
+        .contains("1 saved, 3 superseded");
     assertThat(runCommand(cluster, Role.ADMIN, "import", after).output()).contains(" 0 superseded");
     runCommand(cluster, Role.WRITE, "import", after).assertSuccess();
     assertThat(client.get("b-renewed").orElseThrow().sequence()).isOne();
@@ -169,14 +204,19 @@ class LifeCycleIT {
     try (LocalCluster target = startCluster("target")) {
       runCommand(target, Role.ADMIN, "import", after).assertSuccess();
       assertThat(runCommand(target, Role.READ, "silent", "--for=1d", "--json").parseJson())
-          .hasToString("{\"records\":[{\"key\":\"b-old\",\"sequence\":9,\"received_at\":1000}],\"count\":1}");
-      assertThat(runCommand(target, Role.WRITE, "put", "b-deleted", 9, "v").output()).isEqualTo("SUPERSEDED\n");
-      assertThat(runCommand(target, Role.READ, "get", "b-reset", "b-renewed").output()).isEqualTo("b-reset\t(not found)\nb-renewed\t1\tv\n");
+          .hasToString(
+              "{\"records\":[{\"key\":\"b-old\",\"sequence\":9,\"received_at\":1000}],\"count\":1}");
+      assertThat(runCommand(target, Role.WRITE, "put", "b-deleted", 9, "v").output())
+          .isEqualTo("SUPERSEDED\n");
+      assertThat(runCommand(target, Role.READ, "get", "b-reset", "b-renewed").output())
+          .isEqualTo("b-reset\t(not found)\nb-renewed\t1\tv\n");
     }
   }
 
   private static LumenClient connectClient(Role role) {
-    return LumenClient.connect(ClientOptions.forSeeds(List.of(node.getAddress())).withCredentials(Credentials.load(files, role, true)));
+    return LumenClient.connect(
+        ClientOptions.forSeeds(List.of(node.getAddress()))
+            .withCredentials(Credentials.load(files, role, true)));
   }
 
   private static String readToken(Role role) throws IOException {
@@ -187,21 +227,34 @@ class LifeCycleIT {
     String[] words = command.split(" ", -1);
     try (var jedis = new Jedis("127.0.0.1", node.respPort(), 60_000)) {
       jedis.auth(readToken(role));
-      Object reply = jedis.sendCommand(() -> words[0].getBytes(UTF_8), Arrays.copyOfRange(words, 1, words.length));
+      Object reply =
+          jedis.sendCommand(
+              () -> words[0].getBytes(UTF_8), Arrays.copyOfRange(words, 1, words.length));
       return SafeEncoder.encodeObject(reply).toString();
     }
   }
 
-  private static Reply sendHttp(Role role, String method, String path, String... headers) throws Exception {
-    String[] allHeaders = Stream.concat(Stream.of("Authorization", "Bearer " + readToken(role)), Stream.of(headers)).toArray(String[]::new);
+  private static Reply sendHttp(Role role, String method, String path, String... headers)
+      throws Exception {
+    String[] allHeaders =
+        Stream.concat(Stream.of("Authorization", "Bearer " + readToken(role)), Stream.of(headers))
+            .toArray(String[]::new);
     return NodeHttpClient.forPlaintext(node).sendRequest(method, path, new byte[0], allHeaders);
   }
 
   /** Runs a command whose credentials directory has only the token of {@code role}. */
-  private static CommandResult runCommand(LocalCluster target, Role role, Object... arguments) throws IOException {
+  private static CommandResult runCommand(LocalCluster target, Role role, Object... arguments)
+      throws IOException {
     var roleFiles = new CredentialFiles(Files.createDirectories(directory.resolve(role.name())));
-    Files.copy(files.getSecretFile(role), roleFiles.getSecretFile(role), StandardCopyOption.REPLACE_EXISTING);
-    Stream<String> options = Stream.of("--seed=" + target.getNode("node-0").getAddress(), "--credentials=" + roleFiles.directory(), "--plaintext");
+    Files.copy(
+        files.getSecretFile(role),
+        roleFiles.getSecretFile(role),
+        StandardCopyOption.REPLACE_EXISTING);
+    Stream<String> options =
+        Stream.of(
+            "--seed=" + target.getNode("node-0").getAddress(),
+            "--credentials=" + roleFiles.directory(),
+            "--plaintext");
     return CommandResult.runLumen(Stream.concat(Stream.of(arguments), options).toArray());
   }
 }

@@ -95,4 +95,9 @@ record BufferedDisk(Disk disk) implements Disk {
   public void close() {
     disk.close();
   }
+
+  @Override
+  public void zeroRange(String fileName, long offset, long lengthBytes) {
+    throw new UnsupportedOperationException("The experiment deletes no record");
+  }
 }

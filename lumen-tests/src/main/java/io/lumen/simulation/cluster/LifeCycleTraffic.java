@@ -1,21 +1,22 @@
 package io.lumen.simulation.cluster;
 
-import java.util.TreeMap;
-import static java.util.concurrent.TimeUnit.MINUTES;
-import io.lumen.protocol.Outcome;
-import java.util.Map;
-import java.util.ArrayList;
-import io.lumen.protocol.RecordBatch;
-import io.lumen.client.RecordList;
-import java.util.random.RandomGenerator;
-import io.lumen.ring.Member;
 import static java.nio.charset.StandardCharsets.UTF_8;
-import java.util.List;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.MINUTES;
+
+import io.lumen.client.RecordList;
 import io.lumen.history.HistoryChecker;
 import io.lumen.history.LifeCycleLoad;
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
-import io.lumen.protocol.Records;
 import io.lumen.history.Operation;
+import io.lumen.protocol.Outcome;
+import io.lumen.protocol.RecordBatch;
+import io.lumen.protocol.Records;
+import io.lumen.ring.Member;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.random.RandomGenerator;
 
 /** Runs the fault test's {@link LifeCycleLoad} in a simulation, and checks its history. */
 final class LifeCycleTraffic {
@@ -32,7 +33,12 @@ final class LifeCycleTraffic {
   LifeCycleTraffic(SimulatedCluster cluster) {
     this.cluster = cluster;
     random = cluster.getSimulation().createRandom();
-    load = new LifeCycleLoad(Meters.UNTRACKED_KEY_PREFIX + "life-", random, cluster.getSimulation()::getNanos, this::recordOperation);
+    load =
+        new LifeCycleLoad(
+            Meters.UNTRACKED_KEY_PREFIX + "life-",
+            random,
+            cluster.getSimulation()::getNanos,
+            this::recordOperation);
   }
 
   /** Sends bursts of overlapping requests through the workload's gateways, until it stops. */
@@ -42,21 +48,38 @@ final class LifeCycleTraffic {
         () -> {
           for (int remaining = random.nextInt(MAX_BURST_REQUESTS); remaining >= 0; remaining--) {
             Gateway gateway = workload.chooseGateway();
-            gateway.thread().schedule(random.nextLong(BURST_NANOS), () -> load.sendRequest(new RouterTarget(gateway.router())));
+            gateway
+                .thread()
+                .schedule(
+                    random.nextLong(BURST_NANOS),
+                    () -> load.sendRequest(new RouterTarget(gateway.router())));
           }
         });
   }
 
-  /** Waits until the homes hold equal versions, with no read to help, and checks the history. Returns how many operations of each kind succeeded. */
+  /**
+   * Waits until the homes hold equal versions, with no read to help, and checks the history.
+   * Returns how many operations of each kind succeeded.
+   */
   Map<String, Long> checkHistory() {
     load.finishHistory();
     boolean hasConverged =
-        cluster.pollUntil(() -> load.getKeys().stream().allMatch(this::isConverged), MINUTES.toNanos(10));
+        cluster.pollUntil(
+            () -> load.getKeys().stream().allMatch(this::isConverged), MINUTES.toNanos(10));
     Invariant.P8.check(hasConverged, "the homes of a deleted or reset key differ");
     long nowNanos = cluster.getSimulation().getNanos() + 1;
     for (String key : load.getKeys()) {
       long sequence = inspectHomes(key).getFirst().getSequence(0);
-      history.add(new Operation(nowNanos, nowNanos, "homes", Operation.Kind.INSPECT, key, sequence, 0, Outcome.SAVED));
+      history.add(
+          new Operation(
+              nowNanos,
+              nowNanos,
+              "homes",
+              Operation.Kind.INSPECT,
+              key,
+              sequence,
+              0,
+              Outcome.SAVED));
     }
     List<String> violations = history.checkRules(0, false).examples();
     Invariant.LIFE_CYCLE.check(violations.isEmpty(), "%s", violations);
@@ -73,7 +96,11 @@ final class LifeCycleTraffic {
 
   private boolean isConverged(String key) {
     List<RecordList> versions = inspectHomes(key);
-    return versions.stream().allMatch(each -> Records.compareVersions(each.getBuffer(), 0, versions.getFirst().getBuffer(), 0) == 0);
+    return versions.stream()
+        .allMatch(
+            each ->
+                Records.compareVersions(each.getBuffer(), 0, versions.getFirst().getBuffer(), 0)
+                    == 0);
   }
 
   /** Returns the version entry in each home's table. */
@@ -82,10 +109,17 @@ final class LifeCycleTraffic {
     var batch = new RecordBatch();
     batch.wrapPrefix(absent.getBuffer(), 0, absent.getByteCount(), Records.ABSENT);
     List<RecordList> versions = new ArrayList<>();
-    for (Member home : cluster.getRings().getLatest().getReplicaSet(batch.getPartition(0)).homes()) {
+    for (Member home :
+        cluster.getRings().getLatest().getReplicaSet(batch.getPartition(0)).homes()) {
       var version = new RecordList();
-      cluster.getNode(home).getNode().getStore()
-          .lookUp(batch, (_, buffer, offset, _) -> version.addVersion(buffer == null ? absent.getBuffer() : buffer, offset));
+      cluster
+          .getNode(home)
+          .getNode()
+          .getStore()
+          .lookUp(
+              batch,
+              (_, buffer, offset, _) ->
+                  version.addVersion(buffer == null ? absent.getBuffer() : buffer, offset));
       versions.add(version);
     }
     return versions;

@@ -1,15 +1,16 @@
 package io.lumen.simulation.cluster;
 
-import java.util.TreeMap;
-import io.lumen.protocol.SilenceFilter;
-import io.lumen.protocol.Outcome;
-import java.util.concurrent.CompletableFuture;
-import java.util.Map;
-import io.lumen.client.RecordList;
-import io.lumen.ring.PartitionRange;
 import static java.nio.charset.StandardCharsets.UTF_8;
-import io.lumen.routing.Router;
+
+import io.lumen.client.RecordList;
 import io.lumen.history.LifeCycleLoad;
+import io.lumen.protocol.Outcome;
+import io.lumen.protocol.SilenceFilter;
+import io.lumen.ring.PartitionRange;
+import io.lumen.routing.Router;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 
 /** Sends a {@link LifeCycleLoad} through a router. Call it on the router's thread. */
 record RouterTarget(Router router) implements LifeCycleLoad.Target {
@@ -41,7 +42,8 @@ record RouterTarget(Router router) implements LifeCycleLoad.Target {
     return listFrom(0, new SilenceFilter(seconds, pattern.getBytes(UTF_8)), new TreeMap<>());
   }
 
-  private CompletableFuture<Map<String, Long>> listFrom(long cursor, SilenceFilter filter, Map<String, Long> sequences) {
+  private CompletableFuture<Map<String, Long>> listFrom(
+      long cursor, SilenceFilter filter, Map<String, Long> sequences) {
     return router
         .getLifeCycle()
         .scanSilent(cursor, PartitionRange.ALL, PAGE_KEYS, filter)
@@ -49,9 +51,14 @@ record RouterTarget(Router router) implements LifeCycleLoad.Target {
             page -> {
               for (int index = 0; index < page.records().size(); index++) {
                 var key = new String(page.records().getKey(index), UTF_8);
-                Invariant.SCAN.check(sequences.put(key, page.records().getSequence(index)) == null, "%s is listed twice", key);
+                Invariant.SCAN.check(
+                    sequences.put(key, page.records().getSequence(index)) == null,
+                    "%s is listed twice",
+                    key);
               }
-              return page.cursor() == 0 ? CompletableFuture.completedFuture(sequences) : listFrom(page.cursor(), filter, sequences);
+              return page.cursor() == 0
+                  ? CompletableFuture.completedFuture(sequences)
+                  : listFrom(page.cursor(), filter, sequences);
             });
   }
 }

@@ -1,6 +1,5 @@
 package io.lumen.simulation.cluster;
 
-import java.util.Optional;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
@@ -12,6 +11,7 @@ import io.lumen.simulation.Simulation;
 import java.time.Duration;
 import java.util.EnumSet;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
@@ -99,7 +99,9 @@ public final class SeedRun {
       counters.put("abandoned rings", (long) new RepeatedRecoveryScenario(cluster, workload).run());
     }
     Optional<LifeCycleTraffic> lifeCycle =
-        simulation.getSeed() % LIFE_CYCLE_SEED_INTERVAL == 1 ? Optional.of(new LifeCycleTraffic(cluster)) : Optional.empty();
+        simulation.getSeed() % LIFE_CYCLE_SEED_INTERVAL == 1
+            ? Optional.of(new LifeCycleTraffic(cluster))
+            : Optional.empty();
     lifeCycle.ifPresent(traffic -> traffic.start(workload));
     LastingFaults lastingFaults = injectFaults(EnumSet.allOf(Fault.class), random.nextInt(10, 40));
     simulation.runFor(random.nextLong(SECONDS.toNanos(1)));

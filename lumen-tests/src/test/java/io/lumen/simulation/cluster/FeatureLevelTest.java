@@ -1,6 +1,5 @@
 package io.lumen.simulation.cluster;
 
-import io.lumen.protocol.Versions;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -9,6 +8,7 @@ import io.lumen.network.Link;
 import io.lumen.protocol.Frame;
 import io.lumen.protocol.FrameType;
 import io.lumen.protocol.Outcome;
+import io.lumen.protocol.Versions;
 import io.lumen.simulation.FrameRule;
 import io.lumen.storage.StorageException;
 import java.util.List;
@@ -18,7 +18,9 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
-/** Nodes of releases with different feature levels. The fixture's client supports {@link #LEVEL}. */
+/**
+ * Nodes of releases with different feature levels. The fixture's client supports {@link #LEVEL}.
+ */
 class FeatureLevelTest extends RingChangeFixture {
   private static final int LEVEL = Versions.CURRENT.supportedFeatureLevel();
 
@@ -55,7 +57,8 @@ class FeatureLevelTest extends RingChangeFixture {
 
     assertThatThrownBy(() -> restartWithLevel(getNode(0), LEVEL))
         .isInstanceOf(StorageException.class)
-        .hasMessageContaining("requiredFeatureLevel=%d, supportedFeatureLevel=%d", LEVEL + 1, LEVEL);
+        .hasMessageContaining(
+            "requiredFeatureLevel=%d, supportedFeatureLevel=%d", LEVEL + 1, LEVEL);
   }
 
   @Test
@@ -86,7 +89,8 @@ class FeatureLevelTest extends RingChangeFixture {
     joiner.start();
 
     assertThatThrownBy(() -> runForSeconds(10))
-        .hasMessageContainingAll("node-3 stopped", "supports up to level " + LEVEL, "has level " + (LEVEL + 1));
+        .hasMessageContainingAll(
+            "node-3 stopped", "supports up to level " + LEVEL, "has level " + (LEVEL + 1));
     assertThat(getRing().getEpoch()).isEqualTo(2);
   }
 

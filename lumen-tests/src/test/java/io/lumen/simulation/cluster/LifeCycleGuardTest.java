@@ -1,26 +1,27 @@
 package io.lumen.simulation.cluster;
 
-import java.util.List;
-import io.lumen.protocol.ByteSink;
-import io.lumen.protocol.Outcome;
-import static org.assertj.core.api.Assertions.assertThat;
-import io.lumen.protocol.FrameType;
-import org.junit.jupiter.params.provider.EnumSource;
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
-import org.junit.jupiter.api.Test;
-import io.lumen.network.ConnectionHandler;
-import java.nio.ByteBuffer;
-import io.lumen.client.RecordList;
-import java.util.concurrent.CompletableFuture;
-import io.lumen.protocol.Status;
-import io.lumen.protocol.Records;
-import org.junit.jupiter.params.ParameterizedTest;
-import io.lumen.protocol.Hello;
 import static java.nio.charset.StandardCharsets.UTF_8;
-import io.lumen.protocol.Role;
-import java.util.ArrayList;
-import io.lumen.protocol.Frame;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.lumen.client.RecordList;
+import io.lumen.network.ConnectionHandler;
+import io.lumen.protocol.ByteSink;
+import io.lumen.protocol.Frame;
+import io.lumen.protocol.FrameType;
+import io.lumen.protocol.Hello;
+import io.lumen.protocol.Outcome;
+import io.lumen.protocol.Records;
+import io.lumen.protocol.Role;
+import io.lumen.protocol.Status;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /** The role and the feature level that tombstones and generations need. */
 class LifeCycleGuardTest {
@@ -33,34 +34,45 @@ class LifeCycleGuardTest {
 
     assertThat(sendAsWriter(cluster, type, new RecordList().addTombstone(KEY, 1, Records.ABSENT)))
         .containsExactly(Status.REFUSED);
-    assertThat(sendAsWriter(cluster, type, new RecordList().addTombstone(KEY, 1, 5))).containsExactly(Status.OK);
-    assertThat(cluster.getNodes()).allMatch(node -> node.getNode().getStore().getRecordCount() == 0);
+    assertThat(sendAsWriter(cluster, type, new RecordList().addTombstone(KEY, 1, 5)))
+        .containsExactly(Status.OK);
+    assertThat(cluster.getNodes())
+        .allMatch(node -> node.getNode().getStore().getRecordCount() == 0);
   }
 
   @Test
   void deleteIsRefusedUntilTheFeatureLevelHasRisen() {
     SimulatedCluster cluster;
-    try (var _ = new MethodStub("io.lumen.topology.OperatorHandlers", "findCommonFeatureLevel", 1)) {
+    try (var _ =
+        new MethodStub("io.lumen.topology.OperatorHandlers", "findCommonFeatureLevel", 1)) {
       cluster = new SimulatedCluster(1, 3, ClusterSettings.DEFAULT);
     }
     cluster.getNodes().getLast().kill();
 
-    assertThatThrownBy(() -> deleteCurrent(cluster)).hasMessageContaining("the cluster has level 1");
-    assertThat(sendAsWriter(cluster, FrameType.REPLICATE, new RecordList().addDeletion(KEY, 1))).containsExactly(Status.REFUSED);
+    assertThatThrownBy(() -> deleteCurrent(cluster))
+        .hasMessageContaining("the cluster has level 1");
+    assertThat(sendAsWriter(cluster, FrameType.REPLICATE, new RecordList().addDeletion(KEY, 1)))
+        .containsExactly(Status.REFUSED);
 
     cluster.getNodes().getLast().start();
-    cluster.waitUntil("the level has risen", () -> cluster.getRings().getLatest().getFeatureLevel() > 1);
+    cluster.waitUntil(
+        "the level has risen", () -> cluster.getRings().getLatest().getFeatureLevel() > 1);
     assertThat(deleteCurrent(cluster)).isEqualTo(Outcome.SAVED);
   }
 
   private static Outcome deleteCurrent(SimulatedCluster cluster) {
     Gateway gateway = cluster.getNodes().getFirst().getGateway();
     return cluster.join(
-        CompletableFuture.completedFuture(KEY).thenComposeAsync(gateway.router().getLifeCycle()::deleteCurrent, gateway.thread()::execute));
+        CompletableFuture.completedFuture(KEY)
+            .thenComposeAsync(
+                gateway.router().getLifeCycle()::deleteCurrent, gateway.thread()::execute));
   }
 
-  /** Sends one frame on a connection with the write role, and returns the statuses of its replies. */
-  private static List<Status> sendAsWriter(SimulatedCluster cluster, FrameType type, RecordList records) {
+  /**
+   * Sends one frame on a connection with the write role, and returns the statuses of its replies.
+   */
+  private static List<Status> sendAsWriter(
+      SimulatedCluster cluster, FrameType type, RecordList records) {
     List<Status> statuses = new ArrayList<>();
     ConnectionHandler session = cluster.getNodes().getFirst().getNode().createSession();
     session.onOpened(new StatusRecorder(statuses, Role.WRITE));

@@ -1,35 +1,56 @@
 package io.lumen.simulation.cluster;
 
-import org.junit.jupiter.params.provider.MethodSource;
 import static org.assertj.core.api.Assertions.assertThat;
-import io.lumen.protocol.FrameType;
-import java.util.stream.Stream;
-import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
+import io.lumen.protocol.FrameType;
+import java.util.stream.Stream;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
+import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.MethodSource;
 
 /** A scripted execution must detect the removal of each rule of delete, reset and silent. */
 @SuppressWarnings("JUnitMethodInvoked") // The invoked test is what must detect the mutation.
 class LifeCycleMutationTest {
   static Stream<Arguments> provideExecutions() {
-    ThrowingCallable basics = () -> new LifeCycleTest().resetAcceptsAnySequenceAndDeleteOnlyAHigherOne("direct");
+    ThrowingCallable basics =
+        () -> new LifeCycleTest().resetAcceptsAnySequenceAndDeleteOnlyAHigherOne("direct");
     return Stream.of(
         pairWith(Mutation.NO_GENERATION_CHECK, basics),
-        pairWith(Mutation.NO_GENERATION_CHECK, () -> new LifeCycleGuardTest().writeRoleCannotRaiseAGeneration(FrameType.REPLICATE)),
+        pairWith(
+            Mutation.NO_GENERATION_CHECK,
+            () -> new LifeCycleGuardTest().writeRoleCannotRaiseAGeneration(FrameType.REPLICATE)),
         pairWith(Mutation.MISMATCH_IS_A_VOTE, basics),
         pairWith(Mutation.NO_RESTAMPING, basics),
         pairWith(Mutation.SILENT_WITHOUT_FINAL_FILTER, basics),
-        pairWith(Mutation.RESTAMP_EVERY_WRITE, () -> new LifeCycleTest().delayedDeleteOfTheCurrentReadingDoesNotEnterTheNextGeneration()),
-        pairWith(Mutation.RESTAMP_EVERY_WRITE, () -> new LifeCycleTest().restoredVersionKeepsItsGenerationAndReceiveTime()),
-        pairWith(Mutation.NO_READ_WRITE_BACK, () -> new LifeCycleTest().secondResetOutranksAWriteThatMetTheMarkerOfTheFirst()),
-        pairWith(Mutation.SILENT_FROM_ONE_LIST, () -> new LifeCycleTest().keyWhoseOldReadingIsOnOneHomeOnlyIsNotSilent()),
-        pairWith(Mutation.SILENT_WITHOUT_TOMBSTONES, () -> new LifeCycleTest().keyThatAListingOmitsAsDeletedStaysDeleted()),
-        pairWith(Mutation.SILENT_BEFORE_FSYNC, () -> new LifeCycleTest().listingWaitsUntilItsVersionsAreDurable()),
+        pairWith(
+            Mutation.RESTAMP_EVERY_WRITE,
+            () ->
+                new LifeCycleTest()
+                    .delayedDeleteOfTheCurrentReadingDoesNotEnterTheNextGeneration()),
+        pairWith(
+            Mutation.RESTAMP_EVERY_WRITE,
+            () -> new LifeCycleTest().restoredVersionKeepsItsGenerationAndReceiveTime()),
+        pairWith(
+            Mutation.NO_READ_WRITE_BACK,
+            () -> new LifeCycleTest().secondResetOutranksAWriteThatMetTheMarkerOfTheFirst()),
+        pairWith(
+            Mutation.SILENT_FROM_ONE_LIST,
+            () -> new LifeCycleTest().keyWhoseOldReadingIsOnOneHomeOnlyIsNotSilent()),
+        pairWith(
+            Mutation.SILENT_WITHOUT_TOMBSTONES,
+            () -> new LifeCycleTest().keyThatAListingOmitsAsDeletedStaysDeleted()),
+        pairWith(
+            Mutation.SILENT_BEFORE_FSYNC,
+            () -> new LifeCycleTest().listingWaitsUntilItsVersionsAreDurable()),
         pairWith(Mutation.ANY_RECEIVE_TIME, () -> new LifeCycleTest().earliestReceiveTimeCounts()),
-        pairWith(Mutation.RESET_WITHOUT_ADMIN_ROLE, () -> new LifeCycleGuardTest().writeRoleCannotRaiseAGeneration(FrameType.WRITE)),
-        pairWith(Mutation.TOMBSTONE_BELOW_FEATURE_LEVEL, () -> new LifeCycleGuardTest().deleteIsRefusedUntilTheFeatureLevelHasRisen()));
+        pairWith(
+            Mutation.RESET_WITHOUT_ADMIN_ROLE,
+            () -> new LifeCycleGuardTest().writeRoleCannotRaiseAGeneration(FrameType.WRITE)),
+        pairWith(
+            Mutation.TOMBSTONE_BELOW_FEATURE_LEVEL,
+            () -> new LifeCycleGuardTest().deleteIsRefusedUntilTheFeatureLevelHasRisen()));
   }
 
   private static Arguments pairWith(Mutation mutation, ThrowingCallable execution) {

@@ -1,31 +1,32 @@
 package io.lumen.simulation.cluster;
 
-import static org.assertj.core.api.Assertions.assertThat;
-import io.lumen.simulation.FrameRule;
-import io.lumen.protocol.Records;
-import org.junit.jupiter.params.ParameterizedTest;
 import static java.nio.charset.StandardCharsets.UTF_8;
-import io.lumen.routing.LifeCycleException;
-import io.lumen.protocol.RecordBatch;
-import io.lumen.client.ScanPage;
-import java.util.function.Function;
-import io.lumen.ring.PartitionRange;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
-import io.lumen.storage.WriteResult;
-import io.lumen.routing.Router;
-import java.util.concurrent.CompletableFuture;
-import java.util.stream.IntStream;
-import java.util.ArrayList;
-import java.util.List;
-import io.lumen.protocol.Outcome;
-import org.junit.jupiter.params.provider.ValueSource;
-import io.lumen.protocol.FrameType;
-import java.util.Collection;
-import org.junit.jupiter.api.Test;
-import io.lumen.protocol.SilenceFilter;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
 import io.lumen.client.RecordList;
+import io.lumen.client.ScanPage;
+import io.lumen.protocol.FrameType;
+import io.lumen.protocol.Outcome;
+import io.lumen.protocol.RecordBatch;
+import io.lumen.protocol.Records;
+import io.lumen.protocol.SilenceFilter;
+import io.lumen.ring.PartitionRange;
+import io.lumen.routing.LifeCycleException;
+import io.lumen.routing.Router;
+import io.lumen.simulation.FrameRule;
+import io.lumen.storage.WriteResult;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Scripted executions of delete, reset and silent on the homes A, B and C. Background repair is
@@ -71,7 +72,8 @@ class LifeCycleTest {
     assertThat(deleteCurrent()).isEqualTo(Outcome.SAVED);
     assertThat(writeReading(5)).isEqualTo(Outcome.SUPERSEDED);
     assertThat(listSilent(0)).isEmpty();
-    assertThat(callRouter(router -> router.scan(0, PartitionRange.ALL, 10)).records().size()).isZero();
+    assertThat(callRouter(router -> router.scan(0, PartitionRange.ALL, 10)).records().size())
+        .isZero();
     assertThat(writeReading(6)).isEqualTo(Outcome.SAVED);
     assertThat(readSequence()).isEqualTo(6);
   }
@@ -90,8 +92,10 @@ class LifeCycleTest {
   @Test
   void delayedDeleteOfTheCurrentReadingDoesNotEnterTheNextGeneration() {
     writeReading(9);
-    List<FrameRule> rules = holds.hold(List.of(gateway.getAddress()), cluster.getAddresses(), FrameType.REPLICATE);
-    CompletableFuture<Outcome> delete = startCall(router -> router.getLifeCycle().deleteCurrent(KEY));
+    List<FrameRule> rules =
+        holds.hold(List.of(gateway.getAddress()), cluster.getAddresses(), FrameType.REPLICATE);
+    CompletableFuture<Outcome> delete =
+        startCall(router -> router.getLifeCycle().deleteCurrent(KEY));
     cluster.getSimulation().runFor(MILLISECONDS.toNanos(20));
     gateway = a.getGateway();
     resetKey();
@@ -124,7 +128,8 @@ class LifeCycleTest {
     assertThat(readSequence()).isEqualTo(Records.ABSENT);
 
     for (int receiveTime : new int[] {0, 1000}) {
-      assertThat(restoreVersion(createReading(3, receiveTime, receiveTime))).isEqualTo(Outcome.SAVED);
+      assertThat(restoreVersion(createReading(3, receiveTime, receiveTime)))
+          .isEqualTo(Outcome.SAVED);
       assertThat(readKey().getGeneration(0)).isEqualTo(3);
       assertThat(readKey().getReceiveTime(0)).isEqualTo(receiveTime);
     }
@@ -173,7 +178,8 @@ class LifeCycleTest {
   void listingWaitsUntilItsVersionsAreDurable() {
     cluster.getNodes().forEach(node -> node.getDisk().setHung(true));
     storeOn(createReading(0, 1, 1000), a, b, c);
-    CompletableFuture<Map<String, Long>> listing = startCall(router -> new RouterTarget(router).listSilent(0, "*"));
+    CompletableFuture<Map<String, Long>> listing =
+        startCall(router -> new RouterTarget(router).listSilent(0, "*"));
     cluster.getSimulation().runFor(MILLISECONDS.toNanos(200));
     assertThat(listing).isNotDone();
 
@@ -191,7 +197,10 @@ class LifeCycleTest {
       for (int index = start; index < start + 1000; index++) {
         String key = Meters.UNTRACKED_KEY_PREFIX + (index % 4 == 0 ? "" : "{tag}") + index;
         records.add(key.getBytes(UTF_8), index, VALUE);
-        Records.setRestoredReceiveTime(records.getBuffer(), records.getOffset(index - start), index % 3 == 0 ? 1000 : getUnixSeconds());
+        Records.setRestoredReceiveTime(
+            records.getBuffer(),
+            records.getOffset(index - start),
+            index % 3 == 0 ? 1000 : getUnixSeconds());
         if (index % 3 == 0 && index % 10 != 7) {
           expectedKeys.add(key);
         }
@@ -204,9 +213,13 @@ class LifeCycleTest {
     long cursor = 0;
     do {
       long from = cursor;
-      ScanPage page = callRouter(router -> router.getLifeCycle().scanSilent(from, PartitionRange.ALL, pageCount, filter));
+      ScanPage page =
+          callRouter(
+              router ->
+                  router.getLifeCycle().scanSilent(from, PartitionRange.ALL, pageCount, filter));
       assertThat(page.records().size()).isLessThanOrEqualTo(pageCount);
-      IntStream.range(0, page.records().size()).forEach(index -> keys.add(new String(page.records().getKey(index), UTF_8)));
+      IntStream.range(0, page.records().size())
+          .forEach(index -> keys.add(new String(page.records().getKey(index), UTF_8)));
       cursor = page.cursor();
     } while (cursor != 0);
 
@@ -272,6 +285,7 @@ class LifeCycleTest {
   }
 
   private <T> CompletableFuture<T> startCall(Function<Router, CompletableFuture<T>> request) {
-    return CompletableFuture.completedFuture(gateway.router()).thenComposeAsync(request, gateway.thread()::execute);
+    return CompletableFuture.completedFuture(gateway.router())
+        .thenComposeAsync(request, gateway.thread()::execute);
   }
 }

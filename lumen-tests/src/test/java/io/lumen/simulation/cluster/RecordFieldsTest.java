@@ -2,23 +2,12 @@ package io.lumen.simulation.cluster;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.lumen.client.RecordList;
-import io.lumen.network.Connection;
-import io.lumen.network.ConnectionHandler;
-import io.lumen.protocol.ByteSink;
-import io.lumen.protocol.Frame;
-import io.lumen.protocol.FrameType;
-import io.lumen.protocol.Hello;
 import io.lumen.protocol.Positions;
-import io.lumen.protocol.ProtocolException;
 import io.lumen.protocol.Records;
-import io.lumen.protocol.Status;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Who sets a record's receive time. */

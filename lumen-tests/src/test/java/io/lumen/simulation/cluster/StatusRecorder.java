@@ -1,9 +1,9 @@
 package io.lumen.simulation.cluster;
 
-import io.lumen.protocol.Role;
 import io.lumen.network.Connection;
 import io.lumen.protocol.Frame;
 import io.lumen.protocol.FrameType;
+import io.lumen.protocol.Role;
 import io.lumen.protocol.Status;
 import java.util.List;
 
