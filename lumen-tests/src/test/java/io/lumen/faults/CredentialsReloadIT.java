@@ -120,6 +120,7 @@ class CredentialsReloadIT extends ClusterTestBase {
     waitForAuthenticationFailure("is not valid for this cluster");
     waitForProblem("TOKEN_REJECTED");
     waitForProblem("CREDENTIALS_NOT_RELOADED");
+    assertThat(runCommand("status", "--credentials", nodeDirectory).output()).contains("has the problem TOKEN_REJECTED", "Remedy");
 
     writeFiles(clientDirectory, List.of(newDirectory), "write.token");
     Files.writeString(nodeDirectory.resolve("node.key"), validKey);
@@ -180,12 +181,15 @@ class CredentialsReloadIT extends ClusterTestBase {
         .assertFailure(expectedReason);
   }
 
-  private void waitForProblem(String problem) throws Exception {
+  private void waitForProblem(String problem) {
     waitForLog(node, "has the problem " + problem);
+    waitForMetric("lumen_problems{problem=\"%s\"}".formatted(problem), 1);
+    waitUntil(() -> fetchPage("/v1/status").contains("\"code\":\"%s\"".formatted(problem)));
   }
 
   private void waitUntilCleared(String problem) {
     waitForLog(node, "no longer has the problem " + problem);
+    waitForMetric("lumen_problems{problem=\"%s\"}".formatted(problem), 0);
   }
 
   private void waitForMetric(String series, long expected) {
