@@ -47,3 +47,32 @@ tests:
         exp_alerts:
           - exp_labels: {job: lumen, severity: critical}
             exp_annotations: {summary: "1% of the writes fail."}
+  - name: a certificate raises an alert before it expires, and another once the scrapes fail
+    interval: 1m
+    input_series:
+      - {series: 'lumen_certificate_expiry_timestamp_seconds{instance="a"}', values: 600x10 stale}
+      - {series: 'lumen_problems{instance="a", problem="CERTIFICATE_EXPIRING"}', values: 1x10 stale}
+    alert_rule_test:
+      - {eval_time: 5m, alertname: LumenCertificateExpired, exp_alerts: []}
+      - eval_time: 5m
+        alertname: LumenNodeProblem
+        exp_alerts:
+          - exp_labels: {instance: a, problem: CERTIFICATE_EXPIRING, severity: warning}
+            exp_annotations: {summary: "a has the problem CERTIFICATE_EXPIRING; 'lumen status' gives the remedy."}
+      - eval_time: 1h
+        alertname: LumenCertificateExpired
+        exp_alerts:
+          - exp_labels: {instance: a, severity: critical}
+            exp_annotations: {summary: "The certificate of a has expired."}
+  - name: writes that stop raise an alert until they resume, and a cluster that never had any raises none
+    interval: 30s
+    input_series:
+      - {series: 'lumen_writes_total{job="lumen"}', values: 0+100x10 1000x20 1100+100x10}
+      - {series: 'lumen_writes_total{job="lumen-unused"}', values: 0x42}
+    alert_rule_test:
+      - eval_time: 11m
+        alertname: LumenWritesStopped
+        exp_alerts:
+          - exp_labels: {job: lumen, severity: critical}
+            exp_annotations: {summary: "The cluster no longer receives writes."}
+      - {eval_time: 18m, alertname: LumenWritesStopped, exp_alerts: []}

@@ -61,6 +61,21 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "{{ $value | humanizePercentage }} of the writes fail."
+      # Writers that cannot connect, or have failed for good, report no failed writes.
+      - alert: LumenWritesStopped
+        expr: >
+          sum by (job) (rate(lumen_writes_total[2m])) == 0
+          and sum by (job) (rate(lumen_writes_total[6h])) > 0
+        for: 3m
+        labels: {severity: critical}
+        annotations:
+          summary: "The cluster no longer receives writes."
+      # The last value, because an expired certificate also stops the scrapes.
+      - alert: LumenCertificateExpired
+        expr: last_over_time(lumen_certificate_expiry_timestamp_seconds[1d]) < time()
+        labels: {severity: critical}
+        annotations:
+          summary: "The certificate of {{ $labels.instance }} has expired."
       - alert: LumenReadsFailing
         expr: >
           sum by (job) (rate(lumen_reads_failed_total[2m]))

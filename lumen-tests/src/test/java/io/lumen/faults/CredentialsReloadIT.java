@@ -120,7 +120,8 @@ class CredentialsReloadIT extends ClusterTestBase {
     waitForAuthenticationFailure("is not valid for this cluster");
     waitForProblem("TOKEN_REJECTED");
     waitForProblem("CREDENTIALS_NOT_RELOADED");
-    assertThat(runCommand("status", "--credentials", nodeDirectory).output()).contains("has the problem TOKEN_REJECTED", "Remedy");
+    assertThat(runCommand("status", "--credentials", nodeDirectory).output())
+        .contains("has the problem TOKEN_REJECTED", "Remedy");
 
     writeFiles(clientDirectory, List.of(newDirectory), "write.token");
     Files.writeString(nodeDirectory.resolve("node.key"), validKey);
