@@ -18,7 +18,7 @@ cluster_options=() curl_options=() scheme=http
 # Makes start_cluster create a cluster with credentials, which are kept in DIRECTORY.credentials.
 use_tls() {
   local credentials=$directory.credentials
-  "$lumen" credentials create --directory "$credentials" --host 127.1.0.1,127.1.0.2,127.1.0.3 >/dev/null
+  "$lumen" credentials create --directory "$credentials" --host "$(seq -s, -f 127.1.0.%g 9)" >/dev/null
   sed 's/^/Authorization: Bearer /;q' "$credentials/read.token" >"$credentials/read.header"
   cluster_options=(--credentials "$credentials")
   curl_options=(--cacert "$credentials/ca.crt" --header "@$credentials/read.header")
