@@ -158,3 +158,14 @@ liveness timeout are unchanged. Two changes were weaker than necessary, and are 
 It assumed that seed 1 exposes `NO_DURABLE_ONLY_READS`, which stopped being true when nodes began to
 probe each other. It now takes the first of seeds 1 to 20 that does, fails if none does, and makes
 the same three assertions about the replay.
+
+## Tests that delete and reset have changed
+
+| Test | Change | Reason |
+|---|---|---|
+| `RecordFieldsTest.clientsTombstoneIsMalformed`, `RecordLifeCycleTest.clientWriteHas...` | Replaced by `LifeCycleGuardTest`, on the same three frame types | Clients now write tombstones. What stays forbidden is a raised generation without the admin role, and any tombstone below feature level 2. |
+| `StoredLifeCycleTest` | Its model has generation mismatches and restored receive times. | The store has them. |
+| `FeatureLevelTest` | Levels count from this release's, not from 1. | A new ring has level 2. |
+| `FileFormatsTest` | Two further columns, and their checksum | `VersionCellsTest` still imports the earlier text with its checksum. |
+| `HttpApiIT.openApiDescribesOnlyPathsThatExist` | Probes with `PATCH` | `DELETE` exists now. |
+| `FaultTestIT` | Also counts the inspections of the life cycle keys, and requires each new operation to succeed | |

@@ -84,7 +84,7 @@ public class SilentCost {
     for (String fileName : fileNames) {
       try (var reader = new HistogramLogReader(fileName)) {
         while (reader.nextAbsoluteIntervalHistogram(0, Double.MAX_VALUE) instanceof Histogram next) {
-          if (next.getTag().startsWith("all/write/")) {
+          if (next.getTag().startsWith("measured/write/")) {
             long middleMillis = (next.getStartTimeStamp() + next.getEndTimeStamp()) / 2;
             (isPollingPhase(middleMillis) ? polling : baseline).add(next);
           }
