@@ -113,6 +113,11 @@ public final class RespCostExperiment implements Backend {
   }
 
   @Override
+  public CompletableFuture<Long> countKeys() {
+    throw new UnsupportedOperationException();
+  }
+
+  @Override
   public int findSetIndex(int partition) {
     return 0;
   }

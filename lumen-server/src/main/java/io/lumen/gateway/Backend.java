@@ -13,6 +13,7 @@ import io.lumen.routing.ReadResult;
 import io.lumen.routing.Router;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 
 /** The {@link Router} operations that the ports use; tests complete them in any order. */
 public interface Backend {
@@ -38,8 +39,17 @@ public interface Backend {
   CompletableFuture<ScanPage> scanSilent(
       long cursor, PartitionRange partitions, int count, SilenceFilter filter);
 
+  /** Counts the keys of the whole cluster. */
+  CompletableFuture<Long> countKeys();
+
   /** The production backend. */
-  record Routed(Router router, Directory directory) implements Backend {
+  record Routed(Router router, Directory directory, Supplier<CompletableFuture<Long>> keyCounter)
+      implements Backend {
+    @Override
+    public CompletableFuture<Long> countKeys() {
+      return keyCounter.get();
+    }
+
     @Override
     public int findSetIndex(int partition) {
       Ring ring = directory.getRing();

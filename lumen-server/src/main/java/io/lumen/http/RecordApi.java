@@ -6,6 +6,7 @@ import static io.netty.handler.codec.http.HttpMethod.GET;
 import static io.netty.handler.codec.http.HttpMethod.POST;
 import static io.netty.handler.codec.http.HttpMethod.PUT;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.util.Objects.requireNonNullElse;
 
 import io.lumen.client.RecordList;
 import io.lumen.gateway.Backend;
@@ -68,6 +69,7 @@ final class RecordApi {
         new Route(PUT, recordPath, Role.WRITE, MAX_VALUE_BYTES, this::putRecord),
         new Route(HttpMethod.DELETE, recordPath, Role.WRITE, 0, this::deleteRecord),
         new Route(POST, recordPath + RESET_SUFFIX, Role.ADMIN, 0, this::resetRecord),
+        new Route(GET, "/v1/meters:locate", Role.READ, 0, this::locateKey),
         new Route(GET, "/v1/meters:silent", Role.READ, 0, this::scanSilent),
         new Route(POST, "/v1/meters:batchGet", Role.READ, MAX_REQUEST_BYTES, this::getBatch),
         new Route(POST, "/v1/meters:batchPut", Role.WRITE, MAX_REQUEST_BYTES, this::putBatch),
@@ -92,6 +94,19 @@ final class RecordApi {
                   .setHeader(SEQUENCE_HEADER, sequence)
                   .setHeader(RECEIVED_AT_HEADER, receiveTime);
             });
+  }
+
+  private CompletableFuture<Response> locateKey(Request request) {
+    var query = new Query(request.head());
+    byte[] key = requireNonNullElse(query.takeBytes("key"), new byte[0]);
+    query.checkAllTaken();
+    Limits.checkKeyLength(key.length);
+    return reserveResult(request, 1, Quota.MIXED_SETS)
+        .thenCompose(_ -> backend.locate(key))
+        .thenApply(
+            homes ->
+                Response.createJson(
+                    JsonWriter.encodeObject(json -> RecordJson.writeHomes(json, homes))));
   }
 
   private CompletableFuture<Response> putRecord(Request request) {

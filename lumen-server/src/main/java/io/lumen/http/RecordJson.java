@@ -6,6 +6,7 @@ import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.core.JsonToken;
+import io.lumen.client.Location;
 import io.lumen.client.RecordList;
 import io.lumen.protocol.ByteSink;
 import io.lumen.protocol.Limits;
@@ -18,6 +19,7 @@ import io.netty.util.internal.SWARUtil;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.Base64;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -238,5 +240,18 @@ final class RecordJson {
     byte[] encoded = Base64.getEncoder().encode(bytes).array();
     json.writeFieldName(field);
     json.writeRawUTF8String(encoded, 0, encoded.length);
+  }
+
+  static void writeHomes(JsonGenerator json, List<Location> locations) throws IOException {
+    json.writeArrayFieldStart("homes");
+    for (Location location : locations) {
+      boolean hasReading = location.isReachable() && location.sequence() != Records.ABSENT;
+      json.writeStartObject();
+      json.writeStringField("name", location.home().name());
+      json.writeBooleanField("reachable", location.isReachable());
+      json.writeStringField("sequence", hasReading ? Long.toString(location.sequence()) : null);
+      json.writeEndObject();
+    }
+    json.writeEndArray();
   }
 }

@@ -180,7 +180,10 @@ public final class NodeProcess implements AutoCloseable {
       throws IOException {
     var gateway =
         new RecordGateway(
-            new Backend.Routed(node.getRouter(), node.getDirectory()), scheduler, limits);
+            new Backend.Routed(
+                node.getRouter(), node.getDirectory(), node.getClusterMonitor()::countKeys),
+            scheduler,
+            limits);
     var resp =
         callOnEventLoop(
             () ->

@@ -24,6 +24,7 @@ enum Command {
   METER_DELETE(Role.WRITE, Layout.KEY_AND_SEQUENCE, 1, 2),
   METER_RESET(Role.ADMIN, Layout.KEYS, 1, 1),
   SCAN(Role.READ, Layout.OPTIONS, 1, 7),
+  DBSIZE(Role.READ, Layout.OPTIONS, 0, 0),
   PING(Role.READ, Layout.OPTIONS, 0, 1),
   ECHO(Role.READ, Layout.OPTIONS, 1, 1),
   HELLO(Role.NONE, Layout.OPTIONS, 0, 6),

@@ -269,7 +269,7 @@ final class RespConnection extends ChannelInboundHandlerAdapter {
     }
     Command command = parser.getCommand();
     try {
-      if (command.isSingleKeyQuery()) {
+      if (command.isSingleKeyQuery() || command == Command.DBSIZE) {
         return startQuery(command, 1);
       } else if (command == Command.SCAN
           || command == Command.METER_SCAN

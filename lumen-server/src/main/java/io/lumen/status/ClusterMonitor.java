@@ -3,15 +3,19 @@ package io.lumen.status;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import io.lumen.client.LumenException;
 import io.lumen.membership.ClusterTotals;
 import io.lumen.membership.NodeInfo;
 import io.lumen.membership.NodeReport;
 import io.lumen.membership.NodeState;
 import io.lumen.membership.Survey;
 import io.lumen.network.Scheduler;
+import io.lumen.protocol.Outcome;
+import io.lumen.protocol.Partitions;
 import io.lumen.ring.Ring;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 
 /**
@@ -76,6 +80,24 @@ public final class ClusterMonitor {
       node.getMembership().startSurvey(survey -> scheduler.execute(() -> adoptSurvey(survey)));
     }
     surveyCallbacks.add(callback);
+  }
+
+  /** Counts the keys by a survey. It fails if the answering nodes do not cover every partition. */
+  public CompletableFuture<Long> countKeys() {
+    var surveyed = new CompletableFuture<ClusterHealth>();
+    surveyHealth(surveyed::complete);
+    return surveyed
+        .thenApply(ClusterHealth::computeTotals)
+        .thenApply(
+            totals -> {
+              if (totals.partitionCount() != Partitions.COUNT) {
+                throw new LumenException(
+                    Outcome.UNAVAILABLE,
+                    "the answering nodes counted %d of %d partitions"
+                        .formatted(totals.partitionCount(), Partitions.COUNT));
+              }
+              return totals.recordCount();
+            });
   }
 
   public NodeReport createReport() {

@@ -1,10 +1,12 @@
 // Elements and SVG graphics of the status page. Text is only ever added as text nodes.
 
-const PARTITION_COUNT = 16384;
+export const PARTITION_COUNT = 16384;
 const MAX_SEPARATED_SETS = 64;
 const MIN_ARC_PARTITIONS = 40;
 const MAX_PLOTTED_PHI = 12;
 const compactNumber = new Intl.NumberFormat('en', { notation: 'compact', maximumSignificantDigits: 3 });
+const timeFormat = new Intl.DateTimeFormat('en',
+  { month: 'short', day: 'numeric', hour: '2-digit', minute: '2-digit', second: '2-digit', hourCycle: 'h23' });
 
 export function formatNumber(value) {
   return value == null ? '–' : compactNumber.format(value);
@@ -12,6 +14,33 @@ export function formatNumber(value) {
 
 export function formatDuration(millis) {
   return millis < 119500 ? `${Math.round(millis / 1000)} s` : `${Math.round(millis / 60000)} min`;
+}
+
+export function formatBytes(byteCount) {
+  return byteCount < 2 ** 30 ? `${Math.round(byteCount / 2 ** 20)} MiB` : `${(byteCount / 2 ** 30).toFixed(1)} GiB`;
+}
+
+/** Returns the time in the browser's zone. */
+export function formatTime(unixMillis) {
+  return timeFormat.format(unixMillis);
+}
+
+/** Makes the parent's children equal to new ones. Unchanged nodes stay, and keep focus and selection. */
+export function patchChildren(parent, newChildren) {
+  newChildren.forEach((next, index) => {
+    const current = parent.childNodes[index];
+    if (current === undefined) {
+      parent.append(next);
+    } else if (current.cloneNode().isEqualNode(next.cloneNode())) {
+      patchChildren(current, [...next.childNodes]);
+    } else if (current.nodeName === 'BUTTON' && next.nodeName === 'BUTTON') {
+      [...next.attributes].forEach(({ name, value }) => current.setAttribute(name, value));
+      current.replaceChildren(...next.childNodes);
+    } else {
+      current.replaceWith(next);
+    }
+  });
+  while (parent.childNodes.length > newChildren.length) parent.lastChild.remove();
 }
 
 function fillElement(element, attributes, children) {
@@ -69,13 +98,14 @@ export function createChart(title, unit, series, timeWindow) {
       createShape('text', { x: right, y: 98, 'text-anchor': 'end' }, 'now')));
 }
 
-/** Returns one node's state as a background and its phi as a line. */
-export function createTimeline(diskId, { samples, endTime, millis }) {
+/** Returns one node's state as a background and its phi as a line. Its events override the samples. */
+export function createTimeline(diskId, stateEvents, { samples, endTime, endUnixMillis, millis }) {
   const [width, height] = [300, 26];
   const toX = (time) => width - ((endTime - time) / millis) * width;
   const spans = [];
   for (const sample of samples) {
-    const state = sample.peers[diskId]?.state ?? 'ALIVE';
+    const event = stateEvents.findLast((each) => endUnixMillis - each.time_ms >= endTime - sample.time);
+    const state = event?.new_state ?? sample.peers[diskId]?.state ?? 'ALIVE';
     if (spans.at(-1)?.state !== state) spans.push({ state, start: spans.at(-1)?.end ?? toX(sample.time - 1000) });
     spans.at(-1).end = toX(sample.time);
   }

@@ -146,6 +146,31 @@ paths:
                     type: array
                     items: {$ref: "#/components/schemas/Record"}
         default: {$ref: "#/components/responses/Failure"}
+  /v1/meters:locate:
+    get:
+      operationId: locateKey
+      summary: What each home of a key holds, with no quorum and no write-back
+      parameters:
+        - {name: key, in: query, required: true, schema: {type: string}}
+      responses:
+        "200":
+          description: The homes.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [homes]
+                properties:
+                  homes:
+                    type: array
+                    items:
+                      type: object
+                      required: [name, reachable, sequence]
+                      properties:
+                        name: {type: string}
+                        reachable: {type: boolean}
+                        sequence: {type: string, nullable: true}
+        default: {$ref: "#/components/responses/Failure"}
   /v1/status:
     get:
       operationId: getStatus
@@ -216,7 +241,8 @@ components:
     Failure:
       description: >-
         400 invalid request; 401 no valid token; 403 role, origin or host refused; 408 request too slow;
-        413 too large; 429 OVERLOADED and 503 UNAVAILABLE, not applied anywhere; 504 TIMEOUT, which may
+        413 too large; 415 and 501 compressed body;
+        429 OVERLOADED and 503 UNAVAILABLE, not applied anywhere; 504 TIMEOUT, which may
         have been applied and is safe to retry.
       content:
         application/json:

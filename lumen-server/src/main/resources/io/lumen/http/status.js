@@ -1,9 +1,10 @@
 // Polls this node once a second, and asks for a token if the node requires one.
 
-import { renderPage } from './view.js';
+import { renderLookup, renderPage, renderUnknownState } from './view.js';
 
 const POLL_INTERVAL_MILLIS = 1000;
 const REQUEST_TIMEOUT_MILLIS = 4000;
+const LOOKUP_TIMEOUT_MILLIS = 10000;
 const HISTORY_MILLIS = 300000;
 const COUNTERS = ['writes', 'failed_writes', 'replica_writes', 'reads', 'failed_reads', 'repair_bytes', 'repair_records'];
 
@@ -14,19 +15,32 @@ const filterInput = document.getElementById('filter');
 let status;
 let ring;
 let samples = [];
+let showsAllNodes = false;
 
 class UnauthorizedError extends Error {}
 
-async function fetchJson(path) {
+async function fetchResponse(path, timeoutMillis) {
   const token = sessionStorage.getItem('token');
   const response = await fetch(path, {
     headers: token ? { Authorization: `Bearer ${token}` } : {},
-    signal: AbortSignal.timeout(REQUEST_TIMEOUT_MILLIS),
+    signal: AbortSignal.timeout(timeoutMillis),
   });
-  const body = await response.json();
-  if (response.status === 401) throw new UnauthorizedError(token ? body.error : '');
-  if (!response.ok) throw new Error(body.error);
-  return body;
+  if (response.ok) return response;
+  const { error } = await response.json();
+  throw response.status === 401 ? new UnauthorizedError(token ? error : '') : new Error(error);
+}
+
+async function fetchJson(path, timeoutMillis = REQUEST_TIMEOUT_MILLIS) {
+  return (await fetchResponse(path, timeoutMillis)).json();
+}
+
+async function fetchReading(encodedKey) {
+  const response = await fetchResponse(`v1/meters/${encodedKey}`, LOOKUP_TIMEOUT_MILLIS);
+  return {
+    sequence: response.headers.get('Lumen-Sequence'),
+    receivedAtMillis: 1000 * response.headers.get('Lumen-Received-At'),
+    value: new Uint8Array(await response.arrayBuffer()),
+  };
 }
 
 /** Gives each sample a local time, and the rate of each counter since the previous sample. */
@@ -47,7 +61,7 @@ function appendSamples(newSamples) {
 }
 
 function render() {
-  renderPage(status, ring, samples, filterInput.value.trim());
+  renderPage(status, ring, samples, filterInput.value.trim(), showsAllNodes);
 }
 
 function showError(message) {
@@ -67,11 +81,12 @@ async function refresh() {
   } catch (error) {
     if (error instanceof UnauthorizedError) {
       showError(error.message);
-      document.getElementById('summary').textContent = '';
+      renderUnknownState('Token required');
       main.hidden = true;
       signInForm.hidden = false;
       return;
     }
+    renderUnknownState('No connection');
     showError(`This node does not answer (${error.message}). The view below is outdated; any other node serves this page too.`);
   }
   setTimeout(refresh, POLL_INTERVAL_MILLIS);
@@ -79,14 +94,25 @@ async function refresh() {
 
 signInForm.addEventListener('submit', (event) => {
   event.preventDefault();
-  sessionStorage.setItem('token', document.getElementById('token').value.trim());
+  // Chat and word processors add quotes and invisible characters, which no token has.
+  sessionStorage.setItem('token', document.getElementById('token').value.replace(/[^!-~]|["'`]/g, ''));
   signInForm.reset();
   signInForm.hidden = true;
   refresh();
 });
 filterInput.addEventListener('input', render);
-// Not "click", which is lost when a refresh replaces the tile while the button is down.
-document.getElementById('racks').addEventListener('pointerdown', (event) => {
+document.getElementById('show-all').addEventListener('click', () => {
+  showsAllNodes = true;
+  render();
+});
+document.getElementById('lookup').addEventListener('submit', async (event) => {
+  event.preventDefault();
+  const key = document.getElementById('key').value;
+  const encodedKey = encodeURIComponent(key);
+  renderLookup(key, ...await Promise.allSettled(
+    [fetchReading(encodedKey), fetchJson(`v1/meters:locate?key=${encodedKey}`, LOOKUP_TIMEOUT_MILLIS)]));
+});
+document.getElementById('racks').addEventListener('click', (event) => {
   const name = event.target.closest('.tile')?.dataset.name;
   if (name === undefined) return;
   filterInput.value = filterInput.value === name ? '' : name;

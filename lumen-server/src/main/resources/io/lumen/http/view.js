@@ -1,11 +1,15 @@
 // Renders the status page from the responses of /v1/status, /v1/ring and /v1/status/history.
 
-import { createChart, createElement, createRing, createTimeline, formatDuration, formatNumber } from './graphics.js';
+import {
+  PARTITION_COUNT, createChart, createElement, createRing, createTimeline, formatBytes, formatDuration, formatNumber,
+  formatTime, patchChildren,
+} from './graphics.js';
 
-const STATES = ['ALIVE', 'BUSY', 'SUSPECT', 'DOWN'];
+// By rising urgency. EVICTED and REMOVED are the states of former members.
+const STATES = ['REMOVED', 'ALIVE', 'BUSY', 'SUSPECT', 'SLOW', 'EVICTED', 'DOWN'];
 const MAX_LABELED_TILES = 24;
 const MAX_TABLE_ROWS = 30;
-const MAX_CHANGE_ROWS = 5;
+const MAX_LISTED_NAMES = 4;
 const CHARTS = [
   ['Writes', 'per second, this node', [
     { label: 'coordinated', field: 'writes_rate', className: 'series-0' },
@@ -23,121 +27,189 @@ const CHARTS = [
     { label: 'records', field: 'repair_records_rate', className: 'series-1' }]],
 ];
 
-const setContent = (id, ...children) => document.getElementById(id).replaceChildren(...children.flat());
+const setContent = (id, ...children) =>
+  patchChildren(document.getElementById(id), [...createElement('div', {}, ...children).childNodes]);
 const createBadge = (state, text = state) => createElement('span', { class: `badge ${state}` }, text);
 const countState = (nodes, state) => nodes.filter((node) => node.state === state).length;
 const formatCount = (count) => count.toLocaleString('en');
 
+function formatNames(names) {
+  const omittedCount = names.length - MAX_LISTED_NAMES;
+  return names.slice(0, MAX_LISTED_NAMES).join(', ') + (omittedCount > 0 ? ` and ${omittedCount} more` : '');
+}
+
 function describeRole(node) {
-  if (!node.in_ring) return 'not in the ring';
+  if (node.maintenance_until) return 'in maintenance';
+  if (!node.in_ring) return node.reason ? '' : 'not in the ring';
   if (node.transition !== 'NONE') return node.transition.toLowerCase();
   return node.voting || node.state === 'DOWN' ? '' : 'not voting';
 }
 
 function describeNode(node) {
-  return [describeRole(node), node.evidence].filter(Boolean).join('; ');
+  if (node.reason) return node.reason === 'EVICTED' ? 'its keys moved to other nodes; restart or remove it' : 'an operator removed it';
+  const since = node.state === 'ALIVE' ? '' : ` (since ${formatTime(node.state_since_ms)})`;
+  const causes = node.problems.map((problem) => problem.cause).filter((cause) => cause !== node.evidence);
+  return [describeRole(node), ...causes, node.evidence + since].filter(Boolean).join('; ');
 }
 
-function renderHeader(status) {
-  const members = status.epoch === 0 ? status.nodes : status.nodes.filter((node) => node.in_ring);
-  const abnormalStates = STATES.slice(1).filter((state) => countState(members, state) > 0);
-  const votingCount = members.filter((node) => node.voting).length;
-  const parts = [
-    status.epoch === 0
-      ? `No ring yet; nodes met: ${formatCount(members.length)}`
-      : `${formatCount(votingCount)} of ${formatCount(members.length)} nodes voting`,
+/** Returns the worst state of any key, as a text and the class of its color. */
+function describeKeys({ epoch, partitions, full_partitions: fullCount, cluster }) {
+  const formatShare = (count) => `${Number((100 * count / PARTITION_COUNT).toPrecision(3))}% of the keys`;
+  if (epoch === 0) return ['No ring yet', 'BUSY'];
+  if (partitions.unavailable > 0) return [`${formatShare(partitions.unavailable)} are unavailable`, 'DOWN'];
+  if (fullCount > 0) return [`${formatShare(fullCount)} are on full nodes, which refuse new keys`, 'DOWN'];
+  if (cluster.failed_writes_per_second + cluster.failed_reads_per_second > 0) return ['Requests are failing', 'DOWN'];
+  if (partitions.degraded > 0) return [`All keys are available; ${formatShare(partitions.degraded)} are degraded`, 'BUSY'];
+  return ['All keys have three healthy copies', 'ALIVE'];
+}
+
+function renderHeadline(text, className) {
+  setContent('headline', text);
+  document.getElementById('headline').className = className;
+  document.title = `${text} · Lumen`;
+}
+
+export function renderUnknownState(text) {
+  renderHeadline(text, 'DOWN');
+  setContent('summary');
+}
+
+function renderOverview(status, nodes) {
+  const { partitions, cluster } = status;
+  const members = nodes.filter((node) => status.epoch === 0 || node.in_ring || node.state === 'EVICTED');
+  const abnormalStates = STATES.filter((state) => state !== 'ALIVE' && countState(members, state) > 0);
+  const createValue = (text, label, className = '') =>
+    createElement('span', { class: className }, createElement('b', {}, text), label);
+  const failedCount = cluster.failed_writes_per_second + cluster.failed_reads_per_second;
+  renderHeadline(...describeKeys(status));
+  setContent('summary', [
+    `${formatCount(members.filter((node) => node.voting).length)} of ${formatCount(members.length)} nodes voting`,
     ...abnormalStates.map((state) => `${formatCount(countState(members, state))} ${state.toLowerCase()}`),
-  ];
-  setContent('summary', parts.join(' · '));
-  document.getElementById('summary').className =
-    abnormalStates.at(-1) ?? (votingCount < members.length ? 'BUSY' : 'ALIVE');
-  setContent('identity',
-    `As seen by ${status.name} · ${formatNumber(status.record_count)} records here · cluster ${status.cluster_id ?? 'none'}`);
-  document.title = `Lumen ${status.name}: ${parts.join(', ')}`;
+  ].join(' · '));
+  document.getElementById('summary').className = abnormalStates.at(-1) ?? '';
+  setContent('identity', `Served by ${status.name} · cluster ${status.cluster_id ?? 'none'}`);
+  setContent('totals',
+    createValue(formatCount(cluster.record_count), 'keys'),
+    createValue(formatNumber(cluster.writes_per_second), 'writes/s'),
+    createValue(formatNumber(cluster.reads_per_second), 'reads/s'),
+    createValue(formatNumber(failedCount), 'failures/s', failedCount > 0 ? 'DOWN' : ''),
+    createValue(formatCount(partitions.healthy), 'healthy partitions', partitions.healthy > 0 ? 'ALIVE' : ''),
+    createValue(formatCount(partitions.degraded), 'degraded', partitions.degraded > 0 ? 'BUSY' : ''),
+    createValue(formatCount(partitions.unavailable), 'unavailable', partitions.unavailable > 0 ? 'DOWN' : ''));
 }
 
-function renderProgress(status, ring, nodesByDiskId) {
-  const lines = [];
+/** Shows each problem with its remedy, and the progress of a ring change and of catch-ups. */
+function renderNotices(status, ring, nodesByDiskId) {
+  const createNotice = (subject, ...content) => createElement('p', {}, createElement('b', {}, `${subject}: `), ...content);
+  const problems = status.nodes.flatMap((node) => node.problems.map((problem) => ({ ...problem, name: node.name })));
+  const notices = [...Map.groupBy(problems, (problem) => problem.code).values()].map((group) =>
+    createNotice(formatNames(group.map((problem) => problem.name)), `${group[0].cause}. Remedy: ${group[0].remedy}.`));
   if (status.epoch > 0 && status.ring_kind !== 'STABLE') {
     const incoming = [...new Set(ring.replica_sets.flatMap((set) => set.incoming_homes))];
     const copiedCount = incoming.filter((diskId) => nodesByDiskId.get(diskId)?.copied_epoch >= status.epoch).length;
     const changing = status.nodes.filter((node) => node.in_ring && node.transition !== 'NONE');
-    const names = changing.slice(0, 4).map((node) => `${node.name} ${describeRole(node)}`);
-    if (changing.length > names.length) names.push(`${changing.length - names.length} more`);
-    lines.push(createElement('p', {}, createElement('b', {}, 'Ring change: '),
-      `${names.join(', ')}. ${formatCount(status.moving_partitions)} partitions move; `,
+    notices.push(createNotice('Ring change', formatNames(changing.map((node) => `${node.name} ${describeRole(node)}`)),
+      `. ${formatCount(status.moving_partitions)} partitions move; `,
       `${copiedCount} of ${incoming.length} new homes have their copy.`,
       createElement('progress', { value: copiedCount, max: Math.max(1, incoming.length) })));
   }
-  if (!status.voting || status.pending_partitions > 0) {
-    const pending = status.pending_partitions > 0 ? `; ${formatCount(status.pending_partitions)} partitions to go` : '';
-    lines.push(createElement('p', {}, createElement('b', {}, 'This node: '), status.activity + pending));
+  for (const node of status.nodes.filter((each) => each.activity && (each.pending_partitions > 0 || !each.voting))) {
+    const doneCount = node.partition_count - node.pending_partitions;
+    notices.push(createNotice(node.name, node.activity, node.pending_partitions > 0 ? [
+      `; ${formatCount(doneCount)} of ${formatCount(node.partition_count)} partitions done.`,
+      createElement('progress', { value: doneCount, max: node.partition_count })] : []));
   }
-  setContent('progress', lines);
-  document.getElementById('progress').hidden = lines.length === 0;
+  setContent('notices', notices);
+  document.getElementById('notices').hidden = notices.length === 0;
 }
 
-function createTile(node, isCompact) {
+function createTile(node, isCompact, filter) {
   const attributes = {
-    class: `tile ${node.state}${node.voting ? '' : ' not-voting'}`,
+    class: `tile ${node.state}${node.ready ? '' : ' not-ready'}`,
     title: `${node.name}: ${node.state}; ${describeNode(node)}`,
+    'aria-label': `${node.name}: ${node.state}`,
+    'aria-pressed': node.name === filter,
     'data-name': node.name,
   };
+  const remark = describeRole(node) || (node.state === 'ALIVE' && !node.ready ? 'not ready' : '');
   return isCompact
-    ? createElement('div', attributes, node.state === 'ALIVE' ? '' : node.state[0])
-    : createElement('div', attributes, createElement('span', {}, node.name),
-      createElement('span', {}, [node.state, describeRole(node)].filter(Boolean).join(', ')));
+    ? createElement('button', attributes, node.state === 'ALIVE' ? '' : node.state[0])
+    : createElement('button', attributes, createElement('span', {}, node.name),
+      createElement('span', {}, [node.state, remark].filter(Boolean).join(', ')));
 }
 
-function renderRacks(nodes) {
+function renderRacks(nodes, filter) {
   const isCompact = nodes.length > MAX_LABELED_TILES;
   const racks = [...Map.groupBy(nodes, (node) => node.rack)].sort(([left], [right]) => left.localeCompare(right));
-  setContent('legend', STATES.map((state) => createBadge(state, `${formatCount(countState(nodes, state))} ${state}`)));
+  setContent('legend', STATES.filter((state) => countState(nodes, state) > 0)
+    .map((state) => createBadge(state, `${formatCount(countState(nodes, state))} ${state}`)));
   setContent('racks', racks.map(([rack, members]) => createElement('div', {},
     createElement('p', {}, rack,
-      createElement('span', { class: 'muted' }, ` · ${countState(members, 'ALIVE')} of ${members.length} alive`)),
+      createElement('span', { class: 'muted' }, ` · ${countState(members, 'ALIVE')} of ${members.length - countState(members, 'REMOVED')} alive`)),
     createElement('div', { class: isCompact ? 'tiles compact' : 'tiles' },
-      members.map((node) => createTile(node, isCompact))))));
+      members.map((node) => createTile(node, isCompact, filter))))));
 }
 
-/** Returns the state changes of the samples, newest first. */
-function findChanges(samples) {
-  return samples.slice(1).flatMap((sample, previousIndex) => Object.entries(sample.peers)
-    .filter(([diskId, peer]) => peer.state !== (samples[previousIndex].peers[diskId]?.state ?? 'ALIVE'))
-    .map(([diskId, peer]) => ({ diskId, time: sample.time, ...peer }))).reverse();
+function renderHistory(events) {
+  // Oldest first, so that a new event changes no other row. The style sheet reverses them.
+  const rows = events.map((event) => createElement('li', {},
+    createElement('span', { class: 'muted' }, formatTime(event.time_ms)),
+    createElement('span', {}, event.node ?? ''),
+    createBadge(event.new_state ?? event.kind),
+    createElement('span', {}, event.text)));
+  setContent('history', rows.length > 0 ? rows : createElement('p', { class: 'muted' }, 'No events.'));
 }
 
-function renderChanges(changes, nodesByDiskId, timeWindow) {
-  const rows = changes.slice(0, MAX_CHANGE_ROWS).map(({ diskId, time, state, evidence = '' }) =>
-    createElement('li', {},
-      createElement('span', { class: 'muted' }, `${formatDuration(timeWindow.endTime - time)} ago`),
-      createElement('span', {}, nodesByDiskId.get(diskId)?.name ?? diskId),
-      createBadge(state),
-      createElement('span', { title: evidence }, evidence)));
-  const emptyRow = createElement('li', { class: 'muted' }, `None in the last ${formatDuration(timeWindow.millis)}.`);
-  setContent('changes', rows.length > 0 ? rows : emptyRow);
-}
-
-/** Lists the nodes that need attention first; a large cluster is truncated. */
-function renderTable(status, matchingNodes, changes, timeWindow) {
-  const changedDiskIds = new Set(changes.map((change) => change.diskId));
-  const isTruncated = matchingNodes.length > MAX_TABLE_ROWS;
-  const computePriority = (node) => 8 * STATES.indexOf(node.state) + 4 * (describeRole(node) !== '')
-    + (isTruncated ? 2 * changedDiskIds.has(node.disk_id) + (node.phi != null) : 0);
-  const nodes = matchingNodes.toSorted((left, right) => computePriority(right) - computePriority(left));
-  setContent('nodes', nodes.slice(0, MAX_TABLE_ROWS).map((node) => createElement('tr', {},
+function createRow(node, stateEvents, timeWindow) {
+  const createCell = (label, text) => createElement('td', { 'data-label': label }, text ?? '');
+  const hasUsage = node.memory_bytes != null;
+  return createElement('tr', {},
     createElement('td', { title: `${node.name}, disk ${node.disk_id}` }, node.name),
-    createElement('td', {}, node.rack),
-    createElement('td', { class: 'muted' }, node.address ?? 'unknown'),
     createElement('td', {}, createBadge(node.state)),
-    createElement('td', { class: 'number' }, `${(100 * node.share).toFixed(node.share < 0.1 ? 2 : 1)}%`),
-    createElement('td', { class: 'number' }, node.phi?.toFixed(1) ?? '–'),
-    createElement('td', { class: 'timeline' }, createTimeline(node.disk_id, timeWindow)),
-    createElement('td', { class: 'evidence' }, describeNode(node)))));
+    createElement('td', {}, node.rack),
+    createElement('td', { class: 'muted' }, node.address ?? ''),
+    createCell('share', node.share ? `${(100 * node.share).toFixed(node.share < 0.1 ? 2 : 1)}%` : null),
+    createCell('memory', hasUsage ? `${formatBytes(node.memory_bytes)} of ${formatBytes(node.memory_limit_bytes)}` : null),
+    createCell('disk', hasUsage ? `${formatBytes(node.disk_bytes)}, ${formatBytes(node.disk_free_bytes)} free` : null),
+    createCell('phi', node.phi?.toFixed(1)),
+    createElement('td', { class: 'timeline' }, node.reason ? '' : createTimeline(node.disk_id, stateEvents, timeWindow)),
+    createElement('td', { class: 'evidence' }, describeNode(node)));
+}
+
+/** Lists the nodes that need attention first. */
+function renderTable(status, matchingNodes, timeWindow, showsAllNodes) {
+  const eventsByName = Map.groupBy(status.events.filter((event) => event.new_state), (event) => event.node);
+  const isLong = matchingNodes.length > MAX_TABLE_ROWS;
+  const computePriority = (node) => 8 * STATES.indexOf(node.state)
+    + 4 * (describeRole(node) !== '' || node.problems?.length > 0)
+    + (isLong ? 2 * eventsByName.has(node.name) + (node.phi != null) : 0);
+  const nodes = matchingNodes.toSorted((left, right) => computePriority(right) - computePriority(left))
+    .slice(0, showsAllNodes ? undefined : MAX_TABLE_ROWS);
+  setContent('nodes', nodes.map((node) => createRow(node, eventsByName.get(node.name) ?? [], timeWindow)));
   setContent('timeline-heading', `State and phi, last ${formatDuration(timeWindow.millis)}`);
   setContent('node-count',
-    `Showing ${Math.min(nodes.length, MAX_TABLE_ROWS)} of ${formatCount(status.nodes.length)} nodes, problems first. `,
-    `Phi is known for the peers that ${status.name} observes directly; other states come by gossip.`);
+    `Showing ${formatCount(nodes.length)} of ${formatCount(matchingNodes.length)} nodes, problems first. `,
+    `Phi is known for the peers that ${status.name} observes directly.`);
+  document.getElementById('show-all').hidden = nodes.length === matchingNodes.length;
+}
+
+/** Returns the value as text if it is printable UTF-8, and else in hexadecimal. */
+function formatValue(bytes) {
+  const text = new TextDecoder().decode(bytes);
+  return /[\0-\x08\x0e-\x1f\ufffd]/.test(text)
+    ? `hex ${[...bytes].map((byte) => byte.toString(16).padStart(2, '0')).join(' ')}` : text;
+}
+
+/** Shows the settled promises of a key's quorum read and of its homes. */
+export function renderLookup(key, read, location) {
+  const { sequence, receivedAtMillis, value } = read.value ?? {};
+  const received = receivedAtMillis ? `, received ${formatTime(receivedAtMillis)}` : '';
+  const homes = location.value?.homes.map((home) =>
+    `${home.name} ${home.reachable ? `has ${home.sequence ?? 'nothing'}` : 'is unreachable'}`);
+  setContent('reading',
+    createElement('p', {}, createElement('b', {}, `${key}: `), read.reason?.message ?? `sequence ${sequence}${received}`),
+    value ? createElement('pre', {}, formatValue(value)) : [],
+    createElement('p', { class: 'muted' }, homes?.join(' · ') ?? location.reason.message));
 }
 
 /** A filter that equals a name selects that node alone, so that node-1 does not match node-10. */
@@ -147,20 +219,23 @@ function filterNodes(nodes, filter) {
     `${node.name} ${node.rack} ${node.state} ${node.address}`.toLowerCase().includes(filter.toLowerCase()));
 }
 
-export function renderPage(status, ring, samples, filter) {
-  const nodesByDiskId = new Map(status.nodes.map((node) => [node.disk_id, node]));
-  const matchingNodes = filterNodes(status.nodes, filter);
+export function renderPage(status, ring, samples, filter, showsAllNodes) {
+  const names = new Set(status.nodes.map((node) => node.name));
+  const formerNodes = status.former_nodes.filter((node) => !names.has(node.name));
+  const nodes = [...status.nodes, ...formerNodes.map((node) => ({ ...node, state: node.reason }))];
+  const nodesByDiskId = new Map(nodes.map((node) => [node.disk_id, node]));
+  const matchingNodes = filterNodes(nodes, filter);
   const endTime = samples.at(-1)?.time ?? 0;
-  const timeWindow = { samples, endTime, millis: Math.max(30000, endTime - (samples[0]?.time ?? 0)) };
-  const changes = findChanges(samples);
+  const millis = Math.max(30000, endTime - (samples[0]?.time ?? 0));
+  const timeWindow = { samples, endTime, endUnixMillis: status.time_ms, millis };
   const rackNames = ring.replica_sets[0]?.homes.map((diskId) => nodesByDiskId.get(diskId)?.rack);
-  renderHeader(status);
-  renderProgress(status, ring, nodesByDiskId);
+  renderOverview(status, nodes);
+  renderNotices(status, ring, nodesByDiskId);
   setContent('ring', createRing(ring, nodesByDiskId, new Set(matchingNodes)));
   setContent('ring-caption', rackNames ? `Homes from outside to inside: ${rackNames.join(', ')}.` : '',
     status.moving_partitions > 0 ? ' Blue marks the partitions that move.' : '');
-  renderRacks(status.nodes);
-  renderChanges(changes, nodesByDiskId, timeWindow);
+  renderRacks(nodes, filter);
+  renderHistory(status.events);
   setContent('charts', CHARTS.map((chart) => createChart(...chart, timeWindow)));
-  renderTable(status, matchingNodes, changes, timeWindow);
+  renderTable(status, matchingNodes, timeWindow, showsAllNodes);
 }

@@ -76,6 +76,11 @@ public final class FakeBackend implements Backend {
     request.run();
   }
 
+  @Override
+  public CompletableFuture<Long> countKeys() {
+    return defer(() -> (long) readingsByKey.size());
+  }
+
   /** Each partition is a replica set. */
   @Override
   public int findSetIndex(int partition) {

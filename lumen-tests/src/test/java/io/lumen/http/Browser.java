@@ -9,9 +9,9 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.Map;
 import java.util.Objects;
 import org.openqa.selenium.By;
-import org.openqa.selenium.Dimension;
 import org.openqa.selenium.Keys;
 import org.openqa.selenium.OutputType;
 import org.openqa.selenium.chrome.ChromeDriver;
@@ -24,6 +24,7 @@ final class Browser implements AutoCloseable {
   private static final int WIDTH = 1_400;
 
   private final ChromeDriver driver;
+  private int width = WIDTH;
 
   Browser() {
     var options = new ChromeOptions().setBinary(findProgram("chromium"));
@@ -85,10 +86,25 @@ final class Browser implements AutoCloseable {
     return Objects.requireNonNull(driver.executeScript(script, arguments));
   }
 
+  void clickElement(String selector) {
+    driver.findElement(By.cssSelector(selector)).click();
+  }
+
+  void setWidth(int pixels) {
+    width = pixels;
+    setViewportHeight(1_000);
+  }
+
+  /** A window cannot be as narrow as a phone, so this emulates the viewport. */
+  private void setViewportHeight(long height) {
+    driver.executeCdpCommand(
+        "Emulation.setDeviceMetricsOverride",
+        Map.of("width", width, "height", height, "deviceScaleFactor", 1, "mobile", false));
+  }
+
   /** Saves the whole page as {@code target/screenshots/NAME.png}. */
   void saveScreenshot(String name) throws IOException {
-    long height = (Long) runScript("return document.body.scrollHeight + outerHeight - innerHeight");
-    driver.manage().window().setSize(new Dimension(WIDTH, (int) height));
+    setViewportHeight((Long) runScript("return document.body.scrollHeight"));
     Path file = Files.createDirectories(SCREENSHOT_DIRECTORY).resolve(name + ".png");
     Files.write(file, driver.getScreenshotAs(OutputType.BYTES));
   }

@@ -20,13 +20,22 @@ import java.net.URLConnection;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 /** The status page in Chromium, on synthetic responses of a 1,000-node cluster. */
 class LargeStatusPageIT {
   private static final String MARKUP = "<img src=x onerror=alert(1)>";
   private static final int SAMPLE_COUNT = 300;
+
+  private static final int EVENT_COUNT = 200;
+  private static final long NOW_MILLIS = 1_800_000_000_000L;
+
+  @AutoClose private static final Browser BROWSER = new Browser();
 
   private final ObjectMapper mapper = new ObjectMapper();
   private final List<Member> members =
@@ -38,31 +47,116 @@ class LargeStatusPageIT {
           .toList();
   private final Ring ring = RingChanges.create(members);
 
-  @Test
-  void showsProblemsFirstAndNamesAsText() throws IOException {
-    HttpServer server =
-        HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+  private final HttpServer server =
+      HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+
+  /** Edits each response of /v1/status. */
+  private volatile Consumer<ObjectNode> statusEditor = _ -> {};
+
+  LargeStatusPageIT() throws IOException {}
+
+  @BeforeEach
+  void openPage() {
     server.createContext("/", this::serveRequest);
     server.start();
-    try (var browser = new Browser()) {
-      browser.openPage("http://127.0.0.1:" + server.getAddress().getPort() + "/");
-      browser.waitForText("#summary", "994 of 1,000 nodes voting · 3 busy · 1 suspect · 6 down");
-      browser.saveScreenshot("1000-nodes");
+    BROWSER.setWidth(1_400);
+    BROWSER.openPage("http://127.0.0.1:" + server.getAddress().getPort() + "/");
+    BROWSER.waitForText("#summary", "994 of 1,000 nodes voting · 3 busy · 1 suspect · 6 down");
+  }
 
-      assertThat(browser.countElements(".tile")).isEqualTo(1_000);
-      assertThat(browser.countElements("#nodes tr")).isEqualTo(30);
-      assertThat(browser.getText("#nodes tr")).contains(MARKUP, "DOWN");
-      assertThat(browser.countElements("img")).isZero();
-      assertThat(browser.getText("#changes li")).contains("BUSY");
+  @AfterEach
+  void stopServer() {
+    server.stop(0);
+  }
 
-      browser.enterText("#filter", "node-99");
-      assertThat(browser.countElements("#nodes tr")).isEqualTo(1);
+  @Test
+  void showsProblemsFirstAndNamesAsText() throws IOException {
+    BROWSER.saveScreenshot("1000-nodes");
 
-      server.stop(0);
-      browser.waitForText("#error", "does not answer");
-    } finally {
-      server.stop(0);
-    }
+    assertThat(BROWSER.countElements(".tile")).isEqualTo(1_000);
+    assertThat(BROWSER.countElements("#nodes tr")).isEqualTo(30);
+    assertThat(BROWSER.getText("#nodes tr")).contains(MARKUP, "DOWN");
+    assertThat(BROWSER.countElements("img")).isZero();
+
+    BROWSER.clickElement("#show-all");
+    assertThat(BROWSER.countElements("#nodes tr")).isEqualTo(1_000);
+    BROWSER.enterText("#filter", "node-99");
+    assertThat(BROWSER.countElements("#nodes tr")).isEqualTo(1);
+  }
+
+  @Test
+  void leadsWithTheStateOfTheKeysUntilItsNodeDies() {
+    assertThat(BROWSER.getText("#totals")).contains("40,000,000", "2.7M", "400K");
+    statusEditor =
+        status -> status.withObjectProperty("cluster").put("failed_writes_per_second", 1);
+    BROWSER.waitForText("#headline.DOWN", "Requests are failing");
+    statusEditor = status -> status.withObjectProperty("partitions").put("unavailable", 49);
+    BROWSER.waitForText("#headline.DOWN", "0.299% of the keys are unavailable");
+
+    server.stop(0);
+
+    BROWSER.waitForText("#error", "does not answer");
+    assertThat(BROWSER.getText("#headline.DOWN")).isEqualTo("No connection");
+    assertThat(BROWSER.runScript("return document.title")).isEqualTo("No connection · Lumen");
+  }
+
+  @Test
+  void countsAnEvictedNodeButNoRemovedOne() {
+    statusEditor =
+        status -> {
+          for (String reason : List.of("EVICTED", "REMOVED")) {
+            status
+                .withArrayProperty("former_nodes")
+                .addObject()
+                .put("name", "former-" + reason)
+                .put("rack", "rack-0")
+                .put("disk_id", reason)
+                .put("reason", reason);
+          }
+        };
+
+    BROWSER.waitForText(
+        "#summary", "994 of 1,001 nodes voting · 3 busy · 1 suspect · 1 evicted · 6 down");
+    assertThat(BROWSER.getText("#nodes")).contains("former-EVICTED");
+    assertThat(BROWSER.countElements(".tile.REMOVED")).isEqualTo(1);
+  }
+
+  @Test
+  void showsEveryEventWithItsTimeAndAPeersCatchUpAndProblem() {
+    assertThat(BROWSER.countElements("#history li")).isEqualTo(EVENT_COUNT);
+    assertThat(BROWSER.getText("#history"))
+        .contains("BUSY", "ring")
+        .containsPattern("Jan 1\\d, \\d\\d:\\d\\d:00");
+    assertThat(BROWSER.getText("#notices"))
+        .contains(
+            "node-20: catching up; 39 of 49 partitions done",
+            "node-21: its disk is full. Remedy: free space.");
+  }
+
+  @Test
+  void keepsFocusAndSelectionThroughARefresh() {
+    BROWSER.enterText(".tile[data-name=node-99]", "");
+    assertThat(BROWSER.countElements("#nodes tr")).isEqualTo(1);
+    BROWSER.runScript(
+        "getSelection().selectAllChildren(document.querySelector('#nodes td.muted')); return true");
+
+    statusEditor = status -> status.withObject("/nodes/99").put("state", "SLOW");
+    BROWSER.waitForText("#nodes", "SLOW");
+
+    assertThat(BROWSER.countElements(".tile.SLOW:focus")).isEqualTo(1);
+    assertThat(BROWSER.runScript("return getSelection().toString()")).isEqualTo("10.0.0.99:7400");
+  }
+
+  @Test
+  void fitsAPhone() throws IOException {
+    BROWSER.setWidth(390);
+    BROWSER.saveScreenshot("1000-nodes-phone");
+
+    assertThat(
+            BROWSER.runScript(
+                "return [...document.querySelectorAll('html, td.evidence, #history span')]"
+                    + ".filter(each => each.getBoundingClientRect().right > 390 || each.scrollWidth > each.clientWidth).length"))
+        .isEqualTo(0L);
   }
 
   private void serveRequest(HttpExchange exchange) throws IOException {
@@ -110,6 +204,30 @@ class LargeStatusPageIT {
     ObjectNode status = mapper.createObjectNode();
     status.put("cluster_id", "0123456789abcdef").put("epoch", 1).put("ring_kind", "STABLE");
     status.put("name", "node-0").put("voting", true).put("record_count", 120_000);
+    status.put("time_ms", NOW_MILLIS).put("full_partitions", 0).putArray("former_nodes");
+    status
+        .putObject("partitions")
+        .put("healthy", 16_090)
+        .put("degraded", 294)
+        .put("unavailable", 0);
+    status
+        .putObject("cluster")
+        .put("record_count", 40_000_000)
+        .put("writes_per_second", 2_700_000)
+        .put("reads_per_second", 400_000)
+        .put("failed_writes_per_second", 0)
+        .put("failed_reads_per_second", 0);
+    for (int index = 0; index < EVENT_COUNT; index++) {
+      boolean isRingEvent = index % 10 == 7;
+      status
+          .withArrayProperty("events")
+          .addObject()
+          .put("time_ms", NOW_MILLIS - 1_000L * (EVENT_COUNT - index))
+          .put("kind", isRingEvent ? "ring" : "state")
+          .put("node", isRingEvent ? null : "node-4")
+          .put("new_state", isRingEvent ? null : "BUSY")
+          .put("text", "synthetic event ".repeat(6));
+    }
     ArrayNode nodes = status.putArray("nodes");
     for (int index = 0; index < members.size(); index++) {
       Member member = members.get(index);
@@ -121,8 +239,20 @@ class LargeStatusPageIT {
           .put("voting", !computeState(index, SAMPLE_COUNT).equals("DOWN"))
           .put("in_ring", true)
           .put("transition", "NONE")
-          .put("share", 0.003);
+          .put("share", 0.003)
+          .put("ready", true)
+          .put("state_since_ms", NOW_MILLIS)
+          .put("partition_count", 49)
+          .putArray("problems");
     }
+    status.withObject("/nodes/20").put("activity", "catching up").put("pending_partitions", 10);
+    status
+        .withArray("/nodes/21/problems")
+        .addObject()
+        .put("code", "DISK_FULL")
+        .put("cause", "its disk is full")
+        .put("remedy", "free space");
+    statusEditor.accept(status);
     return status;
   }
 

@@ -3,6 +3,8 @@ package io.lumen.http;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.lumen.client.LumenClient;
+import io.lumen.client.Reading;
 import io.lumen.cluster.ClusterOptions;
 import io.lumen.cluster.LocalCluster;
 import io.lumen.credentials.CredentialsWriter;
@@ -107,12 +109,23 @@ class MonitoringIT {
       browser.waitForText("#sign-in", "requires a token");
       browser.enterText("#token", "wrong");
       browser.waitForText("#error", "not valid");
-      browser.enterText("#token", readToken);
+      browser.enterText("#token", "\u201c" + readToken + "\u200b\u201d");
       browser.waitForText("#summary", "3 of 3 nodes voting");
 
       cluster.killNodes("node-2");
       browser.waitForText("#summary", "2 of 3 nodes voting");
-      browser.waitForText("#changes", "DOWN");
+      browser.waitForText("#history", "DOWN");
+      browser.waitForText("#headline", "All keys are available; 100% of the keys are degraded");
+      browser.enterText("#key", "meter/ü +1");
+      browser.waitForText("#reading", "key has no reading");
+      try (var client = LumenClient.connect(cluster.getClientOptions())) {
+        client.putAll(List.of(new Reading("meter/ü +1", Long.MAX_VALUE, "<b>7.5".getBytes(UTF_8))));
+      }
+      browser.enterText("#key", "");
+      browser.waitForText("#reading", "sequence " + Long.MAX_VALUE + ", received");
+      assertThat(browser.getText("#reading"))
+          .contains("<b>7.5", "node-1 has " + Long.MAX_VALUE, "node-2 is unreachable");
+      assertThat(browser.getText("#nodes tr:last-child")).containsPattern("MiB of .*free");
       browser.saveScreenshot("3-nodes");
       assertThat(browser.getText("#nodes tr")).contains("node-2", "DOWN", "refuses connections");
       assertThat(browser.countElements("#ring path.DOWN")).isEqualTo(1);

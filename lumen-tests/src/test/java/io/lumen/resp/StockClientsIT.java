@@ -102,6 +102,8 @@ class StockClientsIT {
 
       changing.killNodes("node-1");
       writeAndRead(clients, sequence, Duration.ofSeconds(60));
+      assertThat(runRedisCli(added.respPort(), "", "DBSIZE"))
+          .isEqualTo(clients.size() * KEY_COUNT + "\n");
       String nodes = runRedisCli(added.respPort(), "", "CLUSTER", "NODES");
       assertThat(nodes).contains(":" + added.respPort() + "@");
     } finally {
