@@ -4,7 +4,7 @@ Usage: memory_limit.py LIMIT_MIB [--lumen PATH] [--phases NAME ...]
 
 Needs root and the cgroup v1 memory controller. The cgroups are children of the caller's, and are
 removed at the end. The table is filled first. Prints each phase's peak memory, and exits with 1 if
-a node has died.
+a node has died, or has reached the limit together with its socket buffers, as cgroup v2 counts.
 """
 
 import argparse
@@ -48,6 +48,7 @@ def encode_resp(*words: str) -> bytes:
 class Cluster:
     def __init__(self, lumen: str, limit_mib: int, cleanup: contextlib.ExitStack) -> None:
         self.lumen = lumen
+        self.limit_mib = limit_mib
         self.directory = Path(tempfile.mkdtemp(prefix="lumen-memory-"))
         self.port = find_free_ports(CLUSTER_SIZE * PORTS_PER_NODE)
         credentials = self.directory / "credentials"
@@ -211,7 +212,7 @@ async def run_phases(cluster: Cluster, names: list[str] | None, seconds: int) ->
         rss_mib, total_mib = map(max, zip(*samples))
         exit_codes = [node.poll() for node in cluster.nodes]
         print(f"{name}: {rss_mib=}, {total_mib=}, {exit_codes=}", dict(cluster.counts), flush=True)
-        if exit_codes != [None] * CLUSTER_SIZE:
+        if exit_codes != [None] * CLUSTER_SIZE or total_mib >= cluster.limit_mib:
             return False
     return True
 

@@ -21,7 +21,8 @@ import org.slf4j.LoggerFactory;
  * <p>A request passes three quotas: for its input, and then for a write's records or a read's
  * result. Where one is exhausted, the request waits and its socket is not read. Only unsent replies
  * last as long as a client chooses, so a client that does not take them is evicted once others need
- * the memory.
+ * the memory. A connection is also evicted if the kernel's buffers would exceed the {@link
+ * SocketQuota}.
  *
  * <p>Not thread-safe: the node's event loop owns it.
  */
@@ -200,8 +201,13 @@ public final class RecordGateway {
     }
 
     private void chargeSocket() {
-      if (!isClosed && !socket.tryCharge(!channel.config().isAutoRead(), isOutputBlocked())) {
-        evict();
+      while (!isClosed && !socket.tryCharge(!channel.config().isAutoRead(), isOutputBlocked())) {
+        // The client that has left its replies unread for the longest time goes first.
+        accountsWithUnsentBytes.stream()
+            .filter(Account::isOutputBlocked)
+            .min(Comparator.comparingLong(account -> account.markTick))
+            .orElse(this)
+            .evict();
       }
     }
 

@@ -154,7 +154,6 @@ function renderHistory(events) {
   // Oldest first, so that a new event changes no other row. The style sheet reverses them.
   const rows = events.map((event) => createElement('li', {},
     createElement('span', { class: 'muted' }, formatTime(event.time_ms)),
-    createElement('span', {}, event.node ?? ''),
     createBadge(event.new_state ?? event.kind),
     createElement('span', {}, event.text)));
   setContent('history', rows.length > 0 ? rows : createElement('p', { class: 'muted' }, 'No events.'));

@@ -183,6 +183,23 @@ class RecordGatewayTest {
   }
 
   @Test
+  void takesSocketBuffersFromTheSlowestReader() {
+    List<Reader> readers = Stream.generate(() -> new Reader(1, 0)).limit(128).toList();
+    for (Reader reader : readers.reversed()) {
+      reader.account.setOutputBytes(RecordGateway.MAX_DEFERRED_REPLY_BYTES, 0);
+      advanceTicks(1);
+    }
+    Reader paused = new Reader(1, 0);
+
+    paused.account.setReading(false);
+
+    assertThat(paused.channel.isOpen()).isTrue();
+    assertThat(readers)
+        .filteredOn(reader -> !reader.channel.isOpen())
+        .containsExactly(readers.getLast());
+  }
+
+  @Test
   void closesAConnectionWhoseInputGrowsAlthoughItIsPaused() {
     Reader paused = new Reader(1, 0);
     paused.channel.config().setAutoRead(false);
