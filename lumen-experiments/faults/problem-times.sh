@@ -55,7 +55,7 @@ wait_during_fault() {
 }
 
 measure_fault() {
-  local problems="" report_seconds
+  local problems="" report_seconds readiness=ready
   start_fault "$1"
   SECONDS=0
   while [[ -z $problems ]] && ((SECONDS < ${FAULT_SECONDS:-90})); do
@@ -63,10 +63,11 @@ measure_fault() {
     problems=$(list_problems)
   done
   report_seconds=$SECONDS
+  fetch_path 2 /health/ready >/dev/null || readiness="not ready"
   end_faults
   SECONDS=0
   while [[ -n $(list_problems) ]] && ((SECONDS < 120)); do sleep 0.5; done
-  echo "$1: ${problems:-no problem} after $report_seconds s, clear $SECONDS s after its end"
+  echo "$1: ${problems:-no problem} after $report_seconds s, $readiness, clear $SECONDS s after its end"
   sleep 15
 }
 
@@ -81,6 +82,7 @@ ip link set lo mtu 9000 up
 nft 'add table ip faults; add chain ip faults input { type filter hook input priority 0; }'
 cc -shared -fPIC -o "$directory.so" "$(dirname "$0")/disk-bandwidth.c"
 use_tls
+curl_options+=(--max-time 5)
 start_cluster 3 env "LD_PRELOAD=$directory.so" "DISK_BANDWIDTH_DIRECTORY=$directory"
 trap release_resources EXIT
 for index in 0 1 2; do
