@@ -24,13 +24,13 @@ start_fault() {
   tc qdisc add dev lo root handle 1: htb
   case $1 in
     disk) limit_disk 2 4 ;;
-    cpu) limit_cpu 2 "${CPU_PERCENT:-5}" ;;
+    cpu) limit_cpu 2 "${CPU_PERCENT:-2}" ;;
     network) limit_link 2 4 ;;
     large_packets) for field in saddr daddr; do drop_packets ip $field $subject meta length gt 1500; done ;;
     tcp) for field in sport dport; do drop_packets tcp $field "$port-$((port + 6))" ip saddr $subject; done ;;
     udp) for field in saddr daddr; do drop_packets ip $field $subject meta l4proto udp; done ;;
     all_disks) for index in 0 1 2; do limit_disk $index "4.$((4 - 2 * index))"; done ;;
-    all_cpus) for index in 0 1 2; do limit_cpu $index "${CPU_PERCENT:-5}"; done ;;
+    all_cpus) for index in 0 1 2; do limit_cpu $index "${CPU_PERCENT:-2}"; done ;;
     all_links) for index in 0 1 2; do limit_link $index "4.$((4 - 2 * index))"; done ;;
   esac
 }

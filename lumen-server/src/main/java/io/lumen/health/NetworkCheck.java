@@ -55,7 +55,7 @@ public final class NetworkCheck {
   }
 
   void runRound() {
-    paths.values().forEach(PeerPath::endRound);
+    paths.values().forEach(path -> path.endRound(context.scheduler.getNanos()));
     List<PeerPath> answered = paths.values().stream().filter(PeerPath::wasAnswered).toList();
     checkTcp(!answered.isEmpty());
     checkUdp(answered);
@@ -88,12 +88,17 @@ public final class NetworkCheck {
   private void checkTcp(boolean hasAnswer) {
     List<PeerPath> failed = findTcpFailures(TCP_FAILURE_ROUND_COUNT);
     Problem current = tcpSlot.getProblem();
-    boolean isOwnFault =
-        findTcpFailures(MIN_FAILURE_ROUND_COUNT).size() > 1
-            || (current != null && current.preventsVoting());
-    if (!failed.isEmpty() && !hasAnswer && isOwnFault) {
+    if (current != null && current.preventsVoting()) {
+      if (hasAnswer) {
+        tcpSlot.clearProblem();
+        // The other paths reconnect a little later, which is no new fault.
+        paths.clear();
+      }
+      return;
+    }
+    if (!failed.isEmpty() && !hasAnswer && findTcpFailures(MIN_FAILURE_ROUND_COUNT).size() > 1) {
       tcpSlot.setProblem(
-          failed.stream().anyMatch(PeerPath::hasReconnected)
+          failed.stream().anyMatch(PeerPath::hasConnectedDuringFailure)
               ? Problem.LARGE_PACKETS_DROPPED
               : Problem.PEER_TCP_BLOCKED,
           failed.getFirst().describeFailure());

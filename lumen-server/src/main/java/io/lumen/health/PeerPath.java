@@ -4,6 +4,8 @@ import io.lumen.membership.Membership;
 import io.lumen.membership.NodeInfo;
 import io.lumen.membership.NodeState;
 import io.lumen.membership.Problem;
+import io.lumen.network.Link;
+import io.lumen.network.Network;
 import io.lumen.peer.PeerLinks;
 import io.lumen.protocol.ByteSource;
 import io.lumen.protocol.Frame;
@@ -21,11 +23,15 @@ final class PeerPath {
   /** Larger than a jumbo frame, so that the probe fills a packet of any usual MTU. */
   private static final ByteBuffer PADDING = ByteBuffer.allocate(10 << 10);
 
+  /** An attempt of this age has connected, and is stalled in a handshake. */
+  private static final long STALLED_HANDSHAKE_NANOS = 5 * Network.CONNECT_TIMEOUT_NANOS;
+
   private final long diskId;
   private final Membership membership;
   private final PeerLinks links;
   private boolean isProbing;
   private boolean wasAnswered;
+  private boolean hasConnectedDuringFailure;
   private int tcpFailureCount;
   private int udpFailureCount;
   private int connectionNumberBeforeFailure;
@@ -60,7 +66,7 @@ final class PeerPath {
     }
   }
 
-  void endRound() {
+  void endRound(long nowNanos) {
     long previousReceivedCount = receivedDatagramCount;
     receivedDatagramCount = membership.getUdpDatagramCount(diskId);
     boolean wasHeard = receivedDatagramCount != previousReceivedCount;
@@ -71,11 +77,16 @@ final class PeerPath {
     NodeInfo peer = membership.getView().find(diskId);
     boolean isAbleToAnswer =
         peer != null && (peer.state() == NodeState.ALIVE || peer.state() == NodeState.SLOW);
+    Link link = links.getLink(diskId);
     if (!wasAnswered && wasHeard && isAbleToAnswer) {
       tcpFailureCount++;
+      hasConnectedDuringFailure |=
+          link.getConnectionNumber() != connectionNumberBeforeFailure
+              || link.getConnectingNanos(nowNanos) > STALLED_HANDSHAKE_NANOS;
     } else {
       tcpFailureCount = 0;
-      connectionNumberBeforeFailure = links.getLink(diskId).getConnectionNumber();
+      hasConnectedDuringFailure = false;
+      connectionNumberBeforeFailure = link.getConnectionNumber();
     }
   }
 
@@ -93,9 +104,12 @@ final class PeerPath {
     return udpFailureCount;
   }
 
-  /** Returns whether a handshake, which has small packets, succeeded while the probes failed. */
-  boolean hasReconnected() {
-    return links.getLink(diskId).getConnectionNumber() != connectionNumberBeforeFailure;
+  /**
+   * Returns whether a TCP connection, which needs only small packets, opened while probes failed. A
+   * TLS handshake has large packets, so it may be what stalls.
+   */
+  boolean hasConnectedDuringFailure() {
+    return hasConnectedDuringFailure;
   }
 
   /** Returns whether the peer reports a problem of its own that explains the failure. */

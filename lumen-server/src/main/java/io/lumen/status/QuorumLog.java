@@ -12,8 +12,8 @@ import org.slf4j.LoggerFactory;
 final class QuorumLog {
   private static final Logger LOG = LoggerFactory.getLogger(QuorumLog.class);
 
-  /** Longer than a brief pause, and than the gossip of a cluster's start. */
-  private static final int REPORT_CHECK_COUNT = 5;
+  /** Longer than a brief pause, and than it takes to find that UDP is blocked. */
+  private static final int REPORT_CHECK_COUNT = 15;
 
   private long failedCheckCount;
 

@@ -105,7 +105,9 @@ public final class SimulatedEndpoint implements Network, DatagramSender, KernelP
         Math.max(
             host.outboundLink.getQueuedNanos(nowNanos),
             remoteHost.inboundLink.getQueuedNanos(nowNanos));
-    if (host.canReach(remoteHost) && !network.drawLoss() && queuedNanos <= MAX_LINK_QUEUE_NANOS) {
+    if (network.canDatagramReach(host, remoteHost)
+        && !network.drawLoss()
+        && queuedNanos <= MAX_LINK_QUEUE_NANOS) {
       simulation.schedule(
           network.drawDelayNanos() + host.reserveLinks(remoteHost, nowNanos, datagram.length),
           () -> {

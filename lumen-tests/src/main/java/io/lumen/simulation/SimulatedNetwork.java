@@ -35,6 +35,7 @@ public final class SimulatedNetwork {
   private final LinkHistory history;
   private NetworkConditions conditions = NetworkConditions.HEALTHY;
   private BiPredicate<Address, Address> datagramFilter = (_, _) -> false;
+  private boolean isPartitionTcpOnly;
   private int socketBufferBytes = 256 << 10;
 
   public SimulatedNetwork(Simulation simulation) {
@@ -111,6 +112,15 @@ public final class SimulatedNetwork {
   /** Drops the datagrams whose source and destination match, in place of the previous filter. */
   public void dropDatagrams(BiPredicate<Address, Address> filter) {
     datagramFilter = filter;
+  }
+
+  /** Lets datagrams cross every partition from now on, like a firewall that blocks only TCP. */
+  public void restrictPartitionsToTcp() {
+    isPartitionTcpOnly = true;
+  }
+
+  boolean canDatagramReach(SimulatedHost source, SimulatedHost destination) {
+    return isPartitionTcpOnly ? destination.isPoweredOn : source.canReach(destination);
   }
 
   boolean isDatagramDropped(Address source, Address destination) {

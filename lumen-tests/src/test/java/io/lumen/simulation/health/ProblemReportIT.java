@@ -57,23 +57,31 @@ class ProblemReportIT {
   }
 
   @ParameterizedTest
-  @CsvSource({
-    "0, 600, PEER_TCP_BLOCKED",
-    "1500, 600, LARGE_PACKETS_DROPPED",
-    "1500, 0, LARGE_PACKETS_DROPPED"
-  })
-  void reportsDroppedTcpPackets(int maxFrameBytes, int writeRate, Problem problem)
-      throws Exception {
+  @ValueSource(ints = {600, 0})
+  void reportsDroppedLargePackets(int writeRate) throws Exception {
     monitored.stream.setWriteRate(writeRate);
-    List<FrameRule> rules = holdFrames(monitored.cluster.getAddresses(), maxFrameBytes);
+    List<FrameRule> rules = holdFrames(monitored.cluster.getAddresses(), 1500);
+    assertCutOff(Problem.LARGE_PACKETS_DROPPED);
 
+    rules.forEach(network::removeRule);
+    assertCleared();
+  }
+
+  @Test
+  void reportsBlockedTcp() throws Exception {
+    network.restrictPartitionsToTcp();
+    network.partition(List.of(subject.getAddress()), monitored.cluster.getAddresses());
+    assertCutOff(Problem.PEER_TCP_BLOCKED);
+
+    network.heal();
+    assertCleared();
+  }
+
+  private void assertCutOff(Problem problem) throws Exception {
     assertReported(problem);
     assertThat(monitored.checkStop(source, coReplica)).isFalse();
     monitored.runSeconds(60);
     assertThat(monitored.listProblems()).containsExactly(subject + " " + problem);
-
-    rules.forEach(network::removeRule);
-    assertCleared(problem);
   }
 
   @Test
@@ -114,7 +122,7 @@ class ProblemReportIT {
         .allMatch(node -> node.getNode().getMembership().getDownVerdictCount() == 0);
 
     network.dropDatagrams((_, _) -> false);
-    assertCleared(Problem.UDP_BLOCKED);
+    assertCleared();
     assertThat(monitored.countFailures()).isZero();
   }
 
@@ -138,7 +146,7 @@ class ProblemReportIT {
     assertReported(Problem.DISK_STALLED);
 
     subject.getDisk().setHung(false);
-    assertCleared(Problem.DISK_STALLED);
+    assertCleared();
   }
 
   @Test
@@ -149,7 +157,7 @@ class ProblemReportIT {
     assertThat(monitored.checkStop(source, coReplica)).isFalse();
 
     subject.getDisk().setCapacityBytes(Long.MAX_VALUE);
-    assertCleared(Problem.DISK_FULL);
+    assertCleared();
   }
 
   @Test
@@ -159,7 +167,7 @@ class ProblemReportIT {
     assertReported(Problem.MEMORY_FULL);
 
     restartSubject(64 << 20);
-    assertCleared(Problem.MEMORY_FULL);
+    assertCleared();
   }
 
   private void restartSubject(long memoryLimitBytes) {
@@ -218,9 +226,9 @@ class ProblemReportIT {
     assertFiring("instance=\"%s\",problem=\"%s\"".formatted(subject, problem), true);
   }
 
-  private void assertCleared(Problem problem) throws Exception {
+  private void assertCleared() throws Exception {
     assertHealthy();
-    assertThat(log.toString(UTF_8)).containsOnlyOnce(subject + " has the problem " + problem);
+    assertThat(log.toString(UTF_8)).containsOnlyOnce("WARN LocalProblems");
   }
 
   private void assertHealthy() throws Exception {

@@ -1,0 +1,57 @@
+package io.lumen.health;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.lumen.membership.LocalProblems;
+import io.lumen.membership.Problem;
+import java.util.List;
+import java.util.SplittableRandom;
+import net.jqwik.api.Example;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+
+class SlownessDetectorTest {
+  private static final CopyWindow COMPLETE = new CopyWindow(1_000, 990, 2);
+  private static final CopyWindow BEHIND = new CopyWindow(1_000, 989, 2);
+  private static final CopyWindow OVERLOADED = new CopyWindow(1_000, 500, 0);
+
+  @Property(tries = 200, seed = "1")
+  void isSlowOnlyAfterTenWindowsBehindAndAlwaysAfterTenInARow(@ForAll long seed) {
+    var random = new SplittableRandom(seed);
+    var problems = new LocalProblems("node");
+    var detector = new SlownessDetector(problems);
+    int behindSinceCompleteCount = 0;
+    for (int phaseIndex = 0; phaseIndex < 10; phaseIndex++) {
+      CopyWindow window = List.of(COMPLETE, BEHIND, OVERLOADED).get(random.nextInt(3));
+      int windowCount = random.nextInt(1, 12);
+      boolean wasSlow = !problems.getProblems().isEmpty();
+      recordWindows(detector, window, false, windowCount);
+      behindSinceCompleteCount = window.equals(COMPLETE) ? 0 : behindSinceCompleteCount;
+      behindSinceCompleteCount += window.equals(BEHIND) ? windowCount : 0;
+
+      if (window.equals(BEHIND) && windowCount >= 10) {
+        assertThat(problems.getProblems()).containsExactly(Problem.SLOW_NETWORK);
+      } else if ((!window.equals(BEHIND) && windowCount >= 3)
+          || (!wasSlow && behindSinceCompleteCount < 10)) {
+        assertThat(problems.getProblems()).isEmpty();
+      }
+    }
+  }
+
+  @Example
+  void ignoresReportedDropsThatTheCountsDoNotConfirm() {
+    var problems = new LocalProblems("node");
+
+    recordWindows(new SlownessDetector(problems), COMPLETE, true, 100);
+
+    assertThat(problems.getProblems()).isEmpty();
+  }
+
+  private static void recordWindows(
+      SlownessDetector detector, CopyWindow window, boolean hasReportedDrops, int windowCount) {
+    for (int index = 0; index < windowCount; index++) {
+      detector.recordDelays(0, 0);
+      detector.recordWindow(window, hasReportedDrops);
+    }
+  }
+}
