@@ -2,7 +2,10 @@ package io.lumen.peer;
 
 import io.lumen.membership.MembershipView;
 import io.lumen.membership.NodeInfo;
+import io.lumen.network.Link;
 import io.lumen.network.LinkPool;
+import io.lumen.protocol.Frame;
+import io.lumen.protocol.FrameType;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -30,6 +33,12 @@ final class RollbackNotifier {
               .filter(node -> Witnesses.canExchangeEvidence(node) && witnesses.isRolledBack(node))
               .toList();
     }
-    rolledBackNodes.forEach(node -> pool.openLink(node.diskId()));
+    for (NodeInfo node : rolledBackNodes) {
+      Link link = pool.openLink(node.diskId());
+      if (link.isEstablished() && !link.hasPendingRequests()) {
+        // The connection may be one to the earlier run, which only a request shows to be dead.
+        link.send(FrameType.GET_READINESS, Frame.EMPTY_BODY, (unused, reply) -> {});
+      }
+    }
   }
 }

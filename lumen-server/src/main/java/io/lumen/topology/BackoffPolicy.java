@@ -16,8 +16,8 @@ import java.util.concurrent.TimeUnit;
  * Creates the ring's {@link ChangeBackoff} entries, and times them on this node's monotonic clock.
  *
  * <p>Invariant: after a stalled copy, the ring stays stable for as long as the stall kept it joint,
- * however many changes are due. Only the replacement of a lost disk, or a restart, ends that
- * earlier.
+ * however many changes are due. A restart ends that period. Exempt are the replacement of a lost
+ * disk, and a joiner whose copy was complete.
  */
 final class BackoffPolicy {
   private static final int GROWTH_FACTOR = 4;

@@ -162,9 +162,9 @@ final class ClusterSnapshot {
         && nowNanos - node.stateSinceNanos() >= minDownNanos;
   }
 
-  boolean hasCopied(Member member) {
+  boolean hasCopied(Member member, int jointEpoch) {
     NodeInfo node = view.find(member.diskId());
-    return node != null && node.copiedEpoch() == ring.getEpoch();
+    return node != null && node.copiedEpoch() == jointEpoch;
   }
 
   /** Returns the old homes that are gone, if they leave the replica set without a quorum. */

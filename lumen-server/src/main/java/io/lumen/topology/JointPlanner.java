@@ -34,7 +34,7 @@ final class JointPlanner {
   /** Finishes the change once every copy is reported, or aborts it if one cannot complete. */
   Plan planEnd(Predicate<Member> isStalled) {
     Map<Member, List<ReplicaSet>> pendingSets = ring.findCopiedSets();
-    pendingSets.keySet().removeIf(snapshot::hasCopied);
+    pendingSets.keySet().removeIf(home -> snapshot.hasCopied(home, ring.getEpoch()));
     List<Member> homes = List.copyOf(pendingSets.keySet());
     if (homes.isEmpty()) {
       return Plan.propose(RingChanges.finish(ring));

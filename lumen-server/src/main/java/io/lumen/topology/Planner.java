@@ -14,6 +14,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 
 /**
  * Decides which change follows a stable ring. Only {@link #findRecordedFeatureLevel} bears on
@@ -85,11 +86,44 @@ final class Planner {
     if (!evicted.isEmpty()) {
       changes.add(new Change(List.of(), evicted));
     }
-    if (changes.isEmpty()) {
-      return replacement;
-    }
+    return changes.isEmpty() ? replacement : beginInOrderOfRisk(changes);
+  }
+
+  /**
+   * Keeps the changes that may stall from delaying the others. First come the joiners that had
+   * completed their copy when another node's stall aborted it, and last the changes that have
+   * stalled.
+   */
+  private Plan beginInOrderOfRisk(List<Change> changes) {
     Plan stablePeriod = snapshot.checkStablePeriod();
-    return stablePeriod.isBlocked() ? stablePeriod : beginAny(changes);
+    if (stablePeriod.isBlocked()) {
+      Plan resumed =
+          beginMatching(
+              changes,
+              change ->
+                  change.joining().stream()
+                      .anyMatch(it -> snapshot.hasCopied(it, ring.getEpoch() - 1)));
+      return resumed.isActive() ? resumed : stablePeriod;
+    }
+    Plan plan = beginMatching(changes, change -> !hasStalled(change));
+    return plan.isActive() || changes.stream().noneMatch(this::hasStalled)
+        ? plan
+        : beginAny(changes);
+  }
+
+  private Plan beginMatching(List<Change> changes, Predicate<Change> filter) {
+    List<Change> matching = changes.stream().filter(filter).toList();
+    return matching.isEmpty() ? Plan.NONE : beginAny(matching);
+  }
+
+  private boolean hasStalled(Change change) {
+    return ring.getBackoffs().stream()
+        .filter(backoff -> backoff.scope() == ChangeBackoff.Scope.ALL_CHANGES)
+        .mapToLong(ChangeBackoff::diskId)
+        .anyMatch(
+            diskId ->
+                change.leaving().containsKey(diskId)
+                    || change.joining().stream().anyMatch(it -> it.diskId() == diskId));
   }
 
   /** Begins the replacements of lost disks, with no other change that could delay them. */

@@ -20,9 +20,11 @@ final class DiskFaults implements FaultGroup {
   private final DiskLosses diskLosses;
   private final FaultTriggers triggers;
   private final Simulation simulation;
+  private final Workload workload;
 
   DiskFaults(FaultContext context) {
     cluster = context.cluster();
+    workload = context.workload();
     random = context.random();
     schedule = context.schedule();
     diskLosses = context.diskLosses();
@@ -40,8 +42,7 @@ final class DiskFaults implements FaultGroup {
         List.of(Fault.ERASED_DISK, Fault.CORRUPT_DISK, Fault.COPIED_DISK, Fault.ROLLED_BACK_DISK)) {
       mix.registerConditional(fault, node -> loseDisk(fault, node));
     }
-    mix.registerConditional(
-        Fault.ROLLBACK_WITHOUT_CO_REPLICAS, diskLosses::tryRollBackWithoutCoReplicas);
+    mix.registerConditional(Fault.ROLLBACK_WITHOUT_CO_REPLICAS, this::rollBackWithoutCoReplicas);
     mix.registerConditional(Fault.REPLACED_NODE_RETURN, this::replaceMachine);
   }
 
@@ -66,6 +67,16 @@ final class DiskFaults implements FaultGroup {
     }
     schedule.scheduleEnd(node::start);
     triggers.armRingChangeTriggers();
+    return true;
+  }
+
+  /** A node's router would connect the disk to its witnesses, which other traffic need not do. */
+  private boolean rollBackWithoutCoReplicas(SimulatedNode node) {
+    long diskId = node.getDiskId();
+    if (!diskLosses.tryRollBackWithoutCoReplicas(node)) {
+      return false;
+    }
+    workload.useOnlyClientsWhile(() -> node.getDiskId() == diskId && !node.isRetired());
     return true;
   }
 

@@ -23,6 +23,10 @@ import org.jspecify.annotations.Nullable;
  */
 final class DiskLosses {
   private static final long WITNESS_TIMEOUT_NANOS = SECONDS.toNanos(30);
+
+  /** Shorter, because the end of the faults starts the co-replicas, which are witnesses too. */
+  private static final long OBSERVER_TIMEOUT_NANOS = SECONDS.toNanos(4);
+
   private static final int MAX_SNAPSHOTS_PER_NODE = 3;
 
   private final SimulatedCluster cluster;
@@ -102,17 +106,22 @@ final class DiskLosses {
     node.start();
     rolledBackNode = node;
     rolledBackDiskId = after.diskId();
+    scheduleDiskIdCheck(node, WITNESS_TIMEOUT_NANOS);
+    return true;
+  }
+
+  private void scheduleDiskIdCheck(SimulatedNode node, long delayNanos) {
+    long diskId = rolledBackDiskId;
     cluster
         .getSimulation()
         .schedule(
-            WITNESS_TIMEOUT_NANOS,
+            delayNanos,
             () ->
                 Invariant.P9.check(
-                    node.getDiskId() != after.diskId() || node.isRetired(),
+                    node.getDiskId() != diskId || node.isRetired(),
                     "%s has kept its disk ID after a witnessed rollback to commit %d",
                     node,
-                    after.commit()));
-    return true;
+                    node.getNode().getStore().getRecoveredCommit()));
   }
 
   private void damage(Fault fault, SimulatedNode node, SimulatedDisk disk) {
@@ -182,6 +191,7 @@ final class DiskLosses {
       return false;
     }
     coReplicas.forEach(SimulatedNode::kill);
+    scheduleDiskIdCheck(node, OBSERVER_TIMEOUT_NANOS);
     startAfterDetection(coReplicas);
     return true;
   }

@@ -14,6 +14,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import java.util.random.RandomGenerator;
 
 /**
@@ -33,6 +34,7 @@ public final class Workload {
   private final Shape shape;
   private final List<Meter> liveMeters = new ArrayList<>();
   private boolean isRunning;
+  private BooleanSupplier isLimitedToClients = () -> false;
 
   /**
    * The size and mix of a workload.
@@ -64,6 +66,11 @@ public final class Workload {
   public void start() {
     isRunning = true;
     repeatUntilStopped(shape.meanGapNanos(), this::sendRequest);
+  }
+
+  /** Sends no request through a node's own router while {@code condition} holds. */
+  void useOnlyClientsWhile(BooleanSupplier condition) {
+    isLimitedToClients = condition;
   }
 
   /** Sends nothing more. */
@@ -224,7 +231,9 @@ public final class Workload {
 
   Gateway chooseGateway() {
     SimulatedNode node = cluster.getNodes().get(random.nextInt(cluster.getNodes().size()));
-    if (node.isRunning() && random.nextDouble() < shape.nodeGatewayProbability()) {
+    if (node.isRunning()
+        && random.nextDouble() < shape.nodeGatewayProbability()
+        && !isLimitedToClients.getAsBoolean()) {
       return node.getGateway();
     }
     return cluster.getClients().get(random.nextInt(cluster.getClients().size()));

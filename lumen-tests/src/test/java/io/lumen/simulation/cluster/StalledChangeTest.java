@@ -196,6 +196,21 @@ class StalledChangeTest extends RingChangeFixture {
   }
 
   @Test
+  void joinerWithCompleteCopyDoesNotWaitForStalledOne() {
+    startCluster(3);
+    addMeters(50);
+    SimulatedNode stalled = cluster.addNode("rack-0");
+    SimulatedNode healthy = cluster.addNode("rack-1");
+    stallCopies(stalled);
+    stalled.start();
+    healthy.start();
+    waitUntilJoint();
+    assertThat(getRing().getMembers()).hasSize(5);
+
+    assertWithinSeconds(70, healthy::isVoting);
+  }
+
+  @Test
   void slowCopyRunsUntilLostDiskPreemptsIt() {
     startCluster(3);
     addMeters(2000);
