@@ -102,6 +102,7 @@ final class LastingFaults {
 
   /** Describes what does not work although it could, or returns null. */
   private @Nullable String findFailure() {
+    cluster.getRings().removeForgottenRing();
     Ring ring = cluster.getRings().getLatest();
     if (!ring.isStable()) {
       return "the ring change has not ended: " + ring;

@@ -35,9 +35,9 @@ public final class RingHistory implements NodeListener {
     cluster.trace("%s adopts %s", node, ring);
     byte[] encoding = RingCodec.encode(ring);
     byte[] earlier = encodingsByEpoch.putIfAbsent(ring.getEpoch(), encoding);
+    ringsByEpoch.putIfAbsent(ring.getEpoch(), ring);
     if (earlier == null) {
       cluster.trace("epoch %d: %s", ring.getEpoch(), ring.getMembers());
-      ringsByEpoch.put(ring.getEpoch(), ring);
       Invariant.P9.check(
           ring.getMembers().stream().noneMatch(it -> replacedDiskIds.contains(it.diskId())),
           "%s readmits a replaced disk",
@@ -57,6 +57,18 @@ public final class RingHistory implements NodeListener {
   /** Forgets the latest ring: a forced one, without which the cluster continues. */
   void abandonLatest() {
     abandonedEpochs.add(ringsByEpoch.pollLastEntry().getKey());
+  }
+
+  /**
+   * Removes the latest ring, until a node adopts it again, if all that adopted it have crashed
+   * before their commit. Paxos finds it again only with the next proposal.
+   */
+  void removeForgottenRing() {
+    int epoch = getLatest().getEpoch();
+    if (cluster.getActiveNodes().stream()
+        .allMatch(node -> node.getContext().currentRing.getEpoch() < epoch)) {
+      ringsByEpoch.remove(epoch);
+    }
   }
 
   boolean isEmpty() {

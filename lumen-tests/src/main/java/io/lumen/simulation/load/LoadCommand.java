@@ -80,7 +80,7 @@ public final class LoadCommand implements Runnable {
 
   @Parameters(
       arity = "1..*",
-      paramLabel = "SECOND:ACTION[@NODE_INDEX]",
+      paramLabel = "SECOND:ACTION[@NODE]",
       converter = StepConverter.class,
       description =
           "What happens at that second, to that node or else to all. Indexes 0 to 2 are the first replica set.")

@@ -25,6 +25,10 @@ public final class LoadKeys {
 
   private final byte[][] keys;
   private final long[] sentSequences;
+
+  /** The counts cover the writes of each key above this sequence. */
+  private final long[] uncountedSequences;
+
   private final long[] acknowledgementCounts;
 
   /** The highest sequence of each key that was acknowledged or read. */
@@ -45,6 +49,7 @@ public final class LoadKeys {
     sentSequences = new long[keyCount];
     Arrays.fill(sentSequences, Records.ABSENT);
     confirmedSequences = sentSequences.clone();
+    uncountedSequences = sentSequences.clone();
     acknowledgementCounts = new long[keyCount];
   }
 
@@ -53,8 +58,14 @@ public final class LoadKeys {
     return new LoadKeys(2 * FIRST_KEY_NUMBER, keyCount, _ -> true);
   }
 
+  /** Leaves the writes so far out of the two counts, even if they are acknowledged later. */
+  void resetCounts() {
+    System.arraycopy(sentSequences, 0, uncountedSequences, 0, keys.length);
+    Arrays.fill(acknowledgementCounts, 0);
+  }
+
   long countWrites(IntPredicate partitionFilter) {
-    return selectKeys(partitionFilter).mapToLong(index -> sentSequences[index] + 1).sum();
+    return selectKeys(partitionFilter).mapToLong(index -> sentSequences[index] - uncountedSequences[index]).sum();
   }
 
   long countAcknowledgements(IntPredicate partitionFilter) {
@@ -83,7 +94,7 @@ public final class LoadKeys {
   }
 
   void recordAcknowledgement(int keyIndex, long sequence) {
-    acknowledgementCounts[keyIndex]++;
+    acknowledgementCounts[keyIndex] += sequence > uncountedSequences[keyIndex] ? 1 : 0;
     confirmSequence(keyIndex, sequence);
   }
 

@@ -54,8 +54,8 @@ public final class LoadPhase {
   private static final int KEY_COUNT = 1_000;
   private static final int BATCH_SIZE = 100;
   private static final long MAX_FAULT_DELAY_NANOS = SECONDS.toNanos(2);
-  private static final int UNMEASURED_SECONDS = 6;
-  private static final int MEASURED_SECONDS = 3;
+  private static final int UNMEASURED_SECONDS = 4;
+  private static final int MEASURED_SECONDS = 5;
 
   private final SimulatedCluster cluster;
   private final Simulation simulation;
@@ -112,11 +112,12 @@ public final class LoadPhase {
               "New keys", List.of(choose(gateways)), LoadKeys.createUnusedKeys(newKeyCount), 1)
           .setWriteRate(NEW_KEY_RATE);
     }
-    scenario.runUntilSecond(UNMEASURED_SECONDS);
     try {
-      boolean isChecked = checkGoodput(scenario, keys, description);
+      scenario.runUntilSecond(UNMEASURED_SECONDS);
+      keys.resetCounts();
+      scenario.runUntilSecond(UNMEASURED_SECONDS + MEASURED_SECONDS);
       scenario.drainStreams();
-      return isChecked;
+      return checkGoodput(keys, description);
     } finally {
       if (cluster.getSettings().isTraced()) {
         cluster.trace("%s", scenario.formatTables(1));
@@ -124,17 +125,17 @@ public final class LoadPhase {
     }
   }
 
-  private boolean checkGoodput(LoadScenario scenario, LoadKeys keys, String description) {
-    long sentCount = -keys.countWrites(this::needsSlowHome);
-    long acknowledgedCount = -keys.countAcknowledgements(this::needsSlowHome);
-    scenario.runUntilSecond(UNMEASURED_SECONDS + MEASURED_SECONDS);
-    sentCount += keys.countWrites(this::needsSlowHome);
-    acknowledgedCount += keys.countAcknowledgements(this::needsSlowHome);
+  private boolean checkGoodput(LoadKeys keys, String description) {
+    long sentCount = keys.countWrites(this::needsSlowHome);
+    long acknowledgedCount = keys.countAcknowledgements(this::needsSlowHome);
     // After an eviction, the keys have other homes.
     if (sentCount < KEY_COUNT || !cluster.getRings().getLatest().equals(ring)) {
       return false;
     }
-    double possibleCount = Math.min((double) sentCount, SLOW_CAPACITY * MEASURED_SECONDS);
+    double capacityShare =
+        (double) sentCount / (double) keys.countWrites(this::mayUseSlowHome);
+    double possibleCount =
+        Math.min((double) sentCount, capacityShare * SLOW_CAPACITY * MEASURED_SECONDS);
     Invariant.GOODPUT.check(
         acknowledgedCount >= MIN_GOODPUT_FRACTION * possibleCount,
         "%d of %.0f possible writes were acknowledged; %s",
@@ -153,6 +154,13 @@ public final class LoadPhase {
     int slowCount = Collections.frequency(homeConditions, Condition.SLOW);
     return healthyCount < ReplicaSet.QUORUM_SIZE
         && healthyCount + slowCount >= ReplicaSet.QUORUM_SIZE;
+  }
+
+  /** A slow home also spends its capacity on third copies, and on the records that it relays. */
+  private boolean mayUseSlowHome(int partition) {
+    return ring.getReplicaSets().size() >= cluster.getSettings().minRelaySetCount()
+        || ring.getReplicaSet(partition).homes().stream()
+            .anyMatch(home -> getCondition(cluster.getNode(home)) == Condition.SLOW);
   }
 
   private Condition getCondition(SimulatedNode node) {

@@ -1,0 +1,132 @@
+package io.lumen.simulation.load;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.lumen.protocol.Outcome;
+import io.lumen.simulation.cluster.Gateway;
+import io.lumen.simulation.cluster.SimulatedNode;
+import java.util.DoubleSummaryStatistics;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Three equally limited nodes keep their goodput and their reads under any write load. */
+class OverloadTest {
+  /** The replica writes a second of each node of the fleet. */
+  private static final double FLEET_WRITE_RATE = 27_000;
+
+  private static final double READS_PER_WRITE = 4.0 / 27;
+  private static final double CAPACITY = 10_000;
+  private static final int NODE_COUNT = 3;
+  private static final int START_SECOND = 3;
+  private static final int END_SECOND = 21;
+
+  /** Goodput is checked in each window of this length, from the start of the overload. */
+  private static final int WINDOW_SECONDS = 3;
+
+  private final LoadScenario scenario = new LoadScenario(1, NODE_COUNT, 50);
+  private final LoadKeys keys = new LoadKeys(50_000, _ -> true);
+
+  @RegisterExtension final TablePrinter tablePrinter = new TablePrinter(scenario);
+
+  @ParameterizedTest(name = "fractionOfLoad={0}")
+  @ValueSource(doubles = 0.75)
+  void slowDisksStoreWhatTheyCanAndRecoverAtOnce(double fractionOfLoad) {
+    List<Gateway> readerClients = scenario.addClients(1);
+    LoadStream writers = addWriters(8);
+    LoadStream reader = scenario.addStream("Reader", readerClients, keys);
+    double capacity = fractionOfLoad * FLEET_WRITE_RATE;
+    writers.setWriteRate(FLEET_WRITE_RATE);
+    reader.setReadRate(READS_PER_WRITE * FLEET_WRITE_RATE);
+    scenario.runUntilSecond(START_SECOND);
+    limitAllNodes(Resource.DISK, capacity);
+    scenario.runUntilSecond(END_SECOND);
+    scenario.getNodes().forEach(SimulatedNode::removeResourceLimits);
+    scenario.runUntilSecond(END_SECOND + 4);
+    scenario.drainStreams();
+
+    assertGoodputAndFewTimeouts(writers, capacity);
+    assertThat(reader.getStatistics(0, END_SECOND + 4).getFailureCount())
+        .as("failed reads")
+        .isZero();
+    assertThat(writers.getStatistics(END_SECOND + 2, END_SECOND + 4).getFailureCount())
+        .as("failed writes from 2 s after the limit was lifted")
+        .isZero();
+  }
+
+  @ParameterizedTest(name = "resource={0}, loadFactor={1}, clientCount={2}")
+  @CsvSource({"DISK, 2, 8", "DISK, 10, 8", "CPU, 2, 8", "CPU, 10, 8"})
+  void clientsShareTheCapacityFairly(Resource resource, int loadFactor, int clientCount) {
+    LoadStream writers = addWriters(clientCount);
+    limitAllNodes(resource, CAPACITY);
+    scenario.runUntilSecond(START_SECOND);
+    writers.setWriteRate(loadFactor * CAPACITY);
+    scenario.runUntilSecond(END_SECOND);
+    scenario.drainStreams();
+
+    // Idle clients refresh their rings, which takes a visible part of so small a CPU share.
+    double idleCpuLoad =
+        scenario.getCount(NodeCounter.BUSY_MS, 0, START_SECOND) / (1e3 * START_SECOND * NODE_COUNT);
+    assertGoodputAndFewTimeouts(writers, (1 - idleCpuLoad) * CAPACITY);
+    DoubleSummaryStatistics shares = writers.getStatistics(START_SECOND, END_SECOND).getShares();
+    assertThat(shares.getMin()).as("lowest share").isGreaterThan(0.8);
+    assertThat(shares.getMax()).as("highest share").isLessThan(1.2);
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"DISK", "CPU"})
+  void writingClientsStillRead(Resource resource) {
+    LoadStream writers = addWriters(8);
+    limitAllNodes(resource, CAPACITY);
+    writers.setWriteRate(2 * CAPACITY);
+    writers.setReadRate(READS_PER_WRITE * CAPACITY);
+    scenario.runUntilSecond(END_SECOND);
+    scenario.drainStreams();
+
+    LoadStatistics statistics = writers.getStatistics(0, END_SECOND);
+    assertThat(statistics.getFailedReadCount()).as("failed reads").isZero();
+    assertThat(statistics.getWriteCount(Outcome.OVERLOADED)).as("refused writes").isPositive();
+  }
+
+  @Test
+  void forwardedWritesAreNotHedgedOntoSaturatedLinks() {
+    double capacity = 0.4 * CAPACITY;
+    List<Gateway> clients =
+        Stream.generate(scenario.getCluster()::addForwardingClient).limit(4).toList();
+    LoadStream writers = scenario.addStream("Writers", clients, keys);
+    writers.setWriteRate(CAPACITY);
+    scenario.runUntilSecond(START_SECOND - 1);
+    scenario.getNodes().stream()
+        .skip(1)
+        .forEach(node -> scenario.limitCapacity(node, Resource.LINK, capacity));
+    scenario.runUntilSecond(END_SECOND);
+
+    assertThat(writers.getStatistics(START_SECOND, END_SECOND).getGoodput())
+        .isGreaterThanOrEqualTo(0.9 * capacity);
+  }
+
+  private LoadStream addWriters(int clientCount) {
+    return scenario.addStream("Writers", scenario.addClients(clientCount), keys);
+  }
+
+  private void limitAllNodes(Resource resource, double capacity) {
+    scenario.getNodes().forEach(node -> scenario.limitCapacity(node, resource, capacity));
+  }
+
+  private static void assertGoodputAndFewTimeouts(LoadStream writers, double capacity) {
+    for (int second = START_SECOND; second < END_SECOND; second += WINDOW_SECONDS) {
+      assertThat(writers.getStatistics(second, second + WINDOW_SECONDS).getGoodput())
+          .as("goodput from second %d", second)
+          .isGreaterThanOrEqualTo(0.9 * capacity);
+    }
+    LoadStatistics total = writers.getStatistics(START_SECOND, END_SECOND);
+    assertThat(total.getWriteCount(Outcome.TIMEOUT))
+        .as("timeouts")
+        .isLessThan(total.getWriteCount() / 1000);
+  }
+}
