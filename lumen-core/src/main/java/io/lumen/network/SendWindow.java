@@ -16,6 +16,8 @@ public final class SendWindow {
   private int creditBytes;
   private long grantNanos;
   private long pendingBytes;
+  private long waitNanos;
+  private boolean wasAwaited;
 
   /** No request of this class below this ID is pending; see {@link PendingRequests}. */
   long oldestId;
@@ -32,6 +34,16 @@ public final class SendWindow {
   void setCreditBytes(int byteCount, long nowNanos) {
     creditBytes = byteCount;
     grantNanos = nowNanos;
+  }
+
+  /** Records that a request cannot be sent until this window or another has credit. */
+  public void recordWait(long nowNanos) {
+    wasAwaited = true;
+    waitNanos = nowNanos;
+  }
+
+  public boolean wasAwaitedSince(long sinceNanos) {
+    return wasAwaited && waitNanos - sinceNanos >= 0;
   }
 
   public long getPendingBytes() {

@@ -57,6 +57,9 @@ public final class HomeGroup {
   private ReplicaSet replicaSet;
   private int confirmedMask;
 
+  /** When a write last waited for the credit of a quorum. */
+  private long quorumWaitNanos;
+
   /** The homes whose last probe reply said that they refuse new keys. */
   private int fullMask;
 
@@ -103,6 +106,7 @@ public final class HomeGroup {
     this.links = links;
 
     this.replicaSet = replicaSet;
+    quorumWaitNanos = scheduler.getNanos() - MIN_LAG_NANOS;
     localIndex = replicaSet.findHome(localDiskId);
     homes =
         replicaSet.homes().stream()
@@ -230,7 +234,44 @@ public final class HomeGroup {
               ? ~Integer.lowestOneBit(mask)
               : ~0;
     }
-    return promptMask;
+    return nowNanos - quorumWaitNanos < MIN_LAG_NANOS
+        ? promptMask
+        : removeAwaitedHome(promptMask, nowNanos);
+  }
+
+  /**
+   * Replica sets that share a home also share its credit. One that is not waiting itself leaves
+   * that credit to those that are, or else its third copies would take all of it.
+   */
+  private int removeAwaitedHome(int homeMask, long nowNanos) {
+    for (int mask = homeMask; mask != 0; mask &= mask - 1) {
+      int otherMask = homeMask & ~Integer.lowestOneBit(mask);
+      if (getWriteWindow(Integer.numberOfTrailingZeros(mask))
+              .wasAwaitedSince(nowNanos - MIN_LAG_NANOS)
+          && isQuorum(otherMask & confirmedMask & ~fullMask)) {
+        return otherMask;
+      }
+    }
+    return homeMask;
+  }
+
+  /** Records that a write waits for those of the voting homes that are late and have no credit. */
+  public void recordQuorumCreditWait(long waitingBytes, long nowNanos) {
+    quorumWaitNanos = nowNanos;
+    for (int mask = confirmedMask; mask != 0; mask &= mask - 1) {
+      int index = Integer.numberOfTrailingZeros(mask);
+      SendWindow window = getWriteWindow(index);
+      // A burst also exhausts the credit of a prompt home, which must not lose copies for that.
+      if (window.getAvailableBytes(waitingBytes, nowNanos) == 0
+          && getLink(index).getOldestRequestAgeNanos(TrafficClass.REPLICA_WRITE, nowNanos)
+              > MIN_LAG_NANOS) {
+        window.recordWait(nowNanos);
+      }
+    }
+  }
+
+  private SendWindow getWriteWindow(int homeIndex) {
+    return getLink(homeIndex).getWindow(TrafficClass.REPLICA_WRITE);
   }
 
   private static boolean isLagging(Link link, long nowNanos) {

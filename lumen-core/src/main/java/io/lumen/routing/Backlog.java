@@ -71,7 +71,7 @@ final class Backlog {
     creditWaitNanos = nowNanos;
   }
 
-  private boolean isCongested(long nowNanos) {
+  boolean isCongested(long nowNanos) {
     return nowNanos - creditWaitNanos < RECENT_NANOS;
   }
 

@@ -255,7 +255,7 @@ abstract class Batch extends Operation {
     public void onPartialReply(Frame reply) {
       deliverForwardedReply(reply.body());
       isPartlyAnswered = true;
-      if (forwardedResult != Round.Result.COMPLETE) {
+      if (forwardedResult != Round.Result.COMPLETE && kind.isRelayed()) {
         transitionTo(OperationState.BYPASSING);
       }
     }

@@ -3,6 +3,7 @@ package io.lumen.routing;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.lumen.network.DecayingSum;
+import io.lumen.network.SendWindow;
 import io.lumen.protocol.Limits;
 import io.lumen.protocol.Outcome;
 import io.lumen.protocol.TrafficClass;
@@ -25,6 +26,9 @@ final class OperationQueue implements Operation.Listener, Backlog.Queue {
 
   /** A relayed record that has no route after this part of its timeout is sent to its homes. */
   private static final int RELAY_TIMEOUT_PERCENT = 40;
+
+  /** Longer than a saturated replica set takes to answer what it has granted credit for. */
+  private static final long OVERLOAD_HEDGE_DELAY_NANOS = SECONDS.toNanos(2);
 
   private static final long RATE_TIME_CONSTANT_NANOS = SECONDS.toNanos(1);
 
@@ -150,7 +154,7 @@ final class OperationQueue implements Operation.Listener, Backlog.Queue {
     } else if (state == OperationState.FORBIDDEN) {
       return;
     } else if (attempt != null && routes.canSucceed(attempt)) {
-      if (routes.isLate(attempt, nowNanos)) {
+      if (routes.isLate(attempt, nowNanos) && !isLateByOverload(attempt, nowNanos)) {
         hedge(operation, attempt, nowNanos);
       }
     } else if (state == OperationState.BYPASSING) {
@@ -166,6 +170,18 @@ final class OperationQueue implements Operation.Listener, Backlog.Queue {
         send(operation, route, nowNanos);
       }
     }
+  }
+
+  /**
+   * Returns whether a forwarded write is probably late because its replica set is saturated. A
+   * hedge would then make every home receive it twice.
+   */
+  private boolean isLateByOverload(Operation.Attempt attempt, long nowNanos) {
+    return kind.isWrite()
+        && attempt.route != Operation.DIRECT
+        && !unsent.isEmpty()
+        && hasStandingQueue()
+        && nowNanos - attempt.sendNanos < OVERLOAD_HEDGE_DELAY_NANOS;
   }
 
   private void hedge(Operation operation, Operation.Attempt attempt, long nowNanos) {
@@ -220,6 +236,9 @@ final class OperationQueue implements Operation.Listener, Backlog.Queue {
       if (kind == OperationKind.WRITE) {
         HomeGroup homes = destination.homes();
         homes.recordCreditWait(route == Operation.DIRECT ? homes.getAllMask() : 1 << route);
+        if (route == Operation.DIRECT) {
+          homes.recordQuorumCreditWait(waitingBytes, nowNanos);
+        }
       }
     }
     return availableBytes;
@@ -229,10 +248,15 @@ final class OperationQueue implements Operation.Listener, Backlog.Queue {
   private int getAvailableBytes(int route, long waitingBytes, long nowNanos) {
     HomeGroup homes = destination.homes();
     TrafficClass trafficClass = routes.getTrafficClass(route);
-    return route == Operation.DIRECT
-        ? homes.findQuorumCredit(
-            destination.coordinator().findWritableMask(homes), trafficClass, waitingBytes, nowNanos)
-        : homes.getLink(route).getWindow(trafficClass).getAvailableBytes(waitingBytes, nowNanos);
+    if (route == Operation.DIRECT) {
+      return homes.findQuorumCredit(
+          destination.coordinator().findWritableMask(homes), trafficClass, waitingBytes, nowNanos);
+    }
+    // The home may also coordinate a slow replica set, whose frames would hold all the credit.
+    SendWindow window = homes.getLink(route).getWindow(trafficClass);
+    return startedOperations.isEmpty()
+        ? window.getCreditBytes(nowNanos)
+        : window.getAvailableBytes(waitingBytes, nowNanos);
   }
 
   private boolean hasEarlierWriteOnOtherRoute(int route, long nowNanos) {

@@ -250,6 +250,11 @@ public final class Router {
     return dispatcher.getBacklog(isWrite).hasRoom(byteCount);
   }
 
+  /** Returns whether writes have recently waited for credit. */
+  public boolean isCongested() {
+    return dispatcher.getBacklog(true).isCongested(scheduler.getNanos());
+  }
+
   /**
    * While all queues wait for credit, the listener gets the bytes of writes or reads that can be
    * answered well within the timeout, and otherwise {@link Long#MAX_VALUE}.

@@ -47,7 +47,7 @@ public record Call(Caller caller, long requestId, TrafficClass trafficClass, int
     caller.sendAnswer(createFrame(FrameType.REPLY, Status.OK, body));
   }
 
-  /** Sends results of a relayed request ahead of its answer. */
+  /** Sends results of a forwarded or relayed request ahead of its answer. */
   public void answerPart(ByteBuffer body) {
     caller.sendAnswer(withByteCount(0).createFrame(FrameType.PARTIAL_REPLY, Status.OK, body));
   }

@@ -37,7 +37,7 @@ public final class ForwardedRequests {
     this.router = router;
     this.maxQueuedBytes = maxQueuedBytes;
     lookup = new RecordLookup(context.store, maxQueuedBytes);
-    partialReplies = new PartialReplies(context.scheduler);
+    partialReplies = new PartialReplies(context.scheduler, router::isCongested);
   }
 
   public void handleWrite(Call call, Frame frame) {
@@ -74,9 +74,7 @@ public final class ForwardedRequests {
               call.answer(body.toBuffer());
               body.release();
             });
-    if (frame.type().isRelayed()) {
-      partialReplies.addCall(call, answer);
-    }
+    partialReplies.addCall(call, answer, frame.type().isRelayed());
   }
 
   /** Returns whether this node serves the request; if not, it has replied. */

@@ -65,7 +65,9 @@ public final class LoadKeys {
   }
 
   long countWrites(IntPredicate partitionFilter) {
-    return selectKeys(partitionFilter).mapToLong(index -> sentSequences[index] - uncountedSequences[index]).sum();
+    return selectKeys(partitionFilter)
+        .mapToLong(index -> sentSequences[index] - uncountedSequences[index])
+        .sum();
   }
 
   long countAcknowledgements(IntPredicate partitionFilter) {

@@ -132,8 +132,7 @@ public final class LoadPhase {
     if (sentCount < KEY_COUNT || !cluster.getRings().getLatest().equals(ring)) {
       return false;
     }
-    double capacityShare =
-        (double) sentCount / (double) keys.countWrites(this::mayUseSlowHome);
+    double capacityShare = (double) sentCount / (double) keys.countWrites(this::mayUseSlowHome);
     double possibleCount =
         Math.min((double) sentCount, capacityShare * SLOW_CAPACITY * MEASURED_SECONDS);
     Invariant.GOODPUT.check(

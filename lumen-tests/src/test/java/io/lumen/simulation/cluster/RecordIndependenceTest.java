@@ -8,7 +8,6 @@ import io.lumen.protocol.Outcome;
 import io.lumen.ring.ReplicaSet;
 import io.lumen.ring.Ring;
 import io.lumen.simulation.NetworkConditions;
-import io.lumen.storage.StorageConfig;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -24,9 +23,12 @@ class RecordIndependenceTest {
     var cluster = new SimulatedCluster(1, 75, ClusterSettings.DEFAULT);
     Ring ring = cluster.getRings().getLatest();
     ReplicaSet stalledSet = ring.getReplicaSets().getLast();
-    Gateway origin = cluster.getNode(ring.getReplicaSets().getFirst().homes().getFirst()).getGateway();
+    Gateway origin =
+        cluster.getNode(ring.getReplicaSets().getFirst().homes().getFirst()).getGateway();
     List<Meter> meters =
-        IntStream.range(0, 500).mapToObj(index -> cluster.getMeters().add("meter-" + index)).toList();
+        IntStream.range(0, 500)
+            .mapToObj(index -> cluster.getMeters().add("meter-" + index))
+            .toList();
     cluster.join(writeNextVersions(cluster, origin, meters, VALUE_BYTES));
     stalledSet.homes().stream()
         .limit(ReplicaSet.QUORUM_SIZE)
@@ -55,9 +57,14 @@ class RecordIndependenceTest {
     var cluster = new SimulatedCluster(1, 6, ClusterSettings.DEFAULT);
     Meter storedMeter = cluster.getMeters().add("{tag}stored");
     Meter newMeter = cluster.getMeters().add("{tag}new");
-    List<SimulatedNode> homes = cluster.getHomes(storedMeter).stream().map(cluster::getNode).toList();
+    List<SimulatedNode> homes =
+        cluster.getHomes(storedMeter).stream().map(cluster::getNode).toList();
     Gateway nonHome =
-        cluster.getNodes().stream().filter(node -> !homes.contains(node)).findFirst().orElseThrow().getGateway();
+        cluster.getNodes().stream()
+            .filter(node -> !homes.contains(node))
+            .findFirst()
+            .orElseThrow()
+            .getGateway();
     cluster.join(writeNextVersions(cluster, nonHome, List.of(storedMeter), VALUE_BYTES));
     // This home does not report that it is full, so the second one stores the new key.
     long limitBytes = homes.getFirst().getNode().getStore().getMemoryBytes() + 4096;
@@ -70,7 +77,8 @@ class RecordIndependenceTest {
     long delayNanos = MILLISECONDS.toNanos(10);
     cluster.getNetwork().setConditions(NetworkConditions.HEALTHY.withDelay(delayNanos, delayNanos));
 
-    List<Version> versions = List.of(storedMeter.createNextVersion(VALUE_BYTES), newMeter.createNextVersion(8192));
+    List<Version> versions =
+        List.of(storedMeter.createNextVersion(VALUE_BYTES), newMeter.createNextVersion(8192));
     List<Outcome> outcomes = cluster.join(cluster.getRequests().write(nonHome, versions));
 
     assertThat(outcomes.getFirst()).isEqualTo(Outcome.SAVED);

@@ -10,8 +10,6 @@ import java.util.function.IntPredicate;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * The two replica sets of four nodes share two homes, and so a sender's credit there. One of those
@@ -49,7 +47,8 @@ class SharedHomeTest {
   private Results runLoad(List<Gateway> clients) {
     SimulatedNode unsharedHome = scenario.getCluster().getNodes().getFirst();
     IntPredicate partitions = scenario.selectPartitions(unsharedHome);
-    LoadStream slowSet = scenario.addStream("Slow set", clients, new LoadKeys(KEY_COUNT, partitions));
+    LoadStream slowSet =
+        scenario.addStream("Slow set", clients, new LoadKeys(KEY_COUNT, partitions));
     LoadStream otherSet =
         scenario.addStream("Other set", clients, new LoadKeys(KEY_COUNT, partitions.negate()));
     slowSet.setWriteRate(3 * WRITE_RATE);

@@ -48,7 +48,9 @@ class SlowHomeTest {
       assertThat(statistics.getGoodput())
           .as("goodput from second %d", second)
           .isGreaterThanOrEqualTo(0.8 * SLOW_CAPACITY);
-      assertThat(statistics.getFailedReadCount()).as("failed reads from second %d", second).isZero();
+      assertThat(statistics.getFailedReadCount())
+          .as("failed reads from second %d", second)
+          .isZero();
     }
   }
 
