@@ -63,3 +63,26 @@ The ring forgot a replaced disk, so the old directory could replace its successo
 The same held for an evicted disk whose name a new one had taken. Refusing every replaced disk ID would
 have added a state that does not recover: a machine that is rolled back to before its replacement.
 That one answers at its successor's address, and takes a new disk ID instead.
+
+## One backoff for every change
+
+Five seeds kept the ring joint at 8fcc7be. Their traces show two causes.
+
+| Seeds | Cause |
+|---|---|
+| 190, 339, 1308 (operator's retry of 0.3 s) | `remove` ignored the backoff, so one removal stalled again every 60 s. |
+| 8534, 8539 | Different changes stalled in turn. In 8534 each was a first attempt, which no backoff of one disk covers. |
+
+| Option | Verdict |
+|---|---|
+| The receiver refuses the copy that ran out of memory (8fcc7be) | Covers neither a full disk nor another copy. Deleted. |
+| **`remove` obeys the backoff** | 2 attempts in 10 minutes instead of 9. The earlier objection was that a dead leaving node cannot restart. An entry now also names the runs of the stalled receivers, and a join in the rack ends it. |
+| **The ring stays stable for 60 s after any stall** | Five stalling joiners keep it joint for at most 310 of 600 s, instead of 480. |
+
+That period made seed 1630 of the next mix fail: three healthy joiners were combined with one of two
+stalling ones in every attempt. So a joiner whose copy was complete skips the period, and a change that has
+stalled is combined with others only if those cannot begin without it.
+
+`repeatedRemovalOfDeadNodeBacksOff` and `stalledChangesOfSeveralNodesLeaveRingStableHalfOfTheTime` fail on
+8fcc7be. The five seeds pass on 8fcc7be with the new `ring` and `topology` packages, but that shows
+little: three of those executions diverge and never stall.

@@ -142,4 +142,5 @@ The first 6,000 seeds passed at `95760a4`, and that run was then interrupted. Of
 the operator repeats `remove` while nodes lack memory or disk, a copy stalls, and the ring is joint after
 five minutes: each change is aborted after 60 s, and the next one begins within 2 s.
 The refusal above covers neither a full disk nor a copy that differs from the failed one,
-which is the probable cause. Not fixed.
+which was my guess at the cause. The traces showed another, and the refusal has since been replaced; see
+[ring-change-liveness.md](ring-change-liveness.md#one-backoff-for-every-change).

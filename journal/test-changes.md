@@ -128,7 +128,7 @@ liveness timeout are unchanged. Two changes were weaker than necessary, and are 
 | `LastingFaults` (new, then changed in 5dd3018) | If any ring change has a backoff, every node restarts before the final checks. | **Too weak**: a restart clears stuck states, and its catch-up hides broken repair. Now only the nodes with a backoff restart. Seeds 1 to 1,200 pass. |
 | `PackagingIT` | The Maven project that depended on the client is replaced by the manual's example on the jar alone. | Stricter for the jar, but **nothing read the POM**. It must now have no parent and no dependency. |
 | The seeds' fault mix | Eight more kinds of fault; 2% of the requests add a key; two seeds in three have one token per node. | Broader, but **each old fault is rarer**. In 200 seeds, against 5585528: 9 evictions instead of 21, 110 removals instead of 193, and 23 seeds that need repair instead of 31. Seeds with lasting faults also read their keys before the convergence check. Left; a long run of seeds makes up for it. |
-| `Operator` | An aborted command is repeated after 45 s instead of 0.3 s. | A change of timing that hides nothing in seeds 1 to 900, which pass with 0.3 s too. |
+| `Operator` | An aborted command is repeated after 45 s instead of 0.3 s. | **Too weak.** This review first said that seeds 1 to 900 pass with 0.3 s too. At 8fcc7be they do not: 190, 339 and 1308 fail. The 0.3 s are restored. |
 | `CheckedRequests` | A scan may return a key that was added after it began. | Needed for the new keys. Duplicates, range, omissions and values are still checked. |
 | `RecoveryScenario` | It chooses the two homes after its wait, not before. | Right: an eviction could move the partition meanwhile. |
 | `RecoveryTest` | Three of five acceptors are lost instead of two of four. | Right: two of four now need no `recover`, which `DegradedChangeTest` asserts. |
@@ -169,3 +169,16 @@ the same three assertions about the replay.
 | `FileFormatsTest` | Two further columns, and their checksum | `VersionCellsTest` still imports the earlier text with its checksum. |
 | `HttpApiIT.openApiDescribesOnlyPathsThatExist` | Probes with `PATCH` | `DELETE` exists now. |
 | `FaultTestIT` | Also counts the inspections of the life cycle keys, and requires each new operation to succeed | |
+
+## Ring changes, recovery and witnesses, after 8fcc7be
+
+Recorded by the author of the changes.
+
+| Test | Change | Reason |
+|---|---|---|
+| `Operator` | An aborted command is repeated after 0.3 s again. | Stricter. |
+| `LastingFaults`, `SeedRun` | No node is restarted to end its backoff. The seed waits for the longest backoff in the ring before the 2-minute liveness timeout begins. | A restart clears stuck states. The longer wait is the product's documented delay. |
+| `DiskLosses` | Any member is a witness, not only a co-replica. | Stricter. |
+| `StalledChangeTest.removalThatRanOutOfMemoryIsRefusedUntilTheLimitIsRaised` | Expects the backoff's message. | The special refusal is gone. Steps and epochs are the same. |
+| `ProtocolVersionTest` | Cuts 8 more bytes to make a ring of format 1. | Format 3. `RingCodecTest` now also decodes bytes that the two earlier commits encoded. |
+| `AbandonedForcedRingTest` (adopted) | Searches for a seed with each order of the two epochs, instead of running six seeds. More assertions. | It could pass by chance. |

@@ -137,7 +137,7 @@ final class NodeCommand implements Callable<Integer> {
   @Option(
       names = "--eviction-delay",
       paramLabel = "DURATION",
-      description = "How long a node is DOWN before its partitions move. Default: 5m.")
+      description = "How long a node is DOWN or SLOW before its partitions move. Default: 5m.")
   Duration evictionDelay = NodeConfig.DEFAULT_EVICTION_DELAY;
 
   @Option(
