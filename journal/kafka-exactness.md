@@ -16,3 +16,4 @@ delivered, `JsonConverter` wrapped 20-digit numbers, `LongConverter` read eight 
 | Heap | Dropping Connect's record would bound it exactly, but a `CONFLICT` needs the original. | Estimate every retained form. `SinkHeapTest` compares the estimate with the live heap. |
 | Metrics | Connect's `PluginMetrics` exist only from 4.1. | A JMX bean, as Connect's own metrics are. |
 | Connect before 3.6 | It hides a record's original topic after a transformation, so offsets could be wrong. | Refuse it by name. |
+| Null values | Deleting the current sequence needs no header, but a replay would delete later readings. | A deletion has a sequence like any record. It is off by default: it is final, and compacted topics use null values to expire keys. |

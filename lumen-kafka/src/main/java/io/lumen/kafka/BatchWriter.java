@@ -1,5 +1,7 @@
 package io.lumen.kafka;
 
+import io.lumen.client.ClusterChangedException;
+import io.lumen.client.LumenException;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.lumen.client.RecordList;
@@ -74,7 +76,11 @@ final class BatchWriter {
     List<PendingRecord> validRecords = new ArrayList<>(batch.getRecords().size());
     for (PendingRecord record : batch.getRecords()) {
       try {
-        encodedRecords.add(record.key(), record.sequence(), record.value());
+        if (record.value() == null) {
+          encodedRecords.addDeletion(record.key(), record.sequence());
+        } else {
+          encodedRecords.add(record.key(), record.sequence(), record.value());
+        }
         validRecords.add(record);
       } catch (IllegalArgumentException e) {
         metrics.countInvalidRecord();
@@ -141,7 +147,13 @@ final class BatchWriter {
     try {
       return attempt.outcomes().join();
     } catch (CompletionException e) {
-      throw new ConnectException("Lumen refused a write: " + e.getMessage(), e.getCause());
+      Throwable cause = LumenException.unwrap(e);
+      String remedy =
+          cause instanceof ClusterChangedException
+              ? ". The new cluster lacks readings whose offsets are committed, so rewind the"
+                  + " connector instead of only restarting it; see 'After a restore' in docs/kafka.md"
+              : "";
+      throw new ConnectException("Lumen refused a write: " + cause.getMessage() + remedy, cause);
     }
   }
 

@@ -1,15 +1,17 @@
 package io.lumen.kafka;
 
+import org.jspecify.annotations.Nullable;
 import org.apache.kafka.connect.sink.SinkRecord;
 
 /**
  * A converted record that Lumen has not acknowledged.
  *
  * @param source is kept because the dead letter queue needs the original
+ * @param value null for a deletion
  * @param heapBytes an upper estimate of the heap that the record retains, in all its forms
  */
-record PendingRecord(SinkRecord source, byte[] key, long sequence, byte[] value, long heapBytes) {
+record PendingRecord(SinkRecord source, byte[] key, long sequence, byte @Nullable [] value, long heapBytes) {
   int getPayloadBytes() {
-    return key.length + value.length;
+    return key.length + (value == null ? 0 : value.length);
   }
 }

@@ -12,9 +12,11 @@ final class ReadingConverter {
   private static final char REPLACEMENT_CHARACTER = '\uFFFD';
 
   private final SequenceExtractor sequences;
+  private final boolean isDeleteEnabled;
   private final JsonConverter json = new JsonConverter();
 
-  ReadingConverter(SequenceExtractor sequences) {
+  ReadingConverter(SequenceExtractor sequences, boolean isDeleteEnabled) {
+    this.isDeleteEnabled = isDeleteEnabled;
     this.sequences = sequences;
     json.configure(
         Map.of(
@@ -42,14 +44,18 @@ final class ReadingConverter {
   /** Throws {@link DataException} if the record lacks a usable sequence or value. */
   PendingRecord convertRecord(SinkRecord record, byte[] key) {
     byte[] value = convertValue(record);
-    long heapBytes = HeapEstimator.estimateRecordBytes(record, key.length + value.length);
+    int payloadBytes = key.length + (value == null ? 0 : value.length);
+    long heapBytes = HeapEstimator.estimateRecordBytes(record, payloadBytes);
     return new PendingRecord(record, key, sequences.extractSequence(record), value, heapBytes);
   }
 
-  /** Keeps bytes or text unchanged, and encodes any other value as JSON. */
-  private byte[] convertValue(SinkRecord record) {
+  /** Keeps bytes or text unchanged, and encodes any other value as JSON. Null is a deletion. */
+  private byte @Nullable [] convertValue(SinkRecord record) {
     if (record.value() == null) {
-      throw new DataException("The value is null; the sink does not delete keys");
+      if (isDeleteEnabled) {
+        return null;
+      }
+      throw new DataException("The value is null; to delete the keys of such records, set %s=true".formatted(SinkConfig.DELETE_ENABLED));
     }
     checkText("value", record.value());
     byte[] value = ConnectValues.toBytesOrNull(record.value());

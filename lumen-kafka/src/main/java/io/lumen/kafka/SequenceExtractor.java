@@ -65,7 +65,7 @@ final class SequenceExtractor {
         switch (source) {
           case HEADER -> findHeader(record);
           case INT64_HEADER -> decodeInt64(findHeader(record));
-          case FIELD -> findField(record.value());
+          case FIELD -> record.value() == null ? findDeletionHeader(record) : findField(record.value());
           case TIMESTAMP -> record.timestamp();
         };
     if (sequence == null) {
@@ -123,6 +123,15 @@ final class SequenceExtractor {
   private @Nullable Object findHeader(SinkRecord record) {
     Header header = record.headers().lastWithName(name);
     return header == null ? null : header.value();
+  }
+
+  /** A deletion has no fields. Deleting the current sequence instead would be unsafe to replay. */
+  private Object findDeletionHeader(SinkRecord record) {
+    Object header = findHeader(record);
+    if (header == null) {
+      throw new DataException("A record with a null value must have its sequence in the header '%s'".formatted(name));
+    }
+    return header;
   }
 
   private @Nullable Object findField(@Nullable Object value) {

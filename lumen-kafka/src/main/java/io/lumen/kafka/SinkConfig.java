@@ -19,6 +19,7 @@ final class SinkConfig extends AbstractConfig {
   static final String PLAINTEXT = "lumen.plaintext";
   static final String SEQUENCE_SOURCE = "lumen.sequence.source";
   static final String SEQUENCE_NAME = "lumen.sequence.name";
+  static final String DELETE_ENABLED = "lumen.delete.enabled";
   static final String BUFFER_BYTES = "lumen.buffer.bytes";
   static final String DEAD_LETTER_TOPIC = "errors.deadletterqueue.topic.name";
 
@@ -68,6 +69,14 @@ final class SinkConfig extends AbstractConfig {
             Importance.HIGH,
             "The name of that header or field. Dots separate the names of nested fields.")
         .define(
+            DELETE_ENABLED,
+            ConfigDef.Type.BOOLEAN,
+            // Off, because a deletion is final, and compacted topics also use null values merely to
+            // expire keys. Turn it on if a null value retires a meter (journal/kafka-exactness.md).
+            false,
+            Importance.MEDIUM,
+            "Whether a null value deletes its key's readings up to the record's sequence.")
+        .define(
             BUFFER_BYTES,
             ConfigDef.Type.LONG,
             DEFAULT_BUFFER_BYTES,
@@ -101,6 +110,6 @@ final class SinkConfig extends AbstractConfig {
   ReadingConverter createReadingConverter() {
     var source =
         SequenceExtractor.Source.valueOf(getString(SEQUENCE_SOURCE).toUpperCase(Locale.ROOT));
-    return new ReadingConverter(new SequenceExtractor(source, getString(SEQUENCE_NAME)));
+    return new ReadingConverter(new SequenceExtractor(source, getString(SEQUENCE_NAME)), getBoolean(DELETE_ENABLED));
   }
 }

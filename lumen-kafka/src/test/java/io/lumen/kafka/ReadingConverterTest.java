@@ -135,6 +135,20 @@ class ReadingConverterTest {
   }
 
   @Test
+  void deletionTakesItsSequenceFromAHeaderIfTheSourceIsAField() {
+    var converter = new ReadingConverter(new SequenceExtractor(Source.FIELD, "n"), true);
+    SinkRecord record = createRecord("a", null);
+    assertThatExceptionOfType(DataException.class)
+        .isThrownBy(() -> converter.convertRecord(record, new byte[1]))
+        .withMessageContaining("header 'n'");
+
+    record.headers().addString("n", "7");
+    assertThat(converter.convertRecord(record, new byte[1]))
+        .returns(7L, PendingRecord::sequence)
+        .returns(null, PendingRecord::value);
+  }
+
+  @Test
   void rejectsAMissingHeaderKeyOrValue() {
     assertRejected(Source.HEADER, createRecord("a", "b"), "no sequence header 'n'");
     assertRejected(Source.TIMESTAMP, createRecord(null, "b"), "key must be bytes or a string");
@@ -157,7 +171,7 @@ class ReadingConverterTest {
 
   private static Reading convertRecord(Source source, String name, SinkRecord record) {
     PendingRecord converted =
-        new ReadingConverter(new SequenceExtractor(source, name))
+        new ReadingConverter(new SequenceExtractor(source, name), false)
             .convertRecord(record, ReadingConverter.convertKey(record));
     return new Reading(converted.key(), converted.sequence(), converted.value());
   }

@@ -133,6 +133,45 @@ class KafkaSinkIT extends KafkaTestBase {
     worker.deleteConnector("anonymous");
   }
 
+  @Test
+  void nullValueDeletesUpToItsSequence() throws Exception {
+    createTopic(
+        "deletions",
+        createRecord("retired", 5, "value"),
+        createRecord("retired", 5, null),
+        createRecord("retired", 4, "late"),
+        createRecord("reinstalled", 5, null),
+        createRecord("reinstalled", 6, "value"));
+    Map<String, String> settings = readManualSettings("write.token");
+    settings.put("lumen.delete.enabled", "true");
+
+    startConnector("deletions", settings);
+
+    broker.waitUntilCommitted("deletions", broker.fetchEndOffsets("deletions"));
+    try (LumenClient client = LumenClient.connect(cluster.getClientOptions())) {
+      assertThat(client.get("retired")).isEmpty();
+      assertThat(client.get("reinstalled").orElseThrow().sequence()).isEqualTo(6);
+    }
+    assertThat(readDeadLetterCauses()).doesNotContainKeys("retired", "reinstalled");
+  }
+
+  /** Runs last, because it replaces the cluster. */
+  @Test
+  @Order(Integer.MAX_VALUE)
+  void recreatedClusterFailsTheTaskAndARewindRestoresTheReadings() throws Exception {
+    createTopic("restore", createRecord("meter-5", 1, "before"));
+    startConnector("restore", readManualSettings("write.token"));
+    broker.waitUntilCommitted("restore", broker.fetchEndOffsets("restore"));
+
+    recreateCluster();
+    sendRecords(List.of(copyToTopic("restore", createRecord("meter-6", 1, "after"))));
+
+    waitForFailure("restore", "rewind");
+    worker.rewindConnector("restore");
+    assertThat(waitForReading("meter-5").value()).asString(UTF_8).isEqualTo("before");
+    assertThat(waitForReading("meter-6").value()).asString(UTF_8).isEqualTo("after");
+  }
+
   @SafeVarargs
   private void createTopic(String topic, ProducerRecord<String, byte[]>... records)
       throws Exception {

@@ -89,7 +89,7 @@ abstract class KafkaTestBase {
   }
 
   static ProducerRecord<String, byte[]> createRecord(String key, long sequence, String value) {
-    var record = new ProducerRecord<>(TOPIC, key, value.getBytes(UTF_8));
+    var record = new ProducerRecord<>(TOPIC, key, value == null ? null : value.getBytes(UTF_8));
     record.headers().add("sequence", Long.toString(sequence).getBytes(UTF_8));
     return record;
   }
