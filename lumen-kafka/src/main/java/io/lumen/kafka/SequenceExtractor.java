@@ -33,6 +33,7 @@ final class SequenceExtractor {
     TIMESTAMP
   }
 
+  private static final int MAX_DIGIT_COUNT = 19;
   private static final JsonFactory JSON = new JsonFactory();
 
   /** Lenient parsing takes the offsets +01, +0100 and +01:00. */
@@ -74,6 +75,11 @@ final class SequenceExtractor {
       return number;
     } else if (sequence instanceof Date date) {
       return date.getTime();
+    } else if (sequence instanceof byte[] bytes) {
+      long number = parseDigits(bytes);
+      if (number >= 0) {
+        return number;
+      }
     }
     String text = sequence instanceof byte[] bytes ? new String(bytes, UTF_8) : sequence.toString();
     try {
@@ -84,6 +90,24 @@ final class SequenceExtractor {
                   + " 2026-03-01T12:00:00Z, but is '%.40s'")
               .formatted(describeSource(), text.replaceAll("\\p{Cntrl}", "?")));
     }
+  }
+
+  /**
+   * The fast path for the usual header. The result is negative unless the bytes are 1 to 19 digits
+   * below 2^63; 19 digits are below 2^64, so an overflow sets the sign bit.
+   */
+  private static long parseDigits(byte[] bytes) {
+    if (bytes.length == 0 || bytes.length > MAX_DIGIT_COUNT) {
+      return -1;
+    }
+    long number = 0;
+    for (byte character : bytes) {
+      if (character < '0' || character > '9') {
+        return -1;
+      }
+      number = 10 * number + (character - '0');
+    }
+    return number;
   }
 
   /** A time without an offset is in UTC. */
@@ -102,14 +126,10 @@ final class SequenceExtractor {
               .formatted(describeSource(), ConnectRequirements.BYTE_ARRAY_CONVERTER));
     }
     // As an integer, eight digits exceed 3 * 10^18, which would supersede all later readings.
-    for (byte character : bytes) {
-      if (character < '0' || character > '9') {
-        return ByteBuffer.wrap(bytes).getLong();
-      }
+    if (parseDigits(bytes) >= 0) {
+      throw new DataException("The %s must be an 8-byte integer, but is the text '%s'".formatted(describeSource(), new String(bytes, UTF_8)));
     }
-    throw new DataException(
-        "The %s must be an 8-byte integer, but is the text '%s'"
-            .formatted(describeSource(), new String(bytes, UTF_8)));
+    return ByteBuffer.wrap(bytes).getLong();
   }
 
   private String describeSource() {

@@ -37,6 +37,15 @@ class ReadingConverterTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"", "1x", "9223372036854775808", "9999999999999999999", "18446744073709551617"})
+  void rejectsAHeaderThatIsNoIntegerOrWouldWrap(String text) {
+    SinkRecord record = createRecord("a", "b");
+    record.headers().addBytes("n", text.getBytes(UTF_8));
+
+    assertRejected(Source.HEADER, record, "but is '" + text + "'");
+  }
+
   @Test
   void readsTheTimestamp() {
     assertThat(convertRecord(Source.TIMESTAMP, "sequence", createRecord("a", "b")).sequence())
