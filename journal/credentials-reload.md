@@ -14,3 +14,5 @@ certificate that restart stalled: the first node could not connect to the others
 | An invalid file | All or nothing would let an expired certificate block an urgent revocation. | Secrets and certificates are replaced separately. |
 | Open connections | Checking the token for each frame costs the hot path. | Close the connections of removed secrets. HTTP checks each request anyway. |
 | Reporting a revoked client | It cannot report its own failures, because no node accepts it. | The rejecting node reports the problem and the address. |
+
+All three tests of `CredentialsReloadIT` fail on commit 8fcc7be, at their first SIGHUP.

@@ -17,3 +17,16 @@ delivered, `JsonConverter` wrapped 20-digit numbers, `LongConverter` read eight 
 | Metrics | Connect's `PluginMetrics` exist only from 4.1. | A JMX bean, as Connect's own metrics are. |
 | Connect before 3.6 | It hides a record's original topic after a transformation, so offsets could be wrong. | Refuse it by name. |
 | Null values | Deleting the current sequence needs no header, but a replay would delete later readings. | A deletion has a sequence like any record. It is off by default: it is final, and compacted topics use null values to expire keys. |
+
+## The tests on commit 8fcc7be
+
+| Test | Result |
+|---|---|
+| Aborted transaction | Sequence 9000 was stored. |
+| Null with a schema default | `{"kwh":0.0}` |
+| U+FFFD; ISO 8601 times | Accepted; rejected |
+| Dead letter of 1,047,500 bytes; recreated cluster | The task did not fail. |
+| No credentials | The log did not name them. |
+| Live heap with unanswered writes, for four shapes of record | 91 to 177 MB; now under 64 MiB |
+
+`ConnectRequirementsTest` and the metrics tests need classes that the old sink lacks.

@@ -35,3 +35,5 @@ The cost is that the skipped range is fetched from the broker at least twice.
 
 `SinkIsolationTest` checks in every step that no unfinished offset is committable and that the buffer
 is bounded.
+On commit 8fcc7be, the healthy sets stopped at offset 201 of 50,000 beside an unavailable or
+unresponsive set, and had reached 28,253 beside a slow one. `KafkaFaultIT` repeats this on a real worker.

@@ -1,5 +1,8 @@
 package io.lumen.kafka.testing;
 
+import java.util.ArrayList;
+import java.util.Optional;
+import io.lumen.client.ClientOptions;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -39,6 +42,9 @@ class KafkaFaultIT extends KafkaTestBase {
   /** Each meter sends these sequences and then nothing, so no later reading hides a lost one. */
   private static final int[] SEQUENCES = {1, 3, 2};
 
+  /** Enough for gaps that a replay crosses with seeks. */
+  private static final int MIXED_RECORD_COUNT = 120_000;
+
   private int meterCount;
 
   @Test
@@ -70,6 +76,7 @@ class KafkaFaultIT extends KafkaTestBase {
       assertThat(load).isNotDone();
     }
     waitUntilCaughtUp();
+    runPauseWithMixedTopicPartitions();
 
     assertLumenEqualsTopic();
     assertThat(broker.fetchEndOffsets("readings-rejected").values()).containsOnly(0L);
@@ -102,10 +109,7 @@ class KafkaFaultIT extends KafkaTestBase {
 
   /** Ends with a killed worker, so that only committed offsets protect the unavailable keys. */
   private void runOutageOfTwoHomes() throws Exception {
-    Ring ring;
-    try (var admin = new AdminClient(cluster.getClientOptions())) {
-      ring = LocalCluster.findRing(admin).orElseThrow();
-    }
+    Ring ring = fetchRing();
     List<String> killed = getHomes(ring, 0).subList(0, 2);
     cluster.killNodes(killed.toArray(String[]::new));
     Map<TopicPartition, Long> offsetsAtKill = broker.fetchEndOffsets(TOPIC);
@@ -127,6 +131,42 @@ class KafkaFaultIT extends KafkaTestBase {
     worker.killAndRestart();
     cluster.startNodes();
     cluster.waitUntilVoting();
+  }
+
+  /** With Kafka's partitioner, every topic partition has keys of both replica sets. */
+  @SuppressWarnings("FutureReturnValueIgnored") // The expected readings are read from the topic.
+  private void runPauseWithMixedTopicPartitions() {
+    Ring ring = fetchRing();
+    String[] paused = getHomes(ring, 0).subList(0, 2).toArray(String[]::new);
+    List<byte[]> availableKeys = new ArrayList<>();
+    cluster.pauseNodes(paused);
+    try (var producer = broker.createProducer(Map.of())) {
+      for (int index = 0; index < MIXED_RECORD_COUNT; index++) {
+        String key = "mixed:" + index;
+        producer.send(createRecord(key, 1, key));
+        int partition = LumenClient.computePartition(key.getBytes(UTF_8));
+        if (ring.getReplicaSetIndex(partition) != ring.getReplicaSetIndex(0)) {
+          availableKeys.add(key.getBytes(UTF_8));
+        }
+      }
+    }
+
+    assertThat(availableKeys).hasSizeGreaterThan(MIXED_RECORD_COUNT / 4);
+    String seed = cluster.getNode(getHomes(ring, 0).getLast()).getAddress().toString();
+    var options = ClientOptions.forSeeds(seed).withCredentials(cluster.getClientOptions().credentials());
+    try (LumenClient client = LumenClient.connect(options)) {
+      await()
+          .atMost(LocalCluster.DEFAULT_TIMEOUT)
+          .until(() -> client.getAll(availableKeys).stream().allMatch(Optional::isPresent));
+    }
+    cluster.resumeNodes(paused);
+    waitUntilCaughtUp();
+  }
+
+  private Ring fetchRing() {
+    try (var admin = new AdminClient(cluster.getClientOptions())) {
+      return LocalCluster.findRing(admin).orElseThrow();
+    }
   }
 
   private static List<String> getHomes(Ring ring, int topicPartition) {
