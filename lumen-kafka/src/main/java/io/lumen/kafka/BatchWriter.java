@@ -1,18 +1,17 @@
 package io.lumen.kafka;
 
-import io.lumen.client.ClusterChangedException;
-import io.lumen.client.LumenException;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
+import io.lumen.client.ClusterChangedException;
+import io.lumen.client.LumenException;
 import io.lumen.client.RecordList;
 import io.lumen.protocol.Outcome;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.PriorityQueue;
 import java.util.Queue;
-import java.util.Set;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -32,9 +31,10 @@ final class BatchWriter {
   /** At least the bytes that a record takes in a {@link RecordList} besides its key and value. */
   private static final int ENCODING_OVERHEAD_BYTES = 32;
 
-  /** One write of a batch. Unless it completes before {@code stallNanos}, the batch is stalled. */
-  private record Attempt(
-      PendingBatch batch, long stallNanos, CompletableFuture<List<Outcome>> outcomes) {}
+  private record Attempt(PendingBatch batch, CompletableFuture<List<Outcome>> outcomes) {}
+
+  /** A batch that is still in the window at {@code nanos} is stalled. */
+  private record StallDeadline(PendingBatch batch, long nanos) {}
 
   private final SinkClient client;
   private final DeadLetterQueue deadLetters;
@@ -44,8 +44,8 @@ final class BatchWriter {
   private final RecordWarning retryWarning;
   private final BlockingQueue<Attempt> completedAttempts = new LinkedBlockingQueue<>();
 
-  /** The attempts in flight whose {@code stallNanos} has not passed, oldest first. */
-  private final Set<Attempt> recentAttempts = new LinkedHashSet<>();
+  /** Oldest first. Batches that have left the window are removed when they reach the head. */
+  private final Queue<StallDeadline> stallDeadlines = new ArrayDeque<>();
 
   private final Queue<PendingBatch> retries =
       new PriorityQueue<>(
@@ -89,9 +89,8 @@ final class BatchWriter {
     }
     batch.retainRecords(validRecords);
     if (!batch.isFinished()) {
-      long stallNanos = clock.getAsLong() + stallTimeoutNanos;
-      var attempt = new Attempt(batch, stallNanos, client.writeRecords(encodedRecords));
-      recentAttempts.add(attempt);
+      stallDeadlines.add(new StallDeadline(batch, clock.getAsLong() + stallTimeoutNanos));
+      var attempt = new Attempt(batch, client.writeRecords(encodedRecords));
       attempt.outcomes().whenComplete((outcomes, failure) -> completedAttempts.add(attempt));
     }
   }
@@ -102,21 +101,24 @@ final class BatchWriter {
       finishAttempt(completedAttempts.remove());
     }
     long nowNanos = clock.getAsLong();
-    while (!recentAttempts.isEmpty() && getOldestAttempt().stallNanos() - nowNanos <= 0) {
-      stallOldestAttempt();
+    while (hasStallDeadline() && stallDeadlines.element().nanos() - nowNanos <= 0) {
+      stallDeadlines.remove().batch().markStalled();
     }
     while (!retries.isEmpty() && retries.element().getRetryNanos() - nowNanos <= 0) {
       sendBatch(retries.remove());
     }
   }
 
-  /** Blocks until an attempt completes or stalls. A batch must be in the buffer's window. */
+  /** Blocks until an attempt completes or a batch stalls, unless the window is empty. */
   void waitForAttempt() {
+    if (!hasStallDeadline()) {
+      return;
+    }
     try {
-      long timeoutNanos = getOldestAttempt().stallNanos() - clock.getAsLong();
+      long timeoutNanos = stallDeadlines.element().nanos() - clock.getAsLong();
       Attempt completed = completedAttempts.poll(timeoutNanos, NANOSECONDS);
       if (completed == null) {
-        stallOldestAttempt();
+        stallDeadlines.remove().batch().markStalled();
       } else {
         finishAttempt(completed);
       }
@@ -125,18 +127,14 @@ final class BatchWriter {
     }
   }
 
-  private Attempt getOldestAttempt() {
-    return recentAttempts.iterator().next();
-  }
-
-  private void stallOldestAttempt() {
-    Attempt oldest = getOldestAttempt();
-    recentAttempts.remove(oldest);
-    oldest.batch().markStalled();
+  private boolean hasStallDeadline() {
+    while (!stallDeadlines.isEmpty() && !stallDeadlines.element().batch().isInWindow()) {
+      stallDeadlines.remove();
+    }
+    return !stallDeadlines.isEmpty();
   }
 
   private void finishAttempt(Attempt attempt) {
-    recentAttempts.remove(attempt);
     if (!attempt.batch().isFinished()) {
       applyOutcomes(attempt.batch(), getOutcomes(attempt));
     }

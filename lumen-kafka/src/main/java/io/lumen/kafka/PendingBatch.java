@@ -45,6 +45,10 @@ final class PendingBatch {
     return records.isEmpty();
   }
 
+  boolean isInWindow() {
+    return !isStalled && !isFinished();
+  }
+
   void retainRecords(List<PendingRecord> remainingRecords) {
     long newHeapBytes = remainingRecords.isEmpty() ? 0 : OVERHEAD_BYTES;
     for (PendingRecord record : remainingRecords) {

@@ -1,7 +1,7 @@
 package io.lumen.kafka;
 
-import org.jspecify.annotations.Nullable;
 import org.apache.kafka.connect.sink.SinkRecord;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A converted record that Lumen has not acknowledged.
@@ -10,7 +10,8 @@ import org.apache.kafka.connect.sink.SinkRecord;
  * @param value null for a deletion
  * @param heapBytes an upper estimate of the heap that the record retains, in all its forms
  */
-record PendingRecord(SinkRecord source, byte[] key, long sequence, byte @Nullable [] value, long heapBytes) {
+record PendingRecord(
+    SinkRecord source, byte[] key, long sequence, byte @Nullable [] value, long heapBytes) {
   int getPayloadBytes() {
     return key.length + (value == null ? 0 : value.length);
   }

@@ -55,7 +55,9 @@ final class ReadingConverter {
       if (isDeleteEnabled) {
         return null;
       }
-      throw new DataException("The value is null; to delete the keys of such records, set %s=true".formatted(SinkConfig.DELETE_ENABLED));
+      throw new DataException(
+          "The value is null; to delete the keys of such records, set %s=true"
+              .formatted(SinkConfig.DELETE_ENABLED));
     }
     checkText("value", record.value());
     byte[] value = ConnectValues.toBytesOrNull(record.value());

@@ -66,7 +66,8 @@ final class SequenceExtractor {
         switch (source) {
           case HEADER -> findHeader(record);
           case INT64_HEADER -> decodeInt64(findHeader(record));
-          case FIELD -> record.value() == null ? findDeletionHeader(record) : findField(record.value());
+          case FIELD ->
+              record.value() == null ? findDeletionHeader(record) : findField(record.value());
           case TIMESTAMP -> record.timestamp();
         };
     if (sequence == null) {
@@ -127,7 +128,9 @@ final class SequenceExtractor {
     }
     // As an integer, eight digits exceed 3 * 10^18, which would supersede all later readings.
     if (parseDigits(bytes) >= 0) {
-      throw new DataException("The %s must be an 8-byte integer, but is the text '%s'".formatted(describeSource(), new String(bytes, UTF_8)));
+      throw new DataException(
+          "The %s must be an 8-byte integer, but is the text '%s'"
+              .formatted(describeSource(), new String(bytes, UTF_8)));
     }
     return ByteBuffer.wrap(bytes).getLong();
   }
@@ -149,7 +152,8 @@ final class SequenceExtractor {
   private Object findDeletionHeader(SinkRecord record) {
     Object header = findHeader(record);
     if (header == null) {
-      throw new DataException("A record with a null value must have its sequence in the header '%s'".formatted(name));
+      throw new DataException(
+          "A record with a null value must have its sequence in the header '%s'".formatted(name));
     }
     return header;
   }

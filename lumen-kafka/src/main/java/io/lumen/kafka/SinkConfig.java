@@ -110,6 +110,7 @@ final class SinkConfig extends AbstractConfig {
   ReadingConverter createReadingConverter() {
     var source =
         SequenceExtractor.Source.valueOf(getString(SEQUENCE_SOURCE).toUpperCase(Locale.ROOT));
-    return new ReadingConverter(new SequenceExtractor(source, getString(SEQUENCE_NAME)), getBoolean(DELETE_ENABLED));
+    return new ReadingConverter(
+        new SequenceExtractor(source, getString(SEQUENCE_NAME)), getBoolean(DELETE_ENABLED));
   }
 }

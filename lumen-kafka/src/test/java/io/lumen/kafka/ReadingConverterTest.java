@@ -38,7 +38,8 @@ class ReadingConverterTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"", "1x", "9223372036854775808", "9999999999999999999", "18446744073709551617"})
+  @ValueSource(
+      strings = {"", "1x", "9223372036854775808", "9999999999999999999", "18446744073709551617"})
   void rejectsAHeaderThatIsNoIntegerOrWouldWrap(String text) {
     SinkRecord record = createRecord("a", "b");
     record.headers().addBytes("n", text.getBytes(UTF_8));

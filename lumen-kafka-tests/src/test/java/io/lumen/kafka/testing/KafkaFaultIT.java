@@ -1,14 +1,12 @@
 package io.lumen.kafka.testing;
 
-import java.util.ArrayList;
-import java.util.Optional;
-import io.lumen.client.ClientOptions;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import io.lumen.client.AdminClient;
+import io.lumen.client.ClientOptions;
 import io.lumen.client.LumenClient;
 import io.lumen.client.Reading;
 import io.lumen.cluster.LocalCluster;
@@ -17,10 +15,12 @@ import io.lumen.protocol.Partitions;
 import io.lumen.ring.Member;
 import io.lumen.ring.Ring;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.function.BinaryOperator;
@@ -153,7 +153,8 @@ class KafkaFaultIT extends KafkaTestBase {
 
     assertThat(availableKeys).hasSizeGreaterThan(MIXED_RECORD_COUNT / 4);
     String seed = cluster.getNode(getHomes(ring, 0).getLast()).getAddress().toString();
-    var options = ClientOptions.forSeeds(seed).withCredentials(cluster.getClientOptions().credentials());
+    var options =
+        ClientOptions.forSeeds(seed).withCredentials(cluster.getClientOptions().credentials());
     try (LumenClient client = LumenClient.connect(options)) {
       await()
           .atMost(LocalCluster.DEFAULT_TIMEOUT)
