@@ -27,6 +27,8 @@ paths:
           headers:
             Lumen-Sequence:
               schema: {$ref: "#/components/schemas/Decimal"}
+            Lumen-Received-At:
+              schema: {$ref: "#/components/schemas/ReceiveTime"}
           content:
             application/octet-stream:
               schema: {type: string, format: binary}
@@ -46,16 +48,59 @@ paths:
           application/octet-stream:
             schema: {type: string, format: binary}
       responses:
+        "200": {$ref: "#/components/responses/Acknowledged"}
+        "409": {$ref: "#/components/responses/Conflict"}
+        default: {$ref: "#/components/responses/Failure"}
+    delete:
+      operationId: deleteReading
+      summary: Delete one meter's readings up to a sequence
+      description: Writes up to that sequence are then SUPERSEDED, and a higher one brings the key back.
+      parameters:
+        - name: Lumen-Sequence
+          in: header
+          description: By default, the sequence of the current reading.
+          schema: {$ref: "#/components/schemas/Decimal"}
+      responses:
+        "200": {$ref: "#/components/responses/Acknowledged"}
+        "409": {$ref: "#/components/responses/Refused"}
+        default: {$ref: "#/components/responses/Failure"}
+  /v1/meters/{key}:reset:
+    parameters:
+      - {name: key, in: path, required: true, schema: {type: string}}
+    post:
+      operationId: resetMeter
+      summary: Forget one meter's reading and sequence
+      description: Needs the admin role. Stop the old writer first, and repeat a reset that timed out.
+      responses:
+        "200": {$ref: "#/components/responses/Acknowledged"}
+        "409": {$ref: "#/components/responses/Refused"}
+        default: {$ref: "#/components/responses/Failure"}
+  /v1/meters:silent:
+    get:
+      operationId: scanSilentMeters
+      summary: List one page of the meters with no new reading for a duration
+      description: Start at cursor 0 and go on until the cursor is 0 again. A page may be empty.
+      parameters:
+        - {name: seconds, in: query, required: true, schema: {type: integer, format: int64, minimum: 0}}
+        - {name: match, in: query, description: A glob for the keys., schema: {type: string, default: "*"}}
+        - {name: cursor, in: query, schema: {$ref: "#/components/schemas/Decimal"}}
+        - {name: count, in: query, schema: {type: integer, minimum: 1, default: 1000}}
+        - {name: first_partition, in: query, schema: {type: integer, minimum: 0, default: 0}}
+        - {name: last_partition, in: query, schema: {type: integer, maximum: 16383, default: 16383}}
+      responses:
         "200":
-          description: SAVED, or SUPERSEDED if a higher sequence was already stored.
+          description: One page.
           content:
             application/json:
               schema:
                 type: object
-                required: [outcome]
+                required: [cursor, records]
                 properties:
-                  outcome: {$ref: "#/components/schemas/Outcome"}
-        "409": {$ref: "#/components/responses/Conflict"}
+                  cursor: {$ref: "#/components/schemas/Decimal"}
+                  records:
+                    type: array
+                    items: {$ref: "#/components/schemas/SilentKey"}
+        "409": {$ref: "#/components/responses/Refused"}
         default: {$ref: "#/components/responses/Failure"}
   /v1/meters:batchPut:
     post:
@@ -111,7 +156,7 @@ paths:
                           key_base64: {type: string, format: byte}
       responses:
         "200":
-          description: One record for each key, in order; null for a key that was never written.
+          description: One record for each key, in order; null for a key that has no reading.
           content:
             application/json:
               schema:
@@ -228,8 +273,22 @@ components:
   securitySchemes:
     token: {type: http, scheme: bearer}
   responses:
+    Acknowledged:
+      description: SAVED, or SUPERSEDED if a higher sequence was already stored.
+      content:
+        application/json:
+          schema:
+            type: object
+            required: [outcome]
+            properties:
+              outcome: {$ref: "#/components/schemas/Outcome"}
+    Refused:
+      description: The cluster's feature level is below 2, or the key has been reset 31 times.
+      content:
+        application/json:
+          schema: {$ref: "#/components/schemas/Error"}
     NotFound:
-      description: The key was never written.
+      description: The key was never written, or is deleted or reset.
       content:
         application/json:
           schema: {$ref: "#/components/schemas/Error"}
@@ -252,6 +311,19 @@ components:
       type: string
       pattern: "^[0-9]{1,19}$"
       description: An integer from 0 to 2^63-1.
+    ReceiveTime:
+      type: integer
+      format: int64
+      description: The Unix seconds at which a home first stored the reading; 0 if release 0.1.0 did.
+    SilentKey:
+      type: object
+      description: Has key if the key is valid UTF-8, and key_base64 otherwise.
+      required: [sequence, received_at]
+      properties:
+        key: {type: string}
+        key_base64: {type: string, format: byte}
+        sequence: {$ref: "#/components/schemas/Decimal"}
+        received_at: {$ref: "#/components/schemas/ReceiveTime"}
     Outcome:
       type: string
       enum: [SAVED, SUPERSEDED, CONFLICT, UNAVAILABLE, OVERLOADED, TIMEOUT]
@@ -265,7 +337,7 @@ components:
       type: object
       description: >-
         Needs one of key and key_base64, and one of value and value_base64. Text is stored as UTF-8.
-        The sequence may also be a JSON integer.
+        The sequence may also be a JSON integer. The received_at of a response is ignored.
       required: [sequence]
       properties:
         key: {type: string}
@@ -277,12 +349,13 @@ components:
       type: object
       nullable: true
       description: Has key if the key is valid UTF-8, and key_base64 otherwise.
-      required: [sequence, value_base64]
+      required: [sequence, value_base64, received_at]
       properties:
         key: {type: string}
         key_base64: {type: string, format: byte}
         sequence: {$ref: "#/components/schemas/Decimal"}
         value_base64: {type: string, format: byte}
+        received_at: {$ref: "#/components/schemas/ReceiveTime"}
     Status:
       type: object
       properties:
