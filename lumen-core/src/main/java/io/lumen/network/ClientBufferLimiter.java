@@ -3,7 +3,6 @@ package io.lumen.network;
 import io.lumen.protocol.ProtocolException;
 import io.netty.channel.Channel;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicLong;
 
 /**
  * Bounds the buffers of a node's accepted connections: half of the limit is for incomplete frames,
@@ -22,37 +21,40 @@ public final class ClientBufferLimiter {
   /** The bound on each connection once all of them use half of the memory for replies. */
   private static final int REDUCED_QUEUED_REPLY_BYTES = 16 << 10;
 
-  private static final AtomicLong TOTAL_INPUT_BYTES = new AtomicLong();
-  private static final AtomicLong TOTAL_REPLY_BYTES = new AtomicLong();
+  /** The memory that the connections of one event loop share. Not thread-safe. */
+  public static final class Budget {
+    private final long maxBytesPerDirection;
+    private long inputBytes;
+    private long replyBytes;
 
-  private static volatile long maxBytesPerDirection = Long.MAX_VALUE;
+    public Budget(long maxTotalBytes) {
+      maxBytesPerDirection = maxTotalBytes / 2;
+    }
+  }
 
+  private final Budget budget;
   private final Channel channel;
   private int heldBytes;
   private long replyBytes;
   private long progressCount;
   private boolean isCheckScheduled;
 
-  ClientBufferLimiter(Channel channel) {
+  ClientBufferLimiter(Channel channel, Budget budget) {
     this.channel = channel;
-  }
-
-  /** Sets the limit for all connections of this process. */
-  public static void setMaxTotalBytes(long byteCount) {
-    maxBytesPerDirection = byteCount / 2;
+    this.budget = budget;
   }
 
   /** Records the unsent replies; returns whether the connection's requests must wait for them. */
   boolean onOutput(long byteCount) {
     boolean isGrowing = byteCount > Math.max(replyBytes, SMALL_FRAME_BYTES);
-    long totalBytes = TOTAL_REPLY_BYTES.addAndGet(byteCount - replyBytes);
+    budget.replyBytes += byteCount - replyBytes;
     replyBytes = byteCount;
-    if (isGrowing && totalBytes > maxBytesPerDirection) {
+    if (isGrowing && budget.replyBytes > budget.maxBytesPerDirection) {
       // In a later task, because the caller is in the middle of a frame.
       channel.eventLoop().execute(this::closeAtOnce);
     }
     return byteCount
-        > (totalBytes > maxBytesPerDirection / 2
+        > (budget.replyBytes > budget.maxBytesPerDirection / 2
             ? REDUCED_QUEUED_REPLY_BYTES
             : MAX_QUEUED_REPLY_BYTES);
   }
@@ -60,14 +62,16 @@ public final class ClientBufferLimiter {
   /** Records how much of an incomplete frame is buffered; throws if that is too much. */
   void onInput(boolean hasCompletedFrame, int byteCount) {
     progressCount += hasCompletedFrame ? 1 : 0;
-    long totalBytes = TOTAL_INPUT_BYTES.addAndGet(byteCount - heldBytes);
+    budget.inputBytes += byteCount - heldBytes;
     heldBytes = byteCount;
     long limitBytes =
-        byteCount <= SMALL_FRAME_BYTES ? maxBytesPerDirection : maxBytesPerDirection / 2;
-    if (byteCount > 0 && totalBytes > limitBytes) {
+        byteCount <= SMALL_FRAME_BYTES
+            ? budget.maxBytesPerDirection
+            : budget.maxBytesPerDirection / 2;
+    if (byteCount > 0 && budget.inputBytes > limitBytes) {
       throw new ProtocolException(
           "Too many incomplete frames: totalBytes=%d, limitBytes=%d"
-              .formatted(totalBytes, limitBytes));
+              .formatted(budget.inputBytes, limitBytes));
     }
     scheduleCheck();
   }

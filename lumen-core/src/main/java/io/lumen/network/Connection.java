@@ -35,12 +35,6 @@ public interface Connection {
     return false;
   }
 
-  /**
-   * Stops or resumes reading from a client, whose further requests then wait in the sockets and at
-   * the client. Frames that were already read are still delivered.
-   */
-  default void setInputPaused(boolean isPaused) {}
-
   /** Returns the bytes that were sent but that the kernel has not accepted yet. */
   long getQueuedBytes();
 

@@ -1,19 +1,14 @@
 package io.lumen.network;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
-import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
+import io.netty.channel.EventLoop;
 import io.netty.util.NetUtil;
-import io.netty.util.concurrent.DefaultThreadFactory;
 import java.net.InetAddress;
-import java.net.UnknownHostException;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
-import java.util.concurrent.Executor;
-import java.util.concurrent.Executors;
 import java.util.function.Consumer;
 
 /**
@@ -30,13 +25,6 @@ public final class HostResolver {
 
   private static final long SLOW_LOOKUP_NANOS = MILLISECONDS.toNanos(250);
 
-  /** 2^5 spellings of a name, one for each second, outlast the JDK's cache of 30 s. */
-  private static final int SPELLING_BIT_COUNT = 5;
-
-  /** Each host has at most one lookup in flight, which bounds the threads. */
-  private static final Executor LOOKUP_THREADS =
-      Executors.newCachedThreadPool(new DefaultThreadFactory("lumen-resolver", true));
-
   /** An asynchronous name lookup. It reports a failure as no addresses, on any thread. */
   interface NameService {
     void lookUpHost(String name, Consumer<List<InetAddress>> callback);
@@ -46,10 +34,8 @@ public final class HostResolver {
   private final NameService nameService;
   private final Map<String, Host> hostsByName = new HashMap<>();
 
-  public HostResolver(Scheduler scheduler) {
-    this(
-        scheduler,
-        (name, callback) -> LOOKUP_THREADS.execute(() -> callback.accept(querySystem(name))));
+  public HostResolver(EventLoop eventLoop) {
+    this(new NettyScheduler(eventLoop), new UncachedNameService(eventLoop));
   }
 
   HostResolver(Scheduler scheduler, NameService nameService) {
@@ -83,40 +69,6 @@ public final class HostResolver {
           name, addresses -> scheduler.execute(() -> host.completeLookup(addresses)));
     }
     return host;
-  }
-
-  /**
-   * Returns the name with the time encoded in the case of its first letters. Names are not
-   * case-sensitive, but the keys of the JDK's cache are, and a library must not change that cache's
-   * settings for its application. Each letter short of five halves the rate of change.
-   */
-  static String spellName(String name, long seconds) {
-    char[] characters = name.toLowerCase(Locale.ROOT).toCharArray();
-    int bitIndex = SPELLING_BIT_COUNT;
-    for (int index = 0; index < characters.length && bitIndex > 0; index++) {
-      if (characters[index] >= 'a' && characters[index] <= 'z') {
-        bitIndex--;
-        if (((seconds >> bitIndex) & 1) == 1) {
-          characters[index] = Character.toUpperCase(characters[index]);
-        }
-      }
-    }
-    return new String(characters);
-  }
-
-  /** The second query is for case-sensitive resolvers, such as that of jdk.net.hosts.file. */
-  private static List<InetAddress> querySystem(String name) {
-    List<InetAddress> addresses =
-        queryJdk(spellName(name, NANOSECONDS.toSeconds(System.nanoTime())));
-    return addresses.isEmpty() ? queryJdk(name) : addresses;
-  }
-
-  private static List<InetAddress> queryJdk(String name) {
-    try {
-      return List.of(InetAddress.getAllByName(name));
-    } catch (UnknownHostException e) {
-      return List.of();
-    }
   }
 
   private final class Host {

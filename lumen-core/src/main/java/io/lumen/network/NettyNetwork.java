@@ -47,7 +47,7 @@ public final class NettyNetwork implements Network {
     this.credentials = credentials;
     scheduler = new NettyScheduler(eventLoop);
     handshakeScheduler = new NettyScheduler(handshakeLoop);
-    resolver = new HostResolver(handshakeScheduler);
+    resolver = new HostResolver(handshakeLoop);
     bootstrap =
         new Bootstrap()
             .group(handshakeLoop)
@@ -73,10 +73,13 @@ public final class NettyNetwork implements Network {
     eventLoop.parent().shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
   }
 
-  /** Makes the channel carry frames to and from {@code handler}. */
+  /**
+   * Makes the channel carry frames to and from {@code handler}. Only an accepted channel has a
+   * {@code budget}.
+   */
   public static void initializeChannel(
-      Channel channel, ConnectionHandler handler, boolean isAccepted) {
-    channel.pipeline().addLast(new NettyConnection(channel, handler, isAccepted));
+      Channel channel, ConnectionHandler handler, ClientBufferLimiter.@Nullable Budget budget) {
+    channel.pipeline().addLast(new NettyConnection(channel, handler, budget));
   }
 
   @Override
@@ -132,7 +135,7 @@ public final class NettyNetwork implements Network {
         () -> {
           DeadConnectionDetector.watchChannel(
               channel, DeadConnectionDetector.LINK_RETRANSMIT_LIMIT);
-          initializeChannel(channel, handler, false);
+          initializeChannel(channel, handler, null);
         };
     channel
         .pipeline()

@@ -14,7 +14,13 @@ import java.util.stream.Stream;
  * recycled is ordinary garbage.
  */
 public final class BufferPool {
-  static final int DEFAULT_MAX_SPARE_BYTES = 16 << 20;
+  /**
+   * The limit on the sum of the spare buffers' capacities: a sixteenth of the heap, up to 64 MiB.
+   */
+  static final int MAX_SPARE_BYTES =
+      (int) Math.min(Runtime.getRuntime().maxMemory() / 16, 64 << 20);
+
+  private static final int MAX_CAPACITY = Integer.highestOneBit(MAX_SPARE_BYTES / 4);
 
   /** Smaller buffers are allocated exactly, and not reused. */
   static final int MIN_CAPACITY = 1 << 10;
@@ -23,24 +29,14 @@ public final class BufferPool {
   private static final List<ArrayDeque<ByteBuffer>> SPARES =
       Stream.generate(ArrayDeque<ByteBuffer>::new).limit(Integer.SIZE).toList();
 
-  private static volatile int maxSpareBytes = DEFAULT_MAX_SPARE_BYTES;
   private static int spareByteCount;
   private static int evictionClass;
 
   private BufferPool() {}
 
-  /** Sets the limit on the sum of the spare buffers' capacities. */
-  public static void setMaxSpareBytes(int byteCount) {
-    maxSpareBytes = byteCount;
-  }
-
-  private static int getMaxCapacity() {
-    return Integer.highestOneBit(maxSpareBytes / 4);
-  }
-
   /** Returns a cleared little-endian buffer with arbitrary content and at least this capacity. */
   public static ByteBuffer take(int minCapacity) {
-    if (minCapacity < MIN_CAPACITY || minCapacity > getMaxCapacity()) {
+    if (minCapacity < MIN_CAPACITY || minCapacity > MAX_CAPACITY) {
       return allocate(minCapacity);
     }
     int sizeClass = getSizeClass(minCapacity);
@@ -57,14 +53,14 @@ public final class BufferPool {
   /** Takes back a buffer from {@link #take}. Neither it nor a view of it may be used afterwards. */
   public static void recycle(ByteBuffer buffer) {
     int capacity = buffer.capacity();
-    if (capacity < MIN_CAPACITY || capacity > getMaxCapacity()) {
+    if (capacity < MIN_CAPACITY || capacity > MAX_CAPACITY) {
       return;
     }
     synchronized (SPARES) {
       SPARES.get(getSizeClass(capacity)).addLast(buffer);
       spareByteCount += capacity;
       // The size classes are evicted in turn, so that an earlier workload's do not keep the space.
-      while (spareByteCount > maxSpareBytes) {
+      while (spareByteCount > MAX_SPARE_BYTES) {
         evictionClass = (evictionClass + 1) % SPARES.size();
         ByteBuffer evicted = SPARES.get(evictionClass).pollFirst();
         spareByteCount -= evicted == null ? 0 : evicted.capacity();

@@ -98,7 +98,8 @@ class NettyConnectionTest {
             new ChannelInitializer<Channel>() {
               @Override
               protected void initChannel(Channel channel) {
-                NettyNetwork.initializeChannel(channel, new ReplyingHandler(), true);
+                NettyNetwork.initializeChannel(
+                    channel, new ReplyingHandler(), new ClientBufferLimiter.Budget(Long.MAX_VALUE));
               }
             })
         .bind(InetAddress.getLoopbackAddress(), 0)

@@ -16,7 +16,7 @@ class BufferPoolTest {
   @Test
   void reusesBuffersUpToItsLimit() {
     int capacity = 1 << 20;
-    int maxSpareCount = BufferPool.DEFAULT_MAX_SPARE_BYTES / capacity;
+    int maxSpareCount = BufferPool.MAX_SPARE_BYTES / capacity;
     Set<ByteBuffer> recycled = Collections.newSetFromMap(new IdentityHashMap<>());
     while (recycled.size() < 2 * maxSpareCount) {
       recycled.add(BufferPool.take(capacity));

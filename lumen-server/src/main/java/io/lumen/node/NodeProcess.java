@@ -5,7 +5,6 @@ import io.lumen.access.CredentialsMonitor;
 import io.lumen.access.Port;
 import io.lumen.client.LumenException;
 import io.lumen.gateway.Backend;
-import io.lumen.gateway.GatewayLimits;
 import io.lumen.gateway.RecordGateway;
 import io.lumen.http.HttpService;
 import io.lumen.network.Address;
@@ -13,7 +12,6 @@ import io.lumen.network.ClientBufferLimiter;
 import io.lumen.network.NettyNetwork;
 import io.lumen.network.NettyScheduler;
 import io.lumen.network.Scheduler;
-import io.lumen.protocol.BufferPool;
 import io.lumen.protocol.Versions;
 import io.lumen.resp.RespService;
 import io.lumen.storage.FileDisk;
@@ -135,7 +133,7 @@ public final class NodeProcess implements AutoCloseable {
     credentialsReload = credentials::reloadCredentials;
 
     var listeners = new TcpListeners(eventLoop, handshakeLoop, bindAddress, access, admission);
-    openPorts(node, plan.gateway, listeners, address, access);
+    openPorts(node, plan, listeners, address, access);
     heartbeat.setReceiver(node.getMembership()::onDatagram);
     node.startGossip();
     if (config.profile() == Profile.DEFAULT) {
@@ -157,7 +155,6 @@ public final class NodeProcess implements AutoCloseable {
         callOnEventLoop(store::getRecordCount));
   }
 
-  /** Also sets the limits of the two buffer users that exist once in a process. */
   private static ResourcePlan planResources(NodeConfig config) {
     ResourcePlan plan = ResourcePlan.forProcess(config);
     LOG.info("Resource plan: {}", plan);
@@ -166,24 +163,18 @@ public final class NodeProcess implements AutoCloseable {
           "The resource plan exceeds the memory, so the kernel may kill this node under load; add memory or lower --memory-limit: excessBytes={}",
           plan.getExcessBytes());
     }
-    BufferPool.setMaxSpareBytes(plan.spareBufferBytes);
-    ClientBufferLimiter.setMaxTotalBytes(plan.clientFrameBytes);
     return plan;
   }
 
   private void openPorts(
-      Node node,
-      GatewayLimits limits,
-      TcpListeners listeners,
-      Address address,
-      AccessControl access)
+      Node node, ResourcePlan plan, TcpListeners listeners, Address address, AccessControl access)
       throws IOException {
     var gateway =
         new RecordGateway(
             new Backend.Routed(
                 node.getRouter(), node.getDirectory(), node.getClusterMonitor()::countKeys),
             scheduler,
-            limits);
+            plan.gateway);
     var resp =
         callOnEventLoop(
             () ->
@@ -196,11 +187,12 @@ public final class NodeProcess implements AutoCloseable {
     var http = callOnEventLoop(() -> new HttpService(gateway, node, scheduler, access));
     listeners.listen(Port.RESP, address.getRespPort(), resp::initializeChannel);
     listeners.listen(Port.HTTP, address.getHttpPort(), http::initializeChannel);
+    var frameBudget = new ClientBufferLimiter.Budget(plan.clientFrameBytes);
     // Last, because launchers take an open peer port to mean that the node has started.
     listeners.listen(
         Port.PEER,
         address.port(),
-        channel -> NettyNetwork.initializeChannel(channel, node.createSession(), true));
+        channel -> NettyNetwork.initializeChannel(channel, node.createSession(), frameBudget));
   }
 
   private RecordStore openStore(

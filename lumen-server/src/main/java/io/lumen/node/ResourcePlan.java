@@ -49,9 +49,6 @@ public final class ResourcePlan {
   /** The incomplete frames and unsent replies of all clients of the peer port. */
   final long clientFrameBytes;
 
-  /** The heap buffers that are kept for reuse. */
-  final int spareBufferBytes;
-
   private final long memoryBytes;
   private final long heapBytes;
   private final long connectionBytes;
@@ -75,7 +72,6 @@ public final class ResourcePlan {
             computeShare(heapBytes, 7, 256 * MIB),
             Math.max(MIN_SOCKET_BYTES, memoryBytes / 8 - MIN_SOCKET_BYTES),
             computeShare(heapBytes, 16, ReadResult.MAX_BYTES));
-    spareBufferBytes = computeShare(heapBytes, 16, 64 * MIB);
     clientFrameBytes = computeShare(memoryBytes, 24, 512 * MIB);
     long maxQueuedBytes = computeShare(heapBytes, 16, profile.maxQueuedBytes);
     // With no direct links, a node forwards all keys of which it is no home, within its rack.

@@ -64,7 +64,7 @@ public final class HeartbeatThread implements AutoCloseable {
       new MultiThreadIoEventLoopGroup(
           1, new DefaultThreadFactory("lumen-heartbeat"), EpollIoHandler.newFactory());
   private final Scheduler scheduler = new NettyScheduler(group.next());
-  private final HostResolver resolver = new HostResolver(scheduler);
+  private final HostResolver resolver = new HostResolver(group.next());
   private final InetSocketAddress localAddress;
 
   /** Assigned before the bind, because a datagram can need a reply before the bind returns. */

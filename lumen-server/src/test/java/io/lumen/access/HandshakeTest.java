@@ -3,6 +3,7 @@ package io.lumen.access;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.lumen.network.ClientBufferLimiter;
 import io.lumen.network.Connection;
 import io.lumen.network.ConnectionHandler;
 import io.lumen.network.NettyConnection;
@@ -43,7 +44,13 @@ class HandshakeTest {
                 @Override
                 protected void initChannel(Channel created) {
                   initializer.accept(created);
-                  created.pipeline().addLast(new NettyConnection(created, Side.this, isAccepted));
+                  created
+                      .pipeline()
+                      .addLast(
+                          new NettyConnection(
+                              created,
+                              Side.this,
+                              isAccepted ? new ClientBufferLimiter.Budget(Long.MAX_VALUE) : null));
                 }
               });
     }

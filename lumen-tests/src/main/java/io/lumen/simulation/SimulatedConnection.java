@@ -50,7 +50,6 @@ final class SimulatedConnection implements Connection {
 
   private boolean isAwaitingFlush;
   private boolean isTransmissionScheduled;
-  private boolean isInputPaused;
   private boolean isOutputShutDown;
   private boolean isClosed;
 
@@ -109,20 +108,12 @@ final class SimulatedConnection implements Connection {
 
   @Override
   public boolean hasInputBacklog() {
-    return isInputPaused || 2 * unreadBytes >= network.getSocketBufferBytes();
+    return 2 * unreadBytes >= network.getSocketBufferBytes();
   }
 
   @Override
   public long getQueuedBytes() {
     return unflushedBytes + Math.max(0, sentBytes - getWindowEnd());
-  }
-
-  @Override
-  public void setInputPaused(boolean isPaused) {
-    if (isInputPaused && !isPaused) {
-      requireNonNull(peer).scheduleTransmission(0);
-    }
-    isInputPaused = isPaused;
   }
 
   @Override
@@ -235,9 +226,6 @@ final class SimulatedConnection implements Connection {
       if (bytes != null && !receiver.isOutputShutDown) {
         receiver.shutDownOutput(false);
       }
-    } else if (receiver.isInputPaused) {
-      network.addStalledConnection(this);
-      return false;
     } else if (bytes == null) {
       segments.remove();
       receiver.thread.dispatchInput(() -> receiver.closeWithReason("Closed by the peer"));

@@ -11,7 +11,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
 import java.util.function.Consumer;
-import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 class HostResolverTest {
@@ -73,12 +72,5 @@ class HostResolverTest {
   void needsNoLookupForAnIpAddress() {
     assertThat(resolver.getKnownAddresses("127.0.0.2")).isEqualTo(OLD);
     assertThat(lookups).isEmpty();
-  }
-
-  @Test
-  void repeatsNoSpellingWhileTheJdkCachesIt() {
-    assertThat(LongStream.range(-5, 27).mapToObj(seconds -> HostResolver.spellName(NAME, seconds)))
-        .doesNotHaveDuplicates()
-        .allMatch(NAME::equalsIgnoreCase);
   }
 }

@@ -12,6 +12,7 @@ import io.lumen.cluster.LocalNode;
 import io.lumen.credentials.CredentialsWriter;
 import io.lumen.history.PacketFilter;
 import io.lumen.network.Address;
+import io.lumen.network.ClientBufferLimiter;
 import io.lumen.network.Connection;
 import io.lumen.network.ConnectionHandler;
 import io.lumen.network.NettyNetwork;
@@ -261,7 +262,9 @@ class TcpListenersTest {
     openPort(
         Port.PEER,
         AccessControl.load(credentialsDirectory, false),
-        channel -> NettyNetwork.initializeChannel(channel, server, true));
+        channel ->
+            NettyNetwork.initializeChannel(
+                channel, server, new ClientBufferLimiter.Budget(Long.MAX_VALUE)));
 
     createNetwork(Role.WRITE).connect(address, client);
 

@@ -1,0 +1,70 @@
+package io.lumen.network;
+
+import io.netty.channel.EventLoop;
+import io.netty.channel.epoll.Epoll;
+import io.netty.channel.epoll.EpollDatagramChannel;
+import io.netty.channel.socket.nio.NioDatagramChannel;
+import io.netty.resolver.DefaultHostsFileEntriesResolver;
+import io.netty.resolver.dns.DnsNameResolver;
+import io.netty.resolver.dns.DnsNameResolverBuilder;
+import io.netty.resolver.dns.DnsNameResolverChannelStrategy;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import io.netty.util.concurrent.Future;
+import java.net.InetAddress;
+import java.net.UnknownHostException;
+import java.util.List;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+
+/**
+ * Looks up the present addresses of a host. The JDK caches them for 30 s, and a library must not
+ * change that for its application. So Netty's resolver reads the hosts file and asks the system's
+ * name servers, and the JDK's gets only the names that those do not know.
+ */
+record UncachedNameService(EventLoop eventLoop) implements HostResolver.NameService {
+  /** True in Lumen's own processes, which need only the JDK's resolver. */
+  private static final boolean IS_JDK_CACHE_SHORT =
+      "1".equals(System.getProperty("sun.net.inetaddr.ttl"));
+
+  private static final int DNS_TIMEOUT_SECONDS = 2;
+
+  /** Each host has at most one lookup in flight, which bounds the threads. */
+  private static final Executor LOOKUP_THREADS =
+      Executors.newCachedThreadPool(new DefaultThreadFactory("lumen-resolver", true));
+
+  @Override
+  public void lookUpHost(String name, Consumer<List<InetAddress>> callback) {
+    LOOKUP_THREADS.execute(
+        () -> {
+          List<InetAddress> addresses =
+              IS_JDK_CACHE_SHORT
+                  ? List.of()
+                  : queryDns(new DnsNameResolverBuilder(eventLoop), name);
+          callback.accept(addresses.isEmpty() ? queryJdk(name) : addresses);
+        });
+  }
+
+  /** Uses a new resolver, which has nothing cached. Returns no addresses after a failure. */
+  static List<InetAddress> queryDns(DnsNameResolverBuilder builder, String name) {
+    builder
+        .datagramChannelType(
+            Epoll.isAvailable() ? EpollDatagramChannel.class : NioDatagramChannel.class)
+        .datagramChannelStrategy(DnsNameResolverChannelStrategy.ChannelPerResolution)
+        .hostsFileEntriesResolver(new DefaultHostsFileEntriesResolver());
+    try (DnsNameResolver resolver = builder.build()) {
+      Future<List<InetAddress>> result = resolver.resolveAll(name);
+      result.awaitUninterruptibly(DNS_TIMEOUT_SECONDS, TimeUnit.SECONDS);
+      return result.isSuccess() ? result.getNow() : List.of();
+    }
+  }
+
+  private static List<InetAddress> queryJdk(String name) {
+    try {
+      return List.of(InetAddress.getAllByName(name));
+    } catch (UnknownHostException e) {
+      return List.of();
+    }
+  }
+}
