@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # Lists the silent keys every 5 s under full load, and reports time, bytes, memory and write p99.
-# NODE_COUNT, METER_COUNT and SILENT_PERCENT set the size; by default each node has the fleet's share.
+# CLUSTER_SIZE, METER_COUNT and SILENT_PERCENT set the size; by default each node has the fleet's share.
 # shellcheck source=/dev/null disable=SC2154
 source "$(dirname "$0")/common.sh"
 
@@ -14,7 +14,7 @@ run_dashboard() {
 }
 
 use_tls
-start_cluster "${NODE_COUNT:-9}"
+start_cluster "${CLUSTER_SIZE:-9}"
 run_bench load --meters "$meter_count" --write-rate $((meter_count / 15)) --warmup 60 --duration 100 \
   --silent-percent "${SILENT_PERCENT:-1}" --histogram "$directory/load.hlog" &
 sleep 45
