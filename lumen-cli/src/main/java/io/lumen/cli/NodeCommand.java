@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import io.lumen.network.Address;
+import io.lumen.node.CompilerPriority;
 import io.lumen.node.ListenerConfig;
 import io.lumen.node.NodeConfig;
 import io.lumen.node.NodeProcess;
@@ -190,6 +191,7 @@ final class NodeCommand implements Callable<Integer> {
         listener.bindPort(),
         credentials,
         requireNonNullElse(warmUpDuration, defaultWarmUp));
+    CompilerPriority.lowerOnSingleCpu();
     NodeProcess node = NodeProcess.start(config, listener, dataDirectory);
     startedNode.complete(node);
     Runtime.getRuntime().addShutdownHook(new Thread(node::close, "lumen-shutdown"));

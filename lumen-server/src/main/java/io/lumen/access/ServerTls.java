@@ -10,7 +10,6 @@ import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.handler.ssl.OptionalSslHandler;
 import io.netty.handler.ssl.SslContext;
-import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslHandshakeCompletionEvent;
 import java.util.function.Supplier;
 import javax.net.ssl.SSLException;
@@ -25,8 +24,7 @@ final class ServerTls {
   ServerTls(CredentialFiles files) {
     try {
       context =
-          SslContextBuilder.forServer(
-                  files.getNodeCertificate().toFile(), files.getNodeKey().toFile())
+          ServerKeys.createContextBuilder(files.getNodeCertificate(), files.getNodeKey())
               .protocols("TLSv1.3", "TLSv1.2")
               .build();
     } catch (SSLException | IllegalArgumentException e) {

@@ -18,13 +18,14 @@ import java.nio.file.Path;
  * one method handle serves them all. Each further signature would cost start-up time and memory.
  */
 @SuppressWarnings("restricted")
-final class Libc {
+public final class Libc {
   private static final int PROT_READ_WRITE = 0x3;
   private static final int MAP_PRIVATE_ANONYMOUS = 0x22;
   private static final int MADV_HUGEPAGE = 14;
   private static final int MADV_NOHUGEPAGE = 15;
   private static final int MREMAP_MAYMOVE_FIXED = 0x3;
   private static final int SCHED_BATCH = 3;
+  private static final int PRIO_PROCESS = 0;
   private static final int O_WRONLY_CLOEXEC = 0x80001;
   private static final int AT_FDCWD = -100;
   private static final int STATX_BTIME = 0x800;
@@ -83,6 +84,11 @@ final class Libc {
       long zeroPriorityAddress = arena.allocate(JAVA_LONG).address();
       call("sched_setscheduler", 0, SCHED_BATCH, zeroPriorityAddress, 0, 0);
     }
+  }
+
+  /** Sets the nice value of one thread, by its kernel ID. */
+  public static void setNiceValue(int threadId, int niceValue) {
+    call("setpriority", PRIO_PROCESS, threadId, niceValue, 0, 0);
   }
 
   /** Allocates the blocks of an existing file. Returns false if the disk or the quota is full. */
