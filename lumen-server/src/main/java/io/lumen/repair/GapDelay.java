@@ -15,6 +15,9 @@ final class GapDelay {
 
   private static final long MAX_ROUND_DELAY_NANOS = 4 * MIN_DELAY_NANOS;
 
+  /** Above 1, because meters report with jitter, and some repeat their readings. */
+  private static final double REPLACED_FRACTION = 1.15;
+
   private boolean isGapRecent;
   private long gapNanos;
   private long gapLiveBytes;
@@ -39,7 +42,7 @@ final class GapDelay {
     long elapsedNanos = nowNanos - gapNanos;
     double replacedFraction = (double) (liveBytes - gapLiveBytes) / Math.max(1, recordBytes);
     boolean isReplacing =
-        replacedFraction < 1 && replacedFraction * MAX_DELAY_NANOS > (double) elapsedNanos;
+        replacedFraction < REPLACED_FRACTION && replacedFraction * MAX_DELAY_NANOS > (double) elapsedNanos;
     isGapRecent &= elapsedNanos < MIN_DELAY_NANOS || isReplacing;
   }
 

@@ -10,6 +10,12 @@ record Interval(long from, long to) {
         Positions.getChildStart(from, to, childIndex + 1));
   }
 
+  /** Returns whether it spans several partitions, and some child spans only one. */
+  boolean hasPartitionsAsChildren() {
+    int partitionCount = Positions.getPartition(to - 1) - Positions.getPartition(from) + 1;
+    return partitionCount > 1 && partitionCount < 2 * Positions.FANOUT;
+  }
+
   /** Returns whether the digests of its children may need a scan instead of the stored ones. */
   boolean isWithinPartition() {
     return Positions.getPartition(from) == Positions.getPartition(to - 1);

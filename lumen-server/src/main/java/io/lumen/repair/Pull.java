@@ -51,7 +51,7 @@ final class Pull {
     BackgroundBudget getBudget();
   }
 
-  record Step(boolean hasSucceeded, long scannedRecordCount) {}
+  record Step(boolean hasSucceeded, boolean isFetch, long scannedRecordCount) {}
 
   /** Below this many local records, listing them costs less than comparing further digests. */
   private static final int LEAF_RECORDS = 12;
@@ -82,7 +82,7 @@ final class Pull {
   private final Link link;
   private final Fence fence;
   private final Owner owner;
-  private final ArrayDeque<Interval> intervalsToCompare = new ArrayDeque<>();
+  private final ArrayDeque<Comparison> comparisons = new ArrayDeque<>();
   private final ArrayDeque<Interval> intervalsToFetch = new ArrayDeque<>();
   private boolean isWaiting;
   private boolean isYielding;
@@ -107,7 +107,7 @@ final class Pull {
     replicaSet
         .ranges()
         .forEach(
-            it -> intervalsToCompare.add(new Interval(it.getStartPosition(), it.getEndPosition())));
+            it -> comparisons.add(new Comparison(new Interval(it.getStartPosition(), it.getEndPosition()))));
   }
 
   Link getLink() {
@@ -115,7 +115,7 @@ final class Pull {
   }
 
   boolean isComplete() {
-    return !isWaiting && !isCancelled && intervalsToCompare.isEmpty() && intervalsToFetch.isEmpty();
+    return !isWaiting && !isCancelled && comparisons.isEmpty() && intervalsToFetch.isEmpty();
   }
 
   /** Returns whether the table or the disk was too full for the latest records. */
@@ -149,13 +149,11 @@ final class Pull {
     if (isOutOfCapacity && context.scheduler.getNanos() - storeNanos < FULL_RETRY_NANOS) {
       return;
     }
-    boolean isFetch =
-        intervalsToCompare.isEmpty() || intervalsToFetch.size() >= MIN_FETCH_INTERVALS;
+    boolean isFetch = comparisons.isEmpty() || intervalsToFetch.size() >= MIN_FETCH_INTERVALS;
+    Exchange exchange = isFetch ? new RecordExchange() : new DigestExchange();
     long startNanos = context.scheduler.getNanos();
     var request = new ByteSink();
-    List<Interval> intervals = new ArrayList<>();
-    long scannedCount =
-        isFetch ? buildFetch(request, intervals) : buildComparison(request, intervals);
+    long scannedCount = exchange.buildRequest(request);
     isWaiting = true;
     context.statistics.repairBytesSent += Frame.HEADER_BYTES + request.getSize();
     int requestBytes = request.getSize();
@@ -173,7 +171,7 @@ final class Pull {
           if (isFetch && scannedCount > 0) {
             costBytesPerListedRecord = costBytes / scannedCount;
           }
-          var step = new Step(handleReply(reply, isFetch, intervals), scannedCount);
+          var step = new Step(handleReply(reply, exchange), isFetch, scannedCount);
           if (step.hasSucceeded() && !isComplete()) {
             yieldToLiveTraffic(startNanos, costBytes, () -> callback.accept(step));
           } else {
@@ -212,64 +210,91 @@ final class Pull {
     }
   }
 
-  private boolean handleReply(@Nullable Frame reply, boolean isFetch, List<Interval> intervals) {
-    boolean hasSucceeded = true;
-    if (reply == null || reply.status() != Status.OK) {
-      hasSucceeded = false;
-    } else if (isFetch) {
-      hasSucceeded = applyRecords(new ByteSource(reply.body()), intervals);
-    } else {
-      compareDigests(new ByteSource(reply.body()), intervals);
-    }
+  private boolean handleReply(@Nullable Frame reply, Exchange exchange) {
+    boolean hasSucceeded =
+        reply != null && reply.status() == Status.OK && exchange.applyReply(new ByteSource(reply.body()));
     if (!hasSucceeded) {
-      (isFetch ? intervalsToFetch : intervalsToCompare).addAll(intervals);
+      exchange.requeueIntervals();
     }
     isWaiting = false;
     progressNanos = hasSucceeded ? context.scheduler.getNanos() : progressNanos;
     return hasSucceeded;
   }
 
-  /** Takes the deepest intervals first, which bounds the queue. */
-  private long buildComparison(ByteSink request, List<Interval> intervals) {
-    long scannedCount = 0;
-    while (!intervalsToCompare.isEmpty()
-        && intervals.size() < RepairSource.MAX_INTERVALS
-        && scannedCount * BackgroundBudget.SCAN_COST_BYTES
-                + (long) intervals.size() * COMPARISON_BYTES
-            < owner.getBudget().getStepBytes()) {
-      Interval interval = intervalsToCompare.removeLast();
-      intervals.add(interval);
-      request.putLong(interval.from()).putLong(interval.to());
-      if (interval.isWithinPartition()) {
-        scannedCount += store.estimateChildDigestReads(interval.from(), interval.to());
-      }
-    }
-    return scannedCount;
+  /** One request and its reply. */
+  private interface Exchange {
+    /** Takes intervals from their queue, and returns the number of records that it scans. */
+    long buildRequest(ByteSink request);
+
+    /** Returns false if the request must be repeated. */
+    boolean applyReply(ByteSource reply);
+
+    void requeueIntervals();
   }
 
-  private void compareDigests(ByteSource digests, List<Interval> intervals) {
-    List<Interval> differing = new ArrayList<>(Positions.FANOUT);
-    for (Interval interval : intervals) {
-      differing.clear();
-      long[] localDigests = store.getChildDigests(interval.from(), interval.to());
-      for (int childIndex = 0; childIndex < Positions.FANOUT; childIndex++) {
-        Interval child = Interval.getChild(interval.from(), interval.to(), childIndex);
-        if (digests.getLong() != localDigests[childIndex]) {
-          differing.add(child);
+  private final class DigestExchange implements Exchange {
+    private final List<Comparison> attempts = new ArrayList<>();
+
+    /** Takes the deepest intervals first, which bounds the queue. */
+    @Override
+    public long buildRequest(ByteSink request) {
+      long scannedCount = 0;
+      while (!comparisons.isEmpty()
+          && attempts.size() < RepairSource.MAX_INTERVALS
+          && scannedCount * BackgroundBudget.SCAN_COST_BYTES + (long) attempts.size() * COMPARISON_BYTES
+              < owner.getBudget().getStepBytes()) {
+        Comparison comparison = comparisons.removeLast();
+        attempts.add(comparison);
+        request.putLong(comparison.interval.from()).putLong(comparison.interval.to());
+        scannedCount += comparison.startAttempt(store);
+      }
+      return scannedCount;
+    }
+
+    @Override
+    public boolean applyReply(ByteSource reply) {
+      boolean mayRepeat = owner.getPurpose() == Purpose.REPAIR && !store.getLiveTraffic().isIdle();
+      long[] sourceDigests = new long[Positions.FANOUT];
+      for (Comparison comparison : attempts) {
+        Arrays.setAll(sourceDigests, _ -> reply.getLong());
+        comparison.finishAttempt(store, sourceDigests);
+        if (mayRepeat && !isRestoring && comparison.isWorthRepeating(store)) {
+          comparisons.add(comparison);
+        } else {
+          queueDifferingChildren(comparison);
         }
       }
-      int leafRecords = differing.size() == Positions.FANOUT ? DENSE_LEAF_RECORDS : LEAF_RECORDS;
-      for (Interval child : differing) {
-        boolean isLeaf =
-            child.to() - child.from() <= Positions.FANOUT
-                || store.countRecords(child.from(), child.to()) <= leafRecords;
-        (isLeaf ? intervalsToFetch : intervalsToCompare).add(child);
+      return true;
+    }
+
+    private void queueDifferingChildren(Comparison parent) {
+      int leafRecords = parent.areAllDiffering() ? DENSE_LEAF_RECORDS : LEAF_RECORDS;
+      for (int childIndex = 0; childIndex < Positions.FANOUT; childIndex++) {
+        if (!parent.isDiffering(childIndex)) {
+          continue;
+        }
+        Interval child = Interval.getChild(parent.interval.from(), parent.interval.to(), childIndex);
+        if (child.to() - child.from() <= Positions.FANOUT
+            || store.countRecords(child.from(), child.to()) <= leafRecords) {
+          intervalsToFetch.add(child);
+        } else {
+          comparisons.add(new Comparison(child));
+        }
       }
+    }
+
+    @Override
+    public void requeueIntervals() {
+      comparisons.addAll(attempts);
     }
   }
 
+  private final class RecordExchange implements Exchange {
+    private final List<Interval> intervals = new ArrayList<>();
+
   /** Sizes the request by the previous fetch, so that the reply can cover nearly all of it. */
-  private long buildFetch(ByteSink request, List<Interval> intervals) {
+  @Override
+  public long buildRequest(ByteSink request) {
     int maxBytes =
         Math.min(owner.getBudget().getStepBytes(), RepairSource.computeMaxFetchBytes(store));
     request.putInt(maxBytes);
@@ -295,7 +320,8 @@ final class Pull {
     return listedCount;
   }
 
-  private boolean applyRecords(ByteSource reply, List<Interval> intervals) {
+  @Override
+  public boolean applyReply(ByteSource reply) {
     int completedCount = reply.getInt();
     long reachedPosition = reply.getLong();
     if (completedCount < 0 || completedCount > intervals.size()) {
@@ -315,6 +341,12 @@ final class Pull {
       intervalsToFetch.addFirst(new Interval(from, interval.to()));
     }
     return true;
+  }
+
+  @Override
+  public void requeueIntervals() {
+    intervalsToFetch.addAll(intervals);
+  }
   }
 
   /** Stores the admitted records, and returns false if the request must be repeated. */

@@ -4,6 +4,7 @@ import io.lumen.protocol.Positions;
 import io.lumen.protocol.Records;
 import java.util.Arrays;
 import java.util.function.ObjIntConsumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Summarizes and traverses intervals of {@link Positions} in a table. A visitor must not start
@@ -34,6 +35,12 @@ final class IntervalQueries {
 
   /** The result of {@link #collectSlots}. */
   private int[] slots = new int[0];
+
+  /** What {@link #slots} holds. A sub-table's keys keep their slots while its count is the same. */
+  private record SlotQuery(SubTable subTable, int recordCount, long from, long to) {}
+
+  private @Nullable SlotQuery slotQuery;
+  private int collectedCount;
 
   IntervalQueries(RecordTable table) {
     this.table = table;
@@ -216,11 +223,17 @@ final class IntervalQueries {
         subTable.getKeyHash(slot), table.getBuffer(entry), RecordTable.getOffset(entry));
   }
 
+  /** Callers limit, count and visit the same interval in turn, which takes only one scan. */
   private int collectSlots(SubTable subTable, long from, long to) {
     if (slots.length < subTable.getSlotCount()) {
       slots = new int[subTable.getSlotCount()];
     }
-    return subTable.collectSlots(from, to, slots);
+    var query = new SlotQuery(subTable, subTable.getRecordCount(), from, to);
+    if (!query.equals(slotQuery)) {
+      slotQuery = query;
+      collectedCount = subTable.collectSlots(from, to, slots);
+    }
+    return collectedCount;
   }
 
   /** Visits the collected slots in groups, so that the cache misses on their records overlap. */

@@ -31,6 +31,7 @@ final class Segments {
 
   private final NavigableMap<Long, Segment> segmentsByStart = new TreeMap<>();
   private long totalBytes;
+  private long writableEnd;
 
   /** Finds the segments among the files. A truncated file keeps its whole blocks. */
   Segments(Map<String, Long> fileSizes) {
@@ -47,11 +48,13 @@ final class Segments {
   void add(Segment segment) {
     segmentsByStart.put(segment.start(), segment);
     totalBytes += segment.getSize();
+    writableEnd = segmentsByStart.lastKey();
   }
 
   void remove(Segment segment) {
     segmentsByStart.remove(segment.start());
     totalBytes -= segment.getSize();
+    writableEnd = isEmpty() ? 0 : segmentsByStart.lastKey();
   }
 
   boolean isEmpty() {
@@ -77,7 +80,7 @@ final class Segments {
 
   /** Returns the position up to which commits may be written. */
   long getWritableEnd() {
-    return isEmpty() ? 0 : segmentsByStart.lastKey();
+    return writableEnd;
   }
 
   /** Returns the segments that hold a part of {@code [from, to)}, in order. */

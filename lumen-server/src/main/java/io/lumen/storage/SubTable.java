@@ -167,17 +167,19 @@ final class SubTable {
     allocator.free(oldAddress);
   }
 
-  /** Visits the slots whose entry passes the filter. Returns false if the visitor stopped. */
-  boolean visitSlots(AgeFilter filter, SlotVisitor visitor) {
-    prefetchSlots();
-    for (int slot = findAcceptedSlot(0, filter);
-        slot < getSlotCount();
-        slot = findAcceptedSlot(slot + 1, filter)) {
-      if (!visitor.visit(this, slot, getEntry(slot))) {
-        return false;
-      }
+  /**
+   * Visits the slots from {@code startSlot} on whose entry passes the filter. Returns the slot at
+   * which the visitor stopped, or else the slot count.
+   */
+  int visitSlots(int startSlot, AgeFilter filter, SlotVisitor visitor) {
+    if (startSlot == 0) {
+      prefetchSlots();
     }
-    return true;
+    int slot = findAcceptedSlot(startSlot, filter);
+    while (slot < getSlotCount() && visitor.visit(this, slot, getEntry(slot))) {
+      slot = findAcceptedSlot(slot + 1, filter);
+    }
+    return slot;
   }
 
   /**

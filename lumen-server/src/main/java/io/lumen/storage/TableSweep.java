@@ -3,6 +3,7 @@ package io.lumen.storage;
 import io.lumen.protocol.Positions;
 import io.lumen.storage.Entries.AgeFilter;
 import io.lumen.storage.SubTable.SlotVisitor;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One incremental pass over a table that keeps changing.
@@ -18,6 +19,15 @@ final class TableSweep {
   /** The slots that the pass may still scan; negative after a step that exceeded it. */
   private long slotBudget;
 
+  /** Where the visitor stopped. Keys keep their slots until the sub-table grows or splits. */
+  private record Stop(SubTable subTable, int slotCount, int slot) {
+    int getStartSlot(SubTable current) {
+      return current.equals(subTable) && current.getSlotCount() == slotCount ? slot : 0;
+    }
+  }
+
+  private @Nullable Stop stop;
+
   TableSweep(RecordTable table, SlotVisitor visitor) {
     this.table = table;
     this.visitor = visitor;
@@ -25,7 +35,7 @@ final class TableSweep {
 
   /**
    * Scans about {@code slotCount} more slots, and returns whether the pass is complete. If the
-   * visitor stops, the next call repeats that sub-table.
+   * visitor stops, the next call repeats that slot.
    */
   boolean scanSlots(long slotCount, AgeFilter filter) {
     slotBudget += slotCount;
@@ -35,7 +45,12 @@ final class TableSweep {
         return true;
       }
       SubTable subTable = table.getSubTable(cursor);
-      if (slotBudget <= 0 || !subTable.visitSlots(filter, visitor)) {
+      if (slotBudget <= 0) {
+        return false;
+      }
+      int slot = subTable.visitSlots(stop == null ? 0 : stop.getStartSlot(subTable), filter, visitor);
+      if (slot < subTable.getSlotCount()) {
+        stop = new Stop(subTable, subTable.getSlotCount(), slot);
         slotBudget = Math.min(slotBudget, subTable.getSlotCount());
         return false;
       }
