@@ -15,7 +15,7 @@ public final class CompilerPriority {
   /** The kernel truncates the name to 15 characters. */
   private static final String C2_THREAD_NAME_PREFIX = "C2 Compiler";
 
-  private static final int NICE_VALUE = Integer.getInteger("nice", 8);
+  private static final int NICE_VALUE = 10;
 
   private CompilerPriority() {}
 
