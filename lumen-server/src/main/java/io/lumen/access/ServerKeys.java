@@ -29,9 +29,7 @@ final class ServerKeys {
       var keySpec = new PKCS8EncodedKeySpec(Base64.getDecoder().decode(base64));
       return SslContextBuilder.forServer(
           KeyFactory.getInstance("EC").generatePrivate(keySpec),
-          CertificateFactory.getInstance("X.509")
-              .generateCertificates(certificates)
-              .stream()
+          CertificateFactory.getInstance("X.509").generateCertificates(certificates).stream()
               .map(X509Certificate.class::cast)
               .toList());
     } catch (IOException | GeneralSecurityException | IllegalArgumentException otherFormat) {

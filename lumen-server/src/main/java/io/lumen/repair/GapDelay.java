@@ -42,7 +42,8 @@ final class GapDelay {
     long elapsedNanos = nowNanos - gapNanos;
     double replacedFraction = (double) (liveBytes - gapLiveBytes) / Math.max(1, recordBytes);
     boolean isReplacing =
-        replacedFraction < REPLACED_FRACTION && replacedFraction * MAX_DELAY_NANOS > (double) elapsedNanos;
+        replacedFraction < REPLACED_FRACTION
+            && replacedFraction * MAX_DELAY_NANOS > (double) elapsedNanos;
     isGapRecent &= elapsedNanos < MIN_DELAY_NANOS || isReplacing;
   }
 

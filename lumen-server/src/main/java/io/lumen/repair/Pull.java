@@ -107,7 +107,9 @@ final class Pull {
     replicaSet
         .ranges()
         .forEach(
-            it -> comparisons.add(new Comparison(new Interval(it.getStartPosition(), it.getEndPosition()))));
+            it ->
+                comparisons.add(
+                    new Comparison(new Interval(it.getStartPosition(), it.getEndPosition()))));
   }
 
   Link getLink() {
@@ -212,7 +214,9 @@ final class Pull {
 
   private boolean handleReply(@Nullable Frame reply, Exchange exchange) {
     boolean hasSucceeded =
-        reply != null && reply.status() == Status.OK && exchange.applyReply(new ByteSource(reply.body()));
+        reply != null
+            && reply.status() == Status.OK
+            && exchange.applyReply(new ByteSource(reply.body()));
     if (!hasSucceeded) {
       exchange.requeueIntervals();
     }
@@ -241,7 +245,8 @@ final class Pull {
       long scannedCount = 0;
       while (!comparisons.isEmpty()
           && attempts.size() < RepairSource.MAX_INTERVALS
-          && scannedCount * BackgroundBudget.SCAN_COST_BYTES + (long) attempts.size() * COMPARISON_BYTES
+          && scannedCount * BackgroundBudget.SCAN_COST_BYTES
+                  + (long) attempts.size() * COMPARISON_BYTES
               < owner.getBudget().getStepBytes()) {
         Comparison comparison = comparisons.removeLast();
         attempts.add(comparison);
@@ -273,7 +278,8 @@ final class Pull {
         if (!parent.isDiffering(childIndex)) {
           continue;
         }
-        Interval child = Interval.getChild(parent.interval.from(), parent.interval.to(), childIndex);
+        Interval child =
+            Interval.getChild(parent.interval.from(), parent.interval.to(), childIndex);
         if (child.to() - child.from() <= Positions.FANOUT
             || store.countRecords(child.from(), child.to()) <= leafRecords) {
           intervalsToFetch.add(child);
@@ -292,61 +298,61 @@ final class Pull {
   private final class RecordExchange implements Exchange {
     private final List<Interval> intervals = new ArrayList<>();
 
-  /** Sizes the request by the previous fetch, so that the reply can cover nearly all of it. */
-  @Override
-  public long buildRequest(ByteSink request) {
-    int maxBytes =
-        Math.min(owner.getBudget().getStepBytes(), RepairSource.computeMaxFetchBytes(store));
-    request.putInt(maxBytes);
-    int maxListedCount = Math.clamp(maxBytes / costBytesPerListedRecord, 1, MAX_LISTED_RECORDS);
-    long listedCount = 0;
-    while (!intervalsToFetch.isEmpty()
-        && intervals.size() < maxFetchIntervalCount
-        && request.getSize() < MAX_LISTED_BYTES
-        && listedCount < maxListedCount) {
-      Interval interval = intervalsToFetch.removeFirst();
-      long from = interval.from();
-      long end = store.limitInterval(from, interval.to(), maxListedCount, MAX_LISTED_BYTES);
-      if (end < interval.to()) {
-        intervalsToFetch.addFirst(new Interval(end, interval.to()));
+    /** Sizes the request by the previous fetch, so that the reply can cover nearly all of it. */
+    @Override
+    public long buildRequest(ByteSink request) {
+      int maxBytes =
+          Math.min(owner.getBudget().getStepBytes(), RepairSource.computeMaxFetchBytes(store));
+      request.putInt(maxBytes);
+      int maxListedCount = Math.clamp(maxBytes / costBytesPerListedRecord, 1, MAX_LISTED_RECORDS);
+      long listedCount = 0;
+      while (!intervalsToFetch.isEmpty()
+          && intervals.size() < maxFetchIntervalCount
+          && request.getSize() < MAX_LISTED_BYTES
+          && listedCount < maxListedCount) {
+        Interval interval = intervalsToFetch.removeFirst();
+        long from = interval.from();
+        long end = store.limitInterval(from, interval.to(), maxListedCount, MAX_LISTED_BYTES);
+        if (end < interval.to()) {
+          intervalsToFetch.addFirst(new Interval(end, interval.to()));
+        }
+        intervals.add(new Interval(from, end));
+        int start = request.putLong(from).putLong(end).putInt(0).getSize();
+        store.visit(
+            from, end, (buffer, offset, commit) -> Records.appendVersion(request, buffer, offset));
+        request.getBuffer().putInt(start - Integer.BYTES, request.getSize() - start);
+        listedCount += store.countRecords(from, end);
       }
-      intervals.add(new Interval(from, end));
-      int start = request.putLong(from).putLong(end).putInt(0).getSize();
-      store.visit(
-          from, end, (buffer, offset, commit) -> Records.appendVersion(request, buffer, offset));
-      request.getBuffer().putInt(start - Integer.BYTES, request.getSize() - start);
-      listedCount += store.countRecords(from, end);
+      return listedCount;
     }
-    return listedCount;
-  }
 
-  @Override
-  public boolean applyReply(ByteSource reply) {
-    int completedCount = reply.getInt();
-    long reachedPosition = reply.getLong();
-    if (completedCount < 0 || completedCount > intervals.size()) {
-      throw new ProtocolException("Invalid fetch reply: completedCount=" + completedCount);
+    @Override
+    public boolean applyReply(ByteSource reply) {
+      int completedCount = reply.getInt();
+      long reachedPosition = reply.getLong();
+      if (completedCount < 0 || completedCount > intervals.size()) {
+        throw new ProtocolException("Invalid fetch reply: completedCount=" + completedCount);
+      }
+      if (!storeRecords(reply.getRemainder())) {
+        return false;
+      }
+      if (completedCount < intervals.size() || completedCount == maxFetchIntervalCount) {
+        maxFetchIntervalCount =
+            Math.clamp(2L * completedCount, MIN_FETCH_INTERVALS, RepairSource.MAX_INTERVALS);
+      }
+      for (int index = intervals.size() - 1; index >= completedCount; index--) {
+        Interval interval = intervals.get(index);
+        long from = index == completedCount ? reachedPosition : interval.from();
+        Positions.checkInterval(from, interval.to());
+        intervalsToFetch.addFirst(new Interval(from, interval.to()));
+      }
+      return true;
     }
-    if (!storeRecords(reply.getRemainder())) {
-      return false;
-    }
-    if (completedCount < intervals.size() || completedCount == maxFetchIntervalCount) {
-      maxFetchIntervalCount =
-          Math.clamp(2L * completedCount, MIN_FETCH_INTERVALS, RepairSource.MAX_INTERVALS);
-    }
-    for (int index = intervals.size() - 1; index >= completedCount; index--) {
-      Interval interval = intervals.get(index);
-      long from = index == completedCount ? reachedPosition : interval.from();
-      Positions.checkInterval(from, interval.to());
-      intervalsToFetch.addFirst(new Interval(from, interval.to()));
-    }
-    return true;
-  }
 
-  @Override
-  public void requeueIntervals() {
-    intervalsToFetch.addAll(intervals);
-  }
+    @Override
+    public void requeueIntervals() {
+      intervalsToFetch.addAll(intervals);
+    }
   }
 
   /** Stores the admitted records, and returns false if the request must be repeated. */

@@ -6,7 +6,6 @@ import io.lumen.membership.NodeReport;
 import io.lumen.membership.NodeState;
 import io.lumen.metrics.NodeStatistics;
 import io.lumen.network.Scheduler;
-import io.lumen.protocol.Positions;
 import io.lumen.ring.PartitionRange;
 import io.lumen.ring.ReplicaSet;
 import io.lumen.ring.Ring;
@@ -14,6 +13,7 @@ import io.lumen.storage.RecordStore;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /** Creates this node's answers to surveys, with its share of the cluster's totals. */
 final class NodeReporter {
@@ -85,8 +85,9 @@ final class NodeReporter {
         for (PartitionRange range : set.ranges()) {
           partitionCount += range.getSize();
           recordCount +=
-              store.countRecords(
-                  Positions.getStart(range.first()), Positions.getStart(range.last() + 1));
+              IntStream.rangeClosed(range.first(), range.last())
+                  .mapToLong(store::countReadings)
+                  .sum();
         }
       }
     }

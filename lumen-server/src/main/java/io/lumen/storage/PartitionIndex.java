@@ -25,6 +25,7 @@ final class PartitionIndex {
 
   private int depth;
   private long recordCount;
+  private long tombstoneCount;
   private long recordBytes;
   private long slotCount;
 
@@ -37,6 +38,14 @@ final class PartitionIndex {
 
   long getRecordCount() {
     return recordCount;
+  }
+
+  long getTombstoneCount() {
+    return tombstoneCount;
+  }
+
+  void addTombstones(int count) {
+    tombstoneCount += count;
   }
 
   long getRecordBytes() {

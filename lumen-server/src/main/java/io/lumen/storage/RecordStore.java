@@ -301,6 +301,11 @@ public final class RecordStore implements AutoCloseable {
     return intervals.estimateChildDigestReads(from, to);
   }
 
+  /** Returns the number of the partition's records that are no tombstones or reset markers. */
+  public long countReadings(int partition) {
+    return table.countReadings(partition);
+  }
+
   public long countRecords(long from, long to) {
     return intervals.countRecords(from, to);
   }

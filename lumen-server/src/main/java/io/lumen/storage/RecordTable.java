@@ -78,6 +78,11 @@ final class RecordTable {
     return Objects.requireNonNull(indexes[partition]);
   }
 
+  long countReadings(int partition) {
+    PartitionIndex index = indexes[partition];
+    return index == null ? 0 : index.getRecordCount() - index.getTombstoneCount();
+  }
+
   long getDigest(int partition) {
     return summaries.getDigest(partition);
   }
@@ -190,12 +195,14 @@ final class RecordTable {
     long digestChange = computeDigest(keyHash, source, sourceOffset);
     long address = Entries.getAddress(subTable.getEntry(slot));
     int oldSize = 0;
+    index.addTombstones(Records.isTombstone(source, sourceOffset) ? 1 : 0);
     if (address == Entries.NONE) {
       address = allocator.allocate(size);
       index.insert(subTable, keyHash, Entries.create(address, commit));
       recordCount++;
     } else {
       oldSize = Records.getSize(getBuffer(address), getOffset(address));
+      index.addTombstones(Records.isTombstone(getBuffer(address), getOffset(address)) ? -1 : 0);
       digestChange ^= computeDigest(keyHash, getBuffer(address), getOffset(address));
       if (size != oldSize
           && SlabAllocator.getChunkBytes(size) != allocator.getChunkBytesAt(address)) {

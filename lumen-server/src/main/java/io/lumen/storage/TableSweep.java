@@ -48,7 +48,8 @@ final class TableSweep {
       if (slotBudget <= 0) {
         return false;
       }
-      int slot = subTable.visitSlots(stop == null ? 0 : stop.getStartSlot(subTable), filter, visitor);
+      int slot =
+          subTable.visitSlots(stop == null ? 0 : stop.getStartSlot(subTable), filter, visitor);
       if (slot < subTable.getSlotCount()) {
         stop = new Stop(subTable, subTable.getSlotCount(), slot);
         slotBudget = Math.min(slotBudget, subTable.getSlotCount());

@@ -5,6 +5,7 @@ import static io.lumen.storage.TestRecords.createVersion;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lumen.protocol.ByteSink;
+import io.lumen.protocol.Partitions;
 import io.lumen.protocol.Positions;
 import io.lumen.protocol.RecordBatch;
 import io.lumen.protocol.Records;
@@ -17,6 +18,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -126,6 +128,8 @@ class StoredLifeCycleTest {
 
   private void assertContent(RecordStore store) {
     assertThat(store.getRecordCount()).isEqualTo(model.size());
+    assertThat(IntStream.range(0, Partitions.COUNT).mapToLong(store::countReadings).sum())
+        .isEqualTo(model.values().stream().filter(it -> !it.isTombstone()).count());
     store.visit(
         0,
         Positions.END,
