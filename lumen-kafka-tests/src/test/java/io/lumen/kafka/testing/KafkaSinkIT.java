@@ -216,6 +216,7 @@ class KafkaSinkIT extends KafkaTestBase {
             () -> Files.readString(directory.resolve("worker/worker.log")).contains(expectedText));
   }
 
+  @SuppressWarnings("BanJNDI") // The address is that of this test's own worker.
   private Object fetchMetric(String attribute) throws Exception {
     var machine = VirtualMachine.attach(Long.toString(worker.getProcess().pid()));
     try (var jmx =
