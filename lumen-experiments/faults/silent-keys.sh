@@ -1,6 +1,7 @@
 #!/usr/bin/env bash
 # Lists the silent keys every 5 s under full load, and reports time, bytes, memory and write p99.
 # CLUSTER_SIZE, METER_COUNT and SILENT_PERCENT set the size; by default each node has the fleet's share.
+# DASHBOARD_CPUS moves the listing client to other CPUs than those of the nodes.
 # shellcheck source=/dev/null disable=SC2154
 source "$(dirname "$0")/common.sh"
 
@@ -9,7 +10,8 @@ export LUMEN_CREDENTIALS=$directory.credentials
 
 # The small heap shows that the list is streamed.
 run_dashboard() {
-  "$("$checkout/bin/find-jdk")/bin/java" -Xmx64m -XX:+UseSerialGC --enable-native-access=ALL-UNNAMED \
+  ${DASHBOARD_CPUS:+taskset -c "$DASHBOARD_CPUS"} "$("$checkout/bin/find-jdk")/bin/java" \
+    -Xmx64m -XX:+UseSerialGC --enable-native-access=ALL-UNNAMED \
     -cp "$checkout/lumen-cli/target/lib/*" "$checkout/lumen-experiments/scripts/SilentCost.java" "$@"
 }
 
