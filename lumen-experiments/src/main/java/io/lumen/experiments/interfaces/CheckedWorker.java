@@ -1,5 +1,7 @@
 package io.lumen.experiments.interfaces;
 
+import io.lumen.ring.Ring;
+import java.util.concurrent.atomic.AtomicLong;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import io.lumen.client.Reading;
@@ -67,6 +69,8 @@ final class CheckedWorker {
     }
   }
 
+  private static final AtomicLong UNUSED_KEY_COUNT = new AtomicLong();
+
   private final Meters meters;
   private final StoreClient client;
   private final int firstMeter;
@@ -130,14 +134,37 @@ final class CheckedWorker {
     scannedCount += page.readings().size();
     cursor = page.cursor();
     if (cursor == 0) {
-      int expectedCount =
-          Arrays.stream(meters.countsByPartition, partitions.first(), partitions.last() + 1).sum();
-      if (scannedCount != expectedCount) {
-        throw new AssertionError(
-            "Wrong scan: expected=%d, actual=%d".formatted(expectedCount, scannedCount));
-      }
+checkKeyCount(scannedCount);
       scannedCount = 0;
     }
     return page.readings().size();
   }
+
+private void checkKeyCount(int actualCount) {
+int expectedCount = Arrays.stream(meters.countsByPartition, partitions.first(), partitions.last() + 1).sum();
+if (actualCount != expectedCount) { throw new AssertionError("Wrong scan: expected=%d, actual=%d".formatted(expectedCount, actualCount)); }
+}
+
+/** Lists this worker's partitions, in which every meter must be silent. */
+int listSilentKeys() throws IOException {
+int keyCount = client.countSilentKeys(partitions);
+checkKeyCount(keyCount);
+return keyCount;
+}
+
+int locateKey() throws IOException {
+int homeCount = client.countHomes(toKey(firstMeter + random.nextInt(meterCount)));
+if (homeCount != Ring.RACK_COUNT) { throw new AssertionError("Wrong location: homeCount=" + homeCount); }
+return 1;
+}
+
+int deleteKey() throws IOException {
+String outcome = client.deleteKey(createUnusedKey(), 1);
+if (!outcome.equals("SAVED")) { throw new IOException(outcome); }
+return 1;
+}
+
+int resetKey() throws IOException { client.resetKey(createUnusedKey()); return 1; }
+
+private static byte[] createUnusedKey() { return ("unused-" + UNUSED_KEY_COUNT.incrementAndGet()).getBytes(US_ASCII); }
 }

@@ -134,11 +134,25 @@ public final class InterfaceBenchmark implements Callable<Integer> {
             new Operation(
                 "get " + batchSize, 16, batchRate, worker -> worker.getReadings(batchSize)),
             new Operation("scan", 16, batchRate / 4, worker -> worker.scanPage(1_000)));
+    Map<String, List<Cell>> rows = measureOperations(nodes, javaClient, meters, operations);
+    if (isSmall) {
+      // These need meters that nobody writes, and then leave tombstones, which scans would pass.
+      rows.putAll(measureOperations(nodes, javaClient, meters, List.of(
+          new Operation("locate", 64, singleRate, CheckedWorker::locateKey),
+          new Operation("silent", 16, 10, CheckedWorker::listSilentKeys))));
+      rows.putAll(measureOperations(nodes, javaClient, meters, List.of(
+          new Operation("delete", 64, singleRate, CheckedWorker::deleteKey),
+          new Operation("reset", 64, singleRate, CheckedWorker::resetKey))));
+    }
+    return rows;
+  }
+
+  private Map<String, List<Cell>> measureOperations(List<LocalNode> nodes, LumenClient javaClient, Meters meters, List<Operation> operations) throws Exception {
     Map<String, List<Cell>> rows = new LinkedHashMap<>();
     for (int round = 0; round <= roundCount; round++) {
       for (Operation operation : operations) {
         for (Interface kind : Interface.values()) {
-          String row = "%d B | %s | %s".formatted(valueBytes, operation.name(), kind);
+          String row = "%d B | %s | %s".formatted(meters.valueBytes, operation.name(), kind);
           if (!rowPattern.matcher(row).find()) {
             continue;
           }

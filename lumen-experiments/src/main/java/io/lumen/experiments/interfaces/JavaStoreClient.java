@@ -1,5 +1,6 @@
 package io.lumen.experiments.interfaces;
 
+import java.time.Duration;
 import io.lumen.client.LumenClient;
 import io.lumen.client.LumenException;
 import io.lumen.client.Reading;
@@ -43,4 +44,12 @@ record JavaStoreClient(LumenClient client) implements StoreClient {
       throw new IOException(e);
     }
   }
+
+@Override public int countSilentKeys(PartitionRange partitions) { return (int) client.scanSilent(Duration.ZERO, "*", partitions).count(); }
+
+@Override public int countHomes(byte[] key) { return client.locate(key).size(); }
+
+@Override public String deleteKey(byte[] key, long sequence) { return client.delete(key, sequence).name(); }
+
+@Override public void resetKey(byte[] key) { client.reset(key); }
 }

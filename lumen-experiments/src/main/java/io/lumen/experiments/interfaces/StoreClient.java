@@ -17,6 +17,17 @@ interface StoreClient extends AutoCloseable {
 
   Page scanPage(long cursor, PartitionRange partitions, int count) throws IOException;
 
+  /** Lists all keys of the partitions that have been silent for 0 s, and returns their number. */
+  int countSilentKeys(PartitionRange partitions) throws IOException;
+
+  /** Returns the number of homes in the key's location. */
+  int countHomes(byte[] key) throws IOException;
+
+  /** Returns the outcome's name. */
+  String deleteKey(byte[] key, long sequence) throws IOException;
+
+  void resetKey(byte[] key) throws IOException;
+
   @Override
   default void close() {}
 }
