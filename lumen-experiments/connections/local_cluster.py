@@ -1,4 +1,4 @@
-"""A new local cluster of three nodes with TLS, shared by the experiments of this directory."""
+"""A new local cluster with TLS, shared by the experiments of this directory."""
 import argparse
 import contextlib
 import json
@@ -57,14 +57,15 @@ def create_parser(description: str | None) -> argparse.ArgumentParser:
 
 
 @contextlib.contextmanager
-def start_cluster(options: argparse.Namespace) -> Iterator[Cluster]:
+def start_cluster(options: argparse.Namespace, node_count: int = 3) -> Iterator[Cluster]:
     with tempfile.TemporaryDirectory() as directory:
         cluster = Cluster(options.launcher, Path(directory))
         credentials = cluster.get_credentials_directory()
         subprocess.run([options.launcher, "credentials", "create", f"--directory={credentials}"],
                        check=True, capture_output=True)
         try:
-            cluster.run_cluster_command("start", f"--port={options.port}", f"--credentials={credentials}")
+            cluster.run_cluster_command(
+                "start", f"--nodes={node_count}", f"--port={options.port}", f"--credentials={credentials}")
             if options.one_core:
                 cluster.recreate_pinned()
             yield cluster
