@@ -49,10 +49,31 @@ from 112 to 128 MiB. The live heap after a full collection peaked at 83 of 152 M
 The price is a small table in a small cgroup: 55 MiB of 512, and 183 of 1,024, where the worst phase left
 200 MiB unused. Most of the fixed cost comes from the request limit of 16 MiB.
 
-Not covered: these are version 1 cgroups, which limit socket buffers separately. Version 2 counts them, so
-the figure in brackets is the one that matters there, and at 512 MiB it has no margin.
-`TCP_NOTSENT_LOWAT` bounds the send side of RESP and
-HTTP. Only the kernel's own memory pressure bounds the receive buffers of paused connections.
+## Socket buffers
+
+Cgroup v2 counts socket buffers, so the figure in brackets is the one that matters there, and at 512 MiB it had no
+margin. This machine has the memory controller only in version 1, so the script adds the two counters and fails if the
+sum reaches the limit. No run used version 2 itself.
+
+| Option | Result |
+|---|---|
+| A receive buffer of 32 KiB for every connection, counted in full | Below the window of the handshake. On loopback, 65 KB sent to a paused reader took 156 ms after it resumed, against 0.1 ms with 48 KiB or more. |
+| 64 KiB, counted in full | By arithmetic: 1.3 GB for 12,500 connections, nearly all of them idle. |
+| **Fixed sizes from 64 KiB up, charged only while a side does not read** (`SocketQuota`) | Chosen. Beyond the quota a connection is closed. The table loses up to 28%. |
+
+A connection whose lone request waits is still read, and so is not charged; otherwise 10,000 simultaneous `GET`s
+would be evicted for buffers that they do not use. The peer port's sockets are left to credit.
+
+That was not enough, because anonymous memory alone reached 492 MiB. Native memory tracking and the table explained about
+310. The earlier guess about `malloc` was right after all: glibc raises its thresholds after the first large `free`.
+
+| 512 MiB, peak of each run of the phase with all loads but the connections | Anonymous (with sockets) |
+|---|---|
+| `SocketQuota` alone | 492 (508), 446 (462), 463 (472), 459 (472) |
+| With `MALLOC_MMAP_THRESHOLD_` of 512 KiB | 414 (420), 404 (412), 412 (415), 410 (414), 401 (412) |
+| **With 5 MiB, and a trim threshold of 16 MiB** | 409 (416), 447 (452), 424 (431), 430 (440) |
+
+512 KiB lost on CPU: a record of a 1 MB `METER.MPUT` cost 1,084 and 1,209 µs instead of 571 and 731, on a busy machine.
 
 ## The gateway
 

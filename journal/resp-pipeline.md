@@ -9,7 +9,7 @@ Rates and latencies are therefore far below the hardware's; CPU time per operati
 
 ## Ordering
 
-These were compared by reasoning, and only the last was built.
+These were compared by reasoning, and only the last was built. [Hot keys](resp-hot-keys.md) later replaced it.
 
 | Option | Why not |
 |---|---|

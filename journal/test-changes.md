@@ -182,3 +182,16 @@ Recorded by the author of the changes.
 | `StalledChangeTest.removalThatRanOutOfMemoryIsRefusedUntilTheLimitIsRaised` | Expects the backoff's message. | The special refusal is gone. Steps and epochs are the same. |
 | `ProtocolVersionTest` | Cuts 8 more bytes to make a ring of format 1. | Format 3. `RingCodecTest` now also decodes bytes that the two earlier commits encoded. |
 | `AbandonedForcedRingTest` (adopted) | Searches for a seed with each order of the two epochs, instead of running six seeds. More assertions. | It could pass by chance. |
+
+## The gateway and the status page, after 8fcc7be
+
+Recorded by the author of the changes.
+
+| Test | Change | Reason |
+|---|---|---|
+| `PipelineOrderTest`, the property | Split in two. With the old workload every reply is exact, but writes complete in the order of their start. With any completion order every read is exact, and `SAVED` equals `SUPERSEDED`. | Writes of one key now overlap by design, so their outcomes depend on the order. |
+| `KeyOrderTest` | Models read groups and writes instead of levels. | Levels are gone. |
+| `ClusterCommandsTest`, `RackMapsIT` | Clients of one address have names. Nodes that must be missing from `CLUSTER NODES` are `DOWN`, not only suspected. | See slot-maps.md. New tests cover the old inputs' new results. |
+| `RecordGatewayTest` | 50 more seeds, with four replica sets | The first 50 are the same. |
+| `LargeStatusPageIT`, `MonitoringIT` | New selectors and fields; the token has quotes and a zero-width space. | Every assertion is kept. |
+| `PackagingIT` | Runs with a temporary directory that cannot be written. | Stricter. |

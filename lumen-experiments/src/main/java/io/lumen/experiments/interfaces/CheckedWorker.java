@@ -1,17 +1,17 @@
 package io.lumen.experiments.interfaces;
 
-import io.lumen.ring.Ring;
-import java.util.concurrent.atomic.AtomicLong;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import io.lumen.client.Reading;
 import io.lumen.protocol.Partitions;
 import io.lumen.ring.PartitionRange;
+import io.lumen.ring.Ring;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 
 /**
@@ -134,37 +134,50 @@ final class CheckedWorker {
     scannedCount += page.readings().size();
     cursor = page.cursor();
     if (cursor == 0) {
-checkKeyCount(scannedCount);
+      checkKeyCount(scannedCount);
       scannedCount = 0;
     }
     return page.readings().size();
   }
 
-private void checkKeyCount(int actualCount) {
-int expectedCount = Arrays.stream(meters.countsByPartition, partitions.first(), partitions.last() + 1).sum();
-if (actualCount != expectedCount) { throw new AssertionError("Wrong scan: expected=%d, actual=%d".formatted(expectedCount, actualCount)); }
-}
+  private void checkKeyCount(int actualCount) {
+    int expectedCount =
+        Arrays.stream(meters.countsByPartition, partitions.first(), partitions.last() + 1).sum();
+    if (actualCount != expectedCount) {
+      throw new AssertionError(
+          "Wrong scan: expected=%d, actual=%d".formatted(expectedCount, actualCount));
+    }
+  }
 
-/** Lists this worker's partitions, in which every meter must be silent. */
-int listSilentKeys() throws IOException {
-int keyCount = client.countSilentKeys(partitions);
-checkKeyCount(keyCount);
-return keyCount;
-}
+  /** Lists this worker's partitions, in which every meter must be silent. */
+  int listSilentKeys() throws IOException {
+    int keyCount = client.countSilentKeys(partitions);
+    checkKeyCount(keyCount);
+    return keyCount;
+  }
 
-int locateKey() throws IOException {
-int homeCount = client.countHomes(toKey(firstMeter + random.nextInt(meterCount)));
-if (homeCount != Ring.RACK_COUNT) { throw new AssertionError("Wrong location: homeCount=" + homeCount); }
-return 1;
-}
+  int locateKey() throws IOException {
+    int homeCount = client.countHomes(toKey(firstMeter + random.nextInt(meterCount)));
+    if (homeCount != Ring.RACK_COUNT) {
+      throw new AssertionError("Wrong location: homeCount=" + homeCount);
+    }
+    return 1;
+  }
 
-int deleteKey() throws IOException {
-String outcome = client.deleteKey(createUnusedKey(), 1);
-if (!outcome.equals("SAVED")) { throw new IOException(outcome); }
-return 1;
-}
+  int deleteKey() throws IOException {
+    String outcome = client.deleteKey(createUnusedKey(), 1);
+    if (!outcome.equals("SAVED")) {
+      throw new IOException(outcome);
+    }
+    return 1;
+  }
 
-int resetKey() throws IOException { client.resetKey(createUnusedKey()); return 1; }
+  int resetKey() throws IOException {
+    client.resetKey(createUnusedKey());
+    return 1;
+  }
 
-private static byte[] createUnusedKey() { return ("unused-" + UNUSED_KEY_COUNT.incrementAndGet()).getBytes(US_ASCII); }
+  private static byte[] createUnusedKey() {
+    return ("unused-" + UNUSED_KEY_COUNT.incrementAndGet()).getBytes(US_ASCII);
+  }
 }

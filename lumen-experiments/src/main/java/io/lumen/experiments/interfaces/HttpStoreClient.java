@@ -72,29 +72,44 @@ record HttpStoreClient(LocalNode node) implements StoreClient {
     return new Page(toReadings(page), Long.parseLong(page.get("cursor").asText()));
   }
 
-@Override public int countSilentKeys(PartitionRange partitions) throws IOException {
-String query = ":silent?seconds=0&count=2000&first_partition=%d&last_partition=%d&cursor=".formatted(partitions.first(), partitions.last());
-int keyCount = 0;
-String cursor = "0";
-do {
-JsonNode page = fetchJson(openRequest("GET", query + cursor));
-cursor = page.get("cursor").asText();
-keyCount += page.get("records").size();
-} while (!cursor.equals("0"));
-return keyCount;
-}
+  @Override
+  public int countSilentKeys(PartitionRange partitions) throws IOException {
+    String query =
+        ":silent?seconds=0&count=2000&first_partition=%d&last_partition=%d&cursor="
+            .formatted(partitions.first(), partitions.last());
+    int keyCount = 0;
+    String cursor = "0";
+    do {
+      JsonNode page = fetchJson(openRequest("GET", query + cursor));
+      cursor = page.get("cursor").asText();
+      keyCount += page.get("records").size();
+    } while (!cursor.equals("0"));
+    return keyCount;
+  }
 
-@Override public int countHomes(byte[] key) throws IOException { return fetchJson(openRequest("GET", ":locate?key=" + new String(key, US_ASCII))).get("homes").size(); }
+  @Override
+  public int countHomes(byte[] key) throws IOException {
+    return fetchJson(openRequest("GET", ":locate?key=" + new String(key, US_ASCII)))
+        .get("homes")
+        .size();
+  }
 
-@Override public String deleteKey(byte[] key, long sequence) throws IOException {
-HttpURLConnection request = openRequest("DELETE", "/" + new String(key, US_ASCII));
-request.setRequestProperty(SEQUENCE_HEADER, Long.toString(sequence));
-return fetchJson(request).get("outcome").asText();
-}
+  @Override
+  public String deleteKey(byte[] key, long sequence) throws IOException {
+    HttpURLConnection request = openRequest("DELETE", "/" + new String(key, US_ASCII));
+    request.setRequestProperty(SEQUENCE_HEADER, Long.toString(sequence));
+    return fetchJson(request).get("outcome").asText();
+  }
 
-@Override public void resetKey(byte[] key) throws IOException { checkSaved(fetchJson(openRequest("POST", "/" + new String(key, US_ASCII) + ":reset")).get("outcome")); }
+  @Override
+  public void resetKey(byte[] key) throws IOException {
+    checkSaved(
+        fetchJson(openRequest("POST", "/" + new String(key, US_ASCII) + ":reset")).get("outcome"));
+  }
 
-private static JsonNode fetchJson(HttpURLConnection request) throws IOException { return MAPPER.readTree(readBody(request)); }
+  private static JsonNode fetchJson(HttpURLConnection request) throws IOException {
+    return MAPPER.readTree(readBody(request));
+  }
 
   private HttpURLConnection openRequest(String method, String suffix) throws IOException {
     URI uri = URI.create("http://" + node.host() + ":" + node.httpPort() + "/v1/meters" + suffix);
@@ -106,7 +121,7 @@ private static JsonNode fetchJson(HttpURLConnection request) throws IOException 
   private static JsonNode exchangeJson(HttpURLConnection request, byte[] body) throws IOException {
     request.setDoOutput(true);
     request.getOutputStream().write(body);
- return fetchJson(request);
+    return fetchJson(request);
   }
 
   private static byte[] readBody(HttpURLConnection request) throws IOException {

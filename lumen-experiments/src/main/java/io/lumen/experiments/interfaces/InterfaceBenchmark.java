@@ -137,17 +137,29 @@ public final class InterfaceBenchmark implements Callable<Integer> {
     Map<String, List<Cell>> rows = measureOperations(nodes, javaClient, meters, operations);
     if (isSmall) {
       // These need meters that nobody writes, and then leave tombstones, which scans would pass.
-      rows.putAll(measureOperations(nodes, javaClient, meters, List.of(
-          new Operation("locate", 64, singleRate, CheckedWorker::locateKey),
-          new Operation("silent", 16, 10, CheckedWorker::listSilentKeys))));
-      rows.putAll(measureOperations(nodes, javaClient, meters, List.of(
-          new Operation("delete", 64, singleRate, CheckedWorker::deleteKey),
-          new Operation("reset", 64, singleRate, CheckedWorker::resetKey))));
+      rows.putAll(
+          measureOperations(
+              nodes,
+              javaClient,
+              meters,
+              List.of(
+                  new Operation("locate", 64, singleRate, CheckedWorker::locateKey),
+                  new Operation("silent", 16, 10, CheckedWorker::listSilentKeys))));
+      rows.putAll(
+          measureOperations(
+              nodes,
+              javaClient,
+              meters,
+              List.of(
+                  new Operation("delete", 64, singleRate, CheckedWorker::deleteKey),
+                  new Operation("reset", 64, singleRate, CheckedWorker::resetKey))));
     }
     return rows;
   }
 
-  private Map<String, List<Cell>> measureOperations(List<LocalNode> nodes, LumenClient javaClient, Meters meters, List<Operation> operations) throws Exception {
+  private Map<String, List<Cell>> measureOperations(
+      List<LocalNode> nodes, LumenClient javaClient, Meters meters, List<Operation> operations)
+      throws Exception {
     Map<String, List<Cell>> rows = new LinkedHashMap<>();
     for (int round = 0; round <= roundCount; round++) {
       for (Operation operation : operations) {

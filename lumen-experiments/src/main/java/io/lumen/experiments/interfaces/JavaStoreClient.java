@@ -1,6 +1,5 @@
 package io.lumen.experiments.interfaces;
 
-import java.time.Duration;
 import io.lumen.client.LumenClient;
 import io.lumen.client.LumenException;
 import io.lumen.client.Reading;
@@ -9,6 +8,7 @@ import io.lumen.client.ScanPage;
 import io.lumen.protocol.Outcome;
 import io.lumen.ring.PartitionRange;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.IntStream;
@@ -45,11 +45,23 @@ record JavaStoreClient(LumenClient client) implements StoreClient {
     }
   }
 
-@Override public int countSilentKeys(PartitionRange partitions) { return (int) client.scanSilent(Duration.ZERO, "*", partitions).count(); }
+  @Override
+  public int countSilentKeys(PartitionRange partitions) {
+    return (int) client.scanSilent(Duration.ZERO, "*", partitions).count();
+  }
 
-@Override public int countHomes(byte[] key) { return client.locate(key).size(); }
+  @Override
+  public int countHomes(byte[] key) {
+    return client.locate(key).size();
+  }
 
-@Override public String deleteKey(byte[] key, long sequence) { return client.delete(key, sequence).name(); }
+  @Override
+  public String deleteKey(byte[] key, long sequence) {
+    return client.delete(key, sequence).name();
+  }
 
-@Override public void resetKey(byte[] key) { client.reset(key); }
+  @Override
+  public void resetKey(byte[] key) {
+    client.reset(key);
+  }
 }

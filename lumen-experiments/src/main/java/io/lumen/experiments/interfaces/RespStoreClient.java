@@ -53,7 +53,15 @@ final class RespStoreClient implements StoreClient {
 
   @Override
   public Page scanPage(long cursor, PartitionRange partitions, int count) throws IOException {
-    List<?> reply = sendScan("METER.SCAN", cursor, "PARTITIONS", partitions.first(), partitions.last(), "COUNT", count);
+    List<?> reply =
+        sendScan(
+            "METER.SCAN",
+            cursor,
+            "PARTITIONS",
+            partitions.first(),
+            partitions.last(),
+            "COUNT",
+            count);
     List<Reading> readings = new ArrayList<>();
     for (Object record : (List<?>) reply.get(1)) {
       List<?> fields = (List<?>) record;
@@ -62,26 +70,46 @@ final class RespStoreClient implements StoreClient {
     return new Page(readings, Long.parseLong(decodeText(reply.getFirst())));
   }
 
-@Override public int countSilentKeys(PartitionRange partitions) throws IOException {
-int keyCount = 0;
-String cursor = "0";
-do {
-List<?> reply = sendScan("METER.SILENT", cursor, 0, "PARTITIONS", partitions.first(), partitions.last(), "COUNT", 2_000);
-cursor = decodeText(reply.getFirst());
-keyCount += ((List<?>) reply.get(1)).size();
-} while (!cursor.equals("0"));
-return keyCount;
-}
+  @Override
+  public int countSilentKeys(PartitionRange partitions) throws IOException {
+    int keyCount = 0;
+    String cursor = "0";
+    do {
+      List<?> reply =
+          sendScan(
+              "METER.SILENT",
+              cursor,
+              0,
+              "PARTITIONS",
+              partitions.first(),
+              partitions.last(),
+              "COUNT",
+              2_000);
+      cursor = decodeText(reply.getFirst());
+      keyCount += ((List<?>) reply.get(1)).size();
+    } while (!cursor.equals("0"));
+    return keyCount;
+  }
 
-@Override public int countHomes(byte[] key) throws IOException { return ((List<?>) sendCommand("METER.LOCATE", List.of(key))).size(); }
+  @Override
+  public int countHomes(byte[] key) throws IOException {
+    return ((List<?>) sendCommand("METER.LOCATE", List.of(key))).size();
+  }
 
-@Override public String deleteKey(byte[] key, long sequence) throws IOException { return decodeText(sendCommand("METER.DELETE", List.of(key, encodeText(sequence)))); }
+  @Override
+  public String deleteKey(byte[] key, long sequence) throws IOException {
+    return decodeText(sendCommand("METER.DELETE", List.of(key, encodeText(sequence))));
+  }
 
-@Override public void resetKey(byte[] key) throws IOException { sendCommand("METER.RESET", List.of(key)); }
+  @Override
+  public void resetKey(byte[] key) throws IOException {
+    sendCommand("METER.RESET", List.of(key));
+  }
 
-private List<?> sendScan(String name, Object... arguments) throws IOException {
-return (List<?>) sendCommand(name, Stream.of(arguments).map(RespStoreClient::encodeText).toList());
-}
+  private List<?> sendScan(String name, Object... arguments) throws IOException {
+    return (List<?>)
+        sendCommand(name, Stream.of(arguments).map(RespStoreClient::encodeText).toList());
+  }
 
   private List<?> sendForEach(String verb, int recordCount, List<byte[]> arguments)
       throws IOException {
