@@ -46,6 +46,8 @@ end_faults() {
 
 list_problems() { fetch_path 0 /v1/status | grep -oP '"code":"\K\w+' | paste -sd, || true; }
 
+count_copies() { fetch_path "$1" /metrics | awk '$1 == "lumen_replica_writes_total" { printf "%.0f", $2 }'; }
+
 wait_during_fault() {
   if [[ $1 == pauses ]]; then
     kill -STOP "$(get_pid 2)" && sleep 2 && kill -CONT "$(get_pid 2)" && sleep 8
@@ -55,7 +57,8 @@ wait_during_fault() {
 }
 
 measure_fault() {
-  local problems="" report_seconds readiness=ready
+  local problems="" report_seconds readiness=ready peer_count subject_count
+  peer_count=$(count_copies 0) subject_count=$(count_copies 2)
   start_fault "$1"
   SECONDS=0
   while [[ -z $problems ]] && ((SECONDS < ${FAULT_SECONDS:-90})); do
@@ -67,7 +70,9 @@ measure_fault() {
   end_faults
   SECONDS=0
   while [[ -n $(list_problems) ]] && ((SECONDS < 120)); do sleep 0.5; done
-  echo "$1: ${problems:-no problem} after $report_seconds s, $readiness, clear $SECONDS s after its end"
+  peer_count=$(($(count_copies 0) - peer_count)) subject_count=$(($(count_copies 2) - subject_count))
+  echo "$1: ${problems:-no problem} after $report_seconds s, $readiness, clear $SECONDS s after its end" \
+    "(missed copies: $((peer_count - subject_count)))"
   sleep 15
 }
 
