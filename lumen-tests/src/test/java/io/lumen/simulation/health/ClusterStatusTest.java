@@ -1,5 +1,7 @@
 package io.lumen.simulation.health;
 
+import io.lumen.protocol.Partitions;
+import io.lumen.simulation.load.Resource;
 import static io.lumen.simulation.health.MonitoredCluster.KEY_COUNT;
 import static io.lumen.simulation.health.MonitoredCluster.findNode;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -87,7 +89,38 @@ class ClusterStatusTest {
         .doesNotContain(removed + " is DOWN");
   }
 
-  @ParameterizedTest(name = "isOneDown={0}")
+  @Test
+  void slowNodeIsEvictedAndThenNoLongerReportsMissedCopies() {
+    var monitored = new MonitoredCluster(6, 4_000);
+    SimulatedNode slow = monitored.nodes.getFirst();
+    monitored.scenario.limitCapacity(slow, Resource.DISK, 1_000);
+
+    monitored.assertWithin(420, "it is evicted", () -> monitored.cluster.getRings().getLatest().isEvicted(slow.getName()));
+
+    monitored.assertWithin(20, "its problem ends", () -> monitored.listProblems().isEmpty());
+    JsonNode status = monitored.fetchStatus(monitored.nodes.getLast());
+    assertThat(status.at("/partitions/healthy").asInt()).isEqualTo(Partitions.COUNT);
+    assertThat(status.path("events").toString()).contains(slow + " reports SLOW_DISK");
+  }
+
+  @Test
+  void clusterWithoutAnyUdpStaysHealthyAndStillFindsADeadNode() {
+    var monitored = new MonitoredCluster(9, 0);
+    SimulatedNode source = monitored.nodes.getLast();
+    monitored.cluster.getNetwork().dropDatagrams((_, _) -> true);
+    monitored.runSeconds(60);
+
+    JsonNode status = monitored.fetchStatus(source);
+    assertThat(status.at("/partitions/healthy").asInt()).isEqualTo(Partitions.COUNT);
+    assertThat(status.findValuesAsText("code")).hasSize(9).containsOnly("UDP_BLOCKED");
+
+    SimulatedNode dead = monitored.nodes.getFirst();
+    dead.kill();
+    monitored.runSeconds(5);
+    assertThat(findNode(monitored.fetchStatus(source), dead).path("state").asText()).isEqualTo("DOWN");
+  }
+
+@ParameterizedTest(name = "isOneDown={0}")
   @ValueSource(booleans = {false, true})
   void rollingRestartGatedOnCheckStopFailsNoRequest(boolean isOneDown) {
     var monitored = new MonitoredCluster(9, 2_000);
