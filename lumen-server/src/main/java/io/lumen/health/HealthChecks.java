@@ -1,5 +1,6 @@
 package io.lumen.health;
 
+import java.util.List;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.lumen.membership.LocalProblems;
@@ -68,10 +69,7 @@ public final class HealthChecks {
     slownessDetector.recordDelays(lagNanos, pendingCommitAgeNanos);
     CopyWindow window = slownessSampler.pollWindow(nowNanos);
     if (window != null) {
-      // A node that cannot vote misses copies for a cause that is already reported.
-      boolean canVote =
-          isVoting && problems.getProblems().stream().noneMatch(Problem::preventsVoting);
-      slownessDetector.recordWindow(canVote ? window : CopyWindow.EMPTY, pollReportedDrops());
+      recordWindow(isVoting ? window : CopyWindow.EMPTY);
     }
     if (!isVoting) {
 
@@ -83,7 +81,18 @@ public final class HealthChecks {
     }
   }
 
-  /** A voting node without a record has no load to keep up with. */
+  private void recordWindow(CopyWindow window) {
+ boolean hasReportedDrops = pollReportedDrops();
+ List<Problem.Effect> effects = problems.getProblems().stream().map(Problem::getEffect).toList();
+ // Both effects explain the missed copies already. A slow disk may stall now and then, so a stall leaves the evidence as it is.
+ if (effects.contains(Problem.Effect.CANNOT_VOTE)) {
+   slownessDetector.recordWindow(CopyWindow.EMPTY, false);
+ } else if (!effects.contains(Problem.Effect.STALLED)) {
+   slownessDetector.recordWindow(window, hasReportedDrops);
+ }
+}
+
+/** A voting node without a record has no load to keep up with. */
   private boolean isEmpty() {
     return context.store.getRecordCount() == 0;
   }

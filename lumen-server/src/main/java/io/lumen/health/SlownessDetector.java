@@ -10,14 +10,13 @@ import io.lumen.membership.Problem;
 /**
  * Decides from successive {@link CopyWindow}s whether this home is SLOW, and why.
  *
- * <p>Invariant: one window without missed copies discards the evidence so far. A window is short
- * enough to fit between two pauses that recur every 10 s, so those never add up to SLOW.
+ * <p>Invariant: a window without missed copies cancels three with them. One fits between two 2 s pauses that recur every 10 s, so those never add up to SLOW.
  */
 final class SlownessDetector {
   static final long WINDOW_NANOS = SECONDS.toNanos(3);
 
   private static final int SLOW_WINDOW_COUNT = 10;
-  private static final int RECOVERY_WINDOW_COUNT = 3;
+  private static final int RECOVERY_WINDOW_COUNT = 3; private static final int COMPLETE_WINDOW_WEIGHT = 3;
 
   /** A mean event-loop lag or commit age below this does not explain missed copies. */
   private static final long MIN_CAUSE_NANOS = MILLISECONDS.toNanos(10);
@@ -29,12 +28,12 @@ final class SlownessDetector {
   private Evidence evidence = new Evidence();
   private int recoveredWindowCount;
 
-  /** What was measured since the last window without missed copies. */
+  /** What was measured since the score was last 0. */
   private static final class Evidence {
     CopyWindow total = CopyWindow.EMPTY;
 
-    /** The windows in which the co-replicas kept up, less those in which they did not. */
-    int windowCount;
+    /** The windows behind co-replicas that kept up, less the weighted other windows. */
+int score;
 
     long sampleCount;
     long lagSumNanos;
@@ -65,12 +64,12 @@ final class SlownessDetector {
       slot.clearProblem();
     }
     evidence.total = evidence.total.addWindow(window);
-    evidence.windowCount += isBehind ? 1 : -1;
-    boolean isComplete = evidence.windowCount == SLOW_WINDOW_COUNT;
-    if (isComplete && evidence.total.hasMissedCopies() && slot.getProblem() == null) {
+    if (isBehind) { evidence.score++; } else { evidence.score -= hasMissed ? 1 : COMPLETE_WINDOW_WEIGHT; }
+    boolean isConclusive = evidence.score == SLOW_WINDOW_COUNT;
+    if (isConclusive && evidence.total.hasMissedCopies() && slot.getProblem() == null) {
       reportCause();
     }
-    if (!hasMissed || evidence.windowCount <= 0 || isComplete) {
+    if (evidence.score <= 0 || isConclusive) {
       evidence = new Evidence();
     }
   }

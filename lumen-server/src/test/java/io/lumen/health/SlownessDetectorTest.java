@@ -20,25 +20,37 @@ class SlownessDetectorTest {
     var random = new SplittableRandom(seed);
     var problems = new LocalProblems("node");
     var detector = new SlownessDetector(problems);
-    int behindSinceCompleteCount = 0;
+    int uncancelledBehindCount = 0;
     for (int phaseIndex = 0; phaseIndex < 10; phaseIndex++) {
       CopyWindow window = List.of(COMPLETE, BEHIND, OVERLOADED).get(random.nextInt(3));
       int windowCount = random.nextInt(1, 12);
       boolean wasSlow = !problems.getProblems().isEmpty();
       recordWindows(detector, window, false, windowCount);
-      behindSinceCompleteCount = window.equals(COMPLETE) ? 0 : behindSinceCompleteCount;
-      behindSinceCompleteCount += window.equals(BEHIND) ? windowCount : 0;
+      if (window.equals(COMPLETE)) { uncancelledBehindCount = Math.max(0, uncancelledBehindCount - 3 * windowCount); }
+      uncancelledBehindCount += window.equals(BEHIND) ? windowCount : 0;
 
       if (window.equals(BEHIND) && windowCount >= 10) {
         assertThat(problems.getProblems()).containsExactly(Problem.SLOW_NETWORK);
       } else if ((!window.equals(BEHIND) && windowCount >= 3)
-          || (!wasSlow && behindSinceCompleteCount < 10)) {
+          || (!wasSlow && uncancelledBehindCount < 10)) {
         assertThat(problems.getProblems()).isEmpty();
       }
     }
   }
 
   @Example
+void isSlowAlthoughEveryEighthWindowIsComplete() {
+ var problems = new LocalProblems("node");
+ var detector = new SlownessDetector(problems);
+
+ recordWindows(detector, new CopyWindow(1_000, 500, 2), false, 7);
+ recordWindows(detector, COMPLETE, false, 1);
+ recordWindows(detector, new CopyWindow(1_000, 500, 2), false, 6);
+
+ assertThat(problems.getProblems()).containsExactly(Problem.SLOW_NETWORK);
+}
+
+@Example
   void ignoresReportedDropsThatTheCountsDoNotConfirm() {
     var problems = new LocalProblems("node");
 
