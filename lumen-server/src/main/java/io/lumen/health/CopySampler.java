@@ -46,8 +46,10 @@ final class CopySampler {
     }
     Map<Long, CopyComparison> firstComparisons = startComparisons;
     startWindow(nowNanos);
-    if (links.getCoReplicaDiskIds().isEmpty()) { return CopyWindow.EMPTY; }
-List<CopyWindow> windows = new ArrayList<>();
+    if (links.getCoReplicaDiskIds().isEmpty()) {
+      return CopyWindow.EMPTY;
+    }
+    List<CopyWindow> windows = new ArrayList<>();
     firstComparisons.forEach(
         (diskId, first) -> {
           CopyComparison last = startComparisons.getOrDefault(diskId, first);

@@ -1,6 +1,5 @@
 package io.lumen.health;
 
-import java.util.List;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.lumen.membership.LocalProblems;
@@ -9,6 +8,7 @@ import io.lumen.membership.Problem;
 import io.lumen.network.Scheduler;
 import io.lumen.peer.NodeContext;
 import io.lumen.peer.PeerLinks;
+import java.util.List;
 
 /** Runs one node's checks of its own data path, on the event loop, and derives its readiness. */
 public final class HealthChecks {
@@ -82,17 +82,18 @@ public final class HealthChecks {
   }
 
   private void recordWindow(CopyWindow window) {
- boolean hasReportedDrops = pollReportedDrops();
- List<Problem.Effect> effects = problems.getProblems().stream().map(Problem::getEffect).toList();
- // Both effects explain the missed copies already. A slow disk may stall now and then, so a stall leaves the evidence as it is.
- if (effects.contains(Problem.Effect.CANNOT_VOTE)) {
-   slownessDetector.recordWindow(CopyWindow.EMPTY, false);
- } else if (!effects.contains(Problem.Effect.STALLED)) {
-   slownessDetector.recordWindow(window, hasReportedDrops);
- }
-}
+    boolean hasReportedDrops = pollReportedDrops();
+    List<Problem.Effect> effects = problems.getProblems().stream().map(Problem::getEffect).toList();
+    // Both effects explain the missed copies already. A slow disk may stall now and then, so a
+    // stall leaves the evidence as it is.
+    if (effects.contains(Problem.Effect.CANNOT_VOTE)) {
+      slownessDetector.recordWindow(CopyWindow.EMPTY, false);
+    } else if (!effects.contains(Problem.Effect.STALLED)) {
+      slownessDetector.recordWindow(window, hasReportedDrops);
+    }
+  }
 
-/** A voting node without a record has no load to keep up with. */
+  /** A voting node without a record has no load to keep up with. */
   private boolean isEmpty() {
     return context.store.getRecordCount() == 0;
   }

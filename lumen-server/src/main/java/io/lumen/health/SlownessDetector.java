@@ -10,13 +10,15 @@ import io.lumen.membership.Problem;
 /**
  * Decides from successive {@link CopyWindow}s whether this home is SLOW, and why.
  *
- * <p>Invariant: a window without missed copies cancels three with them. One fits between two 2 s pauses that recur every 10 s, so those never add up to SLOW.
+ * <p>Invariant: a window without missed copies cancels three with them. One fits between two 2 s
+ * pauses that recur every 10 s, so those never add up to SLOW.
  */
 final class SlownessDetector {
   static final long WINDOW_NANOS = SECONDS.toNanos(3);
 
   private static final int SLOW_WINDOW_COUNT = 10;
-  private static final int RECOVERY_WINDOW_COUNT = 3; private static final int COMPLETE_WINDOW_WEIGHT = 3;
+  private static final int RECOVERY_WINDOW_COUNT = 3;
+  private static final int COMPLETE_WINDOW_WEIGHT = 3;
 
   /** A mean event-loop lag or commit age below this does not explain missed copies. */
   private static final long MIN_CAUSE_NANOS = MILLISECONDS.toNanos(10);
@@ -33,7 +35,7 @@ final class SlownessDetector {
     CopyWindow total = CopyWindow.EMPTY;
 
     /** The windows behind co-replicas that kept up, less the weighted other windows. */
-int score;
+    int score;
 
     long sampleCount;
     long lagSumNanos;
@@ -64,7 +66,11 @@ int score;
       slot.clearProblem();
     }
     evidence.total = evidence.total.addWindow(window);
-    if (isBehind) { evidence.score++; } else { evidence.score -= hasMissed ? 1 : COMPLETE_WINDOW_WEIGHT; }
+    if (isBehind) {
+      evidence.score++;
+    } else {
+      evidence.score -= hasMissed ? 1 : COMPLETE_WINDOW_WEIGHT;
+    }
     boolean isConclusive = evidence.score == SLOW_WINDOW_COUNT;
     if (isConclusive && evidence.total.hasMissedCopies() && slot.getProblem() == null) {
       reportCause();

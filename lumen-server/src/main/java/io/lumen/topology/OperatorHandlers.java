@@ -57,7 +57,9 @@ public final class OperatorHandlers {
     if (context.currentRing.getRing() != null) {
       call.refuse("the cluster is already initialized: epoch=" + context.currentRing.getEpoch());
     } else if (nodes.size() != nodeCount) {
-      call.refuse("%d nodes were expected, but %d have met".formatted(nodeCount, nodes.size()));
+      call.refuse(
+          "%d nodes were expected, but %d have met; nodes meet through their --seeds, over UDP on the peer port"
+              .formatted(nodeCount, nodes.size()));
     } else {
       Ring ring;
       try {

@@ -26,7 +26,9 @@ class SlownessDetectorTest {
       int windowCount = random.nextInt(1, 12);
       boolean wasSlow = !problems.getProblems().isEmpty();
       recordWindows(detector, window, false, windowCount);
-      if (window.equals(COMPLETE)) { uncancelledBehindCount = Math.max(0, uncancelledBehindCount - 3 * windowCount); }
+      if (window.equals(COMPLETE)) {
+        uncancelledBehindCount = Math.max(0, uncancelledBehindCount - 3 * windowCount);
+      }
       uncancelledBehindCount += window.equals(BEHIND) ? windowCount : 0;
 
       if (window.equals(BEHIND) && windowCount >= 10) {
@@ -39,18 +41,18 @@ class SlownessDetectorTest {
   }
 
   @Example
-void isSlowAlthoughEveryEighthWindowIsComplete() {
- var problems = new LocalProblems("node");
- var detector = new SlownessDetector(problems);
+  void isSlowAlthoughEveryEighthWindowIsComplete() {
+    var problems = new LocalProblems("node");
+    var detector = new SlownessDetector(problems);
 
- recordWindows(detector, new CopyWindow(1_000, 500, 2), false, 7);
- recordWindows(detector, COMPLETE, false, 1);
- recordWindows(detector, new CopyWindow(1_000, 500, 2), false, 6);
+    recordWindows(detector, new CopyWindow(1_000, 500, 2), false, 7);
+    recordWindows(detector, COMPLETE, false, 1);
+    recordWindows(detector, new CopyWindow(1_000, 500, 2), false, 6);
 
- assertThat(problems.getProblems()).containsExactly(Problem.SLOW_NETWORK);
-}
+    assertThat(problems.getProblems()).containsExactly(Problem.SLOW_NETWORK);
+  }
 
-@Example
+  @Example
   void ignoresReportedDropsThatTheCountsDoNotConfirm() {
     var problems = new LocalProblems("node");
 

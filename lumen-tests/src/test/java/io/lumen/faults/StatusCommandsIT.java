@@ -3,6 +3,8 @@ package io.lumen.faults;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lumen.cli.CommandResult;
+import io.lumen.cluster.ClusterOptions;
+import io.lumen.cluster.LocalCluster;
 import io.lumen.cluster.LocalNode;
 import io.lumen.ring.Member;
 import java.util.List;
@@ -50,6 +52,16 @@ class StatusCommandsIT extends ClusterTestBase {
 
     startAndWait();
     runCommand("status", "--check").assertSuccess();
+  }
+
+  @Test
+  void initNamesUdpWhileNodesAreMissing() {
+    cluster =
+        closeAfterTest(
+            LocalCluster.create(directory.resolve("cluster"), ClusterOptions.onFreePorts(3)));
+    cluster.startNodes("node-0");
+
+    runCommand("init", "--nodes", 3, "--timeout", "1s").assertFailure("but 1 have met", "UDP");
   }
 
   private String fetchClusterInfo(String name) {

@@ -1,14 +1,14 @@
 package io.lumen.simulation.health;
 
-import io.lumen.protocol.Partitions;
-import io.lumen.simulation.load.Resource;
 import static io.lumen.simulation.health.MonitoredCluster.KEY_COUNT;
 import static io.lumen.simulation.health.MonitoredCluster.findNode;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.lumen.membership.ClusterTotals;
+import io.lumen.protocol.Partitions;
 import io.lumen.simulation.cluster.SimulatedNode;
+import io.lumen.simulation.load.Resource;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -95,7 +95,10 @@ class ClusterStatusTest {
     SimulatedNode slow = monitored.nodes.getFirst();
     monitored.scenario.limitCapacity(slow, Resource.DISK, 1_000);
 
-    monitored.assertWithin(420, "it is evicted", () -> monitored.cluster.getRings().getLatest().isEvicted(slow.getName()));
+    monitored.assertWithin(
+        420,
+        "it is evicted",
+        () -> monitored.cluster.getRings().getLatest().isEvicted(slow.getName()));
 
     monitored.assertWithin(20, "its problem ends", () -> monitored.listProblems().isEmpty());
     JsonNode status = monitored.fetchStatus(monitored.nodes.getLast());
@@ -117,10 +120,11 @@ class ClusterStatusTest {
     SimulatedNode dead = monitored.nodes.getFirst();
     dead.kill();
     monitored.runSeconds(5);
-    assertThat(findNode(monitored.fetchStatus(source), dead).path("state").asText()).isEqualTo("DOWN");
+    assertThat(findNode(monitored.fetchStatus(source), dead).path("state").asText())
+        .isEqualTo("DOWN");
   }
 
-@ParameterizedTest(name = "isOneDown={0}")
+  @ParameterizedTest(name = "isOneDown={0}")
   @ValueSource(booleans = {false, true})
   void rollingRestartGatedOnCheckStopFailsNoRequest(boolean isOneDown) {
     var monitored = new MonitoredCluster(9, 2_000);
