@@ -8,6 +8,7 @@ import io.lumen.protocol.Outcome;
 import io.lumen.ring.Member;
 import io.lumen.ring.Ring;
 import io.lumen.simulation.Simulation;
+import io.lumen.simulation.load.LoadPhase;
 import java.time.Duration;
 import java.util.EnumSet;
 import java.util.Map;
@@ -36,6 +37,9 @@ public final class SeedRun {
 
   /** Every seed with remainder 1 has deletes, resets and silent listings. */
   private static final int LIFE_CYCLE_SEED_INTERVAL = 2;
+
+  /** One seed in this many ends with a {@link LoadPhase}. */
+  private static final int SEEDS_PER_LOAD_PHASE = 4;
 
   /** The result of a seed; {@code failure} is null if it passed. */
   public record Result(
@@ -90,6 +94,7 @@ public final class SeedRun {
   private void execute() {
     Simulation simulation = cluster.getSimulation();
     cluster.getReplicas().startSampling();
+    cluster.getAvailability().start();
     workload.start();
     if (simulation.getSeed() % RECOVERY_SEED_INTERVAL == 0) {
       injectFaults(EnumSet.range(Fault.LOSSY_NETWORK, Fault.FULL_DISK), random.nextInt(2, 10));
@@ -125,6 +130,10 @@ public final class SeedRun {
       counters.put("clients with no live address", orphanCount);
     }
     workload.checkService();
+    if (random.nextInt(SEEDS_PER_LOAD_PHASE) == 0) {
+      counters.put("load phases", 1L);
+      counters.put("load phases with a slow quorum", new LoadPhase(cluster).run() ? 1L : 0L);
+    }
     collectCounters();
   }
 
