@@ -18,56 +18,35 @@ import org.jspecify.annotations.Nullable;
  * decides the delimiter. Other columns, empty rows and repeated headers are skipped.
  */
 final class CsvRowParser implements RowParser {
-  private static final List<Character> DELIMITERS = List.of(',', ';', '\t', '|');
-  private static final int HEADER_SEARCH_CHARS = 64 << 10;
-  private static final int MAX_COLUMNS = 16_384;
   private static final List<Column> REQUIRED = List.of(Column.KEY, Column.SEQUENCE, Column.VALUE);
-  private static final Pattern LINE_START = Pattern.compile("(?<=\n)|(?<=\r)(?!\n)");
 
   private record Header(int lineIndex, char delimiter, List<String> labels) {}
 
-  private final CsvParser parser;
-  private final long skippedLineCount;
+  private final CsvCellReader cellReader;
 
   /** What each cell of a row holds; null for a column that is not ours. */
   private final @Nullable Column[] columns;
 
-  private long lineNumber;
-
   CsvRowParser(BufferedReader reader, Consumer<String> notices) throws IOException {
     Header header = skipToHeader(reader);
-    skippedLineCount = header.lineIndex();
+    int skippedLineCount = header.lineIndex();
     if (skippedLineCount > 0) {
       notices.accept(
           "The header is on line %d; the lines above it are skipped."
               .formatted(skippedLineCount + 1));
     }
     columns = header.labels().stream().map(Column::find).toArray(Column[]::new);
-
-    // Spaces belong to keys and values, unless the header shows that they pad the columns.
-    boolean isPadded = header.labels().stream().skip(1).allMatch(label -> label.startsWith(" "));
-    parser =
-        FileFormat.CSV_FACTORY
-            .copy()
-            .configure(CsvParser.Feature.TRIM_SPACES, isPadded)
-            .createParser(reader);
-    parser.setSchema(CsvSchema.emptySchema().withColumnSeparator(header.delimiter()));
+    cellReader = new CsvCellReader(reader, header.delimiter(), skippedLineCount, header.labels());
   }
 
   private static Header skipToHeader(BufferedReader reader) throws IOException {
-    var start = CharBuffer.allocate(HEADER_SEARCH_CHARS);
-    reader.mark(HEADER_SEARCH_CHARS + 1);
-    for (int count = 0; count >= 0 && start.hasRemaining(); ) {
-      count = reader.read(start);
-    }
-    reader.reset();
-    String[] lines = LINE_START.split(start.flip(), -1);
-    for (int lineIndex = 0; lineIndex < lines.length; lineIndex++) {
-      for (char delimiter : DELIMITERS) {
+    List<String> lines = CsvCellReader.peekLines(reader);
+    for (int lineIndex = 0; lineIndex < lines.size(); lineIndex++) {
+      for (char delimiter : CsvCellReader.DELIMITERS) {
         List<String> labels =
-            List.of(lines[lineIndex].replace("\"", "").split(Pattern.quote("" + delimiter)));
+            List.of(lines.get(lineIndex).replace("\"", "").split(Pattern.quote("" + delimiter)));
         if (labels.stream().map(Column::find).toList().containsAll(REQUIRED)) {
-          if (lineIndex == lines.length - 1) {
+          if (lineIndex == lines.size() - 1) {
             throw new IllegalArgumentException("the file is truncated: its header has no line end");
           }
           return new Header(lineIndex, delimiter, labels);
@@ -77,35 +56,17 @@ final class CsvRowParser implements RowParser {
     }
     throw new IllegalArgumentException(
         "the header must name the columns key, sequence and value, but the file starts with "
-            + Row.quote(lines[0].strip()));
+            + Row.quote(lines.getFirst().strip()) + "; select other columns with --key-column, --sequence-column and --value-column");
   }
 
   @Override
   public @Nullable Row readRow() throws IOException {
-    while (true) {
-      lineNumber = skippedLineCount + parser.currentLocation().getLineNr();
-      if (parser.nextToken() == null) {
-        return null;
-      }
-      List<String> cells = readCells();
-      if (!cells.stream().allMatch(cell -> Row.trim(cell).isEmpty()) && !isHeader(cells)) {
+    for (List<String> cells = cellReader.readRow(); cells != null; cells = cellReader.readRow()) {
+      if (!isHeader(cells)) {
         return toRow(cells);
       }
     }
-  }
-
-  private List<String> readCells() throws IOException {
-    List<String> cells = new ArrayList<>(columns.length);
-    long charCount = 0;
-    while (parser.nextToken() == JsonToken.VALUE_STRING) {
-      cells.add(parser.getText());
-      charCount += cells.getLast().length();
-      if (cells.size() > MAX_COLUMNS || charCount > 4 * FileFormat.MAX_CELL_CHARS) {
-        throw new IllegalArgumentException(
-            "the row is too long: cellCount=%d, charCount=%d".formatted(cells.size(), charCount));
-      }
-    }
-    return cells;
+    return null;
   }
 
   private boolean isHeader(List<String> cells) {
@@ -119,21 +80,18 @@ final class CsvRowParser implements RowParser {
   }
 
   private Row toRow(List<String> cells) {
-    var row = new Row(lineNumber);
+    var row = new Row(getLineNumber());
     row.firstCell = cells.getFirst();
     for (int index = cells.size(); index < columns.length; index++) {
       row.lacksHeaderColumn |= columns[index] != null;
     }
-    for (int index = 0; index < cells.size(); index++) {
-      Column column = index < columns.length ? columns[index] : null;
+    for (int index = 0; index < Math.min(cells.size(), columns.length); index++) {
+      Column column = columns[index];
       if (column != null) {
         row.setCell(column, cells.get(index));
-      } else if (index >= columns.length && !cells.get(index).isBlank()) {
-        throw new IllegalArgumentException(
-            "the row has %d cells, but the header has %d; quote a cell that contains the delimiter"
-                .formatted(cells.size(), columns.length));
       }
     }
+    CsvCellReader.checkWidth(cells, columns.length);
     return row;
   }
 
@@ -144,6 +102,6 @@ final class CsvRowParser implements RowParser {
 
   @Override
   public long getLineNumber() {
-    return lineNumber;
+    return cellReader.getLineNumber();
   }
 }

@@ -4,15 +4,22 @@ import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
 import java.io.IOException;
 import java.io.Reader;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** Reads JSON Lines, or an array of the same objects. Other fields are skipped. */
 final class JsonRowParser implements RowParser {
   private final JsonParser parser;
+  private final @Nullable ColumnMapping mapping;
+  private final List<String> selectors;
   private long lineNumber;
   private boolean isInsideRow;
 
-  JsonRowParser(Reader reader) throws IOException {
+  JsonRowParser(Reader reader, @Nullable ColumnMapping mapping) throws IOException {
+    this.mapping = mapping;
+    selectors = mapping == null ? List.of() : mapping.listSelectors();
     parser = FileFormat.JSON_FACTORY.createParser(reader);
   }
 
@@ -33,21 +40,59 @@ final class JsonRowParser implements RowParser {
           "expected an object with key, sequence and value, but found "
               + Row.quote(parser.getText()));
     }
+    return mapping == null ? readStandardFields() : readMappedFields(mapping);
+  }
+
+  private Row readStandardFields() throws IOException {
     var row = new Row(lineNumber);
     for (String name = parser.nextFieldName(); name != null; name = parser.nextFieldName()) {
       Column column = Column.find(name);
-      JsonToken value = parser.nextToken();
-      if (column == null || value == JsonToken.VALUE_NULL) {
-        parser.skipChildren();
-      } else if (value.isScalarValue()) {
-        // A number keeps its spelling, so no digit is rounded.
-        row.setCell(column, parser.getText());
-      } else {
-        throw new IllegalArgumentException(
-            column.label + " must be a string or a number, but is an object or an array");
+      String text = readValue(column == null ? null : column.label);
+      if (column != null && text != null) {
+        row.setCell(column, text);
       }
     }
     return row;
+  }
+
+  private Row readMappedFields(ColumnMapping fieldMapping) throws IOException {
+    Map<String, String> cells = new HashMap<>();
+    for (String name = parser.nextFieldName(); name != null; name = parser.nextFieldName()) {
+      ColumnMapping.checkLabel(name);
+      String selector = findSelector(name);
+      String text = readValue(selector);
+      if (text != null && cells.put(selector, text) != null) {
+        throw new IllegalArgumentException(selector + " appears twice");
+      }
+    }
+    return fieldMapping.createRow(lineNumber, selector -> getRequiredCell(cells, selector));
+  }
+
+  private @Nullable String findSelector(String name) {
+    return selectors.stream().filter(it -> ColumnMapping.matchesLabel(it, name)).findFirst().orElse(null);
+  }
+
+  private static String getRequiredCell(Map<String, String> cells, String selector) {
+    String cell = cells.get(selector);
+    if (cell == null) {
+      throw new IllegalArgumentException("the field named %s is missing or null".formatted(Row.quote(selector)));
+    }
+    return cell;
+  }
+
+  /** Returns the text of the next value, or null for a null. Without a label it skips the value. */
+  private @Nullable String readValue(@Nullable String label) throws IOException {
+    JsonToken value = parser.nextToken();
+    if (label == null || value == JsonToken.VALUE_NULL) {
+      parser.skipChildren();
+      return null;
+    }
+    if (!value.isScalarValue()) {
+      throw new IllegalArgumentException(
+          label + " must be a string or a number, but is an object or an array");
+    }
+    // A number keeps its spelling, so no digit is rounded.
+    return parser.getText();
   }
 
   @Override

@@ -22,8 +22,9 @@ import org.jspecify.annotations.Nullable;
  *
  * @param sourceName names the file in error messages
  * @param charset applies unless the file starts with a byte order mark
+ * @param mapping null for a file with the columns key, sequence and value
  */
-public record ReadingParser(String sourceName, FileFormat format, Charset charset) {
+public record ReadingParser(String sourceName, FileFormat format, Charset charset, @Nullable ColumnMapping mapping) {
   /**
    * Replaces undecodable bytes. No valid text has an unpaired surrogate, so the cell is rejected,
    * with its line; the decoder itself runs ahead of the parser and cannot name the line.
@@ -65,7 +66,7 @@ public record ReadingParser(String sourceName, FileFormat format, Charset charse
     RowParser rows = createRowParser(new BufferedReader(source), notices);
     var truncationCheck = new TruncationCheck(rows.hasHeaderColumn(Column.LUMEN_EXPORT));
     var totalsFilter = new TotalsRowFilter();
-    boolean mayHaveTotals = format == FileFormat.CSV && !rows.hasHeaderColumn(Column.KEY_ENCODING);
+    boolean mayHaveTotals = mapping == null && format == FileFormat.CSV && !rows.hasHeaderColumn(Column.KEY_ENCODING);
     long lineNumber = 1;
     try {
       for (Row next = readRow(rows); next != null; ) {
@@ -76,7 +77,7 @@ public record ReadingParser(String sourceName, FileFormat format, Charset charse
           truncationCheck.checkUnterminatedRow(row);
         }
         if (mayHaveTotals && totalsFilter.isTotalsRow(row, next == null)) {
-          notices.accept("Line %d is a totals row; it is skipped.".formatted(lineNumber));
+          notices.accept(TotalsRowFilter.formatNotice(lineNumber));
           continue;
         }
         BackupRecord record = VersionCells.parseRow(row);
@@ -96,9 +97,12 @@ public record ReadingParser(String sourceName, FileFormat format, Charset charse
   private RowParser createRowParser(BufferedReader reader, Consumer<String> notices)
       throws IOException {
     try {
-      return format == FileFormat.CSV
+      if (format == FileFormat.JSONL) {
+        return new JsonRowParser(reader, mapping);
+      }
+      return mapping == null
           ? new CsvRowParser(reader, notices)
-          : new JsonRowParser(reader);
+          : new MappedCsvRowParser(reader, mapping, notices);
     } catch (IllegalArgumentException e) {
       throw createFailure(1, e);
     }

@@ -48,7 +48,11 @@ final class TotalsRowFilter {
     return false;
   }
 
-  private static boolean isLabel(String cell) {
+  static String formatNotice(long lineNumber) {
+    return "Line %d is a totals row; it is skipped.".formatted(lineNumber);
+  }
+
+  static boolean isLabel(String cell) {
     return LABEL.matcher(Row.trim(cell)).matches();
   }
 }

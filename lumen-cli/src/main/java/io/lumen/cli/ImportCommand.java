@@ -30,11 +30,14 @@ import picocli.CommandLine.Parameters;
     footer = {
       "%nExamples:",
       "  lumen import readings.csv",
+      "  lumen import usage.csv --key-column meter --value-column kwh \\",
+      "      --sequence-column date,time --time-format 'dd/MM/yyyy HH:mm'",
       "  zstdcat readings.jsonl.zst | lumen import --format jsonl -"
     })
 final class ImportCommand implements Callable<Integer> {
   @Mixin ConnectionOptions connection;
   @Mixin TransferOptions transfer;
+  @Mixin ColumnOptions columns;
   @Mixin Output output;
 
   @Parameters(paramLabel = "FILE", description = "The file, or - for standard input.")
@@ -50,7 +53,7 @@ final class ImportCommand implements Callable<Integer> {
   public Integer call() throws IOException {
     boolean isStandardInput = file.equals(TransferOptions.STANDARD_STREAM);
     String sourceName = isStandardInput ? "standard input" : file.toString();
-    var parser = new ReadingParser(sourceName, transfer.chooseFormat(file), charset);
+    var parser = new ReadingParser(sourceName, transfer.chooseFormat(file), charset, columns.toMapping());
     try (InputStream input = isStandardInput ? System.in : Files.newInputStream(file);
         LumenClient client = connection.connectClient()) {
       var writer = new ClusterWriter(client);

@@ -51,7 +51,7 @@ class ExportIntegrityTest {
 
   private static void parseInto(FileFormat format, byte[] content, List<Reading> readings)
       throws IOException {
-    new ReadingParser("input", format, UTF_8)
+    new ReadingParser("input", format, UTF_8, null)
         .parse(
             new ByteArrayInputStream(content),
             _ -> {},

@@ -43,7 +43,7 @@ class FileFormatsTest {
 
   private static List<Reading> parse(FileFormat format, byte[] content) throws IOException {
     List<Reading> readings = new ArrayList<>();
-    new ReadingParser("input", format, UTF_8)
+    new ReadingParser("input", format, UTF_8, null)
         .parse(
             new ByteArrayInputStream(content),
             notice -> {},

@@ -17,7 +17,7 @@ class ImporterTest {
   private static void importThreeRecords(Importer importer) throws IOException {
     importer.importFrom(
         new ByteArrayInputStream("key,sequence,value\na,1,v\nb,2,v\nc,3,v\n".getBytes(UTF_8)),
-        new ReadingParser("input", FileFormat.CSV, UTF_8),
+        new ReadingParser("input", FileFormat.CSV, UTF_8, null),
         notice -> {});
   }
 

@@ -102,7 +102,7 @@ class VersionCellsTest {
   private static List<BackupRecord> parseRecords(FileFormat format, String content)
       throws IOException {
     List<BackupRecord> records = new ArrayList<>();
-    new ReadingParser("input", format, UTF_8)
+    new ReadingParser("input", format, UTF_8, null)
         .parse(
             new ByteArrayInputStream(content.getBytes(UTF_8)),
             _ -> {},

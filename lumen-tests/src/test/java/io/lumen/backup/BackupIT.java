@@ -15,6 +15,7 @@ import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
@@ -108,5 +109,34 @@ class BackupIT {
       assertThat(conflicting.output()).contains("1 saved, 1 superseded", "lines [3]");
       assertThat(client.get("a").orElseThrow().value()).asString(UTF_8).isEqualTo("newer");
     }
+  }
+
+  @Test
+  void importsAFileWithColumnsAndTimesOfItsOwn() throws IOException {
+    Path file = directory.resolve("usage.csv");
+    Files.writeString(
+        file,
+        """
+        Day;Hour;Meter;Register;kWh
+        02.04.2026;02:15;7001;Import;1,5
+        02.04.2026;02:15;7001;Export;0,0
+        """);
+    try (LocalCluster cluster = startCluster("cluster", 3);
+        LumenClient client = LumenClient.connect(cluster.getClientOptions())) {
+      assertThat(importUsageFile(cluster, file, "meter,register").output()).contains("2 saved");
+      Reading reading = client.get("7001:Import").orElseThrow();
+      assertThat(Instant.ofEpochMilli(reading.sequence())).isEqualTo("2026-04-02T00:15:00Z");
+      assertThat(reading.value()).asString(UTF_8).isEqualTo("1,5");
+
+      Result conflicting = importUsageFile(cluster, file, "3");
+      assertThat(conflicting.exitCode()).isOne();
+      assertThat(conflicting.output()).contains("CONFLICT", "lines [3]");
+      assertThat(importUsageFile(cluster, file, "0").exitCode()).isEqualTo(2);
+    }
+  }
+
+  private static Result importUsageFile(LocalCluster cluster, Path file, String keyColumns) {
+    return runCommand(cluster, "import", file, "--key-column=" + keyColumns, "--sequence-column=1,2",
+        "--value-column=5", "--time-format=dd.MM.yyyy HH:mm", "--time-zone=Europe/Berlin");
   }
 }

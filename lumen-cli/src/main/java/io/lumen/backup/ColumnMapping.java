@@ -1,0 +1,112 @@
+package io.lumen.backup;
+
+import java.util.List;
+import java.util.function.UnaryOperator;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/**
+ * Where a file with columns of its own has the parts of a record. A column is selected by its name,
+ * or by its number from 1.
+ *
+ * @param keyColumns their cells are joined with a colon
+ * @param sequenceColumns their cells are joined with a space
+ */
+public record ColumnMapping(
+    List<String> keyColumns,
+    List<String> sequenceColumns,
+    String valueColumn,
+    SequenceFormat sequenceFormat) {
+  private static final Pattern COLUMN_NUMBER = Pattern.compile("[0-9]{1,9}");
+
+  /** Exporters write {@code ="0042"} to make a spreadsheet keep the text 0042. */
+  private static final Pattern TEXT_FORMULA = Pattern.compile("=\"([^\"]*)\"");
+
+  /** What a spreadsheet makes of a long meter ID. Many IDs round to the same one. */
+  private static final Pattern ROUNDED_NUMBER = Pattern.compile("[0-9]([.,][0-9]+)?[Ee]\\+[0-9]{2}");
+
+  /** Throws {@link IllegalArgumentException} if a selector is empty or 0. */
+  public ColumnMapping {
+    keyColumns = normalizeSelectors("--key-column", keyColumns);
+    sequenceColumns = normalizeSelectors("--sequence-column", sequenceColumns);
+    valueColumn = normalizeSelectors("--value-column", List.of(valueColumn)).getFirst();
+  }
+
+  private static List<String> normalizeSelectors(String optionName, List<String> selectors) {
+    List<String> trimmed = selectors.stream().map(Row::trim).toList();
+    if (trimmed.isEmpty() || trimmed.stream().anyMatch(selector -> selector.matches("0*"))) {
+      throw new IllegalArgumentException(
+          "%s takes column names, or numbers from 1, but is %s"
+              .formatted(optionName, Row.quote(String.join(",", selectors))));
+    }
+    return trimmed;
+  }
+
+  static boolean isNumber(String selector) {
+    return COLUMN_NUMBER.matcher(selector).matches();
+  }
+
+  static boolean matchesLabel(String selector, String label) {
+    return selector.equalsIgnoreCase(Row.trim(label));
+  }
+
+  /** Rejects a column that changes the meaning of the others, which a mapping would ignore. */
+  static void checkLabel(String label) {
+    Column column = Column.find(label);
+    if (column == Column.KEY_ENCODING
+        || column == Column.VALUE_ENCODING
+        || column == Column.LUMEN_EXPORT) {
+      throw new IllegalArgumentException(
+          "the file has the %s column of an export; import it without column and time options"
+              .formatted(column.label));
+    }
+  }
+
+  List<String> listSelectors() {
+    return Stream.of(keyColumns, sequenceColumns, List.of(valueColumn))
+        .flatMap(List::stream)
+        .distinct()
+        .toList();
+  }
+
+  /** {@code cellGetter} returns the cell of a selector, here and in {@link #createRow}. */
+  String joinSequenceCells(UnaryOperator<String> cellGetter) {
+    return sequenceColumns.stream()
+        .map(selector -> removeTextFormula(Row.trim(cellGetter.apply(selector))))
+        .collect(Collectors.joining(" "));
+  }
+
+  /** Returns the row that a file with the columns key, sequence and value would have. */
+  Row createRow(long lineNumber, UnaryOperator<String> cellGetter) {
+    var row = new Row(lineNumber);
+    long sequence = sequenceFormat.parseSequence(joinSequenceCells(cellGetter));
+    row.setCell(Column.SEQUENCE, Long.toString(sequence));
+    row.setCell(
+        Column.KEY,
+        keyColumns.stream()
+            .map(selector -> toKeyPart(selector, cellGetter.apply(selector)))
+            .collect(Collectors.joining(":")));
+    row.setCell(Column.VALUE, removeTextFormula(cellGetter.apply(valueColumn)));
+    return row;
+  }
+
+  private static String toKeyPart(String selector, String cell) {
+    String text = removeTextFormula(cell);
+    if (Row.trim(text).isEmpty()) {
+      throw new IllegalArgumentException("key column %s is empty".formatted(selector));
+    }
+    if (ROUNDED_NUMBER.matcher(Row.trim(cell)).matches()) {
+      throw new IllegalArgumentException(
+          "key column %s is %s, a number that a spreadsheet has rounded; use the original file"
+              .formatted(selector, Row.quote(cell)));
+    }
+    return text;
+  }
+
+  private static String removeTextFormula(String cell) {
+    Matcher matcher = TEXT_FORMULA.matcher(cell);
+    return matcher.matches() ? matcher.group(1) : cell;
+  }
+}

@@ -1,0 +1,112 @@
+package io.lumen.backup;
+
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.core.JsonToken;
+import com.fasterxml.jackson.dataformat.csv.CsvParser;
+import com.fasterxml.jackson.dataformat.csv.CsvSchema;
+import java.io.BufferedReader;
+import java.io.IOException;
+import java.io.Reader;
+import java.io.StringReader;
+import java.nio.CharBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/** Splits CSV with a known delimiter into rows of cells, in bounded memory. */
+final class CsvCellReader {
+  static final List<Character> DELIMITERS = List.of(',', ';', '\t', '|');
+
+  private static final int PEEKED_CHARS = 64 << 10;
+  private static final int MAX_COLUMNS = 16_384;
+  private static final Pattern LINE_START = Pattern.compile("(?<=\n)|(?<=\r)(?!\n)");
+
+  private final CsvParser parser;
+  private final long skippedLineCount;
+  private long lineNumber;
+
+  /**
+   * Reads the lines that follow the first {@code skippedLineCount}, which the caller has consumed.
+   * Spaces belong to the cells, unless {@code headerLabels} show that they pad the columns.
+   */
+  CsvCellReader(Reader reader, char delimiter, long skippedLineCount, List<String> headerLabels)
+      throws IOException {
+    this.skippedLineCount = skippedLineCount;
+    boolean isPadded =
+        headerLabels.size() > 1
+            && headerLabels.stream().skip(1).allMatch(label -> label.startsWith(" "));
+    parser =
+        FileFormat.CSV_FACTORY
+            .copy()
+            .configure(CsvParser.Feature.TRIM_SPACES, isPadded)
+            .createParser(reader);
+    parser.setSchema(CsvSchema.emptySchema().withColumnSeparator(delimiter));
+  }
+
+  /** Returns the first lines with their line ends, without consuming them. The last has none. */
+  static List<String> peekLines(BufferedReader reader) throws IOException {
+    var start = CharBuffer.allocate(PEEKED_CHARS);
+    reader.mark(PEEKED_CHARS + 1);
+    for (int count = 0; count >= 0 && start.hasRemaining(); ) {
+      count = reader.read(start);
+    }
+    reader.reset();
+    return List.of(LINE_START.split(start.flip(), -1));
+  }
+
+  /** Returns the cells of one line, or none if it is empty or is no CSV with this delimiter. */
+  static List<String> splitLine(String line, char delimiter) throws IOException {
+    try {
+      List<String> cells =
+          new CsvCellReader(new StringReader(line), delimiter, 0, List.of()).readRow();
+      return cells == null ? List.of() : cells;
+    } catch (JsonProcessingException | IllegalArgumentException e) {
+      return List.of();
+    }
+  }
+
+  /** Throws {@link IllegalArgumentException} if a cell after the last column is not blank. */
+  static void checkWidth(List<String> cells, int columnCount) {
+    for (int index = columnCount; index < cells.size(); index++) {
+      if (!cells.get(index).isBlank()) {
+        throw new IllegalArgumentException(
+            "the row has %d cells, but the header has %d; quote a cell that contains the delimiter"
+                .formatted(cells.size(), columnCount));
+      }
+    }
+  }
+
+  /** Returns the next row that is not empty, or null at the end. */
+  @Nullable List<String> readRow() throws IOException {
+    while (true) {
+      lineNumber = skippedLineCount + parser.currentLocation().getLineNr();
+      if (parser.nextToken() == null) {
+        return null;
+      }
+      List<String> cells = readCells();
+      if (!cells.stream().allMatch(cell -> Row.trim(cell).isEmpty())) {
+        return cells;
+      }
+    }
+  }
+
+  private List<String> readCells() throws IOException {
+    List<String> cells = new ArrayList<>();
+    long charCount = 0;
+    while (parser.nextToken() == JsonToken.VALUE_STRING) {
+      cells.add(parser.getText());
+      charCount += cells.getLast().length();
+      if (cells.size() > MAX_COLUMNS || charCount > 4 * FileFormat.MAX_CELL_CHARS) {
+        throw new IllegalArgumentException(
+            "the row is too long: cellCount=%d, charCount=%d".formatted(cells.size(), charCount));
+      }
+    }
+    return cells;
+  }
+
+  /** Returns the line on which the row that was last read, or is being read, starts. */
+  long getLineNumber() {
+    return lineNumber;
+  }
+}

@@ -1,0 +1,142 @@
+package io.lumen.backup;
+
+import static java.time.temporal.ChronoField.DAY_OF_MONTH;
+import static java.time.temporal.ChronoField.HOUR_OF_DAY;
+import static java.time.temporal.ChronoField.INSTANT_SECONDS;
+import static java.time.temporal.ChronoField.OFFSET_SECONDS;
+import static java.util.Objects.requireNonNullElse;
+
+import java.text.ParsePosition;
+import java.time.DateTimeException;
+import java.time.Instant;
+import java.time.LocalDate;
+import java.time.LocalDateTime;
+import java.time.LocalTime;
+import java.time.ZoneId;
+import java.time.format.DateTimeFormatter;
+import java.time.format.DateTimeFormatterBuilder;
+import java.time.temporal.ChronoField;
+import java.time.temporal.TemporalAccessor;
+import java.time.temporal.TemporalQueries;
+import java.util.Locale;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Reads a date and time as a sequence in Unix milliseconds. */
+public final class TimeFormat implements SequenceFormat {
+  private static final String ISO_NAME = "iso";
+
+  private final String pattern;
+  private final DateTimeFormatter formatter;
+  private final ZoneId defaultZone;
+
+  /**
+   * Creates the format.
+   *
+   * @param pattern {@code iso}, or a {@link DateTimeFormatter} pattern
+   * @param defaultZone applies to a time that has neither an offset nor a zone
+   * @throws IllegalArgumentException if the pattern is malformed
+   */
+  public TimeFormat(String pattern, ZoneId defaultZone) {
+    this.pattern = pattern;
+    this.defaultZone = defaultZone;
+    var builder = new DateTimeFormatterBuilder().parseCaseInsensitive();
+    if (pattern.equalsIgnoreCase(ISO_NAME)) {
+      builder
+          .append(DateTimeFormatter.ISO_LOCAL_DATE)
+          .optionalStart()
+          .appendPattern("['T'][ ]")
+          .append(DateTimeFormatter.ISO_LOCAL_TIME)
+          .appendPattern("[ ][XXX][X]['['VV']']");
+    } else {
+      builder.appendPattern(pattern);
+    }
+    formatter = builder.toFormatter(Locale.ENGLISH);
+  }
+
+  @Override
+  public boolean matchesSyntax(String text) {
+    return findFields(normalizeSpaces(text)) != null;
+  }
+
+  @Override
+  public long parseSequence(String text) {
+    String normalized = normalizeSpaces(text);
+    TemporalAccessor fields = findFields(normalized);
+    if (fields == null) {
+      throw new IllegalArgumentException(
+          "the sequence %s is not %s".formatted(Row.quote(text), describeSyntax()));
+    }
+    try {
+      long unixMillis = resolveInstant(fields, formatter.parse(normalized)).toEpochMilli();
+      if (unixMillis < 0) {
+        throw new DateTimeException("a sequence cannot be before 1970");
+      }
+      return unixMillis;
+    } catch (DateTimeException | ArithmeticException e) {
+      throw new IllegalArgumentException(
+          "the time %s is invalid for --time-format '%s': %s"
+              .formatted(Row.quote(text), pattern, requireNonNullElse(e.getCause(), e).getMessage()),
+          e);
+    }
+  }
+
+  @Override
+  public String describeSyntax() {
+    return "a time that matches --time-format '%s'".formatted(pattern);
+  }
+
+  /** Current locale data put a narrow no-break space before AM and PM. */
+  private static String normalizeSpaces(String text) {
+    return Row.trim(text.replace('\u202F', ' '));
+  }
+
+  /** Returns the fields as they are written, or null unless the pattern matches the whole text. */
+  private @Nullable TemporalAccessor findFields(String text) {
+    var position = new ParsePosition(0);
+    try {
+      TemporalAccessor fields = formatter.parseUnresolved(text, position);
+      return position.getIndex() == text.length() ? fields : null;
+    } catch (DateTimeException e) {
+      return null; // An offset that is out of range.
+    }
+  }
+
+  private Instant resolveInstant(TemporalAccessor fields, TemporalAccessor resolved) {
+    LocalDateTime dateTime = resolveDate(fields, resolved).atTime(resolveTime(resolved));
+    ZoneId zone = requireNonNullElse(resolved.query(TemporalQueries.zone()), defaultZone);
+    if (!resolved.isSupported(OFFSET_SECONDS)
+        && zone.getRules().getValidOffsets(dateTime).isEmpty()) {
+      throw new DateTimeException("a clock change in %s skips it".formatted(zone));
+    }
+    // Of the two offsets of a repeated local time, atZone takes the earlier.
+    return resolved.isSupported(INSTANT_SECONDS)
+        ? Instant.from(resolved)
+        : dateTime.atZone(zone).toInstant();
+  }
+
+  /** The default resolver style is needed for 24:00, but it also turns 30 February into the 28th. */
+  private static LocalDate resolveDate(TemporalAccessor fields, TemporalAccessor resolved) {
+    LocalDate date = resolved.query(TemporalQueries.localDate());
+    if (date == null) {
+      throw new DateTimeException("the pattern needs a year (yyyy), a month (MM) and a day (dd)");
+    }
+    boolean isEndOfDay = fields.isSupported(HOUR_OF_DAY) && fields.getLong(HOUR_OF_DAY) == 24;
+    LocalDate writtenDate = isEndOfDay ? date.minusDays(1) : date;
+    if (fields.isSupported(DAY_OF_MONTH)
+        && fields.getLong(DAY_OF_MONTH) != writtenDate.getDayOfMonth()) {
+      throw new DateTimeException("that month has %d days".formatted(writtenDate.lengthOfMonth()));
+    }
+    return date;
+  }
+
+  private static LocalTime resolveTime(TemporalAccessor resolved) {
+    LocalTime time = resolved.query(TemporalQueries.localTime());
+    if (time == null
+        && Stream.of(ChronoField.values())
+            .anyMatch(field -> field.isTimeBased() && resolved.isSupported(field))) {
+      throw new DateTimeException("the hour is ambiguous; use HH, or hh with a for AM and PM");
+    }
+    return requireNonNullElse(time, LocalTime.MIDNIGHT);
+  }
+}
