@@ -22,14 +22,14 @@ class OverloadTest {
 
   private static final double READS_PER_WRITE = 4.0 / 27;
   private static final double CAPACITY = 10_000;
-  private static final int NODE_COUNT = 3;
+  private static final int CLUSTER_SIZE = 3;
   private static final int START_SECOND = 3;
   private static final int END_SECOND = 21;
 
   /** Goodput is checked in each window of this length, from the start of the overload. */
   private static final int WINDOW_SECONDS = 3;
 
-  private final LoadScenario scenario = new LoadScenario(1, NODE_COUNT, 50);
+  private final LoadScenario scenario = new LoadScenario(1, CLUSTER_SIZE, 50);
   private final LoadKeys keys = new LoadKeys(50_000, _ -> true);
 
   @RegisterExtension final TablePrinter tablePrinter = new TablePrinter(scenario);
@@ -71,7 +71,7 @@ class OverloadTest {
 
     // Idle clients refresh their rings, which takes a visible part of so small a CPU share.
     double idleCpuLoad =
-        scenario.getCount(NodeCounter.BUSY_MS, 0, START_SECOND) / (1e3 * START_SECOND * NODE_COUNT);
+        scenario.getCount(NodeCounter.BUSY_MS, 0, START_SECOND) / (1e3 * START_SECOND * CLUSTER_SIZE);
     assertGoodputAndFewTimeouts(writers, (1 - idleCpuLoad) * CAPACITY);
     DoubleSummaryStatistics shares = writers.getStatistics(START_SECOND, END_SECOND).getShares();
     assertThat(shares.getMin()).as("lowest share").isGreaterThan(0.8);

@@ -18,13 +18,13 @@ import org.junit.jupiter.params.provider.EnumSource;
 
 /** Eviction with the default delay, under load, of nodes that detect their own slowness. */
 class SlowEvictionTest {
-  private static final int NODE_COUNT = 6;
+  private static final int CLUSTER_SIZE = 6;
   private static final int KEY_COUNT = 4000;
 
   /** The writes per second that each node receives. The cluster has two replica sets. */
   private static final double NODE_WRITE_RATE = 400;
 
-  private final LoadScenario scenario = new LoadScenario(1, NODE_COUNT, 40);
+  private final LoadScenario scenario = new LoadScenario(1, CLUSTER_SIZE, 40);
   private final SimulatedCluster cluster = scenario.getCluster();
   private final LoadStream stream =
       scenario.addStream("Writers", scenario.addClients(1), new LoadKeys(KEY_COUNT, _ -> true));
