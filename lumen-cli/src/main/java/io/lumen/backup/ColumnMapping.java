@@ -25,7 +25,8 @@ public record ColumnMapping(
   private static final Pattern TEXT_FORMULA = Pattern.compile("=\"([^\"]*)\"");
 
   /** What a spreadsheet makes of a long meter ID. Many IDs round to the same one. */
-  private static final Pattern ROUNDED_NUMBER = Pattern.compile("[0-9]([.,][0-9]+)?[Ee]\\+[0-9]{2}");
+  private static final Pattern ROUNDED_NUMBER =
+      Pattern.compile("[0-9]([.,][0-9]+)?[Ee]\\+[0-9]{2}");
 
   /** Throws {@link IllegalArgumentException} if a selector is empty or 0. */
   public ColumnMapping {

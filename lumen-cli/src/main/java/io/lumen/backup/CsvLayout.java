@@ -25,7 +25,9 @@ record CsvLayout(char delimiter, int skippedLineCount, List<String> labels, int 
   /** One line, as it splits at one delimiter. */
   private record Candidate(int lineIndex, char delimiter, List<String> cells) {}
 
-  /** Throws {@link IllegalArgumentException} if the first lines of a file do not fit the mapping. */
+  /**
+   * Throws {@link IllegalArgumentException} if the first lines of a file do not fit the mapping.
+   */
   static CsvLayout find(List<String> lines, ColumnMapping mapping) throws IOException {
     List<String> names =
         mapping.listSelectors().stream().filter(it -> !ColumnMapping.isNumber(it)).toList();
@@ -64,7 +66,8 @@ record CsvLayout(char delimiter, int skippedLineCount, List<String> labels, int 
   /** The header is the line before the first record, if it has all the selected columns. */
   private static CsvLayout fromFirstRecord(
       Candidate record, List<Candidate> earlier, ColumnMapping mapping) {
-    int maxNumber = mapping.listSelectors().stream().mapToInt(Integer::parseInt).max().orElseThrow();
+    int maxNumber =
+        mapping.listSelectors().stream().mapToInt(Integer::parseInt).max().orElseThrow();
     List<String> labels =
         earlier.reversed().stream()
             .filter(it -> it.delimiter() == record.delimiter())
@@ -106,7 +109,9 @@ record CsvLayout(char delimiter, int skippedLineCount, List<String> labels, int 
     return mapping.joinSequenceCells(
         selector -> {
           int index = Integer.parseInt(selector) - 1;
-          return index < cells.size() ? cells.get(index).replace("\"", "").replaceFirst("^=", "") : "";
+          return index < cells.size()
+              ? cells.get(index).replace("\"", "").replaceFirst("^=", "")
+              : "";
         });
   }
 

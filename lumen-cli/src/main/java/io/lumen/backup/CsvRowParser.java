@@ -1,12 +1,7 @@
 package io.lumen.backup;
 
-import com.fasterxml.jackson.core.JsonToken;
-import com.fasterxml.jackson.dataformat.csv.CsvParser;
-import com.fasterxml.jackson.dataformat.csv.CsvSchema;
 import java.io.BufferedReader;
 import java.io.IOException;
-import java.nio.CharBuffer;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
@@ -56,7 +51,8 @@ final class CsvRowParser implements RowParser {
     }
     throw new IllegalArgumentException(
         "the header must name the columns key, sequence and value, but the file starts with "
-            + Row.quote(lines.getFirst().strip()) + "; select other columns with --key-column, --sequence-column and --value-column");
+            + Row.quote(lines.getFirst().strip())
+            + "; select other columns with --key-column, --sequence-column and --value-column");
   }
 
   @Override

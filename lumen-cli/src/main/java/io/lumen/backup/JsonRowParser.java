@@ -69,13 +69,17 @@ final class JsonRowParser implements RowParser {
   }
 
   private @Nullable String findSelector(String name) {
-    return selectors.stream().filter(it -> ColumnMapping.matchesLabel(it, name)).findFirst().orElse(null);
+    return selectors.stream()
+        .filter(it -> ColumnMapping.matchesLabel(it, name))
+        .findFirst()
+        .orElse(null);
   }
 
   private static String getRequiredCell(Map<String, String> cells, String selector) {
     String cell = cells.get(selector);
     if (cell == null) {
-      throw new IllegalArgumentException("the field named %s is missing or null".formatted(Row.quote(selector)));
+      throw new IllegalArgumentException(
+          "the field named %s is missing or null".formatted(Row.quote(selector)));
     }
     return cell;
   }

@@ -56,7 +56,8 @@ final class MappedCsvRowParser implements RowParser {
     // A spreadsheet can add up integer sequences, but not times.
     if (mapping.sequenceFormat().equals(SequenceFormat.INTEGER) && TotalsRowFilter.isLabel(key)) {
       throw new IllegalArgumentException(
-          "the row with key %s looks like a totals row; delete it, or if it is a meter, add a second key column".formatted(Row.quote(key)));
+          "the row with key %s looks like a totals row; delete it, or if it is a meter, add a second key column"
+              .formatted(Row.quote(key)));
     }
     row.lacksHeaderColumn = cells.size() < layout.columnCount();
     return row;

@@ -24,7 +24,8 @@ import org.jspecify.annotations.Nullable;
  * @param charset applies unless the file starts with a byte order mark
  * @param mapping null for a file with the columns key, sequence and value
  */
-public record ReadingParser(String sourceName, FileFormat format, Charset charset, @Nullable ColumnMapping mapping) {
+public record ReadingParser(
+    String sourceName, FileFormat format, Charset charset, @Nullable ColumnMapping mapping) {
   /**
    * Replaces undecodable bytes. No valid text has an unpaired surrogate, so the cell is rejected,
    * with its line; the decoder itself runs ahead of the parser and cannot name the line.
@@ -66,7 +67,8 @@ public record ReadingParser(String sourceName, FileFormat format, Charset charse
     RowParser rows = createRowParser(new BufferedReader(source), notices);
     var truncationCheck = new TruncationCheck(rows.hasHeaderColumn(Column.LUMEN_EXPORT));
     var totalsFilter = new TotalsRowFilter();
-    boolean mayHaveTotals = mapping == null && format == FileFormat.CSV && !rows.hasHeaderColumn(Column.KEY_ENCODING);
+    boolean mayHaveTotals =
+        mapping == null && format == FileFormat.CSV && !rows.hasHeaderColumn(Column.KEY_ENCODING);
     long lineNumber = 1;
     try {
       for (Row next = readRow(rows); next != null; ) {

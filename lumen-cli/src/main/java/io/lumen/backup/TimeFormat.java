@@ -76,7 +76,8 @@ public final class TimeFormat implements SequenceFormat {
     } catch (DateTimeException | ArithmeticException e) {
       throw new IllegalArgumentException(
           "the time %s is invalid for --time-format '%s': %s"
-              .formatted(Row.quote(text), pattern, requireNonNullElse(e.getCause(), e).getMessage()),
+              .formatted(
+                  Row.quote(text), pattern, requireNonNullElse(e.getCause(), e).getMessage()),
           e);
     }
   }
@@ -115,7 +116,9 @@ public final class TimeFormat implements SequenceFormat {
         : dateTime.atZone(zone).toInstant();
   }
 
-  /** The default resolver style is needed for 24:00, but it also turns 30 February into the 28th. */
+  /**
+   * The default resolver style is needed for 24:00, but it also turns 30 February into the 28th.
+   */
   private static LocalDate resolveDate(TemporalAccessor fields, TemporalAccessor resolved) {
     LocalDate date = resolved.query(TemporalQueries.localDate());
     if (date == null) {

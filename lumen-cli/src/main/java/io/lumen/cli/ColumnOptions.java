@@ -82,7 +82,8 @@ final class ColumnOptions {
       return new TimeFormat(timePattern, requireNonNullElse(timeZone, ZoneOffset.UTC));
     } catch (IllegalArgumentException e) {
       throw new CommandException(
-          "--time-format '%s' is invalid: %s".formatted(timePattern, e.getMessage()), ExitCode.USAGE);
+          "--time-format '%s' is invalid: %s".formatted(timePattern, e.getMessage()),
+          ExitCode.USAGE);
     }
   }
 }

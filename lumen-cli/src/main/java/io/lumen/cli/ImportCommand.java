@@ -53,7 +53,8 @@ final class ImportCommand implements Callable<Integer> {
   public Integer call() throws IOException {
     boolean isStandardInput = file.equals(TransferOptions.STANDARD_STREAM);
     String sourceName = isStandardInput ? "standard input" : file.toString();
-    var parser = new ReadingParser(sourceName, transfer.chooseFormat(file), charset, columns.toMapping());
+    var parser =
+        new ReadingParser(sourceName, transfer.chooseFormat(file), charset, columns.toMapping());
     try (InputStream input = isStandardInput ? System.in : Files.newInputStream(file);
         LumenClient client = connection.connectClient()) {
       var writer = new ClusterWriter(client);

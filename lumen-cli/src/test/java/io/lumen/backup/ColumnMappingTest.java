@@ -27,7 +27,9 @@ class ColumnMappingTest {
         List.of(selectors[0].split(",")),
         List.of(selectors[1].split(",")),
         selectors[2],
-        timePattern.isEmpty() ? SequenceFormat.INTEGER : new TimeFormat(timePattern, ZoneOffset.UTC));
+        timePattern.isEmpty()
+            ? SequenceFormat.INTEGER
+            : new TimeFormat(timePattern, ZoneOffset.UTC));
   }
 
   private List<String> parseRecords(String columns, String timePattern, String content)

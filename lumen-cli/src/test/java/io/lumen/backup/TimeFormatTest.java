@@ -36,7 +36,8 @@ class TimeFormatTest {
           yyyy-MM-dd HH:mm VV  | 2026-07-01 12:00 Asia/Tokyo           | 2026-07-01T03:00:00Z
           """)
   void parsesTimeAsUnixMillis(String pattern, String text, Instant expected) {
-    assertThat(new TimeFormat(pattern, ZONE).parseSequence(text)).isEqualTo(expected.toEpochMilli());
+    assertThat(new TimeFormat(pattern, ZONE).parseSequence(text))
+        .isEqualTo(expected.toEpochMilli());
   }
 
   @ParameterizedTest

@@ -136,7 +136,14 @@ class BackupIT {
   }
 
   private static Result importUsageFile(LocalCluster cluster, Path file, String keyColumns) {
-    return runCommand(cluster, "import", file, "--key-column=" + keyColumns, "--sequence-column=1,2",
-        "--value-column=5", "--time-format=dd.MM.yyyy HH:mm", "--time-zone=Europe/Berlin");
+    return runCommand(
+        cluster,
+        "import",
+        file,
+        "--key-column=" + keyColumns,
+        "--sequence-column=1,2",
+        "--value-column=5",
+        "--time-format=dd.MM.yyyy HH:mm",
+        "--time-zone=Europe/Berlin");
   }
 }

@@ -29,6 +29,7 @@ public enum Mutation {
   NO_RECOVERY_RESERVE("repair.CatchUp$Task", "needsRecoveryReserve", 0),
   ONLY_CO_REPLICA_WITNESSES("peer.Witnesses", "canExchangeEvidence", 0),
   NO_PROGRESS_TIMEOUT("topology.CopyProgress", "isStalled", 0),
+  NO_PARTIAL_REPLIES("replication.PartialReplies", "addCall", null),
   NO_GENERATION_CHECK("storage.RecordStore", "hasOtherGeneration", 0),
   MISMATCH_IS_A_VOTE("quorum.WriteRound$Exceptions", "getMismatchMask", 0),
   NO_RESTAMPING("routing.Restamper$Policy", "mayRestamp", 0),

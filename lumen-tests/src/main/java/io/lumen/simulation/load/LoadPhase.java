@@ -50,7 +50,7 @@ public final class LoadPhase {
   private static final double MIN_GOODPUT_FRACTION = 0.4;
 
   private static final double READS_PER_WRITE = 0.02;
-  private static final double NEW_KEY_RATE = 1_500;
+  private static final int NEW_KEY_RATE = 1_500;
   private static final int KEY_COUNT = 1_000;
   private static final int BATCH_SIZE = 100;
   private static final long MAX_FAULT_DELAY_NANOS = SECONDS.toNanos(2);
@@ -106,7 +106,7 @@ public final class LoadPhase {
                 random.nextLong(MAX_FAULT_DELAY_NANOS),
                 () -> applyCondition(scenario, node, condition, resource)));
     if (conditions.containsValue(Condition.FULL)) {
-      int newKeyCount = (int) NEW_KEY_RATE * (UNMEASURED_SECONDS + MEASURED_SECONDS);
+      int newKeyCount = NEW_KEY_RATE * (UNMEASURED_SECONDS + MEASURED_SECONDS);
       scenario
           .addStream(
               "New keys", List.of(choose(gateways)), LoadKeys.createUnusedKeys(newKeyCount), 1)

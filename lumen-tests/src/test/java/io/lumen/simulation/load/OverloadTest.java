@@ -71,7 +71,8 @@ class OverloadTest {
 
     // Idle clients refresh their rings, which takes a visible part of so small a CPU share.
     double idleCpuLoad =
-        scenario.getCount(NodeCounter.BUSY_MS, 0, START_SECOND) / (1e3 * START_SECOND * CLUSTER_SIZE);
+        scenario.getCount(NodeCounter.BUSY_MS, 0, START_SECOND)
+            / (1e3 * START_SECOND * CLUSTER_SIZE);
     assertGoodputAndFewTimeouts(writers, (1 - idleCpuLoad) * CAPACITY);
     DoubleSummaryStatistics shares = writers.getStatistics(START_SECOND, END_SECOND).getShares();
     assertThat(shares.getMin()).as("lowest share").isGreaterThan(0.8);
