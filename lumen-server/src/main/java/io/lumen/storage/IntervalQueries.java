@@ -29,6 +29,9 @@ final class IntervalQueries {
     }
   }
 
+  /** Covers the header and the key of a typical record. */
+  private static final int HEADER_PREFETCH_BYTES = 48;
+
   private final RecordTable table;
   private final Part part = new Part();
   private final long[] prefetchedEntries = new long[FastPath.KEY_COUNT];
@@ -243,7 +246,7 @@ final class IntervalQueries {
       for (int index = 0; index < groupCount; index++) {
         prefetchedEntries[index] = subTable.getEntry(slots[start + index]);
       }
-      table.prefetchHeaders(prefetchedEntries, groupCount);
+      table.prefetchRecords(prefetchedEntries, groupCount, HEADER_PREFETCH_BYTES);
       for (int index = 0; index < groupCount; index++) {
         visitor.accept(subTable, slots[start + index]);
       }

@@ -125,10 +125,10 @@ final class RecordTable {
     return entry != Entries.NONE && hasKey(entry, batch, i) ? entry : findEntry(batch, i);
   }
 
-  /** Loads the headers and keys of up to {@link FastPath#KEY_COUNT} records into the cache. */
-  void prefetchHeaders(long[] entries, int entryCount) {
+  /** Loads the first {@code maxBytes} of up to {@link FastPath#KEY_COUNT} records into the cache. */
+  void prefetchRecords(long[] entries, int entryCount, int maxBytes) {
     if (fastPath != null) {
-      fastPath.prefetchHeaders(entries, entryCount);
+      fastPath.prefetchRecords(entries, entryCount, maxBytes);
     }
   }
 

@@ -168,18 +168,22 @@ final class SubTable {
   }
 
   /**
-   * Visits the slots from {@code startSlot} on whose entry passes the filter. Returns the slot at
-   * which the visitor stopped, or else the slot count.
+   * Writes the first slots from {@code startSlot} on whose entry passes the filter to {@code
+   * slots}, and returns their number. It is below the array's length only if there are no more.
    */
-  int visitSlots(int startSlot, AgeFilter filter, SlotVisitor visitor) {
+  int collectAcceptedSlots(int startSlot, AgeFilter filter, int[] slots) {
     if (startSlot == 0) {
       prefetchSlots();
     }
-    int slot = findAcceptedSlot(startSlot, filter);
-    while (slot < getSlotCount() && visitor.visit(this, slot, getEntry(slot))) {
-      slot = findAcceptedSlot(slot + 1, filter);
+    int count = 0;
+    for (int slot = startSlot; count < slots.length; slot++) {
+      slot = findAcceptedSlot(slot, filter);
+      if (slot == getSlotCount()) {
+        break;
+      }
+      slots[count++] = slot;
     }
-    return slot;
+    return count;
   }
 
   /**

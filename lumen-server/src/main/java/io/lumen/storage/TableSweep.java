@@ -14,6 +14,8 @@ import org.jspecify.annotations.Nullable;
 final class TableSweep {
   private final RecordTable table;
   private final SlotVisitor visitor;
+  private final int[] slots = new int[FastPath.KEY_COUNT];
+  private final long[] entries = new long[FastPath.KEY_COUNT];
   private long cursor;
 
   /** The slots that the pass may still scan; negative after a step that exceeded it. */
@@ -49,7 +51,7 @@ final class TableSweep {
         return false;
       }
       int slot =
-          subTable.visitSlots(stop == null ? 0 : stop.getStartSlot(subTable), filter, visitor);
+          visitSlots(subTable, stop == null ? 0 : stop.getStartSlot(subTable), filter);
       if (slot < subTable.getSlotCount()) {
         stop = new Stop(subTable, subTable.getSlotCount(), slot);
         slotBudget = Math.min(slotBudget, subTable.getSlotCount());
@@ -57,6 +59,28 @@ final class TableSweep {
       }
       cursor = subTable.getEnd();
       slotBudget -= subTable.getSlotCount();
+    }
+  }
+
+  /**
+   * Visits slots in groups, so that the cache misses on their records overlap. Returns the slot at
+   * which the visitor stopped, or else the slot count.
+   */
+  private int visitSlots(SubTable subTable, int startSlot, AgeFilter filter) {
+    for (int nextSlot = startSlot; ; nextSlot = slots[slots.length - 1] + 1) {
+      int count = subTable.collectAcceptedSlots(nextSlot, filter, slots);
+      for (int index = 0; index < count; index++) {
+        entries[index] = subTable.getEntry(slots[index]);
+      }
+      table.prefetchRecords(entries, count, Prefetcher.MAX_RANGE_BYTES);
+      for (int index = 0; index < count; index++) {
+        if (!visitor.visit(subTable, slots[index], entries[index])) {
+          return slots[index];
+        }
+      }
+      if (count < slots.length) {
+        return subTable.getSlotCount();
+      }
     }
   }
 }

@@ -23,6 +23,7 @@ public final class AlternatingBenchmark implements LongSupplier {
   private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
   private static final int BATCH_SIZE = 250;
   private static final int TURN_WRITES = 100_000;
+  private static final int READ_INTERVAL_WRITES = 3 * BATCH_SIZE;
   private static final int COMMIT_WRITES = 5000;
 
   private final StoreEngine engine;
@@ -80,6 +81,12 @@ public final class AlternatingBenchmark implements LongSupplier {
         engine.commit();
       }
       cpuNanos += THREADS.getCurrentThreadCpuTime();
+      if (count % READ_INTERVAL_WRITES == 0) {
+        batch.wrapVersions(workload.createReads());
+        cpuNanos -= THREADS.getCurrentThreadCpuTime();
+        engine.lookUp(batch, (_, _, _, _) -> {});
+        cpuNanos += THREADS.getCurrentThreadCpuTime();
+      }
     }
     return cpuNanos;
   }
