@@ -32,9 +32,9 @@ final class PartitionSummaries {
     return slots >= 0 ? slots : directories[partition][getPairIndex(slots, keyHash)];
   }
 
-  /** Returns the native address of the slot {@code distance} after the key's home slot. */
-  static long getSlotAddress(long slots, long keyHash, int distance) {
-    long slot = (keyHash + distance) & ((1L << (slots >>> SLOT_BITS_SHIFT)) - 1);
+  /** Returns the native address of the cache line {@code distance} after the key's home line. */
+  static long getLineAddress(long slots, long keyHash, int distance) {
+    long slot = ((keyHash + distance) * SubTable.SLOTS_PER_LINE) & ((1L << (slots >>> SLOT_BITS_SHIFT)) - 1);
     return (slots & ADDRESS_MASK) + slot * SubTable.SLOT_BYTES;
   }
 

@@ -51,6 +51,10 @@ final class Prefetcher {
     addresses[index] = address;
   }
 
+  long getLine(int index) {
+    return addresses[index];
+  }
+
   /** {@code byteCount} is at most {@link #MAX_RANGE_BYTES}. */
   void setRange(int index, long address, int byteCount) {
     addresses[index] = address;

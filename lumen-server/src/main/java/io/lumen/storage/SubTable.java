@@ -10,7 +10,7 @@ import org.agrona.UnsafeApi;
  * which is an interval of {@link Positions}. A slot has 16 bytes: a key hash and an {@link Entries
  * entry}.
  *
- * <p>A key's home slot is given by the low bits of its hash, and collisions probe linearly. The top
+ * <p>A key's home slot is the first of a cache line, given by the low bits of its hash, and collisions probe linearly. The top
  * bits would not do, because copies and imports insert keys in the order of their positions. Keys
  * are never removed one by one, and at least one slot is always empty.
  */
@@ -24,6 +24,9 @@ final class SubTable {
   static final int SLOT_BYTES = 16;
   static final int ENTRY_OFFSET = 8;
   static final int MIN_SLOT_BITS = 2;
+
+  /** Chunks of a power of two are aligned, so this many slots share each cache line. */
+  static final int SLOTS_PER_LINE = 1 << MIN_SLOT_BITS;
 
   /** The most slots that fit in one buffer. */
   private static final int MAX_SLOT_BITS = 26;
@@ -87,7 +90,7 @@ final class SubTable {
   }
 
   int getHomeSlot(long keyHash) {
-    return wrapSlot((int) keyHash);
+    return wrapSlot((int) keyHash * SLOTS_PER_LINE);
   }
 
   int wrapSlot(int slot) {
