@@ -17,8 +17,8 @@ final class CleaningPace {
 
   private static final double MAX_COPY_RATIO = 8;
 
-  /** Leaves over 90% of the bandwidth to writes. The log grows to at most 4.5 times the data. */
-  private static final double SATURATED_COPY_RATIO = 1.0 / 16;
+  /** Leaves over 90% of the bandwidth to writes. The log grows to about 4.5 times the data. */
+  private static final double SATURATED_COPY_RATIO = 1.0 / 32;
 
   private static final double MAX_SATURATED_BACKLOG = 5.4;
 
