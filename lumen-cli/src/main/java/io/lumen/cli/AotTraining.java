@@ -10,7 +10,7 @@ import java.time.Duration;
  * generator and the short commands. Its arguments are a credentials directory and a scratch one.
  */
 public final class AotTraining {
-  private static final Duration LOAD_DURATION = Duration.ofSeconds(9);
+  private static final Duration LOAD_DURATION = Duration.ofSeconds(12);
 
   private AotTraining() {}
 
@@ -24,6 +24,7 @@ public final class AotTraining {
       cluster.runCommand(new PutCommand(), "key", "1", "value");
       cluster.runCommand(new GetCommand(), "key");
       cluster.runCommand(new StatusCommand());
+      WarmUp.runBench(cluster, "--write-rate=60000");
       WarmUp.runLoad(cluster, System.nanoTime() + LOAD_DURATION.toNanos());
     }
     System.exit(0);

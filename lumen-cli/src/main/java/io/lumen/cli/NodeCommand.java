@@ -50,7 +50,6 @@ final class NodeCommand implements Callable<Integer> {
   private static final Pattern LOOPBACK_HOST = Pattern.compile("[\\d.]+|.*:.*|(?i).*localhost.*");
 
   private static final int MAX_PEER_PORT = 65_533;
-  private static final Duration DEFAULT_WARM_UP = Duration.ofSeconds(10);
 
   /** Tells a supervisor not to restart the node; packaging/lumen.service relies on it. */
   private static final int REFUSED_EXIT_CODE = 3;
@@ -153,7 +152,7 @@ final class NodeCommand implements Callable<Integer> {
       paramLabel = "DURATION",
       description =
           "How long a node with an empty data directory compiles its request path before it"
-              + " listens. Default: 10s, and 0 with the small profile.")
+              + " listens. Default: 10s; 25s on one CPU; 0 with the small profile.")
   @Nullable Duration warmUpDuration;
 
   @Override
@@ -185,7 +184,7 @@ final class NodeCommand implements Callable<Integer> {
       throw new CommandException(requireNonNull(e.getMessage()), ExitCode.USAGE);
     }
     WarmUp.checkAotCache();
-    Duration defaultWarmUp = profile == Profile.SMALL ? Duration.ZERO : DEFAULT_WARM_UP;
+    Duration defaultWarmUp = profile == Profile.SMALL ? Duration.ZERO : WarmUp.getDefaultDuration();
     WarmUp.warmUpNewNode(
         dataDirectory,
         listener.bindPort(),

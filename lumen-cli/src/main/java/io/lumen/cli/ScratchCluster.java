@@ -8,7 +8,6 @@ import io.lumen.node.ListenerConfig;
 import io.lumen.node.NodeConfig;
 import io.lumen.node.NodeProcess;
 import io.lumen.node.Profile;
-import io.lumen.ring.Ring;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
@@ -22,12 +21,20 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.stream.IntStream;
 
 /**
- * Three nodes inside this JVM, whose data is deleted at the end. They listen on random loopback
+ * Five nodes inside this JVM, whose data is deleted at the end. They listen on random loopback
  * addresses and know only each other, so they meet no real cluster.
  */
 final class ScratchCluster implements AutoCloseable {
   private static final Duration START_TIMEOUT = Duration.ofSeconds(30);
   private static final Duration POLL_INTERVAL = Duration.ofMillis(20);
+
+  /** The fewest nodes that have three replica sets, which relaying needs. */
+  private static final List<String> RACKS = List.of("a", "b", "c", "a", "a");
+
+  private static final Duration HALF_ROUND = Duration.ofMillis(450);
+
+  /** Long enough for hedges and partial replies. */
+  private static final Duration STALL = Duration.ofMillis(120);
 
   private final Path directory;
   private final CredentialOptions credentials;
@@ -40,7 +47,7 @@ final class ScratchCluster implements AutoCloseable {
     var random = ThreadLocalRandom.current();
     String subnet = "127." + random.nextInt(128, 255) + "." + random.nextInt(256) + ".";
     addresses =
-        IntStream.rangeClosed(1, Ring.RACK_COUNT)
+        IntStream.rangeClosed(1, RACKS.size())
             .mapToObj(number -> new Address(subnet + number, port))
             .toList();
   }
@@ -53,7 +60,7 @@ final class ScratchCluster implements AutoCloseable {
       var config =
           new NodeConfig(
               name,
-              name,
+              RACKS.get(nodes.size()),
               address,
               addresses,
               Profile.DEFAULT,
@@ -92,6 +99,15 @@ final class ScratchCluster implements AutoCloseable {
           "the scratch nodes did not vote within " + START_TIMEOUT.toSeconds() + " s");
     }
     LockSupport.parkNanos(POLL_INTERVAL.toNanos());
+  }
+
+  /** Runs a {@link ScratchLoad} for about one second, in which one node stalls. */
+  void runLoadRound(int round) {
+    try (var _ = new ScratchLoad(addresses, credentials.loadForClient(), round)) {
+      LockSupport.parkNanos(HALF_ROUND.toNanos());
+      nodes.get(round % nodes.size()).blockEventLoop(STALL);
+      LockSupport.parkNanos(HALF_ROUND.toNanos());
+    }
   }
 
   /** Runs a command against these nodes, and discards its output; throws if it fails. */

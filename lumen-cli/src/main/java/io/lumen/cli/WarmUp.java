@@ -7,7 +7,7 @@ import java.io.PrintStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.List;
+import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -21,16 +21,18 @@ final class WarmUp {
   private static final Logger LOG = LoggerFactory.getLogger(WarmUp.class);
   private static final String DIRECTORY_NAME = "warm-up.tmp";
 
-  /** Each round has new connections, and inserts, overwrites and reads. */
-  private static final List<String> ROUND_ARGUMENTS =
-      List.of(
-          "--protocol=java --write-rate=20000 --batch-size=8",
-          "--protocol=resp_seed --write-rate=10000 --batch-size=8",
-          "--protocol=java --write-rate=60000");
+  private static final int ROUNDS_PER_RESP_ROUND = 4;
+  private static final Duration COMPILER_POLL_INTERVAL = Duration.ofMillis(100);
 
-  private static final int ROUND_METER_COUNT = 8_000;
+  /** Bounds the wait if something other than the compiler keeps the process busy. */
+  private static final int MAX_COMPILER_POLLS = 15;
 
   private WarmUp() {}
+
+  /** With one CPU, the load and the compiler take turns. */
+  static Duration getDefaultDuration() {
+    return Duration.ofSeconds(Runtime.getRuntime().availableProcessors() == 1 ? 25 : 10);
+  }
 
   /** Logs a warning if the JVM was given an AOT cache that it could not use. */
   static void checkAotCache() {
@@ -78,14 +80,36 @@ final class WarmUp {
   /** Runs rounds of one second for as long as they fit before the deadline. */
   static void runLoad(ScratchCluster cluster, long deadlineNanos) {
     for (int round = 0; NANOSECONDS.toSeconds(deadlineNanos - System.nanoTime()) > 0; round++) {
-      String arguments =
-          "%s --duration=1 --jitter=0 --meters=%d --first-meter=%d"
-              .formatted(
-                  ROUND_ARGUMENTS.get(round % ROUND_ARGUMENTS.size()),
-                  ROUND_METER_COUNT,
-                  round % 8 * ROUND_METER_COUNT);
-      cluster.runCommand(new BenchCommand(), arguments.split(" ", -1));
+      if (round % ROUNDS_PER_RESP_ROUND == 1) {
+        runBench(cluster, "--protocol=resp_seed --write-rate=5000 --batch-size=8");
+      } else {
+        cluster.runLoadRound(round);
+      }
+      waitForCompiler(deadlineNanos);
     }
+  }
+
+  /** Runs {@code lumen bench} for one second. */
+  static void runBench(ScratchCluster cluster, String options) {
+    String arguments = options + " --duration=1 --jitter=0 --meters=4000";
+    cluster.runCommand(new BenchCommand(), arguments.split(" ", -1));
+  }
+
+  /** On one CPU, the many threads of the load leave the compiler little time. */
+  private static void waitForCompiler(long deadlineNanos) {
+    for (int count = 0;
+        count < MAX_COMPILER_POLLS && deadlineNanos - System.nanoTime() > 0;
+        count++) {
+      Duration startCpuTime = getCpuTime();
+      LockSupport.parkNanos(COMPILER_POLL_INTERVAL.toNanos());
+      if (getCpuTime().minus(startCpuTime).compareTo(COMPILER_POLL_INTERVAL.dividedBy(2)) < 0) {
+        return;
+      }
+    }
+  }
+
+  private static Duration getCpuTime() {
+    return ProcessHandle.current().info().totalCpuDuration().orElseThrow();
   }
 
   /** Drops the scratch nodes' log lines, except errors; they would read as this node's own. */

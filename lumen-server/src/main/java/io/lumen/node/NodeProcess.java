@@ -14,6 +14,7 @@ import io.lumen.network.NettyScheduler;
 import io.lumen.network.Scheduler;
 import io.lumen.protocol.Versions;
 import io.lumen.resp.RespService;
+import io.lumen.routing.RouterConfig;
 import io.lumen.storage.FileDisk;
 import io.lumen.storage.RecordStore;
 import io.lumen.storage.StorageConfig;
@@ -27,12 +28,14 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.nio.file.Path;
 import java.security.SecureRandom;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -76,7 +79,10 @@ public final class NodeProcess implements AutoCloseable {
     return start(config, listener, dataDirectory, false);
   }
 
-  /** As {@link #start}, for a disposable node with little memory and disk, that closes at once. */
+  /**
+   * As {@link #start}, for a disposable node with little memory and disk, that routes as in a large
+   * cluster and closes at once.
+   */
   public static NodeProcess startScratch(
       NodeConfig config, ListenerConfig listener, Path dataDirectory) throws IOException {
     return start(config, listener, dataDirectory, true);
@@ -124,7 +130,9 @@ public final class NodeProcess implements AutoCloseable {
             Versions.CURRENT.supportedFeatureLevel(),
             random,
             reason -> stopReason.complete(Optional.of(reason)));
-    Node node = callOnEventLoop(() -> new Node(config, plan.router, store, environment));
+    RouterConfig router =
+        isScratch ? plan.router.withMaxDirectLinks(0).withMinRelaySetCount(0) : plan.router;
+    Node node = callOnEventLoop(() -> new Node(config, router, store, environment));
     runOnEventLoop(node::start);
     var credentials =
         new CredentialsMonitor(
@@ -242,6 +250,11 @@ public final class NodeProcess implements AutoCloseable {
   /** Reads the credentials again, and closes the connections of removed tokens. */
   public void reloadCredentials() {
     credentialsReload.run();
+  }
+
+  /** Stalls a scratch node, so that the others run their code for late homes. */
+  public void blockEventLoop(Duration duration) {
+    runOnEventLoop(() -> LockSupport.parkNanos(duration.toNanos()));
   }
 
   /** Blocks until the node stops; returns why if it stopped by itself, and null after close. */

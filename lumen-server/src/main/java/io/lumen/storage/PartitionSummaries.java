@@ -34,7 +34,9 @@ final class PartitionSummaries {
 
   /** Returns the native address of the cache line {@code distance} after the key's home line. */
   static long getLineAddress(long slots, long keyHash, int distance) {
-    long slot = ((keyHash + distance) * SubTable.SLOTS_PER_LINE) & ((1L << (slots >>> SLOT_BITS_SHIFT)) - 1);
+    long slot =
+        ((keyHash + distance) * SubTable.SLOTS_PER_LINE)
+            & ((1L << (slots >>> SLOT_BITS_SHIFT)) - 1);
     return (slots & ADDRESS_MASK) + slot * SubTable.SLOT_BYTES;
   }
 

@@ -125,7 +125,9 @@ final class RecordTable {
     return entry != Entries.NONE && hasKey(entry, batch, i) ? entry : findEntry(batch, i);
   }
 
-  /** Loads the first {@code maxBytes} of up to {@link FastPath#KEY_COUNT} records into the cache. */
+  /**
+   * Loads the first {@code maxBytes} of up to {@link FastPath#KEY_COUNT} records into the cache.
+   */
   void prefetchRecords(long[] entries, int entryCount, int maxBytes) {
     if (fastPath != null) {
       fastPath.prefetchRecords(entries, entryCount, maxBytes);

@@ -10,9 +10,10 @@ import org.agrona.UnsafeApi;
  * which is an interval of {@link Positions}. A slot has 16 bytes: a key hash and an {@link Entries
  * entry}.
  *
- * <p>A key's home slot is the first of a cache line, given by the low bits of its hash, and collisions probe linearly. The top
- * bits would not do, because copies and imports insert keys in the order of their positions. Keys
- * are never removed one by one, and at least one slot is always empty.
+ * <p>A key's home slot is the first of a cache line, given by the low bits of its hash, and
+ * collisions probe linearly. The top bits would not do, because copies and imports insert keys in
+ * the order of their positions. Keys are never removed one by one, and at least one slot is always
+ * empty.
  */
 final class SubTable {
   /** Receives occupied slots, and returns whether to continue. */

@@ -50,8 +50,7 @@ final class TableSweep {
       if (slotBudget <= 0) {
         return false;
       }
-      int slot =
-          visitSlots(subTable, stop == null ? 0 : stop.getStartSlot(subTable), filter);
+      int slot = visitSlots(subTable, stop == null ? 0 : stop.getStartSlot(subTable), filter);
       if (slot < subTable.getSlotCount()) {
         stop = new Stop(subTable, subTable.getSlotCount(), slot);
         slotBudget = Math.min(slotBudget, subTable.getSlotCount());
