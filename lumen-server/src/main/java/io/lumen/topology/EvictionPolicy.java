@@ -24,9 +24,11 @@ final class EvictionPolicy {
   private final long delayNanos;
   private final Map<Long, Long> impairedSinceNanosByDiskId = new HashMap<>();
   private long lastSuspensionNanos;
+  private long lastSampleNanos;
 
   EvictionPolicy(long delayNanos, long nowNanos) {
     this.delayNanos = delayNanos;
+    lastSampleNanos = nowNanos;
     lastSuspensionNanos = nowNanos;
   }
 
@@ -39,20 +41,24 @@ final class EvictionPolicy {
   List<Member> findDueMembers(Ring ring, MembershipView view, long nowNanos, long nowUnixMillis) {
     List<Member> impaired = new ArrayList<>();
     List<Member> due = new ArrayList<>();
-    impairedSinceNanosByDiskId.keySet().removeIf(diskId -> !isImpaired(view.find(diskId)));
+    impairedSinceNanosByDiskId
+        .keySet()
+        .removeIf(diskId -> ring.findMember(diskId) == null || !isImpaired(view.find(diskId)));
     for (Member member : ring.getMembers()) {
       NodeInfo node = view.find(member.diskId());
       if (node != null && isImpaired(node)) {
         impaired.add(member);
+        // The time outside the ring does not count: a node shows its recovery only under load.
         long sinceNanos =
             impairedSinceNanosByDiskId.computeIfAbsent(
-                member.diskId(), _ -> node.stateSinceNanos());
+                member.diskId(), _ -> Math.max(node.stateSinceNanos(), lastSampleNanos));
         if (nowNanos - sinceNanos >= delayNanos
             && ring.findMaintenance(member.name(), nowUnixMillis) == null) {
           due.add(member);
         }
       }
     }
+    lastSampleNanos = nowNanos;
     if (isSuspended(ring, impaired)) {
       restartDelay(nowNanos);
       return List.of();

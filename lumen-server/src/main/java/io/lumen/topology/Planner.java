@@ -248,7 +248,7 @@ final class Planner {
     return checkCopies(delayRejoins(joint), copiedSets);
   }
 
-  /** Outside the ring a slow node has no load and looks healthy, so it would rejoin at once. */
+  /** Outside the ring a slow node is still live, so it would rejoin at once. */
   private Ring delayRejoins(Ring joint) {
     return RingChanges.addBackoffs(
         joint,

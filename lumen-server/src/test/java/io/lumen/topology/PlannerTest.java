@@ -66,6 +66,15 @@ class PlannerTest {
   }
 
   @Test
+  void timeOutsideTheRingDoesNotCount() {
+    var evictions = new EvictionPolicy(DELAY_NANOS, 0);
+    states.put(59, NodeState.SLOW);
+    assertThat(plan(createRing(59), DELAY_NANOS, evictions)).isEqualTo(Plan.NONE);
+    assertThat(plan(createRing(60), DELAY_NANOS, evictions)).isEqualTo(Plan.NONE);
+    assertThat(plan(createRing(60), 2 * DELAY_NANOS, evictions).ring()).isNotNull();
+  }
+
+  @Test
   void keepsLastNodeOfRack() {
     states.put(1, NodeState.DOWN);
 
