@@ -43,6 +43,8 @@ final class JointEpochFaults implements FaultGroup {
       delayHomes(schedule.choose(moving));
     } else if (mix.isEnabled(Fault.SLOW_HANDSHAKE) && random.nextBoolean()) {
       delayRingAndHandshake(schedule.choose(moving));
+    } else if (mix.isEnabled(Fault.PAUSE) && random.nextBoolean()) {
+      scanThroughOutdatedHome(schedule.choose(moving));
     }
   }
 
@@ -73,20 +75,14 @@ final class JointEpochFaults implements FaultGroup {
    * and the first begins a scan while its connection to the second is in its handshake.
    */
   private void delayRingAndHandshake(ReplicaSet set) {
-    List<SimulatedNode> homes = set.homes().stream().map(cluster::getNode).toList();
-    SimulatedNode outdated = homes.get(Integer.numberOfTrailingZeros(~set.newHomeMask()));
-    SimulatedNode peer = schedule.choose(homes.subList(0, Ring.RACK_COUNT));
+    SimulatedNode outdated = getOldHome(set, 0);
+    SimulatedNode peer = getOldHome(set, random.nextInt(Ring.RACK_COUNT));
     long delayNanos = random.nextLong(4 * BURST_NANOS);
     long stepNanos = random.nextLong(delayNanos / 8 + 1);
     List<FrameRule> ringRules = holds.withholdRings(outdated);
     schedule.scheduleEnd(delayNanos, () -> holds.release(ringRules));
     schedule.scheduleStep(
-        delayNanos - 2 * stepNanos,
-        () -> {
-          List<FrameRule> rules = holds.hold(homes.getLast(), peer, FrameType.REPLICATE);
-          schedule.scheduleEnd(4 * stepNanos, () -> holds.release(rules));
-          workload.addMeterThrough(homes.getLast(), set);
-        });
+        delayNanos - 2 * stepNanos, () -> addMeterExcluding(peer, set, 4 * stepNanos));
     schedule.scheduleStep(
         delayNanos - stepNanos,
         () -> {
@@ -94,5 +90,43 @@ final class JointEpochFaults implements FaultGroup {
               outdated.getGateway(), List.of(peer.getAddress()), 2 * stepNanos);
           workload.scanThrough(outdated.getGateway(), set.ranges().getFirst());
         });
+  }
+
+  /**
+   * Pauses the leaving home through the change. A second home then misses a new key, and the first
+   * resumes with a scan under its old ring, which the third home answers late.
+   */
+  private void scanThroughOutdatedHome(ReplicaSet set) {
+    SimulatedNode outdated = getOldHome(set, 0);
+    int peerOffset = random.nextInt(1, Ring.RACK_COUNT);
+    long pauseNanos = random.nextLong(BURST_NANOS / 2, 2 * BURST_NANOS);
+    long stepNanos = pauseNanos / 16;
+    List<FrameRule> rules = holds.drop(outdated, FrameType.ANNOUNCE_RING, FrameType.GET_TOPOLOGY);
+    rules.addAll(
+        holds.hold(
+            outdated, getOldHome(set, Ring.RACK_COUNT - peerOffset), FrameType.LIST_VERSIONS));
+    outdated.getProcess().pause();
+    schedule.scheduleEnd(pauseNanos, outdated.getProcess()::resume);
+    schedule.scheduleEnd(pauseNanos + stepNanos, () -> holds.release(rules));
+    schedule.scheduleStep(
+        pauseNanos - 2 * stepNanos,
+        () -> addMeterExcluding(getOldHome(set, peerOffset), set, 3 * stepNanos));
+    schedule.scheduleStep(
+        pauseNanos - stepNanos,
+        () -> workload.scanThrough(outdated.getGateway(), set.ranges().getFirst()));
+  }
+
+  /** Returns the old home that is {@code rackOffset} racks after the first leaving one. */
+  private SimulatedNode getOldHome(ReplicaSet set, int rackOffset) {
+    int leavingIndex = Integer.numberOfTrailingZeros(~set.newHomeMask());
+    return cluster.getNode(set.homes().get((leavingIndex + rackOffset) % Ring.RACK_COUNT));
+  }
+
+  /** Writes a new key through a new home, and delays its copy for {@code excluded}. */
+  private void addMeterExcluding(SimulatedNode excluded, ReplicaSet set, long delayNanos) {
+    SimulatedNode newHome = cluster.getNode(set.homes().getLast());
+    List<FrameRule> rules = holds.hold(newHome, excluded, FrameType.REPLICATE);
+    schedule.scheduleEnd(delayNanos, () -> holds.release(rules));
+    workload.addMeterThrough(newHome, set);
   }
 }

@@ -134,6 +134,16 @@ class MutationTest {
   }
 
   @Test
+  void scriptDetectsFrameThatIsAnsweredOnlyAsAWhole() {
+    ThrowingCallable execution =
+        new RecordIndependenceTest()::overwriteThroughANonHomeIsSavedBesideANewKeyThatHasNoQuorum;
+
+    Throwable failure = Mutation.NO_PARTIAL_REPLIES.applyDuring(() -> catchThrowable(execution));
+
+    assertThat(failure).hasMessageContaining("TIMEOUT");
+  }
+
+  @Test
   void scriptDetectsQuorumOfAnyHalfOfAcceptors() {
     assertViolation(
         Invariant.SINGLE_RING,
