@@ -4,6 +4,7 @@
 #
 # Usage: run.sh valkey|valkey-checked|cassandra [DRIVER_OPTION...]
 # Needs: Linux, Maven, a JDK 17 at JAVA_17_HOME, and micromamba for Valkey.
+# CREDENTIALS, a directory from `lumen credentials create`, turns on TLS for Valkey's clients and replicas.
 # SERVER_OPTIONS adds valkey-server options, or lines of cassandra.yaml.
 set -euo pipefail
 
@@ -19,6 +20,7 @@ export JAVA_HOME=${JAVA_17_HOME:-/usr/lib/jvm/java-17-openjdk-amd64}
 data_directory=$(mktemp -d)
 server_pids=()
 driver_options=()
+java_options=()
 
 # With job control, each server leads a process group, which includes the children that it forks.
 set -m
@@ -50,13 +52,21 @@ wait_for_server() {
 }
 
 start_valkey() {
-  local server=$target_directory/valkey/bin/valkey-server replica_options=() index
+  local server=$target_directory/valkey/bin/valkey-server replica_options=() port_options=(--port) index
   [[ -x $server ]] ||
     micromamba create -y -q -p "$target_directory/valkey" -c conda-forge valkey-server=9.1.0
   export JE_MALLOC_CONF=thp:always # Transparent huge pages for the heap.
+  if [[ -n ${CREDENTIALS:-} ]]; then
+    port_options=(--tls-cert-file "$CREDENTIALS/node.crt" --tls-key-file "$CREDENTIALS/node.key"
+      --tls-ca-cert-file "$CREDENTIALS/ca.crt" --tls-auth-clients no --tls-replication yes
+      --tls-ciphersuites TLS_AES_128_GCM_SHA256 --port 0 --tls-port)
+    "$JAVA_HOME/bin/keytool" -importcert -noprompt -file "$CREDENTIALS/ca.crt" \
+      -keystore "$data_directory/trust.p12" -storepass public >&2
+    java_options=(-Djavax.net.ssl.trustStore="$data_directory/trust.p12" -Djavax.net.ssl.trustStorePassword=public)
+  fi
   for index in 0 1 2; do
     # shellcheck disable=SC2086 # SERVER_OPTIONS holds several words.
-    start_server $index "$server" "$source_directory/valkey.conf" --port $((12100 + index)) \
+    start_server $index "$server" "$source_directory/valkey.conf" "${port_options[@]}" $((12100 + index)) \
       --dir "$data_directory/$index" "${replica_options[@]}" ${SERVER_OPTIONS:-}
     replica_options=(--replicaof 127.0.0.1 12100)
   done
@@ -94,7 +104,7 @@ mvn -q -B -f "$source_directory/pom.xml" compile dependency:copy-dependencies >&
 mkdir "$data_directory"/{0,1,2}
 "start_${peer%-checked}"
 set +m
-"$JAVA_HOME/bin/java" -Xmx2g -XX:+UseParallelGC -XX:ActiveProcessorCount=3 \
+"$JAVA_HOME/bin/java" -Xmx2g -XX:+UseParallelGC -XX:ActiveProcessorCount=3 "${java_options[@]}" \
   -cp "$target_directory/classes:$target_directory/dependency/*" \
   io.lumen.experiments.peers.PeerBenchmark "$peer" "${server_pids[@]/#/--server-pid=}" \
   "${driver_options[@]}" "$@"

@@ -14,6 +14,7 @@ import redis.clients.jedis.util.KeyValue;
 final class ValkeyPeer implements Peer {
   private static final int PRIMARY_PORT = 12_100;
   private static final int TIMEOUT_MILLIS = 60_000;
+  private static final boolean USES_TLS = System.getProperty("javax.net.ssl.trustStore") != null;
 
   /** Writes each record of ARGV whose sequence is higher than the stored one. */
   private static final String CHECKED_WRITE_SCRIPT =
@@ -86,7 +87,7 @@ final class ValkeyPeer implements Peer {
   }
 
   private static Jedis connect(int nodeIndex) {
-    return new Jedis("127.0.0.1", PRIMARY_PORT + nodeIndex, TIMEOUT_MILLIS);
+    return new Jedis("127.0.0.1", PRIMARY_PORT + nodeIndex, TIMEOUT_MILLIS, USES_TLS);
   }
 
   private static byte[] encodeKey(int meter) {
