@@ -20,7 +20,10 @@ import org.jspecify.annotations.Nullable;
  * wake it as usual, and it reads the sockets before it runs them. See journal/batching.md.
  */
 final class PollingEventLoop extends SingleThreadIoEventLoop {
-  private static final long POLL_INTERVAL_NANOS = MICROSECONDS.toNanos(3000);
+  private static final long POLL_INTERVAL_NANOS = MICROSECONDS.toNanos(1000);
+
+  /** With fewer, the polls would be about as many wake-ups as they save. */
+  private static final double MIN_EVENTS_PER_POLL = 1.5;
 
   private static final IoHandlerContext NON_BLOCKING =
       new IoHandlerContext() {
@@ -41,7 +44,9 @@ final class PollingEventLoop extends SingleThreadIoEventLoop {
       };
 
   private volatile @Nullable Thread parkedThread;
-  private long pollingEndNanos = System.nanoTime();
+  private long periodStartNanos = System.nanoTime();
+  private long pollingEndNanos = periodStartNanos;
+  private long periodEventCount;
 
   private PollingEventLoop(IoEventLoopGroup group, Executor executor, IoHandlerFactory ioFactory) {
     super(group, executor, ioFactory);
@@ -58,13 +63,24 @@ final class PollingEventLoop extends SingleThreadIoEventLoop {
     }.next();
   }
 
-  /** See {@link Scheduler#pollInputFor}. */
+  /** See {@link Scheduler#pollInputFor}. It polls if input was frequent since the previous call. */
   void pollInputFor(long durationNanos) {
-    pollingEndNanos = System.nanoTime() + durationNanos;
+    long nowNanos = System.nanoTime();
+    double pollCount = (double) (nowNanos - periodStartNanos) / (double) POLL_INTERVAL_NANOS;
+    boolean isInputFrequent = (double) periodEventCount >= MIN_EVENTS_PER_POLL * pollCount;
+    pollingEndNanos = nowNanos + (isInputFrequent ? durationNanos : 0);
+    periodStartNanos = nowNanos;
+    periodEventCount = 0;
   }
 
   @Override
   protected int runIo() {
+    int eventCount = waitForEvents();
+    periodEventCount += eventCount;
+    return eventCount;
+  }
+
+  private int waitForEvents() {
     long remainingNanos = pollingEndNanos - System.nanoTime();
     if (remainingNanos <= 0) {
       return super.runIo();
