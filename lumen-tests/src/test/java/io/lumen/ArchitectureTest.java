@@ -8,6 +8,8 @@ import com.tngtech.archunit.core.domain.JavaClass;
 import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
+import com.tngtech.archunit.library.dependencies.SliceAssignment;
+import com.tngtech.archunit.library.dependencies.SliceIdentifier;
 import io.lumen.client.Location;
 import io.lumen.client.LumenException;
 import io.lumen.client.RecordList;
@@ -73,6 +75,25 @@ class ArchitectureTest {
             JavaClass.Predicates.belongToAnyOf(
                 RecordList.class, ScanPage.class, Location.class, LumenException.class))
         .check(CLASSES);
+  }
+
+  @Test
+  void routingClassesHaveNoCycles() {
+    var topLevelClasses =
+        new SliceAssignment() {
+          @Override
+          public SliceIdentifier getIdentifierOf(JavaClass type) {
+            return type.getPackageName().equals("io.lumen.routing")
+                ? SliceIdentifier.of(type.getName().replaceFirst("[$].*", ""))
+                : SliceIdentifier.ignore();
+          }
+
+          @Override
+          public String getDescription() {
+            return "top-level routing classes";
+          }
+        };
+    slices().assignedFrom(topLevelClasses).should().beFreeOfCycles().check(CLASSES);
   }
 
   @Test
