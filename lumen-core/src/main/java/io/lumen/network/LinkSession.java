@@ -117,7 +117,7 @@ final class LinkSession implements ConnectionHandler {
     }
     try {
       if (isPartial) {
-        handler.onPartialReply(reply);
+        handler.onPartialReply(reply, link.getLastReceiveNanos());
       } else {
         handler.onReply(link, reply);
       }

@@ -9,8 +9,8 @@ public interface ReplyHandler {
   /** {@code reply} is null if the connection failed; the request may have been handled. */
   void onReply(Link link, @Nullable Frame reply);
 
-  /** Receives a reply that precedes the result. Only a relay sends one. */
-  default void onPartialReply(Frame reply) {
+  /** Receives a reply that precedes the result. Only a forwarded or relayed request gets one. */
+  default void onPartialReply(Frame reply, long nowNanos) {
     throw new ProtocolException("Unexpected partial reply: requestId=" + reply.requestId());
   }
 }

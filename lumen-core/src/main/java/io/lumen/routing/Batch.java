@@ -181,8 +181,6 @@ abstract class Batch extends Operation {
     /** The worst failure of a record in the replies to a forwarded request. */
     private Round.Result forwardedResult = Round.Result.COMPLETE;
 
-    private boolean isPartlyAnswered;
-
     BatchAttempt(int route, long sendNanos, int maxCount) {
       super(route, sendNanos);
       count = Math.min(remainingCount, maxCount);
@@ -247,14 +245,9 @@ abstract class Batch extends Operation {
     }
 
     @Override
-    final boolean isPartlyAnswered() {
-      return isPartlyAnswered;
-    }
-
-    @Override
-    public void onPartialReply(Frame reply) {
+    public void onPartialReply(Frame reply, long nowNanos) {
       deliverForwardedReply(reply.body());
-      isPartlyAnswered = true;
+      recordPartialReply(nowNanos);
       if (forwardedResult != Round.Result.COMPLETE && kind.isRelayed()) {
         transitionTo(OperationState.BYPASSING);
       }

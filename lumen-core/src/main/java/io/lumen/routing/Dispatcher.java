@@ -59,6 +59,9 @@ final class Dispatcher {
   /** See {@link RelayGrid}. */
   private int[] relaySets = new int[0];
 
+  /** A node stays connected to these, so that it needs no handshake to serve as a relay. */
+  private List<Member> columnPeers = List.of();
+
   private @Nullable Ring ring;
   private long localDiskId;
   private @Nullable String refusalReason;
@@ -83,6 +86,7 @@ final class Dispatcher {
             environment.metrics(),
             config,
             new ResendBudget(lastFlushNanos),
+            new BypassPermits(lastFlushNanos),
             new Backlog(config.maxPendingBytes(), config.timeoutNanos(), lastFlushNanos),
             new Backlog(config.maxPendingBytes(), config.timeoutNanos(), lastFlushNanos),
             this::resubmitRecord,
@@ -120,6 +124,10 @@ final class Dispatcher {
       balancer.setRackIndex(newRing.getRacks().indexOf(self.rack()));
     }
     relaySets = RelayGrid.computeRelaySets(newRing, localDiskId, relaySeed);
+    columnPeers =
+        self == null || relaySets.length < queueEnvironment.config().minRelaySetCount()
+            ? List.of()
+            : RelayGrid.findColumnPeers(newRing, self);
     paths.adoptRing(newRing, localDiskId);
     List<ReplicaSetQueues> oldSets = listSets();
     List<ReplicaSetQueues> changedSets = new ArrayList<>();
@@ -141,17 +149,16 @@ final class Dispatcher {
 
   /** Another router's request is never relayed, which limits a record to three hops. */
   void addRequest(Request request) {
+    boolean mayRelay = request.origin == Request.Origin.CALLER;
     for (int index = 0; index < request.recordCount; index++) {
       int setIndex = getSetIndex(request, index);
-      PathPolicy.Path path = paths.countRecord(setIndex);
+      PathPolicy.Path path = mayRelay ? paths.countRecord(setIndex) : PathPolicy.Path.FORWARDED;
       if (path == null) {
         paths.addSets(
             IntStream.range(index, request.recordCount).map(it -> getSetIndex(request, it)));
         path = paths.countRecord(setIndex);
       }
-      boolean usesRelay =
-          path == PathPolicy.Path.RELAYED && request.origin == Request.Origin.CALLER;
-      int nextIndex = usesRelay ? relaySets[setIndex] : setIndex;
+      int nextIndex = path == PathPolicy.Path.RELAYED ? relaySets[setIndex] : setIndex;
       addRecord(request, index, nextIndex, nextIndex != setIndex);
     }
   }
@@ -273,6 +280,7 @@ final class Dispatcher {
     balancer.leaveSlowHomes(trackers.stream().map(it -> it.preference).toList());
     // An idle sender still tells a home about the copies that it missed.
     trackers.forEach(it -> it.homes.reportGaps(scheduler.getNanos()));
+    columnPeers.forEach(peer -> environment.links().openLink(peer.diskId()));
     RandomGenerator random = environment.random();
     if (!environment.isNode() && random.nextInt(MEAN_PERIODS_PER_COMPARISON) == 0) {
       scheduler.schedule(random.nextLong(PathPolicy.PERIOD_NANOS), this::probeRacks);

@@ -26,6 +26,10 @@ final class LatencyEstimator {
     getAverage(route).addSample(latencyNanos);
   }
 
+  boolean hasConverged(int route) {
+    return getAverage(route).hasConverged();
+  }
+
   long getMeanNanos(int route) {
     return getAverage(route).getNanos();
   }

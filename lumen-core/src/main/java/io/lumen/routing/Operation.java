@@ -204,6 +204,7 @@ abstract class Operation {
     @Nullable Round round;
 
     private boolean isOpen = true;
+    private long partialReplyDelayNanos = -1;
 
     Attempt(int route, long sendNanos) {
       this.route = route;
@@ -221,9 +222,18 @@ abstract class Operation {
       return isOpen;
     }
 
-    /** Returns whether a relay has answered a part, and so is itself waiting for the rest. */
-    boolean isPartlyAnswered() {
-      return false;
+    /** Returns whether a node has answered a part, and so is itself waiting for the rest. */
+    final boolean isPartlyAnswered() {
+      return partialReplyDelayNanos >= 0;
+    }
+
+    final void recordPartialReply(long nowNanos) {
+      partialReplyDelayNanos = isPartlyAnswered() ? partialReplyDelayNanos : nowNanos - sendNanos;
+    }
+
+    /** Returns the time to the first reply, for an attempt that ends at {@code nowNanos}. */
+    final long getFirstReplyDelayNanos(long nowNanos) {
+      return isPartlyAnswered() ? partialReplyDelayNanos : nowNanos - sendNanos;
     }
 
     @Override

@@ -21,8 +21,8 @@ import java.util.ArrayDeque;
  * when the earlier ones are complete, are on that route too, or have met a failure or a stall.
  */
 final class OperationQueue implements Operation.Listener, Backlog.Queue {
-  /** A write that has taken this long has met a stall, so later ones may pass it. */
-  private static final long MAX_ORDER_WAIT_NANOS = SECONDS.toNanos(1);
+  /** An attempt that has taken this long has met a stall, whatever the usual latency. */
+  private static final long STALL_NANOS = SECONDS.toNanos(1);
 
   /** A relayed record that has no route after this part of its timeout is sent to its homes. */
   private static final int RELAY_TIMEOUT_PERCENT = 40;
@@ -159,8 +159,12 @@ final class OperationQueue implements Operation.Listener, Backlog.Queue {
       }
     } else if (state == OperationState.BYPASSING) {
       // Open attempts are awaited for a while, so that a refusal stays certain.
-      if (!operation.hasOpenAttempt() || hasRelayTimedOut(operation, nowNanos)) {
+      if (operation.hasOpenAttempt() && !hasRelayTimedOut(operation, nowNanos)) {
+        return;
+      } else if (tryAcquireBypass(nowNanos)) {
         leaveRelayPath(operation);
+      } else {
+        operation.transitionTo(OperationState.SENT);
       }
     } else if (operation.isRetryDue(nowNanos)) {
       int route = routes.selectRoute(operation, nowNanos);
@@ -185,7 +189,10 @@ final class OperationQueue implements Operation.Listener, Backlog.Queue {
   }
 
   private void hedge(Operation operation, Operation.Attempt attempt, long nowNanos) {
-    tracker.requireAllHomes();
+    // Handshakes with further homes would only add to the load of nodes that have just started.
+    if (latencies.hasConverged(attempt.route) || nowNanos - attempt.sendNanos > STALL_NANOS) {
+      tracker.requireAllHomes();
+    }
     int route = routes.selectHedgeRoute(operation, attempt, nowNanos);
     if (route != RouteSelector.NO_ROUTE
         && getAvailableBytes(route, 1, nowNanos) > 0
@@ -265,7 +272,7 @@ final class OperationQueue implements Operation.Listener, Backlog.Queue {
       if (!operation.isDone()
           && attempt != null
           && attempt.route != route
-          && nowNanos - attempt.sendNanos < MAX_ORDER_WAIT_NANOS
+          && nowNanos - attempt.sendNanos < STALL_NANOS
           && !attempt.isPartlyAnswered()
           && routes.canSucceed(attempt)
           && (attempt.route == Operation.DIRECT || !routes.isLate(attempt, nowNanos))) {
@@ -321,7 +328,13 @@ final class OperationQueue implements Operation.Listener, Backlog.Queue {
 
   private boolean mustLeaveRelayPath(Operation operation, long nowNanos) {
     return hasRelayTimedOut(operation, nowNanos)
-        && (kind.isRelayed() ? tryTakeBudget(operation, nowNanos) : operation.hasRelayedRecords());
+        && (kind.isRelayed() ? tryAcquireBypass(nowNanos) : operation.hasRelayedRecords());
+  }
+
+  private boolean tryAcquireBypass(long nowNanos) {
+    return environment
+        .bypassPermits()
+        .tryAcquire(destination.homes().getReplicaSet().index(), nowNanos);
   }
 
   private void giveUp(Operation operation, int route, long nowNanos) {
@@ -363,8 +376,11 @@ final class OperationQueue implements Operation.Listener, Backlog.Queue {
   private void recordSuccess(Operation.Attempt attempt, long nowNanos) {
     answeredBytes.addAndGet(attempt.byteCount, nowNanos, RATE_TIME_CONSTANT_NANOS);
     environment.budget().recordSuccess(attempt.costBytes);
-    if (!attempt.isPartlyAnswered()) {
-      latencies.addSample(attempt.route, nowNanos - attempt.sendNanos);
+    latencies.addSample(attempt.route, attempt.getFirstReplyDelayNanos(nowNanos));
+    if (kind.isRelayed()
+        && !attempt.isPartlyAnswered()
+        && nowNanos - attempt.sendNanos < STALL_NANOS / 4) {
+      environment.bypassPermits().recordPromptRelay(nowNanos);
     }
     if (kind.isWrite()) {
       // The token may have been replaced since a write was forbidden.

@@ -8,6 +8,7 @@ package io.lumen.routing;
  * SENT      -&gt; RETRYABLE  an attempt meets a failure that passes by itself
  * RETRYABLE -&gt; SENT       every home was tried, and may be tried again
  * SENT, RETRYABLE -&gt; READY  an attempt has done its part, and another must follow
+ * BYPASSING -&gt; SENT       it has no permit, and tries another home of the relay set
  * those three -&gt; BYPASSING -&gt; FORBIDDEN -&gt; DONE, where any step can be left out
  * </pre>
  */
@@ -32,7 +33,7 @@ enum OperationState {
         switch (this) {
           case READY -> next != RETRYABLE;
           case SENT, RETRYABLE -> true;
-          case BYPASSING -> next == FORBIDDEN || next == DONE;
+          case BYPASSING -> next == SENT || next == FORBIDDEN || next == DONE;
           case FORBIDDEN, DONE -> next == DONE;
         };
     return isLegal ? next : this;

@@ -17,6 +17,7 @@ record QueueEnvironment(
     RequestMetrics metrics,
     RouterConfig config,
     ResendBudget budget,
+    BypassPermits bypassPermits,
     Backlog writeBacklog,
     Backlog readBacklog,
     Request.Sink resubmitter,

@@ -1,5 +1,6 @@
 package io.lumen.routing;
 
+import io.lumen.ring.Member;
 import io.lumen.ring.ReplicaSet;
 import io.lumen.ring.Ring;
 import java.util.BitSet;
@@ -28,8 +29,7 @@ final class RelayGrid {
     int setCount = ring.getReplicaSets().size();
     int width = computeWidth(setCount);
     List<ReplicaSet> ownSets = ring.findReplicaSets(localDiskId);
-    var ownColumns = new BitSet();
-    ownSets.forEach(set -> ownColumns.set(set.index() % width));
+    BitSet ownColumns = findColumns(ownSets, width);
     var random = new SplittableRandom(seed);
     int[] relaySets = new int[setCount];
     for (int column = 0; column < width; column++) {
@@ -44,5 +44,21 @@ final class RelayGrid {
       }
     }
     return relaySets;
+  }
+
+  /** Returns the nodes to which {@code node} usually passes relayed records. */
+  static List<Member> findColumnPeers(Ring ring, Member node) {
+    int width = computeWidth(ring.getReplicaSets().size());
+    BitSet ownColumns = findColumns(ring.findReplicaSets(node.diskId()), width);
+    return ring.getReplicaSets().stream()
+        .filter(set -> ownColumns.get(set.index() % width))
+        .map(set -> set.homes().get(ring.getRacks().indexOf(node.rack())))
+        .toList();
+  }
+
+  private static BitSet findColumns(List<ReplicaSet> sets, int width) {
+    var columns = new BitSet();
+    sets.forEach(set -> columns.set(set.index() % width));
+    return columns;
   }
 }
