@@ -63,6 +63,15 @@ public final class LinkPool {
         .toList();
   }
 
+  /** Returns the number of links whose first attempt to connect is in progress. */
+  public int countOpeningLinks(long nowNanos) {
+    int count = 0;
+    for (Link link : links.values()) {
+      count += link.getConnectingNanos(nowNanos) >= 0 && !link.hasFailed() ? 1 : 0;
+    }
+    return count;
+  }
+
   /** Closes the links that have timed out or are unused. Call it periodically. */
   public void expireLinks(long nowNanos) {
     for (Link link : new ArrayList<>(links.values())) {

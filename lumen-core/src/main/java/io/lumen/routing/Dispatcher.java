@@ -35,7 +35,7 @@ final class Dispatcher {
   /** Standby connections open over this time, so that they do not delay the first requests. */
   private static final long MIN_STANDBY_DELAY_NANOS = SECONDS.toNanos(2);
 
-  private static final long STANDBY_DELAY_NANOS_PER_MEMBER = MILLISECONDS.toNanos(20);
+  private static final long STANDBY_DELAY_NANOS_PER_MEMBER = MILLISECONDS.toNanos(60);
 
   /** Clients compare the racks at random times, or they would all move together. */
   private static final int MEAN_PERIODS_PER_COMPARISON = 3;
@@ -221,6 +221,7 @@ final class Dispatcher {
             homes,
             balancer.new Preference(),
             environment.directory(),
+            environment.links(),
             scheduler.getNanos(),
             MIN_STANDBY_DELAY_NANOS + environment.random().nextLong(spreadNanos));
     return new ReplicaSetQueues(
@@ -267,11 +268,10 @@ final class Dispatcher {
   }
 
   private void refreshHomes(ReplicaSetQueues set, long nowNanos) {
-    set.tracker.refresh(nowNanos, isDirect(set));
-  }
-
-  private boolean isDirect(ReplicaSetQueues set) {
-    return paths.findPath(set.getSetIndex()) == PathPolicy.Path.DIRECT;
+    // A set that no caller uses has only relayed traffic.
+    set.tracker.refresh(
+        nowNanos,
+        Objects.requireNonNullElse(paths.findPath(set.getSetIndex()), PathPolicy.Path.RELAYED));
   }
 
   private void endPeriod() {
@@ -289,7 +289,7 @@ final class Dispatcher {
 
   private void probeRacks() {
     List<HomeTracker> trackers =
-        activeSets.stream().filter(set -> !isDirect(set)).map(set -> set.tracker).toList();
+        activeSets.stream().map(set -> set.tracker).filter(it -> !it.isDirect()).toList();
     trackers.forEach(it -> it.homes.probeAll(scheduler.getNanos()));
     scheduler.schedule(
         PROBE_WAIT_NANOS,

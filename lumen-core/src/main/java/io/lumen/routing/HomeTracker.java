@@ -3,6 +3,7 @@ package io.lumen.routing;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import io.lumen.network.LinkPool;
 import io.lumen.quorum.HomeGroup;
 import io.lumen.ring.ReplicaSet;
 import java.util.Arrays;
@@ -32,6 +33,8 @@ final class HomeTracker {
   /** The first writes wait this long for the third home's connection, rather than skip it. */
   private static final long THIRD_HOME_WAIT_NANOS = MILLISECONDS.toNanos(100);
 
+  private static final int MAX_OPENING_LINKS = 4;
+
   private static final long REFUSAL_PENALTY_NANOS = SECONDS.toNanos(1);
 
   /** After this long without a request, or after a pause of this process, no probe is recent. */
@@ -39,8 +42,10 @@ final class HomeTracker {
 
   final HomeGroup homes;
   final HomeBalancer.Preference preference;
+  final RelayPacing pacing;
 
   private final Directory directory;
+  private final LinkPool links;
   private final long[] penaltyEndNanos;
 
   /** Until then, a forwarding sender connects only to its preferred home, unless that one fails. */
@@ -54,17 +59,21 @@ final class HomeTracker {
   private long fallbackStartNanos;
 
   private boolean hasSeenQuorum;
-  private boolean isDirect;
+  private PathPolicy.Path path = PathPolicy.Path.RELAYED;
+  private boolean hasStandbyLinks;
 
   HomeTracker(
       HomeGroup homes,
       HomeBalancer.Preference preference,
       Directory directory,
+      LinkPool links,
       long nowNanos,
       long standbyDelayNanos) {
     this.homes = homes;
+    this.links = links;
     this.preference = preference;
     this.directory = directory;
+    pacing = new RelayPacing(nowNanos);
     penaltyEndNanos = new long[homes.getHomeCount()];
     Arrays.fill(penaltyEndNanos, nowNanos);
     standbyConnectNanos = nowNanos + standbyDelayNanos;
@@ -72,18 +81,13 @@ final class HomeTracker {
   }
 
   /** Brings the knowledge of the homes up to date. Call it before any selection of a route. */
-  void refresh(long nowNanos, boolean hasDirectPath) {
-    isDirect = hasDirectPath;
+  void refresh(long nowNanos, PathPolicy.Path newPath) {
+    path = newPath;
     int preferredIndex = getPreferredIndex();
-    boolean needsAllHomes = isDirect || isLocal() || nowNanos - standbyConnectNanos >= 0;
-    if (!needsAllHomes
-        && (homes.getLink(preferredIndex).hasFailed()
-            || homes.getUnconfirmedNanos(preferredIndex, nowNanos) > MAX_CONNECT_WAIT_NANOS
-            || isAvoided(preferredIndex, nowNanos))) {
-      standbyConnectNanos = nowNanos;
-      needsAllHomes = true;
-    }
-    homes.refresh(nowNanos, needsAllHomes ? homes.getAllMask() : 1 << preferredIndex);
+    hasStandbyLinks = hasStandbyLinks || needsStandbyLinks(preferredIndex, nowNanos);
+    homes.refresh(
+        nowNanos,
+        isDirect() || isLocal() || hasStandbyLinks ? homes.getAllMask() : 1 << preferredIndex);
     boolean hasGap = nowNanos - lastRefreshNanos > MAX_REFRESH_GAP_NANOS;
     lastRefreshNanos = nowNanos;
     firstQuorumNanos = hasSeenQuorum ? firstQuorumNanos : nowNanos;
@@ -99,8 +103,22 @@ final class HomeTracker {
     }
   }
 
+  /** While many handshakes are in progress, this process is the likelier cause of a delay. */
+  private boolean needsStandbyLinks(int preferredIndex, long nowNanos) {
+    return homes.getLink(preferredIndex).hasFailed()
+        || isAvoided(preferredIndex, nowNanos)
+        || ((nowNanos - standbyConnectNanos >= 0
+                || homes.getUnconfirmedNanos(preferredIndex, nowNanos) > MAX_CONNECT_WAIT_NANOS)
+            && links.countOpeningLinks(nowNanos) < MAX_OPENING_LINKS);
+  }
+
   boolean isDirect() {
-    return isDirect;
+    return path == PathPolicy.Path.DIRECT;
+  }
+
+  /** Returns whether the traffic for these homes goes to a relay, or comes from this one. */
+  boolean isSparse() {
+    return path == PathPolicy.Path.RELAYED && !isLocal();
   }
 
   boolean isLocal() {
@@ -122,6 +140,11 @@ final class HomeTracker {
 
   /** Connects to every home from the next refresh on. */
   void requireAllHomes() {
+    hasStandbyLinks = true;
+  }
+
+  /** The same, once few other links are opening. */
+  void requestStandbyLinks() {
     standbyConnectNanos = lastRefreshNanos;
   }
 

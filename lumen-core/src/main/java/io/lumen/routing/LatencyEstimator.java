@@ -15,6 +15,9 @@ final class LatencyEstimator {
   private static final long INITIAL_LATENCY_NANOS = MILLISECONDS.toNanos(50);
   private static final int HEDGE_DELAY_PER_LATENCY = 2;
 
+  /** A hedge of sparse traffic makes a further link active, however few records it has. */
+  private static final int SPARSE_HEDGE_DELAY_PER_LATENCY = 4;
+
   private final MovingAverage direct = createAverage();
   private final MovingAverage forwarded = createAverage();
 
@@ -34,10 +37,9 @@ final class LatencyEstimator {
     return getAverage(route).getNanos();
   }
 
-  long getHedgeDelayNanos(int route) {
-    return Math.min(
-        MIN_HEDGE_DELAY_NANOS + HEDGE_DELAY_PER_LATENCY * getMeanNanos(route),
-        MAX_HEDGE_DELAY_NANOS);
+  long getHedgeDelayNanos(int route, boolean isSparse) {
+    int factor = isSparse ? SPARSE_HEDGE_DELAY_PER_LATENCY : HEDGE_DELAY_PER_LATENCY;
+    return Math.min(MIN_HEDGE_DELAY_NANOS + factor * getMeanNanos(route), MAX_HEDGE_DELAY_NANOS);
   }
 
   private MovingAverage getAverage(int route) {

@@ -191,7 +191,7 @@ final class OperationQueue implements Operation.Listener, Backlog.Queue {
   private void hedge(Operation operation, Operation.Attempt attempt, long nowNanos) {
     // Handshakes with further homes would only add to the load of nodes that have just started.
     if (latencies.hasConverged(attempt.route) || nowNanos - attempt.sendNanos > STALL_NANOS) {
-      tracker.requireAllHomes();
+      tracker.requestStandbyLinks();
     }
     int route = routes.selectHedgeRoute(operation, attempt, nowNanos);
     if (route != RouteSelector.NO_ROUTE
@@ -386,6 +386,7 @@ final class OperationQueue implements Operation.Listener, Backlog.Queue {
       // The token may have been replaced since a write was forbidden.
       environment.refusalListener().accept(null);
     }
+    tracker.pacing.recordLatency(attempt.getFirstReplyDelayNanos(nowNanos));
     tracker.preference.recordLatency(attempt.route, nowNanos - attempt.sendNanos);
   }
 

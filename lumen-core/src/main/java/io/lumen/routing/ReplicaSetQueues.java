@@ -43,9 +43,11 @@ final class ReplicaSetQueues {
 
   /** See {@link OperationQueue#processOperations}. */
   boolean processOperations(long nowNanos, long flushNanos) {
+    long releasedNanos =
+        tracker.isSparse() ? tracker.pacing.releaseFlush(flushNanos, nowNanos) : flushNanos;
     isActive = false;
     for (OperationQueue queue : queues) {
-      isActive |= queue != null && queue.processOperations(nowNanos, flushNanos);
+      isActive |= queue != null && queue.processOperations(nowNanos, releasedNanos);
     }
     return isActive;
   }

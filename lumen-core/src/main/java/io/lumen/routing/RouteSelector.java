@@ -67,7 +67,7 @@ final class RouteSelector {
 
   boolean isLate(Operation.Attempt attempt, long nowNanos) {
     return !attempt.isPartlyAnswered()
-        && getWaitedNanos(attempt, nowNanos) > latencies.getHedgeDelayNanos(attempt.route);
+        && getWaitedNanos(attempt, nowNanos) > getHedgeDelayNanos(attempt.route);
   }
 
   /** All that was forwarded to a late home is hedged together, which keeps it in order. */
@@ -119,6 +119,10 @@ final class RouteSelector {
     return kind.getFrameType(route == Operation.DIRECT).getTrafficClass();
   }
 
+  private long getHedgeDelayNanos(int route) {
+    return latencies.getHedgeDelayNanos(route, tracker.isSparse());
+  }
+
   private boolean needsQuorum() {
     return tracker.isLocal() || kind.forwardedType == null;
   }
@@ -151,7 +155,7 @@ final class RouteSelector {
 
   /** Returns 0 for a home that is on time for such a route, and otherwise about how late it is. */
   private long computePenalty(int homeIndex, int route, long nowNanos) {
-    long lateNanos = latencies.getHedgeDelayNanos(route);
+    long lateNanos = getHedgeDelayNanos(route);
     long lagNanos = getLagNanos(homeIndex, route, nowNanos);
     if (lagNanos > lateNanos) {
       return lagNanos;
