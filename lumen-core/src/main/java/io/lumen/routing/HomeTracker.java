@@ -51,6 +51,7 @@ final class HomeTracker {
   /** Until then, a forwarding sender connects only to its preferred home, unless that one fails. */
   private long standbyConnectNanos;
 
+  private long saturationEndNanos;
   private long lastRefreshNanos;
   private long lastQuorumNanos;
   private long lastReachableNanos;
@@ -71,6 +72,7 @@ final class HomeTracker {
       long standbyDelayNanos) {
     this.homes = homes;
     this.links = links;
+    saturationEndNanos = nowNanos;
     this.preference = preference;
     this.directory = directory;
     pacing = new RelayPacing(nowNanos);
@@ -151,6 +153,15 @@ final class HomeTracker {
   /** A home could not serve a forwarded request, so the others are preferred for a while. */
   void recordRefusal(int homeIndex, long nowNanos) {
     penaltyEndNanos[homeIndex] = nowNanos + REFUSAL_PENALTY_NANOS;
+  }
+
+  /** One of the queues for these homes has been waiting for long. */
+  void recordSaturation(long nowNanos) {
+    saturationEndNanos = nowNanos + Backlog.RECENT_NANOS;
+  }
+
+  boolean isSaturated(long nowNanos) {
+    return nowNanos - saturationEndNanos < 0;
   }
 
   boolean isAvoided(int homeIndex, long nowNanos) {

@@ -94,6 +94,9 @@ final class OperationQueue implements Operation.Listener, Backlog.Queue {
    */
   boolean processOperations(long nowNanos, long flushNanos) {
     lastProcessNanos = nowNanos;
+    if (!unsent.isEmpty() && hasStandingQueue()) {
+      tracker.recordSaturation(nowNanos);
+    }
     for (int remaining = startedOperations.size(); remaining > 0; remaining--) {
       Operation operation = startedOperations.remove();
       if (!operation.isDone()) {
@@ -177,14 +180,11 @@ final class OperationQueue implements Operation.Listener, Backlog.Queue {
   }
 
   /**
-   * Returns whether a forwarded write is probably late because its replica set is saturated. A
-   * hedge would then make every home receive it twice.
+   * Returns whether an attempt is probably late because its replica set is saturated. A hedge would
+   * then only add to the load of every home.
    */
   private boolean isLateByOverload(Operation.Attempt attempt, long nowNanos) {
-    return kind.isWrite()
-        && attempt.route != Operation.DIRECT
-        && !unsent.isEmpty()
-        && hasStandingQueue()
+    return tracker.isSaturated(nowNanos)
         && nowNanos - attempt.sendNanos < OVERLOAD_HEDGE_DELAY_NANOS;
   }
 
