@@ -35,7 +35,7 @@ public final class HealthChecks {
     problems = membership.getLocalProblems();
     long nowNanos = context.scheduler.getNanos();
     long windowNanos = HEARTBEATS_PER_WINDOW * heartbeatIntervalNanos;
-    slownessDetector = new SlownessDetector(problems);
+    slownessDetector = new SlownessDetector(problems, nowNanos);
     slownessSampler = new CopySampler(membership, links, SlownessDetector.WINDOW_NANOS, nowNanos);
     startupSampler = new CopySampler(membership, links, windowNanos, nowNanos);
     networkCheck = new NetworkCheck(context, membership, links);
@@ -69,7 +69,7 @@ public final class HealthChecks {
     slownessDetector.recordDelays(lagNanos, pendingCommitAgeNanos);
     CopyWindow window = slownessSampler.pollWindow(nowNanos);
     if (window != null) {
-      recordWindow(isVoting ? window : CopyWindow.EMPTY);
+      recordWindow(isVoting ? window : CopyWindow.EMPTY, nowNanos);
     }
     if (!isVoting) {
 
@@ -81,15 +81,15 @@ public final class HealthChecks {
     }
   }
 
-  private void recordWindow(CopyWindow window) {
+  private void recordWindow(CopyWindow window, long nowNanos) {
     boolean hasReportedDrops = pollReportedDrops();
     List<Problem.Effect> effects = problems.getProblems().stream().map(Problem::getEffect).toList();
     // Both effects explain the missed copies already. A slow disk may stall now and then, so a
     // stall leaves the evidence as it is.
     if (effects.contains(Problem.Effect.CANNOT_VOTE)) {
-      slownessDetector.recordWindow(CopyWindow.EMPTY, false);
+      slownessDetector.recordWindow(CopyWindow.EMPTY, false, nowNanos);
     } else if (!effects.contains(Problem.Effect.STALLED)) {
-      slownessDetector.recordWindow(window, hasReportedDrops);
+      slownessDetector.recordWindow(window, hasReportedDrops, nowNanos);
     }
   }
 

@@ -16,7 +16,11 @@ import io.lumen.membership.Problem;
 final class SlownessDetector {
   static final long WINDOW_NANOS = SECONDS.toNanos(3);
 
-  private static final int SLOW_WINDOW_COUNT = 10;
+  private static final long SLOW_NANOS = SECONDS.toNanos(30);
+
+  /** A starved event loop ends its windows late. One long pause counts no more than this. */
+  private static final long MAX_WINDOW_NANOS = 2 * WINDOW_NANOS;
+
   private static final int RECOVERY_WINDOW_COUNT = 3;
   private static final int COMPLETE_WINDOW_WEIGHT = 3;
 
@@ -29,20 +33,22 @@ final class SlownessDetector {
   private final ProblemSlot slot;
   private Evidence evidence = new Evidence();
   private int recoveredWindowCount;
+  private long windowStartNanos;
 
   /** What was measured since the score was last 0. */
   private static final class Evidence {
     CopyWindow total = CopyWindow.EMPTY;
 
-    /** The windows behind co-replicas that kept up, less the weighted other windows. */
-    int score;
+    /** The time behind co-replicas that kept up, less the weighted other windows. */
+    long scoreNanos;
 
     long sampleCount;
     long lagSumNanos;
     long commitAgeSumNanos;
   }
 
-  SlownessDetector(LocalProblems problems) {
+  SlownessDetector(LocalProblems problems, long nowNanos) {
+    windowStartNanos = nowNanos;
     slot = new ProblemSlot(problems);
   }
 
@@ -58,7 +64,9 @@ final class SlownessDetector {
    * @param hasReportedDrops whether coordinators reported missed copies. In one window, a queue
    *     that drains can hide those from the counts; over all windows, the counts must confirm them.
    */
-  void recordWindow(CopyWindow window, boolean hasReportedDrops) {
+  void recordWindow(CopyWindow window, boolean hasReportedDrops, long nowNanos) {
+    long durationNanos = Math.min(nowNanos - windowStartNanos, MAX_WINDOW_NANOS);
+    windowStartNanos = nowNanos;
     boolean hasMissed = window.hasMissedCopies() || hasReportedDrops;
     boolean isBehind = hasMissed && window.haveCoReplicasKeptUp();
     recoveredWindowCount = isBehind ? 0 : Math.min(recoveredWindowCount + 1, RECOVERY_WINDOW_COUNT);
@@ -67,15 +75,15 @@ final class SlownessDetector {
     }
     evidence.total = evidence.total.addWindow(window);
     if (isBehind) {
-      evidence.score++;
+      evidence.scoreNanos += durationNanos;
     } else {
-      evidence.score -= hasMissed ? 1 : COMPLETE_WINDOW_WEIGHT;
+      evidence.scoreNanos -= hasMissed ? durationNanos : COMPLETE_WINDOW_WEIGHT * WINDOW_NANOS;
     }
-    boolean isConclusive = evidence.score == SLOW_WINDOW_COUNT;
+    boolean isConclusive = evidence.scoreNanos >= SLOW_NANOS;
     if (isConclusive && evidence.total.hasMissedCopies() && slot.getProblem() == null) {
       reportCause();
     }
-    if (evidence.score <= 0 || isConclusive) {
+    if (evidence.scoreNanos <= 0 || isConclusive) {
       evidence = new Evidence();
     }
   }

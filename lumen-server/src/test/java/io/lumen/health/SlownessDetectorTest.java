@@ -1,5 +1,6 @@
 package io.lumen.health;
 
+import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lumen.membership.LocalProblems;
@@ -15,11 +16,13 @@ class SlownessDetectorTest {
   private static final CopyWindow BEHIND = new CopyWindow(1_000, 989, 2);
   private static final CopyWindow OVERLOADED = new CopyWindow(1_000, 500, 0);
 
+  private long nowNanos;
+
   @Property(tries = 200, seed = "1")
   void isSlowOnlyAfterTenWindowsBehindAndAlwaysAfterTenInARow(@ForAll long seed) {
     var random = new SplittableRandom(seed);
     var problems = new LocalProblems("node");
-    var detector = new SlownessDetector(problems);
+    var detector = new SlownessDetector(problems, nowNanos);
     int uncancelledBehindCount = 0;
     for (int phaseIndex = 0; phaseIndex < 10; phaseIndex++) {
       CopyWindow window = List.of(COMPLETE, BEHIND, OVERLOADED).get(random.nextInt(3));
@@ -43,7 +46,7 @@ class SlownessDetectorTest {
   @Example
   void isSlowAlthoughEveryEighthWindowIsComplete() {
     var problems = new LocalProblems("node");
-    var detector = new SlownessDetector(problems);
+    var detector = new SlownessDetector(problems, nowNanos);
 
     recordWindows(detector, new CopyWindow(1_000, 500, 2), false, 7);
     recordWindows(detector, COMPLETE, false, 1);
@@ -56,16 +59,31 @@ class SlownessDetectorTest {
   void ignoresReportedDropsThatTheCountsDoNotConfirm() {
     var problems = new LocalProblems("node");
 
-    recordWindows(new SlownessDetector(problems), COMPLETE, true, 100);
+    recordWindows(new SlownessDetector(problems, nowNanos), COMPLETE, true, 100);
 
     assertThat(problems.getProblems()).isEmpty();
   }
 
-  private static void recordWindows(
+  @Example
+  void isSlowAfterThirtySecondsAlthoughItsWindowsEndLate() {
+    var problems = new LocalProblems("node");
+    var detector = new SlownessDetector(problems, 0);
+
+    for (int second = 5; second <= 30; second += 5) {
+      assertThat(problems.getProblems()).isEmpty();
+      detector.recordDelays(SECONDS.toNanos(2), 0);
+      detector.recordWindow(BEHIND, false, SECONDS.toNanos(second));
+    }
+
+    assertThat(problems.getProblems()).containsExactly(Problem.SLOW_CPU);
+  }
+
+  private void recordWindows(
       SlownessDetector detector, CopyWindow window, boolean hasReportedDrops, int windowCount) {
     for (int index = 0; index < windowCount; index++) {
       detector.recordDelays(0, 0);
-      detector.recordWindow(window, hasReportedDrops);
+      nowNanos += SlownessDetector.WINDOW_NANOS;
+      detector.recordWindow(window, hasReportedDrops, nowNanos);
     }
   }
 }
