@@ -49,7 +49,7 @@ abstract class Operation {
 
   private long retryNanos;
   private long retryDelayNanos;
-  private boolean isDisputed;
+  private int disputeCount;
 
   Operation(
       OperationKind kind,
@@ -124,7 +124,15 @@ abstract class Operation {
 
   /** Returns whether an attempt has ended as {@link Round.Result#DISPUTED}. */
   final boolean isDisputed() {
-    return isDisputed;
+    return disputeCount > 0;
+  }
+
+  /**
+   * Returns whether this is a read whose first quorum has just differed. If one home has missed a
+   * write, the other two agree, and asking all three avoids the four hops of a write-back.
+   */
+  final boolean isTieBreakDue() {
+    return !kind.isWrite() && disputeCount == 1 && !isResend();
   }
 
   final boolean isRetryDue(long nowNanos) {
@@ -244,7 +252,7 @@ abstract class Operation {
       switch (result) {
         case COMPLETE, REJECTED -> {}
         case DISPUTED -> {
-          isDisputed = true;
+          disputeCount++;
           recordUnknownEffect();
           continueOperation();
         }

@@ -226,7 +226,9 @@ final class OperationQueue implements Operation.Listener, Backlog.Queue {
       int writableMask = destination.coordinator().findWritableMask(homes);
       return operation.isResend() ? writableMask : homes.removeLaggingHomes(writableMask, nowNanos);
     }
-    return operation.isResend() || kind == OperationKind.LISTING
+    return operation.isResend()
+            || kind == OperationKind.LISTING
+            || routes.canBreakTie(operation, nowNanos)
         ? homes.getConfirmedMask()
         : routes.selectReadHomes(nowNanos);
   }
