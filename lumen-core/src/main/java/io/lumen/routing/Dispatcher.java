@@ -258,6 +258,12 @@ final class Dispatcher {
   private void processQueues(long nowNanos) {
     updateRing();
     queueEnvironment.budget().update(nowNanos);
+    // Resubmitted records append their sets to the list.
+    for (int index = 0; index < activeSets.size(); index++) {
+      if (activeSets.get(index).isSaturatedRelay(nowNanos)) {
+        replaceRelay(activeSets.get(index), nowNanos);
+      }
+    }
     activeSets.removeIf(
         set -> {
           refreshHomes(set, nowNanos);
@@ -265,6 +271,20 @@ final class Dispatcher {
         });
     queueEnvironment.writeBacklog().update(nowNanos);
     queueEnvironment.readBacklog().update(nowNanos);
+  }
+
+  /** Makes the next row the relay of this column, unless that row or all relays are late too. */
+  private void replaceRelay(ReplicaSetQueues relay, long nowNanos) {
+    int oldIndex = relay.getSetIndex();
+    int newIndex = RelayGrid.computeNextRowSet(oldIndex, sets.length);
+    ReplicaSetQueues next = sets[newIndex];
+    if ((next == null || !next.tracker.isSaturated(nowNanos))
+        && queueEnvironment.bypassPermits().tryAcquire(oldIndex, nowNanos)) {
+      Arrays.setAll(relaySets, index -> relaySets[index] == oldIndex ? newIndex : relaySets[index]);
+      // Its own keys need no relay, as their links are open.
+      relaySets[oldIndex] = oldIndex;
+      relay.closeRelayedQueues();
+    }
   }
 
   private void refreshHomes(ReplicaSetQueues set, long nowNanos) {

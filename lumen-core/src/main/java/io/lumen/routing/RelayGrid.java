@@ -46,6 +46,12 @@ final class RelayGrid {
     return relaySets;
   }
 
+  /** Returns the set in the next row of the same column, or in the first row after the last. */
+  static int computeNextRowSet(int setIndex, int setCount) {
+    int width = computeWidth(setCount);
+    return setIndex + width < setCount ? setIndex + width : setIndex % width;
+  }
+
   /** Returns the nodes to which {@code node} usually passes relayed records. */
   static List<Member> findColumnPeers(Ring ring, Member node) {
     int width = computeWidth(ring.getReplicaSets().size());

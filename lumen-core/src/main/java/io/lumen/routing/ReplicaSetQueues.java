@@ -1,10 +1,14 @@
 package io.lumen.routing;
 
+import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The queues for one replica set: one for each kind of operation that it has been sent. */
 final class ReplicaSetQueues {
   private static final int KIND_COUNT = OperationKind.values().length;
+  private static final List<OperationKind> RELAYED_KINDS =
+      Stream.of(OperationKind.values()).filter(OperationKind::isRelayed).toList();
 
   final Destination destination;
   final HomeTracker tracker;
@@ -50,6 +54,31 @@ final class ReplicaSetQueues {
       isActive |= queue != null && queue.processOperations(nowNanos, releasedNanos);
     }
     return isActive;
+  }
+
+  /** Returns whether these homes are saturated, and do not take what they should relay. */
+  boolean isSaturatedRelay(long nowNanos) {
+    return tracker.isSaturated(nowNanos)
+        && RELAYED_KINDS.stream()
+            .map(this::findQueue)
+            .anyMatch(queue -> queue != null && !queue.isFlowing(nowNanos));
+  }
+
+  /** Hands back the operations that these homes should relay. */
+  @SuppressWarnings("EnumOrdinal") // See getQueue.
+  void closeRelayedQueues() {
+    for (OperationKind kind : RELAYED_KINDS) {
+      OperationQueue queue = findQueue(kind);
+      if (queue != null) {
+        queues[kind.ordinal()] = null;
+        queue.close();
+      }
+    }
+  }
+
+  @SuppressWarnings("EnumOrdinal") // See getQueue.
+  private @Nullable OperationQueue findQueue(OperationKind kind) {
+    return queues[kind.ordinal()];
   }
 
   /** Hands all operations back, because the homes have changed. */

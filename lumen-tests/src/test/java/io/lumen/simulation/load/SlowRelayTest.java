@@ -1,0 +1,41 @@
+package io.lumen.simulation.load;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.lumen.simulation.cluster.ClusterSettings;
+import io.lumen.simulation.cluster.SimulatedCluster;
+import io.lumen.simulation.cluster.SimulatedNode;
+import java.util.List;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** In a grid of four replica sets, a home of set 0 sends the keys of set 3 through set 1. */
+class SlowRelayTest {
+  private static final int END_SECOND = 12;
+
+  private final LoadScenario scenario =
+      new LoadScenario(
+          new SimulatedCluster(1, 12, ClusterSettings.DEFAULT.withMinRelaySetCount(2)), 100);
+
+  @RegisterExtension final TablePrinter tablePrinter = new TablePrinter(scenario);
+
+  @ParameterizedTest(name = "killedHomeCount={0}")
+  @ValueSource(ints = {0, 2})
+  void relaySetWhoseLiveHomesAreSlowFailsNoOtherKey(int killedHomeCount) {
+    List<SimulatedNode> relayHomes = scenario.getNodes().subList(3, 6);
+    var keys = new LoadKeys(1_000, scenario.selectPartitions(relayHomes.getFirst()).negate());
+    LoadStream stream =
+        scenario.addStream(
+            "Other sets", List.of(scenario.getNodes().getFirst().getGateway()), keys);
+    stream.setWriteRate(1_500);
+    stream.setReadRate(200);
+    scenario.runUntilSecond(2);
+    relayHomes.forEach(home -> scenario.limitCapacity(home, Resource.LINK, 100));
+    relayHomes.subList(0, killedHomeCount).forEach(SimulatedNode::kill);
+    scenario.runUntilSecond(END_SECOND);
+    scenario.drainStreams();
+
+    assertThat(stream.getStatistics(0, END_SECOND).getFailureCount()).isZero();
+  }
+}
