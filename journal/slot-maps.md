@@ -64,6 +64,15 @@ nodes under 21 callers: 19 such errors before the change, none from Jedis or red
 | List dead members too | By reasoning: Lettuce reroutes the commands queued for a dead node only when it leaves the list. |
 | List a substitute for a minute after its slots go back | By reasoning: Lettuce adopts any node's reply, and the restarted node does not have that history. |
 
+That first pass was luck: 3 of the next 9 runs failed, for two further reasons.
+
+- A stopping node closed sockets with unread input, which sends a reset. Lettuce resends after the end of the stream,
+  but fails one command at a reset. The node now closes only its sending side, and discards input for up to 500 ms
+  (`GracefulStopIT`, which failed before).
+- redis-py 4.3.4 deep-copies itself, lock included, when its first node stays away for a second, and fails. No reply
+  of a server avoids that, nor does `dynamic_startup_nodes=False`. The manual's example and the test driver have a
+  line that disables the copy.
+
 ## What remains
 
 A client that never refreshes does not use the node that was restarted last, or one that joined: after a

@@ -52,6 +52,9 @@ public final class NodeProcess implements AutoCloseable {
   /** Long enough for the other nodes to hear that this one no longer coordinates. */
   private static final long MIN_DRAIN_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
 
+  /** How long RESP clients have to close their side. An idle pooled connection never does. */
+  private static final long MAX_LINGER_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+
   private static final long MAX_DRAIN_NANOS = TimeUnit.SECONDS.toNanos(3);
 
   private static final StorageConfig SCRATCH_STORAGE =
@@ -141,7 +144,7 @@ public final class NodeProcess implements AutoCloseable {
     credentialsReload = credentials::reloadCredentials;
 
     var listeners = new TcpListeners(eventLoop, handshakeLoop, bindAddress, access, admission);
-    openPorts(node, plan, listeners, address, access);
+    RespService resp = openPorts(node, plan, listeners, address, access);
     heartbeat.setReceiver(node.getMembership()::onDatagram);
     node.startGossip();
     if (config.profile() == Profile.DEFAULT) {
@@ -152,7 +155,7 @@ public final class NodeProcess implements AutoCloseable {
     }
     votingState = node::isVoting;
     if (!isScratch) {
-      closeActions.push(() -> handOver(node));
+      closeActions.push(() -> handOver(node, resp));
     }
     LOG.info(
         "Node {} is listening on {}: rack={}, diskId={}, recordCount={}",
@@ -174,7 +177,7 @@ public final class NodeProcess implements AutoCloseable {
     return plan;
   }
 
-  private void openPorts(
+  private RespService openPorts(
       Node node, ResourcePlan plan, TcpListeners listeners, Address address, AccessControl access)
       throws IOException {
     var gateway =
@@ -201,6 +204,7 @@ public final class NodeProcess implements AutoCloseable {
         Port.PEER,
         address.port(),
         channel -> NettyNetwork.initializeChannel(channel, node.createSession(), frameBudget));
+    return resp;
   }
 
   private RecordStore openStore(
@@ -217,7 +221,7 @@ public final class NodeProcess implements AutoCloseable {
     return opened;
   }
 
-  private void handOver(Node node) {
+  private void handOver(Node node, RespService resp) {
     var drained = new CompletableFuture<Boolean>();
     scheduler.execute(
         () -> {
@@ -225,6 +229,10 @@ public final class NodeProcess implements AutoCloseable {
           pollDrained(node, scheduler.getNanos(), drained);
         });
     drained.completeOnTimeout(false, MAX_DRAIN_NANOS, TimeUnit.NANOSECONDS).join();
+    CompletableFuture.supplyAsync(resp::endConnections, eventLoop)
+        .thenCompose(ended -> ended)
+        .completeOnTimeout(null, MAX_LINGER_NANOS, TimeUnit.NANOSECONDS)
+        .join();
     node.getMembership().announceShutdown();
   }
 

@@ -10,12 +10,13 @@ import io.lumen.resp.RequestParser.Result;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
-import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.socket.ChannelInputShutdownEvent;
+import io.netty.channel.socket.DuplexChannel;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -75,6 +76,7 @@ final class RespConnection extends ChannelInboundHandlerAdapter {
 
   private int maxPutCount = PutBatch.MAX_COUNT;
   private boolean isAwaitingInput;
+  private boolean isLingering;
   private boolean isInputShutdown;
   private boolean isProcessingScheduled;
   private boolean isCheckScheduled;
@@ -126,6 +128,28 @@ final class RespConnection extends ChannelInboundHandlerAdapter {
     Failures.closeAfterFailure(channel, cause);
   }
 
+  /**
+   * Answers the started commands, closes the sending side, and discards input until the client
+   * closes, which completes the future. A full close would answer further input with a reset, at
+   * which Lettuce fails a command instead of resending it.
+   */
+  CompletableFuture<Boolean> endOutput() {
+    isLingering = true;
+    beginClosing(Objects.requireNonNullElse(closingError, ""));
+    scheduleProcessing();
+    var closed = new CompletableFuture<Boolean>();
+    channel.closeFuture().addListener(_ -> closed.complete(true));
+    return closed;
+  }
+
+  private void finishClosing() {
+    if (isLingering && !isInputShutdown && channel instanceof DuplexChannel socket) {
+      socket.shutdownOutput();
+    } else {
+      channel.close();
+    }
+  }
+
   private void beginClosing(String error) {
     closingError = error;
     input.clear();
@@ -165,7 +189,7 @@ final class RespConnection extends ChannelInboundHandlerAdapter {
         closingError = "";
       }
       writer.flush();
-      channel.writeAndFlush(Unpooled.EMPTY_BUFFER).addListener(ChannelFutureListener.CLOSE);
+      channel.writeAndFlush(Unpooled.EMPTY_BUFFER).addListener(_ -> finishClosing());
     }
     if (!pipeline.isInsideGroup()
         || writer.getUnsentByteCount() >= RecordGateway.MAX_DEFERRED_REPLY_BYTES) {
@@ -177,7 +201,9 @@ final class RespConnection extends ChannelInboundHandlerAdapter {
     boolean hasLittleInput = input.getBytes().remaining() < MIN_PAUSED_INPUT_BYTES;
     boolean isReadingAhead =
         !needsInput && hasLittleInput && !isInputShutdown && closingError == null;
-    account.setReading(isAwaitingInput || (isReadingAhead && account.requestRead()));
+    boolean isDiscarding = isLingering && !isInputShutdown;
+    account.setReading(
+        isAwaitingInput || isDiscarding || (isReadingAhead && account.requestRead()));
     // A request that waits for this node is not the client's delay.
     hasProgressed |= !isAwaitingInput;
     scheduleCheck();

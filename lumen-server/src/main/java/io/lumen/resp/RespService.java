@@ -6,6 +6,9 @@ import io.lumen.status.ClusterSummary;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.WriteBufferWaterMark;
+import java.util.HashSet;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 
 /** The RESP port of one node. Not thread-safe: the node's event loop serves every connection. */
@@ -21,8 +24,9 @@ public final class RespService {
   final Authenticator authenticator;
   final PipelineScratch scratch = new PipelineScratch();
   final ClusterCommands clusterCommands;
+  private final Set<RespConnection> connections = new HashSet<>();
   private long lastSessionId;
-  private int clientCount;
+  private boolean isStopping;
 
   public RespService(
       RecordGateway gateway,
@@ -37,15 +41,24 @@ public final class RespService {
   }
 
   int getClientCount() {
-    return clientCount;
+    return connections.size();
+  }
+
+  /**
+   * Ends the present and all later connections. The future completes when the present are closed.
+   */
+  public CompletableFuture<Void> endConnections() {
+    isStopping = true;
+    return CompletableFuture.allOf(
+        connections.stream().map(RespConnection::endOutput).toArray(CompletableFuture<?>[]::new));
   }
 
   /** Serves RESP on an accepted channel, after any handlers that it already has. */
   @SuppressWarnings("FutureReturnValueIgnored") // The listener's future is the close future.
   public void initializeChannel(Channel channel) {
     var connection = new RespConnection(this, channel, ++lastSessionId);
-    clientCount++;
-    channel.closeFuture().addListener(_ -> clientCount--);
+    connections.add(connection);
+    channel.closeFuture().addListener(_ -> connections.remove(connection));
     int maxUnsentBytes = (int) (gateway.getLimits().replyBytes() / UNSENT_SHARE_DIVISOR);
     channel
         .config()
@@ -54,5 +67,8 @@ public final class RespService {
     channel.config().setOption(ChannelOption.ALLOW_HALF_CLOSURE, true);
     channel.config().setOption(ChannelOption.SO_KEEPALIVE, true);
     channel.pipeline().addLast(connection);
+    if (isStopping) {
+      connection.endOutput();
+    }
   }
 }
