@@ -9,7 +9,9 @@ import io.lumen.simulation.cluster.SimulatedNode;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.IntPredicate;
+import java.util.function.LongBinaryOperator;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -81,6 +83,20 @@ class BackgroundWorkTest {
   }
 
   @Test
+  void homeThatKeepsLosingCopiesGetsTheSilentKeysWithin10Minutes() {
+    writeSilentKeys();
+    writeSilentKeysWithoutReceiver();
+    scenario.limitCapacity(receiver, Resource.DISK, 0.6 * WRITE_RATE);
+    live.setWriteRate(WRITE_RATE);
+    List<Long> expectedDigests = listSilentDigests(nodes.getFirst());
+
+    runUntil(() -> listSilentDigests(receiver).equals(expectedDigests), 600);
+
+    assertThat(receiver.getContext().statistics.missedCopyCount).isGreaterThan(SILENT_KEY_COUNT);
+    assertThat(live.getStatistics(0, second).getFailureCount()).isZero();
+  }
+
+  @Test
   void rollingRestartAt60PercentOfTheBandwidthLeavesNoBacklog() {
     nodes.forEach(node -> scenario.limitCapacity(node, Resource.DISK, WRITE_RATE / 0.6));
     live.setWriteRate(WRITE_RATE);
@@ -126,15 +142,18 @@ class BackgroundWorkTest {
   }
 
   private long countSilentKeys() {
+    return querySilentPartitions(receiver.getContext().store::countRecords).sum();
+  }
+
+  private static List<Long> listSilentDigests(SimulatedNode node) {
+    return querySilentPartitions(node.getContext().store::getDigest).boxed().toList();
+  }
+
+  private static LongStream querySilentPartitions(LongBinaryOperator intervalQuery) {
     return IntStream.range(0, Partitions.COUNT)
         .filter(SILENT_PARTITIONS)
         .mapToLong(
-            partition ->
-                receiver
-                    .getContext()
-                    .store
-                    .countRecords(Positions.getStart(partition), Positions.getStart(partition + 1)))
-        .sum();
+            it -> intervalQuery.applyAsLong(Positions.getStart(it), Positions.getStart(it + 1)));
   }
 
   private void runFor(int secondCount) {
