@@ -8,7 +8,7 @@
 #   slow-home MB_PER_S        one disk is capped from second 6, and another node dies at second 51
 #   rolling-restart MB_PER_S  on capped disks, each node restarts once the previous one is ready
 #   silent-keys SECONDS       as many keys again are silent, on disks of 11 MB/s
-#   repair-cost COUNT         a node that has missed COUNT records is needed, on a disk of 4 MB/s
+#   repair-cost COUNT         a node that has missed COUNT of 200,000 silent keys is needed, at 4 MB/s
 #   idle-repair COUNT         the rate at which an idle node gets COUNT records that it has missed
 #   restart-all CPU           all nodes are killed, and start at second 20 on one CPU each, from CPU on
 #   restart-one CPU           the same for one node
@@ -17,6 +17,7 @@ source "$(dirname "$0")/../faults/common.sh"
 
 scenario=${3:?the third argument must be a scenario}
 value=${4:?the fourth argument must be the value of the scenario}
+meter_count=400000
 bench_options=("${@:5}")
 
 # Usage: limit_disks MB_PER_S INDEX...; a rate of 0 removes the limit.
@@ -32,18 +33,19 @@ write_silent_keys() {
     --duplicate-percent 0 --reorder-percent 0 --hot-percent 0 >/dev/null
 }
 
-# Usage: miss_silent_keys COUNT; the pause of node-2 outlasts the client that could queue its copies.
+# Usage: miss_silent_keys STORED_COUNT MISSED_COUNT
+# The pause of node-2 outlasts the client that could queue its copies.
 miss_silent_keys() {
-  write_silent_keys 400000
-  kill -STOP "$(get_pid 2)"
   write_silent_keys "$1"
+  kill -STOP "$(get_pid 2)"
+  write_silent_keys "$2"
   kill -CONT "$(get_pid 2)"
 }
 
 # Usage: start_load SECONDS; it prints its report when it ends.
 start_load() {
-  start_second=$((EPOCHSECONDS + 4))
-  "$lumen" bench --json --timeline --cluster-directory "$directory" --meters 400000 \
+  start_second=$((EPOCHSECONDS + 12))
+  "$lumen" bench --json --timeline --cluster-directory "$directory" --meters "$meter_count" \
     --write-rate "${WRITE_RATE:-27000}" --clients "${CLIENT_COUNT:-8}" --start-at "$start_second" \
     --duration "$1" "${bench_options[@]}" 2>"$directory/load.log" |
     jq -c '{acknowledged_writes, error_count, timeout_count, wrong_answer_count, write_p99_ms, read_p99_ms,
@@ -127,14 +129,15 @@ case $scenario in
     start_load "$value"
     ;;
   repair-cost)
-    miss_silent_keys "$value"
+    miss_silent_keys 200000 "$value"
+    meter_count=200000
     limit_disks 4 2
     start_load 90
     wait_until_second 1
     kill_node 0
     ;;
   idle-repair)
-    miss_silent_keys "$value"
+    miss_silent_keys 400000 "$value"
     sleep 3
     measure_repair_rate
     exit
