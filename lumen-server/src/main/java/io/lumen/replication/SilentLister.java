@@ -1,6 +1,7 @@
 package io.lumen.replication;
 
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.lumen.client.RecordList;
 import io.lumen.peer.Call;
@@ -30,8 +31,17 @@ import java.util.stream.IntStream;
  * epoch fence, and the versions are durable when they are sent.
  */
 public final class SilentLister {
-  private static final int STEP_RECORDS = 8 << 10;
-  private static final long STEP_DELAY_NANOS = MICROSECONDS.toNanos(100);
+  /** A node with live traffic spreads a listing of its whole table over this time, if it can. */
+  private static final long TABLE_PASS_NANOS = MILLISECONDS.toNanos(600);
+
+  /** The listings that one client keeps in flight at a node. Further ones raise the pace. */
+  private static final int LISTINGS_PER_CLIENT = 2;
+
+  private static final int STEPS_PER_PASS = 512;
+  private static final int MIN_STEP_RECORDS = 512;
+  private static final int MAX_STEP_RECORDS = 8 << 10;
+  private static final long MIN_STEP_DELAY_NANOS = MICROSECONDS.toNanos(100);
+  private static final long MAX_STEP_DELAY_NANOS = MILLISECONDS.toNanos(4);
   private static final int MAX_STEPS_PER_LISTING = 32;
   private static final int MAX_LISTED_RECORDS = 4096;
   private static final int MAX_WAITING_LISTINGS = 256;
@@ -61,17 +71,33 @@ public final class SilentLister {
     }
     listings.add(listing);
     if (listings.size() == 1) {
-      context.scheduler.schedule(STEP_DELAY_NANOS, this::runStep);
+      context.scheduler.schedule(MIN_STEP_DELAY_NANOS, this::runStep);
     }
   }
 
   private void runStep() {
-    if (listings.element().advance()) {
+    long startNanos = context.scheduler.getNanos();
+    Listing listing = listings.element();
+    if (listing.advance()) {
       listings.remove();
     }
     if (!listings.isEmpty()) {
-      context.scheduler.schedule(STEP_DELAY_NANOS, this::runStep);
+      long delayNanos =
+          startNanos
+              + computeStepPeriodNanos(listing.stepRecordCount)
+              - context.scheduler.getNanos();
+      context.scheduler.schedule(
+          Math.clamp(delayNanos, MIN_STEP_DELAY_NANOS, MAX_STEP_DELAY_NANOS), this::runStep);
     }
+  }
+
+  private long computeStepPeriodNanos(long stepRecordCount) {
+    long passCount = Math.ceilDiv(listings.size(), LISTINGS_PER_CLIENT);
+    return context.store.getLiveTraffic().isIdle()
+        ? 0
+        : TABLE_PASS_NANOS
+            * stepRecordCount
+            / Math.max(1, passCount * context.store.getRecordCount());
   }
 
   private final class Listing implements RecordVisitor {
@@ -90,6 +116,7 @@ public final class SilentLister {
 
     private long requiredCommit;
     private int stepCount;
+    private int stepRecordCount;
 
     Listing(Call call, Frame request) {
       this.call = call;
@@ -112,9 +139,11 @@ public final class SilentLister {
         call.replyPaced(status);
         return true;
       }
-      int recordCount = STEP_RECORDS / (1 + filter.getPatternLength() / PATTERN_BYTES_PER_RECORD);
+      int maxRecords =
+          MAX_STEP_RECORDS / (1 + filter.getPatternLength() / PATTERN_BYTES_PER_RECORD);
+      stepRecordCount = 0;
       long start = end;
-      end = findStepEnd(start, recordCount);
+      end = findStepEnd(start, maxRecords);
       context.store.visit(start, end, this);
       boolean isComplete =
           end == to || candidates.size() >= maxCount || ++stepCount == MAX_STEPS_PER_LISTING;
@@ -143,8 +172,10 @@ public final class SilentLister {
 
     /** Prefers the end of a partition, because an end within one takes a sort to find. */
     private long findStepEnd(long start, int maxRecords) {
+      long targetRecords =
+          Math.max(MIN_STEP_RECORDS, context.store.getRecordCount() / STEPS_PER_PASS);
       long stepEnd = start;
-      for (long recordCount = 0; stepEnd < to; ) {
+      for (long recordCount = 0; stepEnd < to && recordCount < targetRecords; ) {
         long partitionEnd = Math.min(to, Positions.getStart(Positions.getPartition(stepEnd) + 1));
         recordCount += context.store.countRecords(stepEnd, partitionEnd);
         if (recordCount > maxRecords) {
@@ -159,6 +190,7 @@ public final class SilentLister {
 
     @Override
     public void visit(ByteBuffer buffer, int offset, long commit) {
+      stepRecordCount++;
       if ((Records.getReceiveTime(buffer, offset) <= cutoff || mayHideSilentVersion(buffer, offset))
           && filter.matchesKey(buffer, offset)) {
         candidates.addVersion(buffer, offset);
