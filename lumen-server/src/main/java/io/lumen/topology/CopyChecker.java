@@ -120,7 +120,6 @@ public final class CopyChecker {
   private final class Check {
     final Call call;
     final int proposerEpoch;
-    final CopyRequest request;
     final long startNanos = context.scheduler.getNanos();
     final Set<Long> sourceDiskIds = new LinkedHashSet<>();
     final Set<Long> answeredDiskIds = new LinkedHashSet<>();
@@ -129,7 +128,6 @@ public final class CopyChecker {
     Check(Call call, int proposerEpoch, CopyRequest request) {
       this.proposerEpoch = proposerEpoch;
       this.call = call;
-      this.request = request;
       request.parts().forEach(this::requestEstimates);
     }
 
