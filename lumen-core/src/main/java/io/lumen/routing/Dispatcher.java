@@ -155,7 +155,9 @@ final class Dispatcher {
       PathPolicy.Path path = mayRelay ? paths.countRecord(setIndex) : PathPolicy.Path.FORWARDED;
       if (path == null) {
         paths.addSets(
-            IntStream.range(index, request.recordCount).map(it -> getSetIndex(request, it)));
+            IntStream.range(index, request.recordCount)
+                .map(it -> getSetIndex(request, it))
+                .toArray());
         path = paths.countRecord(setIndex);
       }
       int nextIndex = path == PathPolicy.Path.RELAYED ? relaySets[setIndex] : setIndex;
@@ -166,7 +168,7 @@ final class Dispatcher {
   private void resubmitRecord(Request request, int index) {
     int setIndex = getSetIndex(request, index);
     if (paths.findPath(setIndex) == null) {
-      paths.addSets(IntStream.of(setIndex));
+      paths.addSets(setIndex);
     }
     addRecord(request, index, setIndex, false);
     environment.pacer().requestFlush();

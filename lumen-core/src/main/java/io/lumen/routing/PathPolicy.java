@@ -12,7 +12,6 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -45,6 +44,10 @@ final class PathPolicy {
   private static final int END_RELAY_RECORD_COUNT = 700;
 
   private static final int BEGIN_RELAY_RECORD_COUNT = 400;
+
+  /** Fewer records do not show whether a new sender has keys of few sets or of all. */
+  private static final int MIN_SAMPLE_COUNT = 32;
+
   private static final int MAX_IDLE_PERIODS = 10;
   private static final int MIN_SATURATED_PERIODS = 2;
 
@@ -58,6 +61,7 @@ final class PathPolicy {
 
   private @Nullable Ring ring;
   private long localDiskId;
+  private int sampleCount;
   private int saturatedPeriodCount;
   private int remainingLimitedPeriods;
   private long saturatedRecordCount;
@@ -102,15 +106,19 @@ final class PathPolicy {
       return null;
     }
     usage.recordCount++;
+    if (sampleCount < MIN_SAMPLE_COUNT && ++sampleCount == MIN_SAMPLE_COUNT) {
+      assignPaths();
+    }
     return usage.path;
   }
 
   /**
    * Takes these sets into use. All those of a request come together, so none gets a needless link.
    */
-  void addSets(IntStream setIndexes) {
+  void addSets(int... setIndexes) {
+    sampleCount = Math.max(sampleCount, setIndexes.length);
     List<ReplicaSet> replicaSets = Objects.requireNonNull(ring).getReplicaSets();
-    setIndexes
+    Arrays.stream(setIndexes)
         .filter(it -> usages[it] == null)
         .forEach(it -> usages[it] = new Usage(replicaSets.get(it)));
     assignPaths();
@@ -156,7 +164,9 @@ final class PathPolicy {
     remote.forEach(usage -> usage.path = Path.DIRECT);
     remote.removeIf(usage -> usage.replicaSet.findHome(localDiskId) >= 0);
     remote.sort(Comparator.comparingLong(usage -> -usage.recordCount));
-    int directCount = countDirectSets(remote);
+    boolean hasRelays = usages.length >= config.minRelaySetCount();
+    boolean isNew = hasRelays && sampleCount < MIN_SAMPLE_COUNT;
+    int directCount = isNew ? 0 : countDirectSets(remote);
     List<Usage> others = remote.subList(directCount, remote.size());
     long recordCount = others.stream().mapToLong(usage -> usage.recordCount).sum();
     isSparse =
@@ -164,9 +174,10 @@ final class PathPolicy {
             <= (long) others.size()
                 * (isSparse ? END_RELAY_RECORD_COUNT : BEGIN_RELAY_RECORD_COUNT);
     boolean isRelayed =
-        isSparse
-            && usages.length >= config.minRelaySetCount()
-            && usedCount - directCount > RelayGrid.computeWidth(usages.length);
+        isNew
+            || (hasRelays
+                && isSparse
+                && usedCount - directCount > RelayGrid.computeWidth(usages.length));
     others.forEach(usage -> usage.path = isRelayed ? Path.RELAYED : Path.FORWARDED);
   }
 

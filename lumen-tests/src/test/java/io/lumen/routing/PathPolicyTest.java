@@ -46,6 +46,12 @@ class PathPolicyTest {
   }
 
   @Test
+  void firstRecordsOfANewSenderOpenNoDirectLinks() {
+    assertThat(runPeriods(1, 5, 1, false)).containsOnly(RELAYED);
+    assertThat(runPeriods(1, 5, 10, false)).containsOnly(DIRECT);
+  }
+
+  @Test
   void keepsItsPathsThroughARingChangeAndForgetsIdleSets() {
     runPeriods(5, SET_COUNT, 1550, false);
     policy.adoptRing(RING, 0);
@@ -70,11 +76,11 @@ class PathPolicyTest {
   private List<PathPolicy.Path> runPeriods(
       int periodCount, int setCount, int recordsPerSet, boolean isSaturated) {
     for (int period = 0; period < periodCount; period++) {
-      policy.addSets(IntStream.range(0, setCount));
+      policy.addSets(IntStream.range(0, setCount).toArray());
       IntStream.range(0, setCount * recordsPerSet).forEach(it -> policy.countRecord(it % setCount));
       policy.endPeriod(isSaturated);
     }
-    policy.addSets(IntStream.range(0, setCount));
+    policy.addSets(IntStream.range(0, setCount).toArray());
     return IntStream.range(0, setCount).mapToObj(policy::findPath).toList();
   }
 }
