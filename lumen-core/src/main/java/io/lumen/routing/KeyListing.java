@@ -6,6 +6,7 @@ import io.lumen.protocol.ByteSink;
 import io.lumen.protocol.ByteSource;
 import io.lumen.protocol.FrameType;
 import io.lumen.protocol.Outcome;
+import io.lumen.protocol.Partitions;
 import io.lumen.protocol.Positions;
 import io.lumen.protocol.SilenceFilter;
 import io.lumen.quorum.ListRound;
@@ -49,6 +50,25 @@ final class KeyListing extends Operation {
     this.query = query;
     this.scheduler = scheduler;
     this.resubmitter = resubmitter;
+  }
+
+  static void checkScanArguments(long cursor, PartitionRange partitions, int count) {
+    if (partitions.first() < 0
+        || partitions.getSize() < 1
+        || partitions.last() >= Partitions.COUNT) {
+      throw new IllegalArgumentException(
+          "partitions must satisfy 0 <= first <= last <= %d, but first=%d, last=%d"
+              .formatted(Partitions.COUNT - 1, partitions.first(), partitions.last()));
+    }
+    if (cursor != 0
+        && (cursor < partitions.getStartPosition() || cursor >= partitions.getEndPosition())) {
+      throw new IllegalArgumentException(
+          "cursor %d does not belong to partitions %d to %d"
+              .formatted(cursor, partitions.first(), partitions.last()));
+    }
+    if (count < 1) {
+      throw new IllegalArgumentException("count must be positive, but is " + count);
+    }
   }
 
   @Override

@@ -176,7 +176,7 @@ public final class RecordLifeCycle {
    */
   public CompletableFuture<ScanPage> scanSilent(
       long cursor, PartitionRange partitions, int count, SilenceFilter filter) {
-    Router.checkScanArguments(cursor, partitions, count);
+    KeyListing.checkScanArguments(cursor, partitions, count);
     long from = cursor == 0 ? partitions.getStartPosition() : cursor;
     return runIfSupported(
         () ->

@@ -14,7 +14,6 @@ import io.lumen.network.Scheduler;
 import io.lumen.protocol.Frame;
 import io.lumen.protocol.Limits;
 import io.lumen.protocol.Outcome;
-import io.lumen.protocol.Partitions;
 import io.lumen.protocol.RecordBatch;
 import io.lumen.protocol.Role;
 import io.lumen.ring.PartitionRange;
@@ -194,7 +193,7 @@ public final class Router {
   /** As {@link #scan}, with the tombstones. */
   public CompletableFuture<ScanPage> scanVersions(
       long cursor, PartitionRange partitions, int count) {
-    checkScanArguments(cursor, partitions, count);
+    KeyListing.checkScanArguments(cursor, partitions, count);
     var query =
         new KeyListing.Query(
             cursor == 0 ? partitions.getStartPosition() : cursor,
@@ -209,25 +208,6 @@ public final class Router {
   private CompletableFuture<ScanPage> readPage(KeyUnion union, long scanEnd) {
     long cursor = union.getEnd() == scanEnd ? 0 : union.getEnd();
     return read(union.takeKeys()).thenApply(records -> new ScanPage(records, cursor));
-  }
-
-  static void checkScanArguments(long cursor, PartitionRange partitions, int count) {
-    if (partitions.first() < 0
-        || partitions.getSize() < 1
-        || partitions.last() >= Partitions.COUNT) {
-      throw new IllegalArgumentException(
-          "partitions must satisfy 0 <= first <= last <= %d, but first=%d, last=%d"
-              .formatted(Partitions.COUNT - 1, partitions.first(), partitions.last()));
-    }
-    if (cursor != 0
-        && (cursor < partitions.getStartPosition() || cursor >= partitions.getEndPosition())) {
-      throw new IllegalArgumentException(
-          "cursor %d does not belong to partitions %d to %d"
-              .formatted(cursor, partitions.first(), partitions.last()));
-    }
-    if (count < 1) {
-      throw new IllegalArgumentException("count must be positive, but is " + count);
-    }
   }
 
   /** Asks each home of the key what it holds, with no quorum and no write-back. */
