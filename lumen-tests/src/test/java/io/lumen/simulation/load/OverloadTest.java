@@ -7,6 +7,7 @@ import io.lumen.simulation.cluster.Gateway;
 import io.lumen.simulation.cluster.SimulatedNode;
 import java.util.DoubleSummaryStatistics;
 import java.util.List;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
@@ -35,7 +36,7 @@ class OverloadTest {
   @RegisterExtension final TablePrinter tablePrinter = new TablePrinter(scenario);
 
   @ParameterizedTest(name = "fractionOfLoad={0}")
-  @ValueSource(doubles = 0.75)
+  @ValueSource(doubles = {0.75, 0.25})
   void slowDisksStoreWhatTheyCanAndRecoverAtOnce(double fractionOfLoad) {
     List<Gateway> readerClients = scenario.addClients(1);
     LoadStream writers = addWriters(8);
@@ -50,7 +51,8 @@ class OverloadTest {
     scenario.runUntilSecond(END_SECOND + 4);
     scenario.drainStreams();
 
-    assertGoodputAndFewTimeouts(writers, capacity);
+    // The credit from before the limit makes a commit of up to 1 s, whose answers arrive together.
+    assertGoodputAndFewTimeouts(writers, capacity, 2 * WINDOW_SECONDS);
     assertThat(reader.getStatistics(0, END_SECOND + 4).getFailureCount())
         .as("failed reads")
         .isZero();
@@ -59,21 +61,20 @@ class OverloadTest {
         .isZero();
   }
 
-  @ParameterizedTest(name = "resource={0}, loadFactor={1}, clientCount={2}")
-  @CsvSource({"DISK, 2, 8", "DISK, 10, 8", "CPU, 2, 8", "CPU, 10, 8"})
-  void clientsShareTheCapacityFairly(Resource resource, int loadFactor, int clientCount) {
+  @ParameterizedTest(name = "resource={0}, loadFactor={1}, clientCount={2}, capacity={3}")
+  @CsvSource({"DISK, 2, 8, 10000", "DISK, 10, 8, 10000", "CPU, 2, 8, 10000", "CPU, 10, 8, 10000", "DISK, 2, 200, 40000", "DISK, 10, 200, 40000"})
+  void clientsShareTheCapacityFairly(Resource resource, int loadFactor, int clientCount, double capacity) {
     LoadStream writers = addWriters(clientCount);
-    limitAllNodes(resource, CAPACITY);
+    limitAllNodes(resource, capacity);
     scenario.runUntilSecond(START_SECOND);
-    writers.setWriteRate(loadFactor * CAPACITY);
+    writers.setWriteRate(loadFactor * capacity);
     scenario.runUntilSecond(END_SECOND);
     scenario.drainStreams();
 
     // Idle clients refresh their rings, which takes a visible part of so small a CPU share.
     double idleCpuLoad =
-        scenario.getCount(NodeCounter.BUSY_MS, 0, START_SECOND)
-            / (1e3 * START_SECOND * CLUSTER_SIZE);
-    assertGoodputAndFewTimeouts(writers, (1 - idleCpuLoad) * CAPACITY);
+        scenario.getCount(NodeCounter.BUSY_MS, 0, START_SECOND) / (1e3 * START_SECOND * CLUSTER_SIZE);
+    assertGoodputAndFewTimeouts(writers, (1 - idleCpuLoad) * capacity, WINDOW_SECONDS);
     DoubleSummaryStatistics shares = writers.getStatistics(START_SECOND, END_SECOND).getShares();
     assertThat(shares.getMin()).as("lowest share").isGreaterThan(0.8);
     assertThat(shares.getMax()).as("highest share").isLessThan(1.2);
@@ -119,9 +120,9 @@ class OverloadTest {
     scenario.getNodes().forEach(node -> scenario.limitCapacity(node, resource, capacity));
   }
 
-  private static void assertGoodputAndFewTimeouts(LoadStream writers, double capacity) {
-    for (int second = START_SECOND; second < END_SECOND; second += WINDOW_SECONDS) {
-      assertThat(writers.getStatistics(second, second + WINDOW_SECONDS).getGoodput())
+  private static void assertGoodputAndFewTimeouts(LoadStream writers, double capacity, int windowSeconds) {
+    for (int second = START_SECOND; second < END_SECOND; second += windowSeconds) {
+      assertThat(writers.getStatistics(second, second + windowSeconds).getGoodput())
           .as("goodput from second %d", second)
           .isGreaterThanOrEqualTo(0.9 * capacity);
     }
