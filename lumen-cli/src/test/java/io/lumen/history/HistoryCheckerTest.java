@@ -56,6 +56,7 @@ class HistoryCheckerTest {
           write overlaps reset       |         | 0 3 write 9 a SAVED; 2 4 reset -1 0 SAVED; 5 6 write 1 b SUPERSEDED; 7 8 read 9 a OK
           reset appears late         |         | 0 1 reset -1 0 TIMEOUT; 2 3 write 1 a SAVED; 4 5 read -1 0 OK
           silent key is listed       |         | 0 1 write 1 a SAVED; 9000000000 9000000001 silent 1 2 OK
+          second value arrives late  |         | 0 1 write 1 a SAVED; 2 3 write 1 b CONFLICT; 9000000000 9000000001 silent -1 2 OK
           active key is not listed   |         | 0 1 write 1 a SAVED; 2 3 silent -1 2 OK
           deleted reading is read    | REVIVAL | 0 1 write 1 a SAVED; 2 3 delete 1 0 SAVED; 4 5 read 1 a OK
           current reading survives   | REVIVAL | 0 1 write 1 a SAVED; 2 3 delete -1 0 SAVED; 4 5 read 1 a OK

@@ -41,7 +41,8 @@ class ClusterPauseTest {
         .as("resent records and keys")
         .isLessThanOrEqualTo((delayed.getWriteCount() + delayed.getReadCount()) / 4);
     int normalSecond = findDrainedSecond(writers, RESUME_SECOND + 1, END_SECOND - 2) + 1;
-    double controlMillis = controlWriters.getStatistics(normalSecond, END_SECOND).getWriteLatencyMillis(99);
+    double controlMillis =
+        controlWriters.getStatistics(normalSecond, END_SECOND).getWriteLatencyMillis(99);
     assertThat(writers.getStatistics(normalSecond, END_SECOND).getWriteLatencyMillis(99))
         .as("write p99 from 1 s after the backlog has drained")
         .isLessThan(1.5 * controlMillis);
@@ -52,7 +53,8 @@ class ClusterPauseTest {
   }
 
   private static LoadStream startLoad(LoadScenario scenario) {
-    LoadStream writers = scenario.addStream("Writers", scenario.addClients(200), new LoadKeys(50_000, _ -> true));
+    LoadStream writers =
+        scenario.addStream("Writers", scenario.addClients(200), new LoadKeys(50_000, _ -> true));
     scenario.getNodes().forEach(node -> scenario.limitCapacity(node, Resource.CPU, 2 * WRITE_RATE));
     writers.setWriteRate(WRITE_RATE);
     writers.setReadRate(WRITE_RATE * 4 / 27);

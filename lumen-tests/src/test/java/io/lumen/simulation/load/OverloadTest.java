@@ -7,7 +7,6 @@ import io.lumen.simulation.cluster.Gateway;
 import io.lumen.simulation.cluster.SimulatedNode;
 import java.util.DoubleSummaryStatistics;
 import java.util.List;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
@@ -62,8 +61,16 @@ class OverloadTest {
   }
 
   @ParameterizedTest(name = "resource={0}, loadFactor={1}, clientCount={2}, capacity={3}")
-  @CsvSource({"DISK, 2, 8, 10000", "DISK, 10, 8, 10000", "CPU, 2, 8, 10000", "CPU, 10, 8, 10000", "DISK, 2, 200, 40000", "DISK, 10, 200, 40000"})
-  void clientsShareTheCapacityFairly(Resource resource, int loadFactor, int clientCount, double capacity) {
+  @CsvSource({
+    "DISK, 2, 8, 10000",
+    "DISK, 10, 8, 10000",
+    "CPU, 2, 8, 10000",
+    "CPU, 10, 8, 10000",
+    "DISK, 2, 200, 40000",
+    "DISK, 10, 200, 40000"
+  })
+  void clientsShareTheCapacityFairly(
+      Resource resource, int loadFactor, int clientCount, double capacity) {
     LoadStream writers = addWriters(clientCount);
     limitAllNodes(resource, capacity);
     scenario.runUntilSecond(START_SECOND);
@@ -73,7 +80,8 @@ class OverloadTest {
 
     // Idle clients refresh their rings, which takes a visible part of so small a CPU share.
     double idleCpuLoad =
-        scenario.getCount(NodeCounter.BUSY_MS, 0, START_SECOND) / (1e3 * START_SECOND * CLUSTER_SIZE);
+        scenario.getCount(NodeCounter.BUSY_MS, 0, START_SECOND)
+            / (1e3 * START_SECOND * CLUSTER_SIZE);
     assertGoodputAndFewTimeouts(writers, (1 - idleCpuLoad) * capacity, WINDOW_SECONDS);
     DoubleSummaryStatistics shares = writers.getStatistics(START_SECOND, END_SECOND).getShares();
     assertThat(shares.getMin()).as("lowest share").isGreaterThan(0.8);
@@ -120,7 +128,8 @@ class OverloadTest {
     scenario.getNodes().forEach(node -> scenario.limitCapacity(node, resource, capacity));
   }
 
-  private static void assertGoodputAndFewTimeouts(LoadStream writers, double capacity, int windowSeconds) {
+  private static void assertGoodputAndFewTimeouts(
+      LoadStream writers, double capacity, int windowSeconds) {
     for (int second = START_SECOND; second < END_SECOND; second += windowSeconds) {
       assertThat(writers.getStatistics(second, second + windowSeconds).getGoodput())
           .as("goodput from second %d", second)
