@@ -210,3 +210,9 @@ after it had failed and before its first commit. `simulated-load.md` has the fig
 | `GOODPUT` | Counts writes by the time of their call, and expects only the affected keys' share of a slow home that also relays or takes third copies. | A call is answered with its last record, so the first count showed the onset of the faults. |
 | `LastingFaults` | A ring that every node has lost in a crash is not the latest one. | The cluster was stable and served in the previous epoch. |
 | `OrderChecker` | A key with two values for its sequence need not be listed as silent. | In seed 195 at `e5e8dfc`, the second value won after a partition had healed, 2 s before the listing. |
+
+## The alert test for two affected racks became one for unavailable partitions
+
+`LumenTwoRacksAffected` was critical even when the two nodes shared no key. `LumenPartitionsUnavailable`
+replaces it, with a promtool test of the same timing. `ProblemReportIT` also checks both cases on the
+metrics of simulated nodes.

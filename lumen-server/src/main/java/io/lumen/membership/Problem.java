@@ -20,7 +20,7 @@ public enum Problem {
       "check the bandwidth, packet loss, MTU and firewall on the paths from clients and peers"),
   PEER_TCP_BLOCKED(
       Effect.CANNOT_VOTE,
-      "it exchanges UDP heartbeats with its peers, but no TCP handshake completes",
+      "it exchanges UDP heartbeats with its peers, but its TCP connections to them fail",
       "allow TCP on the peer port in both directions, and check the MTU and the certificates"),
   LARGE_PACKETS_DROPPED(
       Effect.CANNOT_VOTE,
