@@ -57,6 +57,10 @@ public final class ForwardedAnswer {
         Records.appendCopy(body, records.getBuffer(), records.getOffset(index));
       }
     }
+    if (request instanceof Request.Read read) {
+      // Otherwise one stalled key would retain them, and no limit counts them at a relay.
+      read.releaseRecords();
+    }
     return body;
   }
 }

@@ -218,6 +218,7 @@ abstract sealed class Request {
     private final int maxResultBytes;
     private final Map<Integer, LumenException> failures = new HashMap<>();
     private @Nullable LumenException lastFailure;
+    private int releasedBytes;
 
     Read(RecordList keys, Origin origin, long startNanos, long timeoutNanos, int maxResultBytes) {
       super(keys, origin, startNanos, timeoutNanos);
@@ -231,7 +232,13 @@ abstract sealed class Request {
 
     /** Returns whether the remaining keys fail as OVERLOADED, whatever their records. */
     boolean isTooLarge() {
-      return result.getByteCount() > maxResultBytes;
+      return releasedBytes + result.getByteCount() > maxResultBytes;
+    }
+
+    /** Frees the records that have arrived so far. They still count toward the result's limit. */
+    void releaseRecords() {
+      releasedBytes += result.getByteCount();
+      result.release();
     }
 
     void setResult(int index, ByteBuffer source, int offset) {

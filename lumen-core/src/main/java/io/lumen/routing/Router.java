@@ -167,9 +167,6 @@ public final class Router {
         () -> {
           callback.accept(answer);
           records.release();
-          if (request instanceof Request.Read read) {
-            read.getResult().records().release();
-          }
         });
     return answer;
   }

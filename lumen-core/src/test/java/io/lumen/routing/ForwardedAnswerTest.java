@@ -14,6 +14,7 @@ import java.util.Random;
 import java.util.stream.IntStream;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
+import org.junit.jupiter.api.Test;
 
 class ForwardedAnswerTest {
   @Property(seed = "1", tries = 100)
@@ -41,6 +42,25 @@ class ForwardedAnswerTest {
         assertThat(replied).isEqualTo(expected);
       }
     }
+  }
+
+  @Test
+  void partialReplyFreesItsRecordsWhichStillCountTowardTheLimit() {
+    var keys = new RecordList();
+    IntStream.range(0, 3).forEach(it -> keys.addKey(new byte[] {1}));
+    RecordList stored = new RecordList().add(new byte[] {1}, 7, new byte[60_000]);
+    var request = new Request.Read(keys, Request.Origin.RELAYED, 0, 1, 100_000);
+    var answer = new ForwardedAnswer(request);
+
+    request.setResult(2, stored.getBuffer(), 0);
+    answer.takeResults().release();
+    assertThat(request.getResult().records().getBuffer().capacity()).isZero();
+
+    request.setResult(0, stored.getBuffer(), 0);
+    request.setResult(1, stored.getBuffer(), 0);
+    var source = new ByteSource(answer.takeResults().toBuffer());
+    assertThat(ForwardedReply.decodeOutcomes(source, 3)).containsExactly(Outcome.SAVED, null, null);
+    assertThat(source.getRemainder()).isEqualTo(stored.getBuffer().slice(0, stored.getByteCount()));
   }
 
   private static void takeReply(ForwardedAnswer answer, int count, Map<Integer, Outcome> outcomes) {
