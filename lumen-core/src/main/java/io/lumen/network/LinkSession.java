@@ -123,6 +123,7 @@ final class LinkSession implements ConnectionHandler {
       }
     } catch (ProtocolException e) {
       // A handler parses before it changes any state, so it can still be told of the failure.
+      pending.remove(reply.requestId());
       reportFailure(String.valueOf(e.getMessage()));
       handler.onReply(link, null);
     }

@@ -109,6 +109,14 @@ class LinkTest {
   }
 
   @Test
+  void malformedPartialReplyFailsItsRequestOnce() {
+    startPeer(DISK_ID);
+    call(FrameType.PROBE);
+    reply(0, FrameType.PARTIAL_REPLY, Status.OK, "");
+    assertThat(results).containsExactly(List.of("failed"));
+  }
+
+  @Test
   void expiresOldestRequestAfterTenSeconds() {
     startPeer(DISK_ID);
     call(FrameType.REPLICATE);
