@@ -45,9 +45,13 @@ final class Backlog {
     creditWaitNanos = nowNanos - RECENT_NANOS;
   }
 
-  /** The listener gets each new limit on the bytes that blocking producers keep unanswered. */
+  /**
+   * The listener gets each limit on the bytes that blocking producers keep unanswered. The current
+   * one replaces that of a failed router.
+   */
   void setLimitListener(LongConsumer listener) {
     limitListener = listener;
+    listener.accept(producerLimitBytes);
   }
 
   void addQueue(Queue queue) {

@@ -42,6 +42,14 @@ class BacklogTest {
   }
 
   @Test
+  void replacementLiftsTheLimitOfAFailedRouter() {
+    backlog.update(0);
+    new Backlog(32 * MIB, SECONDS.toNanos(6), 0)
+        .setLimitListener(byteCount -> limitBytes = byteCount);
+    assertThat(limitBytes).isEqualTo(Long.MAX_VALUE);
+  }
+
+  @Test
   void shedsOnlyWhatWouldExpireAndTakeTheMemoryOfAFlowingQueue() {
     backlog.addQueue(new FakeQueue(true, MIB));
     backlog.addPendingBytes(15 * MIB);
