@@ -28,16 +28,29 @@ final class BatchEncoder {
    */
   static RecordList prepareWrite(RecordList records) {
     for (int index = 0; index < records.size(); index++) {
-      long sequence = Records.getSequence(records.getBuffer(), records.getOffset(index));
-      if (sequence < 0 || records.getReceiveTime(index) != 0 || records.getGeneration(index) != 0) {
+      if (!isCallerWrite(records, index)) {
         return encodeElements(
             "records",
             IntStream.range(0, records.size()).boxed().toList(),
-            (copy, each) ->
-                copy.add(records.getKey(each), records.getSequence(each), records.getValue(each)));
+            (copy, each) -> copyWrite(records, each, copy));
       }
     }
     return records;
+  }
+
+  private static boolean isCallerWrite(RecordList records, int index) {
+    return Records.getSequence(records.getBuffer(), records.getOffset(index)) >= 0
+        && records.getReceiveTime(index) == 0
+        && records.getGeneration(index) == 0;
+  }
+
+  private static void copyWrite(RecordList source, int index, RecordList target) {
+    int offset = source.getOffset(index);
+    if (isCallerWrite(source, index) && Records.isTombstone(source.getBuffer(), offset)) {
+      target.addDeletion(source.getKey(index), Records.getSequence(source.getBuffer(), offset));
+    } else {
+      target.add(source.getKey(index), source.getSequence(index), source.getValue(index));
+    }
   }
 
   private static <T> RecordList encodeElements(
