@@ -190,6 +190,7 @@ Recorded by the author of the changes.
 | Test | Change | Reason |
 |---|---|---|
 | `PipelineOrderTest`, the property | Split in two. With the old workload every reply is exact, but writes complete in the order of their start. With any completion order every read is exact, and `SAVED` equals `SUPERSEDED`. | Writes of one key now overlap by design, so their outcomes depend on the order. |
+| `RollingRestartIT` (new) | Each client gets a first reply before the first restart. The redis-py driver has the manual's new line. | On a busy machine the seed stopped before Python had connected. The driver exited in 6 of 12 runs; the one log that was kept showed this cause. |
 | `KeyOrderTest` | Models read groups and writes instead of levels. | Levels are gone. |
 | `ClusterCommandsTest`, `RackMapsIT` | Clients of one address have names. Nodes that must be missing from `CLUSTER NODES` are `DOWN`, not only suspected. | See slot-maps.md. New tests cover the old inputs' new results. |
 | `RecordGatewayTest` | 50 more seeds, with four replica sets | The first 50 are the same. |

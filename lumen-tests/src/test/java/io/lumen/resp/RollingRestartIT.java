@@ -59,8 +59,11 @@ class RollingRestartIT {
     }
   }
 
-  private static StockClient connect(Library library, LocalCluster cluster) throws Exception {
-    return StockClient.connect(library, true, cluster.getNode("node-0").respPort());
+  /** Returns after a first reply, because a driver process connects to the seed asynchronously. */
+  private StockClient connect(Library library, LocalCluster cluster) throws Exception {
+    var client = StockClient.connect(library, true, cluster.getNode("node-0").respPort());
+    checkReply(client, "METER.GET absent", "null");
+    return client;
   }
 
   /** Returns the number of writes. */
