@@ -6,6 +6,7 @@ import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.core.JsonToken;
+import com.fasterxml.jackson.core.io.SerializedString;
 import io.lumen.client.Location;
 import io.lumen.client.RecordList;
 import io.lumen.protocol.ByteSink;
@@ -30,6 +31,11 @@ final class RecordJson {
   private static final int EXPECTED_RECORD_COUNT = 128;
   private static final int MAX_FIELD_OVERHEAD_BYTES = 72;
   private static final long QUOTES = SWARUtil.compilePattern((byte) '"');
+  private static final SerializedString KEY = new SerializedString("key");
+  private static final SerializedString KEY_BASE64 = new SerializedString("key_base64");
+  private static final SerializedString SEQUENCE = new SerializedString("sequence");
+  private static final SerializedString VALUE_BASE64 = new SerializedString("value_base64");
+  private static final SerializedString RECEIVED_AT = new SerializedString("received_at");
 
   private final JsonParser parser;
   private final ByteSink body;
@@ -218,23 +224,33 @@ final class RecordJson {
       }
       json.writeStartObject();
       byte[] key = records.getKey(index);
-      if (ByteBufUtil.isText(Unpooled.wrappedBuffer(key), UTF_8)) {
-        json.writeFieldName("key");
+      if (isAscii(key) || ByteBufUtil.isText(Unpooled.wrappedBuffer(key), UTF_8)) {
+        json.writeFieldName(KEY);
         json.writeUTF8String(key, 0, key.length);
       } else {
-        writeBase64(json, "key_base64", ByteBuffer.wrap(key));
+        writeBase64(json, KEY_BASE64, ByteBuffer.wrap(key));
       }
-      json.writeStringField("sequence", Long.toString(sequence));
+      json.writeFieldName(SEQUENCE);
+      json.writeString(Long.toString(sequence));
       if (hasValues) {
-        writeBase64(json, "value_base64", sliceValue(records, index));
+        writeBase64(json, VALUE_BASE64, sliceValue(records, index));
       }
-      json.writeNumberField("received_at", records.getReceiveTime(index));
+      json.writeFieldName(RECEIVED_AT);
+      json.writeNumber(records.getReceiveTime(index));
       json.writeEndObject();
     }
     json.writeEndArray();
   }
 
-  private static void writeBase64(JsonGenerator json, String field, ByteBuffer bytes)
+  private static boolean isAscii(byte[] bytes) {
+    int bits = 0;
+    for (byte next : bytes) {
+      bits |= next;
+    }
+    return bits >= 0;
+  }
+
+  private static void writeBase64(JsonGenerator json, SerializedString field, ByteBuffer bytes)
       throws IOException {
     // The JDK's encoder is vectorized; Jackson's is not.
     byte[] encoded = Base64.getEncoder().encode(bytes).array();
