@@ -37,8 +37,6 @@ public final class ReadRound extends Round {
   /** For each voter, the offset in {@link #votes} of its record for the next key to compare. */
   private final int[] offsets;
 
-  private boolean isAwaitingAllHomes;
-
   ReadRound(
       Coordinator coordinator,
       HomeGroup homes,
@@ -51,11 +49,6 @@ public final class ReadRound extends Round {
     this.deadlineNanos = deadlineNanos;
     this.listener = listener;
     offsets = new int[homes.getHomeCount()];
-  }
-
-  /** Compares the votes only when every home has replied, because a first quorum has differed. */
-  public void awaitAllHomes() {
-    isAwaitingAllHomes = true;
   }
 
   /** Throws {@link io.lumen.protocol.ProtocolException} unless there is a record for each key. */
@@ -85,9 +78,6 @@ public final class ReadRound extends Round {
 
   @Override
   void onQuorum(int mask) {
-    if (isAwaitingAllHomes && getPendingMask() != 0) {
-      return;
-    }
     stopCounting();
     ByteBuffer buffer = votes.getBuffer();
     WriteBack writeBack = null;

@@ -49,7 +49,7 @@ abstract class Operation {
 
   private long retryNanos;
   private long retryDelayNanos;
-  private int disputeCount;
+  private boolean isDisputed;
 
   Operation(
       OperationKind kind,
@@ -124,15 +124,7 @@ abstract class Operation {
 
   /** Returns whether an attempt has ended as {@link Round.Result#DISPUTED}. */
   final boolean isDisputed() {
-    return disputeCount > 0;
-  }
-
-  /**
-   * Returns whether this is a read whose first quorum has just differed. If one home has missed a
-   * write, the other two agree, and asking all three avoids the four hops of a write-back.
-   */
-  final boolean isTieBreakDue() {
-    return !kind.isWrite() && disputeCount == 1 && !isResend();
+    return isDisputed;
   }
 
   final boolean isRetryDue(long nowNanos) {
@@ -252,7 +244,7 @@ abstract class Operation {
       switch (result) {
         case COMPLETE, REJECTED -> {}
         case DISPUTED -> {
-          disputeCount++;
+          isDisputed = true;
           recordUnknownEffect();
           continueOperation();
         }

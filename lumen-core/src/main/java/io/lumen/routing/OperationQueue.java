@@ -226,9 +226,7 @@ final class OperationQueue implements Operation.Listener, Backlog.Queue {
       int writableMask = destination.coordinator().findWritableMask(homes);
       return operation.isResend() ? writableMask : homes.removeLaggingHomes(writableMask, nowNanos);
     }
-    return operation.isResend()
-            || kind == OperationKind.LISTING
-            || routes.canBreakTie(operation, nowNanos)
+    return operation.isResend() || kind == OperationKind.LISTING
         ? homes.getConfirmedMask()
         : routes.selectReadHomes(nowNanos);
   }

@@ -32,7 +32,7 @@ final class ReadBatch extends Batch {
   Attempt sendAttempt(int route, int homeMask, long nowNanos) {
     var attempt = new ReadAttempt(route, nowNanos);
     if (route == DIRECT) {
-      ReadRound round =
+      attempt.round =
           destination
               .coordinator()
               .read(
@@ -42,10 +42,6 @@ final class ReadBatch extends Batch {
                   attempt.count,
                   getDeadlineNanos(),
                   attempt);
-      if (isTieBreakDue()) {
-        round.awaitAllHomes();
-      }
-      attempt.round = round;
     } else {
       attempt.forward();
     }

@@ -32,9 +32,7 @@ final class RouteSelector {
     }
     // Only a node may write back the result of a disputed read.
     boolean prefersDirect =
-        tracker.isDirect()
-            && !kind.isRelayed()
-            && (kind.isWrite() || !operation.isDisputed() || canBreakTie(operation, nowNanos));
+        tracker.isDirect() && !kind.isRelayed() && (kind.isWrite() || !operation.isDisputed());
     if (prefersDirect && hasQuorum && !tracker.isCutOffFromLiveHome(nowNanos)) {
       return kind.isWrite() && tracker.isAwaitingThirdHome(nowNanos) ? NO_ROUTE : Operation.DIRECT;
     } else if (prefersDirect && !hasQuorum && tracker.isAwaitingQuorum(nowNanos)) {
@@ -43,14 +41,6 @@ final class RouteSelector {
     int untriedMask = tracker.getTargetMask() & ~operation.getTriedMask();
     int homeIndex = selectHome(untriedMask, tracker.getPreferredIndex(), nowNanos);
     return homeIndex == NO_ROUTE && prefersDirect && hasQuorum ? Operation.DIRECT : homeIndex;
-  }
-
-  /** Returns whether the read is to ask all homes, which must all be answering on time. */
-  boolean canBreakTie(Operation operation, long nowNanos) {
-    long lateNanos = getHedgeDelayNanos(Operation.DIRECT);
-    return operation.isTieBreakDue()
-        && findPromptMask(homes.getConfirmedMask(), Operation.DIRECT, lateNanos, nowNanos)
-            == homes.getAllMask();
   }
 
   /** Returns whether a connection or a probe that could give the operation a route is pending. */
@@ -95,8 +85,7 @@ final class RouteSelector {
    */
   int selectHedgeRoute(Operation operation, Operation.Attempt attempt, long nowNanos) {
     long waitedNanos = getWaitedNanos(attempt, nowNanos);
-    // A tie-break has asked every home, so only a write-back can do without the late one.
-    if (attempt.round == null || (!kind.isWrite() && operation.isDisputed())) {
+    if (attempt.round == null) {
       int untriedMask = tracker.getTargetMask() & ~operation.getTriedMask();
       int promptMask = findPromptMask(untriedMask, attempt.route, waitedNanos / 2, nowNanos);
       return selectHome(promptMask, attempt.route, nowNanos);

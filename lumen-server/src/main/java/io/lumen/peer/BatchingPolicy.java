@@ -43,7 +43,6 @@ final class BatchingPolicy {
   private double previousBytesPerNano;
   private long backoffNanos = SAMPLE_NANOS;
   private long nextProbeNanos;
-  private long suspensionEndNanos;
   private long sampleStartNanos;
   private long writtenBytes;
   private long inFlightNanos;
@@ -52,28 +51,18 @@ final class BatchingPolicy {
   BatchingPolicy(long nowNanos) {
     sampleStartNanos = nowNanos;
     nextProbeNanos = nowNanos;
-    suspensionEndNanos = nowNanos;
   }
 
   /** Returns 0 if the node should not wait for larger commits. */
-  long getIntervalNanos(long nowNanos) {
-    return state == State.OFF || nowNanos - suspensionEndNanos < 0 ? 0 : intervalNanos;
-  }
-
-  /** Skips one interval. */
-  void suspend(long nowNanos) {
-    suspensionEndNanos = nowNanos + intervalNanos;
+  long getIntervalNanos() {
+    return state == State.OFF ? 0 : intervalNanos;
   }
 
   /** Records a commit of {@code byteCount}, during which {@code arrivalBytes} more were written. */
   void recordCommit(long startNanos, long endNanos, int byteCount, int arrivalBytes) {
     writtenBytes += byteCount;
-    // Without an interval a commit starts on a packet's arrival, so silence follows from any
-    // sender.
-    if (getIntervalNanos(startNanos) > 0) {
-      inFlightNanos += endNanos - startNanos;
-      inFlightArrivalBytes += arrivalBytes;
-    }
+    inFlightNanos += endNanos - startNanos;
+    inFlightArrivalBytes += arrivalBytes;
     long sampleNanos = endNanos - sampleStartNanos;
     if (sampleNanos
         < (state == State.PROBING ? PROBE_INTERVAL_COUNT * intervalNanos : SAMPLE_NANOS)) {

@@ -117,9 +117,6 @@ public final class ReplicaWriter {
       // The reply renews credit, so it too waits for the disk.
       acknowledgements.add(context.committer, call, context.store.getPendingCommit(), null);
     }
-    if (frame.type() == FrameType.WRITE_BACK) {
-      context.committer.suspendBatching();
-    }
     context.committer.requestCommit();
     return true;
   }

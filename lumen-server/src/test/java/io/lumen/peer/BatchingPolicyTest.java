@@ -19,7 +19,7 @@ class BatchingPolicyTest {
     long startNanos = nowNanos;
     double totalBytes = 0;
     while (nowNanos - startNanos < SECONDS.toNanos(seconds)) {
-      long cycleNanos = Math.max(MIN_CYCLE_NANOS, policy.getIntervalNanos(nowNanos));
+      long cycleNanos = Math.max(MIN_CYCLE_NANOS, policy.getIntervalNanos());
       int cycleBytes = (int) Math.min(windowBytes, bytesPerNano * (double) cycleNanos);
       int earlyBytes =
           (int) Math.min(windowBytes, bytesPerNano * (double) (cycleNanos - COMMIT_NANOS));
@@ -34,27 +34,17 @@ class BatchingPolicyTest {
   void addsNoDelayAtLowRate() {
     runSender(10, 0.0065, Integer.MAX_VALUE);
 
-    assertThat(policy.getIntervalNanos(nowNanos)).isZero();
+    assertThat(policy.getIntervalNanos()).isZero();
   }
 
   @Test
   void reachesMaximumAtHighRateAndReturnsToZero() {
     runSender(1, HIGH_BYTES_PER_NANO, Integer.MAX_VALUE);
-    assertThat(policy.getIntervalNanos(nowNanos)).isEqualTo(BatchingPolicy.MAX_INTERVAL_NANOS);
+    assertThat(policy.getIntervalNanos()).isEqualTo(BatchingPolicy.MAX_INTERVAL_NANOS);
 
     runSender(1, 0.0001, Integer.MAX_VALUE);
 
-    assertThat(policy.getIntervalNanos(nowNanos)).isZero();
-  }
-
-  @Test
-  void suspensionLastsOneInterval() {
-    runSender(1, HIGH_BYTES_PER_NANO, Integer.MAX_VALUE);
-
-    policy.suspend(nowNanos);
-
-    assertThat(policy.getIntervalNanos(nowNanos)).isZero();
-    assertThat(policy.getIntervalNanos(nowNanos + BatchingPolicy.MAX_INTERVAL_NANOS)).isPositive();
+    assertThat(policy.getIntervalNanos()).isZero();
   }
 
   @Test

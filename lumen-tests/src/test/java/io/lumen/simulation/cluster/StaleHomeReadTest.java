@@ -6,23 +6,11 @@ import io.lumen.protocol.FrameType;
 import java.util.List;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** A direct client reads a key whose last write one home has missed. */
 class StaleHomeReadTest {
   private final Script script = new Script();
   private final List<SimulatedNode> homes = List.of(script.a, script.b, script.c);
-
-  @ParameterizedTest
-  @ValueSource(ints = {0, 1, 2})
-  void needsNoNodeToCoordinateWhileAllHomesAnswer(int staleIndex) {
-    long sequence = script.writeExcluding(homes.get((staleIndex + 1) % 3), homes.get(staleIndex));
-    Gateway client = script.cluster.addDirectClient();
-    script.cluster.join(script.startWrite(client, script.addMovingMeter()));
-    script.holds.hold(List.of(client.getAddress()), script.cluster.getAddresses(), FrameType.READ);
-
-    assertThat(script.read(client)).isEqualTo(sequence);
-  }
 
   @ParameterizedTest
   @CsvSource({"0,1", "0,2", "1,0", "1,2", "2,0", "2,1"})
