@@ -55,3 +55,12 @@ that a catch-up always proceeds and that a node catches up before it votes, and 
 The node says that it is waiting for disk space, and votes when it gets some. Meanwhile it is no source for
 a ring change. The table has no such case, because recovery may exceed the memory limit; only what the other
 homes have admitted bounds that excess.
+
+## A duplicate needs no log space
+
+In seed 3404 at `388f65b`, 15 keys could not be read through one node for 5 minutes, although two homes held them.
+All disks were full, and that node was the third home and lacked the keys, so each read needed a write-back of about 65 KB.
+The other two homes would have stored nothing, but counted those bytes against their reclaimable log space, and refused
+the whole batch. Records that are no newer than the stored version are now left out of that sum, on the path that looks
+up the keys anyway. The seed passes with this change alone, and
+`CapacityLivenessTest.fullDisksAcknowledgeWriteBackOfVersionsThatTheyHold` fails without it.

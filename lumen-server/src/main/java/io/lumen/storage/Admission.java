@@ -166,12 +166,17 @@ public final class Admission {
     return rejectedCount;
   }
 
-  /** Refuses each record whose growth no longer fits, and returns the size of those records. */
+  /**
+   * Refuses each record whose growth no longer fits.
+   *
+   * @return the size of the records that take no log space: the refused ones, and those that are no
+   *     newer than the stored version
+   */
   private int refuseExcessGrowth(RecordBatch batch, Purpose purpose) {
     long newKeyAllowanceBytes = getNewKeyAllowanceBytes(purpose);
     long storedKeyAllowanceBytes = getTableAllowanceBytes(purpose.storedKeyShares);
     long diskAllowanceBytes = getDiskAllowanceBytes(purpose);
-    int refusedBytes = 0;
+    int unloggedBytes = 0;
     for (int index = 0; index < batch.getCount(); index++) {
       int recordBytes = batch.getOffset(index + 1) - batch.getOffset(index);
       int tableGrowthBytes = SlabAllocator.getChunkBytes(recordBytes);
@@ -183,6 +188,7 @@ public final class Admission {
         tableGrowthBytes -= allocator.getChunkBytesAt(Entries.getAddress(entry));
         diskGrowthBytes -= Records.getSize(table.getBuffer(entry), RecordTable.getOffset(entry));
       } else {
+        unloggedBytes += recordBytes;
         continue; // The stored version stays.
       }
       long tableAllowanceBytes =
@@ -190,7 +196,7 @@ public final class Admission {
       if (tableGrowthBytes > Math.max(0, tableAllowanceBytes)
           || diskGrowthBytes > Math.max(0, diskAllowanceBytes)) {
         refusedIndexes.set(index);
-        refusedBytes += recordBytes;
+        unloggedBytes += recordBytes;
       } else {
         // A smaller record takes a new chunk, and its old one is not released at once.
         newKeyAllowanceBytes -= Math.max(0, tableGrowthBytes);
@@ -198,7 +204,7 @@ public final class Admission {
         diskAllowanceBytes -= Math.max(0, diskGrowthBytes);
       }
     }
-    return refusedBytes;
+    return unloggedBytes;
   }
 
   private long getAverageRecordBytes() {
