@@ -86,3 +86,15 @@ stalled is combined with others only if those cannot begin without it.
 `repeatedRemovalOfDeadNodeBacksOff` and `stalledChangesOfSeveralNodesLeaveRingStableHalfOfTheTime` fail on
 8fcc7be. The five seeds pass on 8fcc7be with the new `ring` and `topology` packages, but that shows
 little: three of those executions diverge and never stall.
+
+## Two healthy joiners that waited for over 5 minutes
+
+Seeds 915 and 9570, of 10,000 at `388f65b`, failed `LIVENESS`. The message named a joint ring, but that was only the
+last poll. Each seed passes on that commit with its fix alone, and each directed test in `StalledChangeTest` fails without the fixes.
+
+| Seed | Cause | Fix |
+|---|---|---|
+| 9570 | A member ran out of memory while it copied for two removals. A joiner of that rack, whose copy was complete, got the backoff too. | The stall of a member that stays delays only the members that leave its rack. If none leaves, it delays all changes of the epoch; before, a stall in an unchanged rack delayed none. |
+| 915 | A replacement that always stalled preempted five joins after 58 s, 2 s before the one stalled joiner would have got its backoff. So all five began together again. | A replacement that has stalled preempts only after 90 s, and comes after the joiners whose copy is complete. |
+
+Rejected: no preemption at all by such a replacement. Freeing its disk space needs no restart, and it would then wait for a join of any length.

@@ -49,6 +49,12 @@ final class BackoffPolicy {
     return new ChangeBackoff(diskId, scope, runs, ring.getEpoch() + 1, delaySeconds, cause);
   }
 
+  /** Returns whether the ring records that a change of this disk was aborted for a stall. */
+  static boolean hasStalled(Ring ring, long diskId) {
+    return ring.getBackoffs().stream()
+        .anyMatch(it -> it.diskId() == diskId && it.scope() == Scope.ALL_CHANGES);
+  }
+
   /** Starts the timers of the ring's new entries, and returns those entries. */
   List<ChangeBackoff> startTimers(Ring ring, long nowNanos) {
     startNanosByBackoff.keySet().retainAll(ring.getBackoffs());

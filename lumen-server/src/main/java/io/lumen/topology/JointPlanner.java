@@ -82,9 +82,19 @@ final class JointPlanner {
     return !snapshot.findMissingSources(ring.getKind(), set, ABORT_DOWN_NANOS).isEmpty();
   }
 
-  /** Partitions move within a rack, and onto a joining node only because it joins. */
-  private static boolean causesCopy(Member member, Member home) {
-    return home.isJoining() ? member.equals(home) : member.rack().equals(home.rack());
+  /**
+   * Partitions move onto a joining node because it joins, and onto another home because members
+   * leave its rack. If none does, they restore a bound that any of the changes may have broken.
+   */
+  private boolean causesCopy(Member member, Member home) {
+    if (home.isJoining()) {
+      return member.equals(home);
+    }
+    List<Member> leaving =
+        findChangingMembers()
+            .filter(it -> it.isLeaving() && it.rack().equals(home.rack()))
+            .toList();
+    return leaving.isEmpty() || leaving.contains(member);
   }
 
   private Stream<Member> findChangingMembers() {

@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /**
  * Decides which change follows a stable ring. Only {@link #findRecordedFeatureLevel} bears on
@@ -48,7 +49,10 @@ final class Planner {
     this.attemptIndex = attemptIndex;
   }
 
-  /** Plans what is due, in this order: replacements, a higher feature level, other changes. */
+  /**
+   * Plans what is due, in this order: replacements, a higher feature level, other changes. A
+   * replacement that has stalled before comes after the joiners whose copy is complete.
+   */
   Plan planStable(Collection<String> namesToRemove, List<Member> membersToEvict) {
     Map<Long, Transition> removed = new LinkedHashMap<>();
     for (String name : namesToRemove) {
@@ -57,6 +61,12 @@ final class Planner {
         removed.put(member.diskId(), Transition.REMOVING);
       } else if (!snapshot.findNonMembers(name).isEmpty()) {
         return Plan.propose(RingChanges.removeNonMembers(ring, snapshot.findNonMembers(name)));
+      }
+    }
+    if (findReplacements(namesToRemove).stream().allMatch(this::hasStalled)) {
+      Plan resumed = resumeJoins();
+      if (resumed.isActive()) {
+        return resumed;
       }
     }
     Plan replacement = planReplacements(namesToRemove);
@@ -72,12 +82,7 @@ final class Planner {
     if (!removed.isEmpty()) {
       changes.add(new Change(List.of(), removed));
     }
-    for (Member candidate : snapshot.getCandidates()) {
-      if (ring.findMember(candidate.name()) == null
-          && !isBackingOff(candidate.diskId(), Transition.JOINING)) {
-        changes.add(new Change(List.of(candidate), Map.of()));
-      }
-    }
+    changes.addAll(findJoins());
     Map<Long, Transition> evicted = new LinkedHashMap<>();
     membersToEvict.stream()
         .filter(it -> !snapshot.isSuperseded(it) && !removed.containsKey(it.diskId()))
@@ -89,20 +94,30 @@ final class Planner {
     return changes.isEmpty() ? replacement : beginInOrderOfRisk(changes);
   }
 
+  private List<Change> findJoins() {
+    return snapshot.getCandidates().stream()
+        .filter(it -> ring.findMember(it.name()) == null)
+        .filter(it -> !isBackingOff(it.diskId(), Transition.JOINING))
+        .map(it -> new Change(List.of(it), Map.of()))
+        .toList();
+  }
+
+  /** Begins the joins whose copy was complete when another node's stall aborted it. */
+  private Plan resumeJoins() {
+    return snapshot.checkStablePeriod().isBlocked()
+        ? beginMatching(
+            findJoins(), join -> snapshot.hasCopied(join.joining().getFirst(), ring.getEpoch() - 1))
+        : Plan.NONE;
+  }
+
   /**
-   * Keeps the changes that may stall from delaying the others. First come the joiners that had
-   * completed their copy when another node's stall aborted it, and last the changes that have
-   * stalled.
+   * Keeps the changes that may stall from delaying the others. First come the resumed joins, and
+   * last the changes that have stalled.
    */
   private Plan beginInOrderOfRisk(List<Change> changes) {
     Plan stablePeriod = snapshot.checkStablePeriod();
     if (stablePeriod.isBlocked()) {
-      Plan resumed =
-          beginMatching(
-              changes,
-              change ->
-                  change.joining().stream()
-                      .anyMatch(it -> snapshot.hasCopied(it, ring.getEpoch() - 1)));
+      Plan resumed = resumeJoins();
       return resumed.isActive() ? resumed : stablePeriod;
     }
     Plan plan = beginMatching(changes, change -> !hasStalled(change));
@@ -117,17 +132,20 @@ final class Planner {
   }
 
   private boolean hasStalled(Change change) {
-    return ring.getBackoffs().stream()
-        .filter(backoff -> backoff.scope() == ChangeBackoff.Scope.ALL_CHANGES)
-        .mapToLong(ChangeBackoff::diskId)
-        .anyMatch(
-            diskId ->
-                change.leaving().containsKey(diskId)
-                    || change.joining().stream().anyMatch(it -> it.diskId() == diskId));
+    // A replacement is judged by its new disk alone.
+    Stream<Long> diskIds =
+        change.joining().isEmpty()
+            ? change.leaving().keySet().stream()
+            : change.joining().stream().map(Member::diskId);
+    return diskIds.anyMatch(diskId -> BackoffPolicy.hasStalled(ring, diskId));
   }
 
   /** Begins the replacements of lost disks, with no other change that could delay them. */
   Plan planReplacements(Collection<String> namesToRemove) {
+    return beginMatching(findReplacements(namesToRemove), _ -> true);
+  }
+
+  private List<Change> findReplacements(Collection<String> namesToRemove) {
     List<Change> changes = new ArrayList<>();
     for (Member candidate : snapshot.getCandidates()) {
       Member lost = ring.findMember(candidate.name());
@@ -137,7 +155,7 @@ final class Planner {
         changes.add(new Change(List.of(candidate), Map.of(lost.diskId(), Transition.LOST)));
       }
     }
-    return changes.isEmpty() ? Plan.NONE : beginAny(changes);
+    return changes;
   }
 
   /** Returns the highest level that every member has recorded durably, or 0 if one is gone. */

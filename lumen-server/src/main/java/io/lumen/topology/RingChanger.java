@@ -32,6 +32,13 @@ public final class RingChanger {
   /** A change that has run for this long is aborted in favour of a lost disk's replacement. */
   private static final long PREEMPTION_AGE_NANOS = TimeUnit.SECONDS.toNanos(30);
 
+  /**
+   * The same for a replacement that has stalled before. It exceeds the progress timeout, so that a
+   * change that is stalled too gets its backoff, and the two do not alternate.
+   */
+  private static final long RETRY_PREEMPTION_AGE_NANOS =
+      PREEMPTION_AGE_NANOS + TimeUnit.SECONDS.toNanos(CopyProgress.TIMEOUT_SECONDS);
+
   private final NodeContext context;
   private final PeerLinks links;
   private final Proposer proposer;
@@ -192,11 +199,15 @@ public final class RingChanger {
         new Planner(aborted, takeSnapshot(aborted), copyChecks, blockedPlanCount)
             .planReplacements(requests.getNamesToRemove())
             .ring();
-    boolean addsDisk =
+    boolean isPreempted =
         replacement != null
             && replacement.getMembers().stream()
-                .anyMatch(it -> joint.findMember(it.diskId()) == null);
-    return addsDisk ? Plan.propose(aborted) : plan;
+                .filter(it -> joint.findMember(it.diskId()) == null)
+                .anyMatch(
+                    it ->
+                        ageNanos >= RETRY_PREEMPTION_AGE_NANOS
+                            || !BackoffPolicy.hasStalled(joint, it.diskId()));
+    return isPreempted ? Plan.propose(aborted) : plan;
   }
 
   /** Returns what blocks this node's join, as far as a node outside the ring can tell. */

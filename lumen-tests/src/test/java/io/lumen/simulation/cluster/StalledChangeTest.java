@@ -7,6 +7,7 @@ import io.lumen.protocol.ByteSink;
 import io.lumen.protocol.Frame;
 import io.lumen.protocol.FrameType;
 import io.lumen.protocol.Status;
+import io.lumen.ring.Member;
 import io.lumen.simulation.FrameRule;
 import io.lumen.simulation.NetworkConditions;
 import io.lumen.storage.StorageConfig;
@@ -199,15 +200,41 @@ class StalledChangeTest extends RingChangeFixture {
   void joinerWithCompleteCopyDoesNotWaitForStalledOne() {
     startCluster(3);
     addMeters(50);
-    SimulatedNode stalled = cluster.addNode("rack-0");
-    SimulatedNode healthy = cluster.addNode("rack-1");
+
+    assertJoinerDoesNotWaitForStalledOne("rack-0", "rack-1");
+  }
+
+  @Test
+  void joinerDoesNotBackOffForStalledRemovalsInItsRack() {
+    startCluster(12);
+    addMeters(200);
+    List.of(0, 3).forEach(index -> stallCopies(getNode(index)));
+    SimulatedNode stalled = cluster.addNode("rack-1");
     stallCopies(stalled);
     stalled.start();
+    assertWithinSeconds(70, () -> getRing().getEpoch() == 3);
+    // All three changes become due in the stable period, so they begin together.
+    SimulatedNode healthy = cluster.addNode("rack-0");
     healthy.start();
-    waitUntilJoint();
-    assertThat(getRing().getMembers()).hasSize(5);
+    List.of(6, 9).forEach(index -> cluster.getOperator().remove(getNode(index)));
+    assertWithinSeconds(70, () -> getRing().getEpoch() == 4);
+    assertThat(getRing().getMembers()).filteredOn(Member::isLeaving).hasSize(2);
+    assertThat(getRing().findMember(healthy.getDiskId())).isNotNull();
 
     assertWithinSeconds(70, healthy::isVoting);
+  }
+
+  @Test
+  void retryOfStalledReplacementDoesNotDelayJoinerWithCompleteCopy() {
+    startCluster(3);
+    addMeters(50);
+    stallCopies(getNode(2));
+    eraseAndRestart(getNode(2));
+    assertWithinSeconds(70, () -> getRing().getEpoch() == 3);
+    // The joins begin 40 s before the replacement's backoff of 120 s ends.
+    runForSeconds(80);
+
+    assertJoinerDoesNotWaitForStalledOne("rack-2", "rack-2");
   }
 
   @Test
@@ -252,6 +279,18 @@ class StalledChangeTest extends RingChangeFixture {
     joiner.start();
     cluster.waitUntilStable();
     assertThat(abortChange(4).decodeText()).contains("ended before it could be aborted");
+  }
+
+  private void assertJoinerDoesNotWaitForStalledOne(String stalledRack, String healthyRack) {
+    SimulatedNode stalled = cluster.addNode(stalledRack);
+    SimulatedNode healthy = cluster.addNode(healthyRack);
+    stallCopies(stalled);
+    stalled.start();
+    healthy.start();
+    waitUntilJoint();
+    assertThat(getRing().getMembers()).hasSize(5);
+
+    assertWithinSeconds(70, healthy::isVoting);
   }
 
   private Frame abortChange(int jointEpoch) {
