@@ -74,6 +74,8 @@ That was not enough, because anonymous memory alone reached 492 MiB. Native memo
 | **With 5 MiB, and a trim threshold of 16 MiB** | 409 (416), 447 (452), 424 (431), 430 (440) |
 
 512 KiB lost on CPU: a record of a 1 MB `METER.MPUT` cost 1,084 and 1,209 µs instead of 571 and 731, on a busy machine.
+With the chosen values, one run of all phases peaked at 424 (436) of 512 MiB and at 723 (735) of 1,024. In its phases with
+2,000 connections, 1,500 to 3,600 attempts of clients that do read were refused or closed.
 
 ## The gateway
 

@@ -114,6 +114,26 @@ command's level, as `METER.MPUT` does, was rejected by reasoning: it would defer
 What remains is spread thinly. In one pair of profiles, per write: parsing 110 ns, wake-ups 110, copies
 80, the value's hash 40 (the Java client computes it itself), and one more CRC16 with batching 90.
 
+## Against the Java client: third round, with TLS
+
+The target is now 0.70, and it is missed. Three saturated TLS nodes with 2 M meters on tmpfs, and the load, on 8
+cores. Each figure is 10 s, after a warm-up of 18 s in the first pair and 50 s in the others; each pair has another build.
+
+| Thousand writes per server CPU-second | | | |
+|---|---|---|---|
+| RESP | 287 | 322 | 352 |
+| Java | 555 | (581) | (695) |
+| Ratio | 0.52 | 0.56 | 0.51 |
+
+In the runs in parentheses the third replica received only 92 and 98%. In the second pair's profiles the event loops
+took 2,794 ns for a write against 1,443. The difference: the `resp` package 330, the kernel 176, copies 165, router and
+quorum 157, record encoding and hashes 130, Netty 98, TLS 88, the rest 207. A RESP layer that cost nothing would give
+about 0.62, so the target also needs a cheaper way to send the two copies.
+
+The largest gap of the batches in `InterfaceBenchmark` is reading 100 small records: 3.5 µs each through HTTP, against 0.7.
+Field names that are encoded once, and an ASCII check before the UTF-8 one, cut the JSON encoding from 244, 261 and 241 ns
+a record to 182, 198 and 198 in a loop of its own. So the guess that encoding was the gap was wrong, and the gap remains.
+
 ## One unpipelined write
 
 300 times, 12 ms apart, from a Python socket to an otherwise idle cluster of 3 nodes: a `METER.PUT`, a

@@ -73,6 +73,8 @@ That first pass was luck: 3 of the next 9 runs failed, for two further reasons.
   of a server avoids that, nor does `dynamic_startup_nodes=False`. The manual's example and the test driver have a
   line that disables the copy.
 
+With both, and a fix of the test's own start (test-changes.md), 12 of 12 runs passed: six with redis-py 4.3.4 and six with 8.1.0.
+
 ## What remains
 
 A client that never refreshes does not use the node that was restarted last, or one that joined: after a

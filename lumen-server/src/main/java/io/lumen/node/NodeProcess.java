@@ -229,8 +229,8 @@ public final class NodeProcess implements AutoCloseable {
           pollDrained(node, scheduler.getNanos(), drained);
         });
     drained.completeOnTimeout(false, MAX_DRAIN_NANOS, TimeUnit.NANOSECONDS).join();
-    CompletableFuture.supplyAsync(resp::endConnections, eventLoop)
-        .thenCompose(ended -> ended)
+    drained
+        .thenComposeAsync(_ -> resp.endConnections(), eventLoop)
         .completeOnTimeout(null, MAX_LINGER_NANOS, TimeUnit.NANOSECONDS)
         .join();
     node.getMembership().announceShutdown();
