@@ -49,6 +49,7 @@ start_load() {
     --write-rate "${WRITE_RATE:-27000}" --clients "${CLIENT_COUNT:-8}" --start-at "$start_second" \
     --duration "$1" "${bench_options[@]}" 2>"$directory/load.log" |
     jq -c '{acknowledged_writes, error_count, timeout_count, wrong_answer_count, write_p99_ms, read_p99_ms,
+      errors: [.timeline[].error_count],
       goodput: [.timeline[].acknowledged_writes], p99_by_second: [.timeline[].write_p99_ms | round]}' &
   load_pid=$!
 }
@@ -112,7 +113,7 @@ case $scenario in
     ;;
   rolling-restart)
     limit_disks "$value" 0 1 2
-    start_load 90
+    start_load 130
     wait_until_second 15
     for index in 0 1 2; do
       pid=$(get_pid "$index")

@@ -203,7 +203,10 @@ public final class CatchUp {
       boolean blocksQuorum =
           !voting.isVoting(replicaSet)
               && sources.stream().filter(CatchUp.this::isVoting).count() < ReplicaSet.QUORUM_SIZE;
-      return blocksQuorum ? Priority.URGENT : Priority.SPARE_CAPACITY;
+      if (blocksQuorum) {
+        return Priority.URGENT;
+      }
+      return isCopy ? Priority.SPARE_CAPACITY : Priority.CATCH_UP;
     }
 
     @Override

@@ -24,6 +24,8 @@ public final class BackgroundBudget {
     MINIMUM,
     /** The capacity that live traffic leaves, and at least the minimum rate. */
     SPARE_CAPACITY,
+    /** The same with a higher minimum, because the node cannot vote until the work ends. */
+    CATCH_UP,
     /** All capacity, because live traffic is waiting for this work. */
     URGENT
   }
@@ -50,6 +52,12 @@ public final class BackgroundBudget {
 
   /** Lets a node join an overloaded cluster within about 20 reporting periods. */
   private static final double MIN_FRACTION_OF_LIVE_WRITES = 1.0 / 16;
+
+  /**
+   * Fits beside writes at 80% of the capacity, and bounds a catch-up on a machine with high
+   * latency.
+   */
+  private static final double MIN_CATCH_UP_FRACTION = 1.0 / 4;
 
   /** A single slow step may be noise, and delays the next by at most this many of its latency. */
   private static final int MAX_BACKOFF_FACTOR = 3;
@@ -91,7 +99,9 @@ public final class BackgroundBudget {
    * @param batchingNanos the part of {@code latencyNanos} that commit intervals may have caused
    */
   public long finishStep(Priority priority, long costBytes, long latencyNanos, long batchingNanos) {
-    double minBytesPerNano = measureMinRate();
+    double minBytesPerNano =
+        measureMinRate(
+            priority == Priority.CATCH_UP ? MIN_CATCH_UP_FRACTION : MIN_FRACTION_OF_LIVE_WRITES);
     boolean mustYield = mustYield(priority);
     long minRateDelayNanos = Math.max(0, (long) (costBytes / minBytesPerNano) - latencyNanos);
     double minRateStepBytes = minBytesPerNano * Math.max(latencyNanos, TARGET_LATENCY_NANOS);
@@ -116,7 +126,7 @@ public final class BackgroundBudget {
   }
 
   /** Returns the minimum rate in bytes per nanosecond, for the time since the previous call. */
-  private double measureMinRate() {
+  private double measureMinRate(double fractionOfLiveWrites) {
     long nowNanos = nanoClock.getAsLong();
     double liveRate =
         (double) (liveTraffic.getWrittenBytes() - lastLiveBytes)
@@ -126,7 +136,7 @@ public final class BackgroundBudget {
     long fullRepairBytes =
         recordBytes.getAsLong() + COMPARISON_COST_BYTES * recordCount.getAsLong();
     return Math.max(
-        Math.max(MIN_BYTES_PER_NANO, liveRate * MIN_FRACTION_OF_LIVE_WRITES),
+        Math.max(MIN_BYTES_PER_NANO, liveRate * fractionOfLiveWrites),
         (double) fullRepairBytes / FULL_REPAIR_NANOS);
   }
 }

@@ -56,6 +56,11 @@ class BackgroundBudgetTest {
   }
 
   @Test
+  void catchUpGetsAboutOneFifthOfASaturatedDisk() {
+    assertThat(measureRates(10e6, 20e6, Priority.CATCH_UP).background()).isBetween(1.5e6, 2.5e6);
+  }
+
+  @Test
   void urgentWorkTakesCapacityFromLiveTraffic() {
     assertThat(measureRates(11e6, 22e6, Priority.URGENT).background()).isGreaterThan(3e6);
   }
