@@ -16,6 +16,8 @@ public final class LinkPool {
   private static final long IDLE_TIMEOUT_NANOS = SECONDS.toNanos(30);
   private static final long MAX_SILENCE_NANOS = MILLISECONDS.toNanos(250);
 
+  private static final int MAX_OPENING_LINKS = 3;
+
   private final Scheduler scheduler;
   private final Network network;
   private final LinkOwner owner;
@@ -63,13 +65,15 @@ public final class LinkPool {
         .toList();
   }
 
-  /** Returns the number of links whose first attempt to connect is in progress. */
-  public int countOpeningLinks(long nowNanos) {
+  /**
+   * Returns whether more first handshakes are in progress than one stalled replica set explains.
+   */
+  public boolean isOpeningManyLinks(long nowNanos) {
     int count = 0;
     for (Link link : links.values()) {
       count += link.getConnectingNanos(nowNanos) >= 0 && !link.hasFailed() ? 1 : 0;
     }
-    return count;
+    return count > MAX_OPENING_LINKS;
   }
 
   /** Closes the links that have timed out or are unused. Call it periodically. */

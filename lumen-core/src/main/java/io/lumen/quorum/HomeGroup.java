@@ -36,6 +36,9 @@ public final class HomeGroup {
 
   private static final long PROBE_INTERVAL_NANOS = MILLISECONDS.toNanos(25);
 
+  /** Within this time, each connected home answers a new probe. */
+  public static final long PROBE_ROUND_NANOS = 2 * PROBE_INTERVAL_NANOS;
+
   /** A link with this much unanswered, for this long, has a queue in the network or at the home. */
   private static final long CONGESTED_BYTES = 512 << 10;
 
@@ -379,9 +382,9 @@ public final class HomeGroup {
   /** Asks a connected home whether it votes, unless it was just asked. */
   private void probe(int homeIndex, long nowNanos) {
     Home home = homes[homeIndex];
-    if (home.isProbing
-        || !home.link.isEstablished()
-        || nowNanos - home.probeNanos < PROBE_INTERVAL_NANOS) {
+    // A machine that has restarted resets the old connection only when it receives a packet.
+    long intervalNanos = home.isProbing ? UNRESPONSIVE_NANOS / 2 : PROBE_INTERVAL_NANOS;
+    if (!home.link.isEstablished() || nowNanos - home.probeNanos < intervalNanos) {
       return;
     }
     home.isProbing = true;

@@ -1,40 +1,42 @@
 package io.lumen.routing;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import io.lumen.network.LinkPool;
 import java.util.HashMap;
 import java.util.Map;
 
 /**
- * Limits the relays that a sender bypasses, because each needs links to a whole column. If all
- * relays are late, as on nodes that have just started, those handshakes would overwhelm the nodes.
+ * Lets a sender begin to bypass only one relay at a time, because each needs links to a whole
+ * column. If all relays are late, as on nodes that have just started, those handshakes would
+ * overwhelm the nodes.
  */
 final class BypassPermits {
-  private static final int MAX_COUNT = 2;
+  private static final long MIN_GRANT_INTERVAL_NANOS = MILLISECONDS.toNanos(100);
   private static final long LIFETIME_NANOS = SECONDS.toNanos(5);
 
   /** For each bypassed relay set, when it was last bypassed. */
   private final Map<Integer, Long> lastUseNanos = new HashMap<>();
 
-  private long lastPromptNanos;
+  private final LinkPool links;
+  private long lastGrantNanos;
 
-  BypassPermits(long nowNanos) {
-    lastPromptNanos = nowNanos - LIFETIME_NANOS;
-  }
-
-  /** A relay has answered a whole frame without delay, so the cluster is not late in general. */
-  void recordPromptRelay(long nowNanos) {
-    lastPromptNanos = nowNanos;
+  BypassPermits(LinkPool links, long nowNanos) {
+    this.links = links;
+    lastGrantNanos = nowNanos - MIN_GRANT_INTERVAL_NANOS;
   }
 
   boolean tryAcquire(int relaySetIndex, long nowNanos) {
     lastUseNanos.values().removeIf(nanos -> nowNanos - nanos >= LIFETIME_NANOS);
-    boolean isGranted =
-        lastUseNanos.containsKey(relaySetIndex)
-            || (lastUseNanos.size() < MAX_COUNT && nowNanos - lastPromptNanos < LIFETIME_NANOS);
-    if (isGranted) {
-      lastUseNanos.put(relaySetIndex, nowNanos);
+    if (!lastUseNanos.containsKey(relaySetIndex)) {
+      if (nowNanos - lastGrantNanos < MIN_GRANT_INTERVAL_NANOS
+          || links.isOpeningManyLinks(nowNanos)) {
+        return false;
+      }
+      lastGrantNanos = nowNanos;
     }
-    return isGranted;
+    lastUseNanos.put(relaySetIndex, nowNanos);
+    return true;
   }
 }

@@ -86,7 +86,7 @@ final class Dispatcher {
             environment.metrics(),
             config,
             new ResendBudget(lastFlushNanos),
-            new BypassPermits(lastFlushNanos),
+            new BypassPermits(environment.links(), lastFlushNanos),
             new Backlog(config.maxPendingBytes(), config.timeoutNanos(), lastFlushNanos),
             new Backlog(config.maxPendingBytes(), config.timeoutNanos(), lastFlushNanos),
             this::resubmitRecord,

@@ -3,6 +3,7 @@ package io.lumen.routing;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import io.lumen.network.Link;
 import io.lumen.network.LinkPool;
 import io.lumen.quorum.HomeGroup;
 import io.lumen.ring.ReplicaSet;
@@ -32,8 +33,6 @@ final class HomeTracker {
 
   /** The first writes wait this long for the third home's connection, rather than skip it. */
   private static final long THIRD_HOME_WAIT_NANOS = MILLISECONDS.toNanos(100);
-
-  private static final int MAX_OPENING_LINKS = 4;
 
   private static final long REFUSAL_PENALTY_NANOS = SECONDS.toNanos(1);
 
@@ -111,7 +110,7 @@ final class HomeTracker {
         || isAvoided(preferredIndex, nowNanos)
         || ((nowNanos - standbyConnectNanos >= 0
                 || homes.getUnconfirmedNanos(preferredIndex, nowNanos) > MAX_CONNECT_WAIT_NANOS)
-            && links.countOpeningLinks(nowNanos) < MAX_OPENING_LINKS);
+            && !links.isOpeningManyLinks(nowNanos));
   }
 
   boolean isDirect() {
@@ -183,9 +182,22 @@ final class HomeTracker {
         || homes.isQuorum(homes.findCandidateMask(nowNanos));
   }
 
+  /** Beside a full home, new keys would be refused without a home that is just reconnecting. */
   boolean isAwaitingThirdHome(long nowNanos) {
+    if (!homes.hasRoom(homes.findConnectedMask(), nowNanos)
+        && IntStream.range(0, homes.getHomeCount()).anyMatch(it -> isReconnecting(it, nowNanos))) {
+      return true;
+    }
     return nowNanos - firstQuorumNanos < THIRD_HOME_WAIT_NANOS
         && IntStream.range(0, homes.getHomeCount()).anyMatch(it -> homes.isOpening(it, nowNanos));
+  }
+
+  private boolean isReconnecting(int homeIndex, long nowNanos) {
+    Link link = homes.getLink(homeIndex);
+    long connectingNanos = link.getConnectingNanos(nowNanos);
+    return !link.isEstablished()
+        && (connectingNanos < 0 ? homes.getUnconfirmedNanos(homeIndex, nowNanos) : connectingNanos)
+            < THIRD_HOME_WAIT_NANOS;
   }
 
   /** Such a home would miss every direct write, although the other homes can reach it. */

@@ -318,7 +318,9 @@ final class OperationQueue implements Operation.Listener, Backlog.Queue {
       operation.forgetRefusals();
       return true;
     }
-    return operation.getTriedMask() == 0 && !routes.hasHoldExpired(nowNanos);
+    return operation.getTriedMask() == 0
+        && (!routes.hasHoldExpired(nowNanos)
+            || nowNanos - operation.startNanos < HomeGroup.PROBE_ROUND_NANOS);
   }
 
   private static boolean hasRelayTimedOut(Operation operation, long nowNanos) {
@@ -377,11 +379,7 @@ final class OperationQueue implements Operation.Listener, Backlog.Queue {
     answeredBytes.addAndGet(attempt.byteCount, nowNanos, RATE_TIME_CONSTANT_NANOS);
     environment.budget().recordSuccess(attempt.costBytes);
     latencies.addSample(attempt.route, attempt.getFirstReplyDelayNanos(nowNanos));
-    if (kind.isRelayed()
-        && !attempt.isPartlyAnswered()
-        && nowNanos - attempt.sendNanos < STALL_NANOS / 4) {
-      environment.bypassPermits().recordPromptRelay(nowNanos);
-    }
+
     if (kind.isWrite()) {
       // The token may have been replaced since a write was forbidden.
       environment.refusalListener().accept(null);

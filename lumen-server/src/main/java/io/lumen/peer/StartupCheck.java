@@ -31,6 +31,9 @@ public final class StartupCheck {
   /** Since when each witness has not answered although another one has, by disk ID. */
   private final Map<Long, Long> silentSinceNanos = new HashMap<>();
 
+  /** A witness that stops after its answer is not awaited again. */
+  private final Set<Long> answeredDiskIds = new HashSet<>();
+
   private long lastPollNanos;
 
   /** The last time at which no peer had shown a newer ring. */
@@ -66,6 +69,7 @@ public final class StartupCheck {
       return false;
     }
     silentSinceNanos.clear();
+    answeredDiskIds.clear();
     voting.setVerified(true);
     return true;
   }
@@ -86,11 +90,12 @@ public final class StartupCheck {
     addObservers(nodes, diskIds);
     addObservers(nodes.reversed(), diskIds);
     List<Long> answered = diskIds.stream().filter(links::checkReachable).toList();
+    answeredDiskIds.addAll(answered);
     boolean hasHomeAnswered = !Collections.disjoint(homeDiskIds, answered);
     boolean isComplete = hasHomeAnswered;
     for (long diskId : diskIds) {
       // A timeout runs from the first answer: before it, this node may simply be cut off.
-      if (!hasHomeAnswered || answered.contains(diskId)) {
+      if (!hasHomeAnswered || answeredDiskIds.contains(diskId)) {
         silentSinceNanos.remove(diskId);
       } else {
         isComplete &=
