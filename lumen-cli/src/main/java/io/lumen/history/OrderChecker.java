@@ -199,7 +199,7 @@ final class OrderChecker {
   private boolean hasConflictingValues(long sequence, long endNanos) {
     return operations.stream()
             .filter(it -> it.kind() == Operation.Kind.WRITE && it.sequence() == sequence)
-            .filter(write -> write.startNanos() <= endNanos)
+            .filter(write -> write.startNanos() <= endNanos && !write.isRefused())
             .map(Operation::valueHash)
             .distinct()
             .count()

@@ -72,6 +72,7 @@ class HistoryCheckerTest {
           deleted sequence is saved  | OUTCOME | 0 1 delete 1 0 SAVED; 2 3 write 1 a SAVED
           superseded after reset     | OUTCOME | 0 1 write 9 a SAVED; 2 3 reset -1 0 SAVED; 4 5 write 1 b SUPERSEDED
           silent key is omitted      | SILENT  | 0 1 write 1 a SAVED; 9000000000 9000000001 silent -1 2 OK
+          second value was refused   | SILENT  | 0 1 write 1 a SAVED; 2 3 write 1 b UNAVAILABLE; 9000000000 9000000001 silent -1 2 OK
           active key is listed       | SILENT  | 0 1 write 1 a SAVED; 2 3 silent 1 2 OK
           """)
   void reportsExactlyTheViolatedRules(String name, String expectedRules, String history) {

@@ -85,8 +85,10 @@ class ClientStormTest {
     slowNode.getDisk().setHung(false);
     cluster.getSimulation().runFor(SECONDS.toNanos(2));
     NodeStatistics statistics = slowNode.getContext().statistics;
-    assertThat(statistics.missedCopyCount).isPositive();
+    // The 125 copies of the first 250 ms exceed the commit buffer, and must wait for it.
+    assertThat(statistics.missedCopyCount).isBetween(1L, 200L - 125);
     assertThat(statistics.replicaWriteCount + statistics.missedCopyCount).isEqualTo(replies.size());
+    cluster.getReplicas().waitUntilConverged();
   }
 
   @Test
