@@ -56,8 +56,9 @@ final class FaultTriggers implements NodeListener {
 
   @Override
   public void onRequest(SimulatedNode node, long senderDiskId, Frame request) {
-    if (schedule.isRunning() && armedTypes.contains(request.type()) && random.nextInt(3) == 0) {
-      armedTypes.remove(request.type());
+    FrameType type = FrameHolds.getTargetType(request);
+    if (schedule.isRunning() && armedTypes.contains(type) && random.nextInt(3) == 0) {
+      armedTypes.remove(type);
       SimulatedNode target =
           random.nextBoolean()
               ? node

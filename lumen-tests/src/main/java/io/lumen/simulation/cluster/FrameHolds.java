@@ -16,12 +16,17 @@ final class FrameHolds {
     this.cluster = cluster;
   }
 
+  /** Returns the type by which faults select a frame. A relayed write counts as WRITE. */
+  static FrameType getTargetType(Frame frame) {
+    return frame.type() == FrameType.RELAY_WRITE ? FrameType.WRITE : frame.type();
+  }
+
   List<FrameRule> hold(List<Address> sources, List<Address> destinations, FrameType type) {
     cluster.trace("holding %s from %s to %s", type, sources, destinations);
     List<FrameRule> rules = new ArrayList<>();
     for (Address source : sources) {
       for (Address destination : destinations) {
-        rules.add(FrameRule.holdFrames(source, destination, frame -> frame.type() == type));
+        rules.add(FrameRule.holdFrames(source, destination, frame -> getTargetType(frame) == type));
       }
     }
     rules.forEach(cluster.getNetwork()::addRule);
