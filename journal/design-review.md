@@ -237,3 +237,35 @@ answered; and continuous gap reports cannot postpone repair for ever, because th
   copies wait for the periodic repair (from the code; not run).
 - A relayed read fails as a whole if one of its replica sets has no quorum. Its other keys then bypass the
   relay, at the latest after half of the timeout (from the code; not run).
+
+## Review of flow control and the record life cycle: 8fcc7be to 9633c4f
+
+A model that wrote none of it read `routing`, `quorum`, `replication`, the client, ring ancestry, the
+witnesses, the pull of repair, the log's cleaner and eraser, the credential reload, the Kafka sink's
+offsets and the RESP pipeline. It found no wrong answer, no lost write, no refused write that can appear
+and no call that never ends. It did not read membership, status, HTTP, the gateway's quotas, backup or
+the planners.
+
+| Finding | Test | Change |
+|---|---|---|
+| A relay kept the records of a read that it had already sent in partial replies, for as long as one key was stalled. It charges 256 bytes for a key, so large values exceeded its memory bound. | `ForwardedAnswerTest` | Each reply frees its records. |
+| A malformed or unexpected partial reply failed its request twice, so a router's count of open attempts went negative. | `LinkTest` | The request is removed first. |
+| A client worker that failed during congestion left its producer limit, as low as 64 KiB, in force until the next congestion ended. | `BacklogTest` | A new router reports its limit at once. |
+| `putAllAsync` refused a deletion that was added to a read's result. | `BatchEncoderTest` | The copy keeps it. |
+
+Each test failed before its fix. All four are unit tests; the relay's heap was not measured.
+
+Suspected, and not so: the cleaner's sweep resumes at a slot, but a split creates new sub-tables, so it
+skips no key; a node never becomes its own relay, because its own columns have none; and a cumulative
+acknowledgement cannot cover a delayed `NOT_VOTING`, because both leave one queue in order.
+
+### Left as it is
+
+All from the code; none was run.
+
+- Restamping starts when the whole request has ended. A reset key in a batch therefore gets `TIMEOUT` if
+  another key of that batch waits until the deadline.
+- `restoreVersions` ignores the outcomes of its reset markers, so a refused row's marker may be stored.
+- Removing a cluster secret closes the connections that a node has accepted, not those that it has opened.
+- A pipelined `GET` can return the value of an earlier `SUPERSEDED` write of its connection, while the
+  higher write is concurrent. An ordinary read can too.
