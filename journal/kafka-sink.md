@@ -12,7 +12,7 @@ unavailable keys delay only their own topic partitions.
 | Write each poll and wait for it | Not built: 500 records in a round trip of 5 ms is 100,000/s. |
 | Block on the client's backpressure | Not built: unavailable keys would fill the one limit that all topic partitions share. |
 | Never block; pause the topic partitions that exceed their share of a full buffer | Built first: `lumen-experiments/patches/kafka-pause-only.patch` |
-| **Block while half of the buffer is in flight; pause only for writes that failed or took over 250 ms** | Shipped |
+| **Block while half of the buffer is in flight; pause only for writes that failed or took over 250 ms** | Shipped; [skipping](kafka-isolation.md) later replaced most pausing |
 
 Wrong guess: that pausing is free. With pausing alone, the worker was nearly idle for about 10 s of a
 26 s drain. When the topic partitions with a backlog are paused, the consumer long-polls the empty ones
@@ -44,6 +44,27 @@ first drain has a cold worker and cold nodes. Rows are in time order.
 Blocking won all six alternating comparisons, by 12 to 24%, but the machine's load matters more than
 the variant. The task's thread is the busiest. Of its samples, 48% are Connect's conversion (26% for
 the one header), 27% the consumer and 20% the sink, so tuning the sink further could gain a quarter at most.
+
+### With isolation and `read_committed`
+
+`measure_kafka_drain` runs one cold drain of 10 M records. Thousand records/s:
+
+| Machine | Commit 8fcc7be | Commit fbabed5 |
+|---|---|---|
+| 32 idle cores, alternating | 568, 644, 663 | 689, 683, 683 |
+| 8 cores, at a load average of 47, 50 and 120 | | 685, 519, 496 |
+
+The old commit also exceeds 500,000 on an idle machine, so the earlier misses came from the machine's load.
+The two commits differ in the client and the nodes too; the sink's own share of the 6% was not measured.
+
+A wall-clock profile of the task's thread had 47% in the consumer, 27% in Connect's conversion, 5% waiting for
+Lumen and 19% in the sink. Its largest costs were encoding with the value's hash (4.4%) and parsing the sequence
+(4.3%). Parsing the header's bytes without a string left 1.6% in a later profile.
+
+One call for each replica set costs throughput if a poll has keys of many sets. With 100 sets emulated on three
+nodes, one warm drain each gave 713,000 records/s with Lumen's partitioner and 556,000 with Kafka's (426,000 cold,
+under the profiler). A hash set of the attempts took 7% of the thread there; a queue replaced it, which was not
+measured by itself.
 
 ## The partitioner
 
