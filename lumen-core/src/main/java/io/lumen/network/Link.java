@@ -355,7 +355,7 @@ public final class Link {
       session = established;
     }
     remoteHello = remote;
-    recordReply(run, reply);
+    recordReply(run);
     connectionNumber++;
     backoff.recordSuccess();
     // Each callback may close the link.
@@ -370,11 +370,11 @@ public final class Link {
 
   /** Called for every reply after the handshake, before its handler. */
   void onReplyReceived(RemoteRun run, Frame reply) {
-    recordReply(run, reply);
+    recordReply(run);
     owner.onReplyReceived(this, reply);
   }
 
-  private void recordReply(RemoteRun run, Frame reply) {
+  private void recordReply(RemoteRun run) {
     remoteRun = run;
     lastReceiveNanos = scheduler.getNanos();
   }

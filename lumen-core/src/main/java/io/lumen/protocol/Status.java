@@ -16,7 +16,7 @@ public enum Status {
   UNAVAILABLE,
   /** The receiver is over capacity. Nothing was applied or sent. */
   OVERLOADED,
-  /** The operation was started but reached no quorum. It may have been applied. */
+  /** Unused: each record of a forwarded request has its own outcome. */
   INDETERMINATE,
   /** The reply to a read would exceed the limit. The body is the int32 number of keys that fit. */
   TOO_LARGE,
