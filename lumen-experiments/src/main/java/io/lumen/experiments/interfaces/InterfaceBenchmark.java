@@ -137,22 +137,12 @@ public final class InterfaceBenchmark implements Callable<Integer> {
     Map<String, List<Cell>> rows = measureOperations(nodes, javaClient, meters, operations);
     if (isSmall) {
       // These need meters that nobody writes, and then leave tombstones, which scans would pass.
-      rows.putAll(
-          measureOperations(
-              nodes,
-              javaClient,
-              meters,
-              List.of(
-                  new Operation("locate", 64, singleRate, CheckedWorker::locateKey),
-                  new Operation("silent", 16, 10, CheckedWorker::listSilentKeys))));
-      rows.putAll(
-          measureOperations(
-              nodes,
-              javaClient,
-              meters,
-              List.of(
-                  new Operation("delete", 64, singleRate, CheckedWorker::deleteKey),
-                  new Operation("reset", 64, singleRate, CheckedWorker::resetKey))));
+      var locate = new Operation("locate", 64, singleRate, CheckedWorker::locateKey);
+      var silent = new Operation("silent", 16, 10, CheckedWorker::listSilentKeys);
+      var delete = new Operation("delete", 64, singleRate, CheckedWorker::deleteKey);
+      var reset = new Operation("reset", 64, singleRate, CheckedWorker::resetKey);
+      rows.putAll(measureOperations(nodes, javaClient, meters, List.of(locate, silent)));
+      rows.putAll(measureOperations(nodes, javaClient, meters, List.of(delete, reset)));
     }
     return rows;
   }
