@@ -190,7 +190,7 @@ final class OrderChecker {
     if (old.isAbove(Rank.ABSENT)
         && !old.isDeletion()
         && !getUpperBound(listing).isAbove(old)
-        && (silenceNanos == 0 || !hasConflictingValues(old.sequence(), listing.endNanos()))) {
+        && !hasConflictingValues(old.sequence(), listing.endNanos())) {
       reporter.report(Rule.SILENT, listing, old + " is old enough, and nothing newer was sent");
     }
   }
