@@ -41,7 +41,31 @@ first window is from the tests, at commits near it. The aim is 90% from the firs
 
 Disks of 40,000 writes/s, and every case with 8 clients, pass. By reading: 200 initial credits of 8 KiB are 0.7 s of the
 smaller capacity, a commit takes all of that at once, and each client has a call that is only partly sent. A CPU-bound
-node also needs a whole turn of its event loop for each step. A limit on the duration of a commit was not tried.
+node also needs a whole turn of its event loop for each step.
+
+### Attempts on these cases
+
+Each alone on `e2214b2`, with the scenario of `OverloadTest.clientsShareTheCapacityFairly`, 200 clients and seeds 1 to 3.
+A cell has the goodput of the first 3 s and of all 18 s, in percent of the capacity that idle clients leave. The first two
+attempts were constants, set to what a perfect estimate would give, so the mechanisms were never built.
+
+| Change | Disk 10,000, twice | CPU 10,000, twice | CPU 10,000, 10 times | CPU 40,000, 10 times |
+|---|---|---|---|---|
+| None | 71–74, 101–102 | 26–50, 81–87 | 35–48, 75–77 | 81–85, 90 |
+| An initial credit of 256 KiB divided by the connections | 77–80, 101–102 | 21–34, 77–82 | 8–22, 68–72 | 75–83, 89–90 |
+| Writes wait while the open commit has 100 ms of the capacity | 82–86, 98 | 20–21, 62–66 | 25–28, 47–50 | 80–85, 90 |
+| **Kept:** metrics reports at least 4 latencies apart, up to 1 s | unchanged | 33–50, 89–90 | 35–47, 83–87 | 84–87, 100–101 |
+| The same, up to 2 s | unchanged | 47–50, 88–92 | 35–47, 84–85 | 84–88, 100–101 |
+
+With seed 1, an initial credit of 4 KiB gave the disk 80% and the CPU cases nothing, and an initial forwarding credit of
+8 KiB changed nothing. So the guess above holds only for disks, and both remedies cost a CPU-bound node more than they gain.
+
+A count of the frames showed another cause. At 10 times a CPU of 10,000, the nodes received 8,322 `REPORT_METRICS` and
+5,663 `REPLICATE` in 15 s: a client that is refused writes has counts to report every 100 ms, each in a packet of its own.
+A node that answers within 25 ms still gets a report every 100 ms.
+
+Still missed: 90% in the first 3 s, in all four cases. With a CPU of 10,000, shares are 0.76 to 1.50 (before: 0.76 to 1.48),
+and up to 0.19% of the writes time out (before: 0.45%). Not tried: rarer ring refreshes, which were 2,001 of those frames.
 
 ## What the invariants found in the new router
 

@@ -1,6 +1,7 @@
 package io.lumen.quorum;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.lumen.network.Link;
 import io.lumen.network.LinkPool;
@@ -22,6 +23,14 @@ import java.util.random.RandomGenerator;
 public final class MetricsReporter implements RequestMetrics {
   private static final long INTERVAL_NANOS = MILLISECONDS.toNanos(100);
 
+  /**
+   * A report costs a CPU-bound node as much as many records. So the interval is at least this
+   * multiple of the last report's latency, up to {@link #MAX_INTERVAL_NANOS}.
+   */
+  private static final int INTERVAL_PER_LATENCY = 4;
+
+  private static final long MAX_INTERVAL_NANOS = SECONDS.toNanos(1);
+
   /** Beyond this size, a count is added to the last entry of its event, whatever the latency. */
   private static final int MAX_BYTES = 16 << 10;
 
@@ -36,11 +45,13 @@ public final class MetricsReporter implements RequestMetrics {
   private final int[] countOffsets = new int[EVENTS.length];
 
   private boolean isScheduled;
+  private long nextReportNanos;
 
   public MetricsReporter(Scheduler scheduler, LinkPool links, RandomGenerator random) {
     this.scheduler = scheduler;
     this.links = links;
     this.random = random;
+    nextReportNanos = scheduler.getNanos();
   }
 
   /** Passes the entries of a report to {@code target}. */
@@ -76,7 +87,9 @@ public final class MetricsReporter implements RequestMetrics {
           INTERVAL_NANOS,
           () -> {
             isScheduled = false;
-            flush();
+            if (scheduler.getNanos() - nextReportNanos >= 0) {
+              flush();
+            }
             scheduleReport();
           });
     }
@@ -87,9 +100,19 @@ public final class MetricsReporter implements RequestMetrics {
     List<Link> candidates = entries.getSize() == 0 ? List.of() : links.findResponsiveLinks();
     if (!candidates.isEmpty()) {
       Link link = candidates.get(random.nextInt(candidates.size()));
-      link.send(FrameType.REPORT_METRICS, entries.toBuffer(), (unused, reply) -> {});
+      long sendNanos = scheduler.getNanos();
+      nextReportNanos = sendNanos + MAX_INTERVAL_NANOS;
+      link.send(
+          FrameType.REPORT_METRICS, entries.toBuffer(), (unused, reply) -> recordReply(sendNanos));
       entries.clear();
       Arrays.fill(countOffsets, 0);
+    }
+  }
+
+  private void recordReply(long sendNanos) {
+    long intervalNanos = INTERVAL_PER_LATENCY * (scheduler.getNanos() - sendNanos);
+    if (intervalNanos < MAX_INTERVAL_NANOS) {
+      nextReportNanos = sendNanos + intervalNanos;
     }
   }
 }

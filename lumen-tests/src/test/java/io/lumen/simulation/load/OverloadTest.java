@@ -104,6 +104,20 @@ class OverloadTest {
   }
 
   @Test
+  void metricsReportsOfManyClientsLeaveTheCpuToTheirWrites() {
+    double capacity = 4 * CAPACITY;
+    LoadStream writers = addWriters(200);
+    limitAllNodes(Resource.CPU, capacity);
+    scenario.runUntilSecond(START_SECOND);
+    writers.setWriteRate(10 * capacity);
+    scenario.runUntilSecond(END_SECOND);
+
+    // The first window has the handshakes, and misses 90%; see journal/simulated-load.md.
+    assertThat(writers.getStatistics(START_SECOND + WINDOW_SECONDS, END_SECOND).getGoodput())
+        .isGreaterThanOrEqualTo(0.95 * capacity);
+  }
+
+  @Test
   void forwardedWritesAreNotHedgedOntoSaturatedLinks() {
     double capacity = 0.4 * CAPACITY;
     List<Gateway> clients =
