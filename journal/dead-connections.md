@@ -38,7 +38,7 @@ looks like a dead path, and costs a reconnect.
 | `-Dsun.net.inetaddr.ttl=1` | Shipped for Lumen's own processes. It does nothing for the client in an application's JVM. |
 | Setting `networkaddress.cache.ttl` from the client | Rejected: it changes the application's policy, and only works before the first lookup. |
 | Netty's DNS resolver | Shipped for applications, with the JDK's for names that it does not find. It was first rejected, because it ignores `nsswitch.conf` and adds two jars. |
-| A new spelling of the name each second, in upper and lower case | Replaced, because users saw `NOdE0` in errors. The JDK's cache is keyed by the exact string; DNS and hosts files ignore case. |
+| A new spelling of the name each second, in upper and lower case | Replaced, because users saw the host name in mixed case in errors. The JDK's cache is keyed by the exact string; DNS and hosts files ignore case. |
 
 The spellings also refreshed short names more slowly, and failed with the case-sensitive `jdk.net.hosts.file`.
 A node that knows its peers by name looks each up every 2 s.

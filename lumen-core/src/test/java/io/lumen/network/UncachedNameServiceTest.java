@@ -42,9 +42,9 @@ class UncachedNameServiceTest {
       lastOctet = octet;
       var builder = new DnsNameResolverBuilder(eventLoop).nameServerProvider(servers);
 
-      assertThat(UncachedNameService.queryDns(builder, "node0.test"))
+      assertThat(UncachedNameService.queryDns(builder, "seed.test"))
           .singleElement()
-          .hasToString("node0.test/127.0.0." + octet);
+          .hasToString("seed.test/127.0.0." + octet);
     }
   }
 
