@@ -153,6 +153,7 @@ final class ClientWorker {
     }
   }
 
+  @SuppressWarnings("CollectionUndefinedEquality") // Calls are compared by identity.
   private <T> void endCall(
       CompletableFuture<T> call, @Nullable T result, @Nullable Throwable cause) {
     openCalls.remove(call);
