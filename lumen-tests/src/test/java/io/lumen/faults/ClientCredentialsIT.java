@@ -5,10 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
-import io.lumen.client.AuthenticationException;
 import io.lumen.client.LumenClient;
-import io.lumen.cluster.ClusterOptions;
-import io.lumen.cluster.LocalCluster;
 import io.lumen.credentials.CredentialsWriter;
 import io.lumen.protocol.Outcome;
 import io.lumen.security.Credentials;
@@ -22,7 +19,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 /** A running Java client whose credentials stop being valid, and are then replaced. */
-class ClientCredentialsIT extends ClusterTestBase {
+class ClientCredentialsIT extends SecuredClusterTestBase {
   private Path nodeDirectory;
   private Path clientDirectory;
 
@@ -32,9 +29,7 @@ class ClientCredentialsIT extends ClusterTestBase {
     new CredentialsWriter(nodeDirectory, List.of(), Duration.ofDays(1)).createCluster();
     clientDirectory = Files.createDirectory(directory.resolve("client-credentials"));
     copyFiles(nodeDirectory, clientDirectory, "ca.crt", "write.token");
-    var options =
-        ClusterOptions.onFreePorts(3).withSmallProfile().withCredentials(nodeDirectory, false);
-    cluster = closeAfterTest(LocalCluster.start(directory.resolve("cluster"), options));
+    startNodesWithCredentials(nodeDirectory);
     client =
         closeAfterTest(
             await().atMost(TIMEOUT).ignoreExceptions().until(this::connectClient, _ -> true));
@@ -113,13 +108,7 @@ class ClientCredentialsIT extends ClusterTestBase {
             () -> client.scan(0, LumenClient.ALL_PARTITIONS, 1),
             () -> connectClient().close());
     for (ThrowingCallable call : calls) {
-      await()
-          .atMost(TIMEOUT)
-          .untilAsserted(
-              () ->
-                  assertThatThrownBy(call)
-                      .isInstanceOf(AuthenticationException.class)
-                      .hasMessageContainingAll("127.0.0.1:", expectedReason));
+      waitUntilAuthenticationFails(call, "127.0.0.1:", expectedReason);
     }
   }
 

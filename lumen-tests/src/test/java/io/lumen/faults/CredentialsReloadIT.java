@@ -2,15 +2,11 @@ package io.lumen.faults;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import io.lumen.cli.CommandResult;
-import io.lumen.client.AuthenticationException;
 import io.lumen.client.LumenClient;
 import io.lumen.client.Reading;
-import io.lumen.cluster.ClusterOptions;
-import io.lumen.cluster.LocalCluster;
 import io.lumen.cluster.LocalNode;
 import io.lumen.credentials.CredentialsWriter;
 import io.lumen.protocol.Outcome;
@@ -37,7 +33,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 /** Running nodes whose credentials are rotated, revoked, damaged or expire. */
-class CredentialsReloadIT extends ClusterTestBase {
+class CredentialsReloadIT extends SecuredClusterTestBase {
   private static final Duration VALIDITY = Duration.ofDays(31);
 
   private Path oldDirectory;
@@ -56,9 +52,7 @@ class CredentialsReloadIT extends ClusterTestBase {
     new CredentialsWriter(nodeDirectory, List.of(), VALIDITY).issueForNode(oldDirectory);
     clientDirectory = Files.createDirectory(directory.resolve("client"));
     writeFiles(clientDirectory, List.of(oldDirectory), "ca.crt", "write.token");
-    var options =
-        ClusterOptions.onFreePorts(3).withSmallProfile().withCredentials(nodeDirectory, false);
-    cluster = closeAfterTest(LocalCluster.start(directory.resolve("cluster"), options));
+    startNodesWithCredentials(nodeDirectory);
     node = cluster.getNode("node-0");
     client =
         closeAfterTest(
@@ -171,13 +165,7 @@ class CredentialsReloadIT extends ClusterTestBase {
   }
 
   private void waitForAuthenticationFailure(String expectedReason) {
-    await()
-        .atMost(TIMEOUT)
-        .untilAsserted(
-            () ->
-                assertThatThrownBy(() -> client.put("key", 1, new byte[1]))
-                    .isInstanceOf(AuthenticationException.class)
-                    .hasMessageContaining(expectedReason));
+    waitUntilAuthenticationFails(() -> client.put("key", 1, new byte[1]), expectedReason);
     runCommand("put", "key", 1, "value", "--credentials", clientDirectory)
         .assertFailure(expectedReason);
   }
