@@ -33,10 +33,11 @@ every 5 s in alternate phases of 10 s. One row is one run; the times leave out a
 | **Spread over 0.6 s** | 9, 1.2 M, 1% | 0.67 to 0.69 | 0.19% | 4.8, 6.2 (includes the first listing) |
 | | | 0.66 to 0.69 | 0.19% | 5.1, 5.3 |
 | The same, and a listing in the warm-up | | 0.68 to 0.73 | 0.19% | 5.8, 6.0 |
+| | | 0.70 to 0.74 | 0.19% | 10.1, 10.3 |
 
 - Short steps were not enough: the seconds with a listing had a p99 of 6.5 to 8.8 ms instead of 5. With the
   listing spread over 0.6 s they have 4.4 to 5.5.
-- **Open:** a new cluster's first listing coincides with one second whose p99 is 53 to 164 ms, in all five runs
+- **Open:** a new cluster's first listing coincides with one second whose p99 is 40 to 164 ms, in all six runs
   that were examined. The guess was cold code, but a listing in the warm-up and the AOT training did not
   remove it, and was dropped. It is not traced.
 - At 25%, 3 M keys passed through a client heap of 64 MiB, and a node's peak memory rose by 9 MiB.
