@@ -35,7 +35,7 @@ public final class CreditPool {
   private static final int MAX_POOL_MULTIPLE = 3;
 
   /** Rates are averaged over several commits of a saturated disk. */
-  private static final int TIME_CONSTANT_PER_QUEUE_TIME = 2;
+  static final int TIME_CONSTANT_PER_QUEUE_TIME = 2;
 
   private final int initialCreditBytes;
   private final int maxPoolBytes;
@@ -66,6 +66,11 @@ public final class CreditPool {
     }
   }
 
+  private static long scaleCredit(long creditBytes, long poolBytes, long limitBytes) {
+    long totalBytes = poolBytes + MIN_POOL_BYTES;
+    return totalBytes <= limitBytes ? creditBytes : creditBytes * limitBytes / totalBytes;
+  }
+
   /** One connection's part of the pool. */
   public final class Account {
     private final DecayingSum answeredBytes;
@@ -81,8 +86,12 @@ public final class CreditPool {
       return Math.max(senderCount, previousSenderCount) + (period - lastActivePeriod > 1 ? 1 : 0);
     }
 
-    /** Records that requests of {@code byteCount} were served, and returns the new credit. */
-    public int grantCredit(int byteCount, long queueNanos, long nowNanos) {
+    /**
+     * Records that requests of {@code byteCount} were served, and returns the new credit.
+     *
+     * @param limitBytes limits the pool, but reduces no grant below the initial credit
+     */
+    public int grantCredit(int byteCount, long queueNanos, long limitBytes, long nowNanos) {
       updatePeriod(nowNanos);
       senderCount += lastActivePeriod == period ? 0 : 1;
       lastActivePeriod = period;
@@ -105,7 +114,10 @@ public final class CreditPool {
               Math.min(
                   SendWindow.EFFICIENT_PACKET_BYTES,
                   MAX_POOL_MULTIPLE * poolBytes / countSenders(nowNanos)));
-      creditBytes = creditBytes * maxPoolBytes / Math.max(maxPoolBytes, poolBytes + MIN_POOL_BYTES);
+      creditBytes =
+          Math.min(
+              scaleCredit(creditBytes, poolBytes, maxPoolBytes),
+              Math.max(initialCreditBytes, scaleCredit(creditBytes, poolBytes, limitBytes)));
       return (int) Math.min(creditBytes, initialCreditBytes + MAX_CREDIT_PER_OWN_BYTE * ownBytes);
     }
   }

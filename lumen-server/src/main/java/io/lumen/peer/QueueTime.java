@@ -19,11 +19,15 @@ public final class QueueTime {
   /** Two commits must differ this much in size to tell latency from bandwidth. */
   private static final double MIN_SIZE_RATIO = 1.5;
 
+  /** Leaves the commits room to differ in size, or their latency could not be estimated. */
+  private static final long MIN_WRITE_LIMIT_BYTES = 64 << 10;
+
   /** The part of a commit's duration that does not depend on its size. */
   private long commitLatencyNanos;
 
   private long referenceBytes;
   private long referenceNanos;
+  private long writeLimitBytes = Long.MAX_VALUE;
 
   /**
    * Extrapolates two commits to size 0. A wrong result changes the credit, and so the size of the
@@ -44,6 +48,26 @@ public final class QueueTime {
       referenceNanos = durationNanos;
     }
     commitLatencyNanos = Math.min(commitLatencyNanos, durationNanos);
+    updateWriteLimit(byteCount, durationNanos);
+  }
+
+  /**
+   * The answers to a commit leave together. If it outlasts the time constant of a {@link
+   * CreditPool}, the pool overestimates the rate, and grants an even longer commit. So such a commit
+   * sets the limit to what the disk stores in one time constant. A shorter one can only raise it.
+   */
+  private void updateWriteLimit(long byteCount, long durationNanos) {
+    long timeConstantNanos =
+        CreditPool.TIME_CONSTANT_PER_QUEUE_TIME * getNanos(TrafficClass.REPLICA_WRITE);
+    writeLimitBytes =
+        Math.max(
+            byteCount * timeConstantNanos / Math.max(1, durationNanos),
+            durationNanos > timeConstantNanos ? MIN_WRITE_LIMIT_BYTES : writeLimitBytes);
+  }
+
+  /** Returns the limit that the disk sets on the sum of the grants of {@code trafficClass}. */
+  long getLimitBytes(TrafficClass trafficClass) {
+    return trafficClass == TrafficClass.REPLICA_WRITE ? writeLimitBytes : Long.MAX_VALUE;
   }
 
   /** A forwarded request waits for its coordinator's credit, and then for the homes. */
