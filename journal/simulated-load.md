@@ -67,6 +67,26 @@ A node that answers within 25 ms still gets a report every 100 ms.
 Still missed: 90% in the first 3 s, in all four cases. With a CPU of 10,000, shares are 0.76 to 1.50 (before: 0.76 to 1.48),
 and up to 0.19% of the writes time out (before: 0.45%). Not tried: rarer ring refreshes, which were 2,001 of those frames.
 
+## Long commits inflated the credit
+
+On real processes, one node with a disk of 0.3 MB/s got commits of 5 to 6 s, and was not `SLOW` after 50 s. The scenario of
+`SlowCommitTest` reproduces the commits, though there the node becomes `SLOW` before they reach 5 s.
+
+The first guess was a wrong queue time, but that stayed at 250 to 320 ms. The pool's sum decays in 500 ms, and a commit's
+answers leave together, so the sum was the commit's size however long it took. Half of that, plus 256 KiB, times 1.5 for
+third copies, made the next commit larger. Now a commit that outlasts the time constant limits the pool by its own rate.
+
+| | Before | After |
+|---|---|---|
+| Commits from 10 to 60 s after the limit | Up to 7.2 s | Up to 0.52 s |
+| Goodput in the 20 s after another home dies, of 1,280 writes/s | 39 | 1,078 |
+| 8 clients, 6,000 writes/s for 30 s; every fsync takes 2 or 300 ms | | The same goodput and p99 |
+| The same, 1 to 900 ms (the load begins with the fault; before it) | 5,557; 5,771 | 5,413; 5,743 |
+| 700 ms | 4,687; 5,456 | 4,683; 5,274 |
+| 1.5 s | 1,223; 938 | 1,032; 492 |
+
+The last rows are the cost: until the queue time has grown, a commit's latency looks like a lack of bandwidth.
+
 ## What the invariants found in the new router
 
 | Finding | Fix | Effect of that fix |

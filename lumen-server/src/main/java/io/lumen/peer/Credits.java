@@ -26,7 +26,11 @@ public final class Credits {
     /** See {@link CreditPool.Account#grantCredit}. */
     int grantCredit(TrafficClass trafficClass, int byteCount) {
       return getAccount(trafficClass)
-          .grantCredit(byteCount, queueTime.getNanos(trafficClass), queueTime.getLimitBytes(trafficClass), scheduler.getNanos());
+          .grantCredit(
+              byteCount,
+              queueTime.getNanos(trafficClass),
+              queueTime.getLimitBytes(trafficClass),
+              scheduler.getNanos());
     }
 
     int countSenders(TrafficClass trafficClass) {

@@ -53,8 +53,9 @@ public final class QueueTime {
 
   /**
    * The answers to a commit leave together. If it outlasts the time constant of a {@link
-   * CreditPool}, the pool overestimates the rate, and grants an even longer commit. So such a commit
-   * sets the limit to what the disk stores in one time constant. A shorter one can only raise it.
+   * CreditPool}, the pool overestimates the rate, and grants an even longer commit. So such a
+   * commit sets the limit to what the disk stores in one time constant. A shorter one can only
+   * raise it.
    */
   private void updateWriteLimit(long byteCount, long durationNanos) {
     long timeConstantNanos =
