@@ -1,0 +1,60 @@
+# Relays for every sender
+
+## Problem
+
+200 clients with all keys kept 100 links each: 26 M failures at the start, and then a p99 of 942 ms. And a relay answered
+a frame only as a whole, so one stalled replica set failed the keys of nine others.
+
+## Design
+
+- A relayed frame has its own type, and its receiver never relays again. That is the hop limit.
+- Results come in partial replies. The alternative, one frame for each destination set, needs no new reply, but has ten
+  times the headers and objects for frames of one or two records.
+- A partial reply frees the frame's credit. So credit protects the relay, and its queues protect the homes.
+- `PathPolicy` is the one rule. Its thresholds lie between the two measured cases: 155 and 1,550 records/s for each set.
+
+## On 300 one-core machines
+
+200 clients on 20 four-core machines, at the full load. One run each, on shared hosts; two phases with the same settings
+differed by up to 25%.
+
+| Step | Errors at a cold start | Write p99, ms |
+|---|---|---|
+| Relays, with no send interval, and a bypass after 2 s | 40.8 M, for 60 s | 1,745; about 300 on warm nodes |
+| Limited bypass, links to the column opened in advance, a send interval, later hedges | 3.3 M, for 15 s | 274 |
+| Also a warm-up of these paths, the compiler at nice 10, deferred standby links, and 40 load machines, of which 26 started | 0 | 155 at 65% of the load |
+| The same on warm nodes, with all 40 | 0 | 187 |
+
+The first row was worse than no relays. Every relay was late, so every client bypassed all of them and opened its 100 links
+anyway. RESP batches collapsed in that build too (14.8 M errors, p99 7.4 s), and had a p99 of 303 ms with the last one.
+With 10 cold clients on each load machine, 2.4 M requests failed even on warm nodes: those machines had no idle CPU for
+10 s, and their handshake threads alone took 3.9 CPU-seconds.
+
+Variants as phases of one run (`lumen-experiments/patches/relay-knobs.patch`, written for the commit "Keep cold senders
+from opening links to every node"). The figure is the median of each load machine's p99 in each second.
+
+| Variant | 200 clients | 20 clients |
+|---|---|---|
+| No send interval | 1,434 | **69** |
+| A send interval of a quarter of the latency | 279 | |
+| **That, and twice the hedge delay** | **229 to 274** | |
+| That, and nodes never leave a slow home | 230 | |
+| That, but homes are chosen by their reported load, not by latency | 196 to 219 | 76 to 81 |
+| By reported load, with no send interval | 314 | 86 |
+| By reported load, with twice the nodes' CPU term | 185 to 274 | 79 |
+
+**So the send interval is deleted only for the direct and forwarded paths.** Relayed packets have a dozen records, which
+credit never limits, and without it the slowest machines spend all their time receiving them. Choosing by reported load
+was not shipped: its gain is within the noise, and it cost 20 clients 10%.
+
+## Packets of one node
+
+Counted with `ss` in the first build, on warm nodes: 2,800 packets/s in and 2,400 out on about 32 active links, where the
+grid needs 18. About a sixth were pure ACKs. The event loop took 27% of the core, and the network tunnel 24%. Hedges and
+moves between racks make the further links active. The count was not repeated on the last build.
+
+## 1,000 clients
+
+On warm nodes, 25 cold clients on each of 40 machines failed 6.9 M requests in their first 20 s, and none later. Their
+first calls have two keys, so by reading, each began on the direct path with up to 30 links. A new sender now relays its
+first 32 records. docs/scale.md has the run after that change.
