@@ -64,3 +64,42 @@ client's own cold JVM: JDK 25's cache holds classes and profiles, but no compile
   The resident set would pass the 80 MB of [jvm-options.md](jvm-options.md).
 
 A wrong guess: the cache does little for short commands. `lumen --help` took 1.28 s instead of 1.37 s.
+
+## Restarts on one core
+
+After a power cut of the fleet, writes failed for 14 to 27 s. With 400,000 records on one CPU, a node used
+5.9 CPU-seconds until it voted: C2 2.4, the main thread 1.1, C1 0.8, recovery and catch-up 0.8, and page
+faults 0.5. The main thread loaded Bouncy Castle, which Netty prefers for PEM keys, from outside the cache,
+because its jars are signed. picocli is outside it too, and was left.
+
+`overload/run.sh restart-all` and `restart-one`, in an earlier form, on a quiet 32-core VM, alternately.
+The page cache was warm, and the network was loopback. Seconds from the start until a node votes:
+
+| | All restart | One restarts, at 150,000 writes/s |
+|---|---|---|
+| Commit 8fcc7be | 4.8 to 6.7 (nine runs) | 6.2 to 7.1 (six runs) |
+| The JDK reads the key; other changes of the release | 4.1, 4.1, 4.2 | 6.0, 5.6, 6.2 |
+| Also C2 at nice 5 | 3.7, 3.5, 4.3 | |
+| **Also C2 at nice 10** | 3.7, 3.3, 4.2 | 4.7, 4.7, 4.9 |
+
+Turning off the replay of the cached profiles saved 0.5 CPU-seconds in one run, and was dropped.
+`CompilerThreadPriority` would slow C1 as well. From 10 s after one node's start, each second's p99 was
+within twice its earlier value at 27,000 writes/s. At 150,000, three of 45 seconds had 31 to 45 ms against 9 to 19.
+
+## Warming the paths of a large cluster
+
+The scratch cluster ran only the direct path, through `bench`, whose own code took compiler time. It now
+has five nodes and three replica sets, bare routers as clients on all three paths, a stalled node and new
+handshakes in each round, and pauses in which the compiler has the CPU.
+
+Nine nodes, patched to relay as a large cluster does, with 40 relayed clients at 45,000 writes/s. Each
+variant ran on one CPU of the same cluster, whose other nodes and load generator were short of CPU.
+Compiler CPU-seconds in the first minute of load, three runs:
+
+| | 10 s of warm-up | 25 to 30 s |
+|---|---|---|
+| Old | 5.4, 6.2, 6.1 | 3.9, 5.8, 4.7 |
+| New | 5.3, 4.1, 6.8 | **3.0, 3.9, 4.0** |
+
+So one CPU gets 25 s. The guess that deoptimization dominates was wrong: a log showed under 50 traps in C2
+code, but about 1,100 first compilations when the warm-up had been short of CPU, and about 150 when it had not.
