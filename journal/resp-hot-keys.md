@@ -37,3 +37,29 @@ Sequences do not order a write against a delete or a reset. Another client can d
 is stored and before its acknowledgement arrives; merging would revive it. So a result that is absent, or of a
 generation above 0, is discarded, and the read is repeated after the earlier writes. A key that was ever
 reset, and is both read and written faster than once per round trip on one connection, therefore still builds a backlog.
+
+## Outcomes of writes with a read between them
+
+B broke a released promise: that a read between two writes orders their outcomes. The independent check saw it
+in 1 of 142,719 pipelines: `PUT 810` got `SUPERSEDED`, the next `GET` 810, and `PUT 812` `SAVED`. The second write
+waits for the read, but the read does not wait for the first write, so 812 can overtake 810 or its retry.
+
+| Option, compared by reasoning | Result |
+|---|---|
+| The second write waits for the first | One step for each round trip again. |
+| `SAVED` whenever a later write of the connection is higher | Wrong for a stale or conflicting first write. |
+| Only a sequence that does not rise waits | A hot key with duplicates or reordered readings stalls the connection. |
+| **Derive the outcomes when the replies are written** | Chosen. |
+
+- A `SUPERSEDED` write is compared with the next read's result and with the connection's earlier acknowledged
+  writes. That read ended before any later write began, so this gives `SAVED`, `CONFLICT` or `SUPERSEDED` as in order.
+- A lower write that overtook an acknowledged higher one is `SUPERSEDED`, unless a read saw a reset.
+- For two values of one sequence, order decides what is stored. So the connection stops parsing at the second until
+  the first is answered. It also does so for a sequence that is more than 1,024 unanswered writes of its key late.
+
+`PipelineOrderTest` has the check's case, and a property that compares every reply with sequential execution under
+random completion order. Both failed on the old code. Duplicate and lower sequences still take two round trips.
+
+Two limits remain, from the code. A read that fails has no result, and leaves the first write's `SUPERSEDED`; repeating
+it would build a backlog on an unavailable hot key. And if another client resets a key for the first time between
+the read and a lower write, that write is stored but reported as `SUPERSEDED`.

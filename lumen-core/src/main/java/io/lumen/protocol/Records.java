@@ -165,6 +165,11 @@ public final class Records {
     return buffer.getLong(offset + VALUE_HASH_OFFSET);
   }
 
+  /** Returns what {@link #getValueHash} returns for a record with this value. */
+  public static long hashValue(ByteBuffer buffer, int valueOffset, int valueLength) {
+    return hashRange(buffer, valueOffset, valueLength);
+  }
+
   public static byte[] copyKey(ByteBuffer buffer, int offset) {
     byte[] key = new byte[getKeyLength(buffer, offset)];
     buffer.get(offset + HEADER_BYTES, key);
@@ -253,7 +258,7 @@ public final class Records {
       ByteBuffer value,
       int valueOffset,
       int valueLength) {
-    long valueHash = sequence == ABSENT ? 0 : hashRange(value, valueOffset, valueLength);
+    long valueHash = sequence == ABSENT ? 0 : hashValue(value, valueOffset, valueLength);
     int offset = sink.reserve(HEADER_BYTES + keyLength + valueLength);
     sink.getBuffer()
         .putInt(offset, keyLength | valueLength << KEY_LENGTH_BITS)

@@ -20,7 +20,8 @@ import org.jspecify.annotations.Nullable;
  * its key, which must not see it, and for nothing else: of two writes, the higher sequence wins in
  * either order. A read does not wait, because {@link OverlappedWrites} adds the earlier writes to
  * its result. So waits form no chain, however hot a key is. Only a read whose result cannot be
- * merged is repeated after the earlier writes.
+ * merged is repeated after the earlier writes. Order does matter to two values of one sequence:
+ * with a read between them, the second is not added until the first is answered.
  *
  * <p>Invariant: a run depends only on runs before it in {@link #sealedRuns}.
  */
@@ -116,7 +117,9 @@ final class CommandPipeline {
     int encodedByteCount = payloadByteCount + recordCount * Records.HEADER_BYTES;
     sealGroupIfFull(isWrite, recordCount, encodedByteCount);
     hashKeys(arguments, isWrite);
-    if (!isWrite && followsDeferredWrite()) {
+    if (isWrite && mayConflictAcrossRead(arguments)) {
+      return false;
+    } else if (!isWrite && followsDeferredWrite()) {
       sealGroup();
     }
     long reservedBytes =
@@ -150,7 +153,7 @@ final class CommandPipeline {
     sealGroupIfFull(true, puts.getCount(), puts.getEncodedByteCount());
     int[] keyHashes = puts.getKeyHashes();
     keyOrder.prefetch(keyHashes, puts.getCount());
-    if (followsUnfinishedRead(keyHashes[0])) {
+    if (followsRead(keyHashes[0])) {
       return 0;
     }
     long reservedBytes = computeWriteBytes(puts.getCount(), puts.getEncodedByteCount());
@@ -161,11 +164,15 @@ final class CommandPipeline {
       return 0;
     }
     int count = 0;
-    while (count < puts.getCount() && !followsUnfinishedRead(keyHashes[count])) {
-      keyOrder.recordWrite(keyHashes[count++], KeyOrder.NO_GROUP);
+    while (count < puts.getCount() && !followsRead(keyHashes[count])) {
+      count++;
     }
     int previousByteCount = run.records.getByteCount();
     puts.consume(input, count, run.records);
+    int firstIndex = run.records.size() - count;
+    for (int index = 0; index < count; index++) {
+      recordWrite(keyHashes[index], run, firstIndex + index);
+    }
     enqueue(run, Command.METER_PUT, count, run.records.getByteCount() - previousByteCount);
     return count;
   }
@@ -235,8 +242,37 @@ final class CommandPipeline {
     }
   }
 
-  private boolean followsUnfinishedRead(int keyHash) {
-    return keyOrder.findReadGroup(keyHash) >= firstUnfinishedReadGroup;
+  private boolean followsRead(int keyHash) {
+    return keyOrder.findReadGroup(keyHash) >= firstUnfinishedReadGroup
+        || overlappedWrites.hasRead(keyHash);
+  }
+
+  private boolean mayConflictAcrossRead(Arguments arguments) {
+    for (int index = 0; index < scratch.keyHashes.size(); index++) {
+      int keyHash = scratch.keyHashes.getInt(index);
+      if (overlappedWrites.hasRead(keyHash)) {
+        int valueIndex = 3 * index + 2;
+        long valueHash =
+            Records.hashValue(
+                arguments.getBuffer(),
+                arguments.getOffset(valueIndex),
+                arguments.getLength(valueIndex));
+        if (keyOrder.mayConflict(keyHash, scratch.sequences.getLong(index), valueHash)) {
+          return true;
+        }
+      }
+    }
+    return false;
+  }
+
+  private void recordWrite(int keyHash, Run run, int index) {
+    ByteBuffer buffer = run.records.getBuffer();
+    int offset = run.records.getOffset(index);
+    keyOrder.recordWrite(
+        keyHash,
+        run.readGroup,
+        Records.getSequence(buffer, offset),
+        Records.getValueHash(buffer, offset));
   }
 
   /** Returns the newest group with an unfinished read of one of the hashed keys, or none. */
@@ -266,7 +302,10 @@ final class CommandPipeline {
     ByteBuffer input = arguments.getBuffer();
     int keyHash = scratch.keyHashes.getInt(recordIndex);
     if (run.isWrite) {
-      keyOrder.recordWrite(keyHash, run.readGroup);
+      if (overlappedWrites.hasRead(keyHash)) {
+        run.overlapIndexes.addInt(run.records.size());
+        overlappedWrites.addWrite(keyHash);
+      }
       int keyIndex = 3 * recordIndex;
       run.records.add(
           input,
@@ -276,10 +315,11 @@ final class CommandPipeline {
           input,
           arguments.getOffset(keyIndex + 2),
           arguments.getLength(keyIndex + 2));
+      recordWrite(keyHash, run, run.records.size() - 1);
     } else {
       if (keyOrder.recordRead(keyHash, group)) {
         run.overlapIndexes.addInt(run.records.size());
-        overlappedWrites.addRead(keyHash);
+        overlappedWrites.addRead(keyHash, run, run.records.size());
       }
       run.records.addKey(input, arguments.getOffset(recordIndex), arguments.getLength(recordIndex));
     }
@@ -353,7 +393,7 @@ final class CommandPipeline {
       int entry = commandEntries.pollInt();
       Command command = Command.getByOrdinal(entry & ((1 << COMMAND_BITS) - 1));
       int recordCount = entry >>> COMMAND_BITS;
-      if (overlappedWrites.hasReads()) {
+      if (!overlappedWrites.isEmpty()) {
         run.mergeNext(recordCount, keyOrder, overlappedWrites);
       }
       keyOrder.forgetOldest(recordCount);

@@ -1,5 +1,7 @@
 package io.lumen.resp;
 
+import java.util.Arrays;
+
 /**
  * Finds the unanswered reads and writes of a key on one connection, for {@link CommandPipeline}.
  * Keys are known by a 32-bit hash, so it may also report the access of another key.
@@ -19,6 +21,16 @@ final class KeyOrder {
   /** Most buckets are then empty, which makes the search's one branch predictable. */
   private static final int BUCKETS_PER_ACCESS = 4;
 
+  /** Bounds the cost of {@link #mayConflict}. */
+  private static final int MAX_COMPARED_WRITES = 1024;
+
+  // The fields of a write in writeFields. MAX_SEQUENCE covers it and the writes that it links to.
+  private static final int SEQUENCE = 0;
+  private static final int VALUE_HASH = 1;
+  private static final int MAX_SEQUENCE = 2;
+  private static final int PREVIOUS_WRITE_SERIAL = 3;
+  private static final int FIELD_COUNT = 4;
+
   // Indexed by the serial modulo the capacity.
   private int[] keyHashes = new int[INITIAL_CAPACITY];
 
@@ -30,6 +42,8 @@ final class KeyOrder {
 
   /** How much lower the serial of the bucket's previous access is, or 0 if there is none. */
   private int[] linkDistances = new int[INITIAL_CAPACITY];
+
+  private long[] writeFields = new long[INITIAL_CAPACITY * FIELD_COUNT];
 
   private int[] buckets = new int[INITIAL_CAPACITY * BUCKETS_PER_ACCESS];
   private int oldestSerial;
@@ -75,20 +89,58 @@ final class KeyOrder {
 
   /** Returns whether the key has an unanswered write. */
   boolean hasWrite(int keyHash) {
-    int index = findNewestAccess(keyHash);
-    return index != NOT_FOUND && isQueued(writeSerials[index]);
+    return isQueued(findWriteSerial(keyHash));
   }
 
   /** Records a write that waits for the reads up to {@code readGroup}. */
-  void recordWrite(int keyHash, long readGroup) {
-    recordAccess(keyHash, readGroup, oldestSerial + accessCount);
+  void recordWrite(int keyHash, long readGroup, long sequence, long valueHash) {
+    int previousSerial = findWriteSerial(keyHash);
+    long maxSequence =
+        isQueued(previousSerial)
+            ? Math.max(sequence, writeFields[getFieldOffset(previousSerial) + MAX_SEQUENCE])
+            : sequence;
+    int serial = oldestSerial + accessCount;
+    recordAccess(keyHash, readGroup, serial);
+    int offset = getFieldOffset(serial);
+    writeFields[offset + SEQUENCE] = sequence;
+    writeFields[offset + VALUE_HASH] = valueHash;
+    writeFields[offset + MAX_SEQUENCE] = maxSequence;
+    writeFields[offset + PREVIOUS_WRITE_SERIAL] = previousSerial;
+  }
+
+  /**
+   * Returns whether the key's newest unanswered write of {@code sequence} has another value hash,
+   * or that is still unknown after {@link #MAX_COMPARED_WRITES} writes.
+   */
+  boolean mayConflict(int keyHash, long sequence, long valueHash) {
+    int serial = findWriteSerial(keyHash);
+    for (int count = 0; count < MAX_COMPARED_WRITES; count++) {
+      int offset = getFieldOffset(serial);
+      if (!isQueued(serial) || writeFields[offset + MAX_SEQUENCE] < sequence) {
+        return false;
+      } else if (writeFields[offset + SEQUENCE] == sequence) {
+        return writeFields[offset + VALUE_HASH] != valueHash;
+      }
+      serial = (int) writeFields[offset + PREVIOUS_WRITE_SERIAL];
+    }
+    return true;
+  }
+
+  private int getFieldOffset(int serial) {
+    return (serial & (keyHashes.length - 1)) * FIELD_COUNT;
+  }
+
+  /** Returns the serial of the key's newest write, or one that has left the queue. */
+  private int findWriteSerial(int keyHash) {
+    int index = findNewestAccess(keyHash);
+    return index == NOT_FOUND ? oldestSerial - 1 : writeSerials[index];
   }
 
   /** Records a read of {@code group}; returns whether it follows an unanswered write of the key. */
   boolean recordRead(int keyHash, long group) {
-    int index = findNewestAccess(keyHash);
-    boolean followsWrite = index != NOT_FOUND && isQueued(writeSerials[index]);
-    recordAccess(keyHash, group, followsWrite ? writeSerials[index] : oldestSerial - 1);
+    int writeSerial = findWriteSerial(keyHash);
+    boolean followsWrite = isQueued(writeSerial);
+    recordAccess(keyHash, group, followsWrite ? writeSerial : oldestSerial - 1);
     return followsWrite;
   }
 
@@ -146,6 +198,10 @@ final class KeyOrder {
     writeSerials = new int[capacity];
     linkDistances = new int[capacity];
     buckets = new int[capacity * BUCKETS_PER_ACCESS];
+    // A serial's new index is its old one in either half.
+    int oldFieldCount = writeFields.length;
+    writeFields = Arrays.copyOf(writeFields, 2 * oldFieldCount);
+    System.arraycopy(writeFields, 0, writeFields, oldFieldCount, oldFieldCount);
     accessCount = 0;
     while (accessCount < oldKeyHashes.length) {
       int index = (oldestSerial + accessCount) & (oldKeyHashes.length - 1);

@@ -3,8 +3,11 @@ package io.lumen.resp;
 import static java.util.Objects.requireNonNull;
 
 import io.lumen.client.RecordList;
+import io.lumen.protocol.Outcome;
 import io.lumen.protocol.Records;
 import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
 import org.agrona.collections.Int2ObjectHashMap;
@@ -16,15 +19,27 @@ import org.agrona.collections.Int2ObjectHashMap;
  * acknowledged before the read began, and an acknowledged write is durable on a quorum, so no later
  * read returns less. See journal/resp-hot-keys.md.
  *
- * <p>It holds one record at most for each unanswered read.
+ * <p>It also gives two writes with a read between them the outcomes of their order in the pipeline.
+ * The second starts after the read has ended, so the read's result is free of it.
+ *
+ * <p>It holds one record at most for each registered read or write.
  */
 final class OverlappedWrites {
+  /** The key at {@code index} of {@code run}. */
+  private record Read(Run run, int index) {}
+
   /** The keys of one hash. */
   private static final class Entry {
     /** Each list has one record. */
     final Map<ByteBuffer, RecordList> newestWritesByKey = new HashMap<>();
 
-    int readCount;
+    /** The registered reads, in the order of their commands. */
+    final ArrayDeque<Read> reads = new ArrayDeque<>(1);
+
+    int writeCount;
+
+    /** Whether a read saw a reset, after which a lower sequence can follow a higher one. */
+    boolean hasSeenReset;
   }
 
   private final Int2ObjectHashMap<Entry> entriesByKeyHash = new Int2ObjectHashMap<>();
@@ -38,16 +53,84 @@ final class OverlappedWrites {
         && Records.getGeneration(result.getBuffer(), result.getOffset(index)) == 0;
   }
 
-  boolean hasReads() {
-    return !entriesByKeyHash.isEmpty();
+  boolean isEmpty() {
+    return entriesByKeyHash.isEmpty();
+  }
+
+  /** Returns whether the key has a registered read. */
+  boolean hasRead(int keyHash) {
+    Entry entry = isEmpty() ? null : entriesByKeyHash.get(keyHash);
+    return entry != null && !entry.reads.isEmpty();
   }
 
   /** Registers a read that follows an unanswered write, until {@link #mergeInto}. */
-  void addRead(int keyHash) {
-    entriesByKeyHash.computeIfAbsent(keyHash, _ -> new Entry()).readCount++;
+  void addRead(int keyHash, Run run, int index) {
+    entriesByKeyHash.computeIfAbsent(keyHash, _ -> new Entry()).reads.addLast(new Read(run, index));
   }
 
-  /** Copies an acknowledged write if it is the newest of a key that has a registered read. */
+  /** Registers a write for which {@link #hasRead} is true, until {@link #finishWrite}. */
+  void addWrite(int keyHash) {
+    requireNonNull(entriesByKeyHash.get(keyHash)).writeCount++;
+  }
+
+  /**
+   * Ends a registered write. Returns SUPERSEDED if it overtook a higher one, else {@code outcome}.
+   */
+  Outcome finishWrite(int keyHash, RecordList records, int index, Outcome outcome) {
+    Entry entry = requireNonNull(entriesByKeyHash.get(keyHash));
+    entry.writeCount--;
+    removeIfUnused(keyHash, entry);
+    if (entry.hasSeenReset || (outcome != Outcome.SAVED && outcome != Outcome.CONFLICT)) {
+      return outcome;
+    }
+    RecordList newest = entry.newestWritesByKey.get(ByteBuffer.wrap(records.getKey(index)));
+    return newest != null && newest.getSequence(0) > records.getSequence(index)
+        ? Outcome.SUPERSEDED
+        : outcome;
+  }
+
+  /**
+   * Returns the outcome of a SUPERSEDED write without the writes after the next read of its key.
+   */
+  Outcome resolveSuperseded(int keyHash, RecordList records, int index) {
+    Entry entry = entriesByKeyHash.get(keyHash);
+    if (entry == null) {
+      return Outcome.SUPERSEDED;
+    }
+    byte[] key = records.getKey(index);
+    for (Read read : entry.reads) {
+      if (Arrays.equals(key, read.run().records.getKey(read.index()))) {
+        RecordList result = read.run().findComparableResult(read.index());
+        if (result == null) {
+          return Outcome.SUPERSEDED;
+        }
+        RecordList newest = entry.newestWritesByKey.get(ByteBuffer.wrap(key));
+        return newest != null && newest.getSequence(0) > result.getSequence(read.index())
+            ? computeOutcome(records, index, newest, 0)
+            : computeOutcome(records, index, result, read.index());
+      }
+    }
+    return Outcome.SUPERSEDED;
+  }
+
+  private static Outcome computeOutcome(
+      RecordList records, int index, RecordList stored, int storedIndex) {
+    int order = Long.compare(records.getSequence(index), stored.getSequence(storedIndex));
+    if (order < 0) {
+      return Outcome.SUPERSEDED;
+    }
+    return order > 0 || Arrays.equals(records.getValue(index), stored.getValue(storedIndex))
+        ? Outcome.SAVED
+        : Outcome.CONFLICT;
+  }
+
+  private void removeIfUnused(int keyHash, Entry entry) {
+    if (entry.reads.isEmpty() && entry.writeCount == 0) {
+      entriesByKeyHash.remove(keyHash);
+    }
+  }
+
+  /** Copies an acknowledged write if it is the newest of a key that is registered. */
   void recordWrite(int keyHash, RecordList records, int index) {
     Entry entry = entriesByKeyHash.get(keyHash);
     if (entry == null) {
@@ -64,9 +147,9 @@ final class OverlappedWrites {
   /** Ends a registered read, and replaces its result at {@code index} if a write is newer. */
   void mergeInto(int keyHash, RecordList result, int index) {
     Entry entry = requireNonNull(entriesByKeyHash.get(keyHash));
-    if (--entry.readCount == 0) {
-      entriesByKeyHash.remove(keyHash);
-    }
+    entry.reads.removeFirst();
+    entry.hasSeenReset |= result.getGeneration(index) > 0;
+    removeIfUnused(keyHash, entry);
     RecordList newest = entry.newestWritesByKey.get(ByteBuffer.wrap(result.getKey(index)));
     if (newest != null
         && isComparable(result, index)

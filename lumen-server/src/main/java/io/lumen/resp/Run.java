@@ -22,7 +22,7 @@ final class Run {
 
   final RecordList records = RecordList.createPooled(1, 0);
 
-  /** The indexes of the keys to read that follow an unanswered write, in ascending order. */
+  /** The indexes of the records registered in {@link OverlappedWrites}, in ascending order. */
   final IntArrayList overlapIndexes = new IntArrayList();
 
   boolean isWrite;
@@ -99,15 +99,33 @@ final class Run {
   void mergeNext(int recordCount, KeyOrder keyOrder, OverlappedWrites writes) {
     for (int offset = 0; offset < recordCount; offset++) {
       int index = repliedCount + offset;
-      if (isWrite && outcomes[index].isAcknowledged()) {
-        writes.recordWrite(keyOrder.getKeyHash(offset), records, index);
-      } else if (mergedCount < overlapIndexes.size()
-          && overlapIndexes.getInt(mergedCount) == index) {
+      int keyHash = keyOrder.getKeyHash(offset);
+      if (mergedCount < overlapIndexes.size() && overlapIndexes.getInt(mergedCount) == index) {
         mergedCount++;
-        writes.mergeInto(
-            keyOrder.getKeyHash(offset), Objects.requireNonNull(result).records(), index);
+        if (isWrite) {
+          outcomes[index] = writes.finishWrite(keyHash, records, index, outcomes[index]);
+        } else {
+          writes.mergeInto(keyHash, Objects.requireNonNull(result).records(), index);
+        }
+      }
+      if (isWrite && outcomes[index] == Outcome.SUPERSEDED) {
+        outcomes[index] = writes.resolveSuperseded(keyHash, records, index);
+      }
+      if (isWrite && outcomes[index].isAcknowledged()) {
+        writes.recordWrite(keyHash, records, index);
       }
     }
+  }
+
+  /**
+   * Returns the records read, or null if that at {@code index} is pending, failed or incomparable.
+   */
+  @Nullable RecordList findComparableResult(int index) {
+    return result != null
+            && result.findFailure(index, index + 1) == null
+            && OverlappedWrites.isComparable(result.records(), index)
+        ? result.records()
+        : null;
   }
 
   /** Writes the reply of the run's next command; returns whether it was the last one. */

@@ -12,24 +12,55 @@ import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 
 class PipelineOrderTest {
+  private enum WriteOrder {
+    PRESERVED,
+
+    /** All writes have one value, and SAVED and SUPERSEDED count as equal. */
+    RANDOM,
+
+    /** A read of its keys follows each write. */
+    RANDOM_WITH_READS
+  }
+
   @Property(tries = 300, seed = "1")
   void repliesEqualSequentialExecutionWhileTheRouterKeepsTheOrderOfWrites(@ForAll long seed) {
-    compareWithSequentialExecution(new Random(seed), false);
+    compareWithSequentialExecution(new Random(seed), WriteOrder.PRESERVED);
   }
 
   @Property(tries = 300, seed = "1")
   void readsEqualSequentialExecutionForAnyCompletionOrder(@ForAll long seed) {
-    compareWithSequentialExecution(new Random(seed), true);
+    compareWithSequentialExecution(new Random(seed), WriteOrder.RANDOM);
   }
 
-  /** Reordered writes have one value, and SAVED and SUPERSEDED count as equal. */
-  private static void compareWithSequentialExecution(Random random, boolean reordersWrites) {
+  @Property(tries = 300, seed = "1")
+  void writesWithAReadBetweenThemEqualSequentialExecutionForAnyCompletionOrder(@ForAll long seed) {
+    compareWithSequentialExecution(new Random(seed), WriteOrder.RANDOM_WITH_READS);
+  }
+
+  @Example
+  void aWriteIsNotSupersededByAWriteThatFollowsARead() {
+    var fixture = new RespFixture();
+    Client client = fixture.connect();
+    List<Runnable> pending = fixture.backend.pendingRequests;
+    client.call("METER.PUT", "k", "808", "old");
+    client.send("METER.PUT k 810 a\r\n");
+    Runnable delayedWrite = pending.removeFirst();
+
+    client.send("GET k\r\nMETER.PUT k 812 b\r\n");
+    assertThat(client.receiveAll()).isEmpty();
+    delayedWrite.run();
+
+    assertThat(client.receiveAll()).isEqualTo("+SAVED\r\n$1\r\na\r\n+SAVED\r\n");
+  }
+
+  private static void compareWithSequentialExecution(Random random, WriteOrder writeOrder) {
+    boolean allowsRaces = writeOrder == WriteOrder.RANDOM;
     int keyCount = 1 + random.nextInt(40);
     Client sequential = new RespFixture().connect();
     var input = new StringBuilder();
     var expected = new StringBuilder();
     for (int index = 0; index < 300; index++) {
-      String request = createRequest(random, keyCount, reordersWrites ? 1 : 2, index);
+      String request = createRequest(random, keyCount, writeOrder, index);
       input.append(request);
       sequential.send(request);
       expected.append(sequential.receiveAll());
@@ -47,7 +78,7 @@ class PipelineOrderTest {
       offset = end;
       if (!pending.isEmpty() && random.nextInt(3) == 0) {
         int index = random.nextInt(pending.size());
-        if (reordersWrites) {
+        if (writeOrder != WriteOrder.PRESERVED) {
           pending.remove(index).run();
         } else {
           fixture.backend.completeInWriteOrder(index);
@@ -56,7 +87,7 @@ class PipelineOrderTest {
       actual.append(client.receive());
     }
 
-    String superseded = reordersWrites ? "SAVED" : "SUPERSEDED";
+    String superseded = allowsRaces ? "SAVED" : "SUPERSEDED";
     assertThat(actual.toString().replace("SUPERSEDED", superseded))
         .isEqualTo(expected.toString().replace("SUPERSEDED", superseded));
   }
@@ -69,6 +100,15 @@ class PipelineOrderTest {
   @Example
   void answersAlternatingWritesAndReadsOfOneKeyInTwoRoundTrips() {
     assertThat(countRoundTrips("METER.PUT hot %d %<d\r\nGET hot\r\n", "+SAVED\r\n$3\r\n%d\r\n"))
+        .isEqualTo(2);
+  }
+
+  @Example
+  void answersDuplicateAndLowerSequencesBetweenReadsInTwoRoundTrips() {
+    String packetFormat =
+        "METER.PUT hot %d v\r\nEXISTS hot\r\nMETER.PUT hot %<d v\r\nMETER.PUT hot 2 v\r\n";
+
+    assertThat(countRoundTrips(packetFormat, "+SAVED\r\n:1\r\n+SAVED\r\n+SUPERSEDED\r\n"))
         .isEqualTo(2);
   }
 
@@ -162,22 +202,24 @@ class PipelineOrderTest {
     }
   }
 
-  private static String createRequest(Random random, int keyCount, int valueCount, int index) {
+  private static String createRequest(
+      Random random, int keyCount, WriteOrder writeOrder, int index) {
     String key = "k" + random.nextInt(keyCount);
     String otherKey = "k" + random.nextInt(keyCount);
     String sequence = Integer.toString(index / 10 + random.nextInt(3));
-    String value = "v" + random.nextInt(valueCount);
+    String value = "v" + random.nextInt(writeOrder == WriteOrder.RANDOM ? 1 : 2);
+    String read = writeOrder == WriteOrder.RANDOM_WITH_READS ? encode("EXISTS", key, otherKey) : "";
     return switch (random.nextInt(100) / 2) {
       case 0 -> "PING\r\n";
       case 1 -> encode("METER.PUT", "k".repeat(257), sequence, value);
       case 2 -> encode("METER.SCAN", "0");
       case 3 -> encode("HELLO", random.nextBoolean() ? "2" : "3");
       case 4 -> encode("METER.PUT", key, "x", value);
-      case 5, 6, 7 -> encode("METER.MPUT", key, sequence, value, otherKey, sequence, value);
+      case 5, 6, 7 -> encode("METER.MPUT", key, sequence, value, otherKey, sequence, value) + read;
       case 8, 9, 10 -> encode("METER.MGET", key, otherKey);
       default ->
           random.nextBoolean()
-              ? encode("METER.PUT", key, sequence, value)
+              ? encode("METER.PUT", key, sequence, value) + read
               : encode("METER.GET", key);
     };
   }
