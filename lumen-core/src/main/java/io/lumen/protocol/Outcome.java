@@ -33,4 +33,9 @@ public enum Outcome {
   public boolean isAcknowledged() {
     return this == SAVED || this == SUPERSEDED;
   }
+
+  /** Returns whether this is {@link #UNAVAILABLE} or {@link #OVERLOADED}: nothing was applied. */
+  public boolean isRefusal() {
+    return this == UNAVAILABLE || this == OVERLOADED;
+  }
 }

@@ -146,7 +146,8 @@ public final class RecordLifeCycle {
 
   /**
    * Writes exported versions, which keep their generations. Only a reset marker raises a home's
-   * generation, so one precedes each version above generation 0; that needs the admin role.
+   * generation, so one precedes each version above generation 0; that needs the admin role. A
+   * refused version whose marker may be stored gets TIMEOUT, because a refusal applies nothing.
    */
   public CompletableFuture<Outcome[]> restoreVersions(RecordList versions) {
     return versions.hasDeletion()
@@ -165,7 +166,27 @@ public final class RecordLifeCycle {
     long deadlineNanos = scheduler.getNanos() + timeoutNanos;
     return operations
         .write(markers, deadlineNanos)
-        .thenCompose(unused -> restamper.writeUnchanged(versions, deadlineNanos));
+        .thenCompose(
+            markerWrite ->
+                restamper
+                    .writeUnchanged(versions, deadlineNanos)
+                    .thenApply(
+                        outcomes ->
+                            mergeMarkerOutcomes(versions, markerWrite.getOutcomes(), outcomes)));
+  }
+
+  private static Outcome[] mergeMarkerOutcomes(
+      RecordList versions, Outcome[] markerOutcomes, Outcome[] outcomes) {
+    int markerIndex = 0;
+    for (int index = 0; index < versions.size(); index++) {
+      if (versions.getGeneration(index) > 0) {
+        if (outcomes[index].isRefusal() && !markerOutcomes[markerIndex].isRefusal()) {
+          outcomes[index] = Outcome.TIMEOUT;
+        }
+        markerIndex++;
+      }
+    }
+    return outcomes;
   }
 
   /**

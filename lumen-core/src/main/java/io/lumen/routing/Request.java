@@ -150,9 +150,8 @@ abstract sealed class Request {
     void finishRecord(int index, Outcome outcome) {
       if (hasOtherOutcomes || outcome != Outcome.SAVED) {
         hasOtherOutcomes = true;
-        boolean isRefusal = outcome == Outcome.UNAVAILABLE || outcome == Outcome.OVERLOADED;
         outcomes[index] =
-            isRefusal && outcomes[index] == Outcome.TIMEOUT ? Outcome.TIMEOUT : outcome;
+            outcome.isRefusal() && outcomes[index] == Outcome.TIMEOUT ? Outcome.TIMEOUT : outcome;
       }
       countRecord(index);
     }

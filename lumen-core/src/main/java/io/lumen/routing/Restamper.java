@@ -99,7 +99,7 @@ final class Restamper {
         .thenAccept(
             results -> {
               for (int index = 0; index < indexes.length; index++) {
-                if (results[index] != Outcome.UNAVAILABLE && results[index] != Outcome.OVERLOADED) {
+                if (!results[index].isRefusal()) {
                   outcomes[mismatches.getRequestIndex(indexes[index])] = results[index];
                 }
               }

@@ -137,6 +137,22 @@ class LifeCycleTest {
     assertThat(readKey().getReceiveTime(0)).isLessThanOrEqualTo(getUnixSeconds());
   }
 
+  /** A and B store the marker, and only B is left for the reading. */
+  @Test
+  void restoreIsNotRefusedAfterItsResetMarkerWasStored() {
+    c.kill();
+    b.getDisk().setHung(true);
+    CompletableFuture<Outcome[]> restore =
+        startCall(router -> router.getLifeCycle().restoreVersions(createReading(1, 5, 1000)));
+    cluster.getSimulation().runFor(MILLISECONDS.toNanos(100));
+    a.kill();
+    cluster.getSimulation().runFor(MILLISECONDS.toNanos(200));
+    b.getDisk().setHung(false);
+
+    assertThat(cluster.join(restore)).containsExactly(Outcome.TIMEOUT);
+    assertThat(restoreVersion(createReading(2, 5, 1000))).isEqualTo(Outcome.UNAVAILABLE);
+  }
+
   @Test
   void keyWhoseOldReadingIsOnOneHomeOnlyIsNotSilent() {
     storeOn(createReading(0, 1, 1000), a);
