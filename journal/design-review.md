@@ -265,7 +265,12 @@ All from the code; none was run.
 
 - Restamping starts when the whole request has ended. A reset key in a batch therefore gets `TIMEOUT` if
   another key of that batch waits until the deadline.
-- `restoreVersions` ignores the outcomes of its reset markers, so a refused row's marker may be stored.
-- Removing a cluster secret closes the connections that a node has accepted, not those that it has opened.
 - A pipelined `GET` can return the value of an earlier `SUPERSEDED` write of its connection, while the
   higher write is concurrent. An ordinary read can too.
+
+Two more were fixed afterwards. Each test failed before its fix.
+
+| Finding | Test | Change |
+|---|---|---|
+| `restoreVersions` ignored the outcomes of its reset markers, so a refused row's marker could be stored. | `LifeCycleTest` | Such a row gets `TIMEOUT`, unless its marker was refused too. |
+| Removing a cluster secret closed the connections that a node had accepted, not those that it had opened. | `RevocationTest` | `GrantTable` watches both. |

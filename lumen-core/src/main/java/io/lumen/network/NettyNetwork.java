@@ -136,6 +136,9 @@ public final class NettyNetwork implements Network {
           DeadConnectionDetector.watchChannel(
               channel, DeadConnectionDetector.LINK_RETRANSMIT_LIMIT);
           initializeChannel(channel, handler, null);
+          if (credentials != null) {
+            credentials.reportEstablishedChannel(channel);
+          }
         };
     channel
         .pipeline()

@@ -2,7 +2,9 @@ package io.lumen.security;
 
 import io.lumen.protocol.Role;
 import io.netty.channel.Channel;
+import io.netty.util.AttributeKey;
 import java.nio.file.Path;
+import java.util.function.BiConsumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -17,19 +19,27 @@ import org.jspecify.annotations.Nullable;
  */
 @SuppressWarnings("InvalidBlockTag") // Error Prone does not know the standard hidden tag.
 public final class Credentials {
+  private static final AttributeKey<Secret> SECRET =
+      AttributeKey.valueOf(Credentials.class, "secret");
+
   private final Supplier<Secret> secret;
   private final @Nullable Supplier<ClientTls> tls;
   private final AuthenticationMonitor monitor;
+  private final BiConsumer<Channel, Secret> channelListener;
 
   private Credentials(Supplier<Secret> secret, @Nullable Supplier<ClientTls> tls) {
-    this(secret, tls, new AuthenticationMonitor(System::nanoTime));
+    this(secret, tls, new AuthenticationMonitor(System::nanoTime), (channel, usedSecret) -> {});
   }
 
   private Credentials(
-      Supplier<Secret> secret, @Nullable Supplier<ClientTls> tls, AuthenticationMonitor monitor) {
+      Supplier<Secret> secret,
+      @Nullable Supplier<ClientTls> tls,
+      AuthenticationMonitor monitor,
+      BiConsumer<Channel, Secret> channelListener) {
     this.secret = secret;
     this.tls = tls;
     this.monitor = monitor;
+    this.channelListener = channelListener;
   }
 
   /** Returns credentials for TLS from the PEM file of the certificate authority and a token. */
@@ -87,13 +97,17 @@ public final class Credentials {
   }
 
   /**
-   * Returns credentials that call the suppliers for every new connection, as a node's do.
+   * Returns credentials that call the suppliers for every new connection, as a node's do. {@code
+   * channelListener} gets each established channel with the secret of its handshake.
    *
    * @hidden
    */
   public static Credentials forSuppliers(
-      Supplier<Secret> secret, @Nullable Supplier<ClientTls> tls) {
-    return new Credentials(secret, tls);
+      Supplier<Secret> secret,
+      @Nullable Supplier<ClientTls> tls,
+      BiConsumer<Channel, Secret> channelListener) {
+    return new Credentials(
+        secret, tls, new AuthenticationMonitor(System::nanoTime), channelListener);
   }
 
   /**
@@ -102,7 +116,7 @@ public final class Credentials {
    * @hidden
    */
   public Credentials withMonitor(AuthenticationMonitor newMonitor) {
-    return new Credentials(secret, tls, newMonitor);
+    return new Credentials(secret, tls, newMonitor, channelListener);
   }
 
   /**
@@ -114,7 +128,18 @@ public final class Credentials {
     if (tls != null) {
       tls.get().initializeChannel(channel);
     }
-    channel.pipeline().addLast(new ClientHandshake(secret.get(), monitor));
+    Secret currentSecret = secret.get();
+    channel.pipeline().addLast(new ClientHandshake(currentSecret, monitor));
+    channel.attr(SECRET).set(currentSecret);
+  }
+
+  /**
+   * Reports that an initialized channel has ended its handshakes and is on its final event loop.
+   *
+   * @hidden
+   */
+  public void reportEstablishedChannel(Channel channel) {
+    channelListener.accept(channel, channel.attr(SECRET).get());
   }
 
   @Override

@@ -94,7 +94,8 @@ public final class AccessControl {
         ? null
         : Credentials.forSuppliers(
             () -> grants.getClusterSecrets().getFirst(),
-            usesTls() ? () -> getTls().client() : null);
+            usesTls() ? () -> getTls().client() : null,
+            grants::watchOutboundChannel);
   }
 
   /**

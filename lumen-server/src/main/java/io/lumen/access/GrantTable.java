@@ -78,6 +78,11 @@ final class GrantTable {
     }
   }
 
+  void watchOutboundChannel(Channel channel, Secret clusterSecret) {
+    channel.attr(GRANT).set(new Grant(Role.PEER, clusterSecret));
+    watchChannel(channel);
+  }
+
   long getRejectionCount() {
     return rejectionCount.get();
   }
