@@ -202,6 +202,11 @@ public final class HomeGroup {
     return fullMask == 0 || isQuorum(writableMask & findCandidateMask(nowNanos) & ~fullMask);
   }
 
+  /** Returns whether the node in this process is full, and a quorum of other homes may not be. */
+  public boolean mayHaveRoomOnlyRemotely() {
+    return localIndex >= 0 && (fullMask & 1 << localIndex) != 0 && isQuorum(~fullMask);
+  }
+
   /** Returns the most bytes for which a quorum of these homes votes and has credit. */
   public int findQuorumCredit(
       int homeMask, TrafficClass trafficClass, long waitingBytes, long nowNanos) {
@@ -310,6 +315,10 @@ public final class HomeGroup {
   public boolean isOpening(int homeIndex, long nowNanos) {
     Link link = homes[homeIndex].link;
     return link.getConnectingNanos(nowNanos) >= 0 && !link.hasFailed();
+  }
+
+  public boolean isProbing(int homeIndex) {
+    return homes[homeIndex].isProbing;
   }
 
   /** Forgets the homes that were lost, and connects to and probes those of {@code neededMask}. */

@@ -56,6 +56,9 @@ final class HomeTracker {
   private long lastReachableNanos;
   private long firstQuorumNanos;
 
+  /** The time of the first refresh after the last gap. */
+  private long resumeNanos;
+
   private long fallbackStartNanos;
 
   private boolean hasSeenQuorum;
@@ -91,6 +94,7 @@ final class HomeTracker {
         isDirect() || isLocal() || hasStandbyLinks ? homes.getAllMask() : 1 << preferredIndex);
     boolean hasGap = nowNanos - lastRefreshNanos > MAX_REFRESH_GAP_NANOS;
     lastRefreshNanos = nowNanos;
+    resumeNanos = hasGap ? nowNanos : resumeNanos;
     firstQuorumNanos = hasSeenQuorum ? firstQuorumNanos : nowNanos;
     hasSeenQuorum |= hasQuorum();
     if (hasGap || hasQuorum()) {
@@ -182,14 +186,24 @@ final class HomeTracker {
         || homes.isQuorum(homes.findCandidateMask(nowNanos));
   }
 
-  /** Beside a full home, new keys would be refused without a home that is just reconnecting. */
   boolean isAwaitingThirdHome(long nowNanos) {
-    if (!homes.hasRoom(homes.findConnectedMask(), nowNanos)
-        && IntStream.range(0, homes.getHomeCount()).anyMatch(it -> isReconnecting(it, nowNanos))) {
-      return true;
-    }
-    return nowNanos - firstQuorumNanos < THIRD_HOME_WAIT_NANOS
-        && IntStream.range(0, homes.getHomeCount()).anyMatch(it -> homes.isOpening(it, nowNanos));
+    return isAwaitingHomeWithRoom(nowNanos)
+        || (nowNanos - firstQuorumNanos < THIRD_HOME_WAIT_NANOS
+            && IntStream.range(0, homes.getHomeCount()).anyMatch(it -> homes.isOpening(it, nowNanos)));
+  }
+
+  /** Beside a full home, new keys would be refused without a home whose state is not yet known. */
+  boolean isAwaitingHomeWithRoom(long nowNanos) {
+    return !homes.hasRoom(homes.findConnectedMask(), nowNanos)
+        && IntStream.range(0, homes.getHomeCount())
+            .anyMatch(it -> isReconnecting(it, nowNanos) || isProbeOutdated(it, nowNanos));
+  }
+
+  /** Returns whether the home did not vote before a gap in the requests, and is being probed. */
+  private boolean isProbeOutdated(int homeIndex, long nowNanos) {
+    return (homes.getConfirmedMask() & 1 << homeIndex) == 0
+        && homes.isProbing(homeIndex)
+        && nowNanos - resumeNanos < THIRD_HOME_WAIT_NANOS;
   }
 
   private boolean isReconnecting(int homeIndex, long nowNanos) {

@@ -10,6 +10,7 @@ import io.lumen.protocol.TrafficClass;
 import io.lumen.quorum.HomeGroup;
 import io.lumen.quorum.RequestMetrics;
 import io.lumen.quorum.Round;
+import io.lumen.ring.ReplicaSet;
 import java.util.ArrayDeque;
 
 /**
@@ -318,9 +319,10 @@ final class OperationQueue implements Operation.Listener, Backlog.Queue {
       operation.forgetRefusals();
       return true;
     }
-    return operation.getTriedMask() == 0
-        && (!routes.hasHoldExpired(nowNanos)
-            || nowNanos - operation.startNanos < HomeGroup.PROBE_ROUND_NANOS);
+    // One home's refusal can arrive before the others have reconnected and answered a probe.
+    return (operation.getTriedMask() == 0 && !routes.hasHoldExpired(nowNanos))
+        || (operation.getTriedMask() != ReplicaSet.OLD_HOME_MASK
+            && nowNanos - operation.startNanos < HomeGroup.PROBE_ROUND_NANOS);
   }
 
   private static boolean hasRelayTimedOut(Operation operation, long nowNanos) {

@@ -28,7 +28,8 @@ final class RouteSelector {
   int selectRoute(Operation operation, long nowNanos) {
     boolean hasQuorum = tracker.hasQuorum();
     if (needsQuorum()) {
-      return hasQuorum ? Operation.DIRECT : NO_ROUTE;
+      boolean mustWait = !hasQuorum || (kind.isWrite() && tracker.isAwaitingHomeWithRoom(nowNanos));
+      return mustWait ? NO_ROUTE : Operation.DIRECT;
     }
     // Only a node may write back the result of a disputed read.
     boolean prefersDirect =

@@ -62,8 +62,24 @@ final class WriteBatch extends Batch {
 
     @Override
     public void onOutcome(int index, Outcome outcome) {
-      boolean isUnknown = outcome == Outcome.OVERLOADED && mayOtherAttemptHaveApplied();
-      finishSlot(getSlot(index), isUnknown ? Outcome.TIMEOUT : outcome);
+      int slot = getSlot(index);
+      finishSlot(slot, outcome == Outcome.OVERLOADED ? selectRefusalOutcome(slot) : outcome);
+    }
+
+    /**
+     * A sender takes OVERLOADED as final. Homes with room may reach each other although a full
+     * coordinator does not reach both, so that one answers UNAVAILABLE, and the sender tries them.
+     */
+    private Outcome selectRefusalOutcome(int slot) {
+      if (mayOtherAttemptHaveApplied()) {
+        return Outcome.TIMEOUT;
+      }
+      Request request = getRequest(slot);
+      return request != null
+              && request.origin != Request.Origin.CALLER
+              && destination.homes().mayHaveRoomOnlyRemotely()
+          ? Outcome.UNAVAILABLE
+          : Outcome.OVERLOADED;
     }
 
     @Override

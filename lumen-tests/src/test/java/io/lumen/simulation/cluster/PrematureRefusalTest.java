@@ -1,0 +1,91 @@
+package io.lumen.simulation.cluster;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.lumen.protocol.FrameType;
+import io.lumen.protocol.Outcome;
+import io.lumen.simulation.FrameRule;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A sender's partial or outdated view of the homes must not fail what a quorum can serve. */
+class PrematureRefusalTest extends RingChangeFixture {
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2})
+  void newKeyIsSavedWhenFullCoordinatorCannotReachOneHome(int fullIndex) {
+    startClusterWithFullHome(fullIndex);
+    client = cluster.addForwardingClient();
+    addMeters(1);
+    SimulatedNode fullHome = getNode(fullIndex);
+    SimulatedNode otherHome = getNode((fullIndex + 1) % 3);
+    new FrameHolds(cluster).hold(fullHome, otherHome, FrameType.HELLO);
+    fullHome.getProcess().resetConnections(otherHome.getAddress());
+    runForSeconds(2);
+
+    assertNewKeyIsSaved();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2})
+  void newKeyIsOverloadedWhenOneHomeIsFullAndOneIsDead(int fullIndex) {
+    startClusterWithFullHome(fullIndex);
+    client = cluster.addForwardingClient();
+    addMeters(1);
+    getNode((fullIndex + 1) % 3).kill();
+    runForSeconds(2);
+
+    assertThat(writeMeter(cluster.getMeters().add("new"))).isEqualTo(Outcome.OVERLOADED);
+  }
+
+  @Test
+  void newKeyIsSavedWhenHomeHasCaughtUpSinceLastRequest() {
+    startClusterWithFullHome(0);
+    client = getNode(2).getGateway();
+    SimulatedNode restartedHome = getNode(1);
+    restartedHome.kill();
+    var holds = new FrameHolds(cluster);
+    List<FrameRule> rules =
+        holds.hold(
+            List.of(restartedHome.getAddress()), cluster.getAddresses(), FrameType.GET_DIGESTS);
+    restartedHome.start();
+    runForSeconds(1);
+    assertThat(writeMeter(cluster.getMeters().add("refused"))).isNotEqualTo(Outcome.SAVED);
+    runForSeconds(2);
+    holds.release(rules);
+    cluster.waitUntilStable();
+    runForSeconds(4);
+
+    assertNewKeyIsSaved();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2})
+  void requestWaitsForReconnectionWhenOnlyConnectedHomeIsStopping(int stoppingIndex) {
+    startCluster(3);
+    client = cluster.addForwardingClient();
+    SimulatedNode stoppingHome = getNode(stoppingIndex);
+    stoppingHome.getRun().eventLoop.execute(stoppingHome.getNode()::drain);
+    addMeters(1);
+    runForSeconds(2);
+    addMeters(1);
+    cluster.getNodes().stream()
+        .filter(node -> !node.equals(stoppingHome))
+        .forEach(node -> client.thread().getProcess().resetConnections(node.getAddress()));
+    cluster.getSimulation().runFor(MILLISECONDS.toNanos(25));
+
+    assertNewKeyIsSaved();
+  }
+
+  private void startClusterWithFullHome(int fullIndex) {
+    startCluster(3);
+    getNode(fullIndex).restartWithMemoryLimit(1);
+    cluster.waitUntilStable();
+  }
+
+  private void assertNewKeyIsSaved() {
+    assertThat(writeMeter(cluster.getMeters().add("new"))).isEqualTo(Outcome.SAVED);
+  }
+}
