@@ -91,7 +91,13 @@ final class Planner {
     if (!evicted.isEmpty()) {
       changes.add(new Change(List.of(), evicted));
     }
-    return changes.isEmpty() ? replacement : beginInOrderOfRisk(changes);
+    Plan plan = changes.isEmpty() ? replacement : beginInOrderOfRisk(changes);
+    if (plan.isActive() || namesToRemove.isEmpty()) {
+      return plan;
+    }
+    // A removal that cannot begin must not leave the partitions of a lost disk with two copies.
+    Plan fallback = planReplacements(List.of());
+    return fallback.isActive() ? fallback : plan;
   }
 
   private List<Change> findJoins() {

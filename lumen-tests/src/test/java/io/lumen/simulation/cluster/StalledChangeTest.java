@@ -180,6 +180,22 @@ class StalledChangeTest extends RingChangeFixture {
   }
 
   @Test
+  void blockedRemovalDoesNotDelayReplacementOfSameNode() {
+    startCluster(4);
+    addMeters(50);
+    getNode(0).restartWithMemoryLimit(getNode(0).getNode().getStore().getMemoryBytes());
+    cluster.waitUntilStable();
+    SimulatedNode joiner = cluster.addNode("rack-1");
+    joiner.restartWithMemoryLimit(1);
+    cluster.getOperator().remove(getNode(3));
+    runForSeconds(10);
+
+    eraseAndRestart(getNode(3));
+
+    assertWithinSeconds(10, () -> cluster.isVotingInLatestRing(getNode(3)));
+  }
+
+  @Test
   void stalledChangesOfSeveralNodesLeaveRingStableHalfOfTheTime() {
     startCluster(3);
     addMeters(50);
