@@ -115,6 +115,7 @@ public final class SeedRun {
       lastingFaults.checkServiceAndEnd();
       counters.put("seeds with lasting faults", 1L);
     }
+    cluster.getRings().removeForgottenRing();
     cluster.getOperator().waitForBackoffs();
     cluster.waitUntilStable();
     counters.put(
