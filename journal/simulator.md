@@ -144,3 +144,24 @@ five minutes: each change is aborted after 60 s, and the next one begins within 
 The refusal above covers neither a full disk nor a copy that differs from the failed one,
 which was my guess at the cause. The traces showed another, and the refusal has since been replaced; see
 [ring-change-liveness.md](ring-change-liveness.md#one-backoff-for-every-change).
+
+## Seven seeds at 6edc29d
+
+None violates a safety invariant. Each passes on that commit with its own change alone. The first four have
+directed tests, in `PrematureRefusalTest` and `StalledChangeTest`, which failed without the fix.
+
+| Seed | Cause | Change |
+|---|---|---|
+| 6241 | The connections to two homes had been reset, and the third home was stopping. Its refusal came after 0.75 ms, before the others had reconnected, and was final. | A request with an untried home waits until it is 50 ms old. |
+| 9056 | The coordinator was the full home, and did not reach one of the other two. The sender took its `OVERLOADED` as final. | A coordinator that is the only full home answers `UNAVAILABLE`, so the sender asks a home with room. |
+| 9807 | Beside a full home, the coordinator of an idle replica set still counted another as not voting after 11 s, and sent `OVERWRITE` right behind the new probe. | After an idle period, such a write waits up to 100 ms for that probe. |
+| 3197 | A node lost its disk while its removal lacked capacity. The repeated `remove` suppressed the replacement, so its partitions kept two copies. | The replacement begins if no other change can. |
+| 1918, 9811 | The check under lasting faults gave a node 5 minutes to return, although its eviction as `SLOW` delays that by 30 minutes. | Checker; see [test-changes.md](test-changes.md). |
+| 9440 | The only node that had learned a joint epoch lost power before its commit. All nodes served in the previous ring, and the check waited for the forgotten one. | Checker, likewise. |
+
+The first fix of 9807 covered only senders that are not a home. The seed passed because its execution had
+diverged; the directed test did not.
+
+Not changed: in 1918, a node reported `LARGE_PACKETS_DROPPED` just as a one-way partition of 9 s ended, and
+was `SLOW` for about a second. Its eviction fell due in that second, so it got the backoff of a slow node,
+although it had been `DOWN` for the rest of the delay.

@@ -245,3 +245,12 @@ necessary, and are tightened. **Two new load tests omit cases that the product f
 | `ArchitectureTest` | `routing` may use four types of `client`, which is a cycle between packages. Its classes must have no cycle. |
 | `HostResolverTest`, `BatchingPolicyTest`, `StaleHomeReadTest` | The code of each deleted case is deleted too. |
 | The others | Names, interfaces and further cases. |
+
+## Two liveness checks of the random seeds
+
+No other model has reviewed these two changes yet.
+
+| Check | Why it was wrong | Now |
+|---|---|---|
+| `LastingFaults`, seeds 1918 and 9811 at 6edc29d | It required a node that was evicted as `SLOW` to vote within 5 minutes. docs/operations.md and `SlowRejoinTest` require it to stay out for 30. | It exempts only the evicted run that the ring's backoff names. `SeedRun` still requires that node to vote once the backoff has ended. |
+| `SeedRun`, seed 9440 at 6edc29d | It waited for an epoch that one node had adopted and lost before its commit, although every node voted in the same stable ring. | It first removes such a ring from the history, as `LastingFaults` already did. The encoding is still compared if that epoch returns. |

@@ -121,7 +121,9 @@ final class LastingFaults {
       boolean mustVote =
           (node.isRunning() && ring.findMember(node.getDiskId()) != null)
               ? !halfReachableNodes.contains(node) && !lacksDiskSpace(node, contents)
-              : !isImpaired(node) && !hasRejoinBackoff(ring, node) && Set.of(node.getRack()).containsAll(degradedRacks);
+              : !isImpaired(node)
+                  && !hasRejoinBackoff(ring, node)
+                  && Set.of(node.getRack()).containsAll(degradedRacks);
       if (mustVote && !cluster.isVotingInLatestRing(node)) {
         return "%s does not vote: %s".formatted(node, node.getNode().getActivity());
       }
