@@ -228,7 +228,7 @@ necessary, and are tightened. **Two new load tests omit cases that the product f
 |---|---|
 | `ClientStormTest`, the hung disk | The old test was wrong: a lagging home now loses copies by design. **The new one was too weak**: it allowed any number of lost copies, and did not check the home's data. It now allows only those after the first 250 ms, and requires convergence. A home that refuses instead of waiting for its commit buffer loses 152 copies, and fails the limit of 75. |
 | `OrderChecker`, two values of a silent key | Needed, but **too weak**: a refused write counted as the second value. It no longer does; a new case of `HistoryCheckerTest` failed before. The split of `KeyChecker` keeps every earlier rule. |
-| The same rule, for a duration of 0 | It was still wrong there, as another model found in seeds 7385 and 8233 at 388f65b: the second value can be stored during the listing, after its cutoff. The exemption now covers every duration. Those seeds were not replayed; their history is a case of `HistoryCheckerTest`. |
+| The same rule, for a duration of 0 | It was still wrong there, as another model found in seeds 7385 and 8233 at 388f65b: the second value can be stored during the listing, after its cutoff. The exemption now covers every duration. Both seeds pass on that commit with this checker, and their history is a case of `HistoryCheckerTest`. |
 | `OverloadTest` | **Weaker, and the omitted cases were not wrong.** Run again with 200 clients, goodput in the first 3 s is 72 and 73% of a disk capacity of 10,000, and 83 and 81% of the usable CPU capacity at 40,000; the limit is 90%. Disks at 25% reach 83% in a first window of 3 s. Not restored, because they would fail. |
 | `SharedHomeTest`, forwarding clients | **Weaker, and the omitted check was not wrong.** The slow set now gets 820 of 3,000 writes/s: 27%, not 44%. It has two seconds with no goodput, and 4% of its writes end as `TIMEOUT`. Even a limit of 40% fails, so none was restored. |
 | `QuorumIT.writesBeyondEveryWindowAreRefusedUnsent` | Right. With every node paused, P6 names `UNAVAILABLE`. It still requires one exact refusal, and that no refused write appears. |
