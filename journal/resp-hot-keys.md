@@ -63,3 +63,8 @@ random completion order. Both failed on the old code. Duplicate and lower sequen
 Two limits remain, from the code. A read that fails has no result, and leaves the first write's `SUPERSEDED`; repeating
 it would build a backlog on an unavailable hot key. And if another client resets a key for the first time between
 the read and a lower write, that write is stored but reported as `SUPERSEDED`.
+
+After the change, the command under Options gave a write p99 of 144, 6.2 and 5.8 ms, with no error or wrong answer, at a
+load average of 45 to 70. The first run's cause is unknown, and the old version did not run beside it. In
+`RespCostExperiment`, side by side, the medians were 185, 174 and 174 ns for a command, against 280, 159 and 278 before.
+By the best rounds, 164 against 154 ns, the change costs about 10 ns.
