@@ -4,12 +4,13 @@ import io.lumen.client.ClientOptions;
 import io.lumen.client.LumenClient;
 import io.lumen.client.LumenException;
 import io.lumen.client.Reading;
+import io.lumen.client.SilentKey;
 import io.lumen.protocol.Outcome;
 import io.lumen.ring.PartitionRange;
 import io.lumen.security.Credentials;
 
 /**
- * Exposes put, get and scan of one LumenClient to clients.py, one line per call on a Unix socket.
+ * Exposes the methods of one LumenClient to clients.py, one line per call on a Unix socket.
  * Arguments: the socket path, the seeds and, optionally, the credentials directory.
  */
 void main(String[] arguments) throws IOException {
@@ -63,6 +64,21 @@ List<String> callMethod(LumenClient client, List<String> words) {
                   .mapToObj(index -> formatReading(page.records().getReading(index))))
           .toList();
     }
+    case "delete" -> {
+      String key = words.get(1);
+      Outcome outcome =
+          words.size() > 2 ? client.delete(key, Long.parseLong(words.get(2))) : client.delete(key);
+      yield List.of(outcome.name());
+    }
+    case "reset" -> {
+      client.reset(words.get(1));
+      yield List.of();
+    }
+    case "silent" -> {
+      var duration = Duration.ofSeconds(Long.parseLong(words.get(1)));
+      var partitions = new PartitionRange(0, Integer.parseInt(words.get(2)));
+      yield client.scanSilent(duration, "*", partitions).map(this::formatSilentKey).toList();
+    }
     default -> throw new IllegalArgumentException("Unknown method=" + words.getFirst());
   };
 }
@@ -79,6 +95,11 @@ List<Outcome> putReadings(LumenClient client, List<Reading> readings) {
 Reading parseReading(String word) {
   String[] fields = word.split(",", -1);
   return new Reading(fields[0], Long.parseLong(fields[1]), HexFormat.of().parseHex(fields[2]));
+}
+
+String formatSilentKey(SilentKey silentKey) {
+  String key = new String(silentKey.getKey(), UTF_8);
+  return key + "," + silentKey.getSequence() + "," + silentKey.getReceivedAt().getEpochSecond();
 }
 
 String formatReading(Reading reading) {

@@ -2,6 +2,7 @@
 """Checks a recorded history against the promises. Usage: checker.py DIRECTORY"""
 
 import json
+import math
 import sys
 from bisect import bisect_left
 from collections import Counter, defaultdict
@@ -12,17 +13,20 @@ from typing import Any, NamedTuple
 from history import (
     ABSENT,
     CORRUPT_VARIANT,
-    NO_REPLY,
+    FIXED_SIZE,
+    LIFE_CYCLE,
     ORDERED,
+    READ_FAILURES,
     READ_OK,
+    REFUSED,
+    SILENT_SECONDS,
     Entry,
     compute_partition,
     read_history,
 )
+from life_cycle_checker import check_life_cycle
 
 ACKNOWLEDGED = ("SAVED", "SUPERSEDED")
-REFUSED = ("UNAVAILABLE", "OVERLOADED")
-READ_FAILURES = (*REFUSED, "TIMEOUT", NO_REPLY)
 WRITE_OUTCOMES = (*ACKNOWLEDGED, *READ_FAILURES, "CONFLICT")
 MIN_SUCCESS_FRACTION = 0.5
 # The faults during which a Java client must get no error.
@@ -40,7 +44,14 @@ MASKED_FAULTS = (
     "evict-and-rejoin",
     "remove-live",
     "remove-dead",
+    "slow-disk",
+    "export-with-node-down",
+    "import-old-export",
+    "kill-kafka-worker",
+    "pause-kafka-worker",
 )
+FILLING_FAULTS = ("fill-memory", "fill-disks")
+RECEIVE_TIME_TOLERANCE_SECONDS = 2
 
 
 class Write(NamedTuple):
@@ -75,6 +86,15 @@ class KeyHistory:
             [(w.start, w.sequence) for w in writes if w.outcome not in REFUSED]
         )
         self.returned = PrefixMaximum(reads)
+        # The time after which the key cannot change; infinite if that is unknown.
+        self.end = max(
+            (
+                w.end if w.outcome in ACKNOWLEDGED and w.variant == 0 else math.inf
+                for w in writes
+                if w.outcome not in REFUSED
+            ),
+            default=math.inf,
+        )
 
     def get_possible_variants(self, sequence: int, end: float) -> set[int]:
         """Returns the variants of `sequence` that may be stored at time `end`."""
@@ -90,7 +110,7 @@ class Checker:
         self.outcome_counts: Counter[str] = Counter()
         self.no_quorum_intervals = [e for e in entries if e["type"] == "no_quorum"]
         self.faults = [entry for entry in entries if entry["type"] == "fault"]
-        self.has_full_nodes = any(f["name"] == "fill-memory" for f in self.faults)
+        self.has_full_nodes = any(f["name"] in FILLING_FAULTS for f in self.faults)
         self.java_failures: dict[str, Counter[str]] = defaultdict(Counter)
         self.reordered_counts: dict[str, Counter[str]] = defaultdict(Counter)
         writes, reads = defaultdict(list), defaultdict(list)
@@ -145,6 +165,8 @@ class Checker:
             self.outcome_counts["read OK"] += 1
             self.check_quorum(entry, True)
             self.check_availability(entry, READ_OK)
+            if key.startswith(LIFE_CYCLE):
+                continue
             expected = history.acknowledged.get_before(entry["start"])
             self.check_rule("P2/P3 stale", sequence >= expected, *details, expected)
             expected = history.returned.get_before(entry["start"])
@@ -195,7 +217,8 @@ class Checker:
             k for k, p in self.partitions.items() if p <= entry["last_partition"]
         }
         self.check_rule("scan duplicate", len(keys) == len(entry["keys"]), entry)
-        self.check_rule("scan out of range", keys <= expected, entry)
+        is_in_range = all(key.startswith(LIFE_CYCLE) for key in keys - expected)
+        self.check_rule("scan out of range", is_in_range, entry)
         missing_keys = [
             key
             for key in expected - keys
@@ -204,13 +227,37 @@ class Checker:
         ]
         self.check_rule("scan omission", not missing_keys, entry, missing_keys[:5])
 
+    def check_silent(self, entry: Entry) -> None:
+        tolerance, keys = RECEIVE_TIME_TOLERANCE_SECONDS, {r[0] for r in entry["rows"]}
+        self.check_rule("silent duplicate", len(keys) == len(entry["rows"]), entry)
+        for key, sequence, received_at in entry["rows"]:
+            if key.startswith(LIFE_CYCLE):
+                continue
+            history, receive_time = self.keys[key], received_at - entry["clock_offset"]
+            details = (entry, key, sequence, receive_time)
+            expected = history.acknowledged.get_before(entry["start"])
+            self.check_rule("silent stale", sequence >= expected, *details)
+            is_met = receive_time < entry["end"] - SILENT_SECONDS + tolerance and any(
+                write.outcome not in REFUSED and write.start < receive_time + tolerance
+                for write in history.writes_by_sequence.get(sequence, [])
+            )
+            self.check_rule("silent receive time", is_met, *details)
+        cutoff = entry["start"] - SILENT_SECONDS - tolerance
+        for key, partition in self.partitions.items():
+            if partition <= entry["last_partition"] and self.keys[key].end < cutoff:
+                self.check_rule("silent omission", key in keys, entry, key)
+
+    def check_assertion(self, entry: Entry) -> None:
+        self.check_rule(entry["rule"], entry["is_met"], entry, entry["details"])
+
     def check_locate(self, entry: Entry) -> None:
         """Applies P8 if `is_final`, and P9 to `ready_node`, started at `restart`."""
         for key, homes in entry["homes"].items():
             history, details = self.keys[key], (entry, key, homes)
             for sequence in set(homes.values()) - {None, ABSENT}:
                 variants = history.get_possible_variants(sequence, entry["end"])
-                self.check_rule("P6 refused write stored", bool(variants), *details)
+                if not key.startswith(LIFE_CYCLE):
+                    self.check_rule("P6 refused write stored", bool(variants), *details)
             if entry.get("is_final"):
                 sequences = set(homes.values())
                 is_equal = len(homes) == 3 and len(sequences) == 1
@@ -239,14 +286,16 @@ class Checker:
         )
 
     def check_availability(self, entry: Entry, outcome: str) -> None:
-        """Only the Java client changes nodes by itself. Full nodes may refuse writes."""
+        """Only the Java client changes nodes by itself. Full nodes may refuse growth."""
         if entry.get("client") != "java":
             return
         is_failure = outcome in READ_FAILURES
         if is_failure:
             self.java_failures[self.find_fault_name(entry)][outcome] += 1
         if self.is_during(entry, MASKED_FAULTS) and not (
-            self.has_full_nodes and entry["type"] == "write"
+            self.has_full_nodes
+            and entry["type"] == "write"
+            and not entry["versions"][0][0].startswith(FIXED_SIZE)
         ):
             self.check_rule("error despite a quorum", not is_failure, entry, outcome)
 
@@ -266,7 +315,11 @@ class Checker:
             "pipeline": self.check_pipeline,
             "scan": self.check_scan,
             "locate": self.check_locate,
+            "silent": self.check_silent,
+            "assertion": self.check_assertion,
+            "change": lambda e: self.check_quorum(e, e["outcome"] in ACKNOWLEDGED),
         }
+        check_life_cycle(self.entries, self.check_rule)
         for entry in self.entries:
             if entry["type"] in checks:
                 checks[entry["type"]](entry)

@@ -6,12 +6,14 @@ import json
 import socket
 import ssl
 from dataclasses import dataclass
+from functools import cache
 from pathlib import Path
 from typing import Any, Protocol
 from urllib.parse import quote
 
 Record = tuple[str, int, bytes]
 Version = tuple[int, bytes] | None
+SilentKey = tuple[str, int, int]  # The key, its sequence and its receive time.
 HTTP_OUTCOMES = {409: "CONFLICT", 429: "OVERLOADED", 503: "UNAVAILABLE", 504: "TIMEOUT"}
 SERVER_NAME = "node.lumen.internal"
 
@@ -22,6 +24,11 @@ class ServerError(Exception):
     @property
     def outcome(self) -> str:
         return str(self).split(" ")[0]
+
+
+@cache
+def create_tls_context(credentials: Path) -> ssl.SSLContext:
+    return ssl.create_default_context(cafile=credentials / "ca.crt")
 
 
 @dataclass(frozen=True)
@@ -43,7 +50,7 @@ class Endpoint:
         stream.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
         if self.credentials is None:
             return stream
-        context = ssl.create_default_context(cafile=self.credentials / "ca.crt")
+        context = create_tls_context(self.credentials)
         return context.wrap_socket(stream, server_hostname=SERVER_NAME)
 
 
@@ -55,6 +62,12 @@ class Client(Protocol):
     def scan_page(
         self, cursor: str, last_partition: int
     ) -> tuple[str, list[Record]]: ...
+
+    def delete_key(self, key: str, sequence: int | None) -> str: ...
+
+    def reset_key(self, key: str) -> None: ...
+
+    def list_silent(self, seconds: int, last_partition: int) -> list[SilentKey]: ...
 
     def close(self) -> None: ...
 
@@ -131,6 +144,22 @@ class RespClient:
         )
         return next_cursor.decode(), [(k.decode(), int(s), v) for k, s, v in rows]
 
+    def delete_key(self, key: str, sequence: int | None) -> str:
+        arguments = [] if sequence is None else [sequence]
+        return self.call_command("METER.DELETE", key, *arguments)
+
+    def reset_key(self, key: str) -> None:
+        self.call_command("METER.RESET", key)
+
+    def list_silent(self, seconds: int, last_partition: int) -> list[SilentKey]:
+        cursor, keys = None, []
+        while cursor != b"0":
+            cursor, rows = self.call_command(
+                "METER.SILENT", cursor or 0, seconds, "PARTITIONS", 0, last_partition
+            )
+            keys += [(k.decode(), int(s), int(received)) for k, s, received in rows]
+        return keys
+
     def locate_keys(self, keys: list[str]) -> list[dict[str, int | None]]:
         """Maps each home's name to its sequence: -1 if absent, None if unreachable."""
         locations = []
@@ -205,6 +234,24 @@ class HttpClient:
         page = self.request_json(f"/v1/meters?{query}")
         return page["cursor"], [parse_json_record(row) for row in page["records"]]
 
+    def delete_key(self, key: str, sequence: int | None) -> str:
+        headers = {} if sequence is None else {"Lumen_Sequence": str(sequence)}
+        path = f"/v1/meters/{quote(key)}"
+        status, _, data = self.send_request("DELETE", path, **headers)
+        return parse_json_response(status, data)["outcome"]
+
+    def reset_key(self, key: str) -> None:
+        status, _, data = self.send_request("POST", f"/v1/meters/{quote(key)}:reset")
+        parse_json_response(status, data)
+
+    def list_silent(self, seconds: int, last_partition: int) -> list[SilentKey]:
+        path = f"/v1/meters:silent?seconds={seconds}&last_partition={last_partition}"
+        cursor, rows = None, []
+        while cursor != "0":
+            page = self.request_json(f"{path}&cursor={cursor or 0}")
+            cursor, rows = page["cursor"], rows + page["records"]
+        return [(r["key"], int(r["sequence"]), r["received_at"]) for r in rows]
+
 
 def encode_base64(value: bytes) -> str:
     return base64.b64encode(value).decode()
@@ -256,6 +303,18 @@ class JavaClient:
     def scan_page(self, cursor: str, last_partition: int) -> tuple[str, list[Record]]:
         next_cursor, *words = self.call_method("scan", cursor, str(last_partition))
         return next_cursor, [parse_word(word) for word in words]
+
+    def delete_key(self, key: str, sequence: int | None) -> str:
+        arguments = [] if sequence is None else [str(sequence)]
+        return self.call_method("delete", key, *arguments)[0]
+
+    def reset_key(self, key: str) -> None:
+        self.call_method("reset", key)
+
+    def list_silent(self, seconds: int, last_partition: int) -> list[SilentKey]:
+        words = self.call_method("silent", str(seconds), str(last_partition))
+        rows = (word.split(",") for word in words)
+        return [(key, int(sequence), int(received)) for key, sequence, received in rows]
 
 
 def parse_word(word: str) -> Record:

@@ -22,8 +22,13 @@ CORRUPT_VARIANT = -1
 LAST_PARTITION = 16383
 NO_REPLY = "NO_REPLY"
 READ_OK = "READ_OK"
+REFUSED = ("UNAVAILABLE", "OVERLOADED")
+READ_FAILURES = (*REFUSED, "TIMEOUT", NO_REPLY)
 ORDERED = "ordered"
 BULK = "bulk"
+FIXED_SIZE = "fixed"  # Prefix of the keys whose overwrites never grow.
+LIFE_CYCLE = "cycle"  # Prefix of the keys that are deleted and reset.
+SILENT_SECONDS = 10
 BULK_VALUE_SIZES = (3000, 200, 6000, 1000)
 SEQUENCES_PER_BULK_SIZE = 12
 
@@ -38,7 +43,11 @@ def create_value(key: str, sequence: int, variant: int) -> bytes:
     The size of a bulk key's value depends on `sequence`, so the keys move between size
     classes together, and the table acquires and releases whole pages.
     """
+    if key.startswith(LIFE_CYCLE):
+        return f"{key} {sequence} {variant}".encode()
     digest = hashlib.shake_128(f"{key} {sequence} {variant}".encode())
+    if key.startswith(FIXED_SIZE):
+        return digest.digest(200)
     if key.startswith(BULK):
         size_index = sequence // SEQUENCES_PER_BULK_SIZE % len(BULK_VALUE_SIZES)
         return digest.digest(BULK_VALUE_SIZES[size_index])
@@ -50,7 +59,9 @@ def identify_version(key: str, version: Version) -> VersionId:
     if version is None:
         return key, ABSENT, 0
     sequence, value = version
-    matches = (v for v in (0, 1) if value == create_value(key, sequence, v))
+    suffix = value.rpartition(b" ")[2]
+    variants = [0, 1, int(suffix)] if suffix.isdigit() else [0, 1]
+    matches = (v for v in variants if value == create_value(key, sequence, v))
     return key, sequence, next(matches, CORRUPT_VARIANT)
 
 
@@ -148,6 +159,25 @@ class Recorder:
             if cursor == "0":
                 break
         self.append_entry("scan", scan_start, keys=keys, last_partition=last_partition)
+
+    def list_silent(self, client: Client, last_partition: int) -> None:
+        start = time.monotonic()
+        try:
+            rows = client.list_silent(SILENT_SECONDS, last_partition)
+        except (OSError, ServerError) as error:
+            self.append_entry("failed_read", start, outcome=describe_failure(error))
+            raise
+        self.append_entry(
+            "silent",
+            start,
+            rows=rows,
+            last_partition=last_partition,
+            clock_offset=time.time() - time.monotonic(),
+        )
+
+    def record_assertion(self, rule: str, is_met: bool, details: Any = None) -> None:
+        fields = {"rule": rule, "is_met": is_met, "details": details}
+        self.append_entry("assertion", time.monotonic(), **fields)
 
     def locate_keys(self, client: RespClient, keys: list[str], **fields: Any) -> None:
         start = time.monotonic()

@@ -1,12 +1,14 @@
 """Node processes on separate loopback addresses, with their disks and packet filter."""
 
+import os
 import shutil
 import signal
 import subprocess
 import time
 from collections.abc import Callable, Iterable
-from contextlib import closing
+from contextlib import closing, suppress
 from pathlib import Path
+from typing import Any
 
 from clients import Endpoint, HttpClient
 
@@ -14,16 +16,25 @@ PORT = 7400
 RECOVERY_TIMEOUT_SECONDS = 120
 
 
-def wait_until(condition: Callable[[], bool], description: str) -> None:
-    deadline = time.monotonic() + RECOVERY_TIMEOUT_SECONDS
+def wait_until(
+    condition: Callable[[], bool],
+    description: str,
+    timeout: float = RECOVERY_TIMEOUT_SECONDS,
+) -> None:
+    deadline = time.monotonic() + timeout
     while not condition():
         if time.monotonic() > deadline:
-            raise TimeoutError(f"no {description} in {RECOVERY_TIMEOUT_SECONDS} s")
+            raise TimeoutError(f"no {description} in {timeout} s")
         time.sleep(0.05)
 
 
 def get_endpoint(index: int) -> Endpoint:
-    return Endpoint(f"127.1.0.{index + 1}", PORT)
+    return Endpoint(f"127.1.0.{index + 1}", PORT, Path(os.environ["LUMEN_CREDENTIALS"]))
+
+
+def get_status(index: int) -> dict[str, Any]:
+    with closing(HttpClient(get_endpoint(index))) as client:
+        return client.request_json("/v1/status")
 
 
 def get_health_status(index: int) -> int | None:
@@ -35,7 +46,17 @@ def get_health_status(index: int) -> int | None:
 
 
 def is_ready(index: int) -> bool:
-    return get_health_status(index) == 200
+    """A full node is never ready, so it counts once it votes."""
+    health_status = get_health_status(index)
+    if health_status != 503:
+        return health_status == 200
+    status = get_status(index)
+    return status["voting"] and any(
+        problem["code"] in ("DISK_FULL", "MEMORY_FULL")
+        for node in status["nodes"]
+        if node["name"] == status["name"]
+        for problem in node["problems"]
+    )
 
 
 def format_addresses(indexes: Iterable[int]) -> str:
@@ -66,12 +87,44 @@ class LocalCluster:
         self.members = list(range(node_count))
         self.small_rack_count = small_rack_count
         self.processes: dict[int, subprocess.Popen[bytes]] = {}
+        self.node_variables: dict[str, str] = {}
+        credentials = str(directory / "credentials")
+        command = [self.launcher, "credentials", "create", "--directory", credentials]
+        subprocess.run(command, check=True, capture_output=True)
+        os.environ["LUMEN_CREDENTIALS"] = credentials
+
+    def mount_volumes(self) -> None:
+        """Gives each node a tmpfs that can be filled, and preloads slow-disk.c."""
+        for volume in map(self.get_volume, self.members):
+            volume.mkdir()
+            command = ["mount", "-t", "tmpfs", "-o", "size=1g", "tmpfs", volume]
+            subprocess.run(command, check=True)
+        source = Path(__file__).parent / "../overload/slow-disk.c"
+        library = self.directory / "slow-disk.so"
+        subprocess.run(["cc", "-shared", "-fPIC", "-o", library, source], check=True)
+        self.node_variables["LD_PRELOAD"] = str(library)
+
+    def limit_disks(self, indexes: list[int], megabytes_per_second: float) -> None:
+        """A rate of 0 removes the limit."""
+        for path in map(self.get_data_directory, indexes):
+            path.with_suffix(".disk").write_text(str(megabytes_per_second))
+
+    def fill_volumes(self) -> None:
+        for volume in map(self.get_volume, self.members):
+            if not volume.is_mount():
+                raise RuntimeError(f"volume={volume} is not mounted; use --volumes")
+            with (volume / "filler").open("wb", 0) as file, suppress(OSError):
+                while True:
+                    file.write(bytes(1 << 20))
+
+    def get_volume(self, index: int) -> Path:
+        return self.directory / f"volume-{index}"
 
     def get_rack(self, rack_index: int) -> list[int]:
         return [index for index in self.members if index % 3 == rack_index % 3]
 
     def get_data_directory(self, index: int) -> Path:
-        return self.directory / f"node-{index}"
+        return self.get_volume(index) / "data"
 
     def get_snapshot_directory(self, index: int) -> Path:
         return self.directory / f"snapshot-{index}"
@@ -95,13 +148,12 @@ class LocalCluster:
                 f"--data-directory={self.get_data_directory(index)}",
                 f"--host={get_endpoint(index).host}",
                 f"--seeds={self.format_seeds()}",
-                "--eviction-delay=15s",
             ]
             if index % 3 < self.small_rack_count:
                 command.append("--profile=small")
             with (self.directory / f"node-{index}.log").open("a") as log:
                 self.processes[index] = subprocess.Popen(
-                    command, stdout=log, stderr=log
+                    command, stdout=log, stderr=log, env=os.environ | self.node_variables
                 )
 
     def initialize_ring(self) -> None:
@@ -130,8 +182,7 @@ class LocalCluster:
         for index in self.members:
             if not is_ready(index):
                 return False
-            with closing(HttpClient(get_endpoint(index))) as client:
-                status = client.request_json("/v1/status")
+            status = get_status(index)
             names = sorted(n["name"] for n in status["nodes"] if n["voting"])
             if status["ring_kind"] != "STABLE" or names != expected:
                 return False

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Injects each fault once under load, and checks the history.
 
-Run it as root under `unshare --net`.
+Run it as root under `unshare --net --mount`.
 """
 
 import argparse
@@ -12,20 +12,25 @@ import time
 import traceback
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import closing, suppress
+from contextlib import ExitStack, closing, suppress
 from functools import partial
 from pathlib import Path
 from signal import SIGCONT, SIGKILL, SIGSTOP, SIGTERM, Signals
 
+from backups import check_restore, export_records, import_records
 from checker import check_directory
 from clients import HttpClient, JavaClient, RespClient, ServerError
+from erasure import check_erasure
 from history import BULK, Recorder
 from java_adapter import FAULTY_JAVA, GROUP_IDS, JavaAdapter
-from local_cluster import LocalCluster, get_endpoint, is_ready, wait_until
+from kafka_load import KafkaLoad
+from local_cluster import LocalCluster, get_endpoint, get_status, is_ready, wait_until
 from workload import Target, audit_cluster, run_java_adapters, run_load
 
 JOIN_COUNT = 3
 MAX_FILLER_BATCH_COUNT = 1000
+EVICTION_TIMEOUT_SECONDS = 420
+SLOW_DISK_MEGABYTES_PER_SECOND = 0.3
 DiskFault = Callable[[int], None]
 
 
@@ -47,9 +52,10 @@ class Faults:
         self.marker_keys += keys
         return keys
 
-    def write_through_adapter(self, keys: list[str]) -> None:
+    def write_through_adapter(self, keys: list[str]) -> list[str]:
         with suppress(OSError), closing(JavaClient(self.adapter.socket_path)) as client:
-            self.recorder.write_versions(client, [(key, 1, 0) for key in keys])
+            return self.recorder.write_versions(client, [(key, 1, 0) for key in keys])
+        return []
 
     def write_markers(self, index: int) -> None:
         keys = self.create_marker_keys()
@@ -80,6 +86,21 @@ class Faults:
         self.cluster.signal_nodes([index], number)
         self.write_markers(self.cluster.get_rack(index + 1)[0])
         time.sleep(downtime)
+        self.start_and_inspect(index)
+
+    def evict_node(self, index: int) -> None:
+        other_index = self.cluster.get_rack(index + 1)[0]
+
+        def is_evicted() -> bool:
+            time.sleep(1)
+            nodes = get_status(other_index)["former_nodes"]
+            return (f"node-{index}", "EVICTED") in [
+                (node["name"], node["reason"]) for node in nodes
+            ]
+
+        self.cluster.signal_nodes([index], SIGKILL)
+        self.write_markers(other_index)
+        wait_until(is_evicted, f"eviction of node-{index}", EVICTION_TIMEOUT_SECONDS)
         self.start_and_inspect(index)
 
     def pause_node(self, duration: float, index: int) -> None:
@@ -303,6 +324,64 @@ class Faults:
                     return
         raise RuntimeError(f"no refusal in batch_count={MAX_FILLER_BATCH_COUNT}")
 
+    def fill_disks(self, index: int) -> None:
+        self.cluster.fill_volumes()
+        self.fill_memory(index)
+
+    def free_disks(self, _: int) -> None:
+        for volume in map(self.cluster.get_volume, self.cluster.members):
+            (volume / "filler").unlink()
+        keys = self.create_marker_keys()
+        wait_until(
+            lambda: set(self.write_through_adapter(keys)) == {"SAVED"}, "saved new keys"
+        )
+
+    def check_progress(self) -> None:
+        """For at least 20 s, requires that each of 4 new keys is saved within 15 s."""
+        for key in self.create_marker_keys()[:4]:
+            time.sleep(5)
+            start, outcomes = time.monotonic(), []
+            while "SAVED" not in outcomes and time.monotonic() < start + 15:
+                outcomes += self.write_through_adapter([key])
+            is_met = "SAVED" in outcomes
+            self.recorder.record_assertion("no progress", is_met, outcomes[:10])
+
+    def slow_all_disks(self, _: int) -> None:
+        self.cluster.limit_disks(self.cluster.members, SLOW_DISK_MEGABYTES_PER_SECOND)
+        self.check_progress()
+        self.cluster.limit_disks(self.cluster.members, 0)
+
+    def slow_disk(self, kills_second_home: bool, index: int) -> None:
+        other_index = self.cluster.get_rack(index + 1)[0]
+        self.cluster.limit_disks([index], SLOW_DISK_MEGABYTES_PER_SECOND)
+        time.sleep(50)
+        states = {n["name"]: n["state"] for n in get_status(other_index)["nodes"]}
+        is_reported = states[f"node-{index}"] == "SLOW"
+        self.recorder.record_assertion("SLOW not reported", is_reported, states)
+        if kills_second_home:
+            self.write_markers(other_index)
+            self.cluster.signal_nodes([other_index], SIGKILL)
+            self.check_progress()
+        self.cluster.limit_disks([index], 0)
+        if kills_second_home:
+            self.start_and_inspect(other_index)
+
+    def export_with_node_down(self, index: int) -> None:
+        self.cluster.signal_nodes([index], SIGKILL)
+        export_records(self.cluster, self.recorder, "old")
+        self.start_and_inspect(index)
+
+    def list_optional_faults(self) -> dict[str, Callable[[int], None]]:
+        return {
+            "negative-control": self.roll_back_all,
+            "fill-memory": self.fill_memory,
+            "fill-disks": self.fill_disks,
+            "free-disks": self.free_disks,
+            "slow-all-disks": self.slow_all_disks,
+            "slow-disk": partial(self.slow_disk, False),
+            "slow-disk-and-kill": partial(self.slow_disk, True),
+        }
+
     def list_faults(self) -> dict[str, Callable[[int], None]]:
         cluster = self.cluster
         faults: dict[str, Callable[[int], None]] = {
@@ -317,8 +396,10 @@ class Faults:
             ),
             "kill": partial(self.restart_node, SIGKILL, 2),
             "terminate": partial(self.restart_node, SIGTERM, 0),
+            "export-with-node-down": self.export_with_node_down,
             "pause-2s": partial(self.pause_node, 2),
             "pause-7s": partial(self.pause_node, 7),
+            "import-old-export": lambda _: import_records(cluster, "old"),
             "pause-two-homes": self.pause_two_homes,
             "isolate-node": self.isolate_node,
             "one-way-links": self.drop_one_way,
@@ -340,7 +421,7 @@ class Faults:
             faults[name] = partial(self.damage_disk, damage, True)
         return faults | {
             "join": self.join_nodes,
-            "evict-and-rejoin": partial(self.restart_node, SIGKILL, 20),
+            "evict-and-rejoin": self.evict_node,
             "partition-during-replacement": partial(
                 self.interrupt_replacement, self.isolate_racks_in_turn
             ),
@@ -354,12 +435,13 @@ class Faults:
         }
 
 
-def inject_faults(faults: Faults, names: list[str], seed: int) -> None:
+def inject_faults(
+    faults: Faults, kafka: KafkaLoad | None, names: list[str], seed: int
+) -> None:
     generator, cluster = random.Random(seed), faults.cluster
-    available_faults = faults.list_faults()
+    available_faults = (kafka.list_faults() if kafka else {}) | faults.list_faults()
     names = names or list(available_faults)
-    available_faults["negative-control"] = faults.roll_back_all
-    available_faults["fill-memory"] = faults.fill_memory
+    available_faults |= faults.list_optional_faults()
     for name in names:
         time.sleep(1.5)
         index, start = generator.choice(cluster.members), time.monotonic()
@@ -381,8 +463,16 @@ def main() -> int:
         "--small-racks", type=int, default=0, help="racks with the small profile"
     )
     parser.add_argument(
-        "faults", nargs="*", help="default: all but negative-control and fill-memory"
+        "--volumes", action="store_true", help="required to fill or slow the disks"
     )
+    parser.add_argument("--kafka-class-path", help="Kafka's jars; adds the sink's load")
+    parser.add_argument(
+        "--restore", action="store_true", help="finally restore into a new cluster"
+    )
+    parser.add_argument(
+        "--erasure", action="store_true", help="wait until deleted values are erased"
+    )
+    parser.add_argument("faults", nargs="*", help="default: all but the optional ones")
     options = parser.parse_args()
     directory = options.output_directory
     directory.mkdir(parents=True)
@@ -393,14 +483,23 @@ def main() -> int:
     target = Target(options.installation, directory, endpoints, options.bulk)
     recorder = Recorder(directory, "driver")
     try:
+        if options.volumes:
+            cluster.mount_volumes()
         cluster.initialize_ring()
         with run_java_adapters(target) as adapter:
-            with run_load(target):
-                inject_faults(
-                    Faults(cluster, recorder, adapter), options.faults, options.seed
-                )
+            with run_load(target), ExitStack() as stack:
+                kafka = None
+                if options.kafka_class_path:
+                    kafka = KafkaLoad(target, options.kafka_class_path)
+                    stack.enter_context(kafka.run_load())
+                faults = Faults(cluster, recorder, adapter)
+                inject_faults(faults, kafka, options.faults, options.seed)
             audit_cluster(target, get_endpoint(cluster.members[0]))
         cluster.run_command("verify")
+        if options.erasure:
+            check_erasure(cluster, recorder)
+        if options.restore:
+            check_restore(cluster, recorder)
     except Exception:
         recorder.append_entry("driver_failure", 0, message=traceback.format_exc())
     finally:

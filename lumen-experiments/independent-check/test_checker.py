@@ -41,6 +41,20 @@ def create_pipeline(*steps: tuple[int, str]) -> Entry:
     return create_entry("pipeline", 60, steps=[("key", *step) for step in steps])
 
 
+def create_change(rank: int, kind: str, sequence: int, outcome: str = "SAVED") -> Entry:
+    fields = {"rank": rank, "kind": kind, "sequence": sequence, "outcome": outcome}
+    return create_entry("change", 100 * rank, key="cycle", **fields)
+
+
+def create_life_cycle_read(start: float, sequence: int, rank: int = 0) -> Entry:
+    return create_entry("read", start, versions=[("cycle", sequence, rank)])
+
+
+def create_silent(start: float, *rows: tuple[str, int, int]) -> Entry:
+    fields = {"last_partition": LAST_PARTITION, "clock_offset": 0}
+    return create_entry("silent", start, rows=rows, **fields)
+
+
 CORRECT_HISTORY = [
     create_write(0, 1, "SAVED"),
     create_write(2, 2, "SAVED"),
@@ -63,8 +77,34 @@ CORRECT_HISTORY = [
     *(create_write(start, 3, "SAVED") for start in range(72, 76)),
     create_write(81, 7, "UNAVAILABLE") | {"client": "java"},
     create_locate([3, 3, 1], min_copy_count=2),
+    create_change(1, "put", 8),
+    create_change(2, "delete", 8),
+    create_change(3, "put", 10),
+    create_change(4, "reset", 10),
+    create_change(5, "put", 2),
+    create_change(6, "delete", 2, "UNAVAILABLE"),
+    create_change(7, "delete", 2, "TIMEOUT"),
+    create_life_cycle_read(250, ABSENT),
+    create_life_cycle_read(710, 2, 5),
+    create_life_cycle_read(720, ABSENT),
+    create_silent(50, ("key", 3, 10)),
+    create_entry("write", 52, versions=[("silent", 1, 0)], outcomes=["SAVED"]),
+    create_silent(68, ("silent", 1, 52)),
 ]
 PLANTED_VIOLATIONS = [
+    ("life cycle read", create_life_cycle_read(150, ABSENT)),
+    ("life cycle read", create_life_cycle_read(210, 8, 1)),
+    ("life cycle read", create_life_cycle_read(450, 10, 3)),
+    ("life cycle read", create_life_cycle_read(650, ABSENT)),
+    ("life cycle read", create_life_cycle_read(730, 2, 5)),
+    ("life cycle read", create_silent(250, ("cycle", 8, 100), ("silent", 1, 52))),
+    ("life cycle read", create_scan(["key", "silent"]) | {"start": 150, "end": 151}),
+    ("life cycle put outcome", create_change(8, "put", 4, "SUPERSEDED")),
+    ("life cycle stale-put outcome", create_change(8, "stale-put", 1)),
+    ("silent stale", create_silent(50, ("key", 1, 0))),
+    ("silent receive time", create_silent(57, ("silent", 1, 52))),
+    ("silent receive time", create_silent(68, ("silent", 1, 40))),
+    ("silent omission", create_silent(68)),
     ("P2/P3 stale", create_read(3.1, 1)),
     ("P2/P3 stale", create_read(1.1, ABSENT)),
     ("P4 regression", create_read(40, 2)),

@@ -10,6 +10,7 @@ import argparse
 import itertools
 import multiprocessing
 import random
+import shutil
 import sys
 import time
 import traceback
@@ -17,7 +18,7 @@ from collections import Counter
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing, contextmanager
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from functools import partial
 from pathlib import Path
 from typing import TypeVar
@@ -26,6 +27,7 @@ from checker import check_directory
 from clients import Client, Endpoint, HttpClient, JavaClient, RespClient, ServerError
 from history import (
     BULK,
+    FIXED_SIZE,
     LAST_PARTITION,
     ORDERED,
     PipelineCommand,
@@ -34,11 +36,14 @@ from history import (
     read_history,
 )
 from java_adapter import FAULTY_JAVA, GROUP_IDS, JavaAdapter
+from life_cycle import LifeCycleWriter
 
 PROTOCOLS = ("resp", "http", "java", FAULTY_JAVA)
 PIPELINE = "pipeline"  # RESP too, with deep pipelines of single-key commands.
 WRITER_COUNT = 6
 READER_COUNT = 6
+LIFE_CYCLE_WRITER_COUNT = 2
+MAX_THREAD_COUNT = 32
 ACTIVE_KEYS_PER_WRITER = 100
 SILENT_KEY_WINDOW = 8
 LAST_SCANNED_PARTITION = 1023
@@ -152,6 +157,11 @@ def generate_ordered_batches(protocol: str) -> Iterator[list[VersionId]]:
         yield [(key, next(sequences), 0) for _ in range(record_count)]
 
 
+def generate_fixed_size_batches(protocol: str) -> Iterator[list[VersionId]]:
+    for sequence in itertools.count(1):
+        yield [(f"{FIXED_SIZE}-{protocol}-{index}", sequence, 0) for index in range(50)]
+
+
 class ProtocolLoad:
     """The writer, reader and scanner threads of one protocol."""
 
@@ -161,7 +171,9 @@ class ProtocolLoad:
         self.recorder = Recorder(target.output_directory, protocol)
         self.in_flight: list[Endpoint] = []
 
-    def repeat_operation(self, operation: Operation, interval: float) -> None:
+    def repeat_operation(
+        self, operation: Operation, interval: float, role: str = "write"
+    ) -> None:
         """Prefers nodes with few requests in flight, so a pause blocks few threads."""
         clients: dict[Endpoint, Client] = {}
         endpoints = self.target.endpoints[: 1 if self.protocol in GROUP_IDS else None]
@@ -171,8 +183,9 @@ class ProtocolLoad:
             try:
                 if endpoint not in clients:
                     timeout = random.choice((1, 8))
-                    client = self.target.open_client(self.protocol, endpoint, timeout)
-                    clients[endpoint] = client
+                    clients[endpoint] = self.target.open_client(
+                        self.protocol, replace(endpoint, role=role), timeout
+                    )
                 operation(clients[endpoint])
             except ServerError:
                 pass  # The recorder has the outcome, and the connection stays usable.
@@ -226,11 +239,12 @@ class ProtocolLoad:
 
     def scan_range(self, client: Client) -> None:
         self.recorder.scan_partitions(client, LAST_SCANNED_PARTITION)
+        self.recorder.list_silent(client, LAST_SCANNED_PARTITION)
 
 
 def run_protocol(target: Target, protocol: str) -> None:
     load = ProtocolLoad(target, protocol)
-    with ThreadPoolExecutor(WRITER_COUNT + READER_COUNT + 4) as executor:
+    with ThreadPoolExecutor(MAX_THREAD_COUNT) as executor:
         if protocol == PIPELINE:
             executor.map(load.run_pipeline_writer, range(WRITER_COUNT))
             return
@@ -242,6 +256,14 @@ def run_protocol(target: Target, protocol: str) -> None:
             )
         executor.submit(load.repeat_operation, load.scan_range, 2)
         executor.submit(load.run_large_batch_writer, generate_ordered_batches(protocol))
+        executor.submit(
+            load.run_large_batch_writer, generate_fixed_size_batches(protocol)
+        )
+        for writer_index in range(LIFE_CYCLE_WRITER_COUNT):
+            writer = LifeCycleWriter(load.recorder, writer_index, protocol != "java")
+            repeat = partial(executor.submit, load.repeat_operation)
+            repeat(writer.send_change, REQUEST_INTERVAL_SECONDS, "admin")
+            repeat(writer.read_keys, REQUEST_INTERVAL_SECONDS)
         if target.has_bulk_load:
             executor.submit(
                 load.run_large_batch_writer, generate_bulk_batches(protocol)
@@ -253,13 +275,21 @@ def run_protocol(target: Target, protocol: str) -> None:
 
 @contextmanager
 def run_java_adapters(target: Target) -> Iterator[JavaAdapter]:
-    """Runs both Java clients, and yields the one that faults may pause and kill."""
-    create_adapter = partial(
-        JavaAdapter, target.installation, target.output_directory, target.endpoints[:3]
-    )
+    """Runs both Java clients, and yields the one that faults may pause and kill.
+
+    That one has the admin role, and the other has the write role.
+    """
+    create_adapter = partial(JavaAdapter, target.installation, target.output_directory)
+    seeds = writer_seeds = target.endpoints[:3]
+    if credentials := seeds[0].credentials:
+        writer_credentials = target.output_directory / "writer-credentials"
+        writer_credentials.mkdir(0o700)
+        for name in ("ca.crt", "write.token"):
+            shutil.copy(credentials / name, writer_credentials)
+        writer_seeds = [replace(s, credentials=writer_credentials) for s in seeds]
     with (
-        closing(create_adapter("java")),
-        closing(create_adapter(FAULTY_JAVA)) as faulty_adapter,
+        closing(create_adapter(writer_seeds, "java")),
+        closing(create_adapter(seeds, FAULTY_JAVA)) as faulty_adapter,
     ):
         yield faulty_adapter
 
@@ -304,8 +334,10 @@ def find_unequal_keys(client: RespClient, keys: list[str]) -> list[str]:
 def audit_cluster(target: Target, endpoint: Endpoint) -> None:
     """Waits for convergence without reading, then reads and scans every key."""
     start = time.monotonic()
-    writes = [e for e in read_history(target.output_directory) if e["type"] == "write"]
+    entries = read_history(target.output_directory)
+    writes = [entry for entry in entries if entry["type"] == "write"]
     keys = sorted({key for entry in writes for key, _, _ in entry["versions"]})
+    keys += sorted({entry["key"] for entry in entries if entry["type"] == "change"})
     recorder = Recorder(target.output_directory, "audit")
     unequal_keys = keys
     while unequal_keys and time.monotonic() - start < CONVERGENCE_TIMEOUT_SECONDS:
@@ -319,6 +351,7 @@ def audit_cluster(target: Target, endpoint: Endpoint) -> None:
     for protocol in PROTOCOLS:
         with closing(target.open_client(protocol, endpoint, 60)) as client:
             recorder.scan_partitions(client, LAST_PARTITION)
+            recorder.list_silent(client, LAST_PARTITION)
 
 
 def main() -> int:

@@ -1,0 +1,41 @@
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.serialization.StringSerializer;
+
+/**
+ * Produces each input line's words, KEY,SEQUENCE,HEX_VALUE, for kafka_load.py; an empty value is
+ * null. It prints two lines of PARTITION,OFFSET: those records, and the sink's committed offsets.
+ * Argument: the broker's address.
+ */
+void main(String[] arguments) throws ExecutionException, InterruptedException {
+  Map<String, Object> settings =
+      Map.of(
+          "bootstrap.servers", arguments[0],
+          "partitioner.class", "io.lumen.kafka.LumenPartitioner");
+  try (var admin = Admin.create(settings);
+      var producer = new KafkaProducer<>(settings, new StringSerializer(), new StringSerializer())) {
+    for (String line = IO.readln(); line != null; line = IO.readln()) {
+      for (var future : Stream.of(line.split(" ")).map(this::parseRecord).map(producer::send).toList()) {
+        IO.print(future.get().partition() + "," + future.get().offset() + " ");
+      }
+      IO.println();
+      admin
+          .listConsumerGroupOffsets("connect-lumen")
+          .partitionsToOffsetAndMetadata()
+          .get()
+          .forEach((key, value) -> IO.print(key.partition() + "," + value.offset() + " "));
+      IO.println();
+    }
+  }
+}
+
+ProducerRecord<String, String> parseRecord(String word) {
+  String[] fields = word.split(",", -1);
+  String value = fields[2].isEmpty() ? null : new String(HexFormat.of().parseHex(fields[2]), UTF_8);
+  var record = new ProducerRecord<>("readings", fields[0], value);
+  record.headers().add("sequence", fields[1].getBytes(UTF_8));
+  return record;
+}
