@@ -6,6 +6,7 @@ import signal
 import subprocess
 import time
 from collections.abc import Callable, Iterable
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing, suppress
 from pathlib import Path
 from typing import Any
@@ -14,6 +15,7 @@ from clients import Endpoint, HttpClient
 
 PORT = 7400
 RECOVERY_TIMEOUT_SECONDS = 120
+STATUS_THREAD_COUNT = 8
 
 
 def wait_until(
@@ -153,7 +155,10 @@ class LocalCluster:
                 command.append("--profile=small")
             with (self.directory / f"node-{index}.log").open("a") as log:
                 self.processes[index] = subprocess.Popen(
-                    command, stdout=log, stderr=log, env=os.environ | self.node_variables
+                    command,
+                    stdout=log,
+                    stderr=log,
+                    env=os.environ | self.node_variables,
                 )
 
     def initialize_ring(self) -> None:
@@ -179,14 +184,16 @@ class LocalCluster:
         for index in self.members:
             if (exit_code := self.processes[index].poll()) is not None:
                 raise RuntimeError(f"node-{index} exited with exit_code={exit_code}")
-        for index in self.members:
-            if not is_ready(index):
-                return False
+
+        def has_expected_ring(index: int) -> bool:
             status = get_status(index)
             names = sorted(n["name"] for n in status["nodes"] if n["voting"])
-            if status["ring_kind"] != "STABLE" or names != expected:
-                return False
-        return True
+            return status["ring_kind"] == "STABLE" and names == expected
+
+        with ThreadPoolExecutor(STATUS_THREAD_COUNT) as executor:
+            return all(executor.map(is_ready, self.members)) and all(
+                executor.map(has_expected_ring, self.members)
+            )
 
     def drop_packets(
         self, sources: list[int], destinations: list[int], percent: int = 100
