@@ -17,6 +17,7 @@ from signal import SIGCONT, SIGSTOP
 
 from clients import RespClient, ServerError
 from history import LIFE_CYCLE, Recorder, create_value
+from java_adapter import GROUP_IDS
 from life_cycle import Change
 from local_cluster import wait_until
 from workload import Target
@@ -98,6 +99,7 @@ class KafkaLoad:
                 stdout=subprocess.PIPE if jars else log,
                 stderr=log,
                 text=True,
+                group=GROUP_IDS["java"],  # Faults cut the sink off with that client.
             )
         self.processes.append(process)
         return process
