@@ -12,6 +12,25 @@ virtual disk, commits took 6 to 34 ms and neither version sustained the rate. Va
 a build with run-time switches. Each cell has three runs, in thousands of writes per server CPU-second. Compare
 only within a table.
 
+## Against earlier versions
+
+The standard run, in the order of the rows, with the storage and routing changes of the same period. The earlier
+versions ran side by side, for 30 s after 45 s. Their first run exceeded its time limit with no output, for an unknown
+reason, so each has only one undisturbed run. The `bench` of 0.1.0 does not mix keys, so its client has less work.
+
+| Version | Steal time, s | Result | Client and server µs per write | Write; read p99 in the pauses, ms | Failed requests |
+|---|--:|--:|--:|---|---|
+| cefa4e7 | 0.1 | 599 | 3.55 | 11; 20 | 0 |
+| 8fcc7be | 0.1 | 377 | 4.86 | 11; 18 | 0 |
+| 0.1.0 | 0.1 | 436 | 3.89 | 20; 26 | 1.1 M in the warm-up |
+| cefa4e7 | 27 | 531 | 4.04 | 17; 33 | 0 |
+| 8fcc7be | 52 | 319 | 5.9 | 7,832; 7,930 | 2.4 M |
+| 0.1.0 | 68 | 338 | 5.0 | 5,014; 5,014 | 13.8 M |
+| cefa4e7 | 43 | 442 | 5.14 | 22; 36 | 0 |
+
+In its undisturbed run, 8fcc7be had a write p50 of 2.1 ms and took 0.73 cores at 27,000 writes/s, and a lone write took
+1.3 ms in Java and 1.5 ms in RESP: the same as now.
+
 ## Without faults
 
 8 M meters; 2.5 s of each phase measured; alternating with 8fcc7be; a second cluster ran on the other 16 CPUs.
