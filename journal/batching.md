@@ -106,6 +106,9 @@ interval.
 | Grow it while writes arrive during commits | Never grew on a fast volume. A commit starts when a packet arrives, and ends before the next one. |
 | Try the full interval for four commits, keep it if the rate holds, and leave it when senders are silent during commits | Shipped (`BatchingPolicy`). Checked against a model of a windowed sender in its unit test. |
 
+One real client with `--window=2000`, alternating on a busy machine, wrote 177, 177 and 139 thousand records a second
+to 8fcc7be, and 251, 192 and 259 thousand to cefa4e7.
+
 ## The CPU term of the interval
 
 It followed the whole host's load, so other programs slowed a lone writer from 900 to 75 writes/s. Removing it was
