@@ -31,6 +31,12 @@ public final class Link {
   /** A connection whose oldest request is this old is closed. Longer than any request deadline. */
   private static final long REQUEST_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(10);
 
+  /**
+   * An older handshake yields to a connection that the node opens. The node is running and has not
+   * answered, so the handshake probably reached a run that has since lost power.
+   */
+  private static final long HANDSHAKE_PRECEDENCE_NANOS = TimeUnit.SECONDS.toNanos(1);
+
   private final Scheduler scheduler;
   private final Network network;
   private final LinkOwner owner;
@@ -204,6 +210,7 @@ public final class Link {
   private boolean hasPrecedence(LinkSession own, Hello remote) {
     return own.address != null
         && own.getConnection() != null
+        && getConnectingNanos(scheduler.getNanos()) < HANDSHAKE_PRECEDENCE_NANOS
         && owner.getHello().diskId() < diskId
         && !isOtherRun(remote);
   }

@@ -17,6 +17,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
+import net.jqwik.api.Example;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 
@@ -33,6 +34,25 @@ class SimultaneousConnectTest {
   @Property(seed = "1", tries = 2_000)
   void answersEveryRequestAndKeepsOneConnection(@ForAll long seed) {
     new SimultaneousConnectTest().checkRandomOrder(seed);
+  }
+
+  @Example
+  void abandonsHalfOpenHandshakeForConnectionOfRestartedNode() {
+    random = new SplittableRandom(1);
+    var lower = new Peer(1, 2);
+    var higher = new Peer(2, 1);
+    lower.remote = higher;
+    higher.remote = lower;
+    higher.dropsRequests = true;
+    lower.scheduleCalls();
+    simulation.runFor(SECONDS.toNanos(2));
+
+    higher.dropsRequests = false;
+    higher.scheduleCalls();
+    simulation.runFor(SECONDS.toNanos(1));
+
+    assertThat(lower.results).hasSize(CALL_COUNT).doesNotContain("failed");
+    assertThat(higher.results).hasSize(CALL_COUNT).doesNotContain("failed");
   }
 
   private void checkRandomOrder(long seed) {
@@ -62,6 +82,9 @@ class SimultaneousConnectTest {
     final List<String> results = new ArrayList<>();
     Peer remote;
 
+    /** Connections accepted while this is set stay open and are never answered. */
+    boolean dropsRequests;
+
     Peer(long diskId, long remoteDiskId) {
       this.diskId = diskId;
       link = new Link(thread, this, this, remoteDiskId);
@@ -85,6 +108,7 @@ class SimultaneousConnectTest {
       var accepting = new End(remote.createRequestHandler());
       opening.other = accepting;
       accepting.other = opening;
+      accepting.isClosed = remote.dropsRequests;
       opening.scheduleEvent(() -> opening.handler.onOpened(opening));
       accepting.scheduleEvent(() -> accepting.handler.onOpened(accepting));
     }
