@@ -165,3 +165,15 @@ diverged; the directed test did not.
 Not changed: in 1918, a node reported `LARGE_PACKETS_DROPPED` just as a one-way partition of 9 s ended, and
 was `SLOW` for about a second. Its eviction fell due in that second, so it got the backoff of a slow node,
 although it had been `DOWN` for the rest of the delay.
+
+## Four seeds at 6e89686
+
+Of 10,000 seeds, 12 failed at 388f65b, 7 at 6edc29d and 4 at 6e89686. None of the four violates a safety invariant.
+
+| Seed | Cause | Change |
+|---|---|---|
+| 8783, 9131 | A node's handshake had reached a run that then crashed. The half-open connection kept its precedence over the new run's connection for up to 10 s. | A handshake loses its precedence after 1 s. The case in `SimultaneousConnectTest` failed without that. If both ends yield at once, both connections close and the link reconnects. |
+| 9779 | A false report. A held `HELLO` blocked the client's link to a home, but the checker counted a rule only after it had matched a frame, and the client had not learned of that home. | Checker; see [test-changes.md](test-changes.md). |
+
+Not changed: in 9779, `RemoteDirectory` polled one address at a time for up to 6 s, so it missed the one reachable node,
+at a reused seed address. The client recovered 100 ms after the hold ended.

@@ -254,3 +254,11 @@ No other model has reviewed these two changes yet.
 |---|---|---|
 | `LastingFaults`, seeds 1918 and 9811 at 6edc29d | It required a node that was evicted as `SLOW` to vote within 5 minutes. docs/operations.md and `SlowRejoinTest` require it to stay out for 30. | It exempts only the evicted run that the ring's backoff names. `SeedRun` still requires that node to vote once the backoff has ended. |
 | `SeedRun`, seed 9440 at 6edc29d | It waited for an epoch that one node had adopted and lost before its commit, although every node voted in the same stable ring. | It first removes such a ring from the history, as `LastingFaults` already did. The encoding is still compared if that epoch returns. |
+
+## Held handshakes in the availability check
+
+Seed 9779 at 6e89686 counted a link as healthy while `SLOW_HANDSHAKE` had reset it and held every `HELLO` on it, because
+the client had not tried it. Such a link now counts as impaired from the start of the fault. The trace is identical up to
+the former violation. A second model reviewed the change.
+
+The spelling case of `HostResolverTest` has moved to `UncachedNameServiceTest`.

@@ -59,6 +59,11 @@ public final class FrameRule {
     return hasMatched;
   }
 
+  /** Counts the link as impaired although no frame has reached the rule yet. */
+  public void markMatched() {
+    hasMatched = true;
+  }
+
   Address getSource() {
     return source;
   }

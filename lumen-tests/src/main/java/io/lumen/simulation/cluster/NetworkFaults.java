@@ -112,6 +112,8 @@ final class NetworkFaults implements FaultGroup {
   void delayHandshakes(Gateway gateway, List<Address> peers, long durationNanos) {
     peers.forEach(gateway.thread().getProcess()::resetConnections);
     List<FrameRule> rules = holds.hold(List.of(gateway.getAddress()), peers, FrameType.HELLO);
+    // No connection is left and no handshake can complete, whether or not the gateway attempts one.
+    rules.forEach(FrameRule::markMatched);
     schedule.scheduleEnd(durationNanos, () -> holds.release(rules));
   }
 
