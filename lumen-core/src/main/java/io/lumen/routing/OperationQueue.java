@@ -33,6 +33,9 @@ final class OperationQueue implements Operation.Listener, Backlog.Queue {
 
   private static final long RATE_TIME_CONSTANT_NANOS = SECONDS.toNanos(1);
 
+  /** A {@link SendWindow} is refilled in halves, and each half needs two frames to overlap. */
+  private static final int PIPELINED_FRAME_COUNT = 4;
+
   private final OperationKind kind;
   private final Destination destination;
   private final HomeTracker tracker;
@@ -143,10 +146,24 @@ final class OperationQueue implements Operation.Listener, Backlog.Queue {
       waitingBytes = 1;
       writeRoute = route;
       lastSendNanos = nowNanos;
-      Batch batch = unsent.removeFirst(availableBytes);
+      Batch batch = unsent.removeFirst(Math.min(availableBytes, getMaxBatchBytes(route, nowNanos)));
       startedOperations.add(batch);
       send(batch, route, nowNanos);
     }
+  }
+
+  /**
+   * A coordinator replicates a frame only once it has received all of it. If one frame took all the
+   * credit, its inbound and outbound links would be idle in turn, so a standing queue is sent in
+   * smaller frames.
+   */
+  private int getMaxBatchBytes(int route, long nowNanos) {
+    if (kind != OperationKind.WRITE || route == Operation.DIRECT || !hasStandingQueue()) {
+      return Integer.MAX_VALUE;
+    }
+    SendWindow window = destination.homes().getLink(route).getWindow(routes.getTrafficClass(route));
+    return Math.max(
+        SendWindow.EFFICIENT_PACKET_BYTES, window.getCreditBytes(nowNanos) / PIPELINED_FRAME_COUNT);
   }
 
   private void resendIfDue(Operation operation, long nowNanos) {
