@@ -18,7 +18,7 @@ from clients import Endpoint, RespClient
 from history import LAST_PARTITION
 from local_cluster import wait_until
 
-NODE_COUNT = 6
+CLUSTER_SIZE = 6
 KEY_COUNT = 60000
 BATCH_RECORD_COUNT = 500
 
@@ -32,7 +32,7 @@ class UpgradeTest(unittest.TestCase):
         self.endpoint = Endpoint("127.0.0.1", port, self.directory / "credentials")
         self.expected: dict[str, tuple[int, bytes]] = {}
         self.run_lumen("credentials create")
-        self.start_cluster("data", NODE_COUNT)
+        self.start_cluster("data", CLUSTER_SIZE)
         self.write_records()
         self.run_lumen("export old.csv")
 
