@@ -301,3 +301,34 @@ second run, 2 of the 10 load machines exceeded it, and 50,000 requests failed du
 first run had a warm-up of 60 s, on nodes that had been under load for 13 minutes. With the load
 generators' default collector and batch size, write p99 was 41 to 86 ms; with two nodes on each machine
 as well, 89 to 143 ms. 27 machines were not tried.
+
+## 300 machines at commit 305fae3
+
+Moved from the manual. Runs of 10 to 26 s, after 12 to 30 s at the full rate.
+
+| Clients | Write p50 | Write p99 | Read p99 | Goal for p99 | Write p99 of the median load machine | Errors (in warm-up) |
+|---|---|---|---|---|---|---|
+| Java, batches of all keys | 56 | 122 | 106 | 35 | 111 | 0 (0) |
+| The keys of a node paused for 2 s | 57 | 118 | 107 | 50 | | |
+| Java, sharded (`--share-by-partition`) | 9.4 | 42 | 48 | 16 | 19 | 0 (0) |
+| The keys of a node paused for 2 s | 8.8 | 79 | 89 | 25 | | |
+| The keys of a killed node | 8.1 | 26 | 28 | 25 | | |
+| Java, all keys, `--batch-size 2` | 36 | 7,700 | 7,700 | 35 | 91 | 988,000 (0) |
+| Cluster-aware RESP (`--protocol resp`) | 50 | 1,280 | 1,180 | 100 | 231 | 0 (350,000) |
+| RESP batches at arbitrary nodes (`--protocol resp_batch`) | 274 | 2,670 | 2,670 | 200 | 2,650 | 0 (0) |
+| The same at a quarter of the rate, run first | 139 | 387 | 336 | | 387 | 0 (27,000) |
+| HTTP batches at a quarter of the rate (`--protocol http`) | 131 | 367 | 311 | | 369 | 0 (0) |
+| Prototype, all keys, timed per record | 18 | | | | 38 | |
+| Prototype, sharded | 5.1 | | | | 8.5 | |
+
+- The errors with `--batch-size 2` and with cluster-aware RESP are all from one slow load machine.
+- The median machine's CPU load was 56% with all keys and 34% with sharded clients, of which the node's
+  process used 26 and 15 points. 18 pauses caused no `DOWN` verdict.
+- The prototype's p50 is also that of its median load machine.
+
+| Scenario, with batches of all keys | Result |
+|---|---|
+| New, empty nodes and new clients | 0 errors. The median load machine's p99 is 1.9 s in the first second, and within twice its steady value after 10 s. |
+| Each 15 s interval's writes within 3 s (`--burst 3`), for 30 s | 0 errors; write p50 1.5 s and p99 3.8 s |
+| One rack of 100 nodes killed and restarted | 0 errors. The median load machine's p99 is up to 820 ms, and within twice its steady value after 26 s (goal: 10 s). |
+| Power cut of 30 machines with the same load per node (commit 4cc93a6) | The first writes succeed 9 s after the processes start, and all after 15 s (goal: 10 s). |

@@ -174,6 +174,10 @@ Of 10,000 seeds, 12 failed at 388f65b, 7 at 6edc29d and 4 at 6e89686. None of th
 |---|---|---|
 | 8783, 9131 | A node's handshake had reached a run that then crashed. The half-open connection kept its precedence over the new run's connection for up to 10 s. | A handshake loses its precedence after 1 s. The case in `SimultaneousConnectTest` failed without that. If both ends yield at once, both connections close and the link reconnects. |
 | 9779 | A false report. A held `HELLO` blocked the client's link to a home, but the checker counted a rule only after it had matched a frame, and the client had not learned of that home. | Checker; see [test-changes.md](test-changes.md). |
+| 4046 | With credit of about one frame, a coordinator on a slow link received and replicated in turn, at 671 of a possible 1,000 writes/s. The first guess, spreading over three coordinators, was wrong. | A standing queue of forwarded writes uses frames of a quarter of the credit: 972 to 980 writes/s (`SlowCoordinatorLinkTest`). Half of the credit gave 850. |
+
+Not investigated: 8 new forwarding clients on three nodes limited to 2,000 writes/s get 315 to 385 writes/s in the
+simulator; before the fix of 4046, 73 to 218.
 
 Not changed: in 9779, `RemoteDirectory` polled one address at a time for up to 6 s, so it missed the one reachable node,
 at a reused seed address. The client recovered 100 ms after the hold ended.
