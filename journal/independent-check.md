@@ -10,7 +10,8 @@ a small adapter. `bench`, `fault-test` and `check-history` have no part in its v
 The code is in `lumen-experiments/independent-check/`, and needs Python 3.11, `nft` and an unpacked
 tarball.
 
-    unshare --net ./run_faults.py --installation TARBALL --output-directory OUT --nodes 6 --seed 1
+    unshare --net --mount ./run_faults.py --installation TARBALL --output-directory OUT --nodes 6 --seed 1
+    OLD_INSTALLATION=OLD_TARBALL INSTALLATION=TARBALL python3 -m unittest test_upgrade
     INSTALLATION=TARBALL python3 -m unittest       # the checker's own tests, and the interface
     ./workload.py --installation TARBALL --output-directory OUT --credentials DIR HOST:PORT...
     ./pipeline_races.py HOST:PORT...               # every node of an idle cluster without credentials
@@ -36,7 +37,7 @@ creating `OUT/stop` ends its load.
   sixteenth of the partitions are not read until `METER.LOCATE` has shown all three homes equal.
 - **Audit.** After the last fault: locate every key until the homes are equal, read every key, and scan
   everything through each protocol.
-- **Faults on one machine,** 24 for release 0.1.0, and [8 more](#release-020) since: SIGKILL; SIGTERM; pauses of 2 and 7 s; a node cut off; one-way
+- **Faults on one machine,** 24 for release 0.1.0, and [more](#release-020) since: SIGKILL; SIGTERM; pauses of 2 and 7 s; a node cut off; one-way
   links; 15% packet loss; all racks cut from each other; two racks paused, or killed; all nodes killed
   and one erased; corrupt segments; a rollback in place, which keeps the inodes; an erased, a copied and
   a rolled-back disk, each *with a hidden copy*; three joins with two kills; eviction and rejoin;
@@ -54,6 +55,91 @@ all disks in place, which no node can witness and which the manual excludes. The
 incomplete scans (`--nodes 3 --seed 45`, on `a61c1ac`).
 
 ## Release 0.2.0
+
+A third model, which wrote none of the product, extended the check from the manual and ran it on the tarball of
+commit `6e89686`, with TLS. It found **no violation of P1 to P9**, and none of delete, reset, silent, backup, Kafka or
+upgrade. **Two statements of the manual are violated** (findings B and C below), and five of the six runs exit 1.
+The runs shared 10 cores of one VM, two or three at a time, and those cores were saturated.
+
+### What is new in the check
+
+- **Delete and reset.** Each protocol writes, deletes and resets keys while others read them. A key's changes have
+  increasing ranks, and no read, scan, export or silent listing may return a lower rank than an earlier reply.
+- **Silent.** Each scanner also lists the keys that are silent for 10 s. The list must be current and complete, and no
+  receive time may precede the write.
+- **Kafka** (`--kafka-class-path 'KAFKA/libs/*'`). A Kafka 4.3.1 broker and a standalone worker run the tarball's sink.
+  A record counts as acknowledged when its offset is committed, and is read at once. The worker is killed and paused.
+- **Backups.** An export with a node down counts as a scan, and is imported later under load. `--restore` imports the final
+  export into a new cluster, and compares every row. `--erasure` searches the members' files for deleted values.
+- **Disks** (`--volumes`). Each node has its own tmpfs, which is filled, and `overload/slow-disk.c` limits it to 0.3 MB/s.
+  Overwrites of equal size must succeed on full nodes.
+- **Paths,** from the socket byte counters. A Java client sent to all of 6 nodes; mostly to the 22 of one rack among 66 (one
+  of the two clients used all racks in the final run); and to 12 to 22 among 78.
+
+### Runs
+
+Settings are the defaults, except for the variables shown.
+
+| Run | Faults | Acknowledged writes | Reads | Rules that failed |
+|---|---|---|---|---|
+| `LUMEN_EVICTION_DELAY=15s`, `--nodes 6 --seed 73`, Kafka, `--restore --erasure` | All 36 | 3,066,769 | 4,766,850 | None |
+| `LUMEN_PROFILE=small`, `--nodes 78 --seed 75` | 13 | 912,329 | 705,166 | C, D, E |
+| `LUMEN_PROFILE=small`, `--nodes 66 --seed 76` | 7 | 449,787 | 358,733 | E |
+| `--nodes 3 --seed 72 --volumes` | 8 | 492,742 | 708,775 | B |
+| The same, to diagnose B | `slow-disk` | 234,362 | 254,292 | B |
+| `LUMEN_MEMORY_LIMIT=96m`, `--nodes 3 --seed 74` | 11 | 594,250 | 953,541 | F |
+| `--nodes 3 --seed 77 negative-control` | 1 | 21,832 | 33,107 | As intended: 3,664 stale reads, 1,437 regressions, 166 life cycle reads, 4,675 omitted silent keys, and five more rules |
+
+The faults of the second, third, fourth and sixth run:
+
+    no-fault kill-client pause-client clients-cut-off-from-rack kill pause-7s pause-two-homes isolate-node isolate-all-racks erase-disk-with-hidden-copy join remove-live isolate-rack
+    no-fault kill-client pause-client-and-roll-back-voter kill pause-7s pause-two-racks isolate-rack
+    slow-disk-and-kill slow-all-disks fill-disks kill pause-7s kill-two-racks free-disks kill
+    no-fault fill-memory kill pause-7s clients-cut-off-from-rack kill-client isolate-node kill-two-racks rollback kill-all-and-erase isolate-rack
+
+| Promise | Evidence, summed over the six runs | Violations |
+|---|---|---|
+| P1, P6: no success without a quorum | 81,395 operations | 0 |
+| P2, P3, P4, P7 | 6,921,417 reads, after 5,750,239 acknowledged writes | 0 |
+| P5 | 261,518 stale writes | 0 |
+| P6: a refused write never appears | 410,685 refused writes | 0 |
+| P8 | 269,910 keys, equal within 78 s of the audit's start | 0 |
+| P9 | 12,182 records on nodes that had just become ready | 0 |
+| Delete and reset | 13,097 deletes, 3,670 resets, 550,468 reads | 0 |
+| Deleted values leave the files within 10 minutes | 2,902 keys, in 287 s; the search found all 11,259 live values | 0 |
+| Silent keys | 1,485 listings with 3,216,205 rows | 0 |
+| A scan or export returns each key once | 1,497 | 0 |
+| A restore keeps values, receive times and tombstones | 110,521 rows; 2,861 tombstones superseded a write | 0 |
+| Kafka: a committed offset is stored, and all are committed in the end | 104,800 records, 20,717 of them deletes | 0 |
+| A read orders the writes of a pipeline | 185,460 reads and 2,090,741 writes | 0 |
+| Writes go on with slow disks, also with a second home dead | 8 probes | 0 |
+| No Java client error while one node or rack fails; reads and overwrites on full nodes | 1,429,423 records | **37** (C, D) |
+| A node with a slow disk is `SLOW` after about 30 s | 2 trials | **2** (B) |
+| Data of `5585528` and `8fcc7be` opens whole | For each: 6 nodes and 60,000 keys, after SIGTERM and after SIGKILL, with unchanged disk IDs; its export too | 0 |
+| Limits, errors, commands and roles | The 22 tests of `test_interface.py` | 0 |
+| The examples of `5585528`'s manual | 34 commands and programs, at lower rates and sizes. `--linger` and `--ramp-up` were dropped, as the changelog says. | 0 |
+
+### Findings
+
+| | Finding | At `6e89686` |
+|---|---|---|
+| A | On `9633c4f` and `71afee0`, a pipelined write got `SUPERSEDED` from a later write, although the read between them returned it: 72 times in four runs. | [Fixed](resp-hot-keys.md) |
+| B | A node whose disk takes 0.3 of 1.5 MB/s is only `BUSY` after 50 s, and stays ready. It received 42,730 copies in 44 s, and its co-replica 217,689. | **Open** |
+| C | On 78 nodes, a rack is cut off from the others while the Java client reaches all nodes. 31 writes of the first second got `TIMEOUT`, although their keys had a quorum; 23 on `9633c4f`. None on 3, 6, 45 or 66 nodes, which have no relays. | **Open** |
+| D | The first requests of a new client to a new cluster failed: 129 records on 78 nodes, of which the rule counts 6, and 147 on 66. The saturated cores may be the cause. | Not judged |
+| E | 1,335 of 54,442 increasing writes of one key were `SUPERSEDED` with no fault. The rule is [stricter than the manual](#the-order-of-writes). | Allowed |
+| F | 6 new keys had two copies where the rule requires three. The third home had reported `MEMORY_FULL`, and the manual lets the other two take such keys. | Allowed |
+
+The check was wrong once: on `9633c4f` it reported 1,024 Kafka records as saved without a quorum, because the fault that cuts
+the clients off from two racks left the worker connected. It now cuts the worker off too. A full node is never ready, so the
+driver now waits until such a node votes.
+
+Not shown: power cuts and fsync, separate machines, the job's rates and all latency figures, the default eviction delay, delete
+and reset through a client that is deliberately interrupted in mid-request, erasure on a home that was down throughout, Kafka's
+dead letters, transactions and broker failures, credential rotation, `maintenance`, `abort-change`, `check-stop`, the import's
+column options, and the systemd and Prometheus examples.
+
+## A prerelease of 0.2.0
 
 Another model that wrote none of the data path extended the check, and ran it on the tarball of commit
 `a0e4256`. It found **no violation of P1 to P9 or of the manual**. **One run fails** a stricter rule on

@@ -248,7 +248,9 @@ necessary, and are tightened. **Two new load tests omit cases that the product f
 
 ## Two liveness checks of the random seeds
 
-No other model has reviewed these two changes yet.
+A second model read both changes, without replaying the seeds. Both are needed, and `SeedRun` still requires every node to vote in
+one stable ring. Each leaves a gap. The first trusts the ring's reason for an eviction, so it now accepts seed 1918, where a node that
+was `DOWN` for nearly all of the delay gets the backoff of a slow one. The second does not check that the forgotten ring was never committed.
 
 | Check | Why it was wrong | Now |
 |---|---|---|
