@@ -130,6 +130,9 @@ The faults of the second, third, fourth and sixth run:
 | E | 1,335 of 54,442 increasing writes of one key were `SUPERSEDED` with no fault. The rule is [stricter than the manual](#the-order-of-writes). | Allowed |
 | F | 6 new keys had two copies where the rule requires three. The third home had reported `MEMORY_FULL`, and the manual lets the other two take such keys. | Allowed |
 
+Commits `9bcf9c0` and `d3b3134` changed the product afterwards. One short run of `d719ef7` on 78 nodes, again on busy cores, showed C
+(6 writes) and D again. It was stopped before its audit, so it has no verdict on safety.
+
 The check was wrong once: on `9633c4f` it reported 1,024 Kafka records as saved without a quorum, because the fault that cuts
 the clients off from two racks left the worker connected. It now cuts the worker off too. A full node is never ready, so the
 driver now waits until such a node votes.
