@@ -180,3 +180,8 @@ RESP is slower because replies leave in order, so every command waits for the sl
 |---|---|---|
 | `ffb87aa` | 174 faults, 10.8 M operations, 0 violations | 175 faults, 10.9 M operations, 0 violations |
 | `305fae3` | 173 faults, 10.9 M operations, 0 violations | 173 faults, 11.0 M operations, 0 violations |
+
+## Commit 6e89686
+
+Both 30-minute runs, with and without `--at-memory-limit`, had 0 violations, with 17,560 deletes, 7,578 resets and 89,210
+`silent` operations between them. The replicas were equal 26 and 33 s after the load.

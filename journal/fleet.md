@@ -332,3 +332,9 @@ Moved from the manual. Runs of 10 to 26 s, after 12 to 30 s at the full rate.
 | Each 15 s interval's writes within 3 s (`--burst 3`), for 30 s | 0 errors; write p50 1.5 s and p99 3.8 s |
 | One rack of 100 nodes killed and restarted | 0 errors. The median load machine's p99 is up to 820 ms, and within twice its steady value after 26 s (goal: 10 s). |
 | Power cut of 30 machines with the same load per node (commit 4cc93a6) | The first writes succeed 9 s after the processes start, and all after 15 s (goal: 10 s). |
+
+## 15 two-core machines at commit 6bc3477
+
+One run overlapped a file copy to the machines: 0 errors, write p50 24 ms, and p99 165 ms on the median load machine and
+4,293 ms over all. docs/scale.md has its repetition. The prototype was not run on these machines. On 300 machines it
+reports one p99 for each load machine and no histogram, so only the median machines are compared.

@@ -58,3 +58,9 @@ moves between racks make the further links active. The count was not repeated on
 On warm nodes, 25 cold clients on each of 40 machines failed 6.9 M requests in their first 20 s, and none later. Their
 first calls have two keys, so by reading, each began on the direct path with up to 30 links. A new sender now relays its
 first 32 records. docs/scale.md has the run after that change.
+
+**That change did not help.** At 6bc3477 the same run failed 9.7 M requests, and 12 of 39 load machines still failed some after
+40 s; those with most errors had the highest client CPU time. With 10 clients on each of 99 machines, at d3b3134 and on new
+nodes, every machine had errors in the first 11 s, 92,369 in all, and none later. So the lasting errors are probably a limit
+of the load machines, and those of a cold start are not. Untested guess: a request is refused before its standby links
+have been opened (`OperationQueue.tryHold`).

@@ -181,3 +181,5 @@ simulator; before the fix of 4046, 73 to 218.
 
 Not changed: in 9779, `RemoteDirectory` polled one address at a time for up to 6 s, so it missed the one reachable node,
 at a reused seed address. The client recovered 100 ms after the hold ended.
+
+Seeds 1 to 10,000 pass at d3b3134.
