@@ -3,10 +3,8 @@ package io.lumen.routing;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.lumen.network.DecayingSum;
-import io.lumen.network.SendWindow;
 import io.lumen.protocol.Limits;
 import io.lumen.protocol.Outcome;
-import io.lumen.protocol.TrafficClass;
 import io.lumen.quorum.HomeGroup;
 import io.lumen.quorum.RequestMetrics;
 import io.lumen.quorum.Round;
@@ -33,9 +31,6 @@ final class OperationQueue implements Operation.Listener, Backlog.Queue {
 
   private static final long RATE_TIME_CONSTANT_NANOS = SECONDS.toNanos(1);
 
-  /** A {@link SendWindow} is refilled in halves, and each half needs two frames to overlap. */
-  private static final int PIPELINED_FRAME_COUNT = 4;
-
   private final OperationKind kind;
   private final Destination destination;
   private final HomeTracker tracker;
@@ -43,6 +38,7 @@ final class OperationQueue implements Operation.Listener, Backlog.Queue {
   private final QueueEnvironment environment;
   private final LatencyEstimator latencies = new LatencyEstimator();
   private final RouteSelector routes;
+  private final CreditGate credit;
   private final UnsentBatches unsent;
   private final ArrayDeque<Operation> startedOperations = new ArrayDeque<>();
   private final DecayingSum answeredBytes;
@@ -50,7 +46,6 @@ final class OperationQueue implements Operation.Listener, Backlog.Queue {
   private int writeRoute = RouteSelector.NO_ROUTE;
   private long lastProcessNanos;
   private long lastSendNanos;
-  private long lastCreditWaitNanos;
 
   OperationQueue(
       OperationKind kind,
@@ -68,7 +63,8 @@ final class OperationQueue implements Operation.Listener, Backlog.Queue {
     answeredBytes = new DecayingSum(lastProcessNanos);
     budget = environment.budget().new Account(lastProcessNanos);
     lastSendNanos = lastProcessNanos - Backlog.RECENT_NANOS;
-    lastCreditWaitNanos = lastSendNanos - 2 * environment.config().timeoutNanos();
+    long initialWaitNanos = lastSendNanos - 2 * environment.config().timeoutNanos();
+    credit = new CreditGate(kind, destination, routes, backlog, initialWaitNanos);
   }
 
   /** Adds or refuses one record, and returns whether that has filled a batch. */
@@ -135,7 +131,7 @@ final class OperationQueue implements Operation.Listener, Backlog.Queue {
         giveUp(unsent.removeFirst(Integer.MAX_VALUE), route, nowNanos);
         continue;
       }
-      int availableBytes = findAvailableBytes(route, waitingBytes, nowNanos);
+      int availableBytes = requestCredit(route, waitingBytes, nowNanos);
       if (availableBytes == 0
           || (kind.isWrite()
               && route != writeRoute
@@ -146,24 +142,12 @@ final class OperationQueue implements Operation.Listener, Backlog.Queue {
       waitingBytes = 1;
       writeRoute = route;
       lastSendNanos = nowNanos;
-      Batch batch = unsent.removeFirst(Math.min(availableBytes, getMaxBatchBytes(route, nowNanos)));
+      int maxBytes =
+          hasStandingQueue() ? credit.getPipelinedFrameBytes(route, nowNanos) : Integer.MAX_VALUE;
+      Batch batch = unsent.removeFirst(Math.min(availableBytes, maxBytes));
       startedOperations.add(batch);
       send(batch, route, nowNanos);
     }
-  }
-
-  /**
-   * A coordinator replicates a frame only once it has received all of it. If one frame took all the
-   * credit, its inbound and outbound links would be idle in turn, so a standing queue is sent in
-   * smaller frames.
-   */
-  private int getMaxBatchBytes(int route, long nowNanos) {
-    if (kind != OperationKind.WRITE || route == Operation.DIRECT || !hasStandingQueue()) {
-      return Integer.MAX_VALUE;
-    }
-    SendWindow window = destination.homes().getLink(route).getWindow(routes.getTrafficClass(route));
-    return Math.max(
-        SendWindow.EFFICIENT_PACKET_BYTES, window.getCreditBytes(nowNanos) / PIPELINED_FRAME_COUNT);
   }
 
   private void resendIfDue(Operation operation, long nowNanos) {
@@ -191,7 +175,7 @@ final class OperationQueue implements Operation.Listener, Backlog.Queue {
       int route = routes.selectRoute(operation, nowNanos);
       if (mustGiveUp(operation, route, nowNanos)) {
         giveUp(operation, route, nowNanos);
-      } else if (findAvailableBytes(route, 1, nowNanos) > 0 && tryTakeBudget(operation, nowNanos)) {
+      } else if (requestCredit(route, 1, nowNanos) > 0 && tryTakeBudget(operation, nowNanos)) {
         send(operation, route, nowNanos);
       }
     }
@@ -213,7 +197,7 @@ final class OperationQueue implements Operation.Listener, Backlog.Queue {
     }
     int route = routes.selectHedgeRoute(operation, attempt, nowNanos);
     if (route != RouteSelector.NO_ROUTE
-        && getAvailableBytes(route, 1, nowNanos) > 0
+        && credit.getAvailableBytes(route, 1, startedOperations.isEmpty(), nowNanos) > 0
         && tryTakeBudget(operation, nowNanos)) {
       environment
           .metrics()
@@ -249,39 +233,17 @@ final class OperationQueue implements Operation.Listener, Backlog.Queue {
         : routes.selectReadHomes(nowNanos);
   }
 
-  /** As {@link #getAvailableBytes}, for an operation that waits if the result is 0. */
-  private int findAvailableBytes(int route, long waitingBytes, long nowNanos) {
+  /** Returns the available bytes of the route. If there are none, the operation waits for them. */
+  private int requestCredit(int route, long waitingBytes, long nowNanos) {
     if (route == RouteSelector.NO_ROUTE) {
       return 0;
     }
-    int availableBytes = getAvailableBytes(route, waitingBytes, nowNanos);
-    if (availableBytes == 0) {
-      lastCreditWaitNanos = nowNanos;
-      backlog.recordCreditWait(nowNanos);
-      if (kind == OperationKind.WRITE) {
-        HomeGroup homes = destination.homes();
-        homes.recordCreditWait(route == Operation.DIRECT ? homes.getAllMask() : 1 << route);
-        if (route == Operation.DIRECT) {
-          homes.recordQuorumCreditWait(waitingBytes, nowNanos);
-        }
-      }
+    int byteCount =
+        credit.getAvailableBytes(route, waitingBytes, startedOperations.isEmpty(), nowNanos);
+    if (byteCount == 0) {
+      credit.recordWait(route, waitingBytes, nowNanos);
     }
-    return availableBytes;
-  }
-
-  /** Returns the bytes that the nodes on the route accept. A third home need not accept any. */
-  private int getAvailableBytes(int route, long waitingBytes, long nowNanos) {
-    HomeGroup homes = destination.homes();
-    TrafficClass trafficClass = routes.getTrafficClass(route);
-    if (route == Operation.DIRECT) {
-      return homes.findQuorumCredit(
-          destination.coordinator().findWritableMask(homes), trafficClass, waitingBytes, nowNanos);
-    }
-    // The home may also coordinate a slow replica set, whose frames would hold all the credit.
-    SendWindow window = homes.getLink(route).getWindow(trafficClass);
-    return startedOperations.isEmpty()
-        ? window.getCreditBytes(nowNanos)
-        : window.getAvailableBytes(waitingBytes, nowNanos);
+    return byteCount;
   }
 
   private boolean hasEarlierWriteOnOtherRoute(int route, long nowNanos) {
@@ -307,14 +269,10 @@ final class OperationQueue implements Operation.Listener, Backlog.Queue {
 
   private boolean canMeetDeadline(Operation operation, int route, long nowNanos) {
     long marginNanos =
-        wasDelayedByCredit(operation) && !operation.hasOpenAttempt()
+        credit.hasWaitedSince(operation.startNanos) && !operation.hasOpenAttempt()
             ? SendMargin.computeNanos(operation.getTimeoutNanos(), latencies.getMeanNanos(route))
             : 0;
     return operation.getDeadlineNanos() - nowNanos > marginNanos;
-  }
-
-  private boolean wasDelayedByCredit(Operation operation) {
-    return lastCreditWaitNanos - operation.startNanos >= 0;
   }
 
   /**
@@ -420,7 +378,7 @@ final class OperationQueue implements Operation.Listener, Backlog.Queue {
   @Override
   public boolean isFlowing(long nowNanos) {
     return nowNanos - lastSendNanos < Backlog.RECENT_NANOS
-        && nowNanos - lastCreditWaitNanos >= Backlog.RECENT_NANOS;
+        && !credit.hasWaitedSince(nowNanos - Backlog.RECENT_NANOS);
   }
 
   @Override
