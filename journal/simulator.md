@@ -162,9 +162,11 @@ directed tests, in `PrematureRefusalTest` and `StalledChangeTest`, which failed 
 The first fix of 9807 covered only senders that are not a home. The seed passed because its execution had
 diverged; the directed test did not.
 
-Not changed: in 1918, a node reported `LARGE_PACKETS_DROPPED` just as a one-way partition of 9 s ended, and
+In 1918, a node reported `LARGE_PACKETS_DROPPED` just as a one-way partition of 9 s ended, and
 was `SLOW` for about a second. Its eviction fell due in that second, so it got the backoff of a slow node,
-although it had been `DOWN` for the rest of the delay.
+although it had been `DOWN` for the rest of the delay. That was first left as it was. A `SLOW` node is now due
+only once it has been `SLOW` for half of the delay in total. Evicting it without the backoff was rejected by
+reasoning: it would rejoin at once, so its partitions would be copied twice for nothing.
 
 ## Four seeds at 6e89686
 

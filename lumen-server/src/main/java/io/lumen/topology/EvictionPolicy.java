@@ -13,7 +13,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Decides which members are due for eviction: those that have been DOWN or SLOW, in any succession,
- * for the whole delay, and are not in maintenance.
+ * for the whole delay, and are not in maintenance. Eviction as SLOW delays the rejoin, so it also
+ * requires that the member has been SLOW for half of the delay in total.
  *
  * <p>Eviction is suspended while so many members are impaired that the cause is a partition, a
  * power cut or overload. The delay then starts again, or the last node to recover would be evicted.
@@ -21,8 +22,11 @@ import org.jspecify.annotations.Nullable;
 final class EvictionPolicy {
   private static final int MAX_IMPAIRED_PERCENT = 5;
 
+  /** An uninterrupted interval as DOWN or SLOW, of which {@code slowNanos} were SLOW. */
+  private record Impairment(long startNanos, long slowNanos) {}
+
   private final long delayNanos;
-  private final Map<Long, Long> impairedSinceNanosByDiskId = new HashMap<>();
+  private final Map<Long, Impairment> impairmentsByDiskId = new HashMap<>();
   private long lastSuspensionNanos;
   private long lastSampleNanos;
 
@@ -41,18 +45,16 @@ final class EvictionPolicy {
   List<Member> findDueMembers(Ring ring, MembershipView view, long nowNanos, long nowUnixMillis) {
     List<Member> impaired = new ArrayList<>();
     List<Member> due = new ArrayList<>();
-    impairedSinceNanosByDiskId
+    impairmentsByDiskId
         .keySet()
         .removeIf(diskId -> ring.findMember(diskId) == null || !isImpaired(view.find(diskId)));
     for (Member member : ring.getMembers()) {
       NodeInfo node = view.find(member.diskId());
       if (node != null && isImpaired(node)) {
         impaired.add(member);
-        // The time outside the ring does not count: a node shows its recovery only under load.
-        long sinceNanos =
-            impairedSinceNanosByDiskId.computeIfAbsent(
-                member.diskId(), _ -> Math.max(node.stateSinceNanos(), lastSampleNanos));
-        if (nowNanos - sinceNanos >= delayNanos
+        Impairment impairment = extendImpairment(node, nowNanos);
+        if (nowNanos - impairment.startNanos() >= delayNanos
+            && (node.state() == NodeState.DOWN || impairment.slowNanos() >= delayNanos / 2)
             && ring.findMaintenance(member.name(), nowUnixMillis) == null) {
           due.add(member);
         }
@@ -64,6 +66,16 @@ final class EvictionPolicy {
       return List.of();
     }
     return nowNanos - lastSuspensionNanos < delayNanos ? List.of() : due;
+  }
+
+  private Impairment extendImpairment(NodeInfo node, long nowNanos) {
+    // The time outside the ring does not count: a node shows its recovery only under load.
+    long startNanos = Math.max(node.stateSinceNanos(), lastSampleNanos);
+    long slowNanos = node.state() == NodeState.SLOW ? nowNanos - startNanos : 0;
+    return impairmentsByDiskId.merge(
+        node.diskId(),
+        new Impairment(startNanos, slowNanos),
+        (earlier, _) -> new Impairment(earlier.startNanos(), earlier.slowNanos() + slowNanos));
   }
 
   private static boolean isImpaired(@Nullable NodeInfo node) {

@@ -66,6 +66,21 @@ class PlannerTest {
   }
 
   @Test
+  void downNodeThatReturnsIsEvictedOnlyAfterHalfOfTheDelayAsSlow() {
+    Ring ring = createRing(9);
+    var evictions = new EvictionPolicy(DELAY_NANOS, 0);
+    states.put(0, NodeState.DOWN);
+    assertThat(plan(ring, 0, evictions)).isEqualTo(Plan.NONE);
+    states.put(0, NodeState.SLOW);
+    stateSinceNanos = DELAY_NANOS - 1;
+    long dueNanos = stateSinceNanos + DELAY_NANOS / 2;
+
+    assertThat(plan(ring, DELAY_NANOS, evictions)).isEqualTo(Plan.NONE);
+    assertThat(plan(ring, dueNanos - 1, evictions)).isEqualTo(Plan.NONE);
+    assertThat(plan(ring, dueNanos, evictions).ring().getBackoffs()).hasSize(1);
+  }
+
+  @Test
   void timeOutsideTheRingDoesNotCount() {
     var evictions = new EvictionPolicy(DELAY_NANOS, 0);
     states.put(59, NodeState.SLOW);
