@@ -257,6 +257,15 @@ was `DOWN` for nearly all of the delay gets the backoff of a slow one. The secon
 | `LastingFaults`, seeds 1918 and 9811 at 6edc29d | It required a node that was evicted as `SLOW` to vote within 5 minutes. docs/operations.md and `SlowRejoinTest` require it to stay out for 30. | It exempts only the evicted run that the ring's backoff names. `SeedRun` still requires that node to vote once the backoff has ended. |
 | `SeedRun`, seed 9440 at 6edc29d | It waited for an epoch that one node had adopted and lost before its commit, although every node voted in the same stable ring. | It first removes such a ring from the history, as `LastingFaults` already did. The encoding is still compared if that epoch returns. |
 
+Both gaps are now closed:
+
+| Check | Evidence |
+|---|---|
+| `EvictionChecker`: a ring may delay a node's rejoin only if some node's view had it `SLOW` for half of the eviction delay, summed over the execution. | Seed 1918 then failed: 1.03 s as `SLOW`, with a delay of 3 s. That was [a product defect](simulator.md). The seed and a new case of `PlannerTest` pass with the fix. |
+| `RingHistory`: a ring counts as forgotten only if no node with an intact disk had completed the commit that stores it. | `ForgottenRingTest` has one case that the check accepts, and one that it rejects. |
+
+Seeds 1 to 400, 1918, 9440 and 9811 pass with both. Neither check draws a random number or schedules an event.
+
 ## Held handshakes in the availability check
 
 Seed 9779 at 6e89686 counted a link as healthy while `SLOW_HANDSHAKE` had reset it and held every `HELLO` on it, because

@@ -74,6 +74,7 @@ public final class DurabilityChecker {
         .add(content);
     recoveries.remove(node);
     damagedNodes.add(node);
+    cluster.getRings().onDiskLost(node);
     damage.accept(node.getDisk());
   }
 

@@ -68,13 +68,14 @@ public final class SimulatedCluster {
     this.settings = settings;
     simulation = new Simulation(seed);
     network = new SimulatedNetwork(simulation);
-    rings = new RingHistory(this);
+    var evictions = new EvictionChecker(this);
+    rings = new RingHistory(this, evictions);
     durability = new DurabilityChecker(this);
     replicas = new ReplicaChecker(this);
     availability = new AvailabilityChecker(this);
     requests = new CheckedRequests(this);
     operator = new Operator(this);
-    listeners.addAll(List.of(rings, replicas));
+    listeners.addAll(List.of(evictions, rings, replicas));
     if (settings.isTraced()) {
       listeners.add(new RequestTracer());
     }

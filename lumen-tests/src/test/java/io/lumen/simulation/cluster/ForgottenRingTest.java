@@ -5,12 +5,14 @@ import static java.util.function.Function.identity;
 import static java.util.stream.Collectors.counting;
 import static java.util.stream.Collectors.groupingBy;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.lumen.protocol.Frame;
 import io.lumen.protocol.FrameType;
 import io.lumen.protocol.Outcome;
 import io.lumen.protocol.Status;
 import io.lumen.simulation.FrameRule;
+import io.lumen.simulation.SimulatedDisk;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -60,6 +62,48 @@ class ForgottenRingTest extends RingChangeFixture {
     assertAllWritesSaved();
   }
 
+  @Test
+  void checkerAcceptsLossOfUncommittedRing() {
+    startCluster(6);
+    requestRemoval();
+    cluster.getSimulation().runUntil(() -> !getRing().isStable(), MILLISECONDS.toNanos(5000));
+    assertThat(getRing().getEpoch()).isEqualTo(JOINT_EPOCH);
+    cutPower();
+    cluster.getNodes().forEach(SimulatedNode::start);
+
+    cluster.getRings().removeForgottenRing();
+
+    assertThat(getRing().getEpoch()).isOne();
+  }
+
+  @Test
+  void checkerRejectsLossOfCommittedRing() {
+    startCluster(6);
+    List<SimulatedDisk.Snapshot> snapshots =
+        cluster.getNodes().stream().map(node -> node.getDisk().takeSnapshot()).toList();
+    requestRemoval();
+    runForSeconds(5);
+    cutPower();
+    for (int index = 0; index < snapshots.size(); index++) {
+      getNode(index).getDisk().restore(snapshots.get(index));
+      getNode(index).start();
+    }
+
+    assertThatThrownBy(cluster.getRings()::removeForgottenRing)
+        .isInstanceOf(Invariant.Violation.class)
+        .hasMessageContaining("forgotten a ring that it had committed");
+  }
+
+  private void requestRemoval() {
+    Frame reply =
+        sendRequest(
+            createClientLink(),
+            getNode(0),
+            FrameType.REMOVE,
+            Frame.encodeText(getNode(5).getName()));
+    assertThat(reply.status()).isEqualTo(Status.OK);
+  }
+
   private void fetchJointRing() {
     cluster
         .getListeners()
@@ -70,13 +114,7 @@ class ForgottenRingTest extends RingChangeFixture {
                 hasClientJointRing |= senderDiskId == 0 && request.requiredEpoch() == JOINT_EPOCH;
               }
             });
-    Frame reply =
-        sendRequest(
-            createClientLink(),
-            getNode(0),
-            FrameType.REMOVE,
-            Frame.encodeText(getNode(5).getName()));
-    assertThat(reply.status()).isEqualTo(Status.OK);
+    requestRemoval();
     for (int elapsedMillis = 0; !hasClientJointRing && elapsedMillis < 5000; elapsedMillis++) {
       var _ = cluster.getRequests().read(client, meters);
       cluster.getSimulation().runUntil(() -> hasClientJointRing, MILLISECONDS.toNanos(1));
