@@ -20,8 +20,9 @@ import java.util.ArrayList;
 import java.util.List;
 import javax.net.SocketFactory;
 import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** RESP clients that do not read their replies, over TLS. */
 class SlowReadersIT {
@@ -38,8 +39,10 @@ class SlowReadersIT {
     }
   }
 
-  @Test
-  void evictsSlowReadersAndKeepsIdleClients(@TempDir Path directory) throws Exception {
+  @ParameterizedTest(name = "valueLength={0}")
+  @ValueSource(ints = {4096, 65_536})
+  void evictsSlowReadersAndKeepsIdleClients(int valueLength, @TempDir Path directory)
+      throws Exception {
     var files = new CredentialFiles(directory.resolve("credentials"));
     new CredentialsWriter(files.directory(), List.of(), Duration.ofDays(1)).createCluster();
     String token = Files.readString(files.getSecretFile(Role.WRITE)).strip();
@@ -53,7 +56,7 @@ class SlowReadersIT {
         sockets.getLast().setSoTimeout(120_000);
         assertReply(sockets.getLast(), "AUTH " + token, "+OK\r\n");
       }
-      String value = "v".repeat(4096);
+      String value = "v".repeat(valueLength);
       assertReply(sockets.getFirst(), "METER.PUT large 1 " + value, "+SAVED\r\n");
 
       for (Socket slowReader : sockets.subList(IDLE_CLIENT_COUNT, sockets.size())) {
@@ -64,7 +67,7 @@ class SlowReadersIT {
           .until(() -> countEvictions(node) >= SLOW_READER_COUNT / 4);
 
       for (Socket idleClient : sockets.subList(0, IDLE_CLIENT_COUNT)) {
-        assertReply(idleClient, "GET large", "$4096\r\n" + value + "\r\n");
+        assertReply(idleClient, "GET large", "$" + valueLength + "\r\n" + value + "\r\n");
       }
       assertThat(Files.readString(node.getLogPath())).doesNotContain("Exception");
     }
