@@ -16,6 +16,9 @@ abstract class Operation {
   /** The route of an attempt that the local coordinator runs. Any other route is a home's index. */
   static final int DIRECT = -1;
 
+  /** An attempt that has taken this long has met a stall, whatever the usual latency. */
+  private static final long STALL_NANOS = MILLISECONDS.toNanos(1000);
+
   private static final long MIN_RETRY_DELAY_NANOS = MILLISECONDS.toNanos(10);
   private static final long MAX_RETRY_DELAY_NANOS = MILLISECONDS.toNanos(500);
 
@@ -225,6 +228,10 @@ abstract class Operation {
     /** Returns whether a node has answered a part, and so is itself waiting for the rest. */
     final boolean isPartlyAnswered() {
       return partialReplyDelayNanos >= 0;
+    }
+
+    final boolean isStalled(long nowNanos) {
+      return nowNanos - sendNanos > STALL_NANOS;
     }
 
     final void recordPartialReply(long nowNanos) {

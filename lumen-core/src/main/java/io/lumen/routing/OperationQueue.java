@@ -20,9 +20,6 @@ import java.util.ArrayDeque;
  * when the earlier ones are complete, are on that route too, or have met a failure or a stall.
  */
 final class OperationQueue implements Operation.Listener, Backlog.Queue {
-  /** An attempt that has taken this long has met a stall, whatever the usual latency. */
-  private static final long STALL_NANOS = SECONDS.toNanos(1);
-
   /** A relayed record that has no route after this part of its timeout is sent to its homes. */
   private static final int RELAY_TIMEOUT_PERCENT = 40;
 
@@ -192,12 +189,15 @@ final class OperationQueue implements Operation.Listener, Backlog.Queue {
 
   private void hedge(Operation operation, Operation.Attempt attempt, long nowNanos) {
     // Handshakes with further homes would only add to the load of nodes that have just started.
-    if (latencies.hasConverged(attempt.route) || nowNanos - attempt.sendNanos > STALL_NANOS) {
+    if (latencies.hasConverged(attempt.route) || attempt.isStalled(nowNanos)) {
       tracker.requestStandbyLinks();
     }
     int route = routes.selectHedgeRoute(operation, attempt, nowNanos);
-    if (route != RouteSelector.NO_ROUTE
-        && credit.getAvailableBytes(route, 1, startedOperations.isEmpty(), nowNanos) > 0
+    if (route == RouteSelector.NO_ROUTE) {
+      if (attempt.isStalled(nowNanos) && mustLeaveRelayPath(operation, nowNanos)) {
+        leaveRelayPath(operation);
+      }
+    } else if (credit.getAvailableBytes(route, 1, startedOperations.isEmpty(), nowNanos) > 0
         && tryTakeBudget(operation, nowNanos)) {
       environment
           .metrics()
@@ -252,7 +252,7 @@ final class OperationQueue implements Operation.Listener, Backlog.Queue {
       if (!operation.isDone()
           && attempt != null
           && attempt.route != route
-          && nowNanos - attempt.sendNanos < STALL_NANOS
+          && !attempt.isStalled(nowNanos)
           && !attempt.isPartlyAnswered()
           && routes.canSucceed(attempt)
           && (attempt.route == Operation.DIRECT || !routes.isLate(attempt, nowNanos))) {

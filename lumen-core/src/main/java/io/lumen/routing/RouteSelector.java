@@ -66,14 +66,19 @@ final class RouteSelector {
             : homes.isQuorum(attempt.round.getPossibleMask() & confirmedMask));
   }
 
+  /**
+   * A relay that has answered in part hedges the rest itself, or hands it back. A home cannot: it
+   * may be cut off from the other two, which this sender may reach.
+   */
   boolean isLate(Operation.Attempt attempt, long nowNanos) {
-    return !attempt.isPartlyAnswered()
-        && getWaitedNanos(attempt, nowNanos) > getHedgeDelayNanos(attempt.route);
+    return attempt.isPartlyAnswered()
+        ? !kind.isRelayed() && attempt.isStalled(nowNanos)
+        : getWaitedNanos(attempt, nowNanos) > getHedgeDelayNanos(attempt.route);
   }
 
   /** All that was forwarded to a late home is hedged together, which keeps it in order. */
   private long getWaitedNanos(Operation.Attempt attempt, long nowNanos) {
-    return attempt.round == null
+    return attempt.round == null && !attempt.isPartlyAnswered()
         ? homes
             .getLink(attempt.route)
             .getOldestRequestAgeNanos(getTrafficClass(attempt.route), nowNanos)

@@ -13,6 +13,13 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import java.util.Map;
+import io.lumen.network.Address;
+import static java.util.stream.Collectors.partitioningBy;
+import static java.util.stream.Collectors.mapping;
+import static java.util.stream.Collectors.toList;
 
 /** Requests with keys of all partitions that arrive at one node of a large cluster. */
 class RelayTest {
@@ -46,8 +53,8 @@ class RelayTest {
               }
             });
 
-    assertThat(writeAll()).containsOnly(Outcome.SAVED);
-    assertThat(readAll()).doesNotContain(CheckedRequests.FAILED, Records.ABSENT);
+    assertThat(writeAll(origin.getGateway())).containsOnly(Outcome.SAVED);
+    assertThat(readAll(origin.getGateway())).doesNotContain(CheckedRequests.FAILED, Records.ABSENT);
 
     assertThat(receivingSets).containsExactly(2, 8, 14, 20, 21, 22, 23, 24, 25);
   }
@@ -62,16 +69,33 @@ class RelayTest {
     checkOnlyLostKeysFail(0, ReplicaSet.QUORUM_SIZE);
   }
 
+  /** A relay and the homes of its rack still answer each other, but those homes have no quorum. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2})
+  void rackThatOnlyTheClientReachesFailsNoKey(int rackIndex) {
+    Gateway client = cluster.addForwardingClient();
+    writeAll(client);
+    String rack = ring.getRacks().get(rackIndex);
+    Map<Boolean, List<Address>> sides =
+        cluster.getNodes().stream()
+            .collect(partitioningBy(node -> node.getRack().equals(rack), mapping(SimulatedNode::getAddress, toList())));
+    cluster.getNetwork().partition(sides.get(true), sides.get(false));
+
+    assertThat(writeAll(client)).containsOnly(Outcome.SAVED);
+    assertThat(readAll(client)).doesNotContain(CheckedRequests.FAILED, Records.ABSENT);
+    assertThat(writeAll(client)).containsOnly(Outcome.SAVED);
+  }
+
   private void checkOnlyLostKeysFail(int setIndex, int killedCount) {
-    writeAll();
+    writeAll(origin.getGateway());
     ring.getReplicaSets().get(setIndex).homes().stream()
         .limit(killedCount)
         .map(cluster::getNode)
         .forEach(SimulatedNode::kill);
     cluster.getSimulation().runFor(SECONDS.toNanos(1));
 
-    List<Outcome> outcomes = writeAll();
-    List<Long> sequences = readAll();
+    List<Outcome> outcomes = writeAll(origin.getGateway());
+    List<Long> sequences = readAll(origin.getGateway());
 
     assertThat(outcomes).contains(Outcome.UNAVAILABLE);
     for (int index = 0; index < METER_COUNT; index++) {
@@ -83,12 +107,12 @@ class RelayTest {
     }
   }
 
-  private List<Outcome> writeAll() {
+  private List<Outcome> writeAll(Gateway sender) {
     List<Version> versions = meters.stream().map(meter -> meter.createNextVersion(32)).toList();
-    return cluster.join(cluster.getRequests().write(origin.getGateway(), versions));
+    return cluster.join(cluster.getRequests().write(sender, versions));
   }
 
-  private List<Long> readAll() {
-    return cluster.join(cluster.getRequests().read(origin.getGateway(), meters));
+  private List<Long> readAll(Gateway sender) {
+    return cluster.join(cluster.getRequests().read(sender, meters));
   }
 }
