@@ -60,6 +60,8 @@ public final class Link {
   private @Nullable RemoteRun remoteRun;
   private int connectionNumber;
 
+  private long establishedNanos;
+  private long handshakeNanos;
   private long lastUseNanos;
   private long lastReceiveNanos;
 
@@ -116,6 +118,15 @@ public final class Link {
   /** Leaves out the requests that a relay has answered in part. */
   public long getOldestRequestAgeNanos(TrafficClass trafficClass, long nowNanos) {
     return session == null ? 0 : session.pending.getOldestAgeNanos(trafficClass, nowNanos);
+  }
+
+  long getEstablishedNanos() {
+    return establishedNanos;
+  }
+
+  /** Returns how long the last established connection took to open. */
+  long getHandshakeNanos() {
+    return handshakeNanos;
   }
 
   long getLastReceiveNanos() {
@@ -364,6 +375,8 @@ public final class Link {
     remoteHello = remote;
     recordReply(run);
     connectionNumber++;
+    establishedNanos = lastReceiveNanos;
+    handshakeNanos = establishedNanos - established.startNanos;
     backoff.recordSuccess();
     // Each callback may close the link.
     owner.onEstablished(this, remote);

@@ -16,12 +16,11 @@ public final class LinkPool {
   private static final long IDLE_TIMEOUT_NANOS = SECONDS.toNanos(30);
   private static final long MAX_SILENCE_NANOS = MILLISECONDS.toNanos(250);
 
-  private static final int MAX_OPENING_LINKS = 3;
-
   private final Scheduler scheduler;
   private final Network network;
   private final LinkOwner owner;
   private final AddressBook addresses;
+  private final HandshakeLoad handshakeLoad;
   private final Map<Long, Link> links = new LinkedHashMap<>();
 
   /** Tells where a disk is. */
@@ -34,6 +33,7 @@ public final class LinkPool {
     this.network = network;
     this.owner = owner;
     this.addresses = addresses;
+    handshakeLoad = new HandshakeLoad(scheduler.getNanos());
   }
 
   /** Returns the link to a disk. It stays the same object while it is established. */
@@ -48,6 +48,7 @@ public final class LinkPool {
     Address address = link.isEstablished() ? null : addresses.findAddress(diskId);
     if (address != null) {
       link.connect(address);
+      handshakeLoad.addLink(link);
     }
     return link;
   }
@@ -65,19 +66,14 @@ public final class LinkPool {
         .toList();
   }
 
-  /**
-   * Returns whether more first handshakes are in progress than one stalled replica set explains.
-   */
-  public boolean isOpeningManyLinks(long nowNanos) {
-    int count = 0;
-    for (Link link : links.values()) {
-      count += link.getConnectingNanos(nowNanos) >= 0 && !link.hasFailed() ? 1 : 0;
-    }
-    return count > MAX_OPENING_LINKS;
+  /** Returns whether links that no request needs yet may be opened; see {@link HandshakeLoad}. */
+  public boolean canOpenOptionalLinks(long nowNanos) {
+    return !handshakeLoad.isHigh(nowNanos);
   }
 
   /** Closes the links that have timed out or are unused. Call it periodically. */
   public void expireLinks(long nowNanos) {
+    handshakeLoad.removeEndedHandshakes(nowNanos);
     for (Link link : new ArrayList<>(links.values())) {
       link.expire(nowNanos);
       if (link.getIdleNanos(nowNanos) > IDLE_TIMEOUT_NANOS) {

@@ -8,14 +8,17 @@ import java.util.function.LongConsumer;
 
 /**
  * The unanswered writes, or the unanswered reads, of one router. It decides who gives way when
- * queues wait for credit. While another queue flows, a slow one is refused what it could not send
- * in time, once it has more memory than is free. While none flows, the producers are slowed.
+ * queues wait for credit. While as many queues flow as wait, a slow one is refused what it could
+ * not send in time, once it has more memory than is free. Otherwise the producers are slowed.
  */
 final class Backlog {
   /** What a queue tells its backlog. */
   interface Queue {
     /** Returns whether it has recently been sending, without waiting for credit. */
     boolean isFlowing(long nowNanos);
+
+    /** Returns whether it has recently waited for credit, or is waiting for a route. */
+    boolean isWaiting(long nowNanos);
 
     /** Returns the bytes that its homes answer in this time, at their recent rate. */
     long predictAnsweredBytes(long durationNanos, long nowNanos);
@@ -37,7 +40,8 @@ final class Backlog {
   private long creditWaitNanos;
   private long congestionStartNanos;
   private long producerLimitBytes = Long.MAX_VALUE;
-  private boolean hasFlowingQueue;
+  private int waitingCount;
+  private boolean isMostlyFlowing;
 
   Backlog(long maxBytes, long timeoutNanos, long nowNanos) {
     this.maxBytes = maxBytes;
@@ -81,8 +85,9 @@ final class Backlog {
 
   /** Returns whether a queue with this many unsent bytes must refuse further records. */
   boolean mustShed(Queue queue, long unsentBytes, long nowNanos) {
-    return hasFlowingQueue
-        && unsentBytes > Math.max(maxBytes - pendingBytes, maxBytes / (2L * queues.size()))
+    return isMostlyFlowing
+        && unsentBytes
+            > Math.max(maxBytes - pendingBytes, maxBytes / (2L * Math.max(1, waitingCount)))
         && unsentBytes
             > queue.predictAnsweredBytes(SendMargin.getMaxWaitNanos(timeoutNanos), nowNanos);
   }
@@ -94,13 +99,17 @@ final class Backlog {
         nowNanos - congestionStartNanos < timeoutNanos
             ? INITIAL_PRODUCER_LIMIT_BYTES
             : MIN_PRODUCER_LIMIT_BYTES;
-    hasFlowingQueue = false;
-    for (int index = 0; isCongested && !hasFlowingQueue && index < queues.size(); index++) {
-      hasFlowingQueue = queues.get(index).isFlowing(nowNanos);
-      limitBytes += queues.get(index).predictAnsweredBytes(timeoutNanos / 3, nowNanos);
+    int flowingCount = 0;
+    waitingCount = 0;
+    for (int index = 0; isCongested && index < queues.size(); index++) {
+      Queue queue = queues.get(index);
+      flowingCount += queue.isFlowing(nowNanos) ? 1 : 0;
+      waitingCount += queue.isWaiting(nowNanos) ? 1 : 0;
+      limitBytes += queue.predictAnsweredBytes(timeoutNanos / 3, nowNanos);
     }
+    isMostlyFlowing = flowingCount >= Math.max(1, waitingCount);
     limitBytes =
-        isCongested && !hasFlowingQueue && limitBytes < maxBytes ? limitBytes : Long.MAX_VALUE;
+        isCongested && !isMostlyFlowing && limitBytes < maxBytes ? limitBytes : Long.MAX_VALUE;
     if (limitBytes != producerLimitBytes) {
       producerLimitBytes = limitBytes;
       limitListener.accept(limitBytes);

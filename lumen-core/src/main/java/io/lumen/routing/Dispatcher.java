@@ -160,9 +160,28 @@ final class Dispatcher {
                 .toArray());
         path = paths.countRecord(setIndex);
       }
-      int nextIndex = path == PathPolicy.Path.RELAYED ? relaySets[setIndex] : setIndex;
+      boolean usesRelay =
+          path == PathPolicy.Path.RELAYED
+              || (mayRelay && tryKeepRelay(setIndex, request.isWrite()));
+      int nextIndex = usesRelay ? relaySets[setIndex] : setIndex;
       addRecord(request, index, nextIndex, nextIndex != setIndex);
     }
+  }
+
+  /**
+   * Returns whether a set that has left the relayed path still uses its relay, and then opens its
+   * links. Otherwise all traffic would wait for those handshakes.
+   */
+  private boolean tryKeepRelay(int setIndex, boolean isWrite) {
+    ReplicaSetQueues set = sets[setIndex];
+    if (set != null && set.tracker.hasReachedHome()) {
+      return false;
+    }
+    activateSet(setIndex);
+    ReplicaSetQueues relay = sets[relaySets[setIndex]];
+    return relay != null
+        && relay.tracker.hasReachedHome()
+        && relay.hasQueue(OperationKind.forRecords(isWrite, true));
   }
 
   private void resubmitRecord(Request request, int index) {
@@ -262,8 +281,9 @@ final class Dispatcher {
     queueEnvironment.budget().update(nowNanos);
     // Resubmitted records append their sets to the list.
     for (int index = 0; index < activeSets.size(); index++) {
-      if (activeSets.get(index).isSaturatedRelay(nowNanos)) {
-        replaceRelay(activeSets.get(index), nowNanos);
+      ReplicaSetQueues set = activeSets.get(index);
+      if (set.tracker.isSaturated(nowNanos) && set.isLateRelay(nowNanos)) {
+        replaceRelay(set, nowNanos);
       }
     }
     activeSets.removeIf(
@@ -275,12 +295,14 @@ final class Dispatcher {
     queueEnvironment.readBacklog().update(nowNanos);
   }
 
-  /** Makes the next row the relay of this column, unless that row or all relays are late too. */
+  /** Makes the next row the relay of this column, unless that row or most relays are late too. */
   private void replaceRelay(ReplicaSetQueues relay, long nowNanos) {
     int oldIndex = relay.getSetIndex();
     int newIndex = RelayGrid.computeNextRowSet(oldIndex, sets.length);
     ReplicaSetQueues next = sets[newIndex];
+    long lateCount = activeSets.stream().filter(set -> set.isLateRelay(nowNanos)).count();
     if ((next == null || !next.tracker.isSaturated(nowNanos))
+        && 2 * lateCount <= RelayGrid.computeWidth(sets.length)
         && queueEnvironment.bypassPermits().tryAcquire(oldIndex, nowNanos)) {
       Arrays.setAll(relaySets, index -> relaySets[index] == oldIndex ? newIndex : relaySets[index]);
       // Its own keys need no relay, as their links are open.

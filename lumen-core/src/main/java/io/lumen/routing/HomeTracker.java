@@ -62,6 +62,7 @@ final class HomeTracker {
   private long fallbackStartNanos;
 
   private boolean hasSeenQuorum;
+  private boolean hasReachedHome;
   private PathPolicy.Path path = PathPolicy.Path.RELAYED;
   private boolean hasStandbyLinks;
 
@@ -97,6 +98,7 @@ final class HomeTracker {
     resumeNanos = hasGap ? nowNanos : resumeNanos;
     firstQuorumNanos = hasSeenQuorum ? firstQuorumNanos : nowNanos;
     hasSeenQuorum |= hasQuorum();
+    hasReachedHome |= getTargetMask() != 0;
     if (hasGap || hasQuorum()) {
       lastQuorumNanos = nowNanos;
     }
@@ -108,13 +110,12 @@ final class HomeTracker {
     }
   }
 
-  /** While many handshakes are in progress, this process is the likelier cause of a delay. */
   private boolean needsStandbyLinks(int preferredIndex, long nowNanos) {
     return homes.getLink(preferredIndex).hasFailed()
         || isAvoided(preferredIndex, nowNanos)
         || ((nowNanos - standbyConnectNanos >= 0
                 || homes.getUnconfirmedNanos(preferredIndex, nowNanos) > MAX_CONNECT_WAIT_NANOS)
-            && !links.isOpeningManyLinks(nowNanos));
+            && links.canOpenOptionalLinks(nowNanos));
   }
 
   boolean isDirect() {
@@ -132,6 +133,11 @@ final class HomeTracker {
 
   boolean hasQuorum() {
     return homes.isQuorum(homes.getConfirmedMask());
+  }
+
+  /** Returns false while the first links to these homes are being opened. */
+  boolean hasReachedHome() {
+    return hasReachedHome;
   }
 
   /** Returns the homes that can be forwarded to. */

@@ -8,7 +8,6 @@ import io.lumen.protocol.Outcome;
 import io.lumen.quorum.HomeGroup;
 import io.lumen.quorum.RequestMetrics;
 import io.lumen.quorum.Round;
-import io.lumen.ring.ReplicaSet;
 import java.util.ArrayDeque;
 
 /**
@@ -20,9 +19,6 @@ import java.util.ArrayDeque;
  * when the earlier ones are complete, are on that route too, or have met a failure or a stall.
  */
 final class OperationQueue implements Operation.Listener, Backlog.Queue {
-  /** A relayed record that has no route after this part of its timeout is sent to its homes. */
-  private static final int RELAY_TIMEOUT_PERCENT = 40;
-
   /** Longer than a saturated replica set takes to answer what it has granted credit for. */
   private static final long OVERLOAD_HEDGE_DELAY_NANOS = SECONDS.toNanos(2);
 
@@ -36,6 +32,7 @@ final class OperationQueue implements Operation.Listener, Backlog.Queue {
   private final LatencyEstimator latencies = new LatencyEstimator();
   private final RouteSelector routes;
   private final CreditGate credit;
+  private final HoldPolicy holds;
   private final UnsentBatches unsent;
   private final ArrayDeque<Operation> startedOperations = new ArrayDeque<>();
   private final DecayingSum answeredBytes;
@@ -55,6 +52,7 @@ final class OperationQueue implements Operation.Listener, Backlog.Queue {
     this.environment = environment;
     backlog = environment.getBacklog(kind.isWrite());
     routes = new RouteSelector(kind, tracker, latencies);
+    holds = new HoldPolicy(destination.homes(), routes, environment.bypassPermits());
     unsent = new UnsentBatches(kind, destination, this);
     lastProcessNanos = environment.scheduler().getNanos();
     answeredBytes = new DecayingSum(lastProcessNanos);
@@ -161,9 +159,9 @@ final class OperationQueue implements Operation.Listener, Backlog.Queue {
       }
     } else if (state == OperationState.BYPASSING) {
       // Open attempts are awaited for a while, so that a refusal stays certain.
-      if (operation.hasOpenAttempt() && !hasRelayTimedOut(operation, nowNanos)) {
+      if (operation.hasOpenAttempt() && !HoldPolicy.hasRelayTimedOut(operation, nowNanos)) {
         return;
-      } else if (tryAcquireBypass(nowNanos)) {
+      } else if (holds.tryAcquireBypass(nowNanos)) {
         leaveRelayPath(operation);
       } else {
         operation.transitionTo(OperationState.SENT);
@@ -194,7 +192,7 @@ final class OperationQueue implements Operation.Listener, Backlog.Queue {
     }
     int route = routes.selectHedgeRoute(operation, attempt, nowNanos);
     if (route == RouteSelector.NO_ROUTE) {
-      if (attempt.isStalled(nowNanos) && mustLeaveRelayPath(operation, nowNanos)) {
+      if (attempt.isStalled(nowNanos) && HoldPolicy.mustHandBack(operation, nowNanos)) {
         leaveRelayPath(operation);
       }
     } else if (credit.getAvailableBytes(route, 1, startedOperations.isEmpty(), nowNanos) > 0
@@ -236,6 +234,10 @@ final class OperationQueue implements Operation.Listener, Backlog.Queue {
   /** Returns the available bytes of the route. If there are none, the operation waits for them. */
   private int requestCredit(int route, long waitingBytes, long nowNanos) {
     if (route == RouteSelector.NO_ROUTE) {
+      if (!tracker.hasReachedHome()) {
+        // The first handshakes slow a producer as a lack of credit does.
+        backlog.recordCreditWait(nowNanos);
+      }
       return 0;
     }
     int byteCount =
@@ -275,10 +277,6 @@ final class OperationQueue implements Operation.Listener, Backlog.Queue {
     return operation.getDeadlineNanos() - nowNanos > marginNanos;
   }
 
-  /**
-   * Returns whether an operation with no route waits for one. Suspicion alone refuses nothing: it
-   * waits, unsent, until the probes have failed.
-   */
   private boolean tryHold(Operation operation, long nowNanos) {
     environment.directory().requestRefresh(null);
     // The largest request must fit, because the first one of a router waits for its probes.
@@ -286,34 +284,8 @@ final class OperationQueue implements Operation.Listener, Backlog.Queue {
     if (operation.getLastAttempt() == null && unsent.getByteCount() > maxHeldBytes) {
       operation.recordOverload();
       return false;
-    } else if (mustLeaveRelayPath(operation, nowNanos)) {
-      return false;
-    } else if (routes.isRoutePending(operation, nowNanos)) {
-      return true;
-    } else if (operation.mayHaveApplied() || operation.getState() == OperationState.RETRYABLE) {
-      operation.forgetRefusals();
-      return true;
     }
-    // One home's refusal can arrive before the others have reconnected and answered a probe.
-    return (operation.getTriedMask() == 0 && !routes.hasHoldExpired(nowNanos))
-        || (operation.getTriedMask() != ReplicaSet.OLD_HOME_MASK
-            && nowNanos - operation.startNanos < HomeGroup.PROBE_ROUND_NANOS);
-  }
-
-  private static boolean hasRelayTimedOut(Operation operation, long nowNanos) {
-    return nowNanos - operation.startNanos
-        > operation.getTimeoutNanos() * RELAY_TIMEOUT_PERCENT / 100;
-  }
-
-  private boolean mustLeaveRelayPath(Operation operation, long nowNanos) {
-    return hasRelayTimedOut(operation, nowNanos)
-        && (kind.isRelayed() ? tryAcquireBypass(nowNanos) : operation.hasRelayedRecords());
-  }
-
-  private boolean tryAcquireBypass(long nowNanos) {
-    return environment
-        .bypassPermits()
-        .tryAcquire(destination.homes().getReplicaSet().index(), nowNanos);
+    return holds.tryHold(operation, nowNanos);
   }
 
   private void giveUp(Operation operation, int route, long nowNanos) {
@@ -377,8 +349,13 @@ final class OperationQueue implements Operation.Listener, Backlog.Queue {
 
   @Override
   public boolean isFlowing(long nowNanos) {
-    return nowNanos - lastSendNanos < Backlog.RECENT_NANOS
-        && !credit.hasWaitedSince(nowNanos - Backlog.RECENT_NANOS);
+    return nowNanos - lastSendNanos < Backlog.RECENT_NANOS && !isWaiting(nowNanos);
+  }
+
+  @Override
+  public boolean isWaiting(long nowNanos) {
+    return credit.hasWaitedSince(nowNanos - Backlog.RECENT_NANOS)
+        || (!unsent.isEmpty() && (hasStandingQueue() || !tracker.hasReachedHome()));
   }
 
   @Override

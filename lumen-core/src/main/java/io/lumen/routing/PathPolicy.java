@@ -45,6 +45,9 @@ final class PathPolicy {
 
   private static final int BEGIN_RELAY_RECORD_COUNT = 400;
 
+  /** Longer than the meters' reporting period, or each burst would begin on the few relays. */
+  private static final int MIN_SPARSE_PERIODS = 20;
+
   /** Fewer records do not show whether a new sender has keys of few sets or of all. */
   private static final int MIN_SAMPLE_COUNT = 32;
 
@@ -66,7 +69,9 @@ final class PathPolicy {
   private int remainingLimitedPeriods;
   private long saturatedRecordCount;
   private boolean isDirect = true;
-  private boolean isSparse = true;
+
+  /** The periods since the traffic was last too dense for relays. */
+  private int sparsePeriodCount = MIN_SPARSE_PERIODS;
 
   private static final class Usage {
     ReplicaSet replicaSet;
@@ -141,6 +146,7 @@ final class PathPolicy {
         usages[usage.replicaSet.index()] = null;
       }
     }
+    sparsePeriodCount = Math.min(sparsePeriodCount + 1, MIN_SPARSE_PERIODS);
     saturatedPeriodCount = isSaturated ? saturatedPeriodCount + 1 : 0;
     if (saturatedPeriodCount == MIN_SATURATED_PERIODS) {
       remainingLimitedPeriods = MAX_LIMITED_PERIODS;
@@ -169,16 +175,18 @@ final class PathPolicy {
     int directCount = isNew ? 0 : countDirectSets(remote);
     List<Usage> others = remote.subList(directCount, remote.size());
     long recordCount = others.stream().mapToLong(usage -> usage.recordCount).sum();
-    isSparse =
-        recordCount
-            <= (long) others.size()
-                * (isSparse ? END_RELAY_RECORD_COUNT : BEGIN_RELAY_RECORD_COUNT);
+    long maxSparseCount = isSparse() ? END_RELAY_RECORD_COUNT : BEGIN_RELAY_RECORD_COUNT;
+    sparsePeriodCount = recordCount > others.size() * maxSparseCount ? 0 : sparsePeriodCount;
     boolean isRelayed =
         isNew
             || (hasRelays
-                && isSparse
+                && isSparse()
                 && usedCount - directCount > RelayGrid.computeWidth(usages.length));
     others.forEach(usage -> usage.path = isRelayed ? Path.RELAYED : Path.FORWARDED);
+  }
+
+  private boolean isSparse() {
+    return sparsePeriodCount == MIN_SPARSE_PERIODS;
   }
 
   /** Returns how many of the sets, the busiest first, take the direct path. */

@@ -56,12 +56,15 @@ final class ReplicaSetQueues {
     return isActive;
   }
 
-  /** Returns whether these homes are saturated, and do not take what they should relay. */
-  boolean isSaturatedRelay(long nowNanos) {
-    return tracker.isSaturated(nowNanos)
-        && RELAYED_KINDS.stream()
-            .map(this::findQueue)
-            .anyMatch(queue -> queue != null && !queue.isFlowing(nowNanos));
+  /** Returns whether operations that these homes should relay have waited for their credit. */
+  boolean isLateRelay(long nowNanos) {
+    return RELAYED_KINDS.stream()
+        .map(this::findQueue)
+        .anyMatch(queue -> queue != null && !queue.isFlowing(nowNanos));
+  }
+
+  boolean hasQueue(OperationKind kind) {
+    return findQueue(kind) != null;
   }
 
   /** Hands back the operations that these homes should relay. */

@@ -19,6 +19,11 @@ class BacklogTest {
     }
 
     @Override
+    public boolean isWaiting(long nowNanos) {
+      return !isFlowing;
+    }
+
+    @Override
     public long predictAnsweredBytes(long durationNanos, long nowNanos) {
       return bytesPerSecond * durationNanos / SECONDS.toNanos(1);
     }
@@ -39,6 +44,16 @@ class BacklogTest {
 
     backlog.update(Backlog.RECENT_NANOS);
     assertThat(limitBytes).isEqualTo(Long.MAX_VALUE);
+  }
+
+  @Test
+  void burstShedsNothingWhileMostQueuesWait() {
+    backlog.addQueue(new FakeQueue(false, MIB));
+    backlog.addQueue(new FakeQueue(true, MIB));
+    backlog.addPendingBytes(32 * MIB);
+    backlog.update(0);
+    assertThat(limitBytes).isEqualTo(7 * MIB);
+    assertThat(backlog.mustShed(slowQueue, 20 * MIB, 0)).isFalse();
   }
 
   @Test

@@ -33,6 +33,9 @@ class PathPolicyTest {
     assertThat(runPeriods(10, SET_COUNT, 155, false)).containsOnly(RELAYED);
     assertThat(runPeriods(2, SET_COUNT, 1550, false)).containsOnly(FORWARDED);
     assertThat(runPeriods(10, SET_COUNT, 550, false)).containsOnly(FORWARDED);
+    assertThat(runPeriods(15, SET_COUNT, 155, false))
+        .as("between two bursts")
+        .containsOnly(FORWARDED);
     assertThat(runPeriods(10, SET_COUNT, 155, false)).containsOnly(RELAYED);
     assertThat(runPeriods(10, SET_COUNT, 550, false)).containsOnly(RELAYED);
   }

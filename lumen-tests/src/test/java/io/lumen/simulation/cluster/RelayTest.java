@@ -1,31 +1,37 @@
 package io.lumen.simulation.cluster;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
+import static java.util.stream.Collectors.mapping;
+import static java.util.stream.Collectors.partitioningBy;
+import static java.util.stream.Collectors.toList;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.lumen.network.Address;
 import io.lumen.protocol.Frame;
+import io.lumen.protocol.FrameType;
 import io.lumen.protocol.Outcome;
 import io.lumen.protocol.Records;
 import io.lumen.ring.ReplicaSet;
 import io.lumen.ring.Ring;
+import io.lumen.simulation.FrameRule;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import java.util.Map;
-import io.lumen.network.Address;
-import static java.util.stream.Collectors.partitioningBy;
-import static java.util.stream.Collectors.mapping;
-import static java.util.stream.Collectors.toList;
 
 /** Requests with keys of all partitions that arrive at one node of a large cluster. */
 class RelayTest {
   /** 27 replica sets: a grid that is 6 wide, with an incomplete last row. */
   private static final int CLUSTER_SIZE = 81;
 
+  private static final int GRID_WIDTH = 6;
   private static final int METER_COUNT = 500;
 
   private final SimulatedCluster cluster =
@@ -78,12 +84,59 @@ class RelayTest {
     String rack = ring.getRacks().get(rackIndex);
     Map<Boolean, List<Address>> sides =
         cluster.getNodes().stream()
-            .collect(partitioningBy(node -> node.getRack().equals(rack), mapping(SimulatedNode::getAddress, toList())));
+            .collect(
+                partitioningBy(
+                    node -> node.getRack().equals(rack),
+                    mapping(SimulatedNode::getAddress, toList())));
     cluster.getNetwork().partition(sides.get(true), sides.get(false));
 
     assertThat(writeAll(client)).containsOnly(Outcome.SAVED);
     assertThat(readAll(client)).doesNotContain(CheckedRequests.FAILED, Records.ABSENT);
     assertThat(writeAll(client)).containsOnly(Outcome.SAVED);
+  }
+
+  /** A client that is short of CPU sees all its handshakes end late, one after another. */
+  @Test
+  void clientWhoseHandshakesAreAllSlowOpensNoFurtherLinks() {
+    // Until gossip has spread every address, the client would avoid some homes.
+    cluster.getSimulation().runFor(SECONDS.toNanos(5));
+    Gateway client = cluster.addForwardingClient();
+    List<FrameRule> rules = holdHandshakes(client);
+    CompletableFuture<List<Outcome>> outcomes = startWriteAll(client);
+    cluster.getSimulation().runFor(MILLISECONDS.toNanos(1400));
+    List<FrameRule> matchedRules = rules.stream().filter(FrameRule::hasMatched).toList();
+    assertThat(matchedRules).hasSize(GRID_WIDTH);
+
+    matchedRules.subList(0, GRID_WIDTH - 2).forEach(cluster.getNetwork()::removeRule);
+    cluster.getSimulation().runFor(MILLISECONDS.toNanos(1400));
+    assertThat(rules.stream().filter(FrameRule::hasMatched)).hasSize(GRID_WIDTH);
+
+    rules.forEach(cluster.getNetwork()::removeRule);
+    assertThat(cluster.join(outcomes)).containsOnly(Outcome.SAVED);
+  }
+
+  @Test
+  void busyClientKeepsItsRelaysUntilItHasLinksToTheHomes() {
+    Gateway client = cluster.addForwardingClient();
+    writeAll(client);
+    List<FrameRule> rules = holdHandshakes(client);
+
+    List<CompletableFuture<List<Outcome>>> replies = new ArrayList<>();
+    for (int callIndex = 0; callIndex < 115; callIndex++) {
+      replies.add(startWriteAll(client));
+      cluster.getSimulation().runFor(MILLISECONDS.toNanos(10));
+    }
+    cluster.getSimulation().runFor(MILLISECONDS.toNanos(200));
+
+    assertThat(rules.stream().filter(FrameRule::hasMatched)).hasSizeGreaterThan(2 * GRID_WIDTH);
+    assertThat(replies)
+        .allMatch(
+            reply -> reply.isDone() && reply.join().stream().allMatch(Outcome::isAcknowledged));
+  }
+
+  private List<FrameRule> holdHandshakes(Gateway client) {
+    return new FrameHolds(cluster)
+        .hold(List.of(client.getAddress()), cluster.getAddresses(), FrameType.HELLO);
   }
 
   private void checkOnlyLostKeysFail(int setIndex, int killedCount) {
@@ -108,8 +161,12 @@ class RelayTest {
   }
 
   private List<Outcome> writeAll(Gateway sender) {
+    return cluster.join(startWriteAll(sender));
+  }
+
+  private CompletableFuture<List<Outcome>> startWriteAll(Gateway sender) {
     List<Version> versions = meters.stream().map(meter -> meter.createNextVersion(32)).toList();
-    return cluster.join(cluster.getRequests().write(sender, versions));
+    return cluster.getRequests().write(sender, versions);
   }
 
   private List<Long> readAll(Gateway sender) {
