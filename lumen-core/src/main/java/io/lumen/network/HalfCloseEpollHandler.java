@@ -1,5 +1,6 @@
 package io.lumen.network;
 
+import io.netty.channel.DefaultSelectStrategyFactory;
 import io.netty.channel.IoHandle;
 import io.netty.channel.IoHandler;
 import io.netty.channel.IoHandlerContext;
@@ -17,8 +18,9 @@ import io.netty.channel.epoll.EpollIoOps;
  * the reply. An edge-triggered mask without events keeps it added, and causes no repeated wake-ups.
  */
 record HalfCloseEpollHandler(IoHandler delegate) implements IoHandler {
-  static IoHandlerFactory createFactory() {
-    IoHandlerFactory factory = EpollIoHandler.newFactory();
+  static IoHandlerFactory createFactory(int maxEventCount) {
+    IoHandlerFactory factory =
+        EpollIoHandler.newFactory(maxEventCount, DefaultSelectStrategyFactory.INSTANCE);
     return executor -> new HalfCloseEpollHandler(factory.newHandler(executor));
   }
 

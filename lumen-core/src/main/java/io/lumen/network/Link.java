@@ -120,7 +120,7 @@ public final class Link {
     return session == null ? 0 : session.pending.getOldestAgeNanos(trafficClass, nowNanos);
   }
 
-  long getEstablishedNanos() {
+  public long getEstablishedNanos() {
     return establishedNanos;
   }
 
@@ -274,10 +274,11 @@ public final class Link {
       FrameType type, Fence fence, int allowance, ByteBuffer body, ReplyHandler handler) {
     lastUseNanos = scheduler.getNanos();
     int byteCount = Frame.HEADER_BYTES + body.remaining();
-    long id = Objects.requireNonNull(session).pending.add(type, byteCount, handler, lastUseNanos);
+    PendingRequests pending = Objects.requireNonNull(session).pending;
+    long id = pending.add(type, byteCount, handler, lastUseNanos);
     return new Frame(
         type,
-        Status.OK,
+        pending.getWindow(type.getTrafficClass()).takeWaitReport() ? Status.OVERLOADED : Status.OK,
         id,
         fence.epoch(),
         fence.changeEpoch(),

@@ -62,9 +62,16 @@ public final class NettyNetwork implements Network {
 
   /** Creates an event loop, whose daemon thread starts with its first task. */
   public static EventLoop startEventLoop(String threadName) {
+    return startEventLoop(threadName, 0);
+  }
+
+  /** The same; it runs its tasks after reading {@code maxSocketsPerTurn}, or all if that is 0. */
+  public static EventLoop startEventLoop(String threadName, int maxSocketsPerTurn) {
     var threadFactory = new DefaultThreadFactory(threadName, true);
     var ioFactory =
-        Epoll.isAvailable() ? HalfCloseEpollHandler.createFactory() : NioIoHandler.newFactory();
+        Epoll.isAvailable()
+            ? HalfCloseEpollHandler.createFactory(maxSocketsPerTurn)
+            : NioIoHandler.newFactory();
     return PollingEventLoop.create(threadFactory, ioFactory);
   }
 

@@ -12,12 +12,22 @@ public final class SendWindow {
   /** A smaller packet costs a node much more than its records do. */
   public static final int EFFICIENT_PACKET_BYTES = 16 << 10;
 
+  /**
+   * Equally slow homes stay near their credit. Only one that is slower than a quorum exceeds this.
+   */
+  private static final int MAX_CREDIT_PERCENT = 150;
+
+  private static final long LAG_LIFETIME_NANOS = SECONDS.toNanos(1);
+
   private final int initialCreditBytes;
   private int creditBytes;
   private long grantNanos;
   private long pendingBytes;
   private long waitNanos;
   private boolean wasAwaited;
+  private long lagNanos;
+  private boolean hasLagged;
+  private boolean hasUnreportedWait;
 
   /** No request of this class below this ID is pending; see {@link PendingRequests}. */
   long oldestId;
@@ -34,6 +44,34 @@ public final class SendWindow {
   void setCreditBytes(int byteCount, long nowNanos) {
     creditBytes = byteCount;
     grantNanos = nowNanos;
+  }
+
+  /** Makes the next request tell the node that its sender has waited for credit. */
+  public void requestWaitReport() {
+    hasUnreportedWait = true;
+  }
+
+  boolean takeWaitReport() {
+    boolean isDue = hasUnreportedWait;
+    hasUnreportedWait = false;
+    return isDue;
+  }
+
+  /**
+   * Returns whether the node must lose a copy, and records it if so. A node may exceed its credit
+   * until it is late, because it may only have been interrupted. One that has just lost a copy may
+   * not: a slow disk would take seconds for what a fast sender adds in that time.
+   */
+  public boolean checkLag(boolean isLate, long nowNanos) {
+    long limitBytes = Math.max(EFFICIENT_PACKET_BYTES, getCreditBytes(nowNanos));
+    boolean isLagging =
+        pendingBytes > limitBytes * MAX_CREDIT_PERCENT / 100
+            && (isLate || (hasLagged && nowNanos - lagNanos < LAG_LIFETIME_NANOS));
+    if (isLagging) {
+      hasLagged = true;
+      lagNanos = nowNanos;
+    }
+    return isLagging;
   }
 
   /** Records that a request cannot be sent until this window or another has credit. */

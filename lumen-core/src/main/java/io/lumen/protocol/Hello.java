@@ -13,6 +13,8 @@ import java.nio.ByteBuffer;
  * @param isReceiverRolledBack in a reply: the sender has witnessed a later commit of an earlier run
  *     of the receiver's disk than the one that the receiver recovered
  * @param receiverDiskId in a request: the disk that the sender expects to answer, or 0 for any
+ * @param votingEpoch in a reply: the sender's epoch if it votes on all its partitions and takes new
+ *     keys, which saves the receiver its first probe; otherwise 0
  */
 public record Hello(
     long clusterId,
@@ -21,13 +23,21 @@ public record Hello(
     long recoveredCommit,
     boolean isReceiverRolledBack,
     long receiverDiskId,
-    Versions versions) {
+    Versions versions,
+    int votingEpoch) {
   private static final int MAGIC = 0x4E4D554C;
   private static final int LAYOUT_VERSION = 1;
 
   public Hello withReceiver(long expectedDiskId) {
     return new Hello(
-        clusterId, diskId, runId, recoveredCommit, isReceiverRolledBack, expectedDiskId, versions);
+        clusterId,
+        diskId,
+        runId,
+        recoveredCommit,
+        isReceiverRolledBack,
+        expectedDiskId,
+        versions,
+        0);
   }
 
   public static Hello forClient(long clusterId) {
@@ -35,7 +45,7 @@ public record Hello(
   }
 
   public static Hello forClient(long clusterId, Versions versions) {
-    return new Hello(clusterId, 0, 0, 0, false, 0, versions);
+    return new Hello(clusterId, 0, 0, 0, false, 0, versions, 0);
   }
 
   public static Hello decode(ByteBuffer body) {
@@ -55,7 +65,8 @@ public record Hello(
         source.getBoolean(),
         // Protocol 1 ends here.
         source.hasRemaining() ? source.getLong() : 0,
-        source.hasRemaining() ? Versions.decode(source) : Versions.PROTOCOL_1);
+        source.hasRemaining() ? Versions.decode(source) : Versions.PROTOCOL_1,
+        source.hasRemaining() ? source.getInt() : 0);
   }
 
   public ByteBuffer encode() {
@@ -69,6 +80,6 @@ public record Hello(
             .putLong(recoveredCommit)
             .putBoolean(isReceiverRolledBack)
             .putLong(receiverDiskId);
-    return versions.encode(sink).toBuffer();
+    return versions.encode(sink).putInt(votingEpoch).toBuffer();
   }
 }

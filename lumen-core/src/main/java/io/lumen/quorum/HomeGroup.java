@@ -12,6 +12,7 @@ import io.lumen.network.SendWindow;
 import io.lumen.protocol.ByteSink;
 import io.lumen.protocol.Frame;
 import io.lumen.protocol.FrameType;
+import io.lumen.protocol.Hello;
 import io.lumen.protocol.Status;
 import io.lumen.protocol.TrafficClass;
 import io.lumen.ring.Member;
@@ -28,7 +29,7 @@ import org.jspecify.annotations.Nullable;
  * <p>This knowledge only decides whether and where to send. It never changes a quorum.
  */
 public final class HomeGroup {
-  /** How often a home is told that it misses copies, or that writes wait for its credit. */
+  /** How often a home is told that it misses copies. */
   public static final long REPORT_INTERVAL_NANOS = MILLISECONDS.toNanos(500);
 
   /** A home that owes a reply and sends nothing for this long no longer counts as reachable. */
@@ -47,11 +48,6 @@ public final class HomeGroup {
   /** A home whose oldest copy is younger than this may only have been interrupted briefly. */
   private static final long MIN_LAG_NANOS = MILLISECONDS.toNanos(250);
 
-  /**
-   * Equally slow homes stay near their credit. Only one that is slower than a quorum exceeds this.
-   */
-  private static final int MAX_CREDIT_PERCENT = 150;
-
   private final Scheduler scheduler;
   private final LinkPool links;
   private final Home[] homes;
@@ -68,9 +64,6 @@ public final class HomeGroup {
 
   /** The homes that have refused a record since their last probe. */
   private int refusingMask;
-
-  /** The homes that must be told that writes wait for their credit. */
-  private int limitingMask;
 
   /** The homes whose last reply showed that one of the two sides lacks the newest ring. */
   private int skewedMask;
@@ -283,10 +276,8 @@ public final class HomeGroup {
   }
 
   private static boolean isLagging(Link link, long nowNanos) {
-    SendWindow window = link.getWindow(TrafficClass.REPLICA_WRITE);
-    return window.getPendingBytes()
-            > (long) window.getCreditBytes(nowNanos) * MAX_CREDIT_PERCENT / 100
-        && link.getOldestRequestAgeNanos(TrafficClass.REPLICA_WRITE, nowNanos) > MIN_LAG_NANOS;
+    long ageNanos = link.getOldestRequestAgeNanos(TrafficClass.REPLICA_WRITE, nowNanos);
+    return link.getWindow(TrafficClass.REPLICA_WRITE).checkLag(ageNanos > MIN_LAG_NANOS, nowNanos);
   }
 
   /** Returns {@link ProbeReply#senderCount} of each home. */
@@ -326,7 +317,12 @@ public final class HomeGroup {
     for (int index = 0; index < homes.length; index++) {
       Home home = homes[index];
       int bit = 1 << index;
-      if (!isCurrent(home) || !isResponsive(home, nowNanos)) {
+      if (!isCurrent(home) && isConfirmedByHandshake(home.link, nowNanos)) {
+        fullMask &= ~bit;
+        skewedMask &= ~bit;
+        confirmedMask |= bit;
+        home.connectionNumber = home.link.getConnectionNumber();
+      } else if (!isCurrent(home) || !isResponsive(home, nowNanos)) {
         confirmedMask &= ~bit;
       }
       if (((confirmedMask | ~neededMask) & bit) != 0) {
@@ -359,15 +355,17 @@ public final class HomeGroup {
   }
 
   /** A saturated home may miss copies without being slower than the others, so it must know. */
-  public void recordCreditWait(int homeMask) {
-    limitingMask |= homeMask;
+  public void recordCreditWait(int homeMask, TrafficClass trafficClass) {
+    for (int mask = homeMask & findConnectedMask(); mask != 0; mask &= mask - 1) {
+      getLink(Integer.numberOfTrailingZeros(mask)).getWindow(trafficClass).requestWaitReport();
+    }
   }
 
   /** Sends the due reports to these homes, in the packet of the write that they were just sent. */
   public void sendReports(int homeMask, long nowNanos) {
     for (int mask = homeMask; mask != 0; mask &= mask - 1) {
       int index = Integer.numberOfTrailingZeros(mask);
-      if ((homes[index].missedCopyCount > 0 || (limitingMask & 1 << index) != 0)
+      if (homes[index].missedCopyCount > 0
           && nowNanos - homes[index].probeNanos >= REPORT_INTERVAL_NANOS) {
         probe(index, nowNanos);
       }
@@ -378,6 +376,14 @@ public final class HomeGroup {
     for (int index = 0; index < homes.length; index++) {
       probe(index, nowNanos);
     }
+  }
+
+  /** Returns whether the handshake has just said all that a probe would. */
+  private boolean isConfirmedByHandshake(Link link, long nowNanos) {
+    Hello hello = link.getRemoteHello();
+    return hello != null
+        && hello.votingEpoch() == replicaSet.fence().epoch()
+        && nowNanos - link.getEstablishedNanos() < PROBE_ROUND_NANOS;
   }
 
   private static boolean isCurrent(Home home) {
@@ -399,8 +405,6 @@ public final class HomeGroup {
     home.isProbing = true;
     home.probeNanos = nowNanos;
     refusingMask &= ~(1 << homeIndex);
-    boolean isLimiting = (limitingMask & 1 << homeIndex) != 0;
-    limitingMask &= ~(1 << homeIndex);
     long reportedCount = home.missedCopyCount;
     home.missedCopyCount = 0;
     var body = new ByteSink().putShort(replicaSet.ranges().get(0).first());
@@ -409,7 +413,7 @@ public final class HomeGroup {
         FrameType.PROBE,
         replicaSet.fence(),
         nowNanos + UNRESPONSIVE_NANOS,
-        body.putLong(reportedCount).putBoolean(isLimiting).toBuffer(),
+        body.putLong(reportedCount).putBoolean(false).toBuffer(),
         (link, reply) -> {
           home.missedCopyCount += reply == null ? reportedCount : 0;
           handleProbeReply(homeIndex, reply);

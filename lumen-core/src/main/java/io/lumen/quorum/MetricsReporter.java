@@ -1,5 +1,6 @@
 package io.lumen.quorum;
 
+import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -25,11 +26,11 @@ public final class MetricsReporter implements RequestMetrics {
 
   /**
    * A report costs a CPU-bound node as much as many records. So the interval is at least this
-   * multiple of the last report's latency, up to {@link #MAX_INTERVAL_NANOS}.
+   * multiple of the last request's latency, up to {@link #MAX_INTERVAL_NANOS}.
    */
   private static final int INTERVAL_PER_LATENCY = 4;
 
-  private static final long MAX_INTERVAL_NANOS = SECONDS.toNanos(1);
+  private static final long MAX_INTERVAL_NANOS = SECONDS.toNanos(4);
 
   /** Beyond this size, a count is added to the last entry of its event, whatever the latency. */
   private static final int MAX_BYTES = 16 << 10;
@@ -45,13 +46,15 @@ public final class MetricsReporter implements RequestMetrics {
   private final int[] countOffsets = new int[EVENTS.length];
 
   private boolean isScheduled;
-  private long nextReportNanos;
+  private long firstEntryNanos;
+
+  /** Until a request has been answered, the nodes may be overloaded. */
+  private long intervalNanos = SECONDS.toNanos(1);
 
   public MetricsReporter(Scheduler scheduler, LinkPool links, RandomGenerator random) {
     this.scheduler = scheduler;
     this.links = links;
     this.random = random;
-    nextReportNanos = scheduler.getNanos();
   }
 
   /** Passes the entries of a report to {@code target}. */
@@ -70,10 +73,15 @@ public final class MetricsReporter implements RequestMetrics {
 
   @Override
   public void recordEvents(Event event, long count, int latencyMicros) {
+    if (latencyMicros > 0) {
+      intervalNanos =
+          Math.min(INTERVAL_PER_LATENCY * MICROSECONDS.toNanos(latencyMicros), MAX_INTERVAL_NANOS);
+    }
     int countOffset = countOffsets[event.ordinal()];
     if (countOffset != 0 && (latencyMicros == 0 || entries.getSize() > MAX_BYTES)) {
       entries.getBuffer().putLong(countOffset, entries.getBuffer().getLong(countOffset) + count);
     } else if (count > 0) {
+      firstEntryNanos = entries.getSize() == 0 ? scheduler.getNanos() : firstEntryNanos;
       countOffsets[event.ordinal()] = entries.putByte(event.ordinal()).getSize();
       entries.putLong(count).putInt(latencyMicros);
       scheduleReport();
@@ -87,7 +95,7 @@ public final class MetricsReporter implements RequestMetrics {
           INTERVAL_NANOS,
           () -> {
             isScheduled = false;
-            if (scheduler.getNanos() - nextReportNanos >= 0) {
+            if (scheduler.getNanos() - firstEntryNanos >= intervalNanos) {
               flush();
             }
             scheduleReport();
@@ -100,19 +108,9 @@ public final class MetricsReporter implements RequestMetrics {
     List<Link> candidates = entries.getSize() == 0 ? List.of() : links.findResponsiveLinks();
     if (!candidates.isEmpty()) {
       Link link = candidates.get(random.nextInt(candidates.size()));
-      long sendNanos = scheduler.getNanos();
-      nextReportNanos = sendNanos + MAX_INTERVAL_NANOS;
-      link.send(
-          FrameType.REPORT_METRICS, entries.toBuffer(), (unused, reply) -> recordReply(sendNanos));
+      link.send(FrameType.REPORT_METRICS, entries.toBuffer(), (unused, reply) -> {});
       entries.clear();
       Arrays.fill(countOffsets, 0);
-    }
-  }
-
-  private void recordReply(long sendNanos) {
-    long intervalNanos = INTERVAL_PER_LATENCY * (scheduler.getNanos() - sendNanos);
-    if (intervalNanos < MAX_INTERVAL_NANOS) {
-      nextReportNanos = sendNanos + intervalNanos;
     }
   }
 }

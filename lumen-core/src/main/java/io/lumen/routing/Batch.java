@@ -74,11 +74,35 @@ abstract class Batch extends Operation {
     return size;
   }
 
-  /** Moves the first records of this unsent batch, until {@code target} has {@code minBytes}. */
-  final void moveFirstRecords(Batch target, int minBytes) {
-    int count = 0;
-    for (; count < slotCount - 1 && target.byteCount < minBytes; count++) {
-      byteCount -= target.addRecord(Objects.requireNonNull(requests[count]), indexes[count]);
+  /**
+   * Returns the number of first records of this unsent batch that reach {@code targetBytes}. If a
+   * request ends within {@code toleranceBytes} of that, they end with the nearest one instead.
+   */
+  final int countFirstRecords(int targetBytes, int toleranceBytes) {
+    if (byteCount <= targetBytes) {
+      return slotCount;
+    }
+    int exactCount = 0;
+    int alignedCount = 0;
+    int minDistanceBytes = toleranceBytes;
+    int prefixBytes = 0;
+    for (int slot = 0; slot < slotCount && prefixBytes < targetBytes + minDistanceBytes; slot++) {
+      Request request = Objects.requireNonNull(requests[slot]);
+      exactCount += prefixBytes < targetBytes ? 1 : 0;
+      prefixBytes += request.getRecordSize(indexes[slot]);
+      boolean isRequestEnd = slot == slotCount - 1 || requests[slot + 1] != request;
+      if (isRequestEnd && Math.abs(prefixBytes - targetBytes) <= minDistanceBytes) {
+        minDistanceBytes = Math.abs(prefixBytes - targetBytes);
+        alignedCount = slot + 1;
+      }
+    }
+    return alignedCount > 0 ? alignedCount : exactCount;
+  }
+
+  /** Moves the first {@code count} records of this unsent batch to {@code target}. */
+  final void moveFirstRecords(Batch target, int count) {
+    for (int slot = 0; slot < count; slot++) {
+      byteCount -= target.addRecord(Objects.requireNonNull(requests[slot]), indexes[slot]);
     }
     slotCount -= count;
     remainingCount = slotCount;

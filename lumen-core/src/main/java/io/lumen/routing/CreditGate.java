@@ -54,7 +54,9 @@ final class CreditGate {
     backlog.recordCreditWait(nowNanos);
     if (kind == OperationKind.WRITE) {
       HomeGroup homes = destination.homes();
-      homes.recordCreditWait(route == Operation.DIRECT ? homes.getAllMask() : 1 << route);
+      homes.recordCreditWait(
+          route == Operation.DIRECT ? homes.getAllMask() : 1 << route,
+          routes.getTrafficClass(route));
       if (route == Operation.DIRECT) {
         homes.recordQuorumCreditWait(waitingBytes, nowNanos);
       }

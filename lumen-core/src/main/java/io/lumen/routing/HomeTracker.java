@@ -32,7 +32,7 @@ final class HomeTracker {
   private static final long MAX_CONNECT_WAIT_NANOS = MILLISECONDS.toNanos(1500);
 
   /** The first writes wait this long for the third home's connection, rather than skip it. */
-  private static final long THIRD_HOME_WAIT_NANOS = MILLISECONDS.toNanos(100);
+  private static final long THIRD_HOME_WAIT_NANOS = MILLISECONDS.toNanos(250);
 
   private static final long REFUSAL_PENALTY_NANOS = SECONDS.toNanos(1);
 

@@ -133,8 +133,6 @@ final class OperationQueue implements Operation.Listener, Backlog.Queue {
               && hasEarlierWriteOnOtherRoute(route, nowNanos))) {
         return;
       }
-      // Further frames share this one's packet, so they may use any credit.
-      waitingBytes = 1;
       writeRoute = route;
       lastSendNanos = nowNanos;
       int maxBytes =
@@ -142,6 +140,8 @@ final class OperationQueue implements Operation.Listener, Backlog.Queue {
       Batch batch = unsent.removeFirst(Math.min(availableBytes, maxBytes));
       startedOperations.add(batch);
       send(batch, route, nowNanos);
+      // Further frames share this one's packet, so they need less credit.
+      waitingBytes = Math.min(unsent.getByteCount(), UnsentBatches.CUT_TOLERANCE_BYTES);
     }
   }
 
@@ -181,7 +181,11 @@ final class OperationQueue implements Operation.Listener, Backlog.Queue {
    * then only add to the load of every home.
    */
   private boolean isLateByOverload(Operation.Attempt attempt, long nowNanos) {
-    return tracker.isSaturated(nowNanos)
+    boolean lacksQuorumCredit =
+        kind.isWrite()
+            && attempt.route == Operation.DIRECT
+            && credit.hasWaitedSince(attempt.sendNanos);
+    return (lacksQuorumCredit || tracker.isSaturated(nowNanos))
         && nowNanos - attempt.sendNanos < OVERLOAD_HEDGE_DELAY_NANOS;
   }
 

@@ -31,6 +31,9 @@ public final class RemoteDirectory implements Directory, LinkOwner {
   private static final long MIN_REFRESH_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
   private static final long REFRESH_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(1500);
 
+  /** A node that answers late is CPU-bound, and a poll costs it as much as many records. */
+  private static final int INTERVAL_PER_LATENCY = 4;
+
   /**
    * The timeout doubles with each failure. Otherwise many clients that wait for the handshakes of
    * busy nodes would keep abandoning them, and so keep the nodes busy.
@@ -50,6 +53,7 @@ public final class RemoteDirectory implements Directory, LinkOwner {
   private int failureCount;
   private boolean isRefreshing;
   private long refreshStartNanos;
+  private long intervalNanos = REFRESH_INTERVAL_NANOS;
 
   /**
    * Whether the running refresh asks a node that announced a newer ring. No later announcement
@@ -146,7 +150,7 @@ public final class RemoteDirectory implements Directory, LinkOwner {
     long elapsedNanos = scheduler.getNanos() - refreshStartNanos;
     if (isRefreshing && elapsedNanos > getTimeoutNanos()) {
       link.close("no reply");
-    } else if (!isRefreshing && (failureCount > 0 || elapsedNanos > REFRESH_INTERVAL_NANOS)) {
+    } else if (!isRefreshing && (failureCount > 0 || elapsedNanos > intervalNanos)) {
       refresh();
     }
   }
@@ -178,6 +182,9 @@ public final class RemoteDirectory implements Directory, LinkOwner {
     String failure = reply == null ? link.getFailureReason() : applyReply(reply);
     if (failure == null) {
       failureCount = 0;
+      long latencyNanos =
+          Math.min(scheduler.getNanos() - refreshStartNanos, REFRESH_INTERVAL_NANOS);
+      intervalNanos = Math.max(REFRESH_INTERVAL_NANOS, INTERVAL_PER_LATENCY * latencyNanos);
       disagreementStartNanos = null;
       clusterChange = null;
     } else {

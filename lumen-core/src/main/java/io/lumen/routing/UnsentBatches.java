@@ -1,11 +1,15 @@
 package io.lumen.routing;
 
+import io.lumen.network.SendWindow;
 import java.util.ArrayDeque;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** The records of one queue that wait for their first attempt, in order, as batches. */
 final class UnsentBatches {
+  /** A request that is cut takes two packets and round trips, and under overload may half fail. */
+  static final int CUT_TOLERANCE_BYTES = SendWindow.EFFICIENT_PACKET_BYTES / 2;
+
   private final OperationKind kind;
   private final Destination destination;
   private final Operation.Listener listener;
@@ -56,13 +60,14 @@ final class UnsentBatches {
     return batches.element();
   }
 
-  /** Removes the first batch, or its first records; only the last may exceed {@code maxBytes}. */
+  /** Removes the first batch, or about {@code maxBytes} of its first records. */
   Batch removeFirst(int maxBytes) {
     Batch first = batches.element();
     Batch removed = first;
-    if (first.getByteCount() > maxBytes && first.getSlotCount() > 1) {
+    int recordCount = first.countFirstRecords(maxBytes, CUT_TOLERANCE_BYTES);
+    if (recordCount < first.getSlotCount()) {
       removed = createBatch(Objects.requireNonNull(first.getRequest(0)));
-      first.moveFirstRecords(removed, maxBytes);
+      first.moveFirstRecords(removed, recordCount);
     } else {
       batches.remove();
       openBatch = batches.isEmpty() ? null : openBatch;

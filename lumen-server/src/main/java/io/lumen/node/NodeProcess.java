@@ -11,6 +11,7 @@ import io.lumen.network.Address;
 import io.lumen.network.ClientBufferLimiter;
 import io.lumen.network.NettyNetwork;
 import io.lumen.network.NettyScheduler;
+import io.lumen.network.Network;
 import io.lumen.network.Scheduler;
 import io.lumen.protocol.Versions;
 import io.lumen.resp.RespService;
@@ -60,7 +61,8 @@ public final class NodeProcess implements AutoCloseable {
   private static final StorageConfig SCRATCH_STORAGE =
       new StorageConfig(48 << 20, 2 << 20, true, 4 << 20, 2 << 20, 4 << 20, false);
 
-  private final EventLoop eventLoop = NettyNetwork.startEventLoop("lumen-event-loop");
+  private final EventLoop eventLoop =
+      NettyNetwork.startEventLoop("lumen-event-loop", Network.NODE_SOCKETS_PER_TURN);
   private final Scheduler scheduler = new NettyScheduler(eventLoop);
   private final CompletableFuture<Optional<StopReason>> stopReason = new CompletableFuture<>();
 

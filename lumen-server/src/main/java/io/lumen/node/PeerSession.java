@@ -13,6 +13,7 @@ import io.lumen.protocol.FrameType;
 import io.lumen.protocol.Hello;
 import io.lumen.protocol.ProtocolException;
 import io.lumen.protocol.Role;
+import io.lumen.protocol.Status;
 import io.lumen.replication.Acknowledgements;
 import java.util.Objects;
 import java.util.Set;
@@ -94,6 +95,9 @@ final class PeerSession implements ConnectionHandler {
       // The handshake came before this node had a ring, or before the feature level rose.
       close();
     } else {
+      if (frame.status() == Status.OVERLOADED) {
+        handlers.replicaReader().recordCreditWait(call);
+      }
       handlers.dispatch(call, frame, acknowledgements);
     }
   }
@@ -120,7 +124,8 @@ final class PeerSession implements ConnectionHandler {
       listener.onRollbackWitnessed(hello.diskId());
     } else {
       boolean isRolledBack = isNode && witnesses.isRolledBack(hello);
-      call.reply(links.createHello(isRolledBack).encode());
+      call.reply(
+          links.createHello(isRolledBack, handlers.replicaReader().getVotingEpoch()).encode());
       remote = hello;
       call.caller().setDiskId(hello.diskId());
       if (isNode) {

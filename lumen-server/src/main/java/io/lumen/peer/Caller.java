@@ -37,6 +37,10 @@ public final class Caller {
     return connection;
   }
 
+  public Credits.Accounts getCreditAccounts() {
+    return creditAccounts;
+  }
+
   /** Returns the disk ID in the caller's handshake, or 0 for a client. */
   public long getDiskId() {
     return diskId;

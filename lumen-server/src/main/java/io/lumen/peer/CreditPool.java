@@ -23,8 +23,13 @@ public final class CreditPool {
   /** The answers to one commit get the same share, whatever their order. */
   private static final long SHARE_LIFETIME_NANOS = MILLISECONDS.toNanos(25);
 
-  /** Added to the pool, so that a node that has been idle can get busy. */
-  private static final int MIN_POOL_BYTES = 256 << 10;
+  /**
+   * Added to the pool, so that a node that has been idle can get busy. Within these bounds it
+   * doubles the pool, because the upper one alone would be seconds of a slow node's work.
+   */
+  private static final int MIN_HEADROOM_BYTES = 64 << 10;
+
+  private static final int MAX_HEADROOM_BYTES = 256 << 10;
 
   /** A sender on a slow link would queue an equal share for many seconds. */
   private static final int MAX_CREDIT_PER_OWN_BYTE = 4;
@@ -35,7 +40,7 @@ public final class CreditPool {
   private static final int MAX_POOL_MULTIPLE = 3;
 
   /** Rates are averaged over several commits of a saturated disk. */
-  static final int TIME_CONSTANT_PER_QUEUE_TIME = 2;
+  private static final int TIME_CONSTANT_PER_QUEUE_TIME = 2;
 
   private final int initialCreditBytes;
   private final int maxPoolBytes;
@@ -66,11 +71,6 @@ public final class CreditPool {
     }
   }
 
-  private static long scaleCredit(long creditBytes, long poolBytes, long limitBytes) {
-    long totalBytes = poolBytes + MIN_POOL_BYTES;
-    return totalBytes <= limitBytes ? creditBytes : creditBytes * limitBytes / totalBytes;
-  }
-
   /** One connection's part of the pool. */
   public final class Account {
     private final DecayingSum answeredBytes;
@@ -86,12 +86,8 @@ public final class CreditPool {
       return Math.max(senderCount, previousSenderCount) + (period - lastActivePeriod > 1 ? 1 : 0);
     }
 
-    /**
-     * Records that requests of {@code byteCount} were served, and returns the new credit.
-     *
-     * @param limitBytes limits the pool, but reduces no grant below the initial credit
-     */
-    public int grantCredit(int byteCount, long queueNanos, long limitBytes, long nowNanos) {
+    /** Records that requests of {@code byteCount} were served, and returns the new credit. */
+    public int grantCredit(int byteCount, long queueNanos, long nowNanos) {
       updatePeriod(nowNanos);
       senderCount += lastActivePeriod == period ? 0 : 1;
       lastActivePeriod = period;
@@ -107,17 +103,15 @@ public final class CreditPool {
           answeredBytes.addAndGet(byteCount, nowNanos, timeConstantNanos)
               / TIME_CONSTANT_PER_QUEUE_TIME;
       long poolBytes = Math.max(sharedPoolBytes, ownBytes);
-      long creditBytes = ownBytes / 2 + (poolBytes / 2 + MIN_POOL_BYTES) / countSenders(nowNanos);
+      long headroomBytes = Math.clamp(poolBytes, MIN_HEADROOM_BYTES, MAX_HEADROOM_BYTES);
+      long creditBytes = ownBytes / 2 + (poolBytes / 2 + headroomBytes) / countSenders(nowNanos);
       creditBytes =
           Math.max(
               creditBytes,
               Math.min(
                   SendWindow.EFFICIENT_PACKET_BYTES,
                   MAX_POOL_MULTIPLE * poolBytes / countSenders(nowNanos)));
-      creditBytes =
-          Math.min(
-              scaleCredit(creditBytes, poolBytes, maxPoolBytes),
-              Math.max(initialCreditBytes, scaleCredit(creditBytes, poolBytes, limitBytes)));
+      creditBytes = creditBytes * maxPoolBytes / Math.max(maxPoolBytes, poolBytes + headroomBytes);
       return (int) Math.min(creditBytes, initialCreditBytes + MAX_CREDIT_PER_OWN_BYTE * ownBytes);
     }
   }

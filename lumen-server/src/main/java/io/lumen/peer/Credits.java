@@ -2,35 +2,62 @@ package io.lumen.peer;
 
 import io.lumen.network.Scheduler;
 import io.lumen.protocol.TrafficClass;
+import io.lumen.quorum.HomeGroup;
 import java.util.EnumMap;
 import java.util.Map;
 
 /** The credit of one node: a {@link CreditPool} for each traffic class. */
 public final class Credits {
+  /** A sender repeats a report within this time, for as long as it is true. */
+  private static final long REPORT_LIFETIME_NANOS = 4 * HomeGroup.REPORT_INTERVAL_NANOS;
+
   private final Scheduler scheduler;
   private final QueueTime queueTime;
   private final int maxPoolBytes;
   private final Map<TrafficClass, CreditPool> pools = new EnumMap<>(TrafficClass.class);
+  private long anyWaitNanos;
 
   Credits(Scheduler scheduler, QueueTime queueTime, int maxPoolBytes) {
     this.scheduler = scheduler;
     this.queueTime = queueTime;
     this.maxPoolBytes = maxPoolBytes;
+    anyWaitNanos = scheduler.getNanos() - REPORT_LIFETIME_NANOS;
   }
 
   /** The accounts of one connection. */
-  final class Accounts {
+  public final class Accounts {
     private final Map<TrafficClass, CreditPool.Account> accounts =
         new EnumMap<>(TrafficClass.class);
+    private long waitNanos = scheduler.getNanos() - REPORT_LIFETIME_NANOS;
+    private long missedCopyNanos = waitNanos;
+
+    /** Records that this sender's writes wait for credit. */
+    public void recordWait() {
+      waitNanos = scheduler.getNanos();
+      anyWaitNanos = waitNanos;
+    }
+
+    /** Records that this sender has left this node out of some writes. */
+    public void recordMissedCopies() {
+      missedCopyNanos = scheduler.getNanos();
+    }
 
     /** See {@link CreditPool.Account#grantCredit}. */
     int grantCredit(TrafficClass trafficClass, int byteCount) {
-      return getAccount(trafficClass)
-          .grantCredit(
-              byteCount,
-              queueTime.getNanos(trafficClass),
-              queueTime.getLimitBytes(trafficClass),
-              scheduler.getNanos());
+      long nowNanos = scheduler.getNanos();
+      int creditBytes =
+          getAccount(trafficClass)
+              .grantCredit(byteCount, queueTime.getNanos(trafficClass), nowNanos);
+      return trafficClass == TrafficClass.REPLICA_WRITE && mustYield(nowNanos)
+          ? Math.min(creditBytes, trafficClass.getInitialCreditBytes())
+          : creditBytes;
+    }
+
+    /** A sender whose writes succeed without this node leaves it to those whose writes wait. */
+    private boolean mustYield(long nowNanos) {
+      return nowNanos - anyWaitNanos < REPORT_LIFETIME_NANOS
+          && nowNanos - waitNanos >= REPORT_LIFETIME_NANOS
+          && nowNanos - missedCopyNanos < REPORT_LIFETIME_NANOS;
     }
 
     int countSenders(TrafficClass trafficClass) {

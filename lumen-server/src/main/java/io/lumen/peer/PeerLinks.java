@@ -124,10 +124,10 @@ public final class PeerLinks implements LinkOwner {
 
   @Override
   public Hello getHello() {
-    return createHello(false);
+    return createHello(false, 0);
   }
 
-  public Hello createHello(boolean isReceiverRolledBack) {
+  public Hello createHello(boolean isReceiverRolledBack, int votingEpoch) {
     return new Hello(
         context.currentRing.getClusterId(),
         context.getDiskId(),
@@ -135,7 +135,8 @@ public final class PeerLinks implements LinkOwner {
         context.store.getRecoveredCommit(),
         isReceiverRolledBack,
         0,
-        context.getVersions());
+        context.getVersions(),
+        votingEpoch);
   }
 
   @Override
@@ -154,7 +155,7 @@ public final class PeerLinks implements LinkOwner {
       link.close("this disk was rolled back");
       listener.onRollbackWitnessed(remote.diskId());
     } else if (witnesses.isRolledBack(remote)) {
-      link.send(FrameType.HELLO, createHello(true).encode(), (unused, reply) -> {});
+      link.send(FrameType.HELLO, createHello(true, 0).encode(), (unused, reply) -> {});
       link.close("its disk was rolled back");
     } else {
       listener.onLinkEstablished(link);

@@ -16,18 +16,21 @@ public final class QueueTime {
 
   private static final long MAX_COMMIT_LATENCY_NANOS = 2 * MIN_NANOS;
 
+  /** The latency takes at most this fraction of a commit that has reached its limit. */
+  private static final int COMMIT_TARGET_PER_LATENCY = 6;
+
   /** Two commits must differ this much in size to tell latency from bandwidth. */
   private static final double MIN_SIZE_RATIO = 1.5;
 
   /** Leaves the commits room to differ in size, or their latency could not be estimated. */
-  private static final long MIN_WRITE_LIMIT_BYTES = 64 << 10;
+  private static final long MIN_COMMIT_LIMIT_BYTES = 64 << 10;
 
   /** The part of a commit's duration that does not depend on its size. */
   private long commitLatencyNanos;
 
   private long referenceBytes;
   private long referenceNanos;
-  private long writeLimitBytes = Long.MAX_VALUE;
+  private long commitLimitBytes = 4 * MIN_COMMIT_LIMIT_BYTES;
 
   /**
    * Extrapolates two commits to size 0. A wrong result changes the credit, and so the size of the
@@ -48,27 +51,27 @@ public final class QueueTime {
       referenceNanos = durationNanos;
     }
     commitLatencyNanos = Math.min(commitLatencyNanos, durationNanos);
-    updateWriteLimit(byteCount, durationNanos);
+    updateCommitLimit(byteCount, durationNanos);
   }
 
   /**
-   * The answers to a commit leave together. If it outlasts the time constant of a {@link
-   * CreditPool}, the pool overestimates the rate, and grants an even longer commit. So such a
-   * commit sets the limit to what the disk stores in one time constant. A shorter one can only
-   * raise it.
+   * A commit that outlasts its target sets the limit to what the disk stores in that time. A
+   * shorter one can only raise it.
    */
-  private void updateWriteLimit(long byteCount, long durationNanos) {
-    long timeConstantNanos =
-        CreditPool.TIME_CONSTANT_PER_QUEUE_TIME * getNanos(TrafficClass.REPLICA_WRITE);
-    writeLimitBytes =
+  private void updateCommitLimit(long byteCount, long durationNanos) {
+    long targetNanos = MIN_NANOS / 2 + COMMIT_TARGET_PER_LATENCY * commitLatencyNanos;
+    commitLimitBytes =
         Math.max(
-            byteCount * timeConstantNanos / Math.max(1, durationNanos),
-            durationNanos > timeConstantNanos ? MIN_WRITE_LIMIT_BYTES : writeLimitBytes);
+            byteCount * targetNanos / Math.max(1, durationNanos),
+            durationNanos > targetNanos ? MIN_COMMIT_LIMIT_BYTES : commitLimitBytes);
   }
 
-  /** Returns the limit that the disk sets on the sum of the grants of {@code trafficClass}. */
-  long getLimitBytes(TrafficClass trafficClass) {
-    return trafficClass == TrafficClass.REPLICA_WRITE ? writeLimitBytes : Long.MAX_VALUE;
+  /**
+   * Returns the size from which a commit takes no further writes. The answers to a commit leave
+   * together, so a long one delays them all, and makes a {@link CreditPool} overestimate the rate.
+   */
+  long getCommitLimitBytes() {
+    return commitLimitBytes;
   }
 
   /** A forwarded request waits for its coordinator's credit, and then for the homes. */

@@ -91,6 +91,13 @@ public final class ReplicaReader {
     return commit <= context.committer.getDurableCommit();
   }
 
+  /** See {@link io.lumen.protocol.Hello#votingEpoch}. */
+  public int getVotingEpoch() {
+    return voting.isVotingEverywhere() && !context.store.refusesNewKeys()
+        ? context.currentRing.getEpoch()
+        : 0;
+  }
+
   /** Replies OK if this home votes on the partition. The body is a {@link ProbeReply}. */
   public void handleProbe(Call call, Frame frame) {
     var source = new ByteSource(frame.body());
@@ -101,10 +108,12 @@ public final class ReplicaReader {
     long missedCopyCount = source.getLong();
     if (missedCopyCount > 0) {
       context.statistics.missedCopyCount += missedCopyCount;
+      call.caller().getCreditAccounts().recordMissedCopies();
       gapListener.run();
     }
+    // Earlier senders report a wait here, instead of in the status of their next request.
     if (source.getBoolean()) {
-      recordSaturation();
+      recordCreditWait(call);
     }
     Status fenceStatus = epochFence.checkPartition(frame.epoch(), frame.requiredEpoch(), partition);
     var reply =
@@ -116,7 +125,8 @@ public final class ReplicaReader {
   }
 
   /** A sender's writes wait for this node's credit. It says so again for as long as they do. */
-  private void recordSaturation() {
+  public void recordCreditWait(Call call) {
+    call.caller().getCreditAccounts().recordWait();
     long nowNanos = context.scheduler.getNanos();
     if (nowNanos - saturationReportNanos < 4 * HomeGroup.REPORT_INTERVAL_NANOS) {
       context.statistics.saturatedNanos.addAndGet(nowNanos - saturationReportNanos);

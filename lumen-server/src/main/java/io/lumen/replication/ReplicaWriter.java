@@ -20,7 +20,7 @@ import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 
 /**
- * Stores coordinators' writes as one home replica. A write that finds the commit buffer full waits
+ * Stores coordinators' writes as one home replica. A write that finds the open commit full waits
  * for the commit in flight, unless its deadline passes or too many bytes are waiting.
  *
  * <p>Invariants: writes are applied in their order of arrival. An acknowledgement is a vote: the
@@ -100,6 +100,7 @@ public final class ReplicaWriter {
       return true;
     }
     if (context.committer.isSaturated()
+        || context.committer.isOpenCommitFull()
         || context.store.admit(batch, getPurpose(frame.type())) == Admission.Verdict.BUSY) {
       return false;
     }

@@ -228,7 +228,7 @@ final class SimulatedConnection implements Connection {
       }
     } else if (bytes == null) {
       segments.remove();
-      receiver.thread.dispatchInput(() -> receiver.closeWithReason("Closed by the peer"));
+      receiver.thread.dispatchInput(receiver, () -> receiver.closeWithReason("Closed by the peer"));
     } else if (reserveSlice(segment.streamOffset() + bytes.capacity())) {
       return false;
     } else if (network.drawBoolean(network.getConditions().resetProbability())) {
@@ -270,6 +270,7 @@ final class SimulatedConnection implements Connection {
         rule == null ? bytes : encodeFrame(rule.rewriteFrame(Frame.decode(bytes, 0)));
     receiver.unreadBytes += bytes.capacity();
     receiver.thread.dispatchInput(
+        receiver,
         () -> {
           receiver.thread.consumeCpu(packetNanos + bytes.capacity() * CpuCosts.RECEIVED_BYTE_NANOS);
           receiver.unreadBytes -= bytes.capacity();

@@ -1,15 +1,18 @@
 package io.lumen.simulation;
 
+import io.lumen.network.Network;
 import io.lumen.network.Scheduler;
 import java.util.ArrayDeque;
+import java.util.HashSet;
+import java.util.Set;
 
 /**
  * One thread of a {@link SimulatedProcess}. While the thread or its process is paused, tasks that
  * become due wait in order. After the process ends, no task runs.
  *
  * <p>Tasks take no time, unless {@link #setCpuShare} limits the thread. A task then advances the
- * thread's clock by its {@link CpuCosts}, and later tasks wait for it. Like an event loop, a
- * limited thread alternates between the input that has arrived and all its other tasks.
+ * thread's clock by its {@link CpuCosts}, and later tasks wait for it. Like a node's event loop, a
+ * limited thread alternates between the input of a few sockets and all its other tasks.
  */
 public final class SimulatedThread implements Scheduler {
   /** The share with which tasks take no time. */
@@ -25,7 +28,7 @@ public final class SimulatedThread implements Scheduler {
   private double cpuShare = UNLIMITED_CPU;
 
   /** The input of a limited thread, of which the present turn reads {@code turnInputCount} more. */
-  private final ArrayDeque<Runnable> inputBacklog = new ArrayDeque<>();
+  private final ArrayDeque<Input> inputBacklog = new ArrayDeque<>();
 
   private int turnInputCount;
 
@@ -40,6 +43,8 @@ public final class SimulatedThread implements Scheduler {
 
   /** Whether the time of the last task has yet to elapse. */
   private boolean isBusy;
+
+  private record Input(SimulatedConnection connection, Runnable task) {}
 
   SimulatedThread(Simulation simulation, SimulatedProcess process, String name) {
     this.simulation = simulation;
@@ -112,21 +117,38 @@ public final class SimulatedThread implements Scheduler {
 
   /** Runs or queues the task. The caller must be an event that is outside any thread. */
   void dispatch(Runnable task) {
-    runOrQueue(task, backlog);
+    if (isIdle()) {
+      runTask(task);
+    } else if (process.isAlive()) {
+      backlog.add(task);
+    }
   }
 
   /** As {@link #dispatch}, for the input of a connection, which stays in order. */
-  void dispatchInput(Runnable task) {
-    boolean isUnlimited = cpuShare == UNLIMITED_CPU && inputBacklog.isEmpty();
-    runOrQueue(task, isUnlimited ? backlog : inputBacklog);
+  void dispatchInput(SimulatedConnection connection, Runnable task) {
+    if (isIdle() || (cpuShare == UNLIMITED_CPU && inputBacklog.isEmpty())) {
+      dispatch(task);
+    } else if (process.isAlive()) {
+      inputBacklog.add(new Input(connection, task));
+    }
   }
 
-  private void runOrQueue(Runnable task, ArrayDeque<Runnable> queue) {
-    if (backlog.isEmpty() && inputBacklog.isEmpty() && isRunnable()) {
-      runTask(task);
-    } else if (process.isAlive()) {
-      queue.add(task);
+  private boolean isIdle() {
+    return backlog.isEmpty() && inputBacklog.isEmpty() && isRunnable();
+  }
+
+  /** Returns how much of the input, from the oldest on, is on the sockets of one turn. */
+  private int countTurnInput() {
+    Set<SimulatedConnection> connections = new HashSet<>();
+    int inputCount = 0;
+    for (Input input : inputBacklog) {
+      if (connections.add(input.connection())
+          && connections.size() > Network.NODE_SOCKETS_PER_TURN) {
+        break;
+      }
+      inputCount++;
     }
+    return inputCount;
   }
 
   /** Charges the running task for work that takes {@code coreNanos} on a whole core. */
@@ -150,11 +172,11 @@ public final class SimulatedThread implements Scheduler {
       return;
     }
     if (turnInputCount == 0 && backlog.isEmpty()) {
-      turnInputCount = inputBacklog.size();
+      turnInputCount = countTurnInput();
     }
     if (turnInputCount > 0) {
       turnInputCount--;
-      runTask(inputBacklog.remove());
+      runTask(inputBacklog.remove().task());
     } else {
       runTask(backlog.remove());
     }

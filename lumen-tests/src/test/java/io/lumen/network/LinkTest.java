@@ -162,7 +162,7 @@ class LinkTest {
 
   private void startPeer(long diskId) {
     SimulatedProcess peer = network.startProcess(PEER);
-    ByteBuffer hello = new Hello(1, diskId, 1, 0, false, 0, Versions.CURRENT).encode();
+    ByteBuffer hello = new Hello(1, diskId, 1, 0, false, 0, Versions.CURRENT, 0).encode();
     var handler =
         new ConnectionHandler() {
           @Override

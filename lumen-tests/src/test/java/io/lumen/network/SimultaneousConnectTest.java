@@ -115,7 +115,7 @@ class SimultaneousConnectTest {
 
     @Override
     public Hello getHello() {
-      return new Hello(1, diskId, 1, 0, false, 0, Versions.CURRENT);
+      return new Hello(1, diskId, 1, 0, false, 0, Versions.CURRENT, 0);
     }
 
     @Override

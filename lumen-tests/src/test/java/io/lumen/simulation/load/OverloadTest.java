@@ -50,8 +50,7 @@ class OverloadTest {
     scenario.runUntilSecond(END_SECOND + 4);
     scenario.drainStreams();
 
-    // The credit from before the limit makes a commit of up to 1 s, whose answers arrive together.
-    assertGoodputAndFewTimeouts(writers, capacity, 2 * WINDOW_SECONDS);
+    assertGoodputAndFewTimeouts(writers, capacity);
     assertThat(reader.getStatistics(0, END_SECOND + 4).getFailureCount())
         .as("failed reads")
         .isZero();
@@ -66,8 +65,13 @@ class OverloadTest {
     "DISK, 10, 8, 10000",
     "CPU, 2, 8, 10000",
     "CPU, 10, 8, 10000",
+    "DISK, 2, 200, 10000",
+    "DISK, 10, 200, 10000",
+    "CPU, 2, 200, 10000",
+    "CPU, 10, 200, 10000",
     "DISK, 2, 200, 40000",
-    "DISK, 10, 200, 40000"
+    "DISK, 10, 200, 40000",
+    "CPU, 2, 200, 40000"
   })
   void clientsShareTheCapacityFairly(
       Resource resource, int loadFactor, int clientCount, double capacity) {
@@ -82,7 +86,7 @@ class OverloadTest {
     double idleCpuLoad =
         scenario.getCount(NodeCounter.BUSY_MS, 0, START_SECOND)
             / (1e3 * START_SECOND * CLUSTER_SIZE);
-    assertGoodputAndFewTimeouts(writers, (1 - idleCpuLoad) * capacity, WINDOW_SECONDS);
+    assertGoodputAndFewTimeouts(writers, (1 - idleCpuLoad) * capacity);
     DoubleSummaryStatistics shares = writers.getStatistics(START_SECOND, END_SECOND).getShares();
     assertThat(shares.getMin()).as("lowest share").isGreaterThan(0.8);
     assertThat(shares.getMax()).as("highest share").isLessThan(1.2);
@@ -112,8 +116,7 @@ class OverloadTest {
     writers.setWriteRate(10 * capacity);
     scenario.runUntilSecond(END_SECOND);
 
-    // The first window has the handshakes, and misses 90%; see journal/simulated-load.md.
-    assertThat(writers.getStatistics(START_SECOND + WINDOW_SECONDS, END_SECOND).getGoodput())
+    assertThat(writers.getStatistics(START_SECOND, END_SECOND).getGoodput())
         .isGreaterThanOrEqualTo(0.95 * capacity);
   }
 
@@ -134,6 +137,21 @@ class OverloadTest {
         .isGreaterThanOrEqualTo(0.9 * capacity);
   }
 
+  /** A coordinator also sends two copies, which the capacity of a home does not allow for. */
+  @Test
+  void newForwardingClientsGetMostOfVerySmallCapacity() {
+    double capacity = 0.2 * CAPACITY;
+    List<Gateway> clients =
+        Stream.generate(scenario.getCluster()::addForwardingClient).limit(8).toList();
+    LoadStream writers = scenario.addStream("Writers", clients, keys);
+    limitAllNodes(Resource.CPU, capacity);
+    writers.setWriteRate(3 * capacity);
+    scenario.runUntilSecond(END_SECOND);
+
+    assertThat(writers.getStatistics(0, END_SECOND).getGoodput())
+        .isGreaterThanOrEqualTo(0.7 * capacity);
+  }
+
   private LoadStream addWriters(int clientCount) {
     return scenario.addStream("Writers", scenario.addClients(clientCount), keys);
   }
@@ -142,10 +160,9 @@ class OverloadTest {
     scenario.getNodes().forEach(node -> scenario.limitCapacity(node, resource, capacity));
   }
 
-  private static void assertGoodputAndFewTimeouts(
-      LoadStream writers, double capacity, int windowSeconds) {
-    for (int second = START_SECOND; second < END_SECOND; second += windowSeconds) {
-      assertThat(writers.getStatistics(second, second + windowSeconds).getGoodput())
+  private static void assertGoodputAndFewTimeouts(LoadStream writers, double capacity) {
+    for (int second = START_SECOND; second < END_SECOND; second += WINDOW_SECONDS) {
+      assertThat(writers.getStatistics(second, second + WINDOW_SECONDS).getGoodput())
           .as("goodput from second %d", second)
           .isGreaterThanOrEqualTo(0.9 * capacity);
     }

@@ -41,6 +41,7 @@ class SharedHomeTest {
     SimulatedCluster cluster = scenario.getCluster();
     Results results = runLoad(Stream.generate(cluster::addForwardingClient).limit(6).toList());
 
+    assertThat(results.slowSet().getGoodput()).isGreaterThanOrEqualTo(0.8 * SLOW_CAPACITY);
     assertThat(results.otherSet().getFailureCount()).isZero();
   }
 
