@@ -35,7 +35,7 @@ first contact on carries nothing. Someone on the path can make a live sender rep
 
 ## TLS engine
 
-`lumen-experiments/scripts/tls_cost` at 2799ed6; docs/security.md has the method and the other rows. The
+`lumen-experiments/scripts/tls_cost` at 2799ed6; the next section has the method and the other rows. The
 machine was shared and heavily oversubscribed. Server CPU-seconds in 10 s, three runs:
 
 | Engine | Default profile, 50,000 writes/s | Small profile, 5,000 writes/s | Resident MiB, small |
@@ -47,6 +47,22 @@ machine was shared and heavily oversubscribed. Server CPU-seconds in 10 s, three
 BoringSSL won, at +18% against +87%. In one JDK run 69,351 requests failed; no other run had an error.
 The JDK's figure probably includes compilation that a 15 s warm-up had not finished on so busy a machine;
 that was not isolated. BoringSSL saved no memory, although that was the guess.
+
+## What TLS costs
+
+CPU-seconds in 10 s of the same checked load, in three alternating runs. Nodes use BoringSSL.
+
+| Mode | 3 nodes at 50,000 writes/s | Their client | 3 small-profile nodes at 5,000 writes/s | Resident MiB of a small node |
+|---|---|---|---|---|
+| No credentials | 11.8, 12.0, 13.2 | 3.2, 3.3, 4.0 | 4.8, 5.6, 6.7 | 105 |
+| `--plaintext` | 11.4, 13.4, 13.9 | 2.7, 3.4, 3.8 | 5.5, 5.6, 5.9 | 106 |
+| TLS | 13.8, 14.2, 15.0 | 3.4, 3.8, 4.0 | 6.0, 7.6, 8.5 | 136 |
+
+By the medians, TLS adds 18% to the servers' CPU, and 37% with the small profile. Measured at commit
+2799ed6 with `lumen-experiments/scripts/tls_cost DIRECTORY 7400 default 50000` and `... small 5000`:
+200-byte values, batches of up to 256, reads at 4/27 of the writes, 4 to 7 ms per fsync, over loopback.
+The machine, a 32-core AMD EPYC VM, was shared and heavily oversubscribed (load average 95 to 210, 2 to
+4 cores of steal), so compare the rows with each other only.
 
 ## Mistakes found in use
 

@@ -54,6 +54,13 @@ limit is 5 minutes; but it needs a training run and a 32 MB file for each build 
 1,000 nodes extrapolate to about 75 s of start-up CPU on 32 cores, 40 GiB and 16,000 threads. That size
 was not run here, and its larger ring and member table add to each heap.
 
+## 100 nodes of the small profile
+
+`lumen cluster start --nodes 100 --profile small` had all nodes voting after 17 s. After 30 s of
+`lumen bench --meters 80000 --write-rate 5400 --read-rate 800`, a node had a resident set of 68 MiB (70
+at most), 40 MiB of it private, and 16 threads. `scripts/measure-cluster` took these figures on a
+32-core AMD EPYC VM that was shared, with a load average of about 150.
+
 ## Default profile
 
     LUMEN_JAVA_OPTIONS='-Xlog:gc:file=gc-%p.log ...' bin/lumen cluster start --directory D

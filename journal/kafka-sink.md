@@ -47,7 +47,9 @@ the one header), 27% the consumer and 20% the sink, so tuning the sink further c
 
 ### With isolation and `read_committed`
 
-`measure_kafka_drain` runs one cold drain of 10 M records. Thousand records/s:
+`measure_kafka_drain` runs one cold drain of 10 M records of 200 bytes by one task into three new nodes with TLS, with
+default consumer settings (polls of 500 records). The idle machine was an AMD EPYC VM with 0.2 ms per synced write.
+Thousand records/s:
 
 | Machine | Commit 8fcc7be | Commit fbabed5 |
 |---|---|---|
@@ -79,7 +81,16 @@ oversubscribed and the JVMs were still warming up, so these latencies do not ran
 | 3 | Lumen's | 37 | 166 | 5.9 |
 | 4 | Kafka's | 26 | 68 | 6.3 |
 
-docs/kafka.md has the four runs on 30 separate machines, which alternated, Kafka's partitioner first. A
+At 200,000 records/s into 30 one-core machines (commit 4cc93a6), from a record's production until a read
+returns it:
+
+| Partitioner | p50 | p99 | Lumen's CPU |
+|---|---|---|---|
+| Lumen's, two runs | 16 and 18 ms | 40 and 55 ms | 4.0 and 5.2 cores |
+| Kafka's | 41 ms | 93 ms | 5.7 cores |
+| Kafka's, in the first run after the start | 2.8 s | 3.9 s | 5.7 cores |
+
+These four runs alternated, Kafka's partitioner first. A
 drain of one task on those machines timed out with no result. Locally it fell to 253,000 records/s at a
 load average above 100.
 

@@ -52,10 +52,21 @@ decoder therefore inserts an unpaired surrogate, and the cell that holds it is r
 
 ## On an idle machine
 
-On an 8-core VM with nothing else, the figures are those in `docs/backup.md`: over 1 M records/s alone,
+On an 8-core VM with nothing else, the figures were over 1 M records/s alone,
 and a write p99 under 25 ms at `--parallelism 4`, but not both at once, because exporter, load generator
 and nodes together need more than 8 cores. To a file on that VM's disk it ran at 0.50 and 0.63 M records/s.
 
-On 32 idle cores both hold at once with the default settings; `docs/backup.md` has the figures. Loading 64
+On 32 idle cores both hold at once with the default settings; the table below has the figures. Loading 64
 record headers ahead in scans, which was done for repair, did not make the export faster (1.19 to 1.37 M
 records/s before, once warm, and 1.07 to 1.36 M after). The other load's p99 went from 16.9 to 15.4 ms.
+
+`lumen-experiments/scripts/measure_export` exports 10 M records of 200 bytes from 9 nodes, again and again,
+as CSV into a pipe, beside 81,000 writes/s. Three runs at commit `87592a2`, with everything on one
+otherwise idle 32-core AMD EPYC VM; the rates include the command's start:
+
+| `--parallelism` | Records/s | Write p99 of the other load |
+|---|---|---|
+| 16 (the default) | 1.07 to 1.36 M | 15.3 to 15.9 ms |
+| 8 | 0.92 to 1.15 M | 14.5 to 14.9 ms |
+
+At full speed, the export takes about three cores.

@@ -26,9 +26,8 @@ class TlsExamplesIT {
   @Test
   void everyExampleSavesAReading() throws Exception {
     String manual =
-        Files.readString(Path.of(System.getProperty("lumen.checkout"), "docs/kafka.md"));
-    List<MatchResult> examples =
-        CODE_BLOCK.matcher(manual.substring(manual.indexOf("## TLS"))).results().toList();
+        Files.readString(Path.of(System.getProperty("lumen.checkout"), "docs/tls-clients.md"));
+    List<MatchResult> examples = CODE_BLOCK.matcher(manual).results().toList();
     assertThat(examples).hasSize(7);
     ClientScripts.installNodeRedis();
     Path credentials = directory.resolve("credentials");
