@@ -16,5 +16,5 @@ it, so `PrivateDevices`, `LimitNOFILE` and the restart rules are untested.
 Prometheus that scraped those nodes under load, through a pause, a partition and a kill. The meter
 count fell by a third with one of three nodes down; it is now the mean of the voting nodes times the
 member count, over three. The four stat panels use instant queries, so that they show no stale value.
-A later attempt to render it found no Grafana server in the Debian 12 or conda-forge packages available to
-us. The import, the layout and the legibility of the panels remain unchecked.
+A later attempt to render it found no Grafana server to install.
+The import, the layout and the legibility of the panels remain unchecked.
