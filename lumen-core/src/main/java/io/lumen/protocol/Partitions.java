@@ -1,5 +1,6 @@
 package io.lumen.protocol;
 
+import com.dynatrace.hash4j.hashing.ByteAccess;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 
@@ -16,7 +17,7 @@ public final class Partitions {
   private static final long HIGH_BITS = 0x8080808080808080L;
   private static final long OPEN_BRACES = LOW_BITS * '{';
 
-  /** Row {@code i} holds the CRC of each byte value followed by {@code 7 - i} zero bytes. */
+  /** Row {@code i} holds the CRC of each byte value followed by {@code i} zero bytes. */
   private static final char[] CRC16_TABLE = buildTable();
 
   private Partitions() {}
@@ -25,40 +26,55 @@ public final class Partitions {
     return compute(ByteBuffer.wrap(key).order(ByteOrder.LITTLE_ENDIAN), 0, key.length);
   }
 
-  /**
-   * Hashes a key in a little-endian buffer, or only its hash tag: the non-empty text in its first
-   * pair of braces.
-   */
+  /** Hashes a key in a little-endian buffer. */
   public static int compute(ByteBuffer buffer, int keyOffset, int keyLength) {
-    return hashRange(buffer, keyOffset, keyOffset + keyLength, HIGH_BITS);
+    return compute(buffer, keyOffset, keyLength, Records.BUFFER_ACCESS);
+  }
+
+  /** Hashes a key, or only its hash tag: the non-empty text in its first pair of braces. */
+  public static <T> int compute(T input, long keyOffset, int keyLength, ByteAccess<T> access) {
+    return hashRange(input, keyOffset, keyOffset + keyLength, HIGH_BITS, access);
   }
 
   /** {@code braceMask} is {@link #HIGH_BITS} to look for a hash tag, or 0 not to. */
-  private static int hashRange(ByteBuffer buffer, int start, int end, long braceMask) {
+  private static <T> int hashRange(T input, long start, long end, long braceMask, ByteAccess<T> access) {
     // The CRC starts at 0, so leading zero bytes do not change it: they pad the first word.
-    int headLength = (end - start) & (Long.BYTES - 1);
-    long word = readHead(buffer, start, end, headLength);
-    long braces = 0;
-    int crc = 0;
-    for (int offset = start + headLength; ; offset += Long.BYTES) {
-      long difference = word ^ OPEN_BRACES;
-      braces |= (difference - LOW_BITS) & ~difference;
-      crc = hashWord(word ^ Character.reverseBytes((char) crc));
-      if (offset >= end) {
-        return (braces & braceMask) == 0 ? crc & (COUNT - 1) : hashTag(buffer, start, end);
-      }
-      word = buffer.getLong(offset);
+    int headLength = (int) (end - start) & (Long.BYTES - 1);
+    long remainder = readHead(input, start, end, headLength, access);
+    long braces = markBraces(remainder);
+    // addExact keeps the compiler from unrolling the loop, which typically runs once or twice.
+    for (long offset = start + headLength; offset < end; offset = Math.addExact(offset, Long.BYTES)) {
+      long word = Long.reverseBytes(access.getLong(input, offset));
+      braces |= markBraces(word);
+      remainder = appendZeroWord(remainder) ^ word;
     }
+    return (braces & braceMask) == 0 ? hashWord(remainder) & (COUNT - 1) : hashTag(input, start, end, access);
+  }
+
+  /** Returns a value with one of {@link #HIGH_BITS} if {@code word} has an opening brace. */
+  private static long markBraces(long word) {
+    long difference = word ^ OPEN_BRACES;
+    return (difference - LOW_BITS) & ~difference;
+  }
+
+  /**
+   * Returns 8 bytes with the same CRC as {@code word} followed by 8 zero bytes: the remainder of
+   * their division by x^64 + x^48 + x^20 + 1, the fourth power of the CRC's polynomial. That has so
+   * few terms that shifts are faster than tables. The first line's are those of its reciprocal.
+   */
+  private static long appendZeroWord(long word) {
+    long quotient = word ^ word >>> 16 ^ word >>> 32 ^ word >>> 44 ^ word >>> 48;
+    return quotient << 48 ^ quotient << 20 ^ quotient;
   }
 
   /** Returns the first {@code length} bytes as the last bytes of a word. */
-  private static long readHead(ByteBuffer buffer, int start, int end, int length) {
+  private static <T> long readHead(T input, long start, long end, int length, ByteAccess<T> access) {
     if (length > 0 && end - start >= Long.BYTES) {
-      return buffer.getLong(start) << (Byte.SIZE * (Long.BYTES - length));
+      return Long.reverseBytes(access.getLong(input, start)) >>> (Byte.SIZE * (Long.BYTES - length));
     }
     long word = 0;
-    for (int offset = start; offset < start + length; offset++) {
-      word = word >>> Byte.SIZE | (long) buffer.get(offset) << (Long.SIZE - Byte.SIZE);
+    for (long offset = start; offset < start + length; offset++) {
+      word = word << Byte.SIZE | Byte.toUnsignedLong(access.getByte(input, offset));
     }
     return word;
   }
@@ -71,17 +87,17 @@ public final class Partitions {
     return crc;
   }
 
-  private static int hashTag(ByteBuffer buffer, int start, int end) {
-    int open = findByte(buffer, start, end, '{');
-    int close = findByte(buffer, open + 1, end, '}');
+  private static <T> int hashTag(T input, long start, long end, ByteAccess<T> access) {
+    long open = findByte(input, start, end, '{', access);
+    long close = findByte(input, open + 1, end, '}', access);
     boolean hasTag = close < end && close > open + 1;
-    return hashRange(buffer, hasTag ? open + 1 : start, hasTag ? close : end, 0);
+    return hashRange(input, hasTag ? open + 1 : start, hasTag ? close : end, 0, access);
   }
 
   /** Returns the index of the first {@code expected} byte, or {@code end}. */
-  private static int findByte(ByteBuffer buffer, int start, int end, char expected) {
-    for (int index = start; index < end; index++) {
-      if (buffer.get(index) == expected) {
+  private static <T> long findByte(T input, long start, long end, char expected, ByteAccess<T> access) {
+    for (long index = start; index < end; index++) {
+      if (access.getByte(input, index) == expected) {
         return index;
       }
     }
@@ -92,7 +108,7 @@ public final class Partitions {
     char[] table = new char[Long.BYTES * BYTE_VALUES];
     for (int value = 0; value < BYTE_VALUES; value++) {
       int crc = value << Byte.SIZE;
-      for (int row = Long.BYTES - 1; row >= 0; row--) {
+      for (int row = 0; row < Long.BYTES; row++) {
         for (int bit = 0; bit < Byte.SIZE; bit++) {
           crc = (crc << 1) ^ ((crc & 0x8000) == 0 ? 0 : CRC16_POLYNOMIAL);
         }

@@ -65,7 +65,7 @@ public final class Records {
   /** Part of the stored format: it orders conflicting versions and scan cursors. */
   private static final Hasher64 HASHER = Hashing.xxh3_64();
 
-  private static final ByteAccess<ByteBuffer> BUFFER_ACCESS =
+  static final ByteAccess<ByteBuffer> BUFFER_ACCESS =
       new ByteAccess<>() {
         @Override
         public byte getByte(ByteBuffer buffer, long index) {
@@ -153,10 +153,6 @@ public final class Records {
     return Integer.compareUnsigned(recordTime, currentTime) < 0 ? recordTime : currentTime;
   }
 
-  static boolean haveSameDescriptor(ByteBuffer buffer, int leftOffset, int rightOffset) {
-    return buffer.getInt(leftOffset) == buffer.getInt(rightOffset);
-  }
-
   public static long getSequence(ByteBuffer buffer, int offset) {
     return buffer.getLong(offset + SEQUENCE_OFFSET);
   }
@@ -190,6 +186,11 @@ public final class Records {
   /** Returns the same hash for a key in a range of a little-endian buffer. */
   public static long hashKey(ByteBuffer buffer, int keyOffset, int keyLength) {
     return hashRange(buffer, keyOffset, keyLength);
+  }
+
+  /** Returns the same hash for a key in any memory. */
+  public static <T> long hashKey(T input, long keyOffset, int keyLength, ByteAccess<T> access) {
+    return HASHER.hashBytesToLong(input, keyOffset, keyLength, access);
   }
 
   /** The hasher reads an array several times faster than a buffer. */

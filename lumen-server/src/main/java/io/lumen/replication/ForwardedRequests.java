@@ -6,6 +6,7 @@ import io.lumen.peer.NodeContext;
 import io.lumen.protocol.ByteSink;
 import io.lumen.protocol.Frame;
 import io.lumen.protocol.RecordBatch;
+import io.lumen.storage.NativeRecordBatch;
 import io.lumen.protocol.Status;
 import io.lumen.routing.ForwardedAnswer;
 import io.lumen.routing.Router;
@@ -21,7 +22,7 @@ public final class ForwardedRequests {
   private final EpochFence epochFence;
   private final Router router;
   private final long maxQueuedBytes;
-  private final RecordBatch batch = new RecordBatch();
+  private final RecordBatch batch = new NativeRecordBatch();
   private final RecordLookup lookup;
   private final PartialReplies partialReplies;
 

@@ -11,6 +11,7 @@ import io.lumen.protocol.Frame;
 import io.lumen.protocol.FrameType;
 import io.lumen.protocol.Outcome;
 import io.lumen.protocol.RecordBatch;
+import io.lumen.storage.NativeRecordBatch;
 import io.lumen.protocol.Records;
 import io.lumen.protocol.Status;
 import io.lumen.ring.ReplicaSet;
@@ -35,7 +36,7 @@ public final class ReplicaWriter {
   private final VotingState voting;
   private final EpochFence epochFence;
   private final long maxWaitingBytes;
-  private final RecordBatch batch = new RecordBatch();
+  private final RecordBatch batch = new NativeRecordBatch();
   private final WriteResult[] results = new WriteResult[RecordBatch.MAX_RECORDS];
   private final ArrayDeque<WaitingWrite> waitingWrites = new ArrayDeque<>();
   private long waitingBytes;
