@@ -1,5 +1,6 @@
 package io.lumen.client;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.lumen.network.NettyNetwork;
@@ -18,6 +19,9 @@ import java.util.function.Supplier;
 /** The I/O thread of one client, and the passage of calls to it from other threads. */
 final class ClientEventLoop implements AutoCloseable {
   private static final ThreadLocal<Boolean> IS_IO_THREAD = ThreadLocal.withInitial(() -> false);
+
+  /** Beside a latency of this length, waiting for a poll adds little. */
+  private static final long MIN_POLLED_LATENCY_NANOS = MILLISECONDS.toNanos(6);
 
   private final EventLoop eventLoop = NettyNetwork.startEventLoop("lumen-client");
   private final EventLoop handshakeLoop = NettyNetwork.startEventLoop("lumen-client-handshake");
@@ -71,6 +75,16 @@ final class ClientEventLoop implements AutoCloseable {
     // Checked after queueing the task, so that a wake-up that has just passed cannot miss it.
     if (!isWakeUpDue.getAsBoolean()) {
       scheduler.execute(() -> {});
+    }
+  }
+
+  /**
+   * After a slow call, frequent replies are polled for, instead of each waking the I/O thread. Call
+   * it on that thread.
+   */
+  void recordCallLatency(long latencyNanos) {
+    if (latencyNanos >= MIN_POLLED_LATENCY_NANOS) {
+      scheduler.pollInputFor(MIN_POLLED_LATENCY_NANOS);
     }
   }
 

@@ -144,8 +144,9 @@ final class ClientWorker {
     if (hasFailed()) {
       return;
     }
+    long startNanos = System.nanoTime();
     try {
-      operation.apply(state.join()).whenComplete((result, cause) -> endCall(call, result, cause));
+      operation.apply(state.join()).whenComplete((result, cause) -> { eventLoop.recordCallLatency(System.nanoTime() - startNanos); endCall(call, result, cause); });
     } catch (IllegalArgumentException e) {
       endCall(call, null, e);
     } catch (RuntimeException | Error e) {

@@ -25,6 +25,9 @@ final class PollingEventLoop extends SingleThreadIoEventLoop {
   /** With fewer, the polls would be about as many wake-ups as they save. */
   private static final double MIN_EVENTS_PER_POLL = 1.5;
 
+  /** Events are counted for at least this many poll intervals. */
+  private static final int MIN_POLLS_PER_PERIOD = 2;
+
   private static final IoHandlerContext NON_BLOCKING =
       new IoHandlerContext() {
         @Override
@@ -47,6 +50,7 @@ final class PollingEventLoop extends SingleThreadIoEventLoop {
   private long periodStartNanos = System.nanoTime();
   private long pollingEndNanos = periodStartNanos;
   private long periodEventCount;
+  private boolean isInputFrequent;
 
   private PollingEventLoop(IoEventLoopGroup group, Executor executor, IoHandlerFactory ioFactory) {
     super(group, executor, ioFactory);
@@ -63,14 +67,16 @@ final class PollingEventLoop extends SingleThreadIoEventLoop {
     }.next();
   }
 
-  /** See {@link Scheduler#pollInputFor}. It polls if input was frequent since the previous call. */
+  /** See {@link Scheduler#pollInputFor}. It polls if input was frequent in the last period. */
   void pollInputFor(long durationNanos) {
     long nowNanos = System.nanoTime();
     double pollCount = (double) (nowNanos - periodStartNanos) / (double) POLL_INTERVAL_NANOS;
-    boolean isInputFrequent = (double) periodEventCount >= MIN_EVENTS_PER_POLL * pollCount;
+    if (pollCount >= MIN_POLLS_PER_PERIOD) {
+      isInputFrequent = (double) periodEventCount >= MIN_EVENTS_PER_POLL * pollCount;
+      periodStartNanos = nowNanos;
+      periodEventCount = 0;
+    }
     pollingEndNanos = nowNanos + (isInputFrequent ? durationNanos : 0);
-    periodStartNanos = nowNanos;
-    periodEventCount = 0;
   }
 
   @Override
