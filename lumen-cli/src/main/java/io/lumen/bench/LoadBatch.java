@@ -4,7 +4,6 @@ import io.lumen.client.RecordList;
 import io.lumen.protocol.Outcome;
 import io.lumen.protocol.Records;
 import java.util.Arrays;
-import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -16,6 +15,7 @@ public final class LoadBatch {
 
   final RecordList records = new RecordList();
   int[] slots = new int[INITIAL_CAPACITY];
+  long[] sequences = new long[INITIAL_CAPACITY];
   long[] scheduledNanos = new long[INITIAL_CAPACITY];
 
   /** The ledger's lower bound for each record, taken when the batch was sent. */
@@ -27,20 +27,27 @@ public final class LoadBatch {
   boolean isLastAttempt;
   long sendNanos;
   long completionNanos;
-  List<Outcome> outcomes = List.of();
+  Outcome[] outcomes = {};
   @Nullable RecordList answers;
   @Nullable Throwable failure;
 
   /** Stores the bookkeeping of the record that was last added to {@link #records}. */
-  void trackLastRecord(int slot, long dueNanos) {
+  void trackLastRecord(int slot, long sequence, long dueNanos) {
     int index = records.size() - 1;
     if (index == slots.length) {
       slots = Arrays.copyOf(slots, 2 * index);
+      sequences = Arrays.copyOf(sequences, 2 * index);
       scheduledNanos = Arrays.copyOf(scheduledNanos, 2 * index);
       lowerBounds = new long[2 * index];
     }
     slots[index] = slot;
+    sequences[index] = sequence;
     scheduledNanos[index] = dueNanos;
+  }
+
+  void fillOutcomes(Outcome outcome) {
+    outcomes = new Outcome[records.size()];
+    Arrays.fill(outcomes, outcome);
   }
 
   /** Returns the records that were written, or the keys that were read. */
@@ -71,7 +78,7 @@ public final class LoadBatch {
 
   /** Returns the outcome of a record; {@code SAVED} stands for the success of a read. */
   public Outcome getOutcome(int index) {
-    return outcomes.get(index);
+    return outcomes[index];
   }
 
   int computePartition(int index) {

@@ -7,7 +7,6 @@ import io.lumen.protocol.Outcome;
 import io.lumen.protocol.Records;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
-import java.util.Collections;
 import java.util.List;
 import java.util.PriorityQueue;
 import java.util.Queue;
@@ -114,7 +113,7 @@ final class LoadWorker {
     } else {
       batch.records.addKey(data.getKey(), 0, keyLength);
     }
-    batch.trackLastRecord(slot, dueNanos);
+    batch.trackLastRecord(slot, sequence, dueNanos);
     pendingCount++;
   }
 
@@ -153,7 +152,7 @@ final class LoadWorker {
     listeners.forEach(listener -> listener.onSend(batch));
     CompletableFuture<?> result =
         batch.isWrite
-            ? transport.write(batch.records).thenAccept(outcomes -> batch.outcomes = outcomes)
+            ? transport.write(batch.records).thenAccept(outcomes -> batch.outcomes = outcomes.toArray(Outcome[]::new))
             : transport.read(batch.records).thenAccept(answers -> batch.answers = answers);
     result.whenComplete(
         (_, failure) -> {
@@ -187,9 +186,9 @@ final class LoadWorker {
       if (!(LumenException.unwrap(batch.failure) instanceof LumenException cause)) {
         throw new IllegalStateException("The transport failed", batch.failure);
       }
-      batch.outcomes = Collections.nCopies(recordCount, cause.getOutcome());
+      batch.fillOutcomes(cause.getOutcome());
     } else if (!batch.isWrite) {
-      batch.outcomes = Collections.nCopies(recordCount, Outcome.SAVED);
+      batch.fillOutcomes(Outcome.SAVED);
     }
     if (batch.isWrite) {
       checkWrites(batch);
@@ -216,7 +215,7 @@ final class LoadWorker {
   private void checkWrites(LoadBatch batch) {
     for (int index = 0; index < batch.records.size(); index++) {
       int slot = batch.slots[index];
-      long sequence = batch.records.getSequence(index);
+      long sequence = batch.sequences[index];
       String violation =
           ledger.checkWrite(slot, sequence, batch.lowerBounds[index], batch.getOutcome(index));
       if (violation != null) {
@@ -249,7 +248,7 @@ final class LoadWorker {
         retry = createBatch(failed.isWrite, failed.attemptIndex + 1);
       }
       int slot = failed.slots[index];
-      long sequence = failed.records.getSequence(index);
+      long sequence = failed.sequences[index];
       ledger.recordRepeat(slot, sequence);
       append(retry, slot, sequence, failed.scheduledNanos[index]);
     }
