@@ -152,7 +152,9 @@ final class LoadWorker {
     listeners.forEach(listener -> listener.onSend(batch));
     CompletableFuture<?> result =
         batch.isWrite
-            ? transport.write(batch.records).thenAccept(outcomes -> batch.outcomes = outcomes.toArray(Outcome[]::new))
+            ? transport
+                .write(batch.records)
+                .thenAccept(outcomes -> batch.outcomes = outcomes.toArray(Outcome[]::new))
             : transport.read(batch.records).thenAccept(answers -> batch.answers = answers);
     result.whenComplete(
         (_, failure) -> {

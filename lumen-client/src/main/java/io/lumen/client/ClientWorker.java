@@ -146,7 +146,13 @@ final class ClientWorker {
     }
     long startNanos = System.nanoTime();
     try {
-      operation.apply(state.join()).whenComplete((result, cause) -> { eventLoop.recordCallLatency(System.nanoTime() - startNanos); endCall(call, result, cause); });
+      operation
+          .apply(state.join())
+          .whenComplete(
+              (result, cause) -> {
+                eventLoop.recordCallLatency(System.nanoTime() - startNanos);
+                endCall(call, result, cause);
+              });
     } catch (IllegalArgumentException e) {
       endCall(call, null, e);
     } catch (RuntimeException | Error e) {

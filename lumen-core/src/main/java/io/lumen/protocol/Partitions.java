@@ -37,18 +37,23 @@ public final class Partitions {
   }
 
   /** {@code braceMask} is {@link #HIGH_BITS} to look for a hash tag, or 0 not to. */
-  private static <T> int hashRange(T input, long start, long end, long braceMask, ByteAccess<T> access) {
+  private static <T> int hashRange(
+      T input, long start, long end, long braceMask, ByteAccess<T> access) {
     // The CRC starts at 0, so leading zero bytes do not change it: they pad the first word.
     int headLength = (int) (end - start) & (Long.BYTES - 1);
     long remainder = readHead(input, start, end, headLength, access);
     long braces = markBraces(remainder);
     // addExact keeps the compiler from unrolling the loop, which typically runs once or twice.
-    for (long offset = start + headLength; offset < end; offset = Math.addExact(offset, Long.BYTES)) {
+    for (long offset = start + headLength;
+        offset < end;
+        offset = Math.addExact(offset, Long.BYTES)) {
       long word = Long.reverseBytes(access.getLong(input, offset));
       braces |= markBraces(word);
       remainder = appendZeroWord(remainder) ^ word;
     }
-    return (braces & braceMask) == 0 ? hashWord(remainder) & (COUNT - 1) : hashTag(input, start, end, access);
+    return (braces & braceMask) == 0
+        ? hashWord(remainder) & (COUNT - 1)
+        : hashTag(input, start, end, access);
   }
 
   /** Returns a value with one of {@link #HIGH_BITS} if {@code word} has an opening brace. */
@@ -68,9 +73,11 @@ public final class Partitions {
   }
 
   /** Returns the first {@code length} bytes as the last bytes of a word. */
-  private static <T> long readHead(T input, long start, long end, int length, ByteAccess<T> access) {
+  private static <T> long readHead(
+      T input, long start, long end, int length, ByteAccess<T> access) {
     if (length > 0 && end - start >= Long.BYTES) {
-      return Long.reverseBytes(access.getLong(input, start)) >>> (Byte.SIZE * (Long.BYTES - length));
+      return Long.reverseBytes(access.getLong(input, start))
+          >>> (Byte.SIZE * (Long.BYTES - length));
     }
     long word = 0;
     for (long offset = start; offset < start + length; offset++) {
@@ -95,7 +102,8 @@ public final class Partitions {
   }
 
   /** Returns the index of the first {@code expected} byte, or {@code end}. */
-  private static <T> long findByte(T input, long start, long end, char expected, ByteAccess<T> access) {
+  private static <T> long findByte(
+      T input, long start, long end, char expected, ByteAccess<T> access) {
     for (long index = start; index < end; index++) {
       if (access.getByte(input, index) == expected) {
         return index;

@@ -6,10 +6,10 @@ import io.lumen.peer.NodeContext;
 import io.lumen.protocol.ByteSink;
 import io.lumen.protocol.Frame;
 import io.lumen.protocol.RecordBatch;
-import io.lumen.storage.NativeRecordBatch;
 import io.lumen.protocol.Status;
 import io.lumen.routing.ForwardedAnswer;
 import io.lumen.routing.Router;
+import io.lumen.storage.NativeRecordBatch;
 
 /**
  * Hands the reads and writes that other routers forward or relay to this node's router, which
