@@ -15,7 +15,7 @@ import org.junit.jupiter.api.io.TempDir;
 class BuildScriptsIT {
   private static final Path CHECKOUT = Path.of(System.getProperty("lumen.checkout"));
   private static final String INSTALLED_PROGRAMS =
-      "mvn cc ps nft ip redis-cli node npm chromium shellcheck flake8 systemctl";
+      "mvn cc ps nft ip redis-cli node npm curl chromium shellcheck flake8 systemctl";
 
   @TempDir Path directory;
 
