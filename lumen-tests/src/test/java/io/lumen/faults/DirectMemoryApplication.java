@@ -16,8 +16,9 @@ final class DirectMemoryApplication {
   private DirectMemoryApplication() {}
 
   public static void main(String[] arguments) throws InterruptedException {
+    int readingCount = Integer.parseInt(arguments[1]);
     List<Reading> readings =
-        IntStream.range(0, 50)
+        IntStream.range(0, readingCount)
             .mapToObj(index -> new Reading("key-" + index, 1, new byte[60_000]))
             .toList();
     try (LumenClient client = LumenClient.connect(arguments[0])) {

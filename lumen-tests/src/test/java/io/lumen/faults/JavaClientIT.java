@@ -27,6 +27,8 @@ import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The batch methods of the Java client against node processes. */
 @Timeout(value = 3, unit = MINUTES, threadMode = SEPARATE_THREAD)
@@ -59,8 +61,11 @@ class JavaClientIT extends ClusterTestBase {
     assertKeysHave(2);
   }
 
-  @Test
-  void endsEveryCallAndRecoversAfterTheApplicationHeldAllDirectMemory() throws Exception {
+  /** One reading is sent by a scheduled flush, and 50 fill a batch within the call. */
+  @ParameterizedTest(name = "readingCount={0}")
+  @ValueSource(ints = {1, 50})
+  void endsEveryCallAndRecoversAfterTheApplicationHeldAllDirectMemory(int readingCount)
+      throws Exception {
     startCluster(3);
     Process process =
         new ProcessBuilder(
@@ -70,7 +75,8 @@ class JavaClientIT extends ClusterTestBase {
                 "-cp",
                 System.getProperty("java.class.path"),
                 DirectMemoryApplication.class.getName(),
-                cluster.getClientOptions().seeds().getFirst().toString())
+                cluster.getClientOptions().seeds().getFirst().toString(),
+                Integer.toString(readingCount))
             .redirectError(ProcessBuilder.Redirect.DISCARD)
             .start();
     closeAfterTest((AutoCloseable) process::destroyForcibly);

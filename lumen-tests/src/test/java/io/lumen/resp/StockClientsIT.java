@@ -31,6 +31,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Unmodified Redis clients against real node processes. */
 @Timeout(value = 300, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
@@ -176,13 +177,17 @@ class StockClientsIT {
     }
   }
 
-  @Test
-  void sendsLargeRepliesToAClientThatHasClosedItsSendingSide() throws Exception {
+  /** The delay fills the socket buffers, so that the node has to wait for writability. */
+  @ParameterizedTest(name = "readDelayMillis={0}")
+  @ValueSource(longs = {0, 1000})
+  void sendsLargeRepliesToAClientThatHasClosedItsSendingSide(long readDelayMillis)
+      throws Exception {
     try (var socket = new Socket(InetAddress.getLoopbackAddress(), port)) {
       String commands =
           "METER.PUT half 1 " + "v".repeat(65_536) + "\r\n" + "GET half\r\n".repeat(400);
       socket.getOutputStream().write(commands.getBytes(UTF_8));
       socket.shutdownOutput();
+      Thread.sleep(readDelayMillis);
 
       assertThat(socket.getInputStream().transferTo(OutputStream.nullOutputStream()))
           .isEqualTo("+SAVED\r\n".length() + 400 * ("$65536\r\n".length() + 65_536 + 2));
