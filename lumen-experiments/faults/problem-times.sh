@@ -1,7 +1,9 @@
 #!/usr/bin/env bash
 # The time until a peer's status shows each fault of node-2, and until it clears, on three nodes with
 # TLS at the fleet's load per node. FAULTS selects the faults; those named all_* overload every node.
-# Run it as root under "unshare --net", after bin/lumen has built. It needs cgroup v1.
+# FAULT=LIMIT replaces a default limit, as in FAULTS="disk=0.3 cpu=1". WRITE_RATE and BENCH_OPTIONS
+# change the load. With HOLD_SECONDS, each fault lasts that long, and all changes of state are printed.
+# Run it as root under "unshare --net", after bin/lumen has built. It needs cgroup v1, nft, tc and jq.
 # shellcheck source=/dev/null disable=SC2154
 source "$(dirname "$0")/common.sh"
 
@@ -10,28 +12,44 @@ cgroup=/sys/fs/cgroup/cpu/lumen-problem-times-$$
 subject=127.1.0.3
 
 limit_disk() { echo "$2" >"$directory/$(get_pid "$1")"; }
-limit_cpu() { echo $(($2 * 500)) >"$cgroup-$1/cpu.cfs_quota_us"; }
 drop_packets() { nft add rule ip faults input "$@" drop; }
 
+# The kernel's smallest quota is 1 ms, so a limit below 2% lengthens the period.
+limit_cpu() {
+  local period_micros quota_micros
+  read -r period_micros quota_micros < <(awk -v percent="$2" \
+    'BEGIN { period = percent < 2 ? 100000 / percent : 50000; printf "%.0f %.0f\n", period, period * percent / 100 }')
+  echo "$period_micros" >"$cgroup-$1/cpu.cfs_period_us"
+  echo "$quota_micros" >"$cgroup-$1/cpu.cfs_quota_us"
+}
+
+# Usage: limit_link INDEX MB_PER_S; it limits each direction.
 limit_link() {
-  tc class add dev lo parent 1: classid "1:$(($1 + 1))" htb rate "$2mbps" quantum 1500
-  tc qdisc add dev lo parent "1:$(($1 + 1))" bfifo limit 256k
-  tc filter add dev lo parent 1: protocol ip u32 match ip dst "127.1.0.$(($1 + 1))" flowid "1:$(($1 + 1))"
+  local field class_number=$((2 * $1))
+  for field in dst src; do
+    class_number=$((class_number + 1))
+    tc class add dev lo parent 1: classid "1:$class_number" htb rate "$2mbps" quantum 1500
+    tc qdisc add dev lo parent "1:$class_number" bfifo limit 256k
+    tc filter add dev lo parent 1: protocol ip prio $((2 - class_number % 2)) \
+      u32 match ip $field "127.1.0.$(($1 + 1))" flowid "1:$class_number"
+  done
 }
 
 # Disk and link limits are in MB/s, of the 6.5 that the load needs; CPU limits in percent of a core.
 start_fault() {
+  local kind limit
+  IFS="=" read -r kind limit <<<"$1"
   tc qdisc add dev lo root handle 1: htb
-  case $1 in
-    disk) limit_disk 2 4 ;;
-    cpu) limit_cpu 2 "${CPU_PERCENT:-2}" ;;
-    network) limit_link 2 4 ;;
+  case $kind in
+    disk) limit_disk 2 "${limit:-4}" ;;
+    cpu) limit_cpu 2 "${limit:-2}" ;;
+    network) limit_link 2 "${limit:-4}" ;;
     large_packets) for field in saddr daddr; do drop_packets ip $field $subject meta length gt 1500; done ;;
     tcp) for field in sport dport; do drop_packets tcp $field "$port-$((port + 6))" ip saddr $subject; done ;;
     udp) for field in saddr daddr; do drop_packets ip $field $subject meta l4proto udp; done ;;
-    all_disks) for index in 0 1 2; do limit_disk $index "4.$((4 - 2 * index))"; done ;;
-    all_cpus) for index in 0 1 2; do limit_cpu $index "${CPU_PERCENT:-2}"; done ;;
-    all_links) for index in 0 1 2; do limit_link $index "4.$((4 - 2 * index))"; done ;;
+    all_disks) for index in 0 1 2; do limit_disk $index "${limit:-4}.$((4 - 2 * index))"; done ;;
+    all_cpus) for index in 0 1 2; do limit_cpu $index "${limit:-2}"; done ;;
+    all_links) for index in 0 1 2; do limit_link $index "${limit:-4}.$((4 - 2 * index))"; done ;;
   esac
 }
 
@@ -76,6 +94,28 @@ measure_fault() {
   sleep 15
 }
 
+list_impaired_nodes() {
+  fetch_path 0 /v1/status | jq -r '[.nodes[] | select(.state == "SLOW" or .state == "DOWN")
+    | [.name, .state, .problems[]?.code] | join(" ")] | join(", ") | sub("^$"; "none")' || echo "no status"
+}
+
+hold_fault() {
+  local states previous_states=none peer_count subject_count
+  peer_count=$(count_copies 0) subject_count=$(count_copies 2)
+  start_fault "$1"
+  SECONDS=0
+  printf '%s:' "$1"
+  while ((SECONDS < HOLD_SECONDS)); do
+    wait_during_fault "$1"
+    states=$(list_impaired_nodes)
+    [[ $states == "$previous_states" ]] || printf ' %s at %d s;' "$states" $SECONDS
+    previous_states=$states
+  done
+  end_faults
+  echo " node-2 received $((100 * ($(count_copies 2) - subject_count) / ($(count_copies 0) - peer_count)))%"
+  sleep 25
+}
+
 release_resources() {
   jobs -pr | xargs -r kill
   stop_cluster
@@ -92,10 +132,12 @@ start_cluster 3 env "LD_PRELOAD=$directory.so" "DISK_BANDWIDTH_DIRECTORY=$direct
 trap release_resources EXIT
 for index in 0 1 2; do
   mkdir "$cgroup-$index"
-  echo 50000 >"$cgroup-$index/cpu.cfs_period_us"
   get_pid $index >"$cgroup-$index/cgroup.procs"
 done
-"$lumen" bench --credentials "$directory.credentials" --meters 400000 --write-rate 27000 --duration 3600 \
-  >"$directory/load.log" 2>&1 &
+read -ra bench_options <<<"${BENCH_OPTIONS:-}"
+"$lumen" bench --credentials "$directory.credentials" --meters 400000 --write-rate "${WRITE_RATE:-27000}" \
+  --duration 3600 "${bench_options[@]}" >"$directory/load.log" 2>&1 &
 sleep 30
-for fault in $faults; do measure_fault "$fault"; done
+for fault in $faults; do
+  if [[ -v HOLD_SECONDS ]]; then hold_fault "$fault"; else measure_fault "$fault"; fi
+done

@@ -1,5 +1,7 @@
 package io.lumen.routing;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
 import io.lumen.network.SendWindow;
 import io.lumen.protocol.TrafficClass;
 import io.lumen.quorum.HomeGroup;
@@ -8,6 +10,9 @@ import io.lumen.quorum.HomeGroup;
 final class CreditGate {
   /** A {@link SendWindow} is refilled in halves, and each half needs two frames to overlap. */
   private static final int PIPELINED_FRAME_COUNT = 4;
+
+  /** A burst waits for less, while the credit of homes with spare capacity grows. */
+  private static final long MIN_REPORTED_WAIT_NANOS = MILLISECONDS.toNanos(100);
 
   private final OperationKind kind;
   private final Destination destination;
@@ -49,14 +54,16 @@ final class CreditGate {
   }
 
   /** Tells the backlog and the homes that an operation waits for the credit of this route. */
-  void recordWait(int route, long waitingBytes, long nowNanos) {
+  void recordWait(Operation operation, int route, long waitingBytes, long nowNanos) {
     lastWaitNanos = nowNanos;
     backlog.recordCreditWait(nowNanos);
     if (kind == OperationKind.WRITE) {
       HomeGroup homes = destination.homes();
-      homes.recordCreditWait(
-          route == Operation.DIRECT ? homes.getAllMask() : 1 << route,
-          routes.getTrafficClass(route));
+      if (nowNanos - operation.startNanos >= MIN_REPORTED_WAIT_NANOS) {
+        homes.recordCreditWait(
+            route == Operation.DIRECT ? homes.getAllMask() : 1 << route,
+            routes.getTrafficClass(route));
+      }
       if (route == Operation.DIRECT) {
         homes.recordQuorumCreditWait(waitingBytes, nowNanos);
       }

@@ -126,7 +126,7 @@ final class OperationQueue implements Operation.Listener, Backlog.Queue {
         giveUp(unsent.removeFirst(Integer.MAX_VALUE), route, nowNanos);
         continue;
       }
-      int availableBytes = requestCredit(route, waitingBytes, nowNanos);
+      int availableBytes = requestCredit(first, route, waitingBytes, nowNanos);
       if (availableBytes == 0
           || (kind.isWrite()
               && route != writeRoute
@@ -170,7 +170,8 @@ final class OperationQueue implements Operation.Listener, Backlog.Queue {
       int route = routes.selectRoute(operation, nowNanos);
       if (mustGiveUp(operation, route, nowNanos)) {
         giveUp(operation, route, nowNanos);
-      } else if (requestCredit(route, 1, nowNanos) > 0 && tryTakeBudget(operation, nowNanos)) {
+      } else if (requestCredit(operation, route, 1, nowNanos) > 0
+          && tryTakeBudget(operation, nowNanos)) {
         send(operation, route, nowNanos);
       }
     }
@@ -236,7 +237,7 @@ final class OperationQueue implements Operation.Listener, Backlog.Queue {
   }
 
   /** Returns the available bytes of the route. If there are none, the operation waits for them. */
-  private int requestCredit(int route, long waitingBytes, long nowNanos) {
+  private int requestCredit(Operation operation, int route, long waitingBytes, long nowNanos) {
     if (route == RouteSelector.NO_ROUTE) {
       if (!tracker.hasReachedHome()) {
         // The first handshakes slow a producer as a lack of credit does.
@@ -247,7 +248,7 @@ final class OperationQueue implements Operation.Listener, Backlog.Queue {
     int byteCount =
         credit.getAvailableBytes(route, waitingBytes, startedOperations.isEmpty(), nowNanos);
     if (byteCount == 0) {
-      credit.recordWait(route, waitingBytes, nowNanos);
+      credit.recordWait(operation, route, waitingBytes, nowNanos);
     }
     return byteCount;
   }

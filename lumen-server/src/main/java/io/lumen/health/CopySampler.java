@@ -2,7 +2,7 @@ package io.lumen.health;
 
 import io.lumen.membership.CopyComparison;
 import io.lumen.membership.Membership;
-import io.lumen.peer.PeerLinks;
+import io.lumen.peer.CopyCounts;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -12,14 +12,14 @@ import org.jspecify.annotations.Nullable;
 /** Cuts the cumulative counts in the co-replicas' heartbeats into {@link CopyWindow}s. */
 final class CopySampler {
   private final Membership membership;
-  private final PeerLinks links;
+  private final CopyCounts copyCounts;
   private final long windowNanos;
   private Map<Long, CopyComparison> startComparisons = Map.of();
   private long startNanos;
 
-  CopySampler(Membership membership, PeerLinks links, long windowNanos, long nowNanos) {
+  CopySampler(Membership membership, CopyCounts copyCounts, long windowNanos, long nowNanos) {
     this.membership = membership;
-    this.links = links;
+    this.copyCounts = copyCounts;
     this.windowNanos = windowNanos;
     startNanos = nowNanos;
   }
@@ -27,7 +27,7 @@ final class CopySampler {
   void startWindow(long nowNanos) {
     startNanos = nowNanos;
     startComparisons = new HashMap<>();
-    for (long diskId : links.getCoReplicaDiskIds()) {
+    for (long diskId : copyCounts.getCoReplicaDiskIds()) {
       CopyComparison comparison = membership.findCopyComparison(diskId);
       if (comparison != null) {
         startComparisons.put(diskId, comparison);
@@ -46,7 +46,7 @@ final class CopySampler {
     }
     Map<Long, CopyComparison> firstComparisons = startComparisons;
     startWindow(nowNanos);
-    if (links.getCoReplicaDiskIds().isEmpty()) {
+    if (copyCounts.getCoReplicaDiskIds().isEmpty()) {
       return CopyWindow.EMPTY;
     }
     List<CopyWindow> windows = new ArrayList<>();

@@ -18,6 +18,9 @@ record CopyWindow(long expectedCount, long receivedCount, int keepingUpMargin) {
   /** A home that limits its senders for more than this part of a window does not keep up. */
   private static final double MAX_SATURATED_FRACTION = 0.5;
 
+  /** The least throughput of a healthy home, relative to that of its saturated co-replicas. */
+  private static final double MIN_HEALTHY_SPEED_RATIO = 0.5;
+
   /** Returns the window between two heartbeats of one co-replica. */
   static CopyWindow computeBetween(CopyComparison first, CopyComparison last) {
     long expectedCount = last.peerReport().copyCount() - first.peerReport().copyCount();
@@ -49,8 +52,16 @@ record CopyWindow(long expectedCount, long receivedCount, int keepingUpMargin) {
     return exceedsMissedLimit(expectedCount - receivedCount, expectedCount);
   }
 
-  boolean haveCoReplicasKeptUp() {
-    return keepingUpMargin > 0;
+  boolean hasMissedAllCopies() {
+    return receivedCount == 0 && expectedCount > 0;
+  }
+
+  /**
+   * Returns whether a healthy home could have missed these copies. Saturated co-replicas run at
+   * their full speed, which the slowest of three healthy homes does not quite reach.
+   */
+  boolean isExplainedByOverload() {
+    return keepingUpMargin <= 0 && receivedCount >= MIN_HEALTHY_SPEED_RATIO * expectedCount;
   }
 
   long computeMissedPercent() {

@@ -11,18 +11,27 @@ import io.lumen.membership.Problem;
  * Decides from successive {@link CopyWindow}s whether this home is SLOW, and why.
  *
  * <p>Invariant: a window without missed copies cancels three with them. One fits between two 2 s
- * pauses that recur every 10 s, so those never add up to SLOW.
+ * pauses that recur every 10 s, so those never add up to SLOW. The windows between two bursts of
+ * writes cancel nothing, because even a slow home keeps up with them.
  */
 final class SlownessDetector {
   static final long WINDOW_NANOS = SECONDS.toNanos(3);
 
   private static final long SLOW_NANOS = SECONDS.toNanos(30);
 
-  /** A starved event loop ends its windows late. One long pause counts no more than this. */
+  /**
+   * A window ends late if heartbeats are lost, or the process lacks CPU time. It counts in full
+   * only if the previous one was behind too, so that one long pause or partition is not SLOW.
+   */
   private static final long MAX_WINDOW_NANOS = 2 * WINDOW_NANOS;
 
   private static final int RECOVERY_WINDOW_COUNT = 3;
   private static final int COMPLETE_WINDOW_WEIGHT = 3;
+
+  /** One reporting period, in which all meters may write at the same time. */
+  private static final long MAX_BURST_GAP_NANOS = SECONDS.toNanos(15);
+
+  private static final int MIN_BURST_RATE_MULTIPLE = 4;
 
   /** A mean event-loop lag or commit age below this does not explain missed copies. */
   private static final long MIN_CAUSE_NANOS = MILLISECONDS.toNanos(10);
@@ -34,12 +43,16 @@ final class SlownessDetector {
   private Evidence evidence = new Evidence();
   private int recoveredWindowCount;
   private long windowStartNanos;
+  private long lastBehindNanos;
+
+  /** The co-replicas' rate when this home was last behind, or 0 if it has kept up since. */
+  private double behindCopiesPerNano;
 
   /** What was measured since the score was last 0. */
   private static final class Evidence {
     CopyWindow total = CopyWindow.EMPTY;
 
-    /** The time behind co-replicas that kept up, less the weighted other windows. */
+    /** The time behind the co-replicas, less the weighted other windows. */
     long scoreNanos;
 
     long sampleCount;
@@ -65,10 +78,20 @@ final class SlownessDetector {
    *     that drains can hide those from the counts; over all windows, the counts must confirm them.
    */
   void recordWindow(CopyWindow window, boolean hasReportedDrops, long nowNanos) {
-    long durationNanos = Math.min(nowNanos - windowStartNanos, MAX_WINDOW_NANOS);
+    long elapsedNanos = nowNanos - windowStartNanos;
+    long durationNanos =
+        behindCopiesPerNano > 0 ? elapsedNanos : Math.min(elapsedNanos, MAX_WINDOW_NANOS);
+    double copiesPerNano = (double) window.expectedCount() / (double) elapsedNanos;
     windowStartNanos = nowNanos;
     boolean hasMissed = window.hasMissedCopies() || hasReportedDrops;
-    boolean isBehind = hasMissed && window.haveCoReplicasKeptUp();
+    boolean isBehind = hasMissed && !window.isExplainedByOverload();
+    if (isBehind) {
+      lastBehindNanos = nowNanos;
+    } else if (isBetweenBursts(copiesPerNano, nowNanos)) {
+      evidence.scoreNanos += durationNanos;
+      return;
+    }
+    behindCopiesPerNano = isBehind ? copiesPerNano : 0;
     recoveredWindowCount = isBehind ? 0 : Math.min(recoveredWindowCount + 1, RECOVERY_WINDOW_COUNT);
     if (recoveredWindowCount == RECOVERY_WINDOW_COUNT) {
       slot.clearProblem();
@@ -79,13 +102,24 @@ final class SlownessDetector {
     } else {
       evidence.scoreNanos -= hasMissed ? durationNanos : COMPLETE_WINDOW_WEIGHT * WINDOW_NANOS;
     }
-    boolean isConclusive = evidence.scoreNanos >= SLOW_NANOS;
+    boolean isConclusive = isBehind && window.hasMissedCopies() && evidence.scoreNanos >= SLOW_NANOS;
     if (isConclusive && evidence.total.hasMissedCopies() && slot.getProblem() == null) {
       reportCause();
     }
     if (evidence.scoreNanos <= 0 || isConclusive) {
       evidence = new Evidence();
     }
+  }
+
+  /** A node that does not vote need not keep up, so it recovers. */
+  void recordWindowWithoutVote(long nowNanos) {
+    behindCopiesPerNano = 0;
+    recordWindow(CopyWindow.EMPTY, false, nowNanos);
+  }
+
+  private boolean isBetweenBursts(double copiesPerNano, long nowNanos) {
+    return MIN_BURST_RATE_MULTIPLE * copiesPerNano < behindCopiesPerNano
+        && nowNanos - lastBehindNanos <= MAX_BURST_GAP_NANOS;
   }
 
   private void reportCause() {

@@ -2,7 +2,6 @@ package io.lumen.metrics;
 
 import io.lumen.protocol.Outcome;
 import io.lumen.quorum.RequestMetrics;
-import java.util.concurrent.atomic.AtomicLong;
 import org.HdrHistogram.Histogram;
 
 /**
@@ -38,9 +37,6 @@ public final class NodeStatistics implements RequestMetrics {
 
   /** Copies that this coordinator could not send to a home, or that the home did not store. */
   public long droppedReplicaWriteCount;
-
-  /** The time for which this node has limited its senders. The heartbeat thread reads it too. */
-  public final AtomicLong saturatedNanos = new AtomicLong();
 
   public long replicationBytesSent;
 

@@ -136,7 +136,8 @@ public final class Node implements StatusSource {
     witnesses = new Witnesses(store, membership);
     links = new PeerLinks(context, network, witnesses, events, this::createSession);
     healthChecks =
-        new HealthChecks(context, membership, links, profile.membership.heartbeatIntervalNanos());
+        new HealthChecks(
+            context, membership, links, health, profile.membership.heartbeatIntervalNanos());
     clusterMonitor =
         new ClusterMonitor(this, scheduler, profile.membership.heartbeatIntervalNanos());
     startupCheck = new StartupCheck(context, voting, links);
@@ -193,7 +194,7 @@ public final class Node implements StatusSource {
     context.store.setListener(events);
     membership.addSeeds(KnownAddresses.load(context.store));
     ringLearner.loadRing();
-    healthChecks.start();
+    healthChecks.start(environment.heartbeatLoop());
     clusterMonitor.start();
     scheduler.repeat(config.profile().tickNanos, this::tick);
     scheduler.repeat(PERSIST_INTERVAL_NANOS, this::persistPeerState);
@@ -237,14 +238,13 @@ public final class Node implements StatusSource {
   }
 
   private CopyReport createCopyReport(long peerDiskId) {
-    return new CopyReport(
-        context.copyCounts.getSharedCount(peerDiskId), context.statistics.saturatedNanos.get());
+    return context.copyCounts.createReport(peerDiskId);
   }
 
   private void tick() {
     long nowNanos = scheduler.getNanos();
     long lagNanos = health.recordTick();
-    healthChecks.onTick(isVoting(), lagNanos, health.getPendingCommitAgeNanos());
+    healthChecks.onTick(isVoting(), lagNanos);
     if (lagNanos > PAUSE_NANOS) {
       repair.onGap();
     }

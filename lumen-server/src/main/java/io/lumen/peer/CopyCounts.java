@@ -1,5 +1,7 @@
 package io.lumen.peer;
 
+import io.lumen.membership.CopyReport;
+import io.lumen.quorum.HomeGroup;
 import io.lumen.ring.Member;
 import io.lumen.ring.ReplicaSet;
 import io.lumen.ring.Ring;
@@ -9,24 +11,47 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 
 /**
  * For each co-replica, the records that this home has received for the replica sets that the two
  * share. Every write goes to every home, so the two nodes' counts grow equally unless one misses
- * copies.
+ * copies. The time for which this home was saturated tells whether overload explains that.
  */
 public final class CopyCounts {
-  private volatile Map<Long, AtomicLong> countsByDiskId = Map.of();
+  private static final long MAX_REPORT_GAP_NANOS = 4 * HomeGroup.REPORT_INTERVAL_NANOS;
+
+  private final Committer committer;
+  private volatile Map<Long, Counters> countsByDiskId = Map.of();
 
   /** The counters of the other homes, by the index of the replica set. */
-  private List<List<AtomicLong>> countsBySet = List.of();
+  private List<List<Counters>> countsBySet = List.of();
+
+  private static final class Counters {
+    final AtomicLong copyCount = new AtomicLong();
+    final AtomicLong saturatedNanos = new AtomicLong();
+    boolean wasSaturated;
+    long lastSaturationNanos;
+
+    void recordSaturation(long nowNanos) {
+      if (wasSaturated && nowNanos - lastSaturationNanos < MAX_REPORT_GAP_NANOS) {
+        saturatedNanos.addAndGet(nowNanos - lastSaturationNanos);
+      }
+      wasSaturated = true;
+      lastSaturationNanos = nowNanos;
+    }
+  }
+
+  CopyCounts(Committer committer) {
+    this.committer = committer;
+  }
 
   /** Call it before a write is applied under the new ring. */
   public void onRingChanged(Ring ring, long localDiskId) {
-    Map<Long, AtomicLong> counts = new HashMap<>();
+    Map<Long, Counters> counts = new HashMap<>();
     for (Member peer : ring.findCoReplicas(localDiskId)) {
-      counts.put(peer.diskId(), countsByDiskId.getOrDefault(peer.diskId(), new AtomicLong()));
+      counts.put(peer.diskId(), countsByDiskId.getOrDefault(peer.diskId(), new Counters()));
     }
     countsBySet = new ArrayList<>(Collections.nCopies(ring.getReplicaSets().size(), List.of()));
     for (ReplicaSet set : ring.findReplicaSets(localDiskId)) {
@@ -41,15 +66,37 @@ public final class CopyCounts {
   }
 
   public void recordCopies(ReplicaSet set, int recordCount) {
-    for (AtomicLong count : countsBySet.get(set.index())) {
+    for (Counters counters : countsBySet.get(set.index())) {
       // Only the event loop writes, so the increment need not be atomic.
-      count.setRelease(count.getPlain() + recordCount);
+      counters.copyCount.setRelease(counters.copyCount.getPlain() + recordCount);
     }
   }
 
-  /** Returns 0 for a node that is no co-replica. Callable from any thread. */
-  public long getSharedCount(long peerDiskId) {
-    AtomicLong count = countsByDiskId.get(peerDiskId);
-    return count == null ? 0 : count.get();
+  /**
+   * Records that a sender's writes wait for this node's credit, which it repeats while they do.
+   *
+   * <p>Unless they queue for this node's disk, the limit may be the sender's own link or CPU. So a
+   * co-replica's report does not excuse the copies which that co-replica misses.
+   */
+  public void recordCreditWait(long senderDiskId, long nowNanos) {
+    countsByDiskId.forEach(
+        (diskId, counters) -> {
+          if (diskId != senderDiskId || committer.wasLastCommitSlow()) {
+            counters.recordSaturation(nowNanos);
+          }
+        });
+  }
+
+  /** Callable from any thread. */
+  public Set<Long> getCoReplicaDiskIds() {
+    return countsByDiskId.keySet();
+  }
+
+  /** Callable from any thread. */
+  public CopyReport createReport(long peerDiskId) {
+    Counters counters = countsByDiskId.get(peerDiskId);
+    return counters == null
+        ? CopyReport.NONE
+        : new CopyReport(counters.copyCount.get(), counters.saturatedNanos.get());
   }
 }

@@ -16,7 +16,7 @@ public final class NodeContext {
   public final Pacer pacer;
   public final Credits credits;
   public final NodeStatistics statistics = new NodeStatistics();
-  public final CopyCounts copyCounts = new CopyCounts();
+  public final CopyCounts copyCounts;
   public final CurrentRing currentRing = new CurrentRing();
   public final GossipDirectory directory;
   public final long runId;
@@ -40,6 +40,7 @@ public final class NodeContext {
     committer =
         new Committer(
             scheduler, store, pacer, minCommitIntervalNanos, statistics.commitLatencyMicros);
+    copyCounts = new CopyCounts(committer);
     credits = new Credits(scheduler, committer.queueTime, store.getCommitBufferBytes());
   }
 

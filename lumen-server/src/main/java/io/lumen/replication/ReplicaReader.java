@@ -13,7 +13,6 @@ import io.lumen.protocol.ProtocolException;
 import io.lumen.protocol.RecordBatch;
 import io.lumen.protocol.Records;
 import io.lumen.protocol.Status;
-import io.lumen.quorum.HomeGroup;
 import io.lumen.quorum.ProbeReply;
 import java.nio.ByteBuffer;
 
@@ -38,8 +37,6 @@ public final class ReplicaReader {
   /** The replies that wait for a commit. */
   private long heldBytes;
 
-  private long saturationReportNanos;
-
   /** {@code gapListener} is told when a coordinator reports that this node has missed writes. */
   public ReplicaReader(
       NodeContext context,
@@ -52,7 +49,6 @@ public final class ReplicaReader {
     this.epochFence = epochFence;
     this.maxQueuedBytes = maxQueuedBytes;
     this.gapListener = gapListener;
-    saturationReportNanos = context.scheduler.getNanos();
     lookup = new RecordLookup(context.store, maxQueuedBytes);
   }
 
@@ -127,11 +123,7 @@ public final class ReplicaReader {
   /** A sender's writes wait for this node's credit. It says so again for as long as they do. */
   public void recordCreditWait(Call call) {
     call.caller().getCreditAccounts().recordWait();
-    long nowNanos = context.scheduler.getNanos();
-    if (nowNanos - saturationReportNanos < 4 * HomeGroup.REPORT_INTERVAL_NANOS) {
-      context.statistics.saturatedNanos.addAndGet(nowNanos - saturationReportNanos);
-    }
-    saturationReportNanos = nowNanos;
+    context.copyCounts.recordCreditWait(call.caller().getDiskId(), context.scheduler.getNanos());
   }
 
   /** Lists the keys at the start of an interval. A scan then reads them, so they need no fsync. */

@@ -78,6 +78,46 @@ class SlownessDetectorTest {
     assertThat(problems.getProblems()).containsExactly(Problem.SLOW_CPU);
   }
 
+  @Example
+  void isSlowWhileItMissesEveryBurstAndRecoversOnceWritesEnd() {
+    var problems = new LocalProblems("node");
+    var detector = new SlownessDetector(problems, nowNanos);
+
+    for (int burstIndex = 0; burstIndex < 6; burstIndex++) {
+      recordWindows(detector, BEHIND, false, 1);
+      recordWindows(detector, CopyWindow.EMPTY, false, 4);
+      assertThat(problems.getProblems()).hasSize(burstIndex < 2 ? 0 : 1);
+    }
+    recordWindows(detector, CopyWindow.EMPTY, false, 4);
+
+    assertThat(problems.getProblems()).isEmpty();
+  }
+
+  @Example
+  void isNotSlowIfItMissesOnlyEverySecondBurst() {
+    var problems = new LocalProblems("node");
+    var detector = new SlownessDetector(problems, nowNanos);
+
+    for (int burstIndex = 0; burstIndex < 40; burstIndex++) {
+      recordWindows(detector, burstIndex % 2 == 0 ? BEHIND : COMPLETE, false, 1);
+      assertThat(problems.getProblems()).isEmpty();
+      recordWindows(detector, CopyWindow.EMPTY, false, 4);
+    }
+  }
+
+  @Example
+  void isNotSlowIfWritesEndBeforeThirtySeconds() {
+    var problems = new LocalProblems("node");
+    var detector = new SlownessDetector(problems, nowNanos);
+
+    recordWindows(detector, BEHIND, false, 9);
+
+    for (int windowIndex = 0; windowIndex < 10; windowIndex++) {
+      recordWindows(detector, CopyWindow.EMPTY, false, 1);
+      assertThat(problems.getProblems()).isEmpty();
+    }
+  }
+
   private void recordWindows(
       SlownessDetector detector, CopyWindow window, boolean hasReportedDrops, int windowCount) {
     for (int index = 0; index < windowCount; index++) {

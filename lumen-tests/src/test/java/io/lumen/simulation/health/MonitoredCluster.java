@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import io.lumen.simulation.cluster.Gateway;
 import io.lumen.simulation.cluster.SimulatedCluster;
 import io.lumen.simulation.cluster.SimulatedNode;
 import io.lumen.simulation.load.LoadKeys;
@@ -38,11 +39,29 @@ final class MonitoredCluster {
 
   private int second;
 
+  enum Senders {
+    DIRECT_CLIENTS,
+    FORWARDING_CLIENTS,
+    /** The nodes' own gateways, as for RESP and HTTP clients. */
+    NODES
+  }
+
   MonitoredCluster(int nodeCount, double writesPerSecond) {
+    this(nodeCount, writesPerSecond, Senders.DIRECT_CLIENTS);
+  }
+
+  MonitoredCluster(int nodeCount, double writesPerSecond, Senders senders) {
     scenario = new LoadScenario(1, nodeCount, BATCH_SIZE);
     cluster = scenario.getCluster();
     nodes = scenario.getNodes();
-    stream = scenario.addStream("all", scenario.addClients(2), new LoadKeys(KEY_COUNT, _ -> true));
+    List<Gateway> gateways =
+        switch (senders) {
+          case DIRECT_CLIENTS -> scenario.addClients(2);
+          case FORWARDING_CLIENTS ->
+              Stream.generate(cluster::addForwardingClient).limit(6).toList();
+          case NODES -> nodes.stream().map(SimulatedNode::getGateway).toList();
+        };
+    stream = scenario.addStream("all", gateways, new LoadKeys(KEY_COUNT, _ -> true));
     stream.setWriteRate(writesPerSecond);
     runSeconds(6);
   }

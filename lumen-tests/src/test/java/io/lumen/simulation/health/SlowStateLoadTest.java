@@ -1,0 +1,124 @@
+package io.lumen.simulation.health;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.lumen.membership.NodeState;
+import io.lumen.simulation.Simulation;
+import io.lumen.simulation.cluster.SimulatedNode;
+import io.lumen.simulation.health.MonitoredCluster.Senders;
+import io.lumen.simulation.load.Resource;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** The SLOW state for different senders, shapes of load, and ratios of capacity to load. */
+class SlowStateLoadTest {
+  private static final int WRITES_PER_SECOND = 3_000;
+  private static final int RUN_SECONDS = 90;
+
+  private MonitoredCluster monitored;
+  private SimulatedNode subject;
+
+  static List<Arguments> listSlowHomes() {
+    List<Arguments> cases = new ArrayList<>();
+    for (Senders senders : Senders.values()) {
+      for (Resource resource : Resource.values()) {
+        // A link at 1% of this load could not carry the heartbeats.
+        cases.add(Arguments.of(senders, resource, resource == Resource.LINK ? 0.03 : 0.01));
+        cases.add(Arguments.of(senders, resource, 0.05));
+        cases.add(Arguments.of(senders, resource, 0.3));
+        cases.add(Arguments.of(senders, resource, 0.5));
+      }
+    }
+    return cases;
+  }
+
+  @ParameterizedTest(name = "{0} {1} {2}")
+  @MethodSource("listSlowHomes")
+  void slowHomeIsFoundForEverySenderAndCapacity(Senders senders, Resource resource, double share) {
+    startCluster(senders);
+    limitCapacity(subject, resource, share);
+
+    assertSubjectStaysImpaired();
+  }
+
+  @Test
+  void briefWaitsForCreditDoNotHideSlowHome() {
+    startCluster(Senders.DIRECT_CLIENTS);
+    scheduleBursts(1_000, 1, 3_000_000, WRITES_PER_SECOND);
+    limitCapacity(subject, Resource.DISK, 1.5);
+
+    assertSubjectStaysImpaired();
+  }
+
+  @Test
+  void intervalsWithoutWritesDoNotHideSlowHome() {
+    startCluster(Senders.DIRECT_CLIENTS);
+    scheduleBursts(15_000, 2_000, 7.5 * WRITES_PER_SECOND, 0);
+    limitCapacity(subject, Resource.DISK, 0.5);
+
+    assertSubjectStaysImpaired();
+  }
+
+  @Test
+  void saturatedCoReplicasDoNotHideMuchSlowerHome() {
+    startCluster(Senders.DIRECT_CLIENTS);
+    monitored.nodes.forEach(it -> limitCapacity(it, Resource.DISK, it.equals(subject) ? 0.2 : 0.8));
+
+    assertSubjectStaysImpaired();
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void slowestHomeIsNotSlowUnderUniformOverload(Senders senders) {
+    for (Resource resource : Resource.values()) {
+      startCluster(senders);
+      monitored.nodes.forEach(it -> limitCapacity(it, resource, it.equals(subject) ? 0.35 : 0.4));
+
+      monitored.assertNoProblemsFor(RUN_SECONDS);
+    }
+  }
+
+  private void startCluster(Senders senders) {
+    monitored = new MonitoredCluster(3, WRITES_PER_SECOND, senders);
+    subject = monitored.nodes.getFirst();
+  }
+
+  private void limitCapacity(SimulatedNode node, Resource resource, double share) {
+    monitored.scenario.limitCapacity(node, resource, share * WRITES_PER_SECOND);
+  }
+
+  private void scheduleBursts(
+      int periodMillis, int burstMillis, double burstRate, double baseRate) {
+    Simulation simulation = monitored.cluster.getSimulation();
+    for (long startMillis = 0; startMillis < 1_000 * RUN_SECONDS; startMillis += periodMillis) {
+      simulation.schedule(
+          MILLISECONDS.toNanos(startMillis), () -> monitored.stream.setWriteRate(burstRate));
+      simulation.schedule(
+          MILLISECONDS.toNanos(startMillis + burstMillis),
+          () -> monitored.stream.setWriteRate(baseRate));
+    }
+  }
+
+  /** Eviction needs SLOW or DOWN without interruption, and no second impaired node. */
+  private void assertSubjectStaysImpaired() {
+    monitored.runSeconds(45);
+    for (int second = 45; second < RUN_SECONDS; second++) {
+      assertThat(monitored.nodes.stream().filter(this::isImpaired))
+          .as("impaired nodes in second %d; problems=%s", second, monitored.listProblems())
+          .containsExactly(subject);
+      monitored.runSeconds(1);
+    }
+  }
+
+  private boolean isImpaired(SimulatedNode node) {
+    SimulatedNode observer = monitored.nodes.getLast();
+    NodeState state = observer.getNode().getMembership().getView().find(node.getDiskId()).state();
+    return state == NodeState.SLOW || state == NodeState.DOWN;
+  }
+}
