@@ -27,7 +27,12 @@ final class SlownessCheck {
   private boolean isBlocked;
 
   /** The state of the event loop at one of its ticks. The counts are cumulative. */
-  private record Tick(boolean isVoting, boolean wasCommitSlow, long lagNanos, long droppedCount, long receivedCount) {}
+  private record Tick(
+      boolean isVoting,
+      boolean wasCommitSlow,
+      long lagNanos,
+      long droppedCount,
+      long receivedCount) {}
 
   SlownessCheck(NodeContext context, Membership membership, LocalHealth health) {
     this.context = context;
@@ -42,7 +47,9 @@ final class SlownessCheck {
   /** Called on the event loop. */
   void recordTick(boolean isVoting, long lagNanos) {
     latestTick =
-        new Tick(isVoting, context.committer.wasLastCommitSlow(),
+        new Tick(
+            isVoting,
+            context.committer.wasLastCommitSlow(),
             lagNanos,
             context.statistics.missedCopyCount,
             context.statistics.replicaWriteCount);
@@ -73,7 +80,8 @@ final class SlownessCheck {
   private boolean hasBlockingFault(Tick tick) {
     return problems.getProblems().stream()
         .map(Problem::getEffect)
-        .anyMatch(it -> it == Effect.CANNOT_VOTE || (it == Effect.STALLED && !tick.wasCommitSlow()));
+        .anyMatch(
+            it -> it == Effect.CANNOT_VOTE || (it == Effect.STALLED && !tick.wasCommitSlow()));
   }
 
   private static boolean hasReportedDrops(Tick first, Tick last) {

@@ -102,7 +102,8 @@ final class SlownessDetector {
     } else {
       evidence.scoreNanos -= hasMissed ? durationNanos : COMPLETE_WINDOW_WEIGHT * WINDOW_NANOS;
     }
-    boolean isConclusive = isBehind && window.hasMissedCopies() && evidence.scoreNanos >= SLOW_NANOS;
+    boolean isConclusive =
+        isBehind && window.hasMissedCopies() && evidence.scoreNanos >= SLOW_NANOS;
     if (isConclusive && evidence.total.hasMissedCopies() && slot.getProblem() == null) {
       reportCause();
     }

@@ -22,9 +22,9 @@ public final class BackgroundBudget {
   public enum Priority {
     /** Only the minimum rate. */
     MINIMUM,
-    /** The capacity that live traffic leaves, and at least the minimum rate. */
+    /** The capacity that live traffic leaves, between the minimum and a maximum rate. */
     SPARE_CAPACITY,
-    /** The same with a higher minimum, because the node cannot vote until the work ends. */
+    /** A higher minimum and no maximum, because the node cannot vote until the work ends. */
     CATCH_UP,
     /** All capacity, because live traffic is waiting for this work. */
     URGENT
@@ -58,6 +58,17 @@ public final class BackgroundBudget {
    * latency.
    */
   private static final double MIN_CATCH_UP_FRACTION = 1.0 / 4;
+
+  /**
+   * Live requests wait behind a step. At this rate, steps are a small part of each commit and of
+   * each turn of the event loop, also on a machine that could do far more.
+   */
+  private static final double MAX_SPARE_BYTES_PER_NANO = 8e6 / (double) SECONDS.toNanos(1);
+
+  /**
+   * A large node may exceed that, up to this multiple of its minimum rate: all its data in 2 min.
+   */
+  private static final int MAX_SPARE_MULTIPLE = 4;
 
   /** A single slow step may be noise, and delays the next by at most this many of its latency. */
   private static final int MAX_BACKOFF_FACTOR = 3;
@@ -103,7 +114,7 @@ public final class BackgroundBudget {
         measureMinRate(
             priority == Priority.CATCH_UP ? MIN_CATCH_UP_FRACTION : MIN_FRACTION_OF_LIVE_WRITES);
     boolean mustYield = mustYield(priority);
-    long minRateDelayNanos = Math.max(0, (long) (costBytes / minBytesPerNano) - latencyNanos);
+    long minRateDelayNanos = computeDelayNanos(minBytesPerNano, costBytes, latencyNanos);
     double minRateStepBytes = minBytesPerNano * Math.max(latencyNanos, TARGET_LATENCY_NANOS);
     if (mustYield && priority == Priority.MINIMUM) {
       setStepBytes(minRateStepBytes);
@@ -118,7 +129,17 @@ public final class BackgroundBudget {
     if (2 * costBytes >= stepBytes) {
       setStepBytes(stepBytes * (mustYield ? 1.25 : 2));
     }
+    if (mustYield && priority == Priority.SPARE_CAPACITY) {
+      double maxBytesPerNano =
+          Math.max(MAX_SPARE_BYTES_PER_NANO, MAX_SPARE_MULTIPLE * minBytesPerNano);
+      setStepBytes(Math.min(stepBytes, maxBytesPerNano * latencyNanos));
+      return computeDelayNanos(maxBytesPerNano, costBytes, latencyNanos);
+    }
     return 0;
+  }
+
+  private static long computeDelayNanos(double bytesPerNano, long costBytes, long latencyNanos) {
+    return Math.max(0, (long) (costBytes / bytesPerNano) - latencyNanos);
   }
 
   private void setStepBytes(double byteCount) {

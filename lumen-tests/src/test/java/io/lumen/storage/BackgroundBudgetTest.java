@@ -33,12 +33,24 @@ class BackgroundBudgetTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"11e6, 0.3", "11e6, 0.6", "11e6, 0.8", "125e6, 0.05", "125e6, 0.6"})
-  void takesMostOfTheSpareCapacityAndNoMore(double diskRate, double load) {
-    Rates rates = measureRates(diskRate, load * diskRate, Priority.SPARE_CAPACITY);
+  @CsvSource({
+    "11e6, 0.3, SPARE_CAPACITY",
+    "11e6, 0.6, SPARE_CAPACITY",
+    "11e6, 0.8, SPARE_CAPACITY",
+    "125e6, 0.05, CATCH_UP",
+    "125e6, 0.6, CATCH_UP"
+  })
+  void takesMostOfTheSpareCapacityAndNoMore(double diskRate, double load, Priority priority) {
+    Rates rates = measureRates(diskRate, load * diskRate, priority);
 
     assertThat(rates.live()).isGreaterThan(0.995 * load * diskRate);
     assertThat(rates.background()).isGreaterThan(0.4 * (1 - load) * diskRate);
+  }
+
+  @Test
+  void copyBesideLiveTrafficTakesLittleOfAFastDiskAndEndsWithin20Seconds() {
+    assertThat(measureRates(125e6, 6.4e6, Priority.SPARE_CAPACITY).background())
+        .isBetween(RECORD_BYTES / 20.0, 0.1 * 125e6);
   }
 
   @ParameterizedTest
