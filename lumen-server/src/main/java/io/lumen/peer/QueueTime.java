@@ -17,20 +17,22 @@ public final class QueueTime {
   private static final long MAX_COMMIT_LATENCY_NANOS = 2 * MIN_NANOS;
 
   /** The latency takes at most this fraction of a commit that has reached its limit. */
-  private static final int COMMIT_TARGET_PER_LATENCY = 6;
+  private static final int COMMIT_TARGET_PER_LATENCY = 8;
+
+  private static final int MAX_LIMIT_PER_TARGET = 16;
 
   /** Two commits must differ this much in size to tell latency from bandwidth. */
   private static final double MIN_SIZE_RATIO = 1.5;
 
-  /** Leaves the commits room to differ in size, or their latency could not be estimated. */
-  private static final long MIN_COMMIT_LIMIT_BYTES = 64 << 10;
+  /** Keeps the padding of a commit small, and lets commits differ enough to show their latency. */
+  private static final long MIN_COMMIT_LIMIT_BYTES = 128 << 10;
 
   /** The part of a commit's duration that does not depend on its size. */
   private long commitLatencyNanos;
 
   private long referenceBytes;
   private long referenceNanos;
-  private long commitLimitBytes = 4 * MIN_COMMIT_LIMIT_BYTES;
+  private long commitLimitBytes = 2 * MIN_COMMIT_LIMIT_BYTES;
 
   /**
    * Extrapolates two commits to size 0. A wrong result changes the credit, and so the size of the
@@ -50,20 +52,21 @@ public final class QueueTime {
       referenceBytes = byteCount;
       referenceNanos = durationNanos;
     }
-    commitLatencyNanos = Math.min(commitLatencyNanos, durationNanos);
+    commitLatencyNanos -= Math.max(0, commitLatencyNanos - durationNanos) / 2;
     updateCommitLimit(byteCount, durationNanos);
   }
 
   /**
-   * A commit that outlasts its target sets the limit to what the disk stores in that time. A
-   * shorter one can only raise it.
+   * A commit that outlasts its target lowers the limit towards what the disk stores in that time.
+   * It does so in steps, because the cause may be one slow fsync. A shorter one can only raise it.
    */
   private void updateCommitLimit(long byteCount, long durationNanos) {
-    long targetNanos = MIN_NANOS / 2 + COMMIT_TARGET_PER_LATENCY * commitLatencyNanos;
-    commitLimitBytes =
-        Math.max(
-            byteCount * targetNanos / Math.max(1, durationNanos),
-            durationNanos > targetNanos ? MIN_COMMIT_LIMIT_BYTES : commitLimitBytes);
+    long targetNanos = MIN_NANOS / 4 + COMMIT_TARGET_PER_LATENCY * commitLatencyNanos;
+    long targetBytes = byteCount * targetNanos / Math.max(1, durationNanos);
+    if (durationNanos > targetNanos) {
+      commitLimitBytes = Math.min(commitLimitBytes * 3 / 4, MAX_LIMIT_PER_TARGET * targetBytes);
+    }
+    commitLimitBytes = Math.max(commitLimitBytes, Math.max(targetBytes, MIN_COMMIT_LIMIT_BYTES));
   }
 
   /**
