@@ -1,6 +1,7 @@
 #!/usr/bin/env bash
 # Bursts, overload and a pause of all nodes, on 3 nodes with TLS and default settings. The nodes are
 # pinned to the three SERVER_CORES, by default all the same, so that one bench can exceed their capacity.
+# DISK_MB_PER_S also caps the disks, which makes that capacity stable; put DIRECTORY on tmpfs for it.
 #
 # Usage: flow-control.sh DIRECTORY PORT [CASE...]     Needs: jq.
 #   burst:CLIENTS           30% of the peak on average, each 15 s interval's writes within 2 s
@@ -52,6 +53,10 @@ pause_all_nodes() {
   kill -CONT "${pids[@]}"
 }
 
+if [[ -n ${DISK_MB_PER_S:-} ]]; then
+  cc -O2 -shared -fPIC -o "$directory.so" "$checkout/lumen-experiments/overload/slow-disk.c"
+  export LD_PRELOAD=$directory.so
+fi
 use_tls
 start_cluster 3
 pids=("$(get_pid 0)" "$(get_pid 1)" "$(get_pid 2)")
@@ -61,6 +66,7 @@ run_bench warm-up "${load[@]}" --write-rate 0 --window 0 --clients 2 --duration 
 # Only now, because the JIT compiler would need minutes on one core.
 for index in 0 1 2; do
   taskset --all-tasks --cpu-list --pid "${server_cores[index]}" "${pids[index]}" >/dev/null
+  echo "${DISK_MB_PER_S:-0}" >"$directory/node-$index.disk"
 done
 taskset --cpu-list --pid "${CLIENT_CORES:-3-$(($(nproc --all) - 1))}" $$ >/dev/null
 
