@@ -413,7 +413,7 @@ public final class HomeGroup {
         FrameType.PROBE,
         replicaSet.fence(),
         nowNanos + UNRESPONSIVE_NANOS,
-        body.putLong(reportedCount).putBoolean(false).toBuffer(),
+        body.putLong(reportedCount).toBuffer(),
         (link, reply) -> {
           home.missedCopyCount += reply == null ? reportedCount : 0;
           handleProbeReply(homeIndex, reply);

@@ -107,10 +107,6 @@ public final class ReplicaReader {
       call.caller().getCreditAccounts().recordMissedCopies();
       gapListener.run();
     }
-    // Earlier senders report a wait here, instead of in the status of their next request.
-    if (source.getBoolean()) {
-      recordCreditWait(call);
-    }
     Status fenceStatus = epochFence.checkPartition(frame.epoch(), frame.requiredEpoch(), partition);
     var reply =
         new ProbeReply(
