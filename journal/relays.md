@@ -64,3 +64,41 @@ first 32 records. docs/scale.md has the run after that change.
 nodes, every machine had errors in the first 11 s, 92,369 in all, and none later. So the lasting errors are probably a limit
 of the load machines, and those of a cold start are not. Untested guess: a request is refused before its standby links
 have been opened (`OperationQueue.tryHold`).
+
+## Cold starts
+
+The guess above was wrong. A build that counted every handshake and every cause of a failure, on 300 machines with 40 load
+machines, showed three other causes. Load machines had 5 to 60% steal time.
+
+| Cause | Evidence | Change |
+|---|---|---|
+| A client that is short of CPU sees every relay as late. It bypasses and replaces them, and opens standby links, and those handshakes make it later still. | 1,000 clients needed 10,000 links and opened about 85,000. Handshakes took up to 11 s. | `HandshakeLoad`: no optional link for three times the duration of the recent handshakes. A relay is replaced only while most others flow. |
+| After 1 to 2 s a busy client leaves its relays, and all its traffic waited for 90 handshakes. | Acknowledged writes fell from 126,000 to 29,000 in that second. | A set keeps its relay until its own link is confirmed. |
+| The client then shed the records of the sets that were still connecting, because one other queue was flowing. Nothing blocked its producer meanwhile. | All 11,718 errors of 20 clients were shed, as were all 2,335 of a burst. | The first handshakes count as a wait for credit, so producers block. Later: nothing is shed while most queues wait. |
+
+The first three changes were measured together, once each, in one sitting and on the same machines. Only the first run of 200
+clients had new nodes, which favours the second.
+
+| New clients | Errors before; after | Write p99 of the first six seconds before; after, s |
+|---|---|---|
+| 20 | 11,718 and 1,794; **0** | 2.6, 3.3, 3.7, 3.9, 3.7, 3.1; 2.2, 1.5, 0.8, 0.3, 0.4, 0.2 |
+| 200 on 40 machines | 0; 0 | 3.7, 3.4, 2.6, 1.9, 1.3, 0.5; 2.0, 1.7, 1.1, 0.5, 0.3, 0.2 |
+| 1,000 on 40 machines | 4.05 M, for all 30 s; **137,815**, for 15 s | |
+
+Between two bursts a client returned to its relays, so each burst began with five times the load on 10 nodes. It now returns only
+after 20 sparse periods.
+
+Errors of cluster-aware RESP (849,599) and of 3 times the load (4.3 M) in that sitting came from the one or two load machines
+with 20 to 60% steal time. The Java client counted no failure there: `bench` fell behind its own schedule. Those rows need more
+load machines.
+
+## A rack that only the client reaches
+
+The independent check's finding C. A home without a quorum holds a write until its deadline, and after 1 s sends a partial reply.
+That reply stopped every hedge, at the relay and at the client. Now a partly answered attempt at a home is late after 1 s, and a
+relay that has no other home to try hands the records back at 40% of the timeout.
+
+- Hedging every partly answered relayed attempt at the client was not built. It cannot tell a cut-off rack from a saturated
+  replica set, whose load it would multiply.
+- Letting a sender also bypass a relay whose attempt has stalled failed `SlowRelayTest` (124 failures). The probable cause is that
+  the emptied queue got its whole credit again, so the slow relay was replaced later.
