@@ -10,6 +10,7 @@ import io.lumen.node.NodeConfig;
 import io.lumen.node.NodeProcess;
 import io.lumen.node.Profile;
 import io.lumen.node.StopReason;
+import io.lumen.storage.WrongOwnerException;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.UnknownHostException;
@@ -131,7 +132,7 @@ final class NodeCommand implements Callable<Integer> {
       names = "--memory-limit",
       paramLabel = "SIZE",
       converter = ByteCountConverter.class,
-      description = "The memory for records, such as 512m or 4g; writes beyond it get OVERLOADED.")
+      description = "The memory for records, such as 512m or 4g; new keys and larger values beyond it get OVERLOADED.")
   long memoryLimitBytes;
 
   @Option(
@@ -162,6 +163,7 @@ final class NodeCommand implements Callable<Integer> {
     checkLabel("--name", name);
     checkLabel("--rack", rack);
     checkAddress();
+    checkMemoryLimit();
     var config =
         new NodeConfig(
             name,
@@ -191,7 +193,12 @@ final class NodeCommand implements Callable<Integer> {
         credentials,
         requireNonNullElse(warmUpDuration, defaultWarmUp));
     CompilerPriority.lowerOnSingleCpu();
-    NodeProcess node = NodeProcess.start(config, listener, dataDirectory);
+    NodeProcess node;
+    try {
+      node = NodeProcess.start(config, listener, dataDirectory);
+    } catch (WrongOwnerException e) {
+      throw new CommandException(requireNonNull(e.getMessage()), ExitCode.USAGE);
+    }
     startedNode.complete(node);
     Runtime.getRuntime().addShutdownHook(new Thread(node::close, "lumen-shutdown"));
     // Promote the objects of start-up now, or the first collections under load would copy them.
@@ -209,6 +216,14 @@ final class NodeCommand implements Callable<Integer> {
       throw createUsageError(
           "%s must be 1 to 63 letters, digits, '.', '_' or '-', beginning with a letter or digit, but is '%s'"
               .formatted(option, Output.escapeText(value)));
+    }
+  }
+
+  private void checkMemoryLimit() {
+    long maxBytes = profile.getMaxMemoryLimitBytes();
+    if (memoryLimitBytes > maxBytes) {
+      throw createUsageError(
+          "--memory-limit must be at most %dm with this profile, but is %dm".formatted(maxBytes >> 20, Math.ceilDiv(memoryLimitBytes, 1 << 20)));
     }
   }
 

@@ -56,4 +56,8 @@ public enum Profile {
     this.tickNanos = tickNanos;
     this.repairIntervalNanos = repairIntervalNanos;
   }
+
+  public long getMaxMemoryLimitBytes() {
+    return storage.getMaxMemoryLimitBytes();
+  }
 }

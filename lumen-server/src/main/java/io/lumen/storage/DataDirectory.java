@@ -111,7 +111,7 @@ final class DataDirectory {
 
   private void checkOwner(String setting, String storedValue, String configuredValue) {
     if (!storedValue.equals(configuredValue)) {
-      throw new StorageException(
+      throw new WrongOwnerException(
           "The data directory belongs to a node with another %s: path=%s, stored=%s, configured=%s"
               .formatted(setting, disk.getPath(Identity.FILE_NAME), storedValue, configuredValue));
     }

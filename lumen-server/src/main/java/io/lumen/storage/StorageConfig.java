@@ -62,6 +62,10 @@ public record StorageConfig(
         limitBytes, pageBytes, isOffHeap, bufferBytes, minSegmentBytes, maxSegmentBytes, isMoved);
   }
 
+  public long getMaxMemoryLimitBytes() {
+    return getMaxMemoryBytes(pageBytes);
+  }
+
   private static long getMaxMemoryBytes(int pageBytes) {
     return Math.min(MAX_MEMORY_LIMIT_BYTES, (long) pageBytes * SlabAllocator.MAX_PAGE_COUNT / 4);
   }

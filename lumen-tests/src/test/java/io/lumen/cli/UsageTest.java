@@ -74,6 +74,7 @@ class UsageTest {
           node --name a --rack r/1 --data-directory DIR            | --rack must be 1 to 63
           node --name a --rack r --data-directory DIR --port 65534 | --port must be 1 to 65533
           node --name a --rack r --data-directory DIR --memory-limit 1x | but got '1x'
+          node --name a --rack r --data-directory DIR --memory-limit 200g | at most 131072m
           node --config DIR/missing                                | no such file or directory
           """)
   void refusesBadInputAndCreatesNothing(String line, String expectedMessage) {

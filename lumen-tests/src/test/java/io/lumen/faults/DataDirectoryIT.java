@@ -17,6 +17,7 @@ import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
+import io.lumen.cli.LumenCommand;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
 import java.util.ArrayList;
@@ -66,6 +67,19 @@ class DataDirectoryIT extends ClusterTestBase {
     assertThat(verification.parseJson().get("scrub_repairs")).hasToString("{\"node-0\":1}");
     assertThat(metrics).containsEntry("lumen_log_damage_total", 1.0);
     waitForLog(node, "Rewriting damaged data", "segment-0000000000000000.log");
+  }
+
+  @Test
+  void directoryOfAnotherNodeIsAWrongSetting() throws Exception {
+    startCluster(3);
+    cluster.stopNodes();
+    LocalNode node = cluster.getNode("node-0");
+
+    CommandResult result = runProcess(createProcess(
+        Path.of(System.getProperty("java.home"), "bin", "java"), "-cp", System.getProperty("java.class.path"), LumenCommand.class.getName(),
+        "node", "--name=other", "--rack=" + node.rack(), "--port=" + node.peerPort(), "--data-directory=" + node.dataDirectory()));
+
+    assertThat(result.assertFailure("node-0", "other").exitCode()).isEqualTo(2);
   }
 
   @Test
