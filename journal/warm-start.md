@@ -103,3 +103,14 @@ Compiler CPU-seconds in the first minute of load, three runs:
 
 So one CPU gets 25 s. The guess that deoptimization dominates was wrong: a log showed under 50 traps in C2
 code, but about 1,100 first compilations when the warm-up had been short of CPU, and about 150 when it had not.
+
+## Hundreds of small nodes on one machine
+
+249 new small nodes on 8 cores, the density of 1,000 on 32, got 13,500 writes/s from a new client as soon as all voted. Nothing
+was answered for 2 s and little for 5 s, while their C1 compilers and event loops took all cores. 1,236 requests failed. A second
+new client on the same nodes had no error, and a first-second p99 of 1.4 s.
+
+With the AOT cache, all voted after 66 s instead of 99 s, but two runs had at least 140 and 2,557 errors, and the resident set was
+101 MiB. So small nodes still do without it. The errors of the last run were refusals after 2.5 s: the first slow replies raise the
+mean latency, and so the margin that a write must have left. A smaller margin would turn refusals into timeouts under real
+overload, and was not tried.

@@ -132,7 +132,8 @@ final class NodeCommand implements Callable<Integer> {
       names = "--memory-limit",
       paramLabel = "SIZE",
       converter = ByteCountConverter.class,
-      description = "The memory for records, such as 512m or 4g; new keys and larger values beyond it get OVERLOADED.")
+      description =
+          "The memory for records, such as 512m or 4g; new keys and larger values beyond it get OVERLOADED.")
   long memoryLimitBytes;
 
   @Option(
@@ -223,7 +224,8 @@ final class NodeCommand implements Callable<Integer> {
     long maxBytes = profile.getMaxMemoryLimitBytes();
     if (memoryLimitBytes > maxBytes) {
       throw createUsageError(
-          "--memory-limit must be at most %dm with this profile, but is %dm".formatted(maxBytes >> 20, Math.ceilDiv(memoryLimitBytes, 1 << 20)));
+          "--memory-limit must be at most %dm with this profile, but is %dm"
+              .formatted(maxBytes >> 20, Math.ceilDiv(memoryLimitBytes, 1 << 20)));
     }
   }
 

@@ -8,6 +8,7 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.lumen.bench.NodeMetricsClient;
 import io.lumen.cli.CommandResult;
+import io.lumen.cli.LumenCommand;
 import io.lumen.cluster.LocalCluster;
 import io.lumen.cluster.LocalNode;
 import io.lumen.history.DataDirectories;
@@ -17,7 +18,6 @@ import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
-import io.lumen.cli.LumenCommand;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
 import java.util.ArrayList;
@@ -75,9 +75,18 @@ class DataDirectoryIT extends ClusterTestBase {
     cluster.stopNodes();
     LocalNode node = cluster.getNode("node-0");
 
-    CommandResult result = runProcess(createProcess(
-        Path.of(System.getProperty("java.home"), "bin", "java"), "-cp", System.getProperty("java.class.path"), LumenCommand.class.getName(),
-        "node", "--name=other", "--rack=" + node.rack(), "--port=" + node.peerPort(), "--data-directory=" + node.dataDirectory()));
+    CommandResult result =
+        runProcess(
+            createProcess(
+                Path.of(System.getProperty("java.home"), "bin", "java"),
+                "-cp",
+                System.getProperty("java.class.path"),
+                LumenCommand.class.getName(),
+                "node",
+                "--name=other",
+                "--rack=" + node.rack(),
+                "--port=" + node.peerPort(),
+                "--data-directory=" + node.dataDirectory()));
 
     assertThat(result.assertFailure("node-0", "other").exitCode()).isEqualTo(2);
   }
