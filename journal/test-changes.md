@@ -1,6 +1,6 @@
 # Review of changes to fault tests
 
-A fault test may be replaced only if it was wrong, and only by one as strict. A reviewer who wrote
+A fault test may be replaced only if it was wrong, and only by one as strict. A model that wrote
 none of the changes went through the history up to 189a6aa: every commit that modified `lumen-tests`,
 `bench` or `history`. The history checker and its limits are unchanged since 52cd402.
 
@@ -118,7 +118,7 @@ which fails the test with a message that says so. Of 7 rounds with no pause and 
 
 ## Fifth review: since release 0.1.0 (5585528)
 
-A reviewer who wrote none of the changes read the diffs of the modified and deleted fault, simulator and
+A model that wrote none of the changes read the diffs of the modified and deleted fault, simulator and
 multi-process tests, at a567cf1, 7deefd0, a0e4256 and dfb2c50.
 None hides a lost write or a wrong answer. The history checker, the seed ranges and the simulator's
 liveness timeout are unchanged. Two changes were weaker than necessary, and are tightened.
