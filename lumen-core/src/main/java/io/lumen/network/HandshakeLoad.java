@@ -1,14 +1,19 @@
 package io.lumen.network;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import java.util.Arrays;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Set;
 
 /**
  * Tells whether a process can afford links that no request needs yet. One that is short of CPU sees
  * every node as late, and each link that it opens for that reason makes it later still.
+ *
+ * <p>While no handshake ends, the cause may instead be a paused rack. So one trial is allowed, and
+ * if it ends quickly, the much older handshakes no longer count.
  */
 final class HandshakeLoad {
   /** One stalled replica set explains this many slow handshakes. */
@@ -19,6 +24,11 @@ final class HandshakeLoad {
 
   private static final long MAX_BACKOFF_NANOS = SECONDS.toNanos(3);
 
+  private static final long MIN_TRIAL_DELAY_NANOS = SECONDS.toNanos(1);
+
+  /** A handshake is stalled at its node if it exceeds another's duration and backoff by this. */
+  private static final long MIN_STALL_NANOS = MILLISECONDS.toNanos(250);
+
   private final Set<Link> openingLinks = new LinkedHashSet<>();
 
   /** A ring buffer of the last handshakes' durations. */
@@ -26,31 +36,41 @@ final class HandshakeLoad {
 
   private int nextIndex;
   private long backoffEndNanos;
+  private long nextTrialNanos;
 
   HandshakeLoad(long nowNanos) {
     backoffEndNanos = nowNanos;
   }
 
-  /** Counts the link's handshake, unless it repeats one that has failed. */
-  void addLink(Link link) {
-    if (!link.hasFailed()) {
+  /** Counts a handshake that has just begun, unless it repeats one that has failed. */
+  void addLink(Link link, long nowNanos) {
+    if (openingLinks.isEmpty()) {
+      nextTrialNanos = nowNanos + MIN_TRIAL_DELAY_NANOS;
+    }
+    if (!link.hasFailed() && link.getConnectingNanos(nowNanos) < MIN_STALL_NANOS) {
       openingLinks.add(link);
     }
   }
 
-  boolean isHigh(long nowNanos) {
+  boolean tryAdmitOptionalLinks(long nowNanos) {
     removeEndedHandshakes(nowNanos);
-    return openingLinks.size() > MAX_STALLED_LINKS || nowNanos - backoffEndNanos < 0;
+    if (nowNanos - backoffEndNanos < 0) {
+      return false;
+    } else if (openingLinks.size() <= MAX_STALLED_LINKS) {
+      return true;
+    }
+    boolean isTrialDue = nowNanos - nextTrialNanos >= 0;
+    nextTrialNanos = isTrialDue ? nowNanos + MAX_BACKOFF_NANOS : nextTrialNanos;
+    return isTrialDue;
   }
 
   void removeEndedHandshakes(long nowNanos) {
-    for (var iterator = openingLinks.iterator(); iterator.hasNext(); ) {
-      Link link = iterator.next();
+    for (Link link : List.copyOf(openingLinks)) {
       if (link.isEstablished()) {
         recordHandshake(link.getHandshakeNanos(), link.getEstablishedNanos());
       }
       if (link.getConnectingNanos(nowNanos) < 0 || link.hasFailed()) {
-        iterator.remove();
+        openingLinks.remove(link);
       }
     }
   }
@@ -61,5 +81,8 @@ final class HandshakeLoad {
     long backoffNanos =
         BACKOFF_PER_HANDSHAKE_TIME * Arrays.stream(durationNanos).min().orElseThrow();
     backoffEndNanos = endNanos + Math.min(backoffNanos, MAX_BACKOFF_NANOS);
+    long cycleNanos = (1 + BACKOFF_PER_HANDSHAKE_TIME) * handshakeNanos;
+    nextTrialNanos = endNanos + Math.max(MIN_TRIAL_DELAY_NANOS, cycleNanos);
+    openingLinks.removeIf(it -> it.getConnectingNanos(endNanos) > cycleNanos + MIN_STALL_NANOS);
   }
 }

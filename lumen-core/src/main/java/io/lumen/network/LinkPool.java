@@ -48,7 +48,7 @@ public final class LinkPool {
     Address address = link.isEstablished() ? null : addresses.findAddress(diskId);
     if (address != null) {
       link.connect(address);
-      handshakeLoad.addLink(link);
+      handshakeLoad.addLink(link, scheduler.getNanos());
     }
     return link;
   }
@@ -67,8 +67,8 @@ public final class LinkPool {
   }
 
   /** Returns whether links that no request needs yet may be opened; see {@link HandshakeLoad}. */
-  public boolean canOpenOptionalLinks(long nowNanos) {
-    return !handshakeLoad.isHigh(nowNanos);
+  public boolean tryAdmitOptionalLinks(long nowNanos) {
+    return handshakeLoad.tryAdmitOptionalLinks(nowNanos);
   }
 
   /** Closes the links that have timed out or are unused. Call it periodically. */

@@ -31,7 +31,7 @@ final class BypassPermits {
     lastUseNanos.values().removeIf(nanos -> nowNanos - nanos >= LIFETIME_NANOS);
     if (!lastUseNanos.containsKey(relaySetIndex)) {
       if (nowNanos - lastGrantNanos < MIN_GRANT_INTERVAL_NANOS
-          || !links.canOpenOptionalLinks(nowNanos)) {
+          || !links.tryAdmitOptionalLinks(nowNanos)) {
         return false;
       }
       lastGrantNanos = nowNanos;

@@ -302,6 +302,7 @@ final class Dispatcher {
     ReplicaSetQueues next = sets[newIndex];
     long lateCount = activeSets.stream().filter(set -> set.isLateRelay(nowNanos)).count();
     if ((next == null || !next.tracker.isSaturated(nowNanos))
+        && !relay.tracker.hasUntriedHomes()
         && 2 * lateCount <= RelayGrid.computeWidth(sets.length)
         && queueEnvironment.bypassPermits().tryAcquire(oldIndex, nowNanos)) {
       Arrays.setAll(relaySets, index -> relaySets[index] == oldIndex ? newIndex : relaySets[index]);

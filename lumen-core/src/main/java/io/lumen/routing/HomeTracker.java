@@ -115,7 +115,7 @@ final class HomeTracker {
         || isAvoided(preferredIndex, nowNanos)
         || ((nowNanos - standbyConnectNanos >= 0
                 || homes.getUnconfirmedNanos(preferredIndex, nowNanos) > MAX_CONNECT_WAIT_NANOS)
-            && links.canOpenOptionalLinks(nowNanos));
+            && links.tryAdmitOptionalLinks(nowNanos));
   }
 
   boolean isDirect() {
@@ -138,6 +138,11 @@ final class HomeTracker {
   /** Returns false while the first links to these homes are being opened. */
   boolean hasReachedHome() {
     return hasReachedHome;
+  }
+
+  /** Returns whether the preferred home has never answered, and no other has been tried. */
+  boolean hasUntriedHomes() {
+    return !hasReachedHome && !hasStandbyLinks;
   }
 
   /** Returns the homes that can be forwarded to. */

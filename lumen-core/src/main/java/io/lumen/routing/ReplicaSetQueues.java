@@ -56,11 +56,11 @@ final class ReplicaSetQueues {
     return isActive;
   }
 
-  /** Returns whether operations that these homes should relay have waited for their credit. */
+  /** Returns whether operations that these homes should relay wait for credit or a route. */
   boolean isLateRelay(long nowNanos) {
     return RELAYED_KINDS.stream()
         .map(this::findQueue)
-        .anyMatch(queue -> queue != null && !queue.isFlowing(nowNanos));
+        .anyMatch(queue -> queue != null && queue.isWaiting(nowNanos));
   }
 
   boolean hasQueue(OperationKind kind) {

@@ -115,6 +115,20 @@ class RelayTest {
     assertThat(cluster.join(outcomes)).containsOnly(Outcome.SAVED);
   }
 
+  /** One of the racks is the client's preferred one, in which none of its handshakes ends. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2})
+  void newClientFailsNoKeyWhileARackIsPaused(int rackIndex) {
+    cluster.getSimulation().runFor(SECONDS.toNanos(5));
+    Gateway client = cluster.addForwardingClient();
+    cluster.getNodes().stream()
+        .filter(node -> node.getRack().equals(ring.getRacks().get(rackIndex)))
+        .forEach(node -> node.getProcess().pause());
+
+    assertThat(writeAll(client)).containsOnly(Outcome.SAVED);
+    assertThat(readAll(client)).doesNotContain(CheckedRequests.FAILED, Records.ABSENT);
+  }
+
   @Test
   void busyClientKeepsItsRelaysUntilItHasLinksToTheHomes() {
     Gateway client = cluster.addForwardingClient();

@@ -1,11 +1,13 @@
 package io.lumen.simulation.load;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lumen.simulation.cluster.ClusterSettings;
 import io.lumen.simulation.cluster.SimulatedCluster;
 import io.lumen.simulation.cluster.SimulatedNode;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -35,6 +37,29 @@ class SlowRelayTest {
     relayHomes.subList(0, killedHomeCount).forEach(SimulatedNode::kill);
     scenario.runUntilSecond(END_SECOND);
     scenario.drainStreams();
+
+    assertThat(stream.getStatistics(0, END_SECOND).getFailureCount()).isZero();
+  }
+
+  /** In a grid of nine replica sets. The fsync latency keeps writes in flight at every relay. */
+  @Test
+  void senderThatHasStoppedReadingReplacesItsSlowRelay() {
+    var grid =
+        new LoadScenario(
+            new SimulatedCluster(1, 27, ClusterSettings.DEFAULT.withMinRelaySetCount(2)), 10);
+    long fsyncNanos = MILLISECONDS.toNanos(50);
+    grid.getNodes().forEach(node -> node.getDisk().setFsyncLatency(fsyncNanos, fsyncNanos));
+    List<SimulatedNode> relayHomes = grid.getNodes().subList(3, 6);
+    var keys = new LoadKeys(1_000, grid.selectPartitions(relayHomes.getFirst()).negate());
+    LoadStream stream =
+        grid.addStream("Other sets", List.of(grid.getNodes().getFirst().getGateway()), keys);
+    stream.setWriteRate(1_500);
+    stream.setReadRate(200);
+    grid.runUntilSecond(2);
+    stream.setReadRate(0);
+    relayHomes.forEach(home -> grid.limitCapacity(home, Resource.LINK, 100));
+    grid.runUntilSecond(END_SECOND);
+    grid.drainStreams();
 
     assertThat(stream.getStatistics(0, END_SECOND).getFailureCount()).isZero();
   }
