@@ -5,6 +5,7 @@
 #
 # Usage: run.sh DIRECTORY PORT SCENARIO [VALUE [BENCH_OPTION...]]     Needs: cc, jq.
 #   overload MB_PER_S         every disk is capped from second 6 to second 36
+#   cpu-quota PERCENT         each node gets PERCENT of a CPU from second 45 to 80; needs root, cgroup v1
 #   slow-home MB_PER_S        one disk is capped from second 6, and another node dies at second 51
 #   rolling-restart MB_PER_S  on capped disks, each node restarts once the previous one is ready
 #   silent-keys SECONDS       as many keys again are silent, on disks of 11 MB/s
@@ -24,6 +25,26 @@ bench_options=("${@:5}")
 limit_disks() {
   local index
   for index in "${@:2}"; do echo "$1" >"$directory/node-$index.disk"; done
+}
+
+# Usage: limit_cpus_until_second PERCENT SECOND
+limit_cpus_until_second() {
+  local index parent cgroup
+  parent=/sys/fs/cgroup/cpu$(sed -nE 's/^[0-9]+:cpu(,cpuacct)?://p' /proc/self/cgroup)
+  for index in 0 1 2; do
+    cgroup=$parent/lumen-$$-$index
+    mkdir "$cgroup"
+    # Otherwise the threads of many clients leave a node less than its quota.
+    echo 262144 >"$cgroup/cpu.shares"
+    echo 20000 >"$cgroup/cpu.cfs_period_us"
+    echo $((200 * $1)) >"$cgroup/cpu.cfs_quota_us"
+    get_pid "$index" >"$cgroup/cgroup.procs"
+  done
+  wait_until_second "$2"
+  for index in 0 1 2; do
+    get_pid "$index" >"$parent/cgroup.procs"
+    rmdir "$parent/lumen-$$-$index"
+  done
 }
 
 # Usage: write_silent_keys COUNT
@@ -103,6 +124,11 @@ case $scenario in
     limit_disks "$value" 0 1 2
     wait_until_second 36
     limit_disks 0 0 1 2
+    ;;
+  cpu-quota)
+    start_load 85
+    wait_until_second 45
+    limit_cpus_until_second "$value" 80
     ;;
   slow-home)
     start_load 80
