@@ -64,7 +64,7 @@ final class UnsentBatches {
   Batch removeFirst(int maxBytes) {
     Batch first = batches.element();
     Batch removed = first;
-    int recordCount = first.countFirstRecords(maxBytes, CUT_TOLERANCE_BYTES);
+    int recordCount = first.countFirstRecords(maxBytes, Math.min(maxBytes, CUT_TOLERANCE_BYTES));
     if (recordCount < first.getSlotCount()) {
       removed = createBatch(Objects.requireNonNull(first.getRequest(0)));
       first.moveFirstRecords(removed, recordCount);
