@@ -1,5 +1,6 @@
 package io.lumen.routing;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.lumen.network.DecayingSum;
@@ -24,12 +25,15 @@ final class OperationQueue implements Operation.Listener, Backlog.Queue {
 
   private static final long RATE_TIME_CONSTANT_NANOS = SECONDS.toNanos(1);
 
+  private static final long COALESCING_LATENCY_NANOS = MILLISECONDS.toNanos(100);
+
   private final OperationKind kind;
   private final Destination destination;
   private final HomeTracker tracker;
   private final Backlog backlog;
   private final QueueEnvironment environment;
   private final LatencyEstimator latencies = new LatencyEstimator();
+  private final SustainedLatency sustainedLatency;
   private final RouteSelector routes;
   private final CreditGate credit;
   private final HoldPolicy holds;
@@ -55,6 +59,7 @@ final class OperationQueue implements Operation.Listener, Backlog.Queue {
     holds = new HoldPolicy(destination.homes(), routes, environment.bypassPermits());
     unsent = new UnsentBatches(kind, destination, this);
     lastProcessNanos = environment.scheduler().getNanos();
+    sustainedLatency = new SustainedLatency(lastProcessNanos);
     answeredBytes = new DecayingSum(lastProcessNanos);
     budget = environment.budget().new Account(lastProcessNanos);
     lastSendNanos = lastProcessNanos - Backlog.RECENT_NANOS;
@@ -126,6 +131,9 @@ final class OperationQueue implements Operation.Listener, Backlog.Queue {
         giveUp(unsent.removeFirst(Integer.MAX_VALUE), route, nowNanos);
         continue;
       }
+      if (mustCoalesce(route, nowNanos)) {
+        return;
+      }
       int availableBytes = requestCredit(first, route, waitingBytes, nowNanos);
       if (availableBytes == 0
           || (kind.isWrite()
@@ -143,6 +151,18 @@ final class OperationQueue implements Operation.Listener, Backlog.Queue {
       // Further frames share this one's packet, so they need less credit.
       waitingBytes = Math.min(unsent.getByteCount(), UnsentBatches.CUT_TOLERANCE_BYTES);
     }
+  }
+
+  /**
+   * Credit counts bytes, but small packets can take all the CPU of the homes. So while those are
+   * late, small packets are spaced by half of the excess latency.
+   */
+  private boolean mustCoalesce(int route, long nowNanos) {
+    return route == Operation.DIRECT
+        && nowNanos != lastSendNanos
+        && nowNanos - lastSendNanos < (sustainedLatency.getNanos() - COALESCING_LATENCY_NANOS) / 2
+        && unsent.getByteCount() < UnsentBatches.CUT_TOLERANCE_BYTES
+        && !startedOperations.isEmpty();
   }
 
   private void resendIfDue(Operation operation, long nowNanos) {
@@ -277,7 +297,10 @@ final class OperationQueue implements Operation.Listener, Backlog.Queue {
   private boolean canMeetDeadline(Operation operation, int route, long nowNanos) {
     long marginNanos =
         credit.hasWaitedSince(operation.startNanos) && !operation.hasOpenAttempt()
-            ? SendMargin.computeNanos(operation.getTimeoutNanos(), latencies.getMeanNanos(route))
+            ? SendMargin.computeNanos(
+                operation.getTimeoutNanos(),
+                latencies.getMeanNanos(route),
+                sustainedLatency.getNanos())
             : 0;
     return operation.getDeadlineNanos() - nowNanos > marginNanos;
   }
@@ -332,6 +355,7 @@ final class OperationQueue implements Operation.Listener, Backlog.Queue {
   private void recordSuccess(Operation.Attempt attempt, long nowNanos) {
     answeredBytes.addAndGet(attempt.byteCount, nowNanos, RATE_TIME_CONSTANT_NANOS);
     environment.budget().recordSuccess(attempt.costBytes);
+    sustainedLatency.addSample(attempt.sendNanos, attempt.getFirstReplyDelayNanos(nowNanos));
     latencies.addSample(attempt.route, attempt.getFirstReplyDelayNanos(nowNanos));
 
     if (kind.isWrite()) {
