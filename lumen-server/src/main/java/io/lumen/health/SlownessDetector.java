@@ -43,7 +43,7 @@ final class SlownessDetector {
   private Evidence evidence = new Evidence();
   private int recoveredWindowCount;
   private long windowStartNanos;
-  private long lastBehindNanos;
+  private long lastBurstNanos;
 
   /** The co-replicas' rate when this home was last behind, or 0 if it has kept up since. */
   private double behindCopiesPerNano;
@@ -85,13 +85,13 @@ final class SlownessDetector {
     windowStartNanos = nowNanos;
     boolean hasMissed = window.hasMissedCopies() || hasReportedDrops;
     boolean isBehind = hasMissed && !window.isExplainedByOverload();
-    if (isBehind) {
-      lastBehindNanos = nowNanos;
-    } else if (isBetweenBursts(copiesPerNano, nowNanos)) {
+    if (!isBetweenBursts(copiesPerNano, nowNanos)) {
+      lastBurstNanos = nowNanos;
+      behindCopiesPerNano = isBehind ? copiesPerNano : 0;
+    } else if (!isBehind) {
       evidence.scoreNanos += durationNanos;
       return;
     }
-    behindCopiesPerNano = isBehind ? copiesPerNano : 0;
     recoveredWindowCount = isBehind ? 0 : Math.min(recoveredWindowCount + 1, RECOVERY_WINDOW_COUNT);
     if (recoveredWindowCount == RECOVERY_WINDOW_COUNT) {
       slot.clearProblem();
@@ -120,7 +120,7 @@ final class SlownessDetector {
 
   private boolean isBetweenBursts(double copiesPerNano, long nowNanos) {
     return MIN_BURST_RATE_MULTIPLE * copiesPerNano < behindCopiesPerNano
-        && nowNanos - lastBehindNanos <= MAX_BURST_GAP_NANOS;
+        && nowNanos - lastBurstNanos <= MAX_BURST_GAP_NANOS;
   }
 
   private void reportCause() {

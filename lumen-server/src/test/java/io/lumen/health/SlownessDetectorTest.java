@@ -85,7 +85,9 @@ class SlownessDetectorTest {
 
     for (int burstIndex = 0; burstIndex < 6; burstIndex++) {
       recordWindows(detector, BEHIND, false, 1);
-      recordWindows(detector, CopyWindow.EMPTY, false, 4);
+      // The reports of the burst's dropped copies arrive with the next few writes.
+      recordWindows(detector, new CopyWindow(10, 10, 2), true, 1);
+      recordWindows(detector, new CopyWindow(10, 10, 2), false, 3);
       assertThat(problems.getProblems()).hasSize(burstIndex < 2 ? 0 : 1);
     }
     recordWindows(detector, CopyWindow.EMPTY, false, 4);
