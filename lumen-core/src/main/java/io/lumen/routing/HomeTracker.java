@@ -7,6 +7,7 @@ import io.lumen.network.Link;
 import io.lumen.network.LinkPool;
 import io.lumen.quorum.HomeGroup;
 import io.lumen.ring.ReplicaSet;
+import io.lumen.ring.Ring;
 import java.util.Arrays;
 import java.util.stream.IntStream;
 
@@ -197,10 +198,11 @@ final class HomeTracker {
         || homes.isQuorum(homes.findCandidateMask(nowNanos));
   }
 
+  /** The new home of a joint epoch is not waited for: it has yet to copy these partitions. */
   boolean isAwaitingThirdHome(long nowNanos) {
     return isAwaitingHomeWithRoom(nowNanos)
         || (nowNanos - firstQuorumNanos < THIRD_HOME_WAIT_NANOS
-            && IntStream.range(0, homes.getHomeCount())
+            && IntStream.range(0, Ring.RACK_COUNT)
                 .anyMatch(it -> homes.isOpening(it, nowNanos)));
   }
 

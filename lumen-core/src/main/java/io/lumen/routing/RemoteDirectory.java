@@ -61,6 +61,12 @@ public final class RemoteDirectory implements Directory, LinkOwner {
    */
   private boolean hasSwitchedSource;
 
+  /**
+   * The epoch whose successor the connected source has been asked for. That source is asked first,
+   * because requests wait for the new ring, and another source costs a TLS handshake.
+   */
+  private int refreshedEpoch;
+
   /** The first reply with another ring or cluster ID since the last refresh that succeeded. */
   private @Nullable Long disagreementStartNanos;
 
@@ -136,12 +142,13 @@ public final class RemoteDirectory implements Directory, LinkOwner {
     }
     if (preferredSource != null
         && !preferredSource.equals(source)
-        && (!isRefreshing || (!hasSwitchedSource && elapsedNanos > TICK_NANOS))) {
+        && (isRefreshing ? !hasSwitchedSource && elapsedNanos > TICK_NANOS : refreshedEpoch == getEpoch())) {
       hasSwitchedSource = true;
       link.close("a node with a newer ring is known");
       source = preferredSource;
       refresh();
     } else if (!isRefreshing) {
+      refreshedEpoch = preferredSource == null ? refreshedEpoch : getEpoch();
       refresh();
     }
   }
