@@ -142,7 +142,9 @@ public final class RemoteDirectory implements Directory, LinkOwner {
     }
     if (preferredSource != null
         && !preferredSource.equals(source)
-        && (isRefreshing ? !hasSwitchedSource && elapsedNanos > TICK_NANOS : refreshedEpoch == getEpoch())) {
+        && (isRefreshing
+            ? !hasSwitchedSource && elapsedNanos > TICK_NANOS
+            : refreshedEpoch == getEpoch())) {
       hasSwitchedSource = true;
       link.close("a node with a newer ring is known");
       source = preferredSource;

@@ -21,18 +21,23 @@ class RingChangeLatencyTest {
     SimulatedNode leavingNode = cluster.getNodes().getLast();
     List<Gateway> clients = scenario.addClients(1);
     LoadStream stream =
-        scenario.addStream("Moving set", clients, new LoadKeys(1_000, scenario.selectPartitions(leavingNode)));
+        scenario.addStream(
+            "Moving set", clients, new LoadKeys(1_000, scenario.selectPartitions(leavingNode)));
     stream.setWriteRate(2_000);
     scenario.runUntilSecond(3);
     Address clientAddress = clients.getFirst().getAddress();
     List<FrameRule> rules =
         cluster.getNodes().stream()
-            .map(node -> FrameRule.holdFrames(clientAddress, node.getAddress(), it -> it.type() == FrameType.HELLO))
+            .map(
+                node ->
+                    FrameRule.holdFrames(
+                        clientAddress, node.getAddress(), it -> it.type() == FrameType.HELLO))
             .toList();
     rules.forEach(cluster.getNetwork()::addRule);
 
     cluster.getOperator().remove(leavingNode);
-    cluster.waitUntil("the joint epoch begins", () -> cluster.getRings().getLatest().getEpoch() > 1);
+    cluster.waitUntil(
+        "the joint epoch begins", () -> cluster.getRings().getLatest().getEpoch() > 1);
     cluster.getSimulation().runFor(MILLISECONDS.toNanos(100));
     rules.forEach(cluster.getNetwork()::removeRule);
     scenario.runUntilSecond(10);
