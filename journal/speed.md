@@ -200,7 +200,7 @@ with 40 M meters, already during the fill, with the nodes at a third of a core. 
 
 ## Fourth round: how a load is consumed
 
-On the shared development VM (AMD EPYC, family 26), where the commit before this round, `bfc17c0`, gave
+On the shared development VM (AMD EPYC, family 26), where commit `bfc17c0` gave
 650 k. A C loop over 256 random 234-byte records of a 480 MB array, in ns per record:
 
 | Before the copy | One line, no copy | Header only, then the copy | All 5 lines, then the copy |
@@ -274,3 +274,119 @@ Lumen's, and we do not count it. The goal needs 980 k, or 87% of the prototype, 
 compares sequences, serves quorum reads and cleans its log. The largest items left are the kernel (29%),
 finding and prefetching records (19%), copies (11%), comparing and replacing versions (9%) and the
 sweep (6%).
+
+## Fifth round: hashing and the client's wake-ups
+
+The standard run now has TLS, 20 M meters and pauses; [batching.md](batching.md) has the work in between.
+This round began at `bdbb08d` and ended at `5fceea0`.
+
+### Profile and roofline
+
+One node in the standard run, by async-profiler, on a shared Emerald Rapids VM whose other CPUs were busy. It took
+about 690 ns for each replica write. The floors are the design's, from Zen 3; * is an estimate.
+
+| Part | ns per replica write | Floor |
+|---|--:|--:|
+| Table: six random cache lines, the comparison, the digest and the copy | 145 | 58 |
+| Parsing, CRC16 and XXH3 | 94 | 10* |
+| Kernel receive and send | 80 | 39* |
+| TLS without the cipher; half of that on input is BoringSSL's copy in and copy out | 77 | 0* |
+| Copy to the log, and checksum | 49 | 27*, with the next row |
+| Cleaning | 47 | |
+| Reads | 43 | 8* |
+| AES-GCM | 33 | 30 |
+| Commits | 36 | 10* |
+| Event loop, compiler and the rest | 86 | 5* |
+
+Hashing was furthest from its floor. In a microbenchmark it took 36 ns on an idle core, 44 once `ByteBuffer`'s profile
+had seen mapped buffers, and 63 with other CPUs busy. So the cost is the number of instructions, probably because of a
+busy sibling hyperthread. In the client, the I/O threads took 58% and the load generator 41%.
+
+| Indexing 20-byte keys; variants take turns in one JVM | Best ns | Median ns |
+|---|--:|--:|
+| Before | 45 | 63 |
+| CRC16 folds words with shifts, and looks up only the last one; keys are first copied to an array | 27 | 37 |
+| **Shipped:** that CRC16, with keys read through native addresses | 22 | 29 |
+
+A separate loop for each of the two hashes was 2 to 3 ns slower than one loop.
+
+### Each change alone
+
+Separate runs differ by 15%, which hides all of these. So a throwaway build chose its variant from the wall clock, in
+phases of 0.2 or 0.4 s, and a script read the processes' CPU clocks at each boundary. Each figure is the change in CPU over
+20 to 50 phases of one run, at 1 M writes/s to 20 M meters, without faults. Standard errors are 0.5 to 2.5 points.
+On Zen 3 most neutral variants show about +1, so that control was probably low.
+
+| Change | Server %, Emerald Rapids; Zen 3 | Client %, the same | Kept |
+|---|---|---|---|
+| Keys through native addresses (both sides have the new CRC16) | -7; -5 | | yes |
+| The client polls for replies every 1 ms | -1; -6 | -9; -10 | yes |
+| Prefetch 256 keys, not 128 | -1.5; -2 | | yes |
+| Prefetch 32 keys | +2 | | |
+| Prefetch only the header of a stored record | +4 | | |
+| Clients linger 2 ms | 0; 0 | -6; -1 | no: adds latency |
+| Clients linger 3 ms; also with one flush for each interval | -2 and -3 | -11 and -7 | no: adds latency |
+| Nodes poll every 2 to 3 ms | -3; +2 to +4 | | |
+| Nodes sleep before every poll, not only after an empty one | Zen 3: +2 | | |
+| Commits every 4 ms; every 10 ms | +4; -3 | | no: 10 ms adds latency |
+| Copy to the log with libc's `memmove` | 0 | | |
+| One checksum call for 12 kB, and receive times through native addresses | 0; +1 | | |
+| The sweep tests four slots with one branch | +1; 0 | | |
+| That, without its prefetch | +4; 0 | | |
+| Reads of 256 KiB | +1 | | |
+| A flush at 128 KiB, not 96 | -1; 0 | 0; +1 | |
+| That, with one output buffer for each flush | +1 | -1 | |
+| The client hashes all keys of a call before it queues them | | -1 | |
+
+We expected longer polls on the nodes to gain most, and they gained nothing that we could resolve. The client's poll also
+helps the nodes, probably because on loopback the sender pays for the wake-up. It applies only after a call of at least
+6 ms, and only with 1,500 events a second, so low load does not see it. It adds about 0.2 ms to p50 in the standard run.
+
+The load generator no longer reads a batch's records again to check the outcomes, and keeps these in an array. By the
+profile that is 4% of the client process. **It is no gain for applications**, but it is part of every client figure below.
+
+Huge pages were tested by collapsing the memory of one node during a run, with another node as the control. The heap and
+the code cache gained nothing. Netty's buffers gained 1 to 3%, at a noise of 2%, and were left alone.
+
+All kept changes together, alternately on an otherwise idle Zen 3 VM, with
+`measure_one_machine standard:1000000:--warmup=40:--duration=20`:
+
+| Run | Commit | Wait for the host's CPUs, s | k writes per server CPU-second | Client µs per write | Write; read p99 in the pauses, ms |
+|---|---|--:|--:|--:|---|
+| 1 | `bdbb08d` | 8 | 171 | | 6,783; 6,619 |
+| 2 | After | 0.3 | 680 | 1.72 | 11; 19 |
+| 3 | `bdbb08d` | 0.3 | 628 | 1.97 | 11; 19 |
+| 4 | After | 11 | 577 | 2.04 | 12; 21 |
+| 5 | `bdbb08d` | 13 | 517 | 2.21 | 13; 21 |
+| 6 | After | 24 | 575 | 2.01 | 12; 20 |
+
+Run 1 failed 13.7 M requests. It was the first to touch the new VM's memory, and the host spent three times the usual CPU
+on it. Later sittings touched all memory first, and had no such run. The guest's steal time understates a busy host: it
+was 0.2 and 0.1 s in runs 4 and 6.
+
+### The tie-break again
+
+A disputed read that first asks all three homes (`lumen-experiments/patches/read-tie-break.patch`, without its part for
+the server) needs a write-back only during a pause. So a node could poll less often, except for 20 ms after a write-back.
+
+| With pauses, on Zen 3 | Server CPU, in phases | Read p99 in the pauses, ms; one separate run on a busy host |
+|---|--:|--:|
+| A poll every 2 ms | -3% | 27.6 |
+| Sleep before every poll | -5% (+2% without faults) | |
+| The tie-break | -2% | |
+| That, with a poll every 2 ms unless there was a write-back | -5% | 24.3, and 30 to 43 in the first second |
+| The same with 3 ms | -8% | |
+
+None is shipped: each uses up the margin to 25 ms, or is not repeatable, and none reaches 720,000.
+
+### RESP, HTTP and large values
+
+- **RESP** at 600,000 writes/s, in phases: executing commands once for each socket read instead of each TLS record gave
+  -2.6%, sizing a run's buffer at once -1.5%, and both -1.7%. Neither is shipped. Parsing and replies take a fifth of a
+  node, and routing, encrypting and sending the two copies about as much. The Java client does the second part itself.
+  A cold start at that rate, on 10 busy cores without the AOT cache, failed 0.1 M and 0.6 M requests in the warm-up.
+- **HTTP with 64 KiB values** remains the worst gap. Base64 and the search for its end are the largest cost.
+  Half of that is the JDK's Java loop, because with so few calls the compiler has not yet substituted its
+  intrinsic. We changed nothing.
+- **One Java client with 64 KiB values** needed no change. Beside 0.1.0 it wrote 11,800 and 13,100 a second, against
+  8,000 and 7,900. The reported regression came from comparing two sittings.
