@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import io.lumen.membership.NodeState;
 import io.lumen.protocol.Outcome;
 import io.lumen.ring.Member;
 import io.lumen.ring.Ring;
@@ -115,6 +116,8 @@ public final class SeedRun {
       lastingFaults.checkServiceAndEnd();
       counters.put("seeds with lasting faults", 1L);
     }
+    // SLOW outlasts its cause by some seconds, in which an eviction can still add a backoff.
+    cluster.waitUntil("no node is SLOW", () -> !hasSlowNode());
     cluster.getRings().removeForgottenRing();
     cluster.getOperator().waitForBackoffs();
     cluster.waitUntilStable();
@@ -136,6 +139,12 @@ public final class SeedRun {
       counters.put("load phases with a slow quorum", new LoadPhase(cluster).run() ? 1L : 0L);
     }
     collectCounters();
+  }
+
+  private boolean hasSlowNode() {
+    return cluster.getRunningNodes().stream()
+        .flatMap(node -> node.getContext().directory.getView().getNodes().stream())
+        .anyMatch(node -> node.state() == NodeState.SLOW);
   }
 
   private LastingFaults injectFaults(Set<Fault> faults, int durationSeconds) {
