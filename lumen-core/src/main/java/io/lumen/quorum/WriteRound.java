@@ -138,8 +138,9 @@ public final class WriteRound extends Round {
         listener.onOutcome(index, exceptions.outcomes()[index]);
       } else if (hasQuorumWithRoom(mask, fullMask)) {
         listener.onGenerationMismatch(index);
-      } else if (isOverwrite && isApplied) {
+      } else if (isOverwrite && (mask & ~fullMask) != 0) {
         // The key exists, so the homes that lack it, such as those of a ring change, must add it.
+        // Only a vote shows that: a home that does not vote lists no refusals.
         isDisputed = true;
       } else if (getPendingMask() == 0 && !homes.isQuorum(~fullMask)) {
         listener.onOutcome(index, isApplied ? Outcome.TIMEOUT : Outcome.OVERLOADED);
