@@ -1,13 +1,17 @@
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.serialization.StringSerializer;
 
 /**
  * Produces each input line's words, KEY,SEQUENCE,HEX_VALUE, for kafka_load.py; an empty value is
  * null. It prints two lines of PARTITION,OFFSET: those records, and the sink's committed offsets.
+ * A third has the number of dead letters. Each line also gets an aborted record for its first key.
  * Argument: the broker's address.
  */
 void main(String[] arguments) throws ExecutionException, InterruptedException {
@@ -15,9 +19,18 @@ void main(String[] arguments) throws ExecutionException, InterruptedException {
       Map.of(
           "bootstrap.servers", arguments[0],
           "partitioner.class", "io.lumen.kafka.LumenPartitioner");
+  var abortingSettings = new HashMap<>(settings);
+  abortingSettings.put("transactional.id", "aborting");
+  var deadLetters = new TopicPartition("readings-rejected", 0);
   try (var admin = Admin.create(settings);
+      var abortingProducer = new KafkaProducer<>(abortingSettings, new StringSerializer(), new StringSerializer());
       var producer = new KafkaProducer<>(settings, new StringSerializer(), new StringSerializer())) {
+    admin.createTopics(List.of(new NewTopic(deadLetters.topic(), 1, (short) 1)));
+    abortingProducer.initTransactions();
     for (String line = IO.readln(); line != null; line = IO.readln()) {
+      abortingProducer.beginTransaction();
+      abortingProducer.send(parseRecord(line.split(",")[0] + ",1000000,00")).get();
+      abortingProducer.abortTransaction();
       for (var future : Stream.of(line.split(" ")).map(this::parseRecord).map(producer::send).toList()) {
         IO.print(future.get().partition() + "," + future.get().offset() + " ");
       }
@@ -28,6 +41,8 @@ void main(String[] arguments) throws ExecutionException, InterruptedException {
           .get()
           .forEach((key, value) -> IO.print(key.partition() + "," + value.offset() + " "));
       IO.println();
+      var endOffsets = admin.listOffsets(Map.of(deadLetters, OffsetSpec.latest()));
+      IO.println(endOffsets.partitionResult(deadLetters).get().offset());
     }
   }
 }

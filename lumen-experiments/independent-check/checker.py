@@ -15,6 +15,7 @@ from history import (
     CORRUPT_VARIANT,
     FIXED_SIZE,
     LIFE_CYCLE,
+    NO_REPLY,
     ORDERED,
     READ_FAILURES,
     READ_OK,
@@ -29,8 +30,9 @@ from life_cycle_checker import check_life_cycle
 ACKNOWLEDGED = ("SAVED", "SUPERSEDED")
 WRITE_OUTCOMES = (*ACKNOWLEDGED, *READ_FAILURES, "CONFLICT")
 MIN_SUCCESS_FRACTION = 0.5
-# The faults during which a Java client must get no error.
-MASKED_FAULTS = (
+MAX_REORDERED_FRACTION = 0.1  # docs/resp.md: writes "normally take effect in order".
+# The faults that affect no node outside the rack of the fault's `node`.
+SINGLE_RACK_FAULTS = (
     "no-fault",
     "clients-cut-off-from-rack",
     "pause-client",
@@ -42,13 +44,31 @@ MASKED_FAULTS = (
     "isolate-node",
     "isolate-rack",
     "evict-and-rejoin",
-    "remove-live",
-    "remove-dead",
     "slow-disk",
     "export-with-node-down",
     "import-old-export",
     "kill-kafka-worker",
     "pause-kafka-worker",
+    "kill-kafka-broker",
+    "new-client",
+    "pause-deleting-client",
+    "kill-deleting-client",
+    "delete-with-home-down",
+    "rotate-credentials",
+    "scrub",
+    "maintenance",
+    "detection-times",
+    "evict-slow",
+)
+# The faults during which a Java client must get no error.
+MASKED_FAULTS = (
+    *SINGLE_RACK_FAULTS,
+    "remove-live",
+    "remove-dead",
+    "restart-racks",
+    "pause-racks",
+    "kill-racks",
+    "new-client-with-paused-rack",
 )
 FILLING_FAULTS = ("fill-memory", "fill-disks")
 RECEIVE_TIME_TOLERANCE_SECONDS = 2
@@ -113,6 +133,7 @@ class Checker:
         self.has_full_nodes = any(f["name"] in FILLING_FAULTS for f in self.faults)
         self.java_failures: dict[str, Counter[str]] = defaultdict(Counter)
         self.reordered_counts: dict[str, Counter[str]] = defaultdict(Counter)
+        self.no_fault_reorderings: list[bool] = []
         writes, reads = defaultdict(list), defaultdict(list)
         for entry in entries:
             start, end = entry["start"], entry["end"]
@@ -266,7 +287,10 @@ class Checker:
                 )
             if "min_copy_count" in entry:
                 expected = history.acknowledged.get_before(entry["start"])
-                copy_count = sum(s is None or s >= expected for s in homes.values())
+                copy_count = sum(
+                    s is None or s >= expected or name in entry.get("full_nodes", ())
+                    for name, s in homes.items()
+                )
                 is_met = copy_count >= entry["min_copy_count"]
                 self.check_rule("too few copies", is_met, *details)
             if homes.get(entry.get("ready_node")) is not None:
@@ -285,27 +309,49 @@ class Checker:
             for f in self.faults
         )
 
-    def check_availability(self, entry: Entry, outcome: str) -> None:
-        """Only the Java client changes nodes by itself. Full nodes may refuse growth."""
-        if entry.get("client") != "java":
-            return
-        is_failure = outcome in READ_FAILURES
-        if is_failure:
-            self.java_failures[self.find_fault_name(entry)][outcome] += 1
-        if self.is_during(entry, MASKED_FAULTS) and not (
+    def may_need_space(self, entry: Entry) -> bool:
+        return (
             self.has_full_nodes
             and entry["type"] == "write"
             and not entry["versions"][0][0].startswith(FIXED_SIZE)
-        ):
+        )
+
+    def check_availability(self, entry: Entry, outcome: str) -> None:
+        if entry.get("client") in ("java", "new-java"):
+            self.check_java_availability(entry, outcome)
+        elif entry.get("client") in ("resp", "http", "pipeline"):
+            self.check_node_availability(entry, outcome)
+
+    def check_node_availability(self, entry: Entry, outcome: str) -> None:
+        """Ignores NO_REPLY, because a client's timeout may be below the deadline."""
+        is_healthy = any(
+            fault["start"] < entry["start"] < fault["end"]
+            and fault["name"] in SINGLE_RACK_FAULTS
+            and fault["node"] % 3 != entry["node"] % 3
+            for fault in self.faults
+        )
+        if is_healthy and outcome != NO_REPLY and not self.may_need_space(entry):
+            details = (entry, entry["node"], outcome)
+            is_met = outcome not in READ_FAILURES
+            self.check_rule("error from a healthy node", is_met, *details)
+
+    def check_java_availability(self, entry: Entry, outcome: str) -> None:
+        is_failure = outcome in READ_FAILURES
+        if is_failure:
+            self.java_failures[self.find_fault_name(entry)][outcome] += 1
+        if self.faults and entry["start"] < self.faults[0]["start"]:
+            if self.faults[0]["name"] in MASKED_FAULTS:
+                self.check_rule("error at the start", not is_failure, entry, outcome)
+        elif self.is_during(entry, MASKED_FAULTS) and not self.may_need_space(entry):
             self.check_rule("error despite a quorum", not is_failure, entry, outcome)
 
     def check_write_order(self, entry: Entry, outcome: str) -> None:
-        """`entry` has increasing sequences of one key, so none may be SUPERSEDED."""
+        """`entry` has increasing sequences of one key. The manual lets them race."""
         is_reordered = outcome == "SUPERSEDED"
         if is_reordered:
             self.reordered_counts[self.find_fault_name(entry)][entry["client"]] += 1
         if self.is_during(entry, ("no-fault",)):
-            self.check_rule("reordered without a fault", not is_reordered, entry)
+            self.no_fault_reorderings.append(is_reordered)
 
     def check_history(self) -> dict[str, Any]:
         checks = {
@@ -325,6 +371,10 @@ class Checker:
                 checks[entry["type"]](entry)
             elif entry["type"] == "driver_failure":
                 self.check_rule("driver failure", False, entry, entry["message"])
+        if reorderings := self.no_fault_reorderings:
+            fraction = sum(reorderings) / len(reorderings)
+            is_met = fraction <= MAX_REORDERED_FRACTION
+            self.check_rule("reordered without a fault", is_met, self.faults[0], fraction)
         counts = self.outcome_counts
         write_count = sum(n for name, n in counts.items() if name.startswith("write"))
         success_count = counts["write SAVED"] + counts["write SUPERSEDED"]

@@ -81,9 +81,11 @@ class Recorder:
         self.name = name
         self.file = (directory / f"history-{name}.jsonl").open("a", buffering=1)
         self.lock = threading.Lock()
+        self.thread_fields = threading.local()  # Added to each entry of the thread.
 
     def append_entry(self, entry_type: str, start: float, **fields: Any) -> None:
         times = {"start": start, "end": time.monotonic()}
+        fields |= vars(self.thread_fields)
         line = json.dumps({"type": entry_type, "client": self.name} | times | fields)
         with self.lock:
             self.file.write(line + "\n")

@@ -1,12 +1,16 @@
 """The process of one Java client, which uses only the tarball's client jar."""
 
+import re
 import subprocess
+from collections import Counter
 from pathlib import Path
 
 from clients import Endpoint
 
 FAULTY_JAVA = "faulty-java"
-GROUP_IDS = {"java": 61001, FAULTY_JAVA: 61002}  # The packet filter matches these.
+NEW_JAVA = "new-java"
+# The packet filter matches these.
+GROUP_IDS = {"java": 61001, FAULTY_JAVA: 61002, NEW_JAVA: 61003}
 
 
 class JavaAdapter:
@@ -40,6 +44,15 @@ class JavaAdapter:
         if (line := self.process.stdout.readline()) != "listening\n":
             self.close()
             raise RuntimeError(f"JavaClientAdapter did not start: line={line!r}")
+
+    def count_sent_bytes(self) -> Counter[str]:
+        """Returns the bytes that the open connections have sent, by destination host."""
+        sockets = subprocess.check_output(["ss", "-tinpO"], text=True)
+        pattern = rf"([\d.]+)]?:\d+ +users:\S+pid={self.process.pid},.* bytes_sent:(\d+)"
+        sent_bytes: Counter[str] = Counter()
+        for host, byte_count in re.findall(pattern, sockets):
+            sent_bytes[host] += int(byte_count)
+        return sent_bytes
 
     def close(self) -> None:
         self.process.kill()

@@ -34,6 +34,9 @@ listeners=PLAINTEXT://{BROKER},CONTROLLER://127.0.0.1:9093
 num.partitions=4
 offsets.topic.num.partitions=1
 offsets.topic.replication.factor=1
+transaction.state.log.num.partitions=1
+transaction.state.log.replication.factor=1
+transaction.state.log.min.isr=1
 """
 CONVERTER_SETTINGS = f"""
 key.converter={CONVERTER}
@@ -109,7 +112,15 @@ class KafkaLoad:
         path = self.write_settings("broker", BROKER_SETTINGS, log_setting)
         options = ["--cluster-id", "independentCheckKafkaA", "--config", path]
         self.start_java("kafka.tools.StorageTool", "format", *options).wait()
-        self.start_java("kafka.Kafka", path)
+        self.broker = self.start_java("kafka.Kafka", path)
+
+    def kill_broker(self, _: int) -> None:
+        self.broker.kill()
+        self.broker.wait()
+        time.sleep(2)
+        self.has_committed.clear()
+        self.broker = self.start_java("kafka.Kafka", self.directory / "broker.properties")
+        wait_until(self.has_committed.is_set, "committed offset")
 
     def start_worker(self) -> None:
         seeds = ",".join(f"{e.host}:{e.port}" for e in self.target.endpoints[:3])
@@ -148,6 +159,7 @@ class KafkaLoad:
         return {
             "kill-kafka-worker": self.kill_worker,
             "pause-kafka-worker": self.pause_worker,
+            "kill-kafka-broker": self.kill_broker,
         }
 
     def create_change(self) -> Change:
@@ -159,6 +171,7 @@ class KafkaLoad:
 
     def produce_changes(self, adapter: subprocess.Popen[str]) -> None:
         pending: dict[tuple[int, ...], tuple[float, Change]] = {}
+        invalid_offsets: list[tuple[int, ...]] = []
         while pending or not self.is_stopping.is_set():
             start, count = time.monotonic(), 0 if self.is_stopping.is_set() else 50
             changes = [self.create_change() for _ in range(count)]
@@ -167,6 +180,11 @@ class KafkaLoad:
             offsets = parse_offsets(adapter.stdout.readline())
             pending |= {o: (start, change) for o, change in zip(offsets, changes)}
             committed, keys = dict(parse_offsets(adapter.stdout.readline())), set()
+            invalid_offsets.append(offsets[-1])
+            expected = sum(o[1] < committed.get(o[0], 0) for o in invalid_offsets)
+            actual = int(adapter.stdout.readline())
+            details = (actual, expected)
+            self.recorder.record_assertion("dead letter lost", actual >= expected, details)
             for offset in [o for o in pending if o[1] < committed.get(o[0], 0)]:
                 start, change = pending.pop(offset)
                 fields = change._asdict()

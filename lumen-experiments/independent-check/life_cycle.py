@@ -66,6 +66,18 @@ def apply_change(client: Client, change: Change) -> str:
     return client.put_records([(key, sequence, create_value(key, sequence, rank))])[0]
 
 
+def record_change(recorder: Recorder, client: Client, change: Change) -> str:
+    start, outcome = time.monotonic(), NO_REPLY
+    try:
+        outcome = apply_change(client, change)
+    except ServerError as error:
+        outcome = error.outcome
+        raise
+    finally:
+        recorder.append_entry("change", start, outcome=outcome, **change._asdict())
+    return outcome
+
+
 class LifeCycleWriter:
     def __init__(self, recorder: Recorder, writer_index: int, may_reset: bool) -> None:
         self.recorder = recorder
@@ -80,16 +92,14 @@ class LifeCycleWriter:
         return changes, next(changes)
 
     def send_change(self, client: Client) -> None:
-        index, start = random.randrange(CONCURRENT_KEY_COUNT), time.monotonic()
+        index = random.randrange(CONCURRENT_KEY_COUNT)
         changes, change = self.pending[index]
         try:
-            outcome = apply_change(client, change)
+            outcome = record_change(self.recorder, client, change)
         except (OSError, ServerError) as error:
             outcome = describe_failure(error)
             raise
         finally:
-            fields = change._asdict()
-            self.recorder.append_entry("change", start, outcome=outcome, **fields)
             try:
                 self.pending[index] = changes, changes.send(outcome)
             except StopIteration:

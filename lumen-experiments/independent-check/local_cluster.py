@@ -1,6 +1,7 @@
 """Node processes on separate loopback addresses, with their disks and packet filter."""
 
 import os
+import secrets
 import shutil
 import signal
 import subprocess
@@ -39,6 +40,15 @@ def get_status(index: int) -> dict[str, Any]:
         return client.request_json("/v1/status")
 
 
+def get_node_status(observer_index: int, index: int) -> dict[str, Any]:
+    nodes = get_status(observer_index)["nodes"]
+    return next(node for node in nodes if node["name"] == f"node-{index}")
+
+
+def is_full(node: dict[str, Any]) -> bool:
+    return any(p["code"] in ("DISK_FULL", "MEMORY_FULL") for p in node["problems"])
+
+
 def get_health_status(index: int) -> int | None:
     try:
         with closing(HttpClient(get_endpoint(index), 2)) as client:
@@ -53,12 +63,8 @@ def is_ready(index: int) -> bool:
     if health_status != 503:
         return health_status == 200
     status = get_status(index)
-    return status["voting"] and any(
-        problem["code"] in ("DISK_FULL", "MEMORY_FULL")
-        for node in status["nodes"]
-        if node["name"] == status["name"]
-        for problem in node["problems"]
-    )
+    nodes = [node for node in status["nodes"] if node["name"] == status["name"]]
+    return status["voting"] and any(map(is_full, nodes))
 
 
 def format_addresses(indexes: Iterable[int]) -> str:
@@ -84,6 +90,7 @@ class LocalCluster:
         if len(subprocess.check_output(["ip", "-o", "link", "show", "up"])) > 0:
             raise RuntimeError("a network link is up; run this under `unshare --net`")
         subprocess.run(["ip", "link", "set", "lo", "up"], check=True)
+        self.installation = installation
         self.launcher = installation / "bin/lumen"
         self.directory = directory
         self.members = list(range(node_count))
@@ -94,6 +101,9 @@ class LocalCluster:
         command = [self.launcher, "credentials", "create", "--directory", credentials]
         subprocess.run(command, check=True, capture_output=True)
         os.environ["LUMEN_CREDENTIALS"] = credentials
+        token_path = Path(credentials, "write.token")
+        java_token = secrets.token_hex(32)  # Its rotation affects no other client.
+        token_path.write_text(f"{token_path.read_text().strip()}\n{java_token}\n")
 
     def mount_volumes(self) -> None:
         """Gives each node a tmpfs that can be filled, and preloads slow-disk.c."""
@@ -134,11 +144,15 @@ class LocalCluster:
     def format_seeds(self) -> str:
         return ",".join(f"{get_endpoint(index).host}:{PORT}" for index in self.members)
 
-    def run_command(self, *arguments: str) -> None:
+    def try_command(self, *arguments: str) -> subprocess.CompletedProcess[str]:
         command = [self.launcher, *arguments, f"--seed={self.format_seeds()}"]
-        result = subprocess.run(command, capture_output=True, text=True, check=False)
+        return subprocess.run(command, capture_output=True, text=True, check=False)
+
+    def run_command(self, *arguments: str) -> str:
+        result = self.try_command(*arguments)
         if result.returncode != 0:
             raise RuntimeError(f"lumen {arguments}: {result.stdout}{result.stderr}")
+        return result.stdout
 
     def start_nodes(self, indexes: Iterable[int]) -> None:
         for index in indexes:

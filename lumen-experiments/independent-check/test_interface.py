@@ -409,6 +409,16 @@ class InterfaceTest(unittest.TestCase):
                 versions = client.get_versions([key for key, _, _ in records])
             self.assertEqual(versions, [record[1:] for record in records])
 
+    def test_import_joins_columns_and_parses_times(self) -> None:
+        rows = ["Time;Meter;Register;kWh", "2026-04-02T02:15;7001;Import;1,5"]
+        rows.append("2026-04-02T02:00;7001;Import;1,0")
+        (self.directory / "usage.csv").write_text("\n".join(rows))
+        self.run_lumen(
+            "import usage.csv --key-column Meter,Register --sequence-column Time "
+            "--value-column kWh --time-format iso --time-zone Europe/Berlin"
+        )
+        self.assert_reply([b"1775088900000", b"1,5"], "METER.GET", "7001:Import")
+
     def test_overloaded_write_never_appears(self) -> None:
         option = "--node-option=--memory-limit=64m"
         with self.run_second_cluster("full", option) as (client, _):

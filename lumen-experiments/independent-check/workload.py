@@ -180,6 +180,7 @@ class ProtocolLoad:
         while not (self.target.output_directory / "stop").exists():
             endpoint = min(random.choices(endpoints, k=3), key=self.in_flight.count)
             self.in_flight.append(endpoint)
+            self.recorder.thread_fields.node = endpoints.index(endpoint)
             try:
                 if endpoint not in clients:
                     timeout = random.choice((1, 8))
@@ -284,8 +285,9 @@ def run_java_adapters(target: Target) -> Iterator[JavaAdapter]:
     if credentials := seeds[0].credentials:
         writer_credentials = target.output_directory / "writer-credentials"
         writer_credentials.mkdir(0o700)
-        for name in ("ca.crt", "write.token"):
-            shutil.copy(credentials / name, writer_credentials)
+        shutil.copy(credentials / "ca.crt", writer_credentials)
+        token_path = Path(shutil.copy(credentials / "write.token", writer_credentials))
+        token_path.write_text(token_path.read_text().split()[-1])
         writer_seeds = [replace(s, credentials=writer_credentials) for s in seeds]
     with (
         closing(create_adapter(writer_seeds, "java")),
