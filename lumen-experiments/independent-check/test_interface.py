@@ -252,6 +252,10 @@ class InterfaceTest(unittest.TestCase):
         command = "node --name n --rack r --data-directory invalid --profile huge"
         self.assertIn("huge", self.run_lumen(command, 2))
 
+    def test_excessive_memory_limit_exits_with_2(self) -> None:
+        command = "node --name n --rack r --data-directory invalid --memory-limit 200g"
+        self.assertIn("memory", self.run_lumen(command, 2))
+
     def test_redis_scan_returns_each_key_once(self) -> None:
         expected = [f"scan-{index:04}" for index in range(3000)]
         self.resp.put_records([(key, 1, b"") for key in expected])
