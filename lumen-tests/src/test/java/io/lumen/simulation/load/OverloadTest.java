@@ -152,6 +152,36 @@ class OverloadTest {
         .isGreaterThanOrEqualTo(0.7 * capacity);
   }
 
+  /** One call of each client takes the disks longer than a quarter of the timeout. */
+  @Test
+  void writesOfManyClientsDoNotExpireInFlight() {
+    double capacity = 0.4 * CAPACITY;
+    LoadStream writers = addWriters(200);
+    writers.setWriteRate(5 * capacity);
+    scenario.runUntilSecond(START_SECOND);
+    limitAllNodes(Resource.DISK, capacity);
+    scenario.runUntilSecond(END_SECOND);
+
+    assertThat(writers.getStatistics(START_SECOND, END_SECOND).getGoodput())
+        .isGreaterThanOrEqualTo(0.9 * capacity);
+  }
+
+  /** With a packet for each read, the reads alone would take 94% of the CPU. */
+  @Test
+  void singleKeyReadsOfManyClientsLeaveHalfOfTheCpuToTheirWrites() {
+    double capacity = 4 * CAPACITY;
+    List<Gateway> clients = scenario.addClients(200);
+    LoadStream writers = scenario.addStream("Writers", clients, keys);
+    scenario.addStream("Readers", clients, keys, 1).setReadRate(5_000);
+    writers.setWriteRate(2 * capacity);
+    scenario.runUntilSecond(START_SECOND);
+    limitAllNodes(Resource.CPU, capacity);
+    scenario.runUntilSecond(END_SECOND);
+
+    assertThat(writers.getStatistics(START_SECOND, END_SECOND).getGoodput())
+        .isGreaterThanOrEqualTo(0.5 * capacity);
+  }
+
   private LoadStream addWriters(int clientCount) {
     return scenario.addStream("Writers", scenario.addClients(clientCount), keys);
   }
