@@ -15,23 +15,28 @@ import org.junit.jupiter.api.Test;
 
 /** A direct write needs one hop less, and so could overtake a forwarded one. */
 class PathChangeOrderTest {
-  /** Longer than the longest interval between two batches of a replica set, 100 ms. */
-  private static final long DELAY_NANOS = MILLISECONDS.toNanos(150);
-
   private static final long WRITE_INTERVAL_NANOS = MILLISECONDS.toNanos(2);
   private static final int WRITE_COUNT = 4500;
   private static final int HEAL_INDEX = 3000;
 
   private FrameType lastWriteType;
 
+  /** Pacing alone can keep the order, and depends on the latency and the frame size. */
   @Test
   void writesKeepTheirOrderWhenTheClientReturnsToTheDirectPath() {
+    assertOrderIsKept(MILLISECONDS.toNanos(150), 8);
+    assertOrderIsKept(MILLISECONDS.toNanos(150), 64);
+    assertOrderIsKept(MILLISECONDS.toNanos(120), 200);
+    assertOrderIsKept(MILLISECONDS.toNanos(20), 8);
+  }
+
+  private void assertOrderIsKept(long delayNanos, int valueLength) {
     var cluster = new SimulatedCluster(1, 3, ClusterSettings.DEFAULT);
     cluster.getSimulation().runFor(SECONDS.toNanos(1));
     Gateway client = cluster.addDirectClient();
     Meter meter = cluster.getMeters().add("meter");
     cluster.getListeners().add(new WriteTypeRecorder());
-    cluster.getNetwork().setConditions(new NetworkConditions(DELAY_NANOS, DELAY_NANOS, 0, 0, 0));
+    cluster.getNetwork().setConditions(new NetworkConditions(delayNanos, delayNanos, 0, 0, 0));
     cluster
         .getNetwork()
         .partition(
@@ -43,7 +48,8 @@ class PathChangeOrderTest {
         assertThat(lastWriteType).isEqualTo(FrameType.WRITE);
         cluster.getNetwork().heal();
       }
-      writes.add(cluster.getRequests().write(client, List.of(meter.createNextVersion(8))));
+      writes.add(
+          cluster.getRequests().write(client, List.of(meter.createNextVersion(valueLength))));
       cluster.getSimulation().runFor(WRITE_INTERVAL_NANOS);
     }
 
