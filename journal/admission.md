@@ -64,3 +64,20 @@ The other two homes would have stored nothing, but counted those bytes against t
 the whole batch. Records that are no newer than the stored version are now left out of that sum, on the path that looks
 up the keys anyway. The seed passes with this change alone, and
 `CapacityLivenessTest.fullDisksAcknowledgeWriteBackOfVersionsThatTheyHold` fails without it.
+
+## New keys beside a home that is catching up
+
+With one home full and one catching up, a coordinator sends `OVERWRITE`, which refuses new keys. A home that does not vote
+lists no refusals, and counts as having possibly stored everything. The coordinator took that as evidence that the key
+exists, and so resent it as `REPLICATE` until its deadline. Overwrites that had a quorum waited behind those records.
+Only a vote is such evidence now; the new key ends at once as `TIMEOUT`.
+
+| Seed 60 at b2c9db5, with `NO_RECOVERY_RESERVE` | Overwrites |
+|---|---|
+| Before | p99 3.8 s, and 112 `OVERLOADED` when the check ended the run |
+| With this change alone | p99 at most 140 ms, and no failure |
+
+No seed found it without the mutation, which prolongs the catch-up. It showed as a failure of `MutationTest`, which
+expected `LIVENESS` and got `AVAILABILITY`. Wrong guess: that the test merely depended on which seed fails first.
+`OverwriteFeedbackTest.newKeysFailBeforeTheirDeadlineWhileSecondHomeCatchesUp` fails without the change.
+The load phase still has no long catch-up, and never combines a full home with a paused one.

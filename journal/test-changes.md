@@ -273,3 +273,11 @@ the client had not tried it. Such a link now counts as impaired from the start o
 the former violation. A second model reviewed the change.
 
 The spelling case of `HostResolverTest` has moved to `UncachedNameServiceTest`.
+
+## Further cases, and a late eviction
+
+| Test | Change | Reason |
+|---|---|---|
+| `SlowReadersIT`, `StockClientsIT`, `JavaClientIT` | One more case each; the old ones remain. | They [did not reach their faults](regression-tests.md) on the old commits. |
+| `PathChangeOrderTest` | Three more pairs of delay and value length; the old one remains. | With coalescing, the old case kept its order even under `UNORDERED_PATH_CHANGE`. Each new one detects it. Also tried: at one-way delays of 300 and 400 ms, writes were `SUPERSEDED` or `OVERLOADED` without the mutation. A forwarded write then takes longer than the 1 s after which it counts as stalled. |
+| `SeedRun`, seed 29 at b2c9db5 | It waits until no node is `SLOW` before it reads the ring's backoffs. | A node that had been slow was evicted 1.4 s after they were read. The wait has the liveness timeout. Seeds 1 to 150 pass on that commit with this change alone. A second model reviewed it. |
