@@ -96,6 +96,18 @@ class SlownessDetectorTest {
   }
 
   @Example
+  void isSlowIfItMissesEveryBurstWithNoWritesBetween() {
+    var problems = new LocalProblems("node");
+    var detector = new SlownessDetector(problems, nowNanos);
+
+    for (int burstIndex = 0; burstIndex < 6; burstIndex++) {
+      recordWindows(detector, BEHIND, false, 1);
+      recordWindows(detector, CopyWindow.EMPTY, false, 4);
+      assertThat(problems.getProblems()).hasSize(burstIndex < 2 ? 0 : 1);
+    }
+  }
+
+  @Example
   void isNotSlowIfItMissesOnlyEverySecondBurst() {
     var problems = new LocalProblems("node");
     var detector = new SlownessDetector(problems, nowNanos);

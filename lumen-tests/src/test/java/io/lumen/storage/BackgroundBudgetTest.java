@@ -47,6 +47,13 @@ class BackgroundBudgetTest {
     assertThat(rates.background()).isGreaterThan(0.4 * (1 - load) * diskRate);
   }
 
+  @ParameterizedTest
+  @ValueSource(doubles = {0.05, 0.6})
+  void copyOnAFastDiskTakesNothingFromLiveTraffic(double load) {
+    assertThat(measureRates(125e6, load * 125e6, Priority.SPARE_CAPACITY).live())
+        .isGreaterThan(0.995 * load * 125e6);
+  }
+
   @Test
   void copyBesideLiveTrafficTakesLittleOfAFastDiskAndEndsWithin20Seconds() {
     assertThat(measureRates(125e6, 6.4e6, Priority.SPARE_CAPACITY).background())
