@@ -274,3 +274,35 @@ Two more were fixed afterwards. Each test failed before its fix.
 |---|---|---|
 | `restoreVersions` ignored the outcomes of its reset markers, so a refused row's marker could be stored. | `LifeCycleTest` | Such a row gets `TIMEOUT`, unless its marker was refused too. |
 | Removing a cluster secret closed the connections that a node had accepted, not those that it had opened. | `RevocationTest` | `GrantTable` watches both. |
+
+## Review of cold starts, credit and SLOW: from 5b291d2
+
+A model that wrote none of it read every change to the product's sources, and ran simulated scenarios on 5b291d2 and on the
+new code. It found no wrong answer, no lost write, no unbounded queue and no change of a stored format. It ran no node processes.
+
+| Finding | Failed requests before; after | Test | Change |
+|---|---|---|---|
+| A new client whose preferred rack was paused opened no standby link for 10 s, because more than three handshakes were in progress. Also on 5b291d2. | 1,915 of 5,800; 0 | `RelayTest` | `HandshakeLoad` allows one trial when no handshake has ended for 1 s. A fast handshake discounts the much older ones. A relay is not replaced before its other homes have been tried. |
+| An idle read queue made every relay count as late, so a sender that had stopped reading never replaced a slow relay. | 2,469; 0 | `SlowRelayTest` | Only a waiting queue counts. |
+| `scripts/simulate` failed every seed, because `NativeRecordBatch` needs `--add-opens`. | | None: Maven passes the option. | The script passes it. |
+
+Both tests failed before their fixes, which no second model has reviewed. The first version of the trial still failed 38 writes on
+81 nodes: a replaced relay's successor was in the paused rack too, and `openLink` counted a discounted handshake again. On 30, 81 and
+120 nodes, the write p99 of such a client's first 12 s is now 1.5 to 3.0 s.
+
+| Suspected, and not so | Evidence |
+|---|---|
+| Commits of equal size hide a high fsync latency, so their limit stays at 128 KiB. | Steps to 70, 100, 200 and 400 ms, at 4,000 and 12,000 writes/s: no failure, and the final p99 of 5b291d2. The p99 over the step is up to 0.5 s higher. |
+| Overload or bursts make one of equal homes `SLOW`. | None in 18 runs of 92 s with limited disks, CPUs or links, at 2ce7fe9. |
+| Handing back stalled records fails those of a paused replica set. | No failure in pauses of 2 s. In those of 4 s, at most 7 more than on 5b291d2. |
+| A `HELLO` confirms a home that does not vote. | From the code: it only selects a route, and each vote still passes the fence. |
+
+### Left as it is
+
+- Deleting a cluster secret on all nodes at once closes every peer connection. From the code, a link that is reconnecting counts
+  as failed, so requests are refused if the handshakes take over 850 ms. The design limits that hold to 1 s, and a revocation must
+  not wait. The manual now says to reload one node at a time.
+- A late window counts in full if the previous one was behind, so a partition and then a pause of 30 s can make a node `SLOW` when
+  it resumes. The independent check saw that last 24 s. An eviction as `SLOW` needs 150 s by default.
+- With slow handshakes, a client that leaves a paused rack opens its standby links in only a quarter of the time. That was not run
+  with TLS.

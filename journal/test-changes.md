@@ -281,3 +281,21 @@ The spelling case of `HostResolverTest` has moved to `UncachedNameServiceTest`.
 | `SlowReadersIT`, `StockClientsIT`, `JavaClientIT` | One more case each; the old ones remain. | They [did not reach their faults](regression-tests.md) on the old commits. |
 | `PathChangeOrderTest` | Three more pairs of delay and value length; the old one remains. | With coalescing, the old case kept its order even under `UNORDERED_PATH_CHANGE`. Each new one detects it. Also tried: at one-way delays of 300 and 400 ms, writes were `SUPERSEDED` or `OVERLOADED` without the mutation. A forwarded write then takes longer than the 1 s after which it counts as stalled. |
 | `SeedRun`, seed 29 at b2c9db5 | It waits until no node is `SLOW` before it reads the ring's backoffs. | A node that had been slow was evicted 1.4 s after they were read. The wait has the liveness timeout. Seeds 1 to 150 pass on that commit with this change alone. A second model reviewed it. |
+
+## Seventh review: from 5b291d2
+
+A model that made none of these changes read each one.
+
+| Test or checker | Verdict |
+|---|---|
+| `OverloadTest` | **Restored.** Every case and limit of 2c2dea6 remains. The 200-client cases at a capacity of 10,000, the windows of 3 s and the first window of the metrics case are back. Their strict versions were never committed, so they were compared with the tables above. Three new cases have limits of 50, 70 and 90%. |
+| `SharedHomeTest` | **Restored.** The forwarding case has the direct case's limit of 80%, and its workload is unchanged. That assertion had never been committed either. |
+| `SimulatedThread` | A limited thread now reads 8 sockets in a turn, as a node does with epoll. The CPU cases of `OverloadTest` run on this model; no cost has changed. |
+| `RelayTest` | The old cases are unchanged. On 5b291d2, the cases of slow handshakes, of the busy client and of the rack that only the client reaches all fail; the last for one rack of three. |
+| `BackgroundBudgetTest` | **Weaker in part.** Two cases at 125 MB/s moved to `CATCH_UP`, because copies now have a maximum rate. Their check of live traffic still holds, and is restored. |
+| `SlownessDetectorTest` | A new case lost its empty windows between bursts in d16c9f4. They are restored. |
+| `PathPolicyTest` | Follows the new rule of 20 sparse periods, and checks both sides of it. |
+| `SeedRun` | Right. In seed 29 the node had missed 11% of its copies for 30 s. A seed with a `SLOW` node gets more time to become stable, and that state must now end. |
+| `PathChangeOrderTest`, `ForgottenRingTest`, `RingHistory`, `SlowReadersIT`, `StockClientsIT`, `JavaClientIT` | Stricter: the old cases remain. |
+| `CreditPoolTest`, `LinkTest`, `SimultaneousConnectTest`, `TlsExamplesIT`, `BuildScriptsIT` | Follow a signature, a moved page or a new dependency. |
+| The independent check's order of writes | **Weaker.** With no fault it allowed no reordering, and 605dfdf allows 10%. The manual excuses only a slow, overloaded or failing coordinator. Its other rules are unchanged or new. |
