@@ -37,6 +37,8 @@ public final class Link {
    */
   private static final long HANDSHAKE_PRECEDENCE_NANOS = TimeUnit.SECONDS.toNanos(1);
 
+  private static final long MAX_SILENCE_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+
   private final Scheduler scheduler;
   private final Network network;
   private final LinkOwner owner;
@@ -59,6 +61,9 @@ public final class Link {
   private @Nullable Hello remoteHello;
   private @Nullable RemoteRun remoteRun;
   private int connectionNumber;
+
+  /** Whether the last failure was that a node closed a working connection. */
+  private boolean wasResponsiveAtClose;
 
   private long establishedNanos;
   private long handshakeNanos;
@@ -157,6 +162,16 @@ public final class Link {
   /** Returns whether the last connection or attempt failed, and none has been established since. */
   public boolean hasFailed() {
     return backoff.hasFailed();
+  }
+
+  /** Returns whether it is connecting, and nothing suggests that the node is unreachable. */
+  public boolean isOpening(long nowNanos) {
+    return getConnectingNanos(nowNanos) >= 0 && (!hasFailed() || wasResponsiveAtClose);
+  }
+
+  /** Returns whether it is established, and its node does not appear to be stalled. */
+  boolean isResponsive(long nowNanos) {
+    return isEstablished() && getSilenceNanos(nowNanos) < MAX_SILENCE_NANOS;
   }
 
   public String getFailureReason() {
@@ -331,6 +346,7 @@ public final class Link {
       return;
     }
     backoff.recordFailure(reason, scheduler.getNanos());
+    wasResponsiveAtClose = false;
     if (!deferredCalls.isEmpty()) {
       List<Consumer<Boolean>> failedCalls = List.copyOf(deferredCalls);
       deferredCalls.clear();
@@ -361,7 +377,9 @@ public final class Link {
 
   void onSessionFailed(LinkSession failed, String reason) {
     if (failed == session) {
+      boolean wasResponsive = isResponsive(scheduler.getNanos());
       close(reason);
+      wasResponsiveAtClose = wasResponsive;
     } else if (failed == secondarySession) {
       closeSecondarySession();
     }

@@ -1,6 +1,5 @@
 package io.lumen.network;
 
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.lumen.protocol.FrameType;
@@ -14,7 +13,6 @@ import org.jspecify.annotations.Nullable;
 /** The links of one client or node, by disk ID. They open on demand, and close when unused. */
 public final class LinkPool {
   private static final long IDLE_TIMEOUT_NANOS = SECONDS.toNanos(30);
-  private static final long MAX_SILENCE_NANOS = MILLISECONDS.toNanos(250);
 
   private final Scheduler scheduler;
   private final Network network;
@@ -61,9 +59,7 @@ public final class LinkPool {
   /** Returns the established links whose node does not appear to be stalled. */
   public List<Link> findResponsiveLinks() {
     long nowNanos = scheduler.getNanos();
-    return links.values().stream()
-        .filter(it -> it.isEstablished() && it.getSilenceNanos(nowNanos) < MAX_SILENCE_NANOS)
-        .toList();
+    return links.values().stream().filter(it -> it.isResponsive(nowNanos)).toList();
   }
 
   /** Returns whether links that no request needs yet may be opened; see {@link HandshakeLoad}. */

@@ -296,16 +296,10 @@ public final class HomeGroup {
       boolean isCandidate =
           home.link.isEstablished()
               ? isResponsive(home, nowNanos) && (!isCurrent(home) || (skewedMask & 1 << index) != 0)
-              : isOpening(index, nowNanos);
+              : home.link.isOpening(nowNanos);
       mask |= isCandidate ? 1 << index : 0;
     }
     return mask;
-  }
-
-  /** Returns whether the home is being connected to, and no earlier attempt has failed. */
-  public boolean isOpening(int homeIndex, long nowNanos) {
-    Link link = homes[homeIndex].link;
-    return link.getConnectingNanos(nowNanos) >= 0 && !link.hasFailed();
   }
 
   public boolean isProbing(int homeIndex) {

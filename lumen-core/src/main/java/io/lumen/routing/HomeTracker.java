@@ -202,7 +202,8 @@ final class HomeTracker {
   boolean isAwaitingThirdHome(long nowNanos) {
     return isAwaitingHomeWithRoom(nowNanos)
         || (nowNanos - firstQuorumNanos < THIRD_HOME_WAIT_NANOS
-            && IntStream.range(0, Ring.RACK_COUNT).anyMatch(it -> homes.isOpening(it, nowNanos)));
+            && IntStream.range(0, Ring.RACK_COUNT)
+                .anyMatch(it -> homes.getLink(it).isOpening(nowNanos)));
   }
 
   /** Beside a full home, new keys would be refused without a home whose state is not yet known. */

@@ -79,6 +79,22 @@ class PrematureRefusalTest extends RingChangeFixture {
     assertNewKeyIsSaved();
   }
 
+  /** The end of a secret's rotation closes all connections, so their handshakes are slow. */
+  @Test
+  void requestWaitsForSlowHandshakesAfterWorkingConnectionsWereClosed() {
+    startCluster(3);
+    client = getNode(0).getGateway();
+    addMeters(1);
+    var holds = new FrameHolds(cluster);
+    List<FrameRule> rules =
+        holds.hold(cluster.getAddresses(), cluster.getAddresses(), FrameType.HELLO);
+    getNode(0).getProcess().resetConnections();
+    cluster.getSimulation().runFor(MILLISECONDS.toNanos(100));
+    cluster.getSimulation().schedule(MILLISECONDS.toNanos(2000), () -> holds.release(rules));
+
+    assertNewKeyIsSaved();
+  }
+
   private void startClusterWithFullHome(int fullIndex) {
     startCluster(3);
     getNode(fullIndex).restartWithMemoryLimit(1);
