@@ -37,7 +37,7 @@ all those clients. Waiting 800 ms while the homes are connected, together with t
 
 The first build met the disk targets on 12 machines at once (98% and 92% of the disks).
 
-**Missed: 200 clients on nodes with 15% of a CPU.** They get 31,000 to 54,000 writes/s, where one client gets 58,000 to
+**Missed at d3b3134: 200 clients on nodes with 15% of a CPU.** They got 31,000 to 54,000 writes/s, where one client got 58,000 to
 118,000. Both rise through the run, so the compiler probably takes much of the quota. Reads of 100 keys and credits of
 16 KiB make many more packets. Not hedging reads in a saturated set cut resends from 3,000 to 6,000 a second to under 130,
 and did not change goodput.
@@ -47,10 +47,103 @@ and did not change goodput.
 - **Deadlines in the node's clock.** A frame's deadline still starts when a node reads it. With queues of a few hundred
   milliseconds, work expires only after a pause of over a second, and then at most one credit of it. The Java client's
   deadline now starts when a call is admitted, not when its I/O thread reaches it.
-- The cost of flow control at saturation was not isolated from the other changes of this round.
+- The cost of flow control at saturation was not isolated from the other changes between 8fcc7be and d3b3134.
 
 ## Full homes
 
 A home had counted as full after any refusal, including those that `OVERWRITE` asks for. Now a refusal only causes a
 probe. For joiners that lack a key, sending them `REPLICATE` was the simple fix, but each refused new key would then be
 stored there and end as `TIMEOUT`. Instead, an `OVERWRITE` that some home applied is repeated as `REPLICATE`.
+
+## Many senders on a slow node, after 5b291d2
+
+`OverloadTest` and `SharedHomeTest` had lost the cases that the product failed. The guess was that credit should go out in
+fewer, larger turns. That was not built: a sender already sends its whole credit in one packet, and gets one answer for it.
+Counting each node's packets by their frame types showed other causes.
+
+Figures are from the simulator, with the scenario of `clientsShareTheCapacityFairly`: 200 clients, a capacity of
+10,000 writes/s and twice that load. A cell has the goodput of the first 3 s and of all 18 s, in percent, with seed 1.
+Each group of rows starts from its first row, and removes or varies one change.
+
+| Change | Disk | CPU | Cause |
+|---|---|---|---|
+| **5b291d2** | 72, 101 | 33, 85 | |
+| **With the next four** | 96, 97 | 79, 94 | |
+| Without frames that end with a call | 83, 98 | 49, 76 | A credit of 8 or 16 KiB cut each call of 11.5 KB in two. |
+| Without a limit on a commit's duration | 85, 102 | the same | One commit took the credit of all senders, and answered after 0.7 s. |
+| Without a limit of 16 sockets for each turn of the event loop | the same | 49, 97; shares 0.75 to 1.38 | A turn took over 1 s, and each step of a write needs one. |
+| Without metrics reports that follow the requests' latency | 95, 98 | 78, 87 | |
+| **With waits reported in the next request**, and rarer ring polls | 96, 98 | 82, 103 | The reply to each `PROBE` was a packet of its own. |
+| **With a handshake that replaces the first probe**, and cuts at the nearest end of a call | | 80, 101 | |
+| Without that handshake | | 84, 100 | It gained 4 points at 10 times the load, and lost them here; see below. |
+| Without the rarer polls | | 79, 96 | |
+| No hedge of a direct write while its queue waits for credit | | 91, 103 | |
+| The first writes wait 250 instead of 100 ms for the third connection | | 90, 102 | |
+| **Both, and 8 sockets for each turn** | | 94, 103 | |
+| Without the handshake (and with metrics 16 latencies apart) | | 88, 100 | |
+| **Shipped** | 95, 96 | 95, 101 | Shares are 0.95 to 1.07, with no `TIMEOUT`. |
+
+Two earlier attempts in [simulated-load.md](simulated-load.md) had each removed one of these causes, and so looked useless.
+
+The faster handshake first made the result worse. Two nodes acknowledged 500 frames each, but only 443 calls completed. All
+clients poll their first seed, so its handshake came last, it missed the first copy, and that write was then hedged. Requiring
+more credit for a hedge changed nothing.
+
+The simulator's event loop changed with the node's, through one shared constant. With 32 sockets, the first window was 6 points lower
+than with 16. On real processes the first four changes together did not raise the goodput under a CPU quota, and the limit was not measured alone there.
+
+### The length of a commit
+
+With a target of 125 ms, single seconds on real processes had 33,000 to 43,000 writes/s; the target is now 62 ms plus 8 times the
+latency of a small commit. The cost is on disks with erratic fsync latency, where one slow commit looks like a lack of bandwidth.
+8 clients send 6,000 writes/s, and after 3 s every fsync takes 1 to 900 ms:
+
+| Limit after a slow commit | Writes/s over 30 s, by seed |
+|---|---|
+| None (5b291d2) | 5,782; 5,761 |
+| What the disk stored in the target time | 3,980 |
+| Three quarters of the previous limit | 5,703; 5,738. Rejected on paper: after a fall to 0.3 MB/s, 20 commits would be too long. |
+| The same, but at most 8 times the second row | 5,130; 3,976 |
+| At most 16 times | 5,338; 4,798; 5,441 |
+| **Shipped:** and one fast commit only halves the error of the latency estimate | 5,593; 5,248; 5,610 |
+
+With a constant fsync latency of 700 ms it is 5,130 instead of 5,274, and with 1.5 s 841 instead of 1,032 (measured before the last two rows).
+
+### Forwarding clients
+
+| Change | Slow set of `SharedHomeTest`, % | 8 new clients at twice a CPU capacity of 2,000 writes/s, % |
+|---|---|---|
+| 5b291d2 | 18 | 60, with 8.6% `TIMEOUT` |
+| **All of the next five** | 87 | 77 |
+| Without the yielding of a sender that has only third copies | 43 | 76 |
+| Without a strict limit for a home that keeps lagging | 48 | 76 |
+| With a constant headroom of 256 KiB in each pool | 84 | 59, with 5.6% `TIMEOUT` |
+| Without a share of the link's credit for each queue (removed) | 88 | 76 |
+| Without withholding credit for refused records (removed) | 89 | 75 |
+| A larger margin at the coordinator (not kept) | 88 | 78 |
+| **Shipped** | 91 | |
+
+Reading the code had suggested the last three, and none mattered. The 315 to 385 writes/s of [simulator.md](simulator.md) have no recorded
+scenario; at three times the capacity, 5b291d2 gets 920.
+
+A lagging home could exceed its credit for 250 ms whenever its queue had drained. The first strict rule used the latency of its last reply.
+With 40,000 writes/s on the other set that gave 14 to 18%, because one prompt reply admitted another 3 s of copies. Now the home
+has no such allowance for 1 s after each lost copy: about 80%, **but only from 5 to 11 s after the fault**, while the first burst drains.
+
+### A collapse beyond the tests
+
+`overload/run.sh cpu-quota` with 200 clients and single-key reads fell to almost 0. Two similar collapses exist in the simulator.
+200 connected clients, percent of the capacity over 30 s from the limit:
+
+| Scenario | 5b291d2 | The changes above | With `SustainedLatency` |
+|---|---|---|---|
+| Disks of 4,000 writes/s, 5 times that load | 21 | 35; 90 with a frame of at most twice its credit | 95 |
+| Disks of 2,000, 5 times | 15 | 66 | 79, with 8% `TIMEOUT` |
+| CPU of 5,000, 4 times | 13 | 19 | 77 |
+| CPU of 10,000, 3 times, and 300 single-key reads/s | 33 | 40 | 70 |
+| The same with 1,000 reads/s | 10 | 10 | 56 |
+| CPU of 40,000, twice, and 5,000 reads/s | 43 | | 64 |
+
+The nodes kept acknowledging, but too late: a client completes one frame a second, so its mean latency needed half a minute to reach the
+margin. And a read of one key uses almost no credit. The margin and the spacing of small packets now follow the lower latency of the last two
+round trips. The last one alone would refuse the backlog of a single pause.

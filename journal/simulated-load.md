@@ -28,7 +28,10 @@ All 16 cases of the first `OverloadTest` and `SlowHomeTest` failed, at `693b217`
 Both cases of `RecordIndependenceTest` fail at `8fcc7be`. The second needed three attempts: the full home must not yet
 report that it is full, and the network needs a delay, or the reply at the deadline still arrives in time.
 
-## What the new flow control still misses
+## What the new flow control missed
+
+The misses of this section and the equal shares under "Still open" are since fixed, and a limit on commits has replaced that on the pool; see
+[flow-control.md](flow-control.md#many-senders-on-a-slow-node-after-5b291d2).
 
 `scripts/simulate load --clients 200 --keys 50000 --seconds 18 0:cpu=10000 0:writes=20000`, and so on, at `ab2348b`. The
 first window is from the tests, at commits near it. The aim is 90% from the first second, shares of 0.8 to 1.2, and under 0.1% `TIMEOUT`.

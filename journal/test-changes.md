@@ -299,3 +299,14 @@ A model that made none of these changes read each one.
 | `PathChangeOrderTest`, `ForgottenRingTest`, `RingHistory`, `SlowReadersIT`, `StockClientsIT`, `JavaClientIT` | Stricter: the old cases remain. |
 | `CreditPoolTest`, `LinkTest`, `SimultaneousConnectTest`, `TlsExamplesIT`, `BuildScriptsIT` | Follow a signature, a moved page or a new dependency. |
 | The independent check's order of writes | **Weaker.** With no fault it allowed no reordering, and 605dfdf allows 10%. The manual excuses only a slow, overloaded or failing coordinator. Its other rules are unchanged or new. |
+
+## `OverloadTest` and `SharedHomeTest` are restored
+
+Recorded by the author of the changes; [flow-control.md](flow-control.md) has the causes.
+
+| Test | Change |
+|---|---|
+| `OverloadTest` | 200 clients run at a capacity of 10,000 again, by disk and by CPU, beside the cases at 40,000. Every window is 3 s. The metrics case includes its first window. Three new cases. |
+| `SharedHomeTest` | Forwarding clients must get 80% of the slow home, as direct ones must. |
+| `SimulatedThread` | A limited thread reads 8 sockets in a turn instead of all, because the node's event loop now does. The CPU cases at 10,000 need this. The costs are unchanged. |
+| `ClusterPauseTest` | Unchanged. The requirement counts from the end of the backlog, which the test measures. |
