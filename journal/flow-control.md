@@ -147,3 +147,10 @@ has no such allowance for 1 s after each lost copy: about 80%, **but only from 5
 The nodes kept acknowledging, but too late: a client completes one frame a second, so its mean latency needed half a minute to reach the
 margin. And a read of one key uses almost no credit. The margin and the spacing of small packets now follow the lower latency of the last two
 round trips. The last one alone would refuse the backlog of a single pause.
+
+### Seed 8993
+
+One forwarding client got 39% of three CPU-bound homes with tiny logs, and `GOODPUT` requires 40%. That scenario alone gave 43% at 5b291d2 and
+44% at 19dbbe2. A trace showed one packet in flight: just under half of the credit was free, and the sender waited for half. Forwarded writes
+now wait only for the credit of one pipelined frame, which gives 48%. By the simulator's costs, the one coordinator can reach about 51% with such frames.
+Twice the least headroom gave 46%, but cost 8 forwarding clients 10 points.

@@ -8,7 +8,7 @@ import io.lumen.quorum.HomeGroup;
 
 /** How much one queue may send on a route, and when it last waited for credit. */
 final class CreditGate {
-  /** A {@link SendWindow} is refilled in halves, and each half needs two frames to overlap. */
+  /** The frames that one credit is divided into, so that their hops overlap. */
   private static final int PIPELINED_FRAME_COUNT = 4;
 
   /** A burst waits for less, while the credit of homes with spare capacity grows. */
@@ -48,9 +48,10 @@ final class CreditGate {
     }
     // The home may also coordinate a slow replica set, whose frames would hold all the credit.
     SendWindow window = homes.getLink(route).getWindow(trafficClass);
+    long requiredBytes = Math.min(waitingBytes, getPipelinedFrameBytes(route, nowNanos));
     return isQueueIdle
         ? window.getCreditBytes(nowNanos)
-        : window.getAvailableBytes(waitingBytes, nowNanos);
+        : window.getAvailableBytes(requiredBytes, nowNanos);
   }
 
   /** Tells the backlog and the homes that an operation waits for the credit of this route. */
