@@ -23,6 +23,9 @@ final class OperationQueue implements Operation.Listener, Backlog.Queue {
   /** Longer than a saturated replica set takes to answer what it has granted credit for. */
   private static final long OVERLOAD_HEDGE_DELAY_NANOS = SECONDS.toNanos(2);
 
+  /** Until a burst has waited this part of the timeout, the rate says little about the capacity. */
+  private static final int SHED_TIMEOUT_PERCENT = 45;
+
   private static final long RATE_TIME_CONSTANT_NANOS = SECONDS.toNanos(1);
 
   private static final long COALESCING_LATENCY_NANOS = MILLISECONDS.toNanos(100);
@@ -69,14 +72,21 @@ final class OperationQueue implements Operation.Listener, Backlog.Queue {
 
   /** Adds or refuses one record, and returns whether that has filled a batch. */
   boolean addRecord(Request request, int index) {
-    if (backlog.mustShed(this, unsent.getByteCount(), lastProcessNanos) && hasStandingQueue()) {
+    if (mustShed()) {
       request.finishRecord(index, Outcome.OVERLOADED);
       return false;
     }
     return unsent.addRecord(request, index);
   }
 
-  /** The rate of a queue that has just received a burst says nothing about its capacity. */
+  /** A late relay says nothing about a record's homes, and is replaced instead. */
+  private boolean mustShed() {
+    return backlog.mustShed(this, unsent.getByteCount(), lastProcessNanos)
+        && !kind.isRelayed()
+        && lastProcessNanos - unsent.getFirst().startNanos
+            > environment.config().timeoutNanos() * SHED_TIMEOUT_PERCENT / 100;
+  }
+
   private boolean hasStandingQueue() {
     return lastProcessNanos - unsent.getFirst().startNanos > RATE_TIME_CONSTANT_NANOS;
   }

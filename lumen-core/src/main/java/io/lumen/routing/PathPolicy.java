@@ -65,6 +65,7 @@ final class PathPolicy {
   private @Nullable Ring ring;
   private long localDiskId;
   private int sampleCount;
+  private long periodRecordCount;
   private int saturatedPeriodCount;
   private int remainingLimitedPeriods;
   private long saturatedRecordCount;
@@ -111,7 +112,9 @@ final class PathPolicy {
       return null;
     }
     usage.recordCount++;
-    if (sampleCount < MIN_SAMPLE_COUNT && ++sampleCount == MIN_SAMPLE_COUNT) {
+    // A burst leaves the relays before its period ends.
+    boolean hasBecomeDense = ++periodRecordCount == (END_RELAY_RECORD_COUNT + 1L) * usages.length;
+    if (hasBecomeDense || (sampleCount < MIN_SAMPLE_COUNT && ++sampleCount == MIN_SAMPLE_COUNT)) {
       assignPaths();
     }
     return usage.path;
@@ -146,6 +149,7 @@ final class PathPolicy {
         usages[usage.replicaSet.index()] = null;
       }
     }
+    periodRecordCount = 0;
     sparsePeriodCount = Math.min(sparsePeriodCount + 1, MIN_SPARSE_PERIODS);
     saturatedPeriodCount = isSaturated ? saturatedPeriodCount + 1 : 0;
     if (saturatedPeriodCount == MIN_SATURATED_PERIODS) {
