@@ -34,7 +34,7 @@ public final class DeadConnectionDetector extends ChannelOutboundHandlerAdapter 
   private static final long CHECK_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
 
   /** No limit is reached this soon after a flush, so a healthy connection is polled less often. */
-  private static final long FIRST_CHECK_DELAY_NANOS = TimeUnit.SECONDS.toNanos(1);
+  static final long FIRST_CHECK_DELAY_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   private final EpollSocketChannel socket;
   private final Scheduler scheduler;

@@ -377,7 +377,11 @@ public final class Link {
 
   void onSessionFailed(LinkSession failed, String reason) {
     if (failed == session) {
-      boolean wasResponsive = isResponsive(scheduler.getNanos());
+      // A dead connection is silent for longer before it is detected.
+      boolean wasResponsive =
+          isEstablished()
+              && getSilenceNanos(scheduler.getNanos())
+                  < DeadConnectionDetector.FIRST_CHECK_DELAY_NANOS;
       close(reason);
       wasResponsiveAtClose = wasResponsive;
     } else if (failed == secondarySession) {
