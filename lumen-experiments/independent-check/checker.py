@@ -30,6 +30,7 @@ from life_cycle_checker import check_life_cycle
 ACKNOWLEDGED = ("SAVED", "SUPERSEDED")
 WRITE_OUTCOMES = (*ACKNOWLEDGED, *READ_FAILURES, "CONFLICT")
 MIN_SUCCESS_FRACTION = 0.5
+MIN_HEDGE_DELAY_SECONDS = 0.006
 MAX_REORDERED_FRACTION = 0.1  # docs/resp.md: writes "normally take effect in order".
 # The faults that affect no node outside the rack of the fault's `node`.
 SINGLE_RACK_FAULTS = (
@@ -346,12 +347,14 @@ class Checker:
             self.check_rule("error despite a quorum", not is_failure, entry, outcome)
 
     def check_write_order(self, entry: Entry, outcome: str) -> None:
-        """`entry` has increasing sequences of one key. The manual lets them race."""
+        """`entry` has increasing sequences of one key. They may race if it was slow."""
         is_reordered = outcome == "SUPERSEDED"
         if is_reordered:
             self.reordered_counts[self.find_fault_name(entry)][entry["client"]] += 1
         if self.is_during(entry, ("no-fault",)):
             self.no_fault_reorderings.append(is_reordered)
+            if entry["end"] - entry["start"] < MIN_HEDGE_DELAY_SECONDS:
+                self.check_rule("reordered without a hedge", not is_reordered, entry)
 
     def check_history(self) -> dict[str, Any]:
         checks = {
@@ -387,6 +390,7 @@ class Checker:
             "outcomes": dict(sorted(counts.items())),
             "java_failures": self.java_failures,
             "reordered_writes": self.reordered_counts,
+            "no_fault_reorderings": Counter(self.no_fault_reorderings),
             "checks": dict(sorted(self.check_counts.items())),
             "violation_counts": {r: len(v) for r, v in self.violations.items()},
             "violation_examples": {r: v[:5] for r, v in self.violations.items()},

@@ -173,6 +173,15 @@ class CheckerTest(unittest.TestCase):
             with self.subTest(entry=entry):
                 self.assertEqual(find_violated_rules([*CORRECT_HISTORY, entry]), [rule])
 
+    def test_allows_rare_reordering_only_in_slow_call(self) -> None:
+        fields = {
+            "versions": [("ordered", sequence, 0) for sequence in range(20)],
+            "outcomes": ["SUPERSEDED"] + 19 * ["SAVED"],
+        }
+        for end, expected in ((71.007, []), (71.005, ["reordered without a hedge"])):
+            entry = create_entry("write", 71, end=end, client="java", **fields)
+            self.assertEqual(find_violated_rules([*CORRECT_HISTORY, entry]), expected)
+
     def test_rejects_history_without_successes(self) -> None:
         entries = [create_write(0, 1, "TIMEOUT")]
         self.assertEqual(find_violated_rules(entries), ["too few successes"])
