@@ -56,6 +56,7 @@ SINGLE_RACK_FAULTS = (
     "kill-deleting-client",
     "delete-with-home-down",
     "rotate-credentials",
+    "rotate-credentials-in-turn",
     "scrub",
     "maintenance",
     "detection-times",

@@ -108,24 +108,27 @@ class OperationFaults(Faults):
         self.recorder.record_assertion("damage not repaired", is_repaired, output)
         self.restart_node(SIGKILL, 0, index)
 
-    def reload_credentials(self, name: str, *lines: str) -> None:
+    def reload_credentials(self, interval: float, name: str, *lines: str) -> None:
+        """Waits for `interval` seconds after each node."""
         replace_lines(self.cluster.directory / "credentials" / name, *lines)
         for index in self.cluster.members:
             self.cluster.processes[index].send_signal(SIGHUP)
+            time.sleep(interval)
         time.sleep(3)
 
-    def rotate_credentials(self, _: int) -> None:
+    def rotate_credentials(self, interval: float, _: int) -> None:
         """Rotates the token of the Java client and the sink, and the cluster secret."""
+        reload_file = partial(self.reload_credentials, interval)
         directory, new_token = self.cluster.directory, secrets.token_hex(32)
         other_token, token = (directory / "credentials/write.token").read_text().split()
-        self.reload_credentials("write.token", other_token, token, new_token)
+        reload_file("write.token", other_token, token, new_token)
         replace_lines(directory / "writer-credentials/write.token", new_token)
-        self.reload_credentials("write.token", other_token, new_token)
+        reload_file("write.token", other_token, new_token)
         secret = (directory / "credentials/cluster.secret").read_text().strip()
         new_secret = secrets.token_hex(32)
-        self.reload_credentials("cluster.secret", secret, new_secret)
-        self.reload_credentials("cluster.secret", new_secret, secret)
-        self.reload_credentials("cluster.secret", new_secret)
+        reload_file("cluster.secret", secret, new_secret)
+        reload_file("cluster.secret", new_secret, secret)
+        reload_file("cluster.secret", new_secret)
 
     def start_new_client(self, _: int) -> None:
         """The client's first calls are concurrent, and have keys of all replica sets."""
@@ -224,7 +227,8 @@ class OperationFaults(Faults):
             "kill-deleting-client": partial(self.interrupt_deletes, self.kill_client),
             "delete-with-home-down": self.delete_with_home_down,
             "restart-racks": self.restart_racks,
-            "rotate-credentials": self.rotate_credentials,
+            "rotate-credentials": partial(self.rotate_credentials, 0),
+            "rotate-credentials-in-turn": partial(self.rotate_credentials, 0.15),
             "scrub": self.scrub_live_node,
             "maintenance": self.stop_for_maintenance,
             "abort-join": self.abort_join,
