@@ -20,6 +20,8 @@ The price: a machine whose steps take over 40 ms for any reason gets only the mi
 live traffic. At a load average of 110 on 32 cores, one restarted node was not ready after 75 s. That is
 why the catch-up's minimum is a quarter of the live writes, and not a sixteenth.
 
+Copies later got a [maximum rate](flow-control-runs.md#latency-while-a-slow-home-is-evicted) too.
+
 The minimum rate and the 10% limit conflict when a node holds much data for its disk, and convergence wins.
 
 Two changes were needed for a home with permanent gaps. Gaps postponed repair half of the time, and now

@@ -64,3 +64,75 @@ in most of those runs. JIT compilation took up to 60% of a pinned node's CPU, an
 
 - One core for each node was expected to make the capacity small. Twice that capacity takes 5 to 7 cores to generate.
 - Part of the first collapse was `bench` itself: adding up 200 clients' histograms took a whole core.
+
+## Latency while a slow home is evicted
+
+The goal is a write p99 within 1.25 times the healthy figure for the slow home's keys. **It is missed.** At d3b3134, p99 was
+up to 3 times as high in the minute of the eviction. A quorum then needs both healthy old homes, and they are also the
+sources of the copy. The p99 of each second showed two causes.
+
+- **The copy.** Its steps grew to 1 MiB for as long as each took under 40 ms. It lasted 3 s, with a p99 of 24 to 44 ms
+  instead of 10. It is now limited to 8 MB/s, or four times the minimum rate. It then lasted 16 s, of which the first four
+  after the change had 19 to 55 ms, and the rest 7 to 13. The limit also slows a join, a repair and a requested scrub
+  beside live traffic.
+- **The two ring changes.** Each stalls the moving set, the first for over 100 ms. A client opened a TLS connection to the
+  node that announced the ring, and then waited for one to the new home. It now does neither (`RingChangeLatencyTest`).
+  A stall remains. It was not traced; code that runs for the first time on one core is a guess.
+
+Six processes with one CPU each, on a shared 32-core VM with a load average of 31 to 38 and a raised CPU weight. The three
+builds ran at the same time, three times. The builds also differ by other commits. No run had an error or a wrong answer.
+
+    lumen-experiments/faults/slow-eviction.sh /dev/shm/eviction
+
+| Write latency, ms | Healthy p99 | Slow disk, p99 | Minute of the eviction, p99 | Its maximum |
+|---|---|---|---|---|
+| 5b291d2 | 11.8, 12.9, 12.6 | 10.4, 23.4, 12.3 | 21, 635, 20 | 154, 999, 139 |
+| With the limit | 11.2, 9.3, 12.6 | 10.3, 11.0, 13.2 | 17, 19, 17 | 159, 164, 113 |
+| Also without handshakes (shipped) | 10.9, 10.2, 12.1 | 9.5, 10.9, 12.3 | 38, 25, 17 | 199, 196, 226 |
+
+So the second change was **worse** here, although it halved the longest stall on separate machines, below. Its gain is
+not established. Three earlier rounds without the CPU weight were discarded: at load averages of 47 to 207, even the
+healthy p99 was 82 ms to 18 s, and two runs had errors.
+
+**12 one-core AMD EPYC machines** with TLS took 108,000 writes/s for 1.6 M keys from 8 Java clients on two further machines,
+with `--batch-size 100 --never-block --watch-node`. There were two runs, with no error or wrong answer. The first had
+only the limit, and an eviction delay of 60 s. The second had both changes and default settings. Its healthy minute began
+60 s after the clients' start, on warm nodes, and its last two faults hit another node after the eviction.
+
+| Run | Fault | `SLOW` after | Copied after | Healthy p99, ms | Slow | Minute of the eviction | Longest write in the ring changes |
+|---|---|---|---|---|---|---|---|
+| 1 | Disk at 4 MiB/s | 29 s | 97 s | 33.0 | 40.7 (1.23x) | 62 (1.9x) | 297 |
+| 2 | Disk at 1 MiB/s and 10 operations/s | 29 s | 336 s | 22.3 | **33.0 (1.5x)** | 46 (2.1x) | 153 |
+| 2 | Link at 35 Mbit/s, for 42 s | 31 s | | 22.3 | **40.4 (1.8x)** | | |
+| 2 | 2% of a core, for 60 s | 33 s | | 22.3 | **38.7 (1.7x)** | | |
+
+The evicted node did not rejoin in the 3 minutes that its peers' logs cover. With no fault, p99 returned to 21.4 ms.
+
+The steady ratio had been 1.1 in the earlier run, and is 0.9 to 1.1 on one machine. Here p50 rose by only 1 to 3 ms, and
+p99 rose within seconds of the fault, before any repair. The probable cause is the machines' jitter: a write that had
+waited for the second of three homes now waits for the slower of two. A control with a dead node was not run.
+
+## The cost of flow control at saturation
+
+`build_variant DIRECTORY no-flow-control` removes credit, the dropping of copies and the limit on a commit. Three nodes with
+TLS and the client shared one 4-core AMD EPYC VM, with the log on tmpfs: `bench --write-rate 0 --warmup 45 --duration 60`,
+with calls of 256 records. The third replica received every write, and no request failed.
+
+| Thousands of writes/s | With flow control | Without | Difference of the means |
+|---|---|---|---|
+| Alternating, 1 M meters | 1,654, 1,233, 1,447 | 1,443, 1,557, 1,377 | -1.0% |
+| Both clusters at the same time, 400,000 meters each | 696, 764, 622, 694 | 658, 783, 602, 789 | -1.9% |
+
+Both means are within the goal of 3%, but the noise is larger: simultaneous pairs differ by -12 to +6%.
+
+## Repair and restarts, repeated
+
+`lumen-experiments/overload/run.sh`, on three processes. The first row ran on that VM. The others ran once, with the changes up to 29c6ae3, on
+the 32-core VM with load averages of up to 230.
+
+| Scenario | Result |
+|---|---|
+| `idle-repair 400000` | 430,000, 412,000 and 351,000 records/s (goal 200,000) |
+| `repair-cost 200000 --never-block`, against `repair-cost 8` | 1,303,000 against 1,396,000 writes: 6.7% less (goal 10%) |
+| `rolling-restart 11`, with 50 clients | No failure in 3.5 M writes |
+| `silent-keys 600` | No failure in 16.2 M writes |

@@ -47,7 +47,7 @@ and did not change goodput.
 - **Deadlines in the node's clock.** A frame's deadline still starts when a node reads it. With queues of a few hundred
   milliseconds, work expires only after a pause of over a second, and then at most one credit of it. The Java client's
   deadline now starts when a call is admitted, not when its I/O thread reaches it.
-- The cost of flow control at saturation was not isolated from the other changes between 8fcc7be and d3b3134.
+- The cost of flow control at saturation was [measured later](flow-control-runs.md#the-cost-of-flow-control-at-saturation).
 
 ## Full homes
 

@@ -98,7 +98,7 @@ change. The removed check of `DISK_STALLED` was not run on real processes by its
 ### The sweep
 
 Three real processes with TLS and default settings, on a 32-core VM with load averages of 15 to 240. Each fault ran once,
-for 75 s. Bursts were run at 29c6ae3, and the rest at 24f6b09. Cells have the limit in MB/s or percent of a core, the
+for 75 s. Bursts were run with the changes up to 29c6ae3, and the rest at 24f6b09. Cells have the limit in MB/s or percent of a core, the
 seconds until a peer showed `SLOW`, and in parentheses the percentage of its copies that the node received.
 
     HOLD_SECONDS=75 WRITE_RATE=27000 BENCH_OPTIONS="--protocol resp" FAULTS="disk=0.3 cpu=3 network=2" \
