@@ -83,6 +83,11 @@ final class Backlog {
     return nowNanos - creditWaitNanos < RECENT_NANOS;
   }
 
+  /** Returns whether most queues wait, so that this router may itself be the limit. */
+  boolean isSaturated(long nowNanos) {
+    return isCongested(nowNanos) && !isMostlyFlowing;
+  }
+
   /** Returns whether a queue with this many unsent bytes must refuse further records. */
   boolean mustShed(Queue queue, long unsentBytes, long nowNanos) {
     return isMostlyFlowing
@@ -109,7 +114,7 @@ final class Backlog {
     }
     isMostlyFlowing = flowingCount >= Math.max(1, waitingCount);
     limitBytes =
-        isCongested && !isMostlyFlowing && limitBytes < maxBytes ? limitBytes : Long.MAX_VALUE;
+        isSaturated(nowNanos) && limitBytes < maxBytes ? limitBytes : Long.MAX_VALUE;
     if (limitBytes != producerLimitBytes) {
       producerLimitBytes = limitBytes;
       limitListener.accept(limitBytes);

@@ -232,8 +232,13 @@ public final class Router {
     return dispatcher.getBacklog(true).isCongested(scheduler.getNanos());
   }
 
+  /** Returns whether most queues of writes have. */
+  public boolean isSaturated() {
+    return dispatcher.getBacklog(true).isSaturated(scheduler.getNanos());
+  }
+
   /**
-   * While all queues wait for credit, the listener gets the bytes of writes or reads that can be
+   * While most queues wait for credit, the listener gets the bytes of writes or reads that can be
    * answered well within the timeout, and otherwise {@link Long#MAX_VALUE}.
    */
   public void setProducerLimitListener(boolean isWrite, LongConsumer listener) {

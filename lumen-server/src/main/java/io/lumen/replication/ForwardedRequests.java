@@ -38,7 +38,7 @@ public final class ForwardedRequests {
     this.router = router;
     this.maxQueuedBytes = maxQueuedBytes;
     lookup = new RecordLookup(context.store, maxQueuedBytes);
-    partialReplies = new PartialReplies(context.scheduler, router::isCongested);
+    partialReplies = new PartialReplies(context.scheduler, router);
   }
 
   public void handleWrite(Call call, Frame frame) {

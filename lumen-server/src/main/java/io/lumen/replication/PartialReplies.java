@@ -8,12 +8,12 @@ import io.lumen.protocol.ByteSink;
 import io.lumen.routing.ForwardedAnswer;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.BooleanSupplier;
+import io.lumen.routing.Router;
 
 /**
  * Sends the results that a relayed frame has so far, if it is late, so that none waits for a
  * stalled replica set. Such a reply also shows the sender that the relay itself is not stalled, and
- * frees the frame's credit.
+ * frees the frame's credit. A saturated relay sends none without results, so that its senders slow down or leave it.
  *
  * <p>A forwarded frame gets one only if some of its records are finished, or if it is very late
  * without congestion. Both happen when a record has no quorum with room. Otherwise the frame's
@@ -31,7 +31,7 @@ final class PartialReplies {
   private static final long MAX_CREDIT_HOLD_NANOS = 2 * MAX_INTERVAL_NANOS;
 
   private final Scheduler scheduler;
-  private final BooleanSupplier isCongested;
+  private final Router router;
   private final List<OpenCall> openCalls = new ArrayList<>();
 
   private static final class OpenCall {
@@ -49,8 +49,8 @@ final class PartialReplies {
     }
   }
 
-  PartialReplies(Scheduler scheduler, BooleanSupplier isCongested) {
-    this.isCongested = isCongested;
+  PartialReplies(Scheduler scheduler, Router router) {
+    this.router = router;
     this.scheduler = scheduler;
   }
 
@@ -79,11 +79,11 @@ final class PartialReplies {
   }
 
   private boolean isReplyDue(OpenCall open, long elapsedNanos) {
-    if (open.answer.hasNewResults() || (open.isRelayed && !open.hasReplied)) {
+    if (open.answer.hasNewResults() || (open.isRelayed && !open.hasReplied && !router.isSaturated())) {
       return elapsedNanos >= MIN_INTERVAL_NANOS;
     }
     return open.hasReplied
         ? elapsedNanos >= MAX_INTERVAL_NANOS
-        : elapsedNanos >= MAX_CREDIT_HOLD_NANOS && !isCongested.getAsBoolean();
+        : elapsedNanos >= MAX_CREDIT_HOLD_NANOS && !router.isCongested();
   }
 }
