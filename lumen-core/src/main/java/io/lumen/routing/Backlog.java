@@ -113,8 +113,7 @@ final class Backlog {
       limitBytes += queue.predictAnsweredBytes(timeoutNanos / 3, nowNanos);
     }
     isMostlyFlowing = flowingCount >= Math.max(1, waitingCount);
-    limitBytes =
-        isSaturated(nowNanos) && limitBytes < maxBytes ? limitBytes : Long.MAX_VALUE;
+    limitBytes = isSaturated(nowNanos) && limitBytes < maxBytes ? limitBytes : Long.MAX_VALUE;
     if (limitBytes != producerLimitBytes) {
       producerLimitBytes = limitBytes;
       limitListener.accept(limitBytes);

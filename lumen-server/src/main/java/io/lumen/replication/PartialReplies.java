@@ -6,14 +6,15 @@ import io.lumen.network.Scheduler;
 import io.lumen.peer.Call;
 import io.lumen.protocol.ByteSink;
 import io.lumen.routing.ForwardedAnswer;
+import io.lumen.routing.Router;
 import java.util.ArrayList;
 import java.util.List;
-import io.lumen.routing.Router;
 
 /**
  * Sends the results that a relayed frame has so far, if it is late, so that none waits for a
  * stalled replica set. Such a reply also shows the sender that the relay itself is not stalled, and
- * frees the frame's credit. A saturated relay sends none without results, so that its senders slow down or leave it.
+ * frees the frame's credit. A saturated relay sends none without results, so that its senders slow
+ * down or leave it.
  *
  * <p>A forwarded frame gets one only if some of its records are finished, or if it is very late
  * without congestion. Both happen when a record has no quorum with room. Otherwise the frame's
@@ -79,7 +80,8 @@ final class PartialReplies {
   }
 
   private boolean isReplyDue(OpenCall open, long elapsedNanos) {
-    if (open.answer.hasNewResults() || (open.isRelayed && !open.hasReplied && !router.isSaturated())) {
+    if (open.answer.hasNewResults()
+        || (open.isRelayed && !open.hasReplied && !router.isSaturated())) {
       return elapsedNanos >= MIN_INTERVAL_NANOS;
     }
     return open.hasReplied

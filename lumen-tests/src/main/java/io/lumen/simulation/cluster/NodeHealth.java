@@ -55,7 +55,10 @@ final class NodeHealth {
         && node.getRun().startNanos < sinceNanos;
   }
 
-  /** A node must also have voted since then, and a client must have known some ring. */
+  /**
+   * A node must also have voted since then, and a client must have known some ring, and reached a
+   * node that can tell it the newest.
+   */
   boolean isHealthySince(Gateway gateway, long sinceNanos) {
     for (SimulatedNode node : cluster.getRunningNodes()) {
       if (node.getGateway().equals(gateway)) {
@@ -63,7 +66,8 @@ final class NodeHealth {
       }
     }
     return gateway.thread().isUnimpairedSince(sinceNanos)
-        && firstRingNanos.getOrDefault(gateway, Long.MAX_VALUE) < sinceNanos;
+        && firstRingNanos.getOrDefault(gateway, Long.MAX_VALUE) < sinceNanos
+        && cluster.reachesKnownNode(gateway, sinceNanos);
   }
 
   boolean isVotingSince(SimulatedNode node, long sinceNanos) {

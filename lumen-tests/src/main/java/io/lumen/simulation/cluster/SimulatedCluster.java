@@ -156,6 +156,16 @@ public final class SimulatedCluster {
     return directory;
   }
 
+  /** Returns whether the client has had a healthy link to a node whose address it knows. */
+  boolean reachesKnownNode(Gateway client, long sinceNanos) {
+    List<Address> known = requireNonNull(knownAddresses.get(client)).get();
+    return getRunningNodes().stream()
+        .map(SimulatedNode::getAddress)
+        .anyMatch(
+            it ->
+                known.contains(it) && network.isHealthySince(client.getAddress(), it, sinceNanos));
+  }
+
   boolean knowsRing(Gateway client) {
     return requireNonNull(directories.get(client)).getRing() != null;
   }
