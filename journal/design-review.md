@@ -275,7 +275,7 @@ Two more were fixed afterwards. Each test failed before its fix.
 | `restoreVersions` ignored the outcomes of its reset markers, so a refused row's marker could be stored. | `LifeCycleTest` | Such a row gets `TIMEOUT`, unless its marker was refused too. |
 | Removing a cluster secret closed the connections that a node had accepted, not those that it had opened. | `RevocationTest` | `GrantTable` watches both. |
 
-## Review of cold starts, credit and SLOW: from 5b291d2
+## Review of cold starts, credit and SLOW: 5b291d2 to f45c653
 
 A model that wrote none of it read every change to the product's sources, and ran simulated scenarios on 5b291d2 and on the
 new code. It found no wrong answer, no lost write, no unbounded queue and no change of a stored format. It ran no node processes.
@@ -294,14 +294,18 @@ Both tests failed before their fixes, which no second model has reviewed. The fi
 |---|---|
 | Commits of equal size hide a high fsync latency, so their limit stays at 128 KiB. | Steps to 70, 100, 200 and 400 ms, at 4,000 and 12,000 writes/s: no failure, and the final p99 of 5b291d2. The p99 over the step is up to 0.5 s higher. |
 | Overload or bursts make one of equal homes `SLOW`. | None in 18 runs of 92 s with limited disks, CPUs or links, at 2ce7fe9. |
-| Handing back stalled records fails those of a paused replica set. | No failure in pauses of 2 s. In those of 4 s, at most 7 more than on 5b291d2. |
+| Handing back stalled records fails those of a paused replica set. | No failure in pauses of 2 s. In those of 4 s, three cases equal 5b291d2, and one has 124 instead of 80, of 23,200. |
+| Hedges of partly answered relayed frames lower the goodput of a saturated set. | At a capacity of 600 writes/s, 498 on 5b291d2 and 519 now with limited disks; 25 and 87 with limited links. No other key fails. |
 | A `HELLO` confirms a home that does not vote. | From the code: it only selects a route, and each vote still passes the fence. |
 
 ### Left as it is
 
-- Deleting a cluster secret on all nodes at once closes every peer connection. From the code, a link that is reconnecting counts
-  as failed, so requests are refused if the handshakes take over 850 ms. The design limits that hold to 1 s, and a revocation must
-  not wait. The manual now says to reload one node at a time.
+- Deleting a token or secret on all nodes at once closes all its connections. Since 19dbbe2 requests wait for the reconnection, but
+  the independent check still saw a few refusals on saturated machines. A possible cause, not run: `Link.isOpening` is false during
+  the 20 ms backoff before the attempt. The manual now says to reload one node at a time.
+- A set behind a relay whose links are saturated delivers 15% of their nominal capacity, as above.
+- Records are shed only after a wait of 2.25 s. From the code, a slow set that gets over 30 MB/s from one client fills its 64 MiB
+  sooner, and blocks the other sets until then. The simulator did not reproduce that; its producers never block.
 - A late window counts in full if the previous one was behind, so a partition and then a pause of 30 s can make a node `SLOW` when
   it resumes. The independent check saw that last 24 s. An eviction as `SLOW` needs 150 s by default.
 - With slow handshakes, a client that leaves a paused rack opens its standby links in only a quarter of the time. That was not run

@@ -282,7 +282,7 @@ The spelling case of `HostResolverTest` has moved to `UncachedNameServiceTest`.
 | `PathChangeOrderTest` | Three more pairs of delay and value length; the old one remains. | With coalescing, the old case kept its order even under `UNORDERED_PATH_CHANGE`. Each new one detects it. Also tried: at one-way delays of 300 and 400 ms, writes were `SUPERSEDED` or `OVERLOADED` without the mutation. A forwarded write then takes longer than the 1 s after which it counts as stalled. |
 | `SeedRun`, seed 29 at b2c9db5 | It waits until no node is `SLOW` before it reads the ring's backoffs. | A node that had been slow was evicted 1.4 s after they were read. The wait has the liveness timeout. Seeds 1 to 150 pass on that commit with this change alone. A second model reviewed it. |
 
-## Seventh review: from 5b291d2
+## Seventh review: 5b291d2 to f45c653
 
 A model that made none of these changes read each one.
 
@@ -294,11 +294,12 @@ A model that made none of these changes read each one.
 | `RelayTest` | The old cases are unchanged. On 5b291d2, the cases of slow handshakes, of the busy client and of the rack that only the client reaches all fail; the last for one rack of three. |
 | `BackgroundBudgetTest` | **Weaker in part.** Two cases at 125 MB/s moved to `CATCH_UP`, because copies now have a maximum rate. Their check of live traffic still holds, and is restored. |
 | `SlownessDetectorTest` | A new case lost its empty windows between bursts in d16c9f4. They are restored. |
+| `NodeHealth`, seed 8715 | Right. Replayed without the exemption: the client was cut off at 17.3 s, and both healthy homes first started at 19.6 s, so it could not know their addresses. Seeds 2041 and 5188 pass without it. It also exempts a client whose known nodes are each impaired at some time of the interval. |
 | `PathPolicyTest` | Follows the new rule of 20 sparse periods, and checks both sides of it. |
 | `SeedRun` | Right. In seed 29 the node had missed 11% of its copies for 30 s. A seed with a `SLOW` node gets more time to become stable, and that state must now end. |
 | `PathChangeOrderTest`, `ForgottenRingTest`, `RingHistory`, `SlowReadersIT`, `StockClientsIT`, `JavaClientIT` | Stricter: the old cases remain. |
 | `CreditPoolTest`, `LinkTest`, `SimultaneousConnectTest`, `TlsExamplesIT`, `BuildScriptsIT` | Follow a signature, a moved page or a new dependency. |
-| The independent check's order of writes | **Weaker.** With no fault it allowed no reordering, and 605dfdf allows 10%. The manual excuses only a slow, overloaded or failing coordinator. Its other rules are unchanged or new. |
+| The independent check's order of writes | **Weaker.** With no fault it allowed no reordering, and 605dfdf allowed 10%. The manual excuses only a slow, overloaded or failing coordinator. Since 7daaa2b, a call shorter than the earliest hedge, 6 ms, again allows none. That is still weaker than at first. Its other rules are unchanged or new. |
 
 ## `OverloadTest` and `SharedHomeTest` are restored
 
