@@ -154,3 +154,92 @@ One forwarding client got 39% of three CPU-bound homes with tiny logs, and `GOOD
 44% at 19dbbe2. A trace showed one packet in flight: just under half of the credit was free, and the sender waited for half. Forwarded writes
 now wait only for the credit of one pipelined frame, which gives 48%. By the simulator's costs, the one coordinator can reach about 51% with such frames.
 Twice the least headroom gave 46%, but cost 8 forwarding clients 10 points.
+
+## Real processes at ff02a53 and f45c653
+
+Three nodes with TLS and defaults, logs on tmpfs, on a 32-core VM with a load average of 16 to 66. The runs had a raised CPU weight, except
+those for memory and hash tags and the first `overload-cpu.sh` of 5b291d2. No read was wrong. The two commits differ in relays and reconnection.
+The first scripts below are the overload reproductions of 8fcc7be, which are not in this repository. Their load generator connects
+its clients before the load, and sends calls of 100 to 500 records.
+
+### Disks of 10 MB/s (`overload.sh`, ff02a53)
+
+Thousands of writes/s from the start of the overload. No run had a `TIMEOUT` or a failed read, and those that block had no refusal.
+
+| Clients, load | First second | First 3 s | 24 s | Lowest later second | Shares |
+|---|---|---|---|---|---|
+| 200, twice, at 5b291d2 | 31.5 | 35.6 | 39.1 | 35.2 | 0.91 to 1.09 |
+| 200, twice | 32.4 | 38.1 | 39.1 | 35.6 | 0.91 to 1.06 |
+| 200, 10 times | 38.9 | 36.2 | 38.8 | 29.4 | 0.85 to 1.08 |
+| 8, twice | 36.0 | 40.8 | 39.8 | 37.3 | 0.94 to 1.06 |
+| 8, 10 times | 33.3 | 41.6 | 40.2 | 36.7 | 0.97 to 1.03 |
+| 8 that block, twice | 35.4 | 40.4 | 40.2 | 36.5 | 0.96 to 1.04 |
+| 8 that block, 10 times | 33.9 | 40.4 | 40.1 | 37.9 | 0.96 to 1.04 |
+
+**The first second alone misses 90%** in four of six runs, with 83 to 88%. It includes the first commit, whose answers come only at its end.
+With the new clients of `flow-control.sh` (f45c653), it is 65 to 83%.
+
+### A second home dies beside a disk of 4 MB/s (`slow-home.sh`)
+
+That disk stores about 16,300 writes/s. Write-backs of reads take 8 to 11% of it.
+
+| Commit | First, second, third and fourth second after the kill, % |
+|---|---|
+| 5b291d2 | 58, 75, 88, 85 |
+| ce7ca5f, before its rebase | 45, 87, 82, 88 |
+| f45c653 | 45, 82, 87, 87; and 49, 90, 75, 96 |
+
+### A 2 s pause of all nodes (`pause-all.sh`, ff02a53)
+
+200 clients that never block send 300,000 writes/s and 44,000 reads/s in calls of 500. The nodes share two cores, and get `SIGSTOP` three times,
+14 s apart. Latencies count in the second of the answer. Before the first pause, write p99 is 32 to 41 ms and read p99 28 to 44. No request failed.
+
+| Pause | The backlog ends in this second after it | Write p99 of the next second, ms | Read p99 of the next four | Resent records and keys |
+|---|---|---|---|---|
+| 1 | 3rd | 33 | 93, 108, 61, 38 | 28,000 |
+| 2 | 3rd | 38 | 113, 88, 101, 38 | 61,000 |
+| 3 | 2nd | 23 | 74, 63, 47, 25 | 16,000 |
+
+So the earlier "normal 4 s after the pause" was the backlog itself. **Reads miss the 1 s**: while the backlog drains, one home lags and loses
+30,000 to 170,000 copies, and reads of those keys write back until they are overwritten. At 5b291d2 the backlog ended in the 2nd, the 4th, and the 6th second or later.
+
+### Nodes with 15% of a CPU
+
+Thousands of writes/s in the 35 s under the quota. Runs on different lines had different machine loads, so compare only within a line.
+
+| Scenario | Commit | 1 client | 200 clients | Their `TIMEOUT` |
+|---|---|---|---|---|
+| `overload-cpu.sh`: the quota begins after 15 s of light load | 5b291d2 | 150 | 109 | 412 |
+| | f45c653 | 132 | 81 | 0 |
+| The same after 45 s at 200,000 writes/s | 5b291d2; 8963afa, side by side | | 168; 166 | 19,714; 0 |
+| | ce7ca5f, before its rebase | 143 | 113 | 0 |
+| | f45c653 | 148 | 146 | 0 |
+| `cpu-quota`, whose reads have one or two keys | f45c653 | 216 | 138 | 31,515 |
+| | 5b291d2, load average 24 | | 152 | 7,914 |
+| | 5b291d2; 8963afa; an early build without the limit on sockets, side by side at load average 243 | | 81; 61; 57 | 48,137; 68,542; 18,780 |
+| | a913823, three runs; 8963afa, two runs; load averages 54 to 227 | | 50, 66, 81; 70, 59 | 22,000 to 95,000 |
+
+    WRITE_RATE=250000 CLIENT_COUNT=200 lumen-experiments/overload/run.sh DIRECTORY PORT cpu-quota 15 \
+        --never-block --read-rate 3000 --batch-delay 100ms
+
+**The simulator's gain for CPU-bound nodes was not confirmed, and these runs cannot exclude a loss.** The "half of one client" was mostly not flow control. In `perf`, the
+two JIT compilers take 28 to 45% of such a node, and with warm nodes both commits are equal. In the last two lines every build, old or new, falls to
+between 0 and 40 for many seconds. One profile of that state has 37% in C2, and many forwarded reads open at the coordinators. Not tried: a read that the homes
+dispute takes four hops, each of which waits for a turn over all senders, so reading the peers' sockets first should shorten it.
+
+### The other requirements
+
+| Script | Commit | Result |
+|---|---|---|
+| `flow-control.sh`, bursts from 2, 8 and 200 clients, disks of 10 MB/s | ff02a53 | 0 failures. An earlier run with 4 instead of 9 client cores had 29,367 from 200 clients, which stored almost nothing in their first 2 s. |
+| The same with fast disks and all nodes on one core | f45c653 | 0, 0 and **111,195**, of which 63,874 `TIMEOUT`. A burst is 4.5 s of the peak, and 200 clients get 64 to 99% of it once connected. |
+| `cold_start.py` | ff02a53; f45c653 | 0 failures. Write p99 is 6 to 12 ms; 6 to 10 ms from second 10 on. |
+| `reconnect_storm.py` | ff02a53; f45c653 | All 10,000 are back 10.0; 8.1 s after the kill. The other client's worst p99 is 16; 11 ms. |
+| `memory_limit.py` 512 and 1024 | ff02a53 | No kill in nine phases each; peaks of 443 and 756 MiB. Cgroup v2 was not run. |
+
+`measure_hash_tags` at ff02a53, in seconds, spread and then under one tag:
+
+| Keys | Import in key order | Import of the export | Join | Repair | Export |
+|---|---|---|---|---|---|
+| 0.5 M | 6.4; 7.1 | 7.6; 6.0 | 6.8; 5.3 | 17.4; 16.8 | 2.6; 5.6 |
+| 5 M | 33.4; 32.7 | 28.5; 26.6 | 25.9; 12.9 | 22.7; 25.8 | 8.8; 35.4 |
