@@ -98,7 +98,31 @@ The independent check's finding C. A home without a quorum holds a write until i
 That reply stopped every hedge, at the relay and at the client. Now a partly answered attempt at a home is late after 1 s, and a
 relay that has no other home to try hands the records back at 40% of the timeout.
 
-- Hedging every partly answered relayed attempt at the client was not built. It cannot tell a cut-off rack from a saturated
-  replica set, whose load it would multiply.
+- At first, the client did not hedge a partly answered relayed attempt, because it cannot tell a cut-off rack from a saturated
+  replica set, whose load it would raise. The seeds below reversed that.
 - Letting a sender also bypass a relay whose attempt has stalled failed `SlowRelayTest` (124 failures). The probable cause is that
   the emptied queue got its whole credit again, so the slow relay was replaced later.
+
+## A relay that is itself the limit
+
+Seed 2041 at 19dbbe2 and seed 5821 at 1243477 had a relay with a slow CPU or link. Its partial replies freed the senders' credit
+and hid its lag, so it kept accepting records, and 3.8 s later refused keys whose homes were healthy.
+
+| Change | Result |
+|---|---|
+| A partly answered relayed attempt is hedged after 1 s, and its relay is avoided | Seed 2041 passes with this change alone. No seed of 10,000 fails in the product. |
+| A relay sends no empty partial reply while most of its queues wait | The same. Its own gain is not shown: each change reorders seed 5821 into another scenario. |
+
+Handing back every record that has waited for credit for 2 s was not built. Under uniform overload, every client would then open
+links to all homes.
+
+## Bursts on new nodes
+
+`--burst 3` from 20 new clients, on 300 new nodes, one run each:
+
+| Commit | Errors | Cause |
+|---|---|---|
+| 19dbbe2 | 24,531 | 23,773 records were shed from the queues of late relays in the first 2 s, and 758 from those of cold homes |
+| ff02a53 | 0 | Relayed queues shed nothing, the others only after 45% of the timeout, and a burst leaves its relays within the period |
+
+The price, by reading: one slow set that gets over 30 MB/s from a client can block that client for up to 2.25 s.
