@@ -319,6 +319,11 @@ class Checker:
         )
 
     def check_availability(self, entry: Entry, outcome: str) -> None:
+        for fault in self.faults[:1]:
+            if fault["name"] == "no-fault" and entry["start"] < fault["start"]:
+                is_met = outcome == NO_REPLY or outcome not in READ_FAILURES
+                if "client" in entry:
+                    self.check_rule("error at the start", is_met, entry, outcome)
         if entry.get("client") in ("java", "new-java"):
             self.check_java_availability(entry, outcome)
         elif entry.get("client") in ("resp", "http", "pipeline"):
@@ -341,10 +346,7 @@ class Checker:
         is_failure = outcome in READ_FAILURES
         if is_failure:
             self.java_failures[self.find_fault_name(entry)][outcome] += 1
-        if self.faults and entry["start"] < self.faults[0]["start"]:
-            if self.faults[0]["name"] in MASKED_FAULTS:
-                self.check_rule("error at the start", not is_failure, entry, outcome)
-        elif self.is_during(entry, MASKED_FAULTS) and not self.may_need_space(entry):
+        if self.is_during(entry, MASKED_FAULTS) and not self.may_need_space(entry):
             self.check_rule("error despite a quorum", not is_failure, entry, outcome)
 
     def check_write_order(self, entry: Entry, outcome: str) -> None:
