@@ -32,12 +32,25 @@ WRITE_OUTCOMES = (*ACKNOWLEDGED, *READ_FAILURES, "CONFLICT")
 MIN_SUCCESS_FRACTION = 0.5
 MIN_HEDGE_DELAY_SECONDS = 0.006
 MAX_REORDERED_FRACTION = 0.1  # docs/resp.md: writes "normally take effect in order".
-# The faults that affect no node outside the rack of the fault's `node`.
-SINGLE_RACK_FAULTS = (
+# The faults during which all nodes run and reach each other.
+HEALTHY_CLUSTER_FAULTS = (
     "no-fault",
     "clients-cut-off-from-rack",
     "pause-client",
     "kill-client",
+    "pause-deleting-client",
+    "kill-deleting-client",
+    "new-client",
+    "import-old-export",
+    "kill-kafka-worker",
+    "pause-kafka-worker",
+    "kill-kafka-broker",
+    "rotate-credentials",
+    "rotate-credentials-in-turn",
+)
+# The faults that affect no node outside the rack of the fault's `node`.
+SINGLE_RACK_FAULTS = (
+    *HEALTHY_CLUSTER_FAULTS,
     "kill",
     "terminate",
     "pause-2s",
@@ -47,16 +60,7 @@ SINGLE_RACK_FAULTS = (
     "evict-and-rejoin",
     "slow-disk",
     "export-with-node-down",
-    "import-old-export",
-    "kill-kafka-worker",
-    "pause-kafka-worker",
-    "kill-kafka-broker",
-    "new-client",
-    "pause-deleting-client",
-    "kill-deleting-client",
     "delete-with-home-down",
-    "rotate-credentials",
-    "rotate-credentials-in-turn",
     "scrub",
     "maintenance",
     "detection-times",
@@ -334,7 +338,10 @@ class Checker:
         is_healthy = any(
             fault["start"] < entry["start"] < fault["end"]
             and fault["name"] in SINGLE_RACK_FAULTS
-            and fault["node"] % 3 != entry["node"] % 3
+            and (
+                fault["name"] in HEALTHY_CLUSTER_FAULTS
+                or fault["node"] % 3 != entry["node"] % 3
+            )
             for fault in self.faults
         )
         if is_healthy and outcome != NO_REPLY and not self.may_need_space(entry):

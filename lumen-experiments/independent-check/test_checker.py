@@ -76,7 +76,8 @@ CORRECT_HISTORY = [
     create_entry("fault", 70, end=80, name="no-fault", node=0),
     *(create_write(start, 3, "SAVED") for start in range(72, 76)),
     create_write(81, 7, "UNAVAILABLE") | {"client": "java"},
-    create_write(71, 7, "UNAVAILABLE") | {"client": "http", "node": 3},
+    create_entry("fault", 90, end=95, name="kill", node=0),
+    create_write(91, 7, "UNAVAILABLE") | {"client": "http", "node": 3},
     create_write(71, 3, "SAVED") | {"client": "http", "node": 1},
     create_locate([3, 3, 1], min_copy_count=2),
     create_locate([3, 3, 1], min_copy_count=3, full_nodes=["c"]),
@@ -140,7 +141,11 @@ PLANTED_VIOLATIONS = [
     ("error at the start", create_write(65, 7, "UNAVAILABLE") | {"client": "java"}),
     (
         "error from a healthy node",
-        create_write(71, 7, "UNAVAILABLE") | {"client": "http", "node": 1},
+        create_write(71, 7, "UNAVAILABLE") | {"client": "http", "node": 3},
+    ),
+    (
+        "error from a healthy node",
+        create_write(91, 7, "UNAVAILABLE") | {"client": "http", "node": 1},
     ),
     ("error despite a quorum", create_write(71, 7, "UNAVAILABLE") | {"client": "java"}),
     (
