@@ -35,11 +35,23 @@ def can_explain(change: Entry, observation: Observation) -> bool:
     return sequence == ABSENT and change["kind"] != "stale-put"
 
 
+def may_precede_first_reading(change: Entry, observations: list[Observation]) -> bool:
+    """A delete without a sequence changes nothing while the key has no reading.
+
+    So a first write that has timed out may still appear, unless a reply has shown it.
+    """
+    return change["kind"] == "delete-current" and not any(
+        sequence != ABSENT and entry["end"] < change["start"]
+        for entry, sequence, _ in observations
+    )
+
+
 def check_key(
     key: str, changes: list[Entry], reads: list[Observation], check_rule: RuleCheck
 ) -> None:
     """Attributes each read to the lowest rank that the earlier replies allow."""
     saved = [(c, c["sequence"], c["rank"]) for c in changes if c["outcome"] == "SAVED"]
+    saved = [s for s in saved if not may_precede_first_reading(s[0], saved + reads)]
     end_times: list[float] = []
     min_ranks = [0]  # min_ranks[n] holds once the first n replies have arrived.
     for observation in sorted(saved + reads, key=lambda item: item[0]["end"]):

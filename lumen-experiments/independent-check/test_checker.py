@@ -187,6 +187,19 @@ class CheckerTest(unittest.TestCase):
             entry = create_entry("write", 71, end=end, client="java", **fields)
             self.assertEqual(find_violated_rules([*CORRECT_HISTORY, entry]), expected)
 
+    def test_allows_late_write_only_after_delete_of_no_reading(self) -> None:
+        earlier_read, violation = create_life_cycle_read(150, 2, 1), ["life cycle read"]
+        for outcome, kind, reads, expected in (
+            ("TIMEOUT", "delete-current", [], []),
+            ("TIMEOUT", "delete-current", [earlier_read], violation),
+            ("SAVED", "delete-current", [], violation),
+            ("TIMEOUT", "delete", [], violation),
+            ("TIMEOUT", "reset", [], violation),
+        ):
+            changes = [create_change(1, "put", 2, outcome), create_change(2, kind, 2)]
+            entries = [create_write(0, 1, "SAVED"), create_life_cycle_read(250, 2, 1)]
+            self.assertEqual(find_violated_rules(entries + changes + reads), expected)
+
     def test_rejects_history_without_successes(self) -> None:
         entries = [create_write(0, 1, "TIMEOUT")]
         self.assertEqual(find_violated_rules(entries), ["too few successes"])
