@@ -8,7 +8,7 @@ a small adapter. `bench`, `fault-test` and `check-history` have no part in its v
 ## Method
 
 The code is in `lumen-experiments/independent-check/`, and needs Python 3.11, `nft` and an unpacked
-tarball.
+tarball. `--volatile-disks` also needs FUSE and loop devices.
 
     unshare --net --mount ./run_faults.py --installation TARBALL --output-directory OUT --nodes 6 --seed 1
     OLD_INSTALLATION=OLD_TARBALL INSTALLATION=TARBALL python3 -m unittest test_upgrade
@@ -48,13 +48,130 @@ creating `OUT/stop` ends its load.
 
 ### The checker detects violations
 
-`test_checker.py` plants 27 violations, one at a time, in a correct history, and requires exactly the
+`test_checker.py` plants over 40 violations, one at a time, in a correct history, and requires exactly the
 expected rule to fire. The fault `negative-control` tests the whole chain on real nodes: it rolls back
 all disks in place, which no node can witness and which the manual excludes. The checker then reported
 7,557 stale reads, 2,870 reads older than an earlier read, 17 stale writes answered `SAVED`, and 4
 incomplete scans (`--nodes 3 --seed 45`, on `a61c1ac`).
 
 ## Release 0.2.0
+
+A fourth model, which wrote none of the product, extended the check from the rewritten manual, and ran it with TLS on the
+tarball of commit `f45c653` (`mvn -q package -DskipTests -Dlint.skip`). Ten runs had 12.6 M acknowledged writes and 18.0 M reads,
+and **no violation of P1 to P9 or of the other promises below**.
+
+- Nine runs exited 0. **One exited 1**, because [a rule was wrong](#changed-rules). Its recorded history passes the corrected
+  rule, as do the other nine; none of them was repeated.
+- **One liveness defect remains** ([G](#findings-of-this-check)). Four more runs repeated the rotation of credentials, and one of
+  them exited 1: 301 writes of one RESP pipeline got `TIMEOUT` when all 66 nodes dropped the old secret together.
+
+### Runs of `f45c653`
+
+Each run is `run_faults.py` with these settings and faults. Runs 1 to 8 had four eight-core VMs to themselves; 1 and 2 shared one,
+and runs 3 to 5 saturated theirs (load average 34 to 104). The others shared 22 cores with other work, at a load average of about 45.
+
+| Run | Settings | Acknowledged writes | Reads | Exit code |
+|---|---|---|---|---|
+| 1 | `LUMEN_EVICTION_DELAY=15s`, `--nodes 6 --seed 73 --restore --erasure`, Kafka | 2,031,177 | 3,205,264 | 0 |
+| 2 | `LUMEN_EVICTION_DELAY=15s`, `--nodes 6 --seed 81`, Kafka | 2,880,579 | 4,527,444 | **1**; 0 with the corrected rule |
+| 3 | `LUMEN_PROFILE=small`, `--nodes 66 --seed 76` | 1,206,817 | 1,302,789 | 0 |
+| 4 | `LUMEN_PROFILE=small`, `--nodes 78 --seed 75` | 836,213 | 797,920 | 0 |
+| 5 | The same | 1,009,344 | 1,046,747 | 0 |
+| 6 | `--nodes 3 --seed 72 --volumes` | 519,961 | 827,161 | 0 |
+| 7 | `LUMEN_MEMORY_LIMIT=96m`, `--nodes 3 --seed 74` | 714,635 | 1,269,269 | 0 |
+| 8 | `LUMEN_EVICTION_DELAY=15s`, `--nodes 6 --seed 72 --volumes` | 512,777 | 590,565 | 0 |
+| 9 | `--nodes 6 --seed 85 --volumes` | 2,593,278 | 4,099,003 | 0 |
+| 10 | `--nodes 3 --seed 82 --volatile-disks` | 309,511 | 369,117 | 0 |
+| Control | `--nodes 3 --seed 77 negative-control` | 29,518 | 41,663 | 1, as intended: 9,968 stale reads, and seven more rules |
+| Control | `--nodes 3 --seed 84 --volatile-disks no-fault power-cut-negative-control`: the disks ignore flushes | 128,192 | 157,549 | 1, as intended: 11,889 stale reads, and seven more rules |
+
+    1   no-fault kill-kafka-worker pause-kafka-worker kill-kafka-broker clients-cut-off-from-rack pause-client kill-client
+        pause-client-and-roll-back-voter pause-client-and-erase-voter kill terminate export-with-node-down pause-2s pause-7s
+        import-old-export pause-two-homes isolate-node one-way-links packet-loss isolate-all-racks
+        isolate-all-racks-except-clients pause-two-racks kill-two-racks kill-all-and-erase corrupt rollback
+        erase-disk-with-hidden-copy restore-copy-with-hidden-copy restore-in-place-with-hidden-copy delete-with-home-down
+    2   no-fault new-client new-client-with-paused-rack pause-racks kill-racks pause-deleting-client kill-deleting-client
+        restart-racks rotate-credentials scrub maintenance join evict-and-rejoin partition-during-replacement
+        kill-all-and-erase-during-replacement remove-live remove-dead abort-join isolate-racks-in-turn isolate-rack
+    3   no-fault kill-client pause-client-and-roll-back-voter kill pause-7s pause-two-racks isolate-rack
+        new-client-with-paused-rack pause-deleting-client kill-deleting-client rotate-credentials rotate-credentials-in-turn
+    4   no-fault kill-client pause-client clients-cut-off-from-rack kill pause-7s pause-two-homes isolate-node
+        isolate-all-racks erase-disk-with-hidden-copy join remove-live isolate-rack
+    5   no-fault isolate-rack new-client new-client-with-paused-rack pause-racks kill-racks rotate-credentials
+        pause-deleting-client kill-deleting-client
+    6   slow-disk-and-kill slow-all-disks fill-disks kill pause-7s kill-two-racks free-disks kill
+    7   no-fault fill-memory kill pause-7s clients-cut-off-from-rack kill-client isolate-node kill-two-racks rollback
+        kill-all-and-erase isolate-rack
+    8   no-fault evict-slow
+    9   detection-times slow-disk evict-and-rejoin
+    10  no-fault power-cut power-cut-torn power-cut-and-erase power-cut-torn power-cut power-cut-torn power-cut-and-erase
+        power-cut-torn
+
+The four rotation runs had `LUMEN_PROFILE=small` and `--nodes 66 --seed 76 no-fault rotate-credentials rotate-credentials-in-turn`,
+each on one such VM. No other rule failed in their 2.0 M acknowledged writes, which the sums below leave out.
+
+The paths are inferred from the nodes that received 90% of one Java client's bytes with no fault: all of 3 or 6 nodes (direct);
+22, 0 and 9 in the racks of 66 (forwarded); and 11 or 15 of 78, which have 26 replica sets (relayed).
+
+| Promise | Evidence, summed over the ten runs |
+|---|---|
+| P1, P2: durable, and kept through a crash of all nodes | 8 power cuts that drop or tear unflushed sectors, direct I/O included; 2 of them with an erased disk |
+| P1, P6: no success without a quorum | 96,871 operations |
+| P2, P3, P4, P7 | 16,362,010 reads |
+| P5 | 620,437 stale writes |
+| P6: a refused write never appears | 404,768 refused writes |
+| P8 | 545,694 keys, equal within 56 s of the audit's start |
+| P9 | 14,197 records on nodes that had just become ready |
+| Delete and reset, also through a client that is paused or killed in mid-request | 37,722 deletes, 11,391 resets, 1,505,457 reads |
+| Deleted values leave the files within 10 minutes, also on a home that was down | 2,022 keys, in 344 s; the search found all 7,820 live values |
+| Silent keys; a scan or export returns each key once | 3,262 listings; 3,271 scans |
+| A restore keeps values, receive times and tombstones | 82,455 rows and 1,980 tombstones |
+| Kafka: a committed offset is stored or is a dead letter, and an aborted record never appears | 136,200 records, and 2,727 invalid and 2,727 aborted ones; the worker and the broker were killed. Dead letters are only counted. |
+| A read orders the writes of a pipeline | 357,672 reads and 4,027,834 writes |
+| No Java client error while one node or rack fails; reads and overwrites on full nodes | 5,348,335 records |
+| No RESP or HTTP error from the other two racks meanwhile | 5,927,872 records |
+| No error at the start of a cluster and its clients | 714,011 records |
+| Writes go on with slow disks, also with a second home dead | 8 probes |
+| A node with a slow disk is `SLOW`, is evicted, and rejoins when restarted | `SLOW` after 50 s in 2 of 2 trials; 1 eviction |
+| `DOWN` after about 1, 6.2 and 30 s | 0.7, 6.7 and 30.3 s, for a killed, a cut-off and a paused node |
+| Eviction after 5 minutes, and rejoin | Both within 313 s |
+| `check-stop`, `maintenance`, `abort-change`, scrubbing | 3 rack restarts, and one trial each |
+| Data and exports of `5585528` and `8fcc7be` open whole | `test_upgrade.py` for each: 6 nodes and 60,000 keys, after SIGTERM and after SIGKILL |
+| Limits, errors, commands, roles and import columns | The 24 tests of `test_interface.py` |
+
+### Findings of this check
+
+| | Finding | State |
+|---|---|---|
+| B | A slow disk was never `SLOW`. | Fixed: 4 of 4 trials, on `24f6b09` and `f45c653` |
+| C | Relayed writes timed out when a rack was cut off. | Fixed: no Java client error in 4 such faults on dedicated VMs, on the same commits |
+| D | A new client's first requests failed. | None on `f45c653`, in 12 starts with that rule and 11 later clients. Shortly before that commit, 6 requests timed out in one start of 66 nodes, whose handshakes took 3 to 4 s. |
+| G | Deleting a token or the cluster secret, and reloading all nodes together, closes their connections at once. On `24f6b09`, 2 of 2 runs with 66 or 78 nodes had `UNAVAILABLE` for 2 s: 119 and 1,830 records. After `19dbbe2`, 4 of 10 rotations had 1 to 10 errors. The manual said that no request fails. | **Open.** On `f45c653`, 1 of 6 such rotations on 66 or 78 nodes had errors: 301 `TIMEOUT`s, and none through the Java client. Five rotations with 0.15 s between the nodes had none. The manual was narrowed to advise that. |
+| H | After 7 s cut off and a pause of 30 s, a node was `SLOW` for 24 s. With an eviction delay of 15 s it was evicted for 30 minutes, and the driver timed out (`24f6b09`). | Allowed. `detection-times` now requires the default delay. |
+| I | When a member and a joining node are killed at the start of a join, requests for moving partitions fail: 744 records of one Java client in run 2, and 21 in run 4. In run 4 that lasted for the 2 s in which the other joining nodes were still `VERIFYING`. | Open, like finding 7 of 0.1.0. The errors are explicit, and no rule forbids them. |
+
+On cores shared at a load average of 220 to 250, two runs with 78 and 66 nodes (`24f6b09`, `19dbbe2`) had about 1,700 and 800 Java client errors in their
+first minute, with no fault. That is why the large runs moved to dedicated VMs. Two other trial runs ended early because the
+new `scrub` fault required equal replicas right after a restart. One of them also reported 37 reads of Kafka records; the examples
+were from its last seconds, and the check records a Kafka write only at its commit.
+
+### Changed rules
+
+| Rule | Change | Reason |
+|---|---|---|
+| No reading after an acknowledged delete | A delete without a sequence is exempt if no earlier reply had shown a reading of the key. | In run 2, a paused client's first write of one key got `TIMEOUT`. Such a delete followed and was `SAVED`, a read found nothing, and then the write appeared, in 13 later reads. A write that timed out "may appear later", and deleting a key with no reading "changes nothing". So after a `TIMEOUT`, delete with the sequence. No second model has reviewed this change. |
+| Order of one key's writes (E) | No reordering in a call under 6 ms, the earliest hedge; at most 10% overall. It was none in any call. | The manual lets writes race when a coordinator is slow. With no fault, 135 of 34,518 were reordered on 78 nodes, and none of 112,604 on smaller rings. Only 2,629 were in calls under 6 ms. |
+| Three copies of a new key (F) | A home that reports itself full is exempt. Two copies are still required. | The manual lets the other two homes take the key. |
+
+Not shown:
+
+- A cluster across separate machines, more than 81 nodes, the job's rates, open-loop overload, and all latency figures.
+- Liveness of RESP and HTTP requests that got no reply within the client's 1 or 8 s, and of RESP and HTTP while racks fail in turn.
+- Kafka, full and slow disks, full memory and power cuts on 66 or 78 nodes.
+- Renewal of the certificate or authority, slow CPUs and links, and the systemd and Prometheus examples. The examples of
+  `5585528`'s manual were last run on `6e89686`.
+
+## Release candidate `6e89686`
 
 A third model, which wrote none of the product, extended the check from the manual and ran it on the tarball of
 commit `6e89686`, with TLS. It found **no violation of P1 to P9**, and none of delete, reset, silent, backup, Kafka or
