@@ -390,3 +390,30 @@ None is shipped: each uses up the margin to 25 ms, or is not repeatable, and non
   intrinsic. We changed nothing.
 - **One Java client with 64 KiB values** needed no change. Beside 0.1.0 it wrote 11,800 and 13,100 a second, against
   8,000 and 7,900. The reported regression came from comparing two sittings.
+
+### The goals, at commit `139182b`
+
+[docs/performance.md](../docs/performance.md) has this sitting. Two later commits changed the relay path, which three nodes do not use.
+
+| Goal | Three rounds | |
+|---|---|---|
+| 720,000 writes per server CPU-second | 610, 621 and 580 thousand; 44 to 49% of the prototype | Missed |
+| Write and read p99 of 25 ms in the pauses | At most 12.5 and 23.3 | Met |
+| Client plus server CPU 25% below 0.1.0 | 16, 13 and 12%, of which about 2 points are the load generator's | Missed |
+| 6 times Valkey without TLS | 3.6, 2.9, 3.3 | Missed |
+| 6 times Valkey with TLS | 6.4, (4.4, with missed copies), 5.1 | Missed |
+| Pipelined RESP at 70% of the Java client | 70, 63 and 57% | Missed |
+| 64 KiB writes as fast as 0.1.0 | 1.9, 1.8 and 1.6 times, but only the second with every third copy | Met in one valid run |
+
+The host was busier during the new commit's rounds: the VM waited 36 to 73 s for its CPUs in each, against 1 to 4 s in the
+shorter rounds of 0.1.0, Valkey and the prototype. The 680,000 above was a run of 20 s with no such wait.
+
+Not diagnosed:
+
+- At saturation one replica misses copies: 13% at 2.4 M small writes/s, and up to 5% with 64 KiB values. An open loop of 13,000
+  such values a second stays up to 1 s behind, although the closed loop exceeds that rate.
+- At 27,000 writes/s the nodes took 0.9 to 1.0 cores, and a lone Java write 1.7 to 1.9 ms. Commit `cefa4e7` had 0.7 cores and
+  1.3 to 1.5 ms on a quiet host, in another sitting. The two were not run alternately, so a regression is not excluded.
+
+The reconnect storm was not repeated, and has left the manual. Its last figures: 10,000 TLS clients were back 8.8, 8.7 and
+11.1 s after the kill, and a Java client's write p99 in the worst second was 25, 10 and 15 ms.
