@@ -136,3 +136,16 @@ the 32-core VM with load averages of up to 230.
 | `repair-cost 200000 --never-block`, against `repair-cost 8` | 1,303,000 against 1,396,000 writes: 6.7% less (goal 10%) |
 | `rolling-restart 11`, with 50 clients | No failure in 3.5 M writes |
 | `silent-keys 600` | No failure in 16.2 M writes |
+
+## 12 machines at f45c653
+
+Each node was pinned to one core of an 8-core machine. One run each.
+
+| Fault | Result |
+|---|---|
+| Every disk at 5 MiB/s for 70 s, then 1.6 MiB/s for 70 s; 8 clients with `--never-block` | 85,989 and 26,060 writes/s. 1,484 `TIMEOUT`s beside 15.1 M writes. A separate reader of its own 1,000 keys had no error. No request that was due after the cap was lifted failed. |
+| One disk at 4 MiB/s (about 17,600 writes/s), and a second home killed after 40 s | 9,166, 16,321, 16,405, 14,910 and 17,944 writes/s in the first five seconds. It was 80% only after 3 s before. No `TIMEOUT`. |
+
+In the second run each set had its own client process, so it does not show isolation within one client. The earlier run above and
+`SlowHomeTest` do. One other set kept a p99 of 5 to 9 ms. The two on another load machine had 20 to 77 ms from 20 s before the
+kill until 4 s after it, which was not traced.
