@@ -185,3 +185,7 @@ RESP is slower because replies leave in order, so every command waits for the sl
 
 Both 30-minute runs, with and without `--at-memory-limit`, had 0 violations, with 17,560 deletes, 7,578 resets and 89,210
 `silent` operations between them. The replicas were equal 26 and 33 s after the load.
+
+## Commit f45c653
+
+Both 30-minute runs had 179 faults and 0 violations. The replicas were equal 16 and 30 s after the load.

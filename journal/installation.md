@@ -23,10 +23,11 @@ The import, the layout and the legibility of the panels remain unchecked.
 
 Each run had a new root from `debootstrap --variant=minbase bookworm` (88 packages), with Temurin 25 and Maven 3.8.8 unpacked in
 `/opt`, an empty Maven repository and a fresh clone. It ran as root in a chroot, on 12 cores of a busy machine.
-`bin/lumen demo` passed in all three, with 0 errors. **No single run of `scripts/test` is known to have passed there.**
+`bin/lumen demo` passed in all four, with 0 errors.
 
 | Commit | `scripts/test` |
 |---|---|
 | fbd919b | 1,539 of 1,541 tests passed, in 26 minutes. `TlsExamplesIT` lacked curl, which the script now installs. One case of `ConnectionFaultIT` was skipped, because a chroot cannot create a user namespace; it passes outside. |
 | 6e6ad65 | It stopped after the unit tests: `MutationTest` showed [a product defect](admission.md#new-keys-beside-a-home-that-is-catching-up). `TlsExamplesIT` passed alone in that root. |
-| a894284 (the demo at 6ee62eb) | With `-Dmaven.test.failure.ignore`. All unit, simulator and Kafka tests passed (1,403). The multi-process tests were still running, with no failure, when this was written. |
+| a894284 (the demo at 6ee62eb) | With `-Dmaven.test.failure.ignore`. All unit, simulator and Kafka tests passed (1,403). It was interrupted in the multi-process tests, with no failure. |
+| 5cb6e9d | **It passed,** with all lint: 1,625 tests, of which the same one was skipped. |

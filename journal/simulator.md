@@ -185,3 +185,19 @@ Not changed: in 9779, `RemoteDirectory` polled one address at a time for up to 6
 at a reused seed address. The client recovered 100 ms after the hold ended.
 
 Seeds 1 to 10,000 pass at d3b3134.
+
+## Seeds from 7d6ad20 to f45c653
+
+| Commit | Seeds | Failed | Causes |
+|---|---|---|---|
+| 7d6ad20 | 4,000 | 0 | |
+| 1ea4642 | 3,500 | 29, 404, 1680 | `SeedRun` did not wait for a rightful eviction ([test changes](test-changes.md)) |
+| 19dbbe2 | 10,000 | 2041, 5188, 8715, 8993 | [A slow relay](relays.md#a-relay-that-is-itself-the-limit); see below; the checker; [forwarded credit](flow-control.md) |
+| 1243477 | 10,000 | 5821, 8715 | A slow relay; the checker |
+| d138810, and again fd6c1b7 | 10,000 | 8715 | The checker |
+
+f45c653 only adds the exemption for 8715, whose client reaches no address that it knows. That seed was rerun and passes.
+
+**Seed 5188 was not fixed; later commits reorder it.** All its nodes were at their memory limit, and the copies of two ring changes
+stalled in turn. Each was aborted within 60 s and had a growing backoff, but one often began as the other ended, so the ring was
+joint for four of five minutes. We did not trace why the check also failed during the one stable minute.

@@ -311,3 +311,9 @@ Recorded by the author of the changes; [flow-control.md](flow-control.md) has th
 | `SharedHomeTest` | Forwarding clients must get 80% of the slow home, as direct ones must. |
 | `SimulatedThread` | A limited thread reads 8 sockets in a turn instead of all, because the node's event loop now does. The CPU cases at 10,000 need this. The costs are unchanged. |
 | `ClusterPauseTest` | Unchanged. The requirement counts from the end of the backlog, which the test measures. |
+
+## The independent check's rule for a first write
+
+A model that did not write `may_precede_first_reading` read it. It exempts a delete without a sequence only if no acknowledged
+write and no read had shown a reading before the delete began. Such a delete writes nothing, and a write that has timed out may
+appear later (P6). The exemption is right.
