@@ -225,10 +225,6 @@ final class OperationQueue implements Operation.Listener, Backlog.Queue {
     if (latencies.hasConverged(attempt.route) || attempt.isStalled(nowNanos)) {
       tracker.requestStandbyLinks();
     }
-    if (attempt.isPartlyAnswered() && kind.isRelayed()) {
-      // Its partial replies hide its lag from the choice of the next routes.
-      tracker.recordRefusal(attempt.route, nowNanos);
-    }
     int route = routes.selectHedgeRoute(operation, attempt, nowNanos);
     if (route == RouteSelector.NO_ROUTE) {
       if (attempt.isStalled(nowNanos) && HoldPolicy.mustHandBack(operation, nowNanos)) {

@@ -67,12 +67,12 @@ final class RouteSelector {
   }
 
   /**
-   * A node that has answered in part is waiting for other nodes. If that lasts, the cause may still
-   * be its own: it may be short of CPU, or cut off from nodes that this sender reaches.
+   * A relay that has answered in part hedges the rest itself, or hands it back. A home cannot: it
+   * may be cut off from the other two, which this sender may reach.
    */
   boolean isLate(Operation.Attempt attempt, long nowNanos) {
     return attempt.isPartlyAnswered()
-        ? attempt.isStalled(nowNanos)
+        ? !kind.isRelayed() && attempt.isStalled(nowNanos)
         : getWaitedNanos(attempt, nowNanos) > getHedgeDelayNanos(attempt.route);
   }
 
