@@ -338,3 +338,46 @@ Moved from the manual. Runs of 10 to 26 s, after 12 to 30 s at the full rate.
 One run overlapped a file copy to the machines: 0 errors, write p50 24 ms, and p99 165 ms on the median load machine and
 4,293 ms over all. docs/scale.md has its repetition. The prototype was not run on these machines. On 300 machines it
 reports one p99 for each load machine and no histogram, so only the median machines are compared.
+
+## Release 0.2.0
+
+[docs/scale.md](../docs/scale.md) has the figures, and [this page](fleet-earlier-figures.md) those that it had before. The hosts were
+far noisier than then, and six of the machines were lost within 30 minutes, among them that of the steady hour.
+
+| Commit | Runs | Conditions |
+|---|---|---|
+| 19dbbe2 | The rack cut with 200 clients | A build with counters. 49,000 of the errors were `OVERLOADED` from relays. |
+| ff02a53 | The burst | Clients of that build with counters, on nodes of 19dbbe2 |
+| 1243477 | 200 clients, 3 times the load, RESP, HTTP | Our own seeds, checks and 1,008 nodes loaded up to 176 other cores meanwhile, which was a mistake. One load machine was lost with its results for 3 times the load and cluster-aware RESP. The runs at 3 times the load had 90 s of warm-up. |
+| f45c653 | Sharded, the prototype, the rack restart, 20 clients, the rack cut and power cut, 15 machines, 1,000 nodes, steady load | The prototype's p99 is over 16 of its 20 clients, with commits and a linger of 2 ms. The rack restart's is over 17. |
+
+Two runs of 1243477 were repeated because of that other load. 20 clients on new nodes had a p99 of 684 ms, and **10,790 errors** in
+their first 3 s, all on a load machine with 49% steal time. Sharded clients had 102 ms over 19 load machines, 24 ms for a paused
+node's keys and 52 ms for a killed node's.
+
+### Is the higher p99 a regression?
+
+Three rings of 99 nodes ran at once on interleaved machines, each with 13 clients with all keys, for 45 s after 90 s. One run.
+
+| Build | Write p50 | Write p99 | Median load machine |
+|---|---|---|---|
+| 5b291d2 | 37 | 113 | 96 |
+| f45c653 | 33 | 122 | 102 |
+| The same without the limit of 8 sockets for each turn | 47 | 268 | 261 |
+
+So the forwarded path shows none. The relayed path and RESP were not compared, and the third ring may have had a slow machine.
+
+### 1,000 clients on 40 machines
+
+All three runs had nodes of f45c653, and lasted 35 s.
+
+| Clients | Nodes | Errors | Course |
+|---|---|---|---|
+| f45c653 | A rack had restarted 90 s before; two machines were lost at about that time | 5.9 M | They rose tenfold after 10 s, and stayed. |
+| f45c653 | 100 s after a power cut | 11.0 M | No recovery |
+| 1243477, on 39 of the machines | 100 s later | 3.1 M | They fell steadily, and ended after 33 s. |
+
+The two clients differ only in d138810, which hedges stalled relayed frames and so opens and uses three times the links. The nodes
+were also warmer in the last run, so this is no proof. **f182f09 reverts that commit,** because an overload that does not end is worse
+than a slow relay. The same load had only 137,815 errors with an early form of 7d6ad20, on warm nodes of another cluster, so a further regression
+is not excluded.

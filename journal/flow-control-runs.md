@@ -149,3 +149,18 @@ Each node was pinned to one core of an 8-core machine. One run each.
 In the second run each set had its own client process, so it does not show isolation within one client. The earlier run above and
 `SlowHomeTest` do. One other set kept a p99 of 5 to 9 ms. The two on another load machine had 20 to 77 ms from 20 s before the
 kill until 4 s after it, which was not traced.
+
+## A slow home beside controls, at f45c653
+
+15 two-core machines, 27,000 writes/s for each of five replica sets, each from its own direct client. Three nodes of one rack became
+slow together. The windows are 26 s before the faults, and 33 s from 17 s after them. One run, with 0 errors.
+
+| Home | Write p99 before; after, ms | Ratio |
+|---|---|---|
+| Disk at 1 MiB/s | 13.1; 12.1 | 0.93 |
+| 2% of a core | 10.9; 13.0 | 1.19 |
+| Link at 35 Mbit/s | 10.9; 30.8 | **2.8** |
+| Two healthy sets | 14.1; 10.2, and 6.1; 6.6 | 0.73 and 1.08 |
+
+So the miss is real for a slow link, whose p50 also rose from 4.6 to 7.1 ms. Untested guess: the client takes that home for cut off,
+and forwards.

@@ -99,7 +99,7 @@ That reply stopped every hedge, at the relay and at the client. Now a partly ans
 relay that has no other home to try hands the records back at 40% of the timeout.
 
 - At first, the client did not hedge a partly answered relayed attempt, because it cannot tell a cut-off rack from a saturated
-  replica set, whose load it would raise. The seeds below reversed that.
+  replica set, whose load it would raise. See below.
 - Letting a sender also bypass a relay whose attempt has stalled failed `SlowRelayTest` (124 failures). The probable cause is that
   the emptied queue got its whole credit again, so the slow relay was replaced later.
 
@@ -110,8 +110,8 @@ and hid its lag, so it kept accepting records, and 3.8 s later refused keys whos
 
 | Change | Result |
 |---|---|
-| A partly answered relayed attempt is hedged after 1 s, and its relay is avoided | Seed 2041 passes with this change alone. No seed of 10,000 fails in the product. |
-| A relay sends no empty partial reply while most of its queues wait | The same. Its own gain is not shown: each change reorders seed 5821 into another scenario. |
+| A partly answered relayed attempt is hedged after 1 s, and its relay is avoided | Seed 2041 passes with this change alone. No seed of 10,000 fails in the product. **[Reverted](fleet.md#1000-clients-on-40-machines).** |
+| A relay sends no empty partial reply while most of its queues wait | Shipped. On 19dbbe2, seed 2041 passes with this change alone too. Each change reorders seed 5821 into another scenario, so that case is not shown to be fixed. |
 
 Handing back every record that has waited for credit for 2 s was not built. Under uniform overload, every client would then open
 links to all homes.
