@@ -41,7 +41,7 @@ public enum Problem {
   DISK_FULL(
       Effect.REFUSES_NEW_KEYS,
       "its disk is full, so it refuses new keys",
-      "free space on the volume, enlarge it, or add a node to each rack"),
+      "free space or inodes on the volume, enlarge it, or add a node to each rack"),
   MEMORY_FULL(
       Effect.REFUSES_NEW_KEYS,
       "its table is at the memory limit, so it refuses new keys",

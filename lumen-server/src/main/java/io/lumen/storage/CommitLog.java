@@ -2,9 +2,14 @@ package io.lumen.storage;
 
 import io.lumen.network.Scheduler;
 import io.lumen.storage.Checkpoints.Checkpoint;
+import io.lumen.storage.Segments.Segment;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -217,9 +222,61 @@ final class CommitLog {
           "The range is live: from=%d, to=%d, startPosition=%d, endPosition=%d"
               .formatted(from, to, startPosition, endPosition));
     }
+    return tryChangeFiles(
+        from,
+        () -> disk.zeroRange(segment.getFileName(), from - segment.start(), to - from),
+        completion);
+  }
+
+  /**
+   * Starts to allocate again each missing or truncated segment beyond the end of the log, or
+   * returns false if the files are being changed. Such damage to the segment being written stops
+   * the log.
+   *
+   * @param completion receives the segments that were allocated again
+   */
+  boolean tryRestoreSegments(Consumer<List<Segment>> completion) {
+    long end = endPosition;
+    List<Segment> required = segments.getOverlapping(end, Long.MAX_VALUE);
+    long unwrittenStart =
+        required.stream()
+            .mapToLong(Segment::start)
+            .filter(start -> start >= end)
+            .min()
+            .orElse(Long.MAX_VALUE);
+    List<Segment> restored = new ArrayList<>();
+    return tryChangeFiles(
+        unwrittenStart,
+        () -> {
+          Map<String, Long> fileSizes = disk.listFiles();
+          for (Segment segment : required) {
+            if (!segment.isWholeIn(fileSizes)) {
+              if (segment.start() < end) {
+                // With zeros in its place, the next start would take the loss for a torn tail.
+                throw new StorageException(
+                    "The segment being written is missing or truncated: path="
+                        + disk.getPath(segment.getFileName()));
+              }
+              disk.allocateFile(segment.getFileName(), segment.getSize());
+              restored.add(segment);
+            }
+          }
+        },
+        () -> completion.accept(restored));
+  }
+
+  /** Reports that {@code [from, to)} could not be read back. */
+  void markDamaged(long from, long to) {
+    pool.markDamaged(from, to);
+  }
+
+  /**
+   * Holds the commits that reach {@code from} meanwhile, unless that is before the end of the log.
+   */
+  private boolean tryChangeFiles(long from, Runnable operation, Runnable completion) {
     boolean isStarted =
         pool.tryRunExclusively(
-            () -> disk.zeroRange(segment.getFileName(), from - segment.start(), to - from),
+            operation,
             () -> {
               zeroingStart = Long.MAX_VALUE;
               completion.run();

@@ -1,5 +1,7 @@
 package io.lumen.storage;
 
+import io.lumen.protocol.ByteSink;
+import io.lumen.protocol.ByteSource;
 import io.lumen.storage.Identity.CleanStop;
 import io.lumen.storage.Identity.LogRange;
 import java.util.List;
@@ -16,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * same content as at the clean stop, so the declaration restores the disk ID of that stop.
  */
 final class DataDirectory {
-  /** An empty file that exists only between a clean stop and the next start. */
+  /** Exists only between a clean stop and the next start. It may hold the last commit's number. */
   private static final String CLEAN_STOP_FILE_NAME = "clean-stop";
 
   private final Disk disk;
@@ -61,7 +63,9 @@ final class DataDirectory {
                 + " without the declaration to take a new disk ID: missingPath="
                 + disk.getPath(CLEAN_STOP_FILE_NAME));
       }
-      String damageReason = recovery.findNewDamage(stored.knownDamage());
+      String damageReason =
+          recovery.findNewDamage(
+              stored.knownDamage(), isCleanlyStopped ? readCleanStopCommit() : 0);
       if (damageReason != null) {
         lossReason = damageReason;
         diskId = createId();
@@ -105,8 +109,19 @@ final class DataDirectory {
     identity = replacement;
   }
 
-  void markCleanStop() {
-    disk.writeFile(CLEAN_STOP_FILE_NAME, new byte[0]);
+  void markCleanStop(long durableCommit) {
+    try {
+      disk.writeFile(CLEAN_STOP_FILE_NAME, new ByteSink().putLong(durableCommit).toArray());
+    } catch (DiskFullException e) {
+      // A full disk is a reason to move the directory, which needs the file. An empty one takes no
+      // block.
+      disk.writeFile(CLEAN_STOP_FILE_NAME, new byte[0]);
+    }
+  }
+
+  private long readCleanStopCommit() {
+    byte[] content = disk.readFile(CLEAN_STOP_FILE_NAME);
+    return content.length == Long.BYTES ? new ByteSource(content).getLong() : 0;
   }
 
   private void checkOwner(String setting, String storedValue, String configuredValue) {

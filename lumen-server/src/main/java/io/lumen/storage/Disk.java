@@ -30,7 +30,7 @@ public interface Disk extends AutoCloseable {
     return fingerprint.equals(getFingerprint());
   }
 
-  /** Returns the size in bytes of each file, by name. */
+  /** Returns the size in bytes of each file, by name. It throws rather than omit a file. */
   SortedMap<String, Long> listFiles();
 
   /** Returns how many more bytes the file system could allocate. */
@@ -39,7 +39,11 @@ public interface Disk extends AutoCloseable {
   /** Returns the whole content of a small file, from the device. */
   byte[] readFile(String fileName);
 
-  /** Creates or replaces a small file. */
+  /**
+   * Creates or replaces a small file.
+   *
+   * @throws DiskFullException if there is no space; the file is then unchanged
+   */
   void writeFile(String fileName, byte[] content);
 
   /**
@@ -49,6 +53,11 @@ public interface Disk extends AutoCloseable {
    */
   void allocateFile(String fileName, long sizeBytes);
 
+  /**
+   * Renames a file.
+   *
+   * @throws DiskFullException if there is no space; the directory is then unchanged
+   */
   void renameFile(String fileName, String newFileName);
 
   void deleteFile(String fileName);
@@ -64,7 +73,8 @@ public interface Disk extends AutoCloseable {
 
   /**
    * Writes and fsyncs asynchronously, then passes null or the failure to {@code completion}. The
-   * caller keeps the buffers unchanged until then, and starts one commit at a time.
+   * caller keeps the buffers unchanged until then, and starts one commit at a time. It fails if a
+   * written file has been deleted, replaced or truncated.
    */
   void commit(List<Write> writes, Consumer<@Nullable Throwable> completion);
 

@@ -102,6 +102,21 @@ public final class Libc {
     return error == 0;
   }
 
+  /**
+   * Returns whether the JDK threw {@code failure} for ENOSPC or EDQUOT, whose texts depend on the
+   * locale.
+   */
+  static boolean isOutOfSpace(IOException failure) {
+    String message = String.valueOf(failure.getMessage());
+    return message.endsWith(describeError(ENOSPC)) || message.endsWith(describeError(EDQUOT));
+  }
+
+  private static String describeError(int errno) {
+    return MemorySegment.ofAddress(call("strerror", errno, 0, 0, 0, 0))
+        .reinterpret(Long.MAX_VALUE)
+        .getString(0);
+  }
+
   /** Returns whether the file has a birth time. If not, the JDK substitutes its mtime. */
   static boolean hasBirthTime(Path file) {
     try (Arena arena = Arena.ofConfined()) {

@@ -3,6 +3,7 @@ package io.lumen.storage;
 import io.lumen.storage.Segments.Segment;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Finds and validates commits through a window of the log. Missing segments read as zeros. */
@@ -30,18 +31,25 @@ final class LogReader implements AutoCloseable {
     window = memory.allocate(readAheadBytes, true);
   }
 
-  /** Returns the valid commit with the highest position, and from then on accepts only its log. */
-  @Nullable CommitHeader findLastCommit() {
+  /**
+   * Returns the valid commit with the highest position, and from then on accepts only its log.
+   *
+   * @param laterHeaders receives each valid header after it, whose payload is invalid
+   */
+  @Nullable CommitHeader findLastCommit(List<CommitHeader> laterHeaders) {
     for (Segment segment : segments.getAll().reversed()) {
       for (long end = segment.end(); end > segment.start(); end -= Disk.BLOCK_BYTES) {
         long position = end - Disk.BLOCK_BYTES;
         if (position < windowStart || end > windowEnd) {
           fillWindow(Math.max(segment.start(), end - readAheadBytes), end);
         }
-        CommitHeader header = readCommit(position);
+        CommitHeader header = readHeader(position);
         if (header != null) {
-          logId = header.logId();
-          return header;
+          if (hasValidPayload(header)) {
+            logId = header.logId();
+            return header;
+          }
+          laterHeaders.add(header);
         }
       }
     }
@@ -78,6 +86,11 @@ final class LogReader implements AutoCloseable {
   }
 
   private @Nullable CommitHeader readCommit(long position) {
+    CommitHeader header = readHeader(position);
+    return header != null && hasValidPayload(header) ? header : null;
+  }
+
+  private @Nullable CommitHeader readHeader(long position) {
     require(position, Disk.BLOCK_BYTES);
     CommitHeader header = CommitHeader.decode(window, (int) (position - windowStart));
     if (header == null
@@ -89,10 +102,14 @@ final class LogReader implements AutoCloseable {
       String fileName = segments.getOverlapping(position, position + 1).getFirst().getFileName();
       Identity.checkFormatVersion(header.formatVersion(), disk.getPath(fileName));
     }
-    require(position, header.getSize());
+    return header;
+  }
+
+  private boolean hasValidPayload(CommitHeader header) {
+    require(header.position(), header.getSize());
     ByteBuffer payload = getPayload(header);
     int checksum = CommitHeader.computeChecksum(payload, 0, payload.capacity());
-    return checksum == header.payloadChecksum() ? header : null;
+    return checksum == header.payloadChecksum();
   }
 
   private void require(long position, int length) {

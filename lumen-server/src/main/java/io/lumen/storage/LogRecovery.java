@@ -13,9 +13,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * Rebuilds the tables from the log.
  *
- * <p>The last valid commit ends the log and names its start. Whatever follows it is a torn tail.
- * Whatever is invalid between the start and that commit is damage, because a commit is written only
- * after the previous one is durable.
+ * <p>The last valid commit ends the log and names its start. A commit is written only after the
+ * previous one is durable, so whatever is invalid before a valid header is damage. Only the commit
+ * after the last valid one can be a torn tail.
  */
 final class LogRecovery {
   private final Disk disk;
@@ -25,6 +25,10 @@ final class LogRecovery {
   private final Segments segments;
   private final Checkpoints checkpoints;
   private final List<LogRange> damage = new ArrayList<>();
+
+  /** The valid headers beyond the end of the log, each of which proves the loss of a commit. */
+  private final List<CommitHeader> laterHeaders = new ArrayList<>();
+
   private @Nullable CommitHeader lastCommit;
   private long logId;
 
@@ -68,8 +72,10 @@ final class LogRecovery {
   /** Applies every readable live commit. It changes no file. */
   void replay(long expectedLogId) {
     try (LogReader reader = new LogReader(disk, segments, config, expectedLogId)) {
-      lastCommit = reader.findLastCommit();
+      lastCommit = reader.findLastCommit(laterHeaders);
       logId = lastCommit == null ? expectedLogId : lastCommit.logId();
+      laterHeaders.removeIf(
+          header -> header.logId() != logId || header.position() <= getEndPosition());
       RecordBatch batch = new RecordBatch();
       for (long position = getStartPosition(); position < getEndPosition(); ) {
         CommitHeader header = reader.findNextCommit(position, getEndPosition());
@@ -88,8 +94,12 @@ final class LogRecovery {
     }
   }
 
-  /** Describes a loss of commits that {@code knownDamage} does not cover, or returns null. */
-  @Nullable String findNewDamage(List<LogRange> knownDamage) {
+  /**
+   * Describes a loss of commits that {@code knownDamage} does not cover, or returns null.
+   *
+   * @param cleanStopCommit the commit that a clean stop recorded as durable, or 0
+   */
+  @Nullable String findNewDamage(List<LogRange> knownDamage, long cleanStopCommit) {
     for (LogRange range : damage) {
       if (knownDamage.stream().noneMatch(known -> known.contains(range))) {
         List<Segment> damaged = segments.getOverlapping(range.from(), range.to());
@@ -107,11 +117,32 @@ final class LogRecovery {
       String fileName = new Segment(contiguousEnd, contiguousEnd).getFileName();
       return "Missing segment, or the one before it is truncated: path=" + disk.getPath(fileName);
     }
+    long durableCommit =
+        Math.max(
+            cleanStopCommit, laterHeaders.isEmpty() ? 0 : laterHeaders.getFirst().commit() - 1);
+    if (durableCommit > getCommit()) {
+      return "Corrupt commits at the end of the log: path=%s, lastValidCommit=%d, durableCommit=%d"
+          .formatted(
+              disk.getPath(getSegmentAt(getEndPosition()).getFileName()),
+              getCommit(),
+              durableCommit);
+    }
     return null;
   }
 
-  /** Makes the last commit durable, and deletes the segments that appending could not reach. */
+  private Segment getSegmentAt(long position) {
+    return segments.getOverlapping(position, position + 1).getFirst();
+  }
+
+  /**
+   * Makes the last commit durable, erases the headers of lost commits, and deletes the segments
+   * that appending could not reach.
+   */
   void prepareForAppending() {
+    for (CommitHeader header : laterHeaders) {
+      Segment segment = getSegmentAt(header.position());
+      disk.zeroRange(segment.getFileName(), header.position() - segment.start(), Disk.BLOCK_BYTES);
+    }
     long contiguousEnd = getContiguousEnd();
     for (Segment segment : segments.getAll().reversed()) {
       if (segment.start() >= contiguousEnd) {

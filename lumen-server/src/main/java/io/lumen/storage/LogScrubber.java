@@ -16,9 +16,10 @@ import org.slf4j.LoggerFactory;
 /**
  * Rereads everything that recovery would need, and has damaged parts rewritten from memory.
  *
- * <p>A pass reads the identity file, and then the commits that were durable at its start, one chunk
- * at a time on the disk's background thread. The {@link LogCleaner} retires a damaged commit, which
- * is never overwritten in place. A pass completes only when that retirement is durable.
+ * <p>A pass checks that the segments ahead of the log exist. It reads the identity file, and then
+ * the commits that were durable at its start, one chunk at a time on the disk's background thread.
+ * The {@link LogCleaner} retires a damaged commit, which is never overwritten in place. A pass
+ * completes only when that retirement is durable.
  */
 public final class LogScrubber {
   private static final Logger LOG = LoggerFactory.getLogger(LogScrubber.class);
@@ -107,6 +108,21 @@ public final class LogScrubber {
     isPassRequested = ++startedPass <= requestedPass;
     verifier = createVerifier(log.getStartPosition());
     passEnd = log.getDurableEnd();
+    restoreSegments();
+  }
+
+  private void restoreSegments() {
+    if (!log.tryRestoreSegments(this::onSegmentsRestored)) {
+      schedule(RETIREMENT_POLL_NANOS, this::restoreSegments);
+    }
+  }
+
+  private void onSegmentsRestored(List<Segment> restored) {
+    for (Segment segment : restored) {
+      reportDamage(
+          new StorageException(
+              "Missing or truncated segment: path=" + disk.getPath(segment.getFileName())));
+    }
     disk.runInBackground(this::verifyIdentity, this::onIdentityVerified);
   }
 
@@ -188,6 +204,7 @@ public final class LogScrubber {
     scrubbedBytes += length;
     if (failure != null && verifier.getVerifiedEnd() >= log.getStartPosition()) {
       Checkpoint end = log.findCheckpointAfter(verifier.getVerifiedEnd());
+      log.markDamaged(verifier.getVerifiedEnd(), end.position());
       if (end.position() > cleaner.getDamageEnd() && reportDamage(failure)) {
         cleaner.retireDamage(end.position());
         log.requireCommit();

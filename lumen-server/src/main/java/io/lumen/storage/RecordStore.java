@@ -421,7 +421,7 @@ public final class RecordStore implements AutoCloseable {
         isCommitInFlight() && eventLoop.getNanos() - getCommitStartNanos() > HUNG_COMMIT_NANOS;
     try (disk) {
       if (!log.isStopped() && !isHung) {
-        directory.markCleanStop();
+        directory.markCleanStop(log.getDurableCommit());
       }
     } finally {
       log.close();

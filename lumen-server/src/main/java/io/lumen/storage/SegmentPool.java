@@ -3,7 +3,10 @@ package io.lumen.storage;
 import io.lumen.network.Scheduler;
 import io.lumen.protocol.Frame;
 import io.lumen.storage.Segments.Segment;
+import java.util.HashSet;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -25,6 +28,9 @@ final class SegmentPool {
 
   /** Receives null after each change that may have added space, or a fatal failure. */
   private final Consumer<@Nullable Throwable> listener;
+
+  /** The segments in which the scrub has found damage, which may be a bad sector. */
+  private final Set<Segment> damagedSegments = new HashSet<>();
 
   private long retiredEnd;
   private long requiredEnd;
@@ -149,6 +155,11 @@ final class SegmentPool {
     return true;
   }
 
+  /** Has the segments that hold a part of {@code [from, to)} overwritten before their reuse. */
+  void markDamaged(long from, long to) {
+    damagedSegments.addAll(segments.getOverlapping(from, to));
+  }
+
   void stop() {
     isStopped = true;
   }
@@ -185,14 +196,48 @@ final class SegmentPool {
         start(() -> disk.deleteFile(oldest.getFileName()), oldest, null);
       }
     } else if (isReusable) {
-      Segment next = createNextSegment(oldest.getSize());
-      start(() -> disk.renameFile(oldest.getFileName(), next.getFileName()), oldest, next);
+      startRecycling(oldest);
     } else if (isRetired) {
       start(() -> disk.deleteFile(oldest.getFileName()), oldest, null);
     } else if (!isRetryScheduled) {
       Segment next =
           createNextSegment(isDiskFull ? config.minSegmentBytes() : getTargetSegmentBytes());
       start(() -> disk.allocateFile(next.getFileName(), next.getSize()), null, next);
+    }
+  }
+
+  private void startRecycling(Segment oldest) {
+    Segment next = createNextSegment(oldest.getSize());
+    boolean isDamaged = damagedSegments.contains(oldest);
+    var isRecycled = new AtomicBoolean();
+    isBusy = true;
+    disk.runInBackground(
+        () -> {
+          isRecycled.set(tryRecycle(oldest, next, isDamaged));
+          if (!isRecycled.get()) {
+            disk.deleteFile(oldest.getFileName());
+          }
+        },
+        failure -> finish(failure, oldest, isRecycled.get() ? next : null));
+  }
+
+  /**
+   * Runs on the background thread. Returns false if the file is not whole, or cannot be renamed.
+   */
+  private boolean tryRecycle(Segment oldest, Segment next, boolean isDamaged) {
+    if (!oldest.isWholeIn(disk.listFiles())) {
+      return false;
+    }
+    if (isDamaged) {
+      // A start reads every block beyond the end of the log, and only a write replaces a bad
+      // sector.
+      disk.zeroRange(oldest.getFileName(), 0, oldest.getSize());
+    }
+    try {
+      disk.renameFile(oldest.getFileName(), next.getFileName());
+      return true;
+    } catch (DiskFullException e) {
+      return false;
     }
   }
 
@@ -214,6 +259,7 @@ final class SegmentPool {
         isDiskFull = false;
       } else {
         segments.remove(removed);
+        damagedSegments.remove(removed);
       }
       if (added != null) {
         segments.add(added);

@@ -25,6 +25,11 @@ final class Segments {
     long getSize() {
       return end - start;
     }
+
+    /** Returns whether the result of {@link Disk#listFiles} has this segment at its full size. */
+    boolean isWholeIn(Map<String, Long> fileSizes) {
+      return fileSizes.getOrDefault(getFileName(), 0L) >= getSize();
+    }
   }
 
   private static final Pattern FILE_NAME = Pattern.compile("segment-([0-7][0-9a-f]{12}000)\\.log");

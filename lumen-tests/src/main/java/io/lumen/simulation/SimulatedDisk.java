@@ -224,6 +224,16 @@ public final class SimulatedDisk {
     files.put(fileName, getFile(fileName).copy(sizeBytes));
   }
 
+  /**
+   * Truncates a file, or deletes it if {@code sizeBytes} is negative, without ending the process.
+   */
+  public void damageOpenFile(String fileName, long sizeBytes) {
+    SimulatedFile file = removeFile(fileName);
+    if (sizeBytes >= 0) {
+      files.put(fileName, file.copy(sizeBytes));
+    }
+  }
+
   /** Returns the size in bytes of each file, by name. */
   public SortedMap<String, Long> listFiles() {
     SortedMap<String, Long> sizes = new TreeMap<>();
@@ -329,7 +339,7 @@ public final class SimulatedDisk {
 
     @Override
     public void deleteFile(String fileName) {
-      change(fileName, () -> removeFile(fileName));
+      change(fileName, () -> files.remove(fileName));
     }
 
     @Override
@@ -340,6 +350,9 @@ public final class SimulatedDisk {
     @Override
     public void read(String fileName, long offset, ByteBuffer target) {
       readBytes += target.remaining();
+      if (offset + target.remaining() > getFile(fileName).getSizeBytes()) {
+        throw new StorageException("End of file: path=" + getPath(fileName));
+      }
       getFile(fileName).read(offset, target);
     }
 

@@ -11,10 +11,12 @@ import io.lumen.cli.CommandResult;
 import io.lumen.cluster.FreePorts;
 import io.lumen.simulation.BlockingScheduler;
 import io.lumen.storage.Disk;
+import io.lumen.storage.DiskFullException;
 import io.lumen.storage.FileDisk;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -78,6 +80,57 @@ class EnvironmentIT extends ClusterTestBase {
           cause -> failure.complete(Optional.ofNullable(cause)));
       scheduler.runUntil(failure::isDone);
       assertThat(failure.join()).isEmpty();
+    }
+  }
+
+  @Test
+  void holdsTheLockOnAFileSystemWithoutBirthTimes() throws Exception {
+    Path data = mountImage("mkfs.ext4 -q -I 128", "64m").resolve("data");
+    FileDisk disk = closeAfterTest(FileDisk.open(data, scheduler));
+
+    assertThat(disk.getFingerprint()).contains("#");
+
+    String probe =
+        "import fcntl, sys; fcntl.lockf(open(sys.argv[1], 'a'), fcntl.LOCK_EX | fcntl.LOCK_NB)";
+    runProcess(createProcess("/usr/bin/python3", "-c", probe, data.resolve("fingerprint")))
+        .assertFailure("BlockingIOError");
+  }
+
+  @Test
+  void lackOfInodesIsAFullDisk() throws Exception {
+    Path mountPoint = mountImage("mkfs.ext4 -q -N 64", "64m");
+    FileDisk disk = closeAfterTest(FileDisk.open(mountPoint.resolve("data"), scheduler));
+    runProcess(createProcess("sh", "-c", "cd \"$0\" && touch $(seq 200)", mountPoint))
+        .assertFailure("No space left");
+
+    assertThatThrownBy(() -> disk.allocateFile("segment", 1 << 20))
+        .isInstanceOf(DiskFullException.class);
+
+    disk.writeFile("identity", new byte[] {1});
+    assertThat(disk.readFile("identity")).containsExactly(1);
+  }
+
+  /** Whether a rename needs a new directory block depends on the number of entries. */
+  @Test
+  void fullXfsVolumeRenamesASegment() throws Exception {
+    Path mountPoint = mountImage("mkfs.xfs -q", "320m");
+    List<FileDisk> disks = new ArrayList<>();
+    for (int fileCount = 1; fileCount < 100; fileCount++) {
+      Path data = mountPoint.resolve("data-" + fileCount);
+      disks.add(closeAfterTest(FileDisk.open(data, scheduler)));
+      for (int index = 0; index < fileCount; index++) {
+        Files.createFile(data.resolve("segment-%016x.log".formatted(index)));
+      }
+    }
+
+    for (FileDisk disk : disks) {
+      runProcess(
+              createProcess(
+                  "sh", "-c", "dd if=/dev/zero bs=4k >>\"$0\"", mountPoint.resolve("filler")))
+          .assertFailure("No space left");
+      String newName = "segment-%016x.log".formatted(1000);
+      disk.renameFile("segment-%016x.log".formatted(0), newName);
+      assertThat(disk.listFiles()).containsKey(newName);
     }
   }
 

@@ -67,6 +67,33 @@ class DamagedDirectoryTest {
   }
 
   @Test
+  void laterHeaderProvesThatADamagedCommitWasDurable() {
+    harness.disk.corruptByte(harness.listSegments().get(3), Disk.BLOCK_BYTES);
+    harness.disk.corruptByte(harness.listSegments().get(3), 4 * Disk.BLOCK_BYTES);
+
+    assertLostOnce("end of the log", (COMMIT_COUNT - 2) * RECORDS_PER_COMMIT);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {3, 4})
+  void cleanStopProvesThatTheLastCommitWasDurable(int damagedBlock) {
+    harness.store.close();
+    harness.disk.corruptByte(harness.listSegments().get(3), (long) damagedBlock * Disk.BLOCK_BYTES);
+
+    assertLostOnce("end of the log", (COMMIT_COUNT - 1) * RECORDS_PER_COMMIT);
+  }
+
+  @Test
+  void tornTailOfAnEarlierCrashIsNoDamageAfterACleanStop() {
+    harness.disk.corruptByte(harness.listSegments().get(3), 4 * Disk.BLOCK_BYTES);
+    harness.reopen();
+    harness.store.close();
+    harness.reopen();
+
+    assertThat(harness.store.getDiskId()).isEqualTo(diskId);
+  }
+
+  @Test
   void detectsEachMissingOrTruncatedWrittenSegment() {
     var snapshot = harness.disk.takeSnapshot();
     Map<String, Version> written = Map.copyOf(harness.expected);

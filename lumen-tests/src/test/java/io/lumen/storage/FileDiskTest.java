@@ -10,15 +10,21 @@ import io.lumen.simulation.BlockingScheduler;
 import io.lumen.storage.Admission.Purpose;
 import io.lumen.storage.Admission.Verdict;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.List;
+import java.util.Optional;
 import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(120)
 class FileDiskTest {
@@ -109,6 +115,59 @@ class FileDiskTest {
           .isInstanceOf(DiskFullException.class);
       assertThat(disk.listFiles()).isEqualTo(files);
     }
+  }
+
+  @Test
+  void failedStatOfASegmentStopsTheStartAndChangesNothing(@TempDir Path directory)
+      throws IOException {
+    Path data = directory.resolve("data");
+    long diskId;
+    try (RecordStore store = open(data, StorageConfig.SMALL)) {
+      write(store, 0, 100, 1);
+      diskId = store.getDiskId();
+    }
+    // A link to itself makes stat fail, with ELOOP.
+    Path segment = data.resolve("segment-0000000000000000.log");
+    Path intactSegment = Files.move(segment, directory.resolve("intact"));
+    Files.createSymbolicLink(segment, segment);
+
+    assertThatThrownBy(() -> open(data, StorageConfig.SMALL).close())
+        .isInstanceOf(StorageException.class)
+        .hasMessageContaining(segment.toString());
+
+    Files.move(intactSegment, segment, StandardCopyOption.REPLACE_EXISTING);
+    try (RecordStore store = open(data, StorageConfig.SMALL)) {
+      assertThat(store.getDiskId()).isEqualTo(diskId);
+      assertThat(store.getRecordCount()).isEqualTo(100);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"deleted", "replaced", "truncated"})
+  void commitFailsIfTheOpenSegmentWas(String change, @TempDir Path directory) throws IOException {
+    try (FileDisk disk = FileDisk.open(directory, scheduler)) {
+      disk.allocateFile("segment", 1 << 20);
+      assertThat(commitBlock(disk, 0)).isEmpty();
+
+      if (change.equals("truncated")) {
+        Files.write(directory.resolve("segment"), new byte[0]);
+      } else if (change.equals("replaced")) {
+        disk.allocateFile("segment", 1 << 20);
+      } else {
+        disk.deleteFile("segment");
+      }
+
+      assertThat(commitBlock(disk, Disk.BLOCK_BYTES)).containsInstanceOf(StorageException.class);
+    }
+  }
+
+  private Optional<Throwable> commitBlock(Disk disk, long offset) {
+    var failure = new CompletableFuture<Optional<Throwable>>();
+    disk.commit(
+        List.of(new Disk.Write("segment", offset, ByteBuffer.allocate(Disk.BLOCK_BYTES))),
+        cause -> failure.complete(Optional.ofNullable(cause)));
+    scheduler.runUntil(failure::isDone);
+    return failure.join();
   }
 
   private RecordStore open(Path directory, StorageConfig config) {

@@ -12,6 +12,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class LogScrubberTest {
   private static final int METER_COUNT = 2000;
@@ -83,6 +84,45 @@ class LogScrubberTest {
 
     assertThat(status.scrubbedBytes()).isPositive();
     assertThat(status.damageCount()).isZero();
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {-1, 4 * Disk.BLOCK_BYTES})
+  void doesNotRecycleAMissingOrTruncatedSegment(long sizeBytes) {
+    StoreHarness harness = createLoadedStore(1);
+    harness.disk.damageOpenFile(harness.listSegments().getFirst(), sizeBytes);
+    assertThat(scrub(harness).damageCount()).isPositive();
+
+    for (int sequence = 2; sequence < 8; sequence++) {
+      harness.writeDurably(createReadings(0, METER_COUNT, sequence, 200));
+    }
+
+    assertIntactAfterCrash(harness);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {-1, Disk.BLOCK_BYTES})
+  void restoresTheSegmentsAheadOfTheLog(long sizeBytes) {
+    StoreHarness harness = createLoadedStore(1);
+    List<String> segments = harness.listSegments();
+    harness.disk.damageOpenFile(segments.get(segments.size() - 2), sizeBytes);
+
+    assertThat(scrub(harness).damageCount()).isEqualTo(1);
+
+    assertIntactAfterCrash(harness);
+  }
+
+  @Test
+  void truncationOfTheSegmentBeingWrittenStopsTheLog() {
+    var harness = new StoreHarness(1);
+    harness.writeDurably(createReadings(0, 1, 1, 200));
+    harness.disk.damageOpenFile(harness.listSegments().getFirst(), Disk.BLOCK_BYTES);
+
+    harness.store.getScrubber().requestPass();
+    harness.simulation.runFor(60 * SECOND_NANOS);
+
+    assertThat(harness.failures).singleElement().asString().contains("missing or truncated");
+    assertThat(harness.store.getScrubber().getStatus().completedPass()).isZero();
   }
 
   private static StoreHarness createLoadedStore(long seed) {
