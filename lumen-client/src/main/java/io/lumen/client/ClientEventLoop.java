@@ -100,6 +100,11 @@ final class ClientEventLoop implements AutoCloseable {
     }
   }
 
+  /** Returns whether a thread is ending, which Netty also does after an error of its own. */
+  boolean isShuttingDown() {
+    return eventLoop.isShuttingDown() || handshakeLoop.isShuttingDown();
+  }
+
   /** As {@link #close}, without waiting, so the I/O thread may call it. */
   @SuppressWarnings("FutureReturnValueIgnored") // Nothing depends on the threads' end.
   void beginClose() {

@@ -14,6 +14,7 @@ import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -26,6 +27,12 @@ import org.jspecify.annotations.Nullable;
  */
 final class ClientWorker {
   private static final long CONNECT_POLL_NANOS = MILLISECONDS.toNanos(2);
+  private static final long FULL_HEAP_RETRY_NANOS = MILLISECONDS.toNanos(50);
+
+  static {
+    // Resolving a class allocates, so the retry on a full heap must not be the first use.
+    LockSupport.parkNanos(0);
+  }
 
   /** The worker has stopped. A write may or may not have been sent. */
   static final class FailureException extends RuntimeException {
@@ -171,15 +178,34 @@ final class ClientWorker {
     }
   }
 
-  private void stopAfterFailure(Throwable cause) {
-    if (!hasFailed()) {
-      var exception = new FailureException(cause);
-      failure = exception;
-      eventLoop.beginClose();
-      openCalls.forEach(call -> call.completeExceptionally(exception));
-      System.getLogger(LumenClient.class.getName())
-          .log(System.Logger.Level.ERROR, "An I/O thread failed, and will be replaced", cause);
+  /** Fails the worker if one of its threads has ended with no uncaught exception. */
+  void checkThreads() {
+    if (!hasFailed() && eventLoop.isShuttingDown()) {
+      failCalls(new IllegalStateException("the thread has ended"));
     }
+  }
+
+  /**
+   * Runs on the I/O thread. The cause may be a full heap, and no other thread would end the calls.
+   */
+  private void stopAfterFailure(Throwable cause) {
+    for (boolean isStopped = hasFailed(); !isStopped; ) {
+      try {
+        failCalls(cause);
+        isStopped = true;
+      } catch (OutOfMemoryError e) {
+        LockSupport.parkNanos(FULL_HEAP_RETRY_NANOS);
+      }
+    }
+  }
+
+  private void failCalls(Throwable cause) {
+    var exception = new FailureException(cause);
+    failure = exception;
+    eventLoop.beginClose();
+    openCalls.forEach(call -> call.completeExceptionally(exception));
+    System.getLogger(LumenClient.class.getName())
+        .log(System.Logger.Level.ERROR, "An I/O thread failed, and will be replaced", cause);
   }
 
   /** Call it after a failure: it throws if the credentials or a new cluster ID are the cause. */

@@ -14,6 +14,7 @@ import io.lumen.routing.Router;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -263,6 +264,7 @@ public final class LumenClient implements AutoCloseable {
 
   /** Reads one page of about {@code count} records; start with cursor 0. */
   public CompletableFuture<ScanPage> scanAsync(long cursor, PartitionRange partitions, int count) {
+    Objects.requireNonNull(partitions, "partitions");
     return submitter.submitQuery(router -> router.scan(cursor, partitions, count));
   }
 
@@ -307,7 +309,8 @@ public final class LumenClient implements AutoCloseable {
 
   /** Returns what each home of the key holds. This is a diagnostic, not a quorum read. */
   public List<Location> locate(byte[] key) {
-    return ClientEventLoop.await(() -> submitter.submitQuery(router -> router.locate(key)));
+    byte[] checkedKey = copyKey(key);
+    return ClientEventLoop.await(() -> submitter.submitQuery(router -> router.locate(checkedKey)));
   }
 
   /** Returns the outcomes and latencies of this client's calls so far. */

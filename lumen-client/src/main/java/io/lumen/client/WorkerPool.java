@@ -58,6 +58,9 @@ final class WorkerPool {
 
   /** Returns the worker for the next call. */
   synchronized ClientWorker selectWorker() {
+    for (int index = 0; index < workers.size(); index++) {
+      workers.get(index).checkThreads(); // A failed call's callback may add a worker.
+    }
     nextIndex = nextIndex + 1 < activeCount ? nextIndex + 1 : 0;
     if (nextIndex == workers.size()) {
       workers.add(startWorker(nextIndex));

@@ -106,6 +106,8 @@ public final class RecordList {
     if (value.order() != ByteOrder.LITTLE_ENDIAN) {
       throw new IllegalArgumentException("value buffer must be little-endian");
     }
+    checkRange("key", key, keyOffset, keyLength);
+    checkRange("value", value, valueOffset, valueLength);
     reserveRecord(keyLength, valueLength);
     Records.append(bytes, key, keyOffset, keyLength, sequence, value, valueOffset, valueLength);
     return this;
@@ -150,11 +152,21 @@ public final class RecordList {
 
   /** Adds a key to read, copying it from a range of a buffer. */
   public RecordList addKey(ByteBuffer key, int keyOffset, int keyLength) {
+    checkRange("key", key, keyOffset, keyLength);
     reserveRecord(keyLength, 0);
     Records.append(bytes, key, keyOffset, keyLength, Records.ABSENT, Frame.EMPTY_BODY, 0, 0);
     return this;
   }
 
+  private static void checkRange(String name, ByteBuffer buffer, int offset, int length) {
+    if (length > buffer.limit() - (long) offset || offset < 0) {
+      throw new IllegalArgumentException(
+          "%s range exceeds its buffer: offset=%d, length=%d, limit=%d"
+              .formatted(name, offset, length, buffer.limit()));
+    }
+  }
+
+  /** Counts a record, so the caller must have checked everything else that can fail. */
   private void reserveRecord(int keyLength, int valueLength) {
     Limits.checkKeyLength(keyLength);
     Limits.checkValueLength(valueLength);

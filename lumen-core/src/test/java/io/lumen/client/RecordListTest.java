@@ -1,8 +1,10 @@
 package io.lumen.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
 import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -22,6 +24,22 @@ class RecordListTest {
   }
 
   private record Snapshot(RecordList records, List<Reading> expected) {}
+
+  @Test
+  void failedAddLeavesNoRecord() {
+    ByteBuffer buffer = ByteBuffer.allocate(8).order(ByteOrder.LITTLE_ENDIAN).limit(4);
+    var records = new RecordList();
+    for (int offset : new int[] {-1, 1, Integer.MAX_VALUE}) {
+      assertThatIllegalArgumentException()
+          .isThrownBy(() -> records.add(buffer, offset, 4, 1, buffer, 0, 4));
+      assertThatIllegalArgumentException()
+          .isThrownBy(() -> records.add(buffer, 0, 4, 1, buffer, offset, 4));
+      assertThatIllegalArgumentException().isThrownBy(() -> records.addKey(buffer, offset, 4));
+    }
+
+    assertThat(records.size()).isZero();
+    assertThat(records.getByteCount()).isZero();
+  }
 
   @Property(seed = "1", tries = 300)
   void openSnapshotsNeverChange(

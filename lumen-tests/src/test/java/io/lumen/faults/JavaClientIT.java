@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.MINUTES;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
+import static org.assertj.core.api.Assertions.assertThatNullPointerException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 import static org.junit.jupiter.api.Timeout.ThreadMode.SEPARATE_THREAD;
@@ -84,6 +85,17 @@ class JavaClientIT extends ClusterTestBase {
     assertThat(process.waitFor(1, MINUTES)).as("the application has ended").isTrue();
     assertThat(process.inputReader().lines())
         .containsExactly("without memory: [TIMEOUT]", "with memory: [SAVED]", "closed");
+  }
+
+  @Test
+  @SuppressWarnings("NullAway")
+  void nullArgumentFailsOnlyItsOwnCall() {
+    startCluster(3);
+
+    assertThatNullPointerException().isThrownBy(() -> client.locate(null));
+    assertThatNullPointerException().isThrownBy(() -> client.scan(0, null, 10));
+
+    writeKeys(1);
   }
 
   @Test
