@@ -11,7 +11,7 @@ import java.util.HexFormat;
  *
  * @param reading has no value unless the row is live, and the sequence -1 in a reset marker
  * @param receiveTime in Unix seconds, or {@link #NO_RECEIVE_TIME}
- * @param clusterId the only cluster in which {@code generation} has a meaning; 0 for generation 0
+ * @param clusterId the cluster that counted {@code generation}; 0 for generation 0
  * @param isExported whether it is a row of an export, which never enters a later generation
  */
 public record BackupRecord(

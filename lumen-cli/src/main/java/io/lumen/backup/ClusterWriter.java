@@ -1,30 +1,52 @@
 package io.lumen.backup;
 
 import io.lumen.client.LumenClient;
+import io.lumen.client.LumenException;
 import io.lumen.client.RecordList;
 import io.lumen.protocol.Outcome;
 import io.lumen.protocol.Partitions;
 import io.lumen.protocol.Role;
+import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import org.jspecify.annotations.Nullable;
+import java.util.concurrent.ThreadLocalRandom;
 
 /**
  * Writes the rows of an import to a cluster. Thread-safe.
  *
  * <p>Invariant: an exported row is never restamped, so no backup revives a reading that was reset.
- * It keeps its generation only in its own cluster and with the admin role; otherwise that is 0.
+ * It keeps its generation only with the admin role; otherwise that is 0.
  */
 public final class ClusterWriter {
   private final LumenClient client;
-  private final long clusterId;
-  private @Nullable Role role;
+  private final Role role;
 
-  public ClusterWriter(LumenClient client) {
+  /**
+   * Throws {@link BackupException} unless a node grants the write role within {@code retryTimeout}.
+   */
+  public ClusterWriter(LumenClient client, Duration retryTimeout) throws InterruptedException {
     this.client = client;
-    clusterId = fetchClusterId(client);
+    role = fetchRole(client, new Backoff(retryTimeout));
+    if (!role.includes(Role.WRITE)) {
+      throw new BackupException(
+          "An import requires the role WRITE, but the token has the role " + role);
+    }
+  }
+
+  private static Role fetchRole(LumenClient client, Backoff backoff) throws InterruptedException {
+    while (true) {
+      int partition = ThreadLocalRandom.current().nextInt(Partitions.COUNT);
+      try {
+        return client.callRouter(router -> router.getLifeCycle().fetchRole(partition));
+      } catch (LumenException e) {
+        if (!backoff.awaitRetry()) {
+          throw new BackupException("Cannot start the import: " + e.getMessage());
+        }
+      }
+    }
   }
 
   static long fetchClusterId(LumenClient client) {
@@ -43,9 +65,7 @@ public final class ClusterWriter {
     var others = new RecordList();
     records.forEach(
         record -> record.addTo(record.isExported() ? exported : others, chooseGeneration(record)));
-    Iterator<Outcome> exportedOutcomes =
-        List.of(client.callRouter(router -> router.getLifeCycle().restoreVersions(exported)))
-            .iterator();
+    Iterator<Outcome> exportedOutcomes = restoreVersions(exported).iterator();
     Iterator<Outcome> otherOutcomes = client.putAllAsync(others).join().iterator();
     List<Outcome> outcomes = new ArrayList<>();
     records.forEach(
@@ -53,15 +73,15 @@ public final class ClusterWriter {
     return outcomes;
   }
 
-  private int chooseGeneration(BackupRecord record) {
-    return record.clusterId() == clusterId && isAdmin(record) ? record.generation() : 0;
+  private List<Outcome> restoreVersions(RecordList versions) {
+    try {
+      return List.of(client.callRouter(router -> router.getLifeCycle().restoreVersions(versions)));
+    } catch (LumenException e) {
+      return Collections.nCopies(versions.size(), e.getOutcome());
+    }
   }
 
-  private synchronized boolean isAdmin(BackupRecord record) {
-    if (role == null) {
-      int partition = Partitions.compute(record.reading().key());
-      role = client.callRouter(router -> router.getLifeCycle().fetchRole(partition));
-    }
-    return role.includes(Role.ADMIN);
+  private int chooseGeneration(BackupRecord record) {
+    return role.includes(Role.ADMIN) ? record.generation() : 0;
   }
 }

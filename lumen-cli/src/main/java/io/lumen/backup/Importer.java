@@ -74,8 +74,7 @@ public final class Importer {
     }
     if (skippedCount > 0) {
       notices.accept(
-          "Skipped %,d reset rows, which apply only to their own cluster and with the admin role."
-              .formatted(skippedCount));
+          "Skipped %,d reset rows, which apply only with the admin role.".formatted(skippedCount));
     }
   }
 

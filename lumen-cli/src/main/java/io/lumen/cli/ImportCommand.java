@@ -50,17 +50,17 @@ final class ImportCommand implements Callable<Integer> {
   Charset charset = UTF_8;
 
   @Override
-  public Integer call() throws IOException {
+  public Integer call() throws IOException, InterruptedException {
     boolean isStandardInput = file.equals(TransferOptions.STANDARD_STREAM);
     String sourceName = isStandardInput ? "standard input" : file.toString();
     var parser =
         new ReadingParser(sourceName, transfer.chooseFormat(file), charset, columns.toMapping());
     try (InputStream input = isStandardInput ? System.in : Files.newInputStream(file);
         LumenClient client = connection.connectClient()) {
-      var writer = new ClusterWriter(client);
+      String total = TransferOptions.isStream(file) ? "" : " of %,d".formatted(checkFile(parser));
+      var writer = new ClusterWriter(client, transfer.retryTimeout);
       var importer =
           new Importer(writer::writeRecords, writer::isApplicable, transfer.retryTimeout);
-      String total = TransferOptions.isStream(file) ? "" : " of %,d".formatted(checkFile(parser));
 
       try {
         TransferOptions.runWithProgress(

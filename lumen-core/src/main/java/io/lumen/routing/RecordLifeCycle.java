@@ -145,25 +145,39 @@ public final class RecordLifeCycle {
   }
 
   /**
-   * Writes exported versions, which keep their generations. Only a reset marker raises a home's
-   * generation, so one precedes each version above generation 0; that needs the admin role. A
-   * refused version whose marker may be stored gets TIMEOUT, because a refusal applies nothing.
+   * Writes exported versions, in the generations of a {@link RestorePlan}. Only a reset marker
+   * raises a home's generation, so one precedes each version above generation 0; that needs the
+   * admin role. A refused version whose marker may be stored gets TIMEOUT, because a refusal
+   * applies nothing.
    */
   public CompletableFuture<Outcome[]> restoreVersions(RecordList versions) {
-    return versions.hasDeletion()
-        ? runIfSupported(() -> writeAfterMarkers(versions))
-        : writeAfterMarkers(versions);
+    RecordList keys = RestorePlan.listKeys(versions);
+    long deadlineNanos = scheduler.getNanos() + timeoutNanos;
+    if (keys.size() == 0 && !versions.hasDeletion()) {
+      return restamper.writeUnchanged(versions, deadlineNanos);
+    }
+    return runIfSupported(() -> operations.read(keys, deadlineNanos))
+        .thenCompose(
+            current -> {
+              var plan = new RestorePlan(versions, current);
+              return writeAfterMarkers(plan.getVersionsToWrite(), deadlineNanos)
+                  .thenApply(plan::mergeOutcomes);
+            });
   }
 
-  private CompletableFuture<Outcome[]> writeAfterMarkers(RecordList versions) {
+  private CompletableFuture<Outcome[]> writeAfterMarkers(RecordList versions, long deadlineNanos) {
     var markers = new RecordList();
     for (int index = 0; index < versions.size(); index++) {
       int generation = versions.getGeneration(index);
       if (generation > 0) {
         markers.addTombstone(versions.getKey(index), generation, Records.ABSENT);
+        // The reset was no later than the version, and a marker's time is that of its reset.
+        Records.setRestoredReceiveTime(
+            markers.getBuffer(),
+            markers.getOffset(markers.size() - 1),
+            versions.getReceiveTime(index));
       }
     }
-    long deadlineNanos = scheduler.getNanos() + timeoutNanos;
     return operations
         .write(markers, deadlineNanos)
         .thenCompose(

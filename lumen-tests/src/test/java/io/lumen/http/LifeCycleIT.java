@@ -213,6 +213,29 @@ class LifeCycleIT {
     }
   }
 
+  @Test
+  void rowFromAfterAResetWinsInAnotherCluster() throws IOException {
+    Path file =
+        Files.writeString(
+            directory.resolve("two-exports.csv"),
+            "key,sequence,value,lumen_received_at,lumen_generation\nb-twice,9000,old,1000,\nb-twice,5,new,2000,1:00000000000000aa\n");
+
+    runCommand(cluster, Role.ADMIN, "import", file).assertSuccess();
+
+    assertThat(client.get("b-twice").orElseThrow().sequence()).isEqualTo(5);
+  }
+
+  @Test
+  void importRefusesTheReadRoleByName() throws IOException {
+    Path file =
+        Files.writeString(
+            directory.resolve("read-role.csv"),
+            "key,sequence,value,lumen_received_at\nb-refused,1,v,1000\n");
+
+    runCommand(cluster, Role.READ, "import", file, "--timeout=5s")
+        .assertFailure("requires the role WRITE");
+  }
+
   private static LumenClient connectClient(Role role) {
     return LumenClient.connect(
         ClientOptions.forSeeds(List.of(node.getAddress()))

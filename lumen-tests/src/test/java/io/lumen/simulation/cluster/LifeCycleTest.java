@@ -137,6 +137,38 @@ class LifeCycleTest {
     assertThat(readKey().getReceiveTime(0)).isLessThanOrEqualTo(getUnixSeconds());
   }
 
+  /** As after a recovery that lost the reset, or in another cluster. */
+  @Test
+  void restoreDoesNotRepeatAResetOverALaterReading() {
+    writeReading(500);
+    RecordList marker = new RecordList().addTombstone(KEY, 1, Records.ABSENT);
+    Records.setRestoredReceiveTime(marker.getBuffer(), 0, 1000);
+
+    assertThat(restoreVersion(createReading(1, 100, 1000))).isEqualTo(Outcome.SUPERSEDED);
+    assertThat(restoreVersion(marker)).isEqualTo(Outcome.SUPERSEDED);
+    assertThat(readSequence()).isEqualTo(500);
+
+    assertThat(restoreVersion(createReading(1, 600, 1000))).isEqualTo(Outcome.SAVED);
+    assertThat(readKey().getGeneration(0)).isZero();
+  }
+
+  @Test
+  void restoreRepeatsAResetOverAnEarlierReading() {
+    restoreVersion(createReading(0, 9000, 1000));
+
+    assertThat(restoreVersion(createReading(1, 5, 2000))).isEqualTo(Outcome.SAVED);
+    assertThat(readSequence()).isEqualTo(5);
+  }
+
+  @Test
+  void restoreDoesNotUndoALaterResetWithTheSameGeneration() {
+    resetKey();
+    writeReading(3);
+
+    assertThat(restoreVersion(createReading(1, 9000, 1000))).isEqualTo(Outcome.SUPERSEDED);
+    assertThat(readSequence()).isEqualTo(3);
+  }
+
   /** A and B store the marker, and only B is left for the reading. */
   @Test
   void restoreIsNotRefusedAfterItsResetMarkerWasStored() {
