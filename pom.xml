@@ -108,7 +108,7 @@
         <inherited>false</inherited>
         <configuration>
           <java>
-            <includes><include>lumen-*/src/*/java/**/*.java</include><include>lumen-experiments/peers/**/src/**/*.java</include></includes>
+            <includes><include>lumen-*/src/*/java/**/*.java</include><include>lumen-experiments/peers/**/src/**/*.java</include><include>lumen-tests/src/test/bugs/drivers/*.java</include></includes>
             <googleJavaFormat><version>1.36.1</version></googleJavaFormat>
           </java>
         </configuration>

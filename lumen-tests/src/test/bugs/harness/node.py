@@ -1,0 +1,172 @@
+"""One node process: its life cycle, its files, and its HTTP and RESP ports."""
+
+import http.client
+import json
+import os
+import shutil
+import signal
+
+from harness.checks import log_message, wait_until
+from harness.release import HTTP_PORT, PEER_PORT, start_lumen
+from harness.resp import RespClient
+
+
+class Node:
+    """The attributes take effect at the next start."""
+
+    def __init__(self, cluster, name, rack, host, seeds):
+        self.cluster = cluster
+        self.name = name
+        self.rack = rack
+        self.host = host
+        self.seeds = seeds
+        self.data_directory = cluster.directory / f"{name}-{host}"
+        self.log_path = cluster.directory / f"{name}-{host}.log"
+        self.memory_limit = cluster.memory_limit
+        self.options = list(cluster.node_options)
+        self.environment = {}
+        self.process = None
+        self.credentials = cluster.credentials and shutil.copytree(
+            cluster.credentials, cluster.directory / f"{name}-{host}-credentials",
+            ignore=shutil.ignore_patterns("ca.key"))
+
+    @property
+    def address(self):
+        return f"{self.host}:{PEER_PORT}"
+
+    def start(self, *options):
+        credentials_options = ["--credentials", self.credentials] if self.credentials else []
+        with open(self.log_path, "ab") as log_file:
+            self.process = start_lumen(
+                "node", "--name", self.name, "--rack", self.rack, "--host", self.host,
+                "--data-directory", self.data_directory, "--seeds", ",".join(self.seeds), "--warm-up", "0",
+                "--memory-limit", self.memory_limit, *credentials_options, *self.options, *options,
+                environment=self.environment, stdout=log_file, stderr=log_file)
+        return self
+
+    def stop(self, signal_number=signal.SIGTERM):
+        if self.is_running():
+            self.process.send_signal(signal_number)
+            self.process.wait(120)
+
+    def kill(self):
+        self.stop(signal.SIGKILL)
+
+    def pause(self):
+        """Returns once all threads have stopped, which takes a while on a busy machine."""
+        self.process.send_signal(signal.SIGSTOP)
+        os.waitid(os.P_PID, self.process.pid, os.WSTOPPED | os.WEXITED | os.WNOWAIT)
+
+    def resume(self):
+        self.process.send_signal(signal.SIGCONT)
+
+    def is_running(self):
+        return self.process is not None and self.process.poll() is None
+
+    def reload_credentials(self):
+        """Sends SIGHUP, and returns whether the node logs a successful reload."""
+        offset = len(self.read_log())
+        self.process.send_signal(signal.SIGHUP)
+        markers = ("Reloaded the credentials", "CREDENTIALS_NOT_RELOADED")
+        wait_until(lambda: any(marker in self.read_log()[offset:] for marker in markers), "the reload")
+        return markers[0] in self.read_log()[offset:]
+
+    def destroy_disk(self):
+        self.kill()
+        shutil.rmtree(self.data_directory)
+
+    def list_segments(self):
+        return sorted(self.data_directory.glob("segment-*"))
+
+    def has_bytes_on_disk(self, content):
+        for path in self.list_segments():
+            try:
+                if content in path.read_bytes():
+                    return True
+            except FileNotFoundError:
+                continue  # The segment was recycled after the listing.
+        return False
+
+    def read_log(self):
+        return self.log_path.read_text(errors="replace") if self.log_path.exists() else ""
+
+    def find_log_lines(self, *fragments):
+        return [line for line in self.read_log().splitlines() if any(fragment in line for fragment in fragments)]
+
+    def print_errors(self, line_count=2):
+        for line in self.find_log_lines("ERROR", "OutOfMemoryError", "lumen node:", "Cannot ")[-line_count:]:
+            log_message(f"  {self.name} log: {line[:420]}")
+
+    def open_client(self):
+        return RespClient(self.host, self.cluster.tls_context, self.cluster.token)
+
+    def execute_command(self, *arguments):
+        """Runs one RESP command on a new connection."""
+        with self.open_client() as client:
+            return client.execute_command(*arguments)
+
+    def execute_with_retry(self, *arguments):
+        with self.open_client() as client:
+            return client.execute_with_retry(*arguments)
+
+    def get_home_names(self, key):
+        with self.open_client() as client:
+            return sorted(client.locate_key(key))
+
+    def send_request(self, method, path, body=None, headers=None, token=None):
+        """Returns the HTTP status and body. The status is 0 after a connection error."""
+        headers = dict(headers or {})
+        options = {"timeout": 15, "source_address": ("127.0.0.1", 0)}
+        if self.cluster.tls_context:
+            headers["Authorization"] = "Bearer " + (token or self.cluster.token)
+            connection = http.client.HTTPSConnection(self.host, HTTP_PORT, context=self.cluster.tls_context, **options)
+        else:
+            connection = http.client.HTTPConnection(self.host, HTTP_PORT, **options)
+        try:
+            connection.request(method, path, body, headers)
+            response = connection.getresponse()
+            return response.status, response.read().decode(errors="replace")
+        except (OSError, http.client.HTTPException) as error:
+            return 0, repr(error)
+        finally:
+            connection.close()
+
+    def put_over_http(self, key, sequence):
+        """Returns the HTTP status."""
+        return self.send_request("PUT", f"/v1/meters/{key}", "value", {"Lumen-Sequence": str(sequence)})[0]
+
+    def fetch_json(self, path):
+        """Returns an empty dictionary unless the HTTP status is 200."""
+        status, body = self.send_request("GET", path)
+        return json.loads(body) if status == 200 else {}
+
+    def get_status(self):
+        return self.fetch_json("/v1/status")
+
+    def get_metric(self, name):
+        """Returns the first sample of the metric, or None. The name may include the labels."""
+        lines = self.send_request("GET", "/metrics")[1].splitlines()
+        return next((int(float(line.split()[-1])) for line in lines if line.startswith((name + " ", name + "{"))), None)
+
+    def is_listening(self):
+        return self.send_request("GET", "/health/live")[0] == 200
+
+    def is_ready(self):
+        return self.send_request("GET", "/health/ready")[0] == 200
+
+    def is_voting(self):
+        return self.get_metric("lumen_voting") == 1
+
+    def wait_until_ready(self):
+        wait_until(self.is_ready, f"{self.name} is ready")
+
+    def get_disk_id(self):
+        return next((entry["disk_id"] for entry in self.get_status().get("nodes", [])
+                     if entry["name"] == self.name and entry["responsive"]), None)
+
+    def get_states(self):
+        """Returns the state of each ring member in this node's view, by name."""
+        return {entry["name"]: entry["state"] for entry in self.get_status().get("nodes", []) if entry["in_ring"]}
+
+    def get_evicted_names(self):
+        return [entry["name"] for entry in self.get_status().get("former_nodes", []) if entry["reason"] == "EVICTED"]
