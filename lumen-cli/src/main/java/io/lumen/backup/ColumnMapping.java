@@ -26,7 +26,7 @@ public record ColumnMapping(
 
   /** What a spreadsheet makes of a long meter ID. Many IDs round to the same one. */
   private static final Pattern ROUNDED_NUMBER =
-      Pattern.compile("[0-9]([.,][0-9]+)?[Ee]\\+[0-9]{2}");
+      Pattern.compile("[0-9](([.,][0-9]+)?[Ee]\\+[0-9]{2,3}|[.,][0-9]+[Ee][0-9]{2})");
 
   /** Throws {@link IllegalArgumentException} if a selector is empty or 0. */
   public ColumnMapping {
@@ -84,13 +84,25 @@ public record ColumnMapping(
     var row = new Row(lineNumber);
     long sequence = sequenceFormat.parseSequence(joinSequenceCells(cellGetter));
     row.setCell(Column.SEQUENCE, Long.toString(sequence));
-    row.setCell(
-        Column.KEY,
-        keyColumns.stream()
-            .map(selector -> toKeyPart(selector, cellGetter.apply(selector)))
-            .collect(Collectors.joining(":")));
+    row.setCell(Column.KEY, joinKeyCells(cellGetter));
     row.setCell(Column.VALUE, removeTextFormula(cellGetter.apply(valueColumn)));
     return row;
+  }
+
+  /** Only the last cell may have a colon, so that distinct rows never share a key. */
+  private String joinKeyCells(UnaryOperator<String> cellGetter) {
+    List<String> parts =
+        keyColumns.stream()
+            .map(selector -> toKeyPart(selector, cellGetter.apply(selector)))
+            .toList();
+    for (int index = 0; index < parts.size() - 1; index++) {
+      if (parts.get(index).contains(":")) {
+        throw new IllegalArgumentException(
+            "key column %s is %s, but only the last key column may contain ':', which joins them; reorder --key-column"
+                .formatted(keyColumns.get(index), Row.quote(parts.get(index))));
+      }
+    }
+    return String.join(":", parts);
   }
 
   private static String toKeyPart(String selector, String cell) {
@@ -98,12 +110,16 @@ public record ColumnMapping(
     if (Row.trim(text).isEmpty()) {
       throw new IllegalArgumentException("key column %s is empty".formatted(selector));
     }
+    checkNotRounded(selector, cell);
+    return text;
+  }
+
+  static void checkNotRounded(String selector, String cell) {
     if (ROUNDED_NUMBER.matcher(Row.trim(cell)).matches()) {
       throw new IllegalArgumentException(
           "key column %s is %s, a number that a spreadsheet has rounded; use the original file"
               .formatted(selector, Row.quote(cell)));
     }
-    return text;
   }
 
   private static String removeTextFormula(String cell) {

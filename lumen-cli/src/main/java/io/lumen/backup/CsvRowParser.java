@@ -10,7 +10,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Reads CSV. The header is the first line that names the key, sequence and value columns, and it
- * decides the delimiter. Other columns, empty rows and repeated headers are skipped.
+ * decides the delimiter. Other columns and empty rows are skipped. A later header, as in
+ * concatenated files, applies to the rows after it.
  */
 final class CsvRowParser implements RowParser {
   private static final List<Column> REQUIRED = List.of(Column.KEY, Column.SEQUENCE, Column.VALUE);
@@ -20,7 +21,9 @@ final class CsvRowParser implements RowParser {
   private final CsvCellReader cellReader;
 
   /** What each cell of a row holds; null for a column that is not ours. */
-  private final @Nullable Column[] columns;
+  private @Nullable Column[] columns;
+
+  private int exportHeaderCount;
 
   CsvRowParser(BufferedReader reader, Consumer<String> notices) throws IOException {
     Header header = skipToHeader(reader);
@@ -30,7 +33,7 @@ final class CsvRowParser implements RowParser {
           "The header is on line %d; the lines above it are skipped."
               .formatted(skippedLineCount + 1));
     }
-    columns = header.labels().stream().map(Column::find).toArray(Column[]::new);
+    columns = findColumns(header.labels());
     cellReader = new CsvCellReader(reader, header.delimiter(), skippedLineCount, header.labels());
   }
 
@@ -40,7 +43,7 @@ final class CsvRowParser implements RowParser {
       for (char delimiter : CsvCellReader.DELIMITERS) {
         List<String> labels =
             List.of(lines.get(lineIndex).replace("\"", "").split(Pattern.quote("" + delimiter)));
-        if (labels.stream().map(Column::find).toList().containsAll(REQUIRED)) {
+        if (namesRequiredColumns(labels)) {
           if (lineIndex == lines.size() - 1) {
             throw new IllegalArgumentException("the file is truncated: its header has no line end");
           }
@@ -61,18 +64,30 @@ final class CsvRowParser implements RowParser {
       if (!isHeader(cells)) {
         return toRow(cells);
       }
+      // The first header is read here too.
+      columns = findColumns(cells);
+      exportHeaderCount += hasHeaderColumn(Column.LUMEN_EXPORT) ? 1 : 0;
     }
     return null;
   }
 
   private boolean isHeader(List<String> cells) {
-    for (int index = 0; index < columns.length; index++) {
-      if (columns[index] != null
-          && (index >= cells.size() || Column.find(cells.get(index)) != columns[index])) {
-        return false;
-      }
-    }
-    return true;
+    int sequenceIndex = Arrays.asList(columns).indexOf(Column.SEQUENCE);
+    return (sequenceIndex >= cells.size() || Row.findSequence(cells.get(sequenceIndex)) < 0)
+        && namesRequiredColumns(cells);
+  }
+
+  private static boolean namesRequiredColumns(List<String> labels) {
+    return labels.stream().map(Column::find).toList().containsAll(REQUIRED);
+  }
+
+  private static @Nullable Column[] findColumns(List<String> labels) {
+    return labels.stream().map(Column::find).toArray(Column[]::new);
+  }
+
+  @Override
+  public int getExportHeaderCount() {
+    return exportHeaderCount;
   }
 
   private Row toRow(List<String> cells) {

@@ -11,6 +11,7 @@ import java.io.Reader;
 import java.nio.charset.Charset;
 import java.nio.charset.CharsetDecoder;
 import java.nio.charset.CodingErrorAction;
+import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.ObjLongConsumer;
 import org.apache.commons.io.ByteOrderMark;
@@ -67,7 +68,7 @@ public record ReadingParser(
     RowParser rows = createRowParser(new BufferedReader(source), notices);
     var truncationCheck = new TruncationCheck(rows.hasHeaderColumn(Column.LUMEN_EXPORT));
     var totalsFilter = new TotalsRowFilter();
-    boolean mayHaveTotals =
+    boolean isPlainCsv =
         mapping == null && format == FileFormat.CSV && !rows.hasHeaderColumn(Column.KEY_ENCODING);
     long lineNumber = 1;
     try {
@@ -78,11 +79,15 @@ public record ReadingParser(
         if (next == null && !source.isAtLineEnd) {
           truncationCheck.checkUnterminatedRow(row);
         }
-        if (mayHaveTotals && totalsFilter.isTotalsRow(row, next == null)) {
+        if (isPlainCsv && totalsFilter.isTotalsRow(row, next == null)) {
           notices.accept(TotalsRowFilter.formatNotice(lineNumber));
           continue;
         }
         BackupRecord record = VersionCells.parseRow(row);
+        if (isPlainCsv) {
+          ColumnMapping.checkNotRounded(
+              Column.KEY.label, Objects.requireNonNull(row.findCell(Column.KEY)));
+        }
         totalsFilter.addSequence(record.reading().sequence());
         truncationCheck.addRow(row, record);
         consumer.accept(truncationCheck.isExport() ? record.markExported() : record, lineNumber);
@@ -90,7 +95,7 @@ public record ReadingParser(
       if (source.isEmpty) {
         throw new IllegalArgumentException("the file is truncated: it has 0 bytes");
       }
-      truncationCheck.checkTotals();
+      truncationCheck.checkTotals(rows.getExportHeaderCount());
     } catch (IllegalArgumentException e) {
       throw createFailure(lineNumber, e);
     }

@@ -15,4 +15,9 @@ interface RowParser {
 
   /** Returns the line on which the row that was last read, or is being read, starts. */
   long getLineNumber();
+
+  /** Returns how many headers so far had the column that marks an export. */
+  default int getExportHeaderCount() {
+    return 0;
+  }
 }

@@ -13,18 +13,23 @@ import java.time.LocalDate;
 import java.time.LocalDateTime;
 import java.time.LocalTime;
 import java.time.ZoneId;
+import java.time.ZoneOffset;
 import java.time.format.DateTimeFormatter;
 import java.time.format.DateTimeFormatterBuilder;
 import java.time.temporal.ChronoField;
 import java.time.temporal.TemporalAccessor;
 import java.time.temporal.TemporalQueries;
 import java.util.Locale;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Reads a date and time as a sequence in Unix milliseconds. */
 public final class TimeFormat implements SequenceFormat {
   private static final String ISO_NAME = "iso";
+
+  /** The zone database has these as regions, which apply daylight saving time in summer. */
+  private static final Set<String> ABBREVIATED_REGIONS = Set.of("CET", "EET", "MET", "WET");
 
   private final String pattern;
   private final DateTimeFormatter formatter;
@@ -68,6 +73,7 @@ public final class TimeFormat implements SequenceFormat {
           "the sequence %s is not %s".formatted(Row.quote(text), describeSyntax()));
     }
     try {
+      checkZone(fields, normalized);
       long unixMillis = resolveInstant(fields, formatter.parse(normalized)).toEpochMilli();
       if (unixMillis < 0) {
         throw new DateTimeException("a sequence cannot be before 1970");
@@ -100,6 +106,25 @@ public final class TimeFormat implements SequenceFormat {
       return position.getIndex() == text.length() ? fields : null;
     } catch (DateTimeException e) {
       return null; // An offset that is out of range.
+    }
+  }
+
+  /** Returns whether the ID reads as a fixed offset, but is a region's. */
+  public static boolean isAbbreviation(ZoneId zone) {
+    return ABBREVIATED_REGIONS.contains(zone.getId());
+  }
+
+  /** The formatter maps a zone's name or abbreviation to one of the regions that use it. */
+  private static void checkZone(TemporalAccessor fields, String text) {
+    ZoneId zone = fields.query(TemporalQueries.zoneId());
+    if (zone != null
+        && !(zone instanceof ZoneOffset)
+        && !fields.isSupported(OFFSET_SECONDS)
+        && (isAbbreviation(zone)
+            || !text.toLowerCase(Locale.ROOT).contains(zone.getId().toLowerCase(Locale.ROOT)))) {
+      throw new DateTimeException(
+          "its zone abbreviation is ambiguous; use an offset (XXX) or a region (VV), or put the abbreviation in quotes"
+              + " in the pattern and give its offset as --time-zone");
     }
   }
 

@@ -12,8 +12,9 @@ final class TruncationCheck {
   private final ExportTotals actualTotals = new ExportTotals();
   private final ExportTotals expectedTotals = new ExportTotals();
   private boolean isExport;
-  private boolean hasEndMark;
-  private boolean isEditable;
+  private int startMarkCount;
+  private int editableEndMarkCount;
+  private int checkedEndMarkCount;
 
   /** JSON Lines has no header; there, the first mark identifies an export. */
   TruncationCheck(boolean hasExportHeader) {
@@ -40,21 +41,35 @@ final class TruncationCheck {
     }
     isExport = true;
     String mark = Row.trim(cell);
-    hasEndMark |= mark.startsWith(ExportTotals.END_MARK);
     switch (mark) {
-      case "", ExportTotals.START_MARK -> {}
-      case ExportTotals.END_MARK -> isEditable = true;
-      default -> expectedTotals.addTotals(ExportTotals.parseMark(mark));
+      case "" -> {}
+      case ExportTotals.START_MARK -> startMarkCount++;
+      case ExportTotals.END_MARK -> editableEndMarkCount++;
+      default -> {
+        expectedTotals.addTotals(ExportTotals.parseMark(mark));
+        checkedEndMarkCount++;
+      }
     }
   }
 
   /** Checks the totals, after every row has been added. */
-  void checkTotals() {
-    if (isExport && !hasEndMark) {
+  void checkTotals(int exportHeaderCount) {
+    int exportCount = Math.max(isExport ? 1 : 0, Math.max(exportHeaderCount, startMarkCount));
+    int endMarkCount = editableEndMarkCount + checkedEndMarkCount;
+    if (endMarkCount < exportCount) {
       throw new IllegalArgumentException(
-          "the export is truncated: no row has the end mark" + REMEDY);
+          "the export is truncated: "
+              + (endMarkCount == 0
+                  ? "no row has the end mark"
+                  : "the file has %d exports, but %d end marks"
+                      .formatted(exportCount, endMarkCount))
+              + REMEDY);
     }
-    if (isExport && !isEditable && !actualTotals.matches(expectedTotals)) {
+    if (editableEndMarkCount > 0 && checkedEndMarkCount > 0) {
+      throw new IllegalArgumentException(
+          "an export cannot be checked in one file with a --spreadsheet export; import them separately");
+    }
+    if (checkedEndMarkCount > 0 && !actualTotals.matches(expectedTotals)) {
       throw new IllegalArgumentException(
           "the export is truncated or modified: expected %s, but found %s%s"
               .formatted(expectedTotals, actualTotals, REMEDY));

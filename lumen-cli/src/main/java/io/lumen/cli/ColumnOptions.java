@@ -78,6 +78,12 @@ final class ColumnOptions {
       }
       return SequenceFormat.INTEGER;
     }
+    if (timeZone != null && TimeFormat.isAbbreviation(timeZone)) {
+      throw new CommandException(
+          "--time-zone %s is ambiguous in summer; give a region such as Europe/Paris, or an offset such as +01:00"
+              .formatted(timeZone),
+          ExitCode.USAGE);
+    }
     try {
       return new TimeFormat(timePattern, requireNonNullElse(timeZone, ZoneOffset.UTC));
     } catch (IllegalArgumentException e) {

@@ -107,6 +107,16 @@ class ColumnMappingTest {
   }
 
   @Test
+  void onlyTheLastKeyCellMayContainTheSeparator() throws IOException {
+    String header = "site,meter,n,kWh\n";
+
+    assertThat(parseRecords("site,meter/n/kWh", "", header + "north,1:7,0,v\n"))
+        .containsExactly("north:1:7|1970-01-01T00:00:00Z|v");
+    assertThatThrownBy(() -> parseRecords("site,meter/n/kWh", "", header + "north:1,7,0,v\n"))
+        .hasMessageContainingAll("line 2", "only the last key column");
+  }
+
+  @Test
   void selectsJsonFieldsByName() throws IOException {
     String content = "{\"id\":7,\"at\":\"2026-04-02T06:00+02:00\",\"tags\":[1],\"state\":1.50}\n";
 

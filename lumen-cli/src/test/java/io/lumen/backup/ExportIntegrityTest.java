@@ -112,6 +112,42 @@ class ExportIntegrityTest {
         .hasMessageContaining("truncated");
   }
 
+  @ParameterizedTest
+  @EnumSource
+  void spreadsheetExportDoesNotHideTheTruncationOfAnother(FileFormat format) throws IOException {
+    String editable = exportText(format, true);
+    String complete = exportText(format, false);
+    String truncated = complete.replaceAll(".*end:.*\n", "");
+
+    assertThatThrownBy(() -> parseText(format, truncated + editable))
+        .hasMessageContaining("truncated");
+    assertThatThrownBy(() -> parseText(format, editable + truncated))
+        .hasMessageContaining("truncated");
+    assertThatThrownBy(() -> parseText(format, editable + complete.replace("2.5", "2.6")))
+        .hasMessageContaining("separately");
+    assertThat(parseText(format, editable + editable)).hasSize(6);
+  }
+
+  @Test
+  void acceptsAnEmptyExportBesideAnotherButNoHeaderWithoutItsRows() throws IOException {
+    String complete = exportText(FileFormat.CSV, false);
+    String empty =
+        new String(exportReadings(new RecordEncoder(FileFormat.CSV, false), List.of(), 1), UTF_8);
+    String header = complete.substring(0, complete.indexOf('\n') + 1);
+
+    assertThat(parseText(FileFormat.CSV, empty + complete + empty)).hasSize(3);
+    assertThatThrownBy(() -> parseText(FileFormat.CSV, complete + header))
+        .hasMessageContaining("truncated");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"9.9E+17", "9.9E17", "9.9E+017"})
+  void rejectsARoundedKeyUnlessTheFileStatesEncodings(String key) throws IOException {
+    assertThatThrownBy(() -> parseText(FileFormat.CSV, PLAIN_FILE + key + ",1,v\n"))
+        .hasMessageContainingAll("line 5", "rounded");
+    assertThat(parseText(FileFormat.CSV, UNMARKED_HEADER + key + ",1,v,,\n")).hasSize(1);
+  }
+
   @Test
   void acceptsAnEditedSpreadsheetExport() throws IOException {
     String content = exportText(FileFormat.CSV, true).replace("2.5", "2.6") + "d,1,v,,,\n";

@@ -34,6 +34,9 @@ class TimeFormatTest {
           dd-MMM-yy h:mm a     | 05-JAN-26 1:05\u202Fpm                | 2026-01-05T12:05:00Z
           yyyyMMddHHmm         | 202607011200                          | 2026-07-01T10:00:00Z
           yyyy-MM-dd HH:mm VV  | 2026-07-01 12:00 Asia/Tokyo           | 2026-07-01T03:00:00Z
+          yyyy-MM-dd HH:mm z   | 2026-07-01 12:00 UTC                  | 2026-07-01T12:00:00Z
+          yyyy-MM-dd HH:mm z   | 2026-07-01 12:00 GMT                  | 2026-07-01T12:00:00Z
+          yyyy-MM-dd HH:mm z   | 2026-07-01 12:00 GMT+02:00            | 2026-07-01T10:00:00Z
           """)
   void parsesTimeAsUnixMillis(String pattern, String text, Instant expected) {
     assertThat(new TimeFormat(pattern, ZONE).parseSequence(text))
@@ -55,6 +58,10 @@ class TimeFormatTest {
           dd/mm/yyyy       | 01/02/2026       | a month (MM)
           YYYY-MM-dd       | 2026-01-02       | a year (yyyy)
           yyyy-MM-dd hh:mm | 2026-01-02 03:00 | the hour is ambiguous
+          yyyy-MM-dd z     | 2026-07-01 IST   | abbreviation is ambiguous
+          yyyy-MM-dd z     | 2026-07-01 CET   | abbreviation is ambiguous
+          yyyy-MM-dd z     | 2026-07-01 MST   | abbreviation is ambiguous
+          yyyy-MM-dd VV    | 2026-07-01 CET   | abbreviation is ambiguous
           """)
   void namesTheCauseOfARejection(String pattern, String text, String expectedCause) {
     assertThatIllegalArgumentException()
