@@ -81,8 +81,8 @@ final class CredentialsCommand {
   @Command(
       name = "issue",
       description =
-          "Write a node's files with a new certificate: to renew it, add hosts, or give a node its"
-              + " own key. The authority, the secret and the tokens stay the same.",
+          "Write a new node.crt and node.key: to renew them, add hosts, or give a node its own"
+              + " key. Copy them over the node's; its other files stay the same.",
       sortOptions = false,
       footer = {
         "%nExample:",
@@ -99,6 +99,7 @@ final class CredentialsCommand {
       @Mixin Output output)
       throws IOException, GeneralSecurityException {
     target.createWriter().issueForNode(sourceDirectory);
-    target.printResult(output, "Wrote a node's files, with a new certificate, to %s.");
+    target.printResult(
+        output, "Wrote node.crt and node.key to %s. Copy them over the node's, and reload it.");
   }
 }

@@ -40,6 +40,7 @@ public final class CredentialsWriter {
   public void createCluster() throws IOException, GeneralSecurityException {
     CertificateAuthority authority = CertificateAuthority.create();
     contents.put(output.getAuthorityKey(), authority.getRoot().encodeKey());
+    contents.put(output.getAuthorityCertificate(), authority.getRoot().encodeCertificate());
     for (Role role : ROLES) {
       contents.put(output.getSecretFile(role), generateSecret(role) + "\n");
     }
@@ -47,21 +48,16 @@ public final class CredentialsWriter {
   }
 
   /**
-   * Writes what a node of an existing cluster needs, with a new certificate and no {@code ca.key}.
+   * Writes only a node's certificate and key. The source's other files may predate a rotation, so
+   * copies of them could make a revoked token valid again.
    */
   public void issueForNode(Path sourceDirectory) throws IOException, GeneralSecurityException {
-    var source = new CredentialFiles(sourceDirectory);
-    CertificateAuthority authority = CertificateAuthority.load(source);
-    for (Role role : ROLES) {
-      contents.put(output.getSecretFile(role), Files.readString(source.getSecretFile(role)));
-    }
-    writeWithNodeCertificate(authority);
+    writeWithNodeCertificate(CertificateAuthority.load(new CredentialFiles(sourceDirectory)));
   }
 
   private void writeWithNodeCertificate(CertificateAuthority authority)
       throws IOException, GeneralSecurityException {
     Issued node = authority.issueNodeCertificate(names, validity);
-    contents.put(output.getAuthorityCertificate(), authority.getRoot().encodeCertificate());
     contents.put(output.getNodeCertificate(), node.encodeCertificate());
     contents.put(output.getNodeKey(), node.encodeKey());
     Path directory = Files.createDirectories(output.directory());

@@ -6,6 +6,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Locale;
+import java.util.regex.Pattern;
 
 /**
  * The files of a credentials directory, as {@code lumen credentials create} writes them. A client
@@ -17,6 +18,8 @@ public record CredentialFiles(Path directory) {
 
   /** The roles that have a token, from the most to the least privileged. */
   public static final List<Role> CLIENT_ROLES = List.of(Role.ADMIN, Role.WRITE, Role.READ);
+
+  private static final Pattern BLANK_OR_COMMENT = Pattern.compile("(?sU)\uFEFF?\\s*(#.*)?");
 
   /** Returns the PEM file of the certificate authority. */
   public Path getAuthorityCertificate() {
@@ -62,9 +65,9 @@ public record CredentialFiles(Path directory) {
 
   /**
    * Reads the secrets of a role, one per line. The first is used; a node accepts all, which allows
-   * a rotation without downtime.
+   * a rotation without downtime. A line that begins with {@code #} is a comment.
    *
-   * @throws IllegalArgumentException if the file is unreadable, empty or has a short line
+   * @throws IllegalArgumentException if the file is unreadable, empty or has an invalid line
    */
   public List<Secret> readSecrets(Role role) {
     Path file = getSecretFile(role);
@@ -72,8 +75,8 @@ public record CredentialFiles(Path directory) {
     try {
       secrets =
           Files.readAllLines(file).stream()
-              .filter(line -> !line.isBlank())
-              .map(Secret::new)
+              .filter(line -> !BLANK_OR_COMMENT.matcher(line).matches())
+              .map(CredentialFiles::parseSecret)
               .toList();
     } catch (IOException | IllegalArgumentException e) {
       throw createReadFailure(file, e);
@@ -82,6 +85,15 @@ public record CredentialFiles(Path directory) {
       throw new IllegalArgumentException("Credentials file %s is empty".formatted(file));
     }
     return secrets;
+  }
+
+  /** A remark in any other syntax must not become a token that anyone can guess. */
+  private static Secret parseSecret(String line) {
+    if (line.strip().chars().anyMatch(Character::isWhitespace)) {
+      throw new IllegalArgumentException(
+          "a token or secret must have no white space; put a comment on a line of its own, after #");
+    }
+    return new Secret(line);
   }
 
   /** Returns the exception for a credentials file that is missing or invalid. */

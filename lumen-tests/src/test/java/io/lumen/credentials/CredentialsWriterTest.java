@@ -9,6 +9,7 @@ import io.netty.channel.embedded.EmbeddedChannel;
 import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.security.cert.CertificateFactory;
@@ -59,7 +60,7 @@ class CredentialsWriterTest {
   }
 
   @Test
-  void issuedDirectoryServesANodeAndLacksTheAuthorityKey(@TempDir Path issued) throws Exception {
+  void issuedCertificateServesANodeAndComesWithNoOtherFile(@TempDir Path issued) throws Exception {
     createWriter(issued, "*.example.com", "10.0.1.7/23").issueForNode(directory);
 
     X509Certificate certificate = readCertificate(issued.resolve("node.crt"));
@@ -67,9 +68,13 @@ class CredentialsWriterTest {
     assertThat(certificate.getSubjectAlternativeNames().stream().map(name -> (String) name.get(1)))
         .hasSize(4 + 1 + 512)
         .contains("node.lumen.internal", "*.example.com", "10.0.0.0", "10.0.1.255");
-    assertThat(issued.resolve("ca.key")).doesNotExist();
+    assertThat(issued.toFile().list()).containsExactlyInAnyOrder("node.crt", "node.key");
+    for (String name : List.of("node.crt", "node.key")) {
+      Files.copy(
+          issued.resolve(name), directory.resolve(name), StandardCopyOption.REPLACE_EXISTING);
+    }
     String token = Files.readString(directory.resolve("write.token")).strip();
-    assertThat(AccessControl.load(issued, false).authenticateToken(new EmbeddedChannel(), token))
+    assertThat(AccessControl.load(directory, false).authenticateToken(new EmbeddedChannel(), token))
         .isEqualTo(Role.WRITE);
   }
 
@@ -85,6 +90,25 @@ class CredentialsWriterTest {
     assertThat(access.authenticateToken(new EmbeddedChannel(), "n".repeat(31)))
         .isEqualTo(Role.NONE);
     assertThat(access.authenticateToken(new EmbeddedChannel(), null)).isEqualTo(Role.NONE);
+  }
+
+  @Test
+  void remarkInATokenFileIsNoToken() throws Exception {
+    Path file = directory.resolve("read.token");
+    String revoked = "#" + "n".repeat(32);
+    Files.writeString(
+        file,
+        "# rotated on 2027-01-09 by the operations team\n" + revoked + "\n",
+        StandardOpenOption.APPEND);
+
+    assertThat(
+            AccessControl.load(directory, true).authenticateToken(new EmbeddedChannel(), revoked))
+        .isEqualTo(Role.NONE);
+
+    Files.writeString(
+        file, "// rotated on 2027-01-09 by the operations team\n", StandardOpenOption.APPEND);
+    assertThatThrownBy(() -> AccessControl.load(directory, true))
+        .hasMessageContainingAll("read.token", "white space");
   }
 
   @Test

@@ -50,6 +50,14 @@ class CredentialsReloadIT extends SecuredClusterTestBase {
     new CredentialsWriter(oldDirectory, List.of(), VALIDITY).createCluster();
     new CredentialsWriter(newDirectory, List.of(), VALIDITY.multipliedBy(2)).createCluster();
     new CredentialsWriter(nodeDirectory, List.of(), VALIDITY).issueForNode(oldDirectory);
+    writeFiles(
+        nodeDirectory,
+        List.of(oldDirectory),
+        "ca.crt",
+        "cluster.secret",
+        "read.token",
+        "write.token",
+        "admin.token");
     clientDirectory = Files.createDirectory(directory.resolve("client"));
     writeFiles(clientDirectory, List.of(oldDirectory), "ca.crt", "write.token");
     startNodesWithCredentials(nodeDirectory);
