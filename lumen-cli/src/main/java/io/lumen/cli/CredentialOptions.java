@@ -19,6 +19,7 @@ final class CredentialOptions {
   @Option(
       names = "--plaintext",
       defaultValue = "${env:LUMEN_PLAINTEXT:-false}",
+      fallbackValue = "true", // Otherwise picocli sets a switch to the opposite of its default.
       description = "Authenticate without TLS; for trusted networks only.")
   boolean isPlaintext;
 

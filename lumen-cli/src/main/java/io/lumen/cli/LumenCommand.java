@@ -1,14 +1,18 @@
 package io.lumen.cli;
 
 import io.lumen.network.Address;
+import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.FileAlreadyExistsException;
+import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Objects;
 import java.util.concurrent.CompletionException;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
@@ -90,13 +94,37 @@ public final class LumenCommand {
 
   private LumenCommand() {}
 
-  public static void main(String[] arguments) {
+  public static void main(String[] arguments) throws IOException {
     // Modelling the other commands would cost each node start-up time, and memory for its lifetime.
     CommandLine parser =
         arguments.length > 0 && arguments[0].equals("node")
             ? configureParser(new CommandLine(new RootOptions()).addSubcommand(new NodeCommand()))
             : createCommandLine();
-    System.exit(parser.execute(arguments));
+    if (!hasUtf8Arguments(arguments)) {
+      System.err.println(
+          "lumen: an argument is not valid UTF-8; convert it, or use RESP, HTTP or 'lumen import' for other bytes");
+      System.exit(ExitCode.USAGE);
+    }
+    int exitCode = parser.execute(arguments);
+    if (System.out.checkError()) {
+      System.err.println("lumen: cannot write to standard output, so the output is incomplete");
+      exitCode = exitCode == ExitCode.OK ? ExitCode.SOFTWARE : exitCode;
+    }
+    System.exit(exitCode);
+  }
+
+  /** The JVM decodes each invalid byte as U+FFFD, which a valid argument may contain too. */
+  private static boolean hasUtf8Arguments(String[] arguments) throws IOException {
+    return Stream.of(arguments).noneMatch(argument -> argument.contains("\uFFFD"))
+        || Output.isUtf8(Files.readAllBytes(Path.of("/proc/self/cmdline")));
+  }
+
+  private static Path parsePath(String text) {
+    if (text.isEmpty()) {
+      throw new IllegalArgumentException(
+          "the path is empty, on the command line, in the environment or in the --config file");
+    }
+    return Path.of(text);
   }
 
   /** Returns the configured parser; tests redirect its output and call {@code execute}. */
@@ -114,6 +142,7 @@ public final class LumenCommand {
         .setCaseInsensitiveEnumValuesAllowed(true)
         .setUsageHelpWidth(100)
         .registerConverter(Address.class, toConverter(Address::parse))
+        .registerConverter(Path.class, toConverter(LumenCommand::parsePath))
         .registerConverter(Duration.class, toConverter(Quantities::parseDuration))
         .setParameterExceptionHandler(LumenCommand::reportUsageError)
         .setExecutionExceptionHandler(LumenCommand::reportFailure);

@@ -144,6 +144,7 @@ final class NodeCommand implements Callable<Integer> {
 
   @Option(
       names = "--moved",
+      fallbackValue = "true", // Otherwise picocli sets a switch to the opposite of its default.
       description =
           "Declare that the data directory was moved after a clean stop, and is no old copy."
               + " Give it for one start only.")

@@ -45,11 +45,25 @@ class LauncherIT {
   }
 
   private CommandResult runHelp() throws IOException, InterruptedException {
-    ProcessBuilder builder = createProcess(root.resolve("bin/lumen"), "--help");
+    return runProcess(addMocks(createProcess(root.resolve("bin/lumen"), "--help")));
+  }
+
+  private ProcessBuilder addMocks(ProcessBuilder builder) {
     builder.environment().put("PATH", root.resolve("bin") + ":" + System.getenv("PATH"));
     builder.environment().put("MOCK_ROOT", root.toString());
     builder.environment().put("REAL_JARS", CHECKOUT.resolve("lumen-cli/target/lib").toString());
-    return runProcess(builder);
+    return builder;
+  }
+
+  @Test
+  void hangupDoesNotEndANodeThatIsStarting() throws Exception {
+    Files.writeString(root.resolve("bin/mvn"), MOCK_MAVEN + "kill -HUP \"$LAUNCHER_PID\"\n");
+    String script = "LAUNCHER_PID=$$ exec \"$0\" node --help";
+
+    CommandResult result =
+        runProcess(addMocks(createProcess("sh", "-c", script, root.resolve("bin/lumen"))));
+
+    assertThat(result.assertSuccess().output()).startsWith("Usage: lumen node");
   }
 
   @Test
