@@ -145,11 +145,15 @@ class RespClient:
         return next_cursor.decode(), [(k.decode(), int(s), v) for k, s, v in rows]
 
     def delete_key(self, key: str, sequence: int | None) -> str:
-        arguments = [] if sequence is None else [sequence]
-        return self.call_command("METER.DELETE", key, *arguments)
+        if sequence is None:
+            (version,) = self.get_versions([key])
+            if version is None:
+                return "SAVED"
+            sequence = version[0]
+        return self.call_command("METER.DELETE", key, sequence)
 
     def reset_key(self, key: str) -> None:
-        self.call_command("METER.RESET", key)
+        self.call_command("METER.RESET", key, self.call_command("METER.VERSION", key))
 
     def list_silent(self, seconds: int, last_partition: int) -> list[SilentKey]:
         cursor, keys = None, []
@@ -235,13 +239,23 @@ class HttpClient:
         return page["cursor"], [parse_json_record(row) for row in page["records"]]
 
     def delete_key(self, key: str, sequence: int | None) -> str:
-        headers = {} if sequence is None else {"Lumen_Sequence": str(sequence)}
+        if sequence is None:
+            (version,) = self.get_versions([key])
+            if version is None:
+                return "SAVED"
+            sequence = version[0]
         path = f"/v1/meters/{quote(key)}"
-        status, _, data = self.send_request("DELETE", path, **headers)
+        status, _, data = self.send_request("DELETE", path, Lumen_Sequence=str(sequence))
         return parse_json_response(status, data)["outcome"]
 
     def reset_key(self, key: str) -> None:
-        status, _, data = self.send_request("POST", f"/v1/meters/{quote(key)}:reset")
+        path = f"/v1/meters/{quote(key)}"
+        status, headers, data = self.send_request("GET", path)
+        if status not in (200, 404):
+            parse_json_response(status, data)
+        status, _, data = self.send_request(
+            "POST", f"{path}:reset", Lumen_Version=headers["Lumen-Version"]
+        )
         parse_json_response(status, data)
 
     def list_silent(self, seconds: int, last_partition: int) -> list[SilentKey]:

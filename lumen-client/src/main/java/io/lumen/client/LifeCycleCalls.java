@@ -34,22 +34,32 @@ final class LifeCycleCalls {
                     : failure));
   }
 
-  /** The future fails unless the outcome is acknowledged. */
+  /**
+   * The future fails unless the outcome is acknowledged. Only a refusal fails the query, whose
+   * failure may be replaced by a connection error, which promises that nothing was written.
+   */
   private static CompletableFuture<Outcome> submitMutation(
       RequestSubmitter submitter, Function<RecordLifeCycle, CompletableFuture<Outcome>> mutation) {
     return translateRefusal(
-        submitter.submitQuery(
-            router ->
-                mutation
-                    .apply(router.getLifeCycle())
-                    .thenApply(outcome -> requireAcknowledged(outcome, router))));
+            submitter.submitQuery(
+                router ->
+                    mutation
+                        .apply(router.getLifeCycle())
+                        .thenApply(outcome -> checkNotRefused(outcome, router))))
+        .thenApply(
+            outcome -> {
+              if (!outcome.isAcknowledged()) {
+                throw new LumenException(outcome);
+              }
+              return outcome;
+            });
   }
 
-  private static Outcome requireAcknowledged(Outcome outcome, Router router) {
+  private static Outcome checkNotRefused(Outcome outcome, Router router) {
     String refusalReason = router.getRefusalReason();
     if (outcome == Outcome.UNAVAILABLE && refusalReason != null) {
       throw new AdminClient.RefusedException(refusalReason);
-    } else if (!outcome.isAcknowledged()) {
+    } else if (outcome.isRefusal()) {
       throw new LumenException(outcome);
     }
     return outcome;

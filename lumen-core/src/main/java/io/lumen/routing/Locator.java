@@ -8,6 +8,7 @@ import io.lumen.client.LumenException;
 import io.lumen.client.RecordList;
 import io.lumen.protocol.Frame;
 import io.lumen.protocol.FrameType;
+import io.lumen.protocol.KeyVersion;
 import io.lumen.protocol.Outcome;
 import io.lumen.protocol.Records;
 import io.lumen.protocol.Status;
@@ -16,6 +17,7 @@ import io.lumen.ring.Member;
 import io.lumen.ring.Ring;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -29,6 +31,7 @@ final class Locator {
   private final ByteBuffer key;
   private final long deadlineNanos;
   private final CompletableFuture<List<Location>> result = new CompletableFuture<>();
+  private final List<KeyVersion> reportedVersions = new ArrayList<>();
   private int highestReplyEpoch;
 
   Locator(RouterEnvironment environment, byte[] key, long deadlineNanos) {
@@ -62,6 +65,14 @@ final class Locator {
     return result;
   }
 
+  /** Returns the versions that the homes report within {@code timeoutNanos}. It never fails. */
+  CompletableFuture<List<KeyVersion>> inspectVersions(long timeoutNanos) {
+    CompletableFuture<Boolean> finished = start().handle((locations, failure) -> true);
+    environment.scheduler().schedule(timeoutNanos, () -> finished.complete(false));
+    return finished.thenApplyAsync(
+        unused -> List.copyOf(reportedVersions), environment.scheduler()::execute);
+  }
+
   private CompletableFuture<Location> inspectHome(Member home) {
     var location = new CompletableFuture<Location>();
     environment
@@ -84,6 +95,7 @@ final class Locator {
     ByteBuffer body = reply.body();
     ReadRound.checkRecords(body, 1);
     highestReplyEpoch = Math.max(highestReplyEpoch, reply.epoch());
+    reportedVersions.add(KeyVersion.fromRecord(body, body.position()));
     long sequence = Records.getSequence(body, body.position());
     return Records.isTombstone(body, body.position())
         ? new Location(home, true, Records.ABSENT, sequence)

@@ -2,6 +2,7 @@ package io.lumen.routing;
 
 import io.lumen.client.LumenException;
 import io.lumen.client.RecordList;
+import io.lumen.protocol.KeyVersion;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -33,5 +34,14 @@ public record ReadResult(RecordList records, Map<Integer, LumenException> failur
       throw failure;
     }
     return records;
+  }
+
+  /** Returns the version of the key at {@code index}, or throws that key's failure. */
+  public KeyVersion getVersion(int index) {
+    LumenException failure = failures.get(index);
+    if (failure != null) {
+      throw failure;
+    }
+    return KeyVersion.fromRecord(records.getBuffer(), records.getOffset(index));
   }
 }

@@ -9,6 +9,7 @@ import io.lumen.network.Scheduler;
 import io.lumen.protocol.ByteSource;
 import io.lumen.protocol.Frame;
 import io.lumen.protocol.FrameType;
+import io.lumen.protocol.KeyVersion;
 import io.lumen.protocol.Outcome;
 import io.lumen.protocol.Partitions;
 import io.lumen.protocol.Records;
@@ -21,7 +22,7 @@ import io.lumen.ring.PartitionRange;
 import io.lumen.ring.Ring;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.BiFunction;
+import java.util.function.Function;
 import java.util.function.Supplier;
 
 /**
@@ -36,6 +37,9 @@ import java.util.function.Supplier;
 public final class RecordLifeCycle {
   /** A client whose ring lacks the feature level waits this long for a newer one. */
   private static final long REFRESH_TIMEOUT_NANOS = MILLISECONDS.toNanos(500);
+
+  /** A delete without a sequence waits for an unresponsive home for this part of its timeout. */
+  private static final int INSPECTION_TIMEOUT_DIVISOR = 10;
 
   private final RouterEnvironment environment;
   private final Scheduler scheduler;
@@ -79,68 +83,113 @@ public final class RecordLifeCycle {
         });
   }
 
-  /** Deletes the current reading of {@code key}. A key that has none is SAVED, with no write. */
+  /**
+   * Deletes up to the highest sequence that a reachable home holds in the current generation, which
+   * includes a write that timed out there. A key that has none is SAVED, with no write.
+   */
   public CompletableFuture<Outcome> deleteCurrent(byte[] key) {
+    long deadlineNanos = scheduler.getNanos() + timeoutNanos;
+    CompletableFuture<List<KeyVersion>> homeVersions =
+        new Locator(environment, key, deadlineNanos)
+            .inspectVersions(timeoutNanos / INSPECTION_TIMEOUT_DIVISOR);
     return replaceCurrent(
         key,
-        (generation, sequence) ->
-            sequence == Records.ABSENT
-                ? new RecordList()
-                : new RecordList().addTombstone(key, generation, sequence));
+        deadlineNanos,
+        current ->
+            homeVersions.thenCompose(
+                versions -> {
+                  long sequence =
+                      versions.stream()
+                          .filter(version -> version.generation() == current.generation())
+                          .mapToLong(KeyVersion::sequence)
+                          .reduce(current.sequence(), Math::max);
+                  return sequence == Records.ABSENT
+                      ? CompletableFuture.completedFuture(Outcome.SAVED)
+                      : writeTombstone(key, current.generation(), sequence, deadlineNanos);
+                }));
   }
 
   /** Starts the next generation of {@code key}. The caller has checked the admin role. */
   public CompletableFuture<Outcome> resetKey(byte[] key) {
-    return replaceCurrent(key, (generation, sequence) -> createResetMarker(key, generation))
-        // A higher version is in the marker's generation or a later one.
-        .thenApply(outcome -> outcome.isAcknowledged() ? Outcome.SAVED : outcome);
+    return resetCurrent(key, scheduler.getNanos() + timeoutNanos);
   }
 
   /**
-   * As {@link #resetKey}, for a client. A node refuses a whole frame that has a forbidden marker,
-   * so this asks for the role first, and the client's other writes are not affected.
+   * Resets {@code key} only if it has the version {@code expected}, so a late or repeated call
+   * changes nothing. That call is SAVED if the key is known to have been reset since, and otherwise
+   * fails with {@link LifeCycleException}.
+   */
+  public CompletableFuture<Outcome> resetKey(byte[] key, KeyVersion expected) {
+    long deadlineNanos = scheduler.getNanos() + timeoutNanos;
+    return replaceCurrent(
+        key,
+        deadlineNanos,
+        current -> {
+          if (current.equals(expected)) {
+            return startGeneration(key, current, deadlineNanos);
+          } else if (current.isResetSince(expected)) {
+            return CompletableFuture.completedFuture(Outcome.SAVED);
+          }
+          throw new LifeCycleException(
+              "the key has version %s, not %s, so this request has reset nothing"
+                  .formatted(current, expected));
+        });
+  }
+
+  /**
+   * As {@link #resetKey(byte[])}, for a client. A node refuses a whole frame that has a forbidden
+   * marker, so this asks for the role first, and the client's other writes are not affected.
    */
   public CompletableFuture<Outcome> resetKeyAsAdmin(byte[] key) {
-    return runIfSupported(() -> fetchRole(Partitions.compute(key)))
+    long deadlineNanos = scheduler.getNanos() + timeoutNanos;
+    return runIfSupported(() -> fetchRole(Partitions.compute(key), deadlineNanos))
         .thenCompose(
             role -> {
               if (!role.includes(Role.ADMIN)) {
                 throw new LifeCycleException(
                     "a reset requires the role ADMIN, but the token has the role " + role);
               }
-              return resetKey(key);
+              return resetCurrent(key, deadlineNanos);
             });
   }
 
-  private static RecordList createResetMarker(byte[] key, int currentGeneration) {
-    if (currentGeneration == Records.MAX_GENERATION) {
-      throw new LifeCycleException(
-          "the key has been reset %d times, which is the limit; use another key"
-              .formatted(currentGeneration));
-    }
-    return new RecordList().addTombstone(key, currentGeneration + 1, Records.ABSENT);
+  private CompletableFuture<Outcome> resetCurrent(byte[] key, long deadlineNanos) {
+    return replaceCurrent(
+        key, deadlineNanos, current -> startGeneration(key, current, deadlineNanos));
   }
 
-  /**
-   * Reads {@code key}, and writes what {@code replacement} builds from its generation and sequence.
-   */
+  private CompletableFuture<Outcome> startGeneration(
+      byte[] key, KeyVersion current, long deadlineNanos) {
+    if (current.generation() == Records.MAX_GENERATION) {
+      throw new LifeCycleException(
+          "the key has been reset %d times, which is the limit; use another key"
+              .formatted(current.generation()));
+    }
+    return writeTombstone(key, current.generation() + 1, Records.ABSENT, deadlineNanos)
+        // A higher version is in the marker's generation or a later one.
+        .thenApply(outcome -> outcome.isAcknowledged() ? Outcome.SAVED : outcome);
+  }
+
+  private CompletableFuture<Outcome> writeTombstone(
+      byte[] key, int generation, long sequence, long deadlineNanos) {
+    return restamper
+        .writeUnchanged(new RecordList().addTombstone(key, generation, sequence), deadlineNanos)
+        .thenApply(outcomes -> outcomes[0]);
+  }
+
+  /** Reads {@code key} once, and passes its version to {@code replacement}. */
   private CompletableFuture<Outcome> replaceCurrent(
-      byte[] key, BiFunction<Integer, Long, RecordList> replacement) {
+      byte[] key,
+      long deadlineNanos,
+      Function<KeyVersion, CompletableFuture<Outcome>> replacement) {
     RecordList keys = new RecordList().addKey(key);
-    long deadlineNanos = scheduler.getNanos() + timeoutNanos;
     return runIfSupported(() -> operations.read(keys, deadlineNanos))
         .thenCompose(
             read -> {
               LumenException failure = read.findFailure(0, 1);
-              if (failure != null) {
-                return CompletableFuture.completedFuture(failure.getOutcome());
-              }
-              RecordList current = read.records();
-              return restamper
-                  .writeUnchanged(
-                      replacement.apply(current.getGeneration(0), current.getSequence(0)),
-                      deadlineNanos)
-                  .thenApply(outcomes -> outcomes.length == 0 ? Outcome.SAVED : outcomes[0]);
+              return failure != null
+                  ? CompletableFuture.completedFuture(failure.getOutcome())
+                  : replacement.apply(read.getVersion(0));
             });
   }
 
@@ -221,6 +270,10 @@ public final class RecordLifeCycle {
 
   /** Returns the role that the nodes grant this process, as the first of some homes reports it. */
   public CompletableFuture<Role> fetchRole(int partition) {
+    return fetchRole(partition, scheduler.getNanos() + timeoutNanos);
+  }
+
+  private CompletableFuture<Role> fetchRole(int partition, long deadlineNanos) {
     var role = new CompletableFuture<Role>();
     Ring ring = environment.directory().getRing();
     for (Member home : ring == null ? List.<Member>of() : ring.getReplicaSet(partition).homes()) {
@@ -238,7 +291,8 @@ public final class RecordLifeCycle {
               });
     }
     scheduler.schedule(
-        timeoutNanos, () -> role.completeExceptionally(new LumenException(Outcome.UNAVAILABLE)));
+        deadlineNanos - scheduler.getNanos(),
+        () -> role.completeExceptionally(new LumenException(Outcome.UNAVAILABLE)));
     return role;
   }
 

@@ -10,6 +10,7 @@ import io.lumen.gateway.Backend;
 import io.lumen.gateway.GatewayLimits;
 import io.lumen.gateway.RecordGateway;
 import io.lumen.network.NettyScheduler;
+import io.lumen.protocol.KeyVersion;
 import io.lumen.protocol.Outcome;
 import io.lumen.protocol.SilenceFilter;
 import io.lumen.ring.PartitionRange;
@@ -151,7 +152,7 @@ public final class RespCostExperiment implements Backend {
   }
 
   @Override
-  public CompletableFuture<Outcome> resetKey(byte[] key) {
+  public CompletableFuture<Outcome> resetKey(byte[] key, KeyVersion expected) {
     throw new UnsupportedOperationException("The experiment only writes");
   }
 

@@ -3,8 +3,8 @@ package io.lumen.gateway;
 import io.lumen.client.Location;
 import io.lumen.client.RecordList;
 import io.lumen.client.ScanPage;
+import io.lumen.protocol.KeyVersion;
 import io.lumen.protocol.Outcome;
-import io.lumen.protocol.Records;
 import io.lumen.protocol.SilenceFilter;
 import io.lumen.ring.PartitionRange;
 import io.lumen.ring.Ring;
@@ -31,10 +31,11 @@ public interface Backend {
    */
   int findSetIndex(int partition);
 
-  /** Deletes the readings up to {@code sequence}; with {@link Records#ABSENT}, the current one. */
+  /** Deletes the readings up to {@code sequence}. */
   CompletableFuture<Outcome> deleteKey(byte[] key, long sequence);
 
-  CompletableFuture<Outcome> resetKey(byte[] key);
+  /** Resets the key if it has the version {@code expected}. */
+  CompletableFuture<Outcome> resetKey(byte[] key, KeyVersion expected);
 
   CompletableFuture<ScanPage> scanSilent(
       long cursor, PartitionRange partitions, int count, SilenceFilter filter);
@@ -78,16 +79,14 @@ public interface Backend {
 
     @Override
     public CompletableFuture<Outcome> deleteKey(byte[] key, long sequence) {
-      return sequence == Records.ABSENT
-          ? router.getLifeCycle().deleteCurrent(key)
-          : router
-              .write(new RecordList().addDeletion(key, sequence))
-              .thenApply(outcomes -> outcomes[0]);
+      return router
+          .write(new RecordList().addDeletion(key, sequence))
+          .thenApply(outcomes -> outcomes[0]);
     }
 
     @Override
-    public CompletableFuture<Outcome> resetKey(byte[] key) {
-      return router.getLifeCycle().resetKey(key);
+    public CompletableFuture<Outcome> resetKey(byte[] key, KeyVersion expected) {
+      return router.getLifeCycle().resetKey(key, expected);
     }
 
     @Override

@@ -14,6 +14,7 @@ import io.lumen.gateway.Quota;
 import io.lumen.gateway.RecordGateway;
 import io.lumen.http.Route.Request;
 import io.lumen.protocol.ByteSink;
+import io.lumen.protocol.KeyVersion;
 import io.lumen.protocol.Limits;
 import io.lumen.protocol.Outcome;
 import io.lumen.protocol.Partitions;
@@ -43,6 +44,7 @@ final class RecordApi {
   private static final String RECORD_PATH_PREFIX = "/v1/meters/";
   private static final AsciiString SEQUENCE_HEADER = AsciiString.of("Lumen-Sequence");
   private static final AsciiString RECEIVED_AT_HEADER = AsciiString.of("Lumen-Received-At");
+  private static final AsciiString VERSION_HEADER = AsciiString.of("Lumen-Version");
   private static final String RESET_SUFFIX = ":reset";
   private static final int DEFAULT_SCAN_COUNT = 1_000;
   private static final long REQUEST_OVERHEAD_BYTES = 1 << 10;
@@ -81,8 +83,10 @@ final class RecordApi {
         .thenApply(
             records -> {
               long sequence = records.getSequence(0);
+              var version = KeyVersion.fromRecord(records.getBuffer(), records.getOffset(0));
               if (sequence == Records.ABSENT) {
-                return Response.createError(HttpResponseStatus.NOT_FOUND, "key has no reading");
+                return Response.createError(HttpResponseStatus.NOT_FOUND, "key has no reading")
+                    .setHeader(VERSION_HEADER, version);
               }
               long receiveTime = records.getReceiveTime(0);
               ByteBuffer value = RecordJson.sliceValue(records, 0);
@@ -92,7 +96,8 @@ final class RecordApi {
               return new Response(
                       HttpResponseStatus.OK, HttpHeaderValues.APPLICATION_OCTET_STREAM, content)
                   .setHeader(SEQUENCE_HEADER, sequence)
-                  .setHeader(RECEIVED_AT_HEADER, receiveTime);
+                  .setHeader(RECEIVED_AT_HEADER, receiveTime)
+                  .setHeader(VERSION_HEADER, version);
             });
   }
 
@@ -133,13 +138,22 @@ final class RecordApi {
     return RecordJson.parseNonNegative("header Lumen-Sequence", header);
   }
 
+  /** Returns a header that names what a delete or reset replaces, which makes it idempotent. */
+  private static String getRequiredHeader(Request request, AsciiString name) {
+    List<String> values = request.head().headers().getAll(name);
+    if (values.isEmpty()) {
+      throw new IllegalArgumentException(
+          "the header %s is required; send the value that a GET of the key returns in it"
+              .formatted(name));
+    }
+    return String.join(",", values);
+  }
+
   private CompletableFuture<Response> deleteRecord(Request request) {
-    // A sequence that is misplaced in the query must not turn into a delete of the current reading.
     new Query(request.head()).checkAllTaken();
     long sequence =
-        request.head().headers().contains(SEQUENCE_HEADER)
-            ? parseSequence(request)
-            : Records.ABSENT;
+        RecordJson.parseNonNegative(
+            "header " + SEQUENCE_HEADER, getRequiredHeader(request, SEQUENCE_HEADER));
     byte[] key = decodeKey(request);
     return reserveResult(request, 1, backend.findSetIndex(Partitions.compute(key)))
         .thenCompose(_ -> backend.deleteKey(key, sequence))
@@ -147,10 +161,13 @@ final class RecordApi {
   }
 
   private CompletableFuture<Response> resetRecord(Request request) {
+    KeyVersion expected =
+        KeyVersion.parseText(
+            "header " + VERSION_HEADER, getRequiredHeader(request, VERSION_HEADER));
     byte[] keyAndSuffix = decodeKey(request);
     byte[] key = Arrays.copyOf(keyAndSuffix, keyAndSuffix.length - RESET_SUFFIX.length());
     return reserveResult(request, 1, backend.findSetIndex(Partitions.compute(key)))
-        .thenCompose(_ -> backend.resetKey(key))
+        .thenCompose(_ -> backend.resetKey(key, expected))
         .thenApply(Response::forOutcome);
   }
 

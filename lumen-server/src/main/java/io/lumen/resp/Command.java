@@ -21,8 +21,9 @@ enum Command {
   METER_LOCATE(Role.READ, Layout.KEYS, 1, 1),
   METER_SCAN(Role.READ, Layout.OPTIONS, 1, 6),
   METER_SILENT(Role.READ, Layout.OPTIONS, 2, 9),
-  METER_DELETE(Role.WRITE, Layout.KEY_AND_SEQUENCE, 1, 2),
-  METER_RESET(Role.ADMIN, Layout.KEYS, 1, 1),
+  METER_DELETE(Role.WRITE, Layout.KEY_AND_SEQUENCE, 2, 2),
+  METER_VERSION(Role.READ, Layout.KEYS, 1, 1),
+  METER_RESET(Role.ADMIN, Layout.KEY_AND_SEQUENCE, 2, 2),
   SCAN(Role.READ, Layout.OPTIONS, 1, 7),
   DBSIZE(Role.READ, Layout.OPTIONS, 0, 0),
   PING(Role.READ, Layout.OPTIONS, 0, 1),
@@ -47,7 +48,7 @@ enum Command {
     /** Triples of key, sequence and value. */
     RECORDS(3),
     KEYS(1),
-    /** One key, and an optional sequence. */
+    /** One key, and a sequence or a version. */
     KEY_AND_SEQUENCE(1),
     OPTIONS(1);
 
@@ -111,7 +112,10 @@ enum Command {
 
   /** Returns whether the command is about one key, and waits until the pipeline is empty. */
   boolean isSingleKeyQuery() {
-    return this == METER_LOCATE || this == METER_DELETE || this == METER_RESET;
+    return this == METER_LOCATE
+        || this == METER_DELETE
+        || this == METER_VERSION
+        || this == METER_RESET;
   }
 
   /** Throws {@link IllegalArgumentException} unless this many arguments may follow the name. */
@@ -121,13 +125,20 @@ enum Command {
         || (count > minArgumentCount && count % layout.argumentsPerRecord != 0)) {
       throw new IllegalArgumentException(
           "wrong number of arguments for '%s' command%s"
-              .formatted(
-                  wireName.toLowerCase(Locale.ROOT),
-                  layout == Layout.RECORDS ? "; a record is: key sequence value" : ""));
+              .formatted(wireName.toLowerCase(Locale.ROOT), describeArguments()));
     }
     if (count > Limits.MAX_REQUEST_RECORDS) {
       Limits.checkRequestSize(count / layout.argumentsPerRecord, 0);
     }
+  }
+
+  private String describeArguments() {
+    return switch (this) {
+      case METER_PUT, METER_MPUT -> "; a record is: key sequence value";
+      case METER_DELETE -> "; send METER.DELETE key sequence, with the sequence from METER.GET key";
+      case METER_RESET -> "; send METER.RESET key version, with the version from METER.VERSION key";
+      default -> "";
+    };
   }
 
   /**
@@ -142,7 +153,7 @@ enum Command {
     } else if (layout == Layout.KEYS || index % 3 == 0) {
       Limits.checkKeyLength(length);
     } else if (index % 3 == 1) {
-      checkMaxLength("sequence", length, MAX_SEQUENCE_BYTES);
+      checkMaxLength(this == METER_RESET ? "version" : "sequence", length, MAX_SEQUENCE_BYTES);
       return 0;
     } else {
       Limits.checkValueLength(length);

@@ -1,29 +1,39 @@
 package io.lumen.resp;
 
+import io.lumen.client.RecordList;
 import io.lumen.gateway.Backend;
+import io.lumen.protocol.KeyVersion;
 import io.lumen.protocol.Outcome;
-import io.lumen.protocol.Records;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 
-/** METER.DELETE and METER.RESET, in the form of {@link QueryCommands}. */
+/** METER.DELETE, METER.VERSION and METER.RESET, in the form of {@link QueryCommands}. */
 final class LifeCycleCommands {
   private LifeCycleCommands() {}
 
   static CompletableFuture<Consumer<ReplyWriter>> startDelete(
       Arguments arguments, Backend backend) {
-    long sequence =
-        arguments.getCount() == 1
-            ? Records.ABSENT
-            : arguments.parseNumber(1, "sequence", Long.MAX_VALUE);
+    long sequence = arguments.parseNumber(1, "sequence", Long.MAX_VALUE);
     return backend
         .deleteKey(arguments.copyBytes(0), sequence)
         .thenApply(outcome -> writer -> Run.writeOutcome(outcome, writer));
   }
 
+  static CompletableFuture<Consumer<ReplyWriter>> startVersionRead(
+      Arguments arguments, Backend backend) {
+    return backend
+        .readEach(new RecordList().addKey(arguments.copyBytes(0)))
+        .thenApply(
+            read -> {
+              String version = read.getVersion(0).toString();
+              read.records().release();
+              return writer -> writer.writeBulk(version);
+            });
+  }
+
   static CompletableFuture<Consumer<ReplyWriter>> startReset(Arguments arguments, Backend backend) {
     return backend
-        .resetKey(arguments.copyBytes(0))
+        .resetKey(arguments.copyBytes(0), KeyVersion.parseText("version", arguments.getText(1)))
         .thenApply(
             outcome ->
                 outcome == Outcome.SAVED

@@ -324,6 +324,9 @@ final class RespConnection extends ChannelInboundHandlerAdapter {
       query = QueryCommands.start(command, parser.getArguments(), service.gateway.getBackend());
     } catch (IllegalArgumentException e) {
       account.reads.release(queryReservation);
+      if (!queries.isEmpty()) {
+        return false; // The error waits for the replies of the overlapped queries.
+      }
       throw e;
     }
     queries.addLast(query);

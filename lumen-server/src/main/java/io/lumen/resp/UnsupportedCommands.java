@@ -42,7 +42,7 @@ final class UnsupportedCommands {
 
   static String explain(String name) {
     if (name.equalsIgnoreCase("del") || name.equalsIgnoreCase("unlink")) {
-      return "'%s' is not supported; use METER.DELETE key, after which METER.PUT needs a higher sequence"
+      return "'%s' is not supported; use METER.DELETE key sequence, after which METER.PUT needs a higher sequence"
           .formatted(name);
     }
     return (WRITES.contains(name.toLowerCase(Locale.ROOT))

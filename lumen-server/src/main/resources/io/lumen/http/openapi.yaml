@@ -29,6 +29,8 @@ paths:
               schema: {$ref: "#/components/schemas/Decimal"}
             Lumen-Received-At:
               schema: {$ref: "#/components/schemas/ReceiveTime"}
+            Lumen-Version:
+              schema: {$ref: "#/components/schemas/Version"}
           content:
             application/octet-stream:
               schema: {type: string, format: binary}
@@ -58,7 +60,7 @@ paths:
       parameters:
         - name: Lumen-Sequence
           in: header
-          description: By default, the sequence of the current reading.
+          required: true
           schema: {$ref: "#/components/schemas/Decimal"}
       responses:
         "200": {$ref: "#/components/responses/Acknowledged"}
@@ -70,7 +72,12 @@ paths:
     post:
       operationId: resetMeter
       summary: Forget one meter's reading and sequence
-      description: Needs the admin role. Stop the old writer first, and repeat a reset that timed out.
+      description: Needs the admin role. Stop the old writer first. A repeated request changes nothing.
+      parameters:
+        - name: Lumen-Version
+          in: header
+          required: true
+          schema: {$ref: "#/components/schemas/Version"}
       responses:
         "200": {$ref: "#/components/responses/Acknowledged"}
         "409": {$ref: "#/components/responses/Refused"}
@@ -283,12 +290,15 @@ components:
             properties:
               outcome: {$ref: "#/components/schemas/Outcome"}
     Refused:
-      description: The cluster's feature level is below 2, or the key has been reset 31 times.
+      description: The cluster's feature level is below 2, or the key has another version or has been reset 31 times.
       content:
         application/json:
           schema: {$ref: "#/components/schemas/Error"}
     NotFound:
       description: The key was never written, or is deleted or reset.
+      headers:
+        Lumen-Version:
+          schema: {$ref: "#/components/schemas/Version"}
       content:
         application/json:
           schema: {$ref: "#/components/schemas/Error"}
@@ -311,6 +321,9 @@ components:
       type: string
       pattern: "^[0-9]{1,19}$"
       description: An integer from 0 to 2^63-1.
+    Version:
+      type: string
+      description: The version of a key, as a GET returns it. A reset names the one that it replaces.
     ReceiveTime:
       type: integer
       format: int64

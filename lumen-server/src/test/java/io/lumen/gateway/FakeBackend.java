@@ -7,6 +7,7 @@ import io.lumen.client.LumenException;
 import io.lumen.client.Reading;
 import io.lumen.client.RecordList;
 import io.lumen.client.ScanPage;
+import io.lumen.protocol.KeyVersion;
 import io.lumen.protocol.Outcome;
 import io.lumen.protocol.Records;
 import io.lumen.protocol.SilenceFilter;
@@ -159,7 +160,7 @@ public final class FakeBackend implements Backend {
           Reading stored = readingsByKey.get(name);
           if (name.equals(UNAVAILABLE_KEY)) {
             return Outcome.UNAVAILABLE;
-          } else if (stored != null && sequence >= 0 && stored.sequence() > sequence) {
+          } else if (stored != null && stored.sequence() > sequence) {
             return Outcome.SUPERSEDED;
           }
           readingsByKey.remove(name);
@@ -168,7 +169,7 @@ public final class FakeBackend implements Backend {
   }
 
   @Override
-  public CompletableFuture<Outcome> resetKey(byte[] key) {
+  public CompletableFuture<Outcome> resetKey(byte[] key, KeyVersion expected) {
     return deleteKey(key, Long.MAX_VALUE);
   }
 

@@ -66,6 +66,34 @@ class CommandsTest {
   }
 
   @Test
+  void invalidDeleteWaitsForTheRepliesOfEarlierDeletes() {
+    client.call("METER.MPUT", "retired", "5", "v", "active", "9", "v");
+    client.send(
+        "METER.DELETE retired 5\r\nMETER.DELETE active 5\r\nMETER.DELETE x 5.0\r\nPING\r\n");
+
+    assertThat(client.receiveAll())
+        .matches("\\+SAVED\r\n\\+SUPERSEDED\r\n-ERR sequence must[^\r]*\r\n\\+PONG\r\n");
+  }
+
+  @Test
+  void rejectsDeleteAndResetThatDoNotNameWhatTheyReplace() {
+    client.call("METER.PUT", "k", "5", "v");
+
+    assertThat(client.call("METER.DELETE", "k")).contains("send METER.DELETE key sequence");
+    assertThat(client.call("METER.RESET", "k")).contains("send METER.RESET key version");
+    assertThat(client.call("METER.VERSION", "k")).isEqualTo("$3\r\n0:5\r\n");
+    assertThat(client.call("METER.VERSION", "unavailable")).startsWith("-UNAVAILABLE");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", "5", "32:5", "0:-1", "0:9223372036854775808", "0:none:deleted"})
+  void rejectsResetWithInvalidVersion(String version) {
+    assertThat(client.call("METER.RESET", "k", version))
+        .startsWith("-ERR version must be")
+        .contains("'" + version + "'");
+  }
+
+  @Test
   void scansAndLocates() {
     client.call("METER.MPUT", "a1", "5", "v", "b1", "6", "w");
 

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import io.lumen.cli.CommandResult;
+import io.lumen.client.AdminClient;
 import io.lumen.client.LumenClient;
 import io.lumen.client.Reading;
 import io.lumen.cluster.LocalNode;
@@ -23,10 +24,17 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLSocket;
 import org.junit.jupiter.api.BeforeEach;
@@ -131,6 +139,42 @@ class CredentialsReloadIT extends SecuredClusterTestBase {
     writeKeys(2);
     waitUntilCleared("CREDENTIALS_NOT_RELOADED");
     waitUntilCleared("TOKEN_REJECTED");
+  }
+
+  /** The revocation closes connections on which the homes have already received tombstones. */
+  @Test
+  void deleteThatMayBeAppliedIsNotReportedAsRefused() throws Exception {
+    List<byte[]> keys = IntStream.range(0, 20_000).mapToObj(it -> toBytes("gone-" + it)).toList();
+    List<Reading> readings = keys.stream().map(key -> new Reading(key, 1, new byte[1])).toList();
+    waitUntil(() -> client.putAll(readings).stream().allMatch(Outcome::isAcknowledged));
+    writeFiles(nodeDirectory, List.of(newDirectory), "write.token");
+    Queue<byte[]> refusedKeys = new ConcurrentLinkedQueue<>();
+    var nextIndex = new AtomicInteger();
+    Runnable deleteUntilRefused =
+        () -> {
+          for (int index; (index = nextIndex.getAndIncrement()) < keys.size(); ) {
+            try {
+              client.delete(keys.get(index));
+            } catch (AdminClient.RefusedException e) {
+              refusedKeys.add(keys.get(index));
+              return;
+            }
+          }
+        };
+    try (ExecutorService executor = Executors.newCachedThreadPool()) {
+      IntStream.range(0, 32).forEach(_ -> executor.execute(deleteUntilRefused));
+      waitUntil(() -> nextIndex.get() > 100);
+      String pids =
+          cluster.getNodes().stream().map(each -> " " + each.pid()).collect(Collectors.joining());
+      CommandResult.runProcess(CommandResult.createProcess("sh", "-c", "kill -HUP" + pids))
+          .assertSuccess();
+    }
+
+    try (LumenClient reader =
+        LumenClient.connect(
+            cluster.getClientOptions().withCredentials(Credentials.load(oldDirectory)))) {
+      assertThat(reader.getAll(List.copyOf(refusedKeys))).allMatch(Optional::isPresent);
+    }
   }
 
   @Test

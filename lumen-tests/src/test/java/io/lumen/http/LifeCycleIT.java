@@ -118,18 +118,24 @@ class LifeCycleIT {
     assertThat(sendResp(Role.WRITE, "METER.DELETE resp 8")).isEqualTo("SUPERSEDED");
     assertThatThrownBy(() -> sendResp(Role.WRITE, "METER.DELETE resp -1"))
         .hasMessageStartingWith("ERR sequence must be");
-    assertThat(sendResp(Role.WRITE, "METER.DELETE resp")).isEqualTo("SAVED");
+    assertThatThrownBy(() -> sendResp(Role.WRITE, "METER.DELETE resp"))
+        .hasMessageContaining("send METER.DELETE key sequence");
+    assertThat(sendResp(Role.WRITE, "METER.DELETE resp 9")).isEqualTo("SAVED");
     assertThat(sendResp(Role.READ, "EXISTS resp")).isEqualTo("0");
     assertThat(sendResp(Role.WRITE, "METER.PUT resp 9 v")).isEqualTo("SUPERSEDED");
 
-    assertThatThrownBy(() -> sendResp(Role.WRITE, "METER.RESET resp"))
+    assertThat(sendResp(Role.READ, "METER.VERSION resp")).isEqualTo("0:9:deleted");
+    assertThatThrownBy(() -> sendResp(Role.ADMIN, "METER.RESET resp 0:8"))
+        .hasMessageStartingWith("ERR the key has version 0:9:deleted, not 0:8");
+    assertThatThrownBy(() -> sendResp(Role.WRITE, "METER.RESET resp 0:9:deleted"))
         .hasMessageStartingWith("NOPERM");
-    assertThat(sendResp(Role.ADMIN, "METER.RESET resp")).isEqualTo("OK");
+    assertThat(sendResp(Role.ADMIN, "METER.RESET resp 0:9:deleted")).isEqualTo("OK");
     assertThat(sendResp(Role.WRITE, "METER.PUT resp 1 w")).isEqualTo("SAVED");
+    assertThat(sendResp(Role.ADMIN, "METER.RESET resp 0:9:deleted")).isEqualTo("OK");
     assertThat(sendResp(Role.READ, "METER.GET resp")).isEqualTo("[1, w]");
 
     IntStream.range(1, Records.MAX_GENERATION).forEach(_ -> client.reset("resp"));
-    assertThatThrownBy(() -> sendResp(Role.ADMIN, "METER.RESET resp"))
+    assertThatThrownBy(() -> sendResp(Role.ADMIN, "METER.RESET resp 31:none"))
         .hasMessageStartingWith("ERR the key has been reset 31 times");
   }
 
@@ -152,12 +158,26 @@ class LifeCycleIT {
     assertThat(sendHttp(Role.WRITE, "DELETE", path, "Lumen-Sequence", "8").getText())
         .contains("SUPERSEDED");
     assertThat(sendHttp(Role.READ, "DELETE", path).status()).isEqualTo(403);
-    assertThat(sendHttp(Role.WRITE, "DELETE", path).getText()).contains("SAVED");
+    assertThat(sendHttp(Role.WRITE, "DELETE", path).getText())
+        .contains("the header Lumen-Sequence is required");
+    assertThat(sendHttp(Role.READ, "GET", path).headers().firstValue("Lumen-Version"))
+        .hasValue("0:9");
+    assertThat(sendHttp(Role.WRITE, "DELETE", path, "Lumen-Sequence", "9").getText())
+        .contains("SAVED");
     assertThat(sendHttp(Role.READ, "GET", path).status()).isEqualTo(404);
 
     assertThat(sendHttp(Role.WRITE, "POST", path + ":reset").status()).isEqualTo(403);
-    assertThat(sendHttp(Role.ADMIN, "POST", path + ":reset").status()).isEqualTo(200);
-    assertThat(client.put("httpé", 1, VALUE)).isEqualTo(Outcome.SAVED);
+    assertThat(sendHttp(Role.ADMIN, "POST", path + ":reset").status()).isEqualTo(400);
+    assertThat(sendHttp(Role.ADMIN, "POST", path + ":reset", "Lumen-Version", "0:9").status())
+        .isEqualTo(409);
+    String version =
+        sendHttp(Role.READ, "GET", path).headers().firstValue("Lumen-Version").orElseThrow();
+    for (int sequence = 1; sequence <= 2; sequence++) {
+      assertThat(sendHttp(Role.ADMIN, "POST", path + ":reset", "Lumen-Version", version).status())
+          .isEqualTo(200);
+      assertThat(client.get("httpé").isPresent()).isEqualTo(sequence > 1);
+      assertThat(client.put("httpé", sequence, VALUE)).isEqualTo(Outcome.SAVED);
+    }
   }
 
   @Test

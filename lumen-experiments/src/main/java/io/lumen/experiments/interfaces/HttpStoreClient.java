@@ -103,8 +103,9 @@ record HttpStoreClient(LocalNode node) implements StoreClient {
 
   @Override
   public void resetKey(byte[] key) throws IOException {
-    checkSaved(
-        fetchJson(openRequest("POST", "/" + new String(key, US_ASCII) + ":reset")).get("outcome"));
+    HttpURLConnection request = openRequest("POST", "/" + new String(key, US_ASCII) + ":reset");
+    request.setRequestProperty("Lumen-Version", "0:none");
+    checkSaved(fetchJson(request).get("outcome"));
   }
 
   private static JsonNode fetchJson(HttpURLConnection request) throws IOException {

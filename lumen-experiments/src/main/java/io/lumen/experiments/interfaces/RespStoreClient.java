@@ -103,7 +103,7 @@ final class RespStoreClient implements StoreClient {
 
   @Override
   public void resetKey(byte[] key) throws IOException {
-    sendCommand("METER.RESET", List.of(key));
+    sendCommand("METER.RESET", List.of(key, encodeText("0:none")));
   }
 
   private List<?> sendScan(String name, Object... arguments) throws IOException {

@@ -26,6 +26,7 @@ interface StoreClient extends AutoCloseable {
   /** Returns the outcome's name. */
   String deleteKey(byte[] key, long sequence) throws IOException;
 
+  /** Resets a key that was never written. */
   void resetKey(byte[] key) throws IOException;
 
   @Override

@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.lumen.client.RecordList;
 import io.lumen.client.ScanPage;
 import io.lumen.protocol.FrameType;
+import io.lumen.protocol.KeyVersion;
 import io.lumen.protocol.Outcome;
 import io.lumen.protocol.RecordBatch;
 import io.lumen.protocol.Records;
@@ -104,6 +105,57 @@ class LifeCycleTest {
 
     assertThat(cluster.join(delete)).isEqualTo(Outcome.SUPERSEDED);
     assertThat(readSequence()).isEqualTo(1);
+  }
+
+  @Test
+  void repeatedResetChangesNothingEvenAtTheSequenceThatItNames() {
+    writeReading(2);
+    var version = new KeyVersion(0, 2, false);
+    assertThat(resetVersion(version)).isEqualTo(Outcome.SAVED);
+    writeReading(1);
+    assertThat(resetVersion(version)).isEqualTo(Outcome.SAVED);
+    assertThat(readSequence()).isEqualTo(1);
+
+    writeReading(2);
+    assertThatThrownBy(() -> resetVersion(version)).hasCauseInstanceOf(LifeCycleException.class);
+    assertThat(readSequence()).isEqualTo(2);
+  }
+
+  /** Sequence 7 has timed out on one home, which the read of the delete may skip. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2})
+  void deleteOfTheCurrentReadingCoversEveryReachableHome(int homeIndex) {
+    writeReading(6);
+    storeOn(createReading(0, 7, 1000), cluster.getNodes().get(homeIndex));
+
+    assertThat(deleteCurrent()).isEqualTo(Outcome.SAVED);
+    assertThat(writeReading(7)).isEqualTo(Outcome.SUPERSEDED);
+  }
+
+  @Test
+  void deleteOfTheCurrentReadingIgnoresEarlierGenerationsAndPausedHomes() {
+    storeOn(createReading(0, 9000, 1000), c);
+    storeOn(createReading(1, 1, 1000), a, b);
+    assertThat(deleteCurrent()).isEqualTo(Outcome.SAVED);
+    assertThat(writeReading(2)).isEqualTo(Outcome.SAVED);
+
+    c.getProcess().pause();
+    assertThat(deleteCurrent()).isEqualTo(Outcome.SAVED);
+    assertThat(readSequence()).isEqualTo(Records.ABSENT);
+  }
+
+  /** The role arrives just before the deadline, and a quorum only after it. */
+  @Test
+  void resetEndsAtItsDeadline() {
+    writeReading(9);
+    cluster.getNodes().forEach(node -> node.getProcess().pause());
+    CompletableFuture<Outcome> reset =
+        startCall(router -> router.getLifeCycle().resetKeyAsAdmin(KEY));
+    cluster.getSimulation().runFor(MILLISECONDS.toNanos(4500));
+    a.getProcess().resume();
+    cluster.getSimulation().runFor(MILLISECONDS.toNanos(700));
+
+    assertThat(reset).isCompletedWithValueMatching(outcome -> !outcome.isAcknowledged());
   }
 
   /** The first reset has timed out on A alone, and the second reads B and C. */
@@ -314,6 +366,10 @@ class LifeCycleTest {
 
   private Outcome resetKey() {
     return callRouter(router -> router.getLifeCycle().resetKey(KEY));
+  }
+
+  private Outcome resetVersion(KeyVersion expected) {
+    return callRouter(router -> router.getLifeCycle().resetKey(KEY, expected));
   }
 
   private RecordList readKey() {
