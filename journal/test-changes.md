@@ -317,3 +317,8 @@ Recorded by the author of the changes; [flow-control.md](flow-control.md) has th
 A model that did not write `may_precede_first_reading` read it. It exempts a delete without a sequence only if no acknowledged
 write and no read had shown a reading before the delete began. Such a delete writes nothing, and a write that has timed out may
 appear later (P6). The exemption is right.
+
+## Deletes and resets name what they replace
+
+`LifeCycleIT` and the independent check's RESP and HTTP clients send the sequence or the version, which is now required. `LifeCycleIT` keeps
+every assertion, and also checks the short forms' errors and a repeated reset.
