@@ -47,7 +47,12 @@ public record BackupRecord(
   }
 
   boolean isResetMarker() {
-    return reading.sequence() == Records.ABSENT;
+    return isTombstone && reading.sequence() == Records.ABSENT;
+  }
+
+  /** Returns whether the row only says that its key has no version. */
+  boolean isAbsentKey() {
+    return !isTombstone && reading.sequence() == Records.ABSENT;
   }
 
   /** Returns the value encoding of a tombstone. */

@@ -90,7 +90,12 @@ public record ReadingParser(
         }
         totalsFilter.addSequence(record.reading().sequence());
         truncationCheck.addRow(row, record);
-        consumer.accept(truncationCheck.isExport() ? record.markExported() : record, lineNumber);
+        // In an export with receive times, a row without one was added to it, and is a new write.
+        boolean isExported =
+            truncationCheck.isExport() && !rows.hasHeaderColumn(Column.LUMEN_RECEIVED_AT);
+        if (!record.isAbsentKey()) {
+          consumer.accept(isExported ? record.markExported() : record, lineNumber);
+        }
       }
       if (source.isEmpty) {
         throw new IllegalArgumentException("the file is truncated: it has 0 bytes");

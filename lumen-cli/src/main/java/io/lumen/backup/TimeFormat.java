@@ -149,6 +149,12 @@ public final class TimeFormat implements SequenceFormat {
     if (date == null) {
       throw new DateTimeException("the pattern needs a year (yyyy), a month (MM) and a day (dd)");
     }
+    if (fields.isSupported(ChronoField.CLOCK_HOUR_OF_DAY)
+        && fields.getLong(ChronoField.CLOCK_HOUR_OF_DAY) == 24
+        && resolveTime(resolved).equals(LocalTime.MIDNIGHT)) {
+      throw new DateTimeException(
+          "with kk, 24:00 may be the start or the end of the day; HH reads it as the end");
+    }
     boolean isEndOfDay = fields.isSupported(HOUR_OF_DAY) && fields.getLong(HOUR_OF_DAY) == 24;
     LocalDate writtenDate = isEndOfDay ? date.minusDays(1) : date;
     if (fields.isSupported(DAY_OF_MONTH)

@@ -6,7 +6,7 @@ package io.lumen.backup;
  */
 final class TruncationCheck {
   private static final String REMEDY =
-      "; to import an edited or partial export, delete its %s column or fields"
+      "; a sorted export must begin with its header, and to import an edited or partial export, delete its %s column or fields"
           .formatted(Column.LUMEN_EXPORT.label);
 
   private final ExportTotals actualTotals = new ExportTotals();
@@ -28,7 +28,10 @@ final class TruncationCheck {
 
   /** Checks a last row that no line end follows, before it is decoded. */
   void checkUnterminatedRow(Row row) {
-    if (isExport || row.findCell(Column.LUMEN_EXPORT) != null || row.lacksHeaderColumn) {
+    if (isExport
+        || row.findCell(Column.LUMEN_EXPORT) != null
+        || row.lacksHeaderColumn
+        || "".equals(row.findCell(Column.VALUE_ENCODING))) {
       throw new IllegalArgumentException("the file is truncated: its last row has no line end");
     }
   }

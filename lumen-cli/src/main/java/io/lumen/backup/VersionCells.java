@@ -25,6 +25,10 @@ final class VersionCells {
     if (isTombstone && !getCell(row, Column.VALUE).isEmpty()) {
       throw new IllegalArgumentException("value must be empty if value_encoding is " + encoding);
     }
+    if (!isTombstone && isAbsentKey(row)) {
+      return new BackupRecord(
+          new Reading(row.decodeKey(), Records.ABSENT, new byte[0]), false, 0, 0, 0, true);
+    }
     Reading reading =
         isTombstone
             ? new Reading(
@@ -48,6 +52,14 @@ final class VersionCells {
     long clusterId = HexFormat.fromHexDigitsToLong(generation.group(2));
     return new BackupRecord(
         reading, isTombstone, receiveTime, Integer.parseInt(generation.group(1)), clusterId, true);
+  }
+
+  /** Release 0.2.0 exported such a row for a key whose only write had timed out. */
+  private static boolean isAbsentKey(Row row) {
+    String sequence = getCell(row, Column.SEQUENCE);
+    return (sequence.equals("-1") || sequence.equals("'-1"))
+        && getCell(row, Column.VALUE).matches("'?")
+        && getCell(row, Column.LUMEN_RECEIVED_AT).matches("'?0");
   }
 
   private static long parseReceiveTime(String cell) {

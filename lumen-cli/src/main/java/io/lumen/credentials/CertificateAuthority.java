@@ -13,9 +13,13 @@ import java.security.KeyPairGenerator;
 import java.security.PrivateKey;
 import java.security.PublicKey;
 import java.security.SecureRandom;
+import java.security.Signature;
+import java.security.interfaces.ECPrivateKey;
+import java.security.interfaces.ECPublicKey;
 import java.security.spec.ECGenParameterSpec;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.Date;
 import java.util.List;
 import org.bouncycastle.asn1.pkcs.PrivateKeyInfo;
@@ -45,6 +49,7 @@ final class CertificateAuthority {
   /** Far in the past, so that a clock that is wrong or jumps back rejects no certificate. */
   private static final Instant NOT_BEFORE = Instant.parse("1970-01-01T00:00:00Z");
 
+  private static final String SIGNATURE_ALGORITHM = "SHA256withECDSA";
   private static final SecureRandom RANDOM = new SecureRandom();
 
   /** A certificate and its private key. */
@@ -75,11 +80,30 @@ final class CertificateAuthority {
     return new CertificateAuthority(new Issued(signCertificate(builder, key), key));
   }
 
-  static CertificateAuthority load(CredentialFiles files) throws IOException {
-    var certificate = readPem(files.getAuthorityCertificate(), X509CertificateHolder.class);
-    var key = readPem(files.getAuthorityKey(), PrivateKeyInfo.class);
-    return new CertificateAuthority(
-        new Issued(certificate, new JcaPEMKeyConverter().getPrivateKey(key)));
+  static CertificateAuthority load(CredentialFiles files)
+      throws IOException, GeneralSecurityException {
+    var converter = new JcaPEMKeyConverter();
+    PrivateKey key =
+        converter.getPrivateKey(readPem(files.getAuthorityKey(), PrivateKeyInfo.class).getFirst());
+    if (!(key instanceof ECPrivateKey)) {
+      throw new GeneralSecurityException("The authority's key must be an ECDSA key");
+    }
+    var signature = Signature.getInstance(SIGNATURE_ALGORITHM);
+    signature.initSign(key);
+    byte[] proof = signature.sign();
+    // While an authority is being replaced, the file has several.
+    for (var certificate : readPem(files.getAuthorityCertificate(), X509CertificateHolder.class)) {
+      if (converter.getPublicKey(certificate.getSubjectPublicKeyInfo())
+          instanceof ECPublicKey publicKey) {
+        signature.initVerify(publicKey);
+        if (signature.verify(proof)) {
+          return new CertificateAuthority(new Issued(certificate, key));
+        }
+      }
+    }
+    throw new IllegalArgumentException(
+        "%s has no certificate for %s"
+            .formatted(files.getAuthorityCertificate(), files.getAuthorityKey()));
   }
 
   Issued getRoot() {
@@ -125,9 +149,9 @@ final class CertificateAuthority {
   private static X509CertificateHolder signCertificate(
       X509v3CertificateBuilder builder, PrivateKey key) throws GeneralSecurityException {
     try {
-      return builder.build(new JcaContentSignerBuilder("SHA256withECDSA").build(key));
+      return builder.build(new JcaContentSignerBuilder(SIGNATURE_ALGORITHM).build(key));
     } catch (OperatorCreationException e) {
-      throw new GeneralSecurityException("The authority's key must be an ECDSA key", e);
+      throw new GeneralSecurityException("Cannot sign with the authority's key", e);
     }
   }
 
@@ -137,14 +161,19 @@ final class CertificateAuthority {
     return generator.generateKeyPair();
   }
 
-  private static <T> T readPem(Path file, Class<T> type) {
+  private static <T> List<T> readPem(Path file, Class<T> type) {
     try (Reader reader = Files.newBufferedReader(file);
         var parser = new PEMParser(reader)) {
-      Object content = parser.readObject();
-      if (!type.isInstance(content)) {
+      List<T> contents = new ArrayList<>();
+      for (Object content = parser.readObject(); content != null; content = parser.readObject()) {
+        if (type.isInstance(content)) {
+          contents.add(type.cast(content));
+        }
+      }
+      if (contents.isEmpty()) {
         throw new IOException("it holds no PEM " + type.getSimpleName());
       }
-      return type.cast(content);
+      return contents;
     } catch (IOException e) {
       throw CredentialFiles.createReadFailure(file, e);
     }

@@ -162,6 +162,8 @@ class ExportIntegrityTest {
     assertThat(parseText(FileFormat.CSV, UNMARKED_HEADER + "a,1,v,,\nTotal,1,v,,\n")).hasSize(2);
     assertThatThrownBy(() -> parseText(FileFormat.CSV, UNMARKED_HEADER + "a,1,AAEC"))
         .hasMessageContaining("line 2: the file is truncated");
+    assertThatThrownBy(() -> parseText(FileFormat.CSV, UNMARKED_HEADER + "a,1,AAEC,,"))
+        .hasMessageContaining("line 2: the file is truncated");
   }
 
   @ParameterizedTest

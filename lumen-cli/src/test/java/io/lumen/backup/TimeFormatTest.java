@@ -58,6 +58,7 @@ class TimeFormatTest {
           dd/mm/yyyy       | 01/02/2026       | a month (MM)
           YYYY-MM-dd       | 2026-01-02       | a year (yyyy)
           yyyy-MM-dd hh:mm | 2026-01-02 03:00 | the hour is ambiguous
+          yyyy-MM-dd kk:mm | 2026-01-02 24:00 | the start or the end of the day
           yyyy-MM-dd z     | 2026-07-01 IST   | abbreviation is ambiguous
           yyyy-MM-dd z     | 2026-07-01 CET   | abbreviation is ambiguous
           yyyy-MM-dd z     | 2026-07-01 MST   | abbreviation is ambiguous

@@ -49,6 +49,29 @@ class VersionCellsTest {
         .hasMessageContaining("truncated or modified");
   }
 
+  @Property(seed = "1")
+  void skipsTheRowOfAnAbsentKey(@ForAll FileFormat format, @ForAll boolean isForSpreadsheet)
+      throws IOException {
+    var absent = new BackupRecord(new Reading("absent", -1, new byte[0]), false, 0, 0, 0, true);
+    var live = new BackupRecord(new Reading("live", 7, new byte[0]), false, 1000, 0, 0, true);
+
+    assertThat(
+            parseRecords(
+                format,
+                exportRecords(new RecordEncoder(format, isForSpreadsheet), List.of(absent, live))))
+        .containsExactly(live);
+  }
+
+  @Test
+  void rowAddedToASpreadsheetExportIsANewWrite() throws IOException {
+    var record = new BackupRecord(new Reading("key", 7, new byte[0]), false, 1000, 0, 0, true);
+    String content = exportRecords(new RecordEncoder(FileFormat.CSV, true), List.of(record));
+
+    assertThat(parseRecords(FileFormat.CSV, content + "added,6,v\n"))
+        .extracting(BackupRecord::isExported)
+        .containsExactly(true, false);
+  }
+
   @Test
   void exportWithoutReceiveTimesKeepsItsChecksumAndIsNeverRestamped() throws IOException {
     String content =

@@ -11,6 +11,7 @@ import java.time.Instant;
 import java.util.Arrays;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -315,9 +316,25 @@ public final class RecordList {
    * @hidden
    */
   public void removeAbsent() {
+    retainIf(index -> getSequence(index) != Records.ABSENT);
+  }
+
+  /**
+   * Removes the keys that have neither a reading nor a tombstone.
+   *
+   * @hidden
+   */
+  public void removeUnstored() {
+    retainIf(
+        index ->
+            getSequence(index) != Records.ABSENT
+                || Records.isTombstone(getBuffer(), getOffset(index)));
+  }
+
+  private void retainIf(IntPredicate isKept) {
     int keptCount = 0;
     for (int index = 0; index < size; index++) {
-      if (getSequence(index) != Records.ABSENT) {
+      if (isKept.test(index)) {
         offsets[keptCount++] = offsets[index];
       }
     }

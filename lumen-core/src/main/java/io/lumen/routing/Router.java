@@ -204,7 +204,14 @@ public final class Router {
 
   private CompletableFuture<ScanPage> readPage(KeyUnion union, long scanEnd) {
     long cursor = union.getEnd() == scanEnd ? 0 : union.getEnd();
-    return read(union.takeKeys()).thenApply(records -> new ScanPage(records, cursor));
+    return read(union.takeKeys())
+        .thenApply(
+            records -> {
+              // A write that timed out on one home can be listed, and then be absent at the read's
+              // quorum.
+              records.removeUnstored();
+              return new ScanPage(records, cursor);
+            });
   }
 
   /** Asks each home of the key what it holds, with no quorum and no write-back. */

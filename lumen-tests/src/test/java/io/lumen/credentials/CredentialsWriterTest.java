@@ -79,6 +79,23 @@ class CredentialsWriterTest {
   }
 
   @Test
+  void issuesWithTheAuthorityThatMatchesTheKey(@TempDir Path parent) throws Exception {
+    createWriter(parent.resolve("other")).createCluster();
+    String other = Files.readString(parent.resolve("other/ca.crt"));
+    Path bundle = directory.resolve("ca.crt");
+    X509Certificate authority = readCertificate(bundle);
+    Files.writeString(bundle, other + Files.readString(bundle));
+
+    createWriter(parent.resolve("issued")).issueForNode(directory);
+
+    assertThat(readCertificate(parent.resolve("issued/node.crt")).getIssuerX500Principal())
+        .isEqualTo(authority.getSubjectX500Principal());
+    Files.writeString(bundle, other);
+    assertThatThrownBy(() -> createWriter(parent.resolve("refused")).issueForNode(directory))
+        .hasMessageContaining("has no certificate for");
+  }
+
+  @Test
   void nodeAcceptsEveryLineOfATokenFile() throws Exception {
     Files.writeString(
         directory.resolve("read.token"),

@@ -246,6 +246,18 @@ class LifeCycleTest {
     assertThat(listSilent(60)).isEmpty();
   }
 
+  /** The listing has the answer of A, and the read those of B and C. */
+  @Test
+  void scanOfVersionsOmitsAKeyThatItsReadDoesNotFind() {
+    storeOn(createReading(0, 1, 1000), a);
+    holds.drop(c, FrameType.LIST_VERSIONS);
+    holds.drop(a, FrameType.READ_RECORDS);
+
+    assertThat(
+            callRouter(router -> router.scanVersions(0, PartitionRange.ALL, 10)).records().size())
+        .isZero();
+  }
+
   @Test
   void earliestReceiveTimeCounts() {
     for (List<SimulatedNode> homes : List.of(List.of(a, b), List.of(b, a))) {
