@@ -48,7 +48,7 @@ final class Backpressure {
     if (!maxBlock.isZero()) {
       try {
         return (!waitLock.isLocked() && tryAdmit(byteCount, true))
-            || awaitAdmission(byteCount, System.nanoTime() + maxBlock.toNanos());
+            || awaitAdmission(byteCount, System.nanoTime() + NANOSECONDS.convert(maxBlock));
       } catch (InterruptedException e) {
         Thread.currentThread().interrupt();
       }

@@ -26,6 +26,9 @@ public record ClientOptions(
     int maxPendingBytes,
     @Nullable Duration maxBlock,
     @Nullable Credentials credentials) {
+  /** A deadline in nanoseconds must not overflow. */
+  private static final Duration MAX_DURATION = Duration.ofDays(36_500);
+
   /** Checks the settings. */
   public ClientOptions {
     seeds = List.copyOf(seeds);
@@ -33,6 +36,11 @@ public record ClientOptions(
       throw new IllegalArgumentException(
           "seeds must not be empty, and the limits must be positive: seeds=%s, timeout=%s, maxPendingBytes=%d"
               .formatted(seeds, timeout, maxPendingBytes));
+    }
+    if (timeout.compareTo(MAX_DURATION) > 0 || linger.compareTo(MAX_DURATION) > 0) {
+      throw new IllegalArgumentException(
+          "timeout and linger must be at most 100 years: timeout=%s, linger=%s"
+              .formatted(timeout, linger));
     }
   }
 

@@ -1,7 +1,5 @@
 package io.lumen.client;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import io.lumen.protocol.Limits;
 import io.lumen.protocol.Outcome;
 import io.lumen.protocol.Partitions;
@@ -87,7 +85,7 @@ public final class LumenClient implements AutoCloseable {
 
   /** Writes one reading under the UTF-8 encoding of {@code key}. */
   public Outcome put(String key, long sequence, byte[] value) {
-    return put(key.getBytes(UTF_8), sequence, value);
+    return put(Limits.encodeText("key", key), sequence, value);
   }
 
   /** Writes one reading. */
@@ -122,7 +120,7 @@ public final class LumenClient implements AutoCloseable {
 
   /** Deletes the current reading under the UTF-8 encoding of {@code key}. */
   public Outcome delete(String key) {
-    return delete(key.getBytes(UTF_8));
+    return delete(Limits.encodeText("key", key));
   }
 
   /** Deletes the current reading. A key that has none is {@code SAVED}, and stays unchanged. */
@@ -132,7 +130,7 @@ public final class LumenClient implements AutoCloseable {
 
   /** Deletes the readings up to {@code sequence} under the UTF-8 encoding of {@code key}. */
   public Outcome delete(String key, long sequence) {
-    return delete(key.getBytes(UTF_8), sequence);
+    return delete(Limits.encodeText("key", key), sequence);
   }
 
   /**
@@ -156,7 +154,7 @@ public final class LumenClient implements AutoCloseable {
 
   /** Resets the UTF-8 encoding of {@code key}. */
   public void reset(String key) {
-    reset(key.getBytes(UTF_8));
+    reset(Limits.encodeText("key", key));
   }
 
   /**
@@ -181,7 +179,7 @@ public final class LumenClient implements AutoCloseable {
 
   /** Returns the latest reading under the UTF-8 encoding of {@code key}, if there is one. */
   public Optional<Reading> get(String key) {
-    return get(key.getBytes(UTF_8));
+    return get(Limits.encodeText("key", key));
   }
 
   /** Returns the latest reading of the key, if it has one. */
@@ -282,7 +280,7 @@ public final class LumenClient implements AutoCloseable {
    */
   public Stream<SilentKey> scanSilent(
       Duration duration, String pattern, PartitionRange partitions) {
-    var filter = new SilenceFilter(duration.toSeconds(), pattern.getBytes(UTF_8));
+    var filter = new SilenceFilter(duration.toSeconds(), Limits.encodeText("pattern", pattern));
     int setCount = (int) IntStream.of(getReplicaSetIndexes()).distinct().count();
     return new ParallelScan(
             (cursor, part) ->

@@ -17,7 +17,7 @@ final class ParallelScan {
     CompletableFuture<ScanPage> fetchPage(long cursor, PartitionRange part);
   }
 
-  private record PendingPage(PartitionRange part, CompletableFuture<ScanPage> page) {}
+  private record PendingPage(long cursor, PartitionRange part, CompletableFuture<ScanPage> page) {}
 
   private final PageSource source;
   private final ArrayDeque<PendingPage> pendingPages = new ArrayDeque<>();
@@ -40,18 +40,27 @@ final class ParallelScan {
   }
 
   private void requestPage(long cursor, PartitionRange part) {
-    pendingPages.add(new PendingPage(part, source.fetchPage(cursor, part)));
+    pendingPages.add(new PendingPage(cursor, part, source.fetchPage(cursor, part)));
   }
 
   private Optional<RecordList> takePage() {
-    PendingPage pending = pendingPages.poll();
+    PendingPage pending = pendingPages.peek();
     if (pending == null) {
       return Optional.empty();
     }
-    ScanPage page = ClientEventLoop.await(pending::page);
+    ScanPage page;
+    try {
+      page = ClientEventLoop.await(pending::page);
+    } catch (RuntimeException e) {
+      // A part leaves the queue only for its successor, so a caller that goes on misses no page.
+      requestPage(pending.cursor(), pending.part());
+      pendingPages.remove();
+      throw e;
+    }
     if (page.cursor() != 0) {
       requestPage(page.cursor(), pending.part());
     }
+    pendingPages.remove();
     return Optional.of(page.records());
   }
 }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
 
 import java.time.Duration;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 
 class BackpressureTest {
@@ -26,6 +27,25 @@ class BackpressureTest {
     boolean isAdmitted = backpressure.admitRequest(1, Duration.ofSeconds(5));
 
     assertThat(Thread.interrupted()).isTrue();
+    assertThat(isAdmitted).isTrue();
+  }
+
+  @Test
+  void waitsWithAMaxBlockBeyondTheRangeOfNanoseconds() throws InterruptedException {
+    backpressure.setProducerLimit(1);
+    assertThat(backpressure.admitRequest(1, Duration.ZERO)).isTrue();
+    var isAdmitted = new AtomicBoolean();
+    Thread caller =
+        Thread.ofPlatform()
+            .start(
+                () ->
+                    isAdmitted.set(
+                        backpressure.admitRequest(1, Duration.ofMillis(Long.MAX_VALUE))));
+    assertThat(caller.join(Duration.ofMillis(200))).isFalse();
+
+    backpressure.finishRequest(1);
+
+    caller.join();
     assertThat(isAdmitted).isTrue();
   }
 

@@ -2,6 +2,7 @@ package io.lumen.client;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.lumen.protocol.Limits;
 import java.time.Instant;
 import java.util.Arrays;
 import java.util.Objects;
@@ -25,7 +26,7 @@ public record Reading(byte[] key, long sequence, byte[] value, Instant receivedA
 
   /** Creates a reading whose key is the UTF-8 encoding of {@code key}. */
   public Reading(String key, long sequence, byte[] value) {
-    this(key.getBytes(UTF_8), sequence, value);
+    this(Limits.encodeText("key", key), sequence, value);
   }
 
   @Override

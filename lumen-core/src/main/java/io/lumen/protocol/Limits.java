@@ -1,5 +1,7 @@
 package io.lumen.protocol;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 /** The size limits of keys, values and requests, and the checks that enforce them. */
 public final class Limits {
   public static final int MAX_KEY_BYTES = 256;
@@ -10,6 +12,19 @@ public final class Limits {
   public static final int MAX_REQUEST_BYTES = 16 << 20;
 
   private Limits() {}
+
+  /**
+   * Returns the UTF-8 bytes of {@code text}, or throws {@link IllegalArgumentException}. The JDK
+   * encodes an unpaired surrogate as '?', which would name another key.
+   */
+  public static byte[] encodeText(String name, String text) {
+    byte[] bytes = text.getBytes(UTF_8);
+    if (!new String(bytes, UTF_8).equals(text)) {
+      throw new IllegalArgumentException(
+          name + " has an unpaired surrogate, which UTF-8 cannot encode");
+    }
+    return bytes;
+  }
 
   /** Throws {@link IllegalArgumentException} unless the key length is within the limit. */
   public static void checkKeyLength(long keyLength) {

@@ -4,6 +4,7 @@ import io.lumen.protocol.Role;
 import io.netty.channel.Channel;
 import io.netty.util.AttributeKey;
 import java.nio.file.Path;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -78,7 +79,15 @@ public final class Credentials {
   /** As {@link #load(Path)}; with {@code isPlaintext} it uses no TLS and needs no certificate. */
   public static Credentials load(Path directory, boolean isPlaintext) {
     var files = new CredentialFiles(directory);
-    return load(files, files::findClientRole, isPlaintext);
+    // The role never falls, because a file that is being replaced is briefly missing.
+    var role = new AtomicReference<>(files.findClientRole());
+    return load(
+        files,
+        () ->
+            role.accumulateAndGet(
+                files.findClientRole(),
+                (previous, found) -> found.includes(previous) ? found : previous),
+        isPlaintext);
   }
 
   /**

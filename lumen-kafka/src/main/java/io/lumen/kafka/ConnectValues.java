@@ -1,8 +1,8 @@
 package io.lumen.kafka;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
+import io.lumen.protocol.Limits;
 import java.nio.ByteBuffer;
+import org.apache.kafka.connect.errors.DataException;
 import org.jspecify.annotations.Nullable;
 
 /** Reads the unstructured types of Connect's data model. */
@@ -14,7 +14,11 @@ final class ConnectValues {
     if (value instanceof byte[] bytes) {
       return bytes;
     } else if (value instanceof String text) {
-      return text.getBytes(UTF_8);
+      try {
+        return Limits.encodeText("a string", text);
+      } catch (IllegalArgumentException e) {
+        throw new DataException(e.getMessage(), e);
+      }
     } else if (value instanceof ByteBuffer buffer) {
       var bytes = new byte[buffer.remaining()];
       buffer.get(buffer.position(), bytes);

@@ -155,13 +155,7 @@ final class RecordJson {
     if (field.endsWith("_base64")) {
       return decodeBase64();
     }
-    String text = parser.getText();
-    byte[] bytes = text.getBytes(UTF_8);
-    // getBytes replaces an unpaired surrogate with '?', which would name another key.
-    if (!new String(bytes, UTF_8).equals(text)) {
-      throw new IllegalArgumentException(field + " has an unpaired surrogate; use base64");
-    }
-    return bytes;
+    return Limits.encodeText(field, parser.getText());
   }
 
   /** Decodes the current string from the body's own bytes, unless it has escape sequences. */

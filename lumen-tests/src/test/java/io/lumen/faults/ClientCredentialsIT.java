@@ -49,6 +49,17 @@ class ClientCredentialsIT extends SecuredClusterTestBase {
   }
 
   @Test
+  void keepsItsRoleWhileItsTokenFileIsMissing() throws Exception {
+    copyFiles(nodeDirectory, clientDirectory, "read.token");
+    Files.delete(clientDirectory.resolve("write.token"));
+
+    restartCluster();
+
+    writeKeys(2);
+    assertKeysHave(2);
+  }
+
+  @Test
   void reportsAnExpiredCertificateAndTrustsANewAuthority() throws Exception {
     Path expired = directory.resolve("expired");
     new CredentialsWriter(expired, List.of(), Duration.ofHours(-1)).issueForNode(nodeDirectory);

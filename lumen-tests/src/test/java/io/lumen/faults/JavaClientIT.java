@@ -99,6 +99,19 @@ class JavaClientIT extends ClusterTestBase {
   }
 
   @Test
+  void refusesAKeyWithAnUnpairedSurrogate() {
+    startCluster(3);
+    String key = "meter-\uD842";
+
+    assertThatIllegalArgumentException().isThrownBy(() -> client.put(key, 1, new byte[0]));
+    assertThatIllegalArgumentException().isThrownBy(() -> client.get(key));
+    assertThatIllegalArgumentException().isThrownBy(() -> client.delete(key));
+    assertThatIllegalArgumentException().isThrownBy(() -> client.delete(key, 1));
+    assertThatIllegalArgumentException().isThrownBy(() -> client.reset(key));
+    assertThatIllegalArgumentException().isThrownBy(() -> new Reading(key, 1, new byte[0]));
+  }
+
+  @Test
   void writesAndReadsABatchBeyondTheRequestLimits() {
     startCluster(3);
     client = closeAfterTest(LumenClient.connect(cluster.getClientOptions().withTimeout(TIMEOUT)));
