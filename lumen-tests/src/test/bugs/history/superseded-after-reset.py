@@ -3,7 +3,6 @@
 import time
 
 from harness.checks import log_message, poll_until, require_condition
-from harness.resp import RespError
 
 
 def reproduce_bug(cluster, is_control):
@@ -24,8 +23,7 @@ def reproduce_bug(cluster, is_control):
                       "sequence 100 was not stored")
     time.sleep(0.1)
     version = homes[1].execute_command("METER.VERSION", "meter")
-    arguments = [] if isinstance(version, RespError) else [version]
-    require_condition(homes[1].execute_command("METER.RESET", "meter", *arguments) == "OK", "the reset failed")
+    require_condition(homes[1].execute_command("METER.RESET", "meter", version) == "OK", "the reset failed")
     log_message("Sequence 100 is stored, and then METER.RESET on another connection returns OK")
     client.send_commands([("METER.PUT", "meter", 1, "new meter")])
     time.sleep(0.3)
