@@ -322,3 +322,12 @@ appear later (P6). The exemption is right.
 
 `LifeCycleIT` and the independent check's RESP and HTTP clients send the sequence or the version, which is now required. `LifeCycleIT` keeps
 every assertion, and also checks the short forms' errors and a repeated reset.
+
+## Conflicts and copies
+
+| Test | Change |
+|---|---|
+| `ExecutionsTest`, `ClientExecutionsTest` | They delay a new home's copy at `FETCH_RECORDS` instead of `GET_DIGESTS`, which a copy no longer sends. The assertions are unchanged, and their mutations are still detected. |
+| `ClientExecutionsTest.readWritesBackVersionThatOnlyLeavingAndJoiningHomesReport` | A write that one old home has stored no longer reaches the new home, so that home now gets the version by its copy. The state before the read, and the assertions, are the same. |
+| `StoredLifeCycleTest` | Its model has the new order: the earlier receive time, and then the hash. |
+| `StoreHarness` | Its model has no receive times, so it gives all records the same one, and the hash decides a conflict as before. |

@@ -6,6 +6,10 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 public final class Limits {
   public static final int MAX_KEY_BYTES = 256;
   public static final int MAX_VALUE_BYTES = 65_536;
+
+  /** Listings and scan pages cannot end within one of the {@link Positions}, so it is bounded. */
+  public static final int MAX_KEYS_PER_POSITION = 128;
+
   public static final int MAX_REQUEST_RECORDS = 10_000;
 
   /** The limit on the sum of the key and value bytes of one request. */

@@ -19,9 +19,10 @@ import java.util.Objects;
  * </pre>
  *
  * <p>Versions are ordered by generation, sequence, tombstone and value hash. The receive time is no
- * part of a version, so equal versions may differ in their bytes. A <em>tombstone</em> has no value
- * and the value hash 0. A <em>reset marker</em> is a tombstone with the sequence {@link #ABSENT}
- * and a generation above 0, which makes it the lowest version of that generation.
+ * part of a version, so equal versions may differ in their bytes; {@link #compareCopies} decides
+ * which stays. A <em>tombstone</em> has no value and the value hash 0. A <em>reset marker</em> is a
+ * tombstone with the sequence {@link #ABSENT} and a generation above 0, which makes it the lowest
+ * version of that generation.
  *
  * <p>A <em>version entry</em> is a record without its value bytes: it keeps every other field. A
  * key to look up is a version entry with the sequence {@link #ABSENT}. Every buffer is
@@ -226,13 +227,63 @@ public final class Records {
     return true;
   }
 
-  /** Orders two versions of one key. */
+  /** Orders two versions of one key by the fields that digests cover. */
   public static int compareVersions(
       ByteBuffer left, int leftOffset, ByteBuffer right, int rightOffset) {
     int order = compareIgnoringValues(left, leftOffset, right, rightOffset);
     return order != 0
         ? order
         : Long.compare(getValueHash(left, leftOffset), getValueHash(right, rightOffset));
+  }
+
+  /**
+   * Orders two stored copies of one key, which may be version entries. The higher one replaces the
+   * other. Among copies of one sequence that is the one received first, because a home that lacked
+   * it has accepted the other as new. A client's record has no receive time yet, and is no copy.
+   */
+  public static int compareCopies(
+      ByteBuffer left, int leftOffset, ByteBuffer right, int rightOffset) {
+    int order = compareIgnoringValues(left, leftOffset, right, rightOffset);
+    if (order != 0) {
+      return order;
+    } else if (isReceivedEarlier(left, leftOffset, right, rightOffset)) {
+      return 1;
+    } else if (isReceivedEarlier(right, rightOffset, left, leftOffset)) {
+      return -1;
+    }
+    return Long.compare(getValueHash(left, leftOffset), getValueHash(right, rightOffset));
+  }
+
+  /** As {@link #compareCopies}, for whole records: their values decide if the hashes are equal. */
+  public static int compareCopiesWithValues(
+      ByteBuffer left, int leftOffset, ByteBuffer right, int rightOffset) {
+    int order = compareCopies(left, leftOffset, right, rightOffset);
+    return order != 0 ? order : compareValues(left, leftOffset, right, rightOffset);
+  }
+
+  /**
+   * Returns whether two whole records of one key have the same version and value. Equal hashes do
+   * not prove that: the writer supplies them, and collisions are easy to construct.
+   */
+  public static boolean isDuplicate(
+      ByteBuffer left, int leftOffset, ByteBuffer right, int rightOffset) {
+    return compareVersions(left, leftOffset, right, rightOffset) == 0
+        && compareValues(left, leftOffset, right, rightOffset) == 0;
+  }
+
+  /** Orders the values of one key by length, then by int64 words, then by the remaining bytes. */
+  private static int compareValues(
+      ByteBuffer left, int leftOffset, ByteBuffer right, int rightOffset) {
+    int size = getSize(left, leftOffset);
+    int order = Integer.compare(size, getSize(right, rightOffset));
+    int index = HEADER_BYTES + getKeyLength(left, leftOffset);
+    for (; order == 0 && index + Long.BYTES <= size; index += Long.BYTES) {
+      order = Long.compare(left.getLong(leftOffset + index), right.getLong(rightOffset + index));
+    }
+    for (; order == 0 && index < size; index++) {
+      order = Byte.compare(left.get(leftOffset + index), right.get(rightOffset + index));
+    }
+    return order;
   }
 
   /** Orders by generation, sequence and tombstone. Unequal versions that tie here conflict. */

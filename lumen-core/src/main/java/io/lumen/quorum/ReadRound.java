@@ -82,19 +82,14 @@ public final class ReadRound extends Round {
     ByteBuffer buffer = votes.getBuffer();
     WriteBack writeBack = null;
     for (int index = 0; index < keyCount; index++) {
-      int newestOffset = offsets[Integer.numberOfTrailingZeros(mask)];
+      int newestOffset = findNewestOffset(mask);
       int newestMask = 0;
       for (int remaining = mask; remaining != 0; remaining &= remaining - 1) {
         int homeIndex = Integer.numberOfTrailingZeros(remaining);
         int offset = offsets[homeIndex];
         offsets[homeIndex] += Records.getSize(buffer, offset);
-        int order = Records.compareVersions(buffer, offset, buffer, newestOffset);
-        if (order >= 0) {
-          newestMask = (order > 0 ? 0 : newestMask) | 1 << homeIndex;
-        }
-        if (order > 0
-            || (order == 0 && Records.isReceivedEarlier(buffer, offset, buffer, newestOffset))) {
-          newestOffset = offset;
+        if (offset == newestOffset || Records.isDuplicate(buffer, offset, buffer, newestOffset)) {
+          newestMask |= 1 << homeIndex;
         }
       }
       if (needsWriteBack(newestMask)) {
@@ -110,6 +105,19 @@ public final class ReadRound extends Round {
     } else {
       writeBack.start();
     }
+  }
+
+  /** Returns the offset of the highest copy of the next key among the votes of {@code mask}. */
+  private int findNewestOffset(int mask) {
+    ByteBuffer buffer = votes.getBuffer();
+    int newestOffset = offsets[Integer.numberOfTrailingZeros(mask)];
+    for (int remaining = mask & (mask - 1); remaining != 0; remaining &= remaining - 1) {
+      int offset = offsets[Integer.numberOfTrailingZeros(remaining)];
+      if (Records.compareCopiesWithValues(buffer, offset, buffer, newestOffset) > 0) {
+        newestOffset = offset;
+      }
+    }
+    return newestOffset;
   }
 
   private boolean needsWriteBack(int newestMask) {

@@ -12,10 +12,11 @@ import org.jspecify.annotations.Nullable;
 /**
  * One request to several homes, and the count of their votes.
  *
- * <p>Invariants: all copies are sent in one step, on established connections, with the fence of the
- * ring that chose the homes. No vote is carried into another round. A vote does not count if
- * another voter has admitted a different run of that disk, because the disk may have been rolled
- * back and have caught up from that voter before the request arrived there.
+ * <p>Invariants: all copies but {@link DeferredCopies} are sent in one step. All are sent on
+ * established connections, with the fence of the ring that chose the homes. No vote is carried into
+ * another round. A vote does not count if another voter has admitted a different run of that disk,
+ * because the disk may have been rolled back and have caught up from that voter before the request
+ * arrived there.
  */
 public abstract class Round implements ReplyHandler {
   /** How a round ended. */
@@ -70,6 +71,9 @@ public abstract class Round implements ReplyHandler {
   /** Sees each reply that is no vote, or null for a failed connection, also after the end. */
   void onNoVote(int homeIndex, @Nullable Frame reply) {}
 
+  /** Called after each reply before the end, with the votes that count. */
+  void onProgress(int mask) {}
+
   /** Returns whether the request may have changed a home. */
   boolean mayHaveApplied() {
     return false;
@@ -88,6 +92,11 @@ public abstract class Round implements ReplyHandler {
     pendingMask |= 1 << homeIndex;
   }
 
+  /** Expects no reply from the homes of {@code homeMask}. */
+  final void clearPending(int homeMask) {
+    pendingMask &= ~homeMask;
+  }
+
   @Override
   public final void onReply(Link link, @Nullable Frame reply) {
     int homeIndex = homes.getReplicaSet().findHome(link.getDiskId());
@@ -104,7 +113,10 @@ public abstract class Round implements ReplyHandler {
       discardVotesOfOtherRuns(homeIndex);
       voteMask |= 1 << homeIndex;
     }
-    pendingMask &= ~(1 << homeIndex);
+    clearPending(1 << homeIndex);
+    if (!isDone) {
+      onProgress(voteMask & ~discardedMask);
+    }
     if (!isDone) {
       countVotes();
     }

@@ -8,8 +8,10 @@ import io.lumen.protocol.Outcome;
 import io.lumen.protocol.ProtocolException;
 import io.lumen.protocol.Records;
 import io.lumen.protocol.Status;
+import io.lumen.ring.ReplicaSet;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.BitSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,7 +27,10 @@ public final class WriteRound extends Round {
 
     void onOutcome(int index, Outcome outcome);
 
-    /** A quorum has answered, but the record lacks the vote of a home with another generation. */
+    /**
+     * Only a read can decide the record: it lacks the vote of a home with another generation, or of
+     * a new home from which it was withheld.
+     */
     default void onGenerationMismatch(int index) {}
   }
 
@@ -40,6 +45,9 @@ public final class WriteRound extends Round {
 
   /** Null while every record is SAVED at every voter. */
   private @Nullable Exceptions exceptions;
+
+  /** Null unless a client's write goes to new homes of a ring change. */
+  private @Nullable DeferredCopies deferredCopies;
 
   /** The homes that have answered, and stored the records that they had room for, or may have. */
   private int appliedMask;
@@ -65,6 +73,14 @@ public final class WriteRound extends Round {
     this.listener = listener;
   }
 
+  /** Counts the homes of {@code copies} as pending, and sends to them after an old quorum. */
+  void deferCopies(DeferredCopies copies) {
+    deferredCopies = copies;
+    for (int mask = copies.homeMask; mask != 0; mask &= mask - 1) {
+      markSent(Integer.numberOfTrailingZeros(mask));
+    }
+  }
+
   @Override
   void acceptVote(int homeIndex, ByteBuffer body) {
     appliedMask |= 1 << homeIndex;
@@ -77,12 +93,12 @@ public final class WriteRound extends Round {
       Arrays.fill(exceptions.outcomes(), Outcome.SAVED);
     }
     for (var source = new ByteSource(body); source.hasRemaining(); ) {
-      int index = source.getUnsignedShort();
-      if (index >= recordCount) {
-        throw new ProtocolException(
-            "Invalid acknowledgement: index=%d, recordCount=%d".formatted(index, recordCount));
-      }
+      int index = getRecordIndex(homeIndex, source.getUnsignedShort());
       int code = source.getUnsignedByte();
+      if (deferredCopies != null
+          && (code == Outcome.CONFLICT.ordinal() || code == Records.GENERATION_MISMATCH_CODE)) {
+        deferredCopies.withholdRecord(index);
+      }
       if (code == Records.GENERATION_MISMATCH_CODE) {
         exceptions.mismatchMasks()[index] |= (byte) (1 << homeIndex);
         continue;
@@ -91,9 +107,55 @@ public final class WriteRound extends Round {
       if (outcome == Outcome.OVERLOADED) {
         exceptions.fullMasks()[index] |= (byte) (1 << homeIndex);
         homes.requestProbe(homeIndex);
-      } else if (exceptions.outcomes()[index] != Outcome.SUPERSEDED) {
+      } else if (exceptions.outcomes()[index] != Outcome.SUPERSEDED
+          && !mayBeOvertaken(homeIndex, outcome)) {
         exceptions.outcomes()[index] = outcome;
       }
+    }
+  }
+
+  /**
+   * A later write can reach a new home before a deferred copy does. Every sequence that was
+   * acknowledged before this write is on an old quorum, which reports it.
+   */
+  private static boolean mayBeOvertaken(int homeIndex, Outcome outcome) {
+    return outcome == Outcome.SUPERSEDED && !ReplicaSet.isOldHome(homeIndex);
+  }
+
+  /** Converts an index in the frame that a home got to an index in this write. */
+  private int getRecordIndex(int homeIndex, int frameIndex) {
+    DeferredCopies copies = ReplicaSet.isOldHome(homeIndex) ? null : deferredCopies;
+    int sentCount = copies == null ? recordCount : copies.getSentCount();
+    if (frameIndex >= sentCount) {
+      throw new ProtocolException(
+          "Invalid acknowledgement: index=%d, recordCount=%d".formatted(frameIndex, sentCount));
+    }
+    return copies == null ? frameIndex : copies.getRecordIndex(frameIndex);
+  }
+
+  @Override
+  void onProgress(int mask) {
+    if (deferredCopies == null || !deferredCopies.isWaiting()) {
+      return;
+    }
+    if (ReplicaSet.isOldQuorum(mask)) {
+      sendDeferredCopies(deferredCopies, mask);
+    } else if (!ReplicaSet.isOldQuorum(getPossibleMask())) {
+      clearPending(deferredCopies.homeMask);
+      deferredCopies.release();
+    }
+  }
+
+  private void sendDeferredCopies(DeferredCopies copies, int voteMask) {
+    clearPending(copies.homeMask & ~copies.sendRecords());
+    BitSet withheldIndexes = copies.getWithheldIndexes();
+    if (exceptions != null) {
+      byte[] mismatchMasks = exceptions.mismatchMasks();
+      withheldIndexes.stream().forEach(index -> mismatchMasks[index] |= (byte) copies.homeMask);
+    }
+    if (copies.getSentCount() == 0 && !homes.isQuorum(voteMask)) {
+      withheldIndexes.stream().forEach(listener::onGenerationMismatch);
+      end(Result.COMPLETE);
     }
   }
 

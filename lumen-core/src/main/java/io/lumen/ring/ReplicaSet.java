@@ -20,7 +20,11 @@ public record ReplicaSet(
 
   /** Returns whether the homes in {@code mask} include two old homes and two new homes. */
   public boolean isQuorum(int mask) {
-    return Integer.bitCount(mask & OLD_HOME_MASK) >= QUORUM_SIZE && isNewQuorum(mask);
+    return isOldQuorum(mask) && isNewQuorum(mask);
+  }
+
+  public static boolean isOldQuorum(int mask) {
+    return Integer.bitCount(mask & OLD_HOME_MASK) >= QUORUM_SIZE;
   }
 
   private boolean isNewQuorum(int mask) {

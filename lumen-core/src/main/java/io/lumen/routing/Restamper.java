@@ -117,7 +117,7 @@ final class Restamper {
       return order < 0 ? Outcome.SUPERSEDED : null;
     }
     boolean isDuplicate =
-        Records.compareVersions(buffer, offset, stored.getBuffer(), stored.getOffset(index)) == 0;
+        Records.isDuplicate(buffer, offset, stored.getBuffer(), stored.getOffset(index));
     return isDuplicate ? Outcome.SAVED : Outcome.CONFLICT;
   }
 

@@ -28,8 +28,8 @@ import java.util.concurrent.TimeUnit;
  *   <li>In a recovery, each remaining home pulls from all the others.
  * </ul>
  *
- * <p>No progress is stored: the ring says which copies are due, and after a restart equal digests
- * make the repetition cheap.
+ * <p>No progress is stored: the ring says which copies are due, and after a restart only the
+ * version entries are sent again.
  */
 public final class CatchUp {
   private static final long SKIP_SOURCE_NANOS = TimeUnit.SECONDS.toNanos(2);
@@ -190,6 +190,11 @@ public final class CatchUp {
       return !isCopy
           && pulls.size() == sources.size()
           && pulls.stream().noneMatch(Pull::isComplete);
+    }
+
+    @Override
+    public boolean usesDigests() {
+      return !isCopy;
     }
 
     @Override

@@ -12,6 +12,7 @@ import io.lumen.protocol.ProtocolException;
 import io.lumen.protocol.RecordBatch;
 import io.lumen.protocol.Records;
 import io.lumen.protocol.Status;
+import io.lumen.ring.PartitionRange;
 import io.lumen.ring.ReplicaSet;
 import io.lumen.storage.Admission.Purpose;
 import io.lumen.storage.Admission.Verdict;
@@ -35,7 +36,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>It descends the hash tree where digests differ, and in small intervals exchanges versions for
  * records. Each level is compared at a later time than its parent, so differences that were only
- * writes in flight vanish on the way down.
+ * writes in flight vanish on the way down. The copy of a ring change exchanges all versions.
  *
  * <p>Invariant: an interval is dropped only when, at some time after the pull began, this node held
  * every version that the source held in it, or a higher one. Background repair alone skips the
@@ -49,6 +50,14 @@ final class Pull {
     Priority getPriority();
 
     BackgroundBudget getBudget();
+
+    /**
+     * Returns whether an interval with equal digests is skipped. Digests omit receive times, and
+     * versions with chosen keys or sequences cancel in them.
+     */
+    default boolean usesDigests() {
+      return true;
+    }
   }
 
   record Step(boolean hasSucceeded, boolean isFetch, long scannedRecordCount) {}
@@ -89,6 +98,10 @@ final class Pull {
   private boolean isRestoring;
   private boolean isCancelled;
   private boolean isOutOfCapacity;
+
+  /** Background repair had no capacity for some of the latest records. */
+  private boolean hasSkippedRecords;
+
   private long progressNanos;
   private long storeNanos;
   private long costBytesPerListedRecord = BackgroundBudget.SCAN_COST_BYTES;
@@ -104,12 +117,14 @@ final class Pull {
     this.link = link;
     fence = replicaSet.fence();
     progressNanos = context.scheduler.getNanos();
-    replicaSet
-        .ranges()
-        .forEach(
-            it ->
-                comparisons.add(
-                    new Comparison(new Interval(it.getStartPosition(), it.getEndPosition()))));
+    for (PartitionRange range : replicaSet.ranges()) {
+      var interval = new Interval(range.getStartPosition(), range.getEndPosition());
+      if (owner.usesDigests()) {
+        comparisons.add(new Comparison(interval));
+      } else {
+        intervalsToFetch.add(interval);
+      }
+    }
   }
 
   Link getLink() {
@@ -344,7 +359,12 @@ final class Pull {
         Interval interval = intervals.get(index);
         long from = index == completedCount ? reachedPosition : interval.from();
         Positions.checkInterval(from, interval.to());
-        intervalsToFetch.addFirst(new Interval(from, interval.to()));
+        if (index == 0 && from == interval.from() && hasSkippedRecords) {
+          from++; // The source would send the same records of this position again.
+        }
+        if (from < interval.to()) {
+          intervalsToFetch.addFirst(new Interval(from, interval.to()));
+        }
       }
       return true;
     }
@@ -359,6 +379,7 @@ final class Pull {
   private boolean storeRecords(ByteBuffer records) {
     isOutOfCapacity = false;
     isRestoring = false;
+    hasSkippedRecords = false;
     if (!records.hasRemaining()) {
       return true;
     }
@@ -375,6 +396,7 @@ final class Pull {
                   Arrays.asList(results).subList(0, batch.getCount()), WriteResult.APPLIED)
               >= MIN_RESTORED_RECORDS;
       isBusy = verdict == Verdict.BUSY;
+      hasSkippedRecords |= verdict == Verdict.FULL && purpose == Purpose.REPAIR;
       isOutOfCapacity |= verdict == Verdict.FULL && purpose != Purpose.REPAIR;
     }
     storeNanos = context.scheduler.getNanos();

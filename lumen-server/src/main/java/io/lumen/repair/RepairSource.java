@@ -15,7 +15,6 @@ import io.lumen.ring.ReplicaSet;
 import io.lumen.ring.Ring;
 import io.lumen.storage.RecordStore;
 import java.nio.ByteBuffer;
-import org.agrona.collections.Long2LongHashMap;
 
 /**
  * Answers the requests of a {@link Pull}.
@@ -28,8 +27,6 @@ public final class RepairSource {
   static final int MAX_INTERVALS = 2048;
   static final int MAX_FETCH_RECORDS = 8192;
   static final int MAX_FETCH_BYTES = 1 << 20;
-
-  private static final long NOT_LISTED = -1;
 
   private final NodeContext context;
   private final VotingState voting;
@@ -71,7 +68,8 @@ public final class RepairSource {
   /**
    * The request has the puller's byte limit and, for each interval, its bounds and the puller's
    * version entries. The reply has the number of intervals that were completed, the position
-   * reached in the next one, and the records that the puller lacks.
+   * reached in the next one, and the records that the puller lacks. Those may include some of the
+   * position reached, which the puller then lists in its next request.
    */
   public void handleFetchRecords(Call call, Frame frame) {
     var reply = new ByteSink().putInt(0).putLong(0);
@@ -94,7 +92,7 @@ public final class RepairSource {
       if (remainingRecords > 0 && reply.getSize() < maxBytes) {
         end = context.store.limitInterval(from, to, MAX_FETCH_RECORDS, maxBytes);
         remainingRecords -= context.store.countRecords(from, end);
-        appendMissingRecords(reply, from, end, versions);
+        end = appendMissingRecords(reply, from, end, versions, maxBytes);
       }
       if (end < to) {
         reply.getBuffer().putLong(Integer.BYTES, end);
@@ -106,25 +104,32 @@ public final class RepairSource {
     replyWhenFlushed(call, reply);
   }
 
-  private void appendMissingRecords(ByteSink reply, long from, long to, ByteBuffer versions) {
-    var offsetsByKeyHash = new Long2LongHashMap(NOT_LISTED);
-    for (int offset = 0; offset < versions.limit(); ) {
-      int size = Records.checkRecord(versions, offset, versions.limit(), 0);
-      offsetsByKeyHash.put(Records.hashKey(versions, offset), offset);
-      offset += size;
-    }
+  /**
+   * Returns {@code to}, or the position of an omitted record. Only an interval whose records have
+   * one position exceeds {@code maxBytes}.
+   */
+  private long appendMissingRecords(
+      ByteSink reply, long from, long to, ByteBuffer versions, int maxBytes) {
+    var listed = new ListedVersions(versions);
+    int maxReplyBytes = reply.getSize() + maxBytes;
+    long[] reachedPosition = {to};
     context.store.visit(
         from,
         to,
         (buffer, offset, commit) -> {
-          int listed = (int) offsetsByKeyHash.get(Records.hashKey(buffer, offset));
-          if (listed == NOT_LISTED
-              || !Records.haveSameKey(buffer, offset, versions, listed)
-              || Records.compareVersions(buffer, offset, versions, listed) > 0) {
+          if (!listed.lacksCopy(buffer, offset)) {
+            return;
+          }
+          if (reply.getSize() < maxReplyBytes) {
             Records.appendCopy(reply, buffer, offset);
             context.statistics.repairRecordsSent++;
+          } else {
+            reachedPosition[0] =
+                Positions.compute(
+                    Records.computePartition(buffer, offset), Records.hashKey(buffer, offset));
           }
         });
+    return reachedPosition[0];
   }
 
   /** Returns whether this node is a source for the interval; if not, it has replied. */

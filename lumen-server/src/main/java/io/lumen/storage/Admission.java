@@ -43,6 +43,10 @@ public final class Admission {
       this.storedKeyShares = storedKeyShares;
       this.bufferShares = bufferShares;
     }
+
+    private boolean isClientWrite() {
+      return this == WRITE || this == OVERWRITE;
+    }
   }
 
   /** The decision on a batch. */
@@ -104,6 +108,9 @@ public final class Admission {
     Verdict verdict = isAllocating ? Verdict.BUSY : admitOverwrites(admittedBytes, purpose);
     if (verdict != Verdict.ADMITTED) {
       refusedIndexes.set(0, batch.getCount());
+      if (verdict == Verdict.FULL && purpose.isClientWrite()) {
+        admitConflicts(batch);
+      }
       return verdict;
     }
     if (refusedIndexes.isEmpty()) {
@@ -111,6 +118,18 @@ public final class Admission {
     }
     compactor.runStep(); // If every record is refused, no commit does it.
     return Verdict.FULL;
+  }
+
+  /** A conflict takes no space, and must be reported, or a new home would get the record. */
+  private void admitConflicts(RecordBatch batch) {
+    for (int index = 0; index < batch.getCount(); index++) {
+      long entry = table.findEntry(batch, index);
+      if (entry != Entries.NONE
+          && table.compareIgnoringValues(batch, index, entry) == 0
+          && !table.isDuplicate(batch, index, entry)) {
+        refusedIndexes.clear(index);
+      }
+    }
   }
 
   /** Judges {@code bytes} of records that make nothing grow. */
@@ -184,7 +203,7 @@ public final class Admission {
       long entry = table.findEntry(batch, index);
       if (entry == Entries.NONE) {
         tableGrowthBytes += INDEX_BYTES_PER_KEY;
-      } else if (table.compareVersions(batch, index, entry) > 0) {
+      } else if (table.outranksEntry(batch, index, entry, purpose.isClientWrite())) {
         tableGrowthBytes -= allocator.getChunkBytesAt(Entries.getAddress(entry));
         diskGrowthBytes -= Records.getSize(table.getBuffer(entry), RecordTable.getOffset(entry));
       } else {

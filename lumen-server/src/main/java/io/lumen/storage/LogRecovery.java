@@ -194,7 +194,7 @@ final class LogRecovery {
   /** A later record is lower only if its partition was dropped in between. */
   private void applyRecord(RecordBatch batch, int i, long commit) {
     long entry = table.findEntry(batch, i);
-    if (entry == Entries.NONE || table.compareVersions(batch, i, entry) >= 0) {
+    if (entry == Entries.NONE || table.compareIgnoringValues(batch, i, entry) >= 0) {
       table.store(batch, i, commit, KEEP_RECEIVE_TIME);
     }
   }

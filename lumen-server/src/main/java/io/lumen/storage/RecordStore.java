@@ -211,8 +211,8 @@ public final class RecordStore implements AutoCloseable {
   }
 
   /**
-   * Keeps the higher of the stored and the given version of each key. The caller has checked the
-   * capacity.
+   * Keeps the higher of the stored and the given copy of each key; see {@link
+   * Records#compareCopies}. The caller has checked the capacity.
    *
    * @param isClientWrite whether a stored version that conflicts or has another generation stays,
    *     and the stored copies get the current time as their receive time. The batch itself never
@@ -242,14 +242,15 @@ public final class RecordStore implements AutoCloseable {
       WriteResult result = entry == Entries.NONE ? WriteResult.APPLIED : classify(batch, i, entry);
       if (isClientWrite && hasOtherGeneration(batch, i, entry)) {
         result = WriteResult.GENERATION_MISMATCH;
+      } else if (isClientWrite && entry == Entries.NONE && table.isPositionFull(batch, i)) {
+        result = WriteResult.REFUSED;
       }
       results[i] = result;
       if (result == WriteResult.APPLIED
-          || (result == WriteResult.CONFLICT
-              && !isClientWrite
-              && table.compareVersions(batch, i, entry) > 0)) {
-        if (Records.isTombstone(batch.getBuffer(), batch.getOffset(i))
-            || hasOtherGeneration(batch, i, entry)) {
+          || (!isClientWrite && table.outranksEntry(batch, i, entry, false))) {
+        if (result == WriteResult.APPLIED
+            && (Records.isTombstone(batch.getBuffer(), batch.getOffset(i))
+                || hasOtherGeneration(batch, i, entry))) {
           eraser.requestErasure();
         }
         table.store(batch, i, commit, receiveTime);
@@ -447,18 +448,11 @@ public final class RecordStore implements AutoCloseable {
   }
 
   private WriteResult classify(RecordBatch batch, int i, long entry) {
-    int order =
-        Records.compareIgnoringValues(
-            batch.getBuffer(),
-            batch.getOffset(i),
-            table.getBuffer(entry),
-            RecordTable.getOffset(entry));
+    int order = table.compareIgnoringValues(batch, i, entry);
     if (order != 0) {
       return order > 0 ? WriteResult.APPLIED : WriteResult.SUPERSEDED;
     }
-    return table.compareVersions(batch, i, entry) == 0
-        ? WriteResult.DUPLICATE
-        : WriteResult.CONFLICT;
+    return table.isDuplicate(batch, i, entry) ? WriteResult.DUPLICATE : WriteResult.CONFLICT;
   }
 
   /** Logs the records {@code [start, end)} of the batch with one copy. */

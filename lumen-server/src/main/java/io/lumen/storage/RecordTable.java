@@ -154,6 +154,13 @@ final class RecordTable {
     return subTable.getEntry(findSlot(subTable, batch, i));
   }
 
+  /** Returns whether the position of record {@code i} has no room for a client's new key. */
+  boolean isPositionFull(RecordBatch batch, int i) {
+    PartitionIndex index = indexes[batch.getPartition(i)];
+    long position = Positions.compute(batch.getPartition(i), batch.getKeyHash(i));
+    return index != null && index.getSubTable(position).isPositionFull(position);
+  }
+
   /** Returns the slot that holds the key of record {@code i}, or else an empty slot. */
   private int findSlot(SubTable subTable, RecordBatch batch, int i) {
     long keyHash = batch.getKeyHash(i);
@@ -167,10 +174,27 @@ final class RecordTable {
     }
   }
 
-  /** Orders record {@code i} against the stored version of its key. */
-  int compareVersions(RecordBatch batch, int i, long entry) {
-    return Records.compareVersions(
+  /** Orders record {@code i} against the stored version of its key, whatever their values. */
+  int compareIgnoringValues(RecordBatch batch, int i, long entry) {
+    return Records.compareIgnoringValues(
         batch.getBuffer(), batch.getOffset(i), getBuffer(entry), getOffset(entry));
+  }
+
+  boolean isDuplicate(RecordBatch batch, int i, long entry) {
+    return Records.isDuplicate(
+        batch.getBuffer(), batch.getOffset(i), getBuffer(entry), getOffset(entry));
+  }
+
+  /**
+   * Returns whether record {@code i} outranks the stored version of its key. Only another home's
+   * copy can do so with an equal sequence.
+   */
+  boolean outranksEntry(RecordBatch batch, int i, long entry, boolean isClientWrite) {
+    return isClientWrite
+        ? compareIgnoringValues(batch, i, entry) > 0
+        : Records.compareCopiesWithValues(
+                batch.getBuffer(), batch.getOffset(i), getBuffer(entry), getOffset(entry))
+            > 0;
   }
 
   private PartitionIndex getOrCreateIndex(int partition) {

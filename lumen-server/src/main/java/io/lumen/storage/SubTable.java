@@ -1,5 +1,6 @@
 package io.lumen.storage;
 
+import io.lumen.protocol.Limits;
 import io.lumen.protocol.Positions;
 import io.lumen.storage.Entries.AgeFilter;
 import java.nio.ByteBuffer;
@@ -32,6 +33,9 @@ final class SubTable {
   /** The most slots that fit in one buffer. */
   private static final int MAX_SLOT_BITS = 26;
 
+  /** Counting keys by the low bits of their positions bounds the count of each position. */
+  private static final int POSITION_BUCKET_COUNT = 256;
+
   private final PartitionSummaries summaries;
   private final long start;
   private final int depth;
@@ -45,6 +49,9 @@ final class SubTable {
   private int slotBits;
   private int recordCount;
   private long recordBytes;
+
+  /** No position is full while the record count is below this. */
+  private int nextCheckRecordCount = Limits.MAX_KEYS_PER_POSITION;
 
   SubTable(
       SlabAllocator allocator, PartitionSummaries summaries, long start, int depth, int slotBits) {
@@ -126,6 +133,25 @@ final class SubTable {
   void insert(long keyHash, long entry) {
     fillEmptySlot(keyHash, entry);
     recordCount++;
+  }
+
+  /** With ordinary keys, this scans the slots only about once in 100 insertions. */
+  boolean isPositionFull(long position) {
+    if (recordCount < nextCheckRecordCount) {
+      return false;
+    }
+    int[] bucketCounts = new int[POSITION_BUCKET_COUNT];
+    int maxBucketCount = 0;
+    int keyCount = 0;
+    for (int slot = 0; slot < getSlotCount(); slot++) {
+      if (getEntry(slot) != Entries.NONE) {
+        int bucketIndex = (int) (getPosition(slot) % POSITION_BUCKET_COUNT);
+        maxBucketCount = Math.max(maxBucketCount, ++bucketCounts[bucketIndex]);
+        keyCount += getPosition(slot) == position ? 1 : 0;
+      }
+    }
+    nextCheckRecordCount = recordCount + Limits.MAX_KEYS_PER_POSITION - maxBucketCount;
+    return keyCount >= Limits.MAX_KEYS_PER_POSITION;
   }
 
   void addRecordBytes(long byteCount) {

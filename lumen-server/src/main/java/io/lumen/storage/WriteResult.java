@@ -11,9 +11,11 @@ public enum WriteResult {
   DUPLICATE,
   /** A higher version that does not conflict is stored. */
   SUPERSEDED,
-  /** A live version of the same generation and sequence was stored with another value hash. */
+  /** A live version of the same generation and sequence was stored with another value. */
   CONFLICT,
-  /** The table or the disk has no capacity for the record. Nothing was applied. */
+  /**
+   * The table, the key's position or the disk has no capacity for the record. Nothing was applied.
+   */
   REFUSED,
   /** A client's record has another generation than the stored version. Nothing was applied. */
   GENERATION_MISMATCH

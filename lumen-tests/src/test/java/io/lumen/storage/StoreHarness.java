@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lumen.network.Scheduler;
 import io.lumen.protocol.RecordBatch;
+import io.lumen.protocol.Records;
 import io.lumen.simulation.SimulatedDisk;
 import io.lumen.simulation.Simulation;
 import io.lumen.storage.Admission.Purpose;
@@ -65,6 +66,10 @@ final class StoreHarness implements Scheduler, StorageListener {
 
   boolean tryWrite(List<Version> versions, boolean refuseConflicts, Purpose purpose) {
     RecordBatch batch = TestRecords.createBatch(versions);
+    // The model has no receive times. With equal ones, the value hash decides a conflict.
+    for (int index = 0; index < batch.getCount(); index++) {
+      Records.setRestoredReceiveTime(batch.getBuffer(), batch.getOffset(index), 1);
+    }
     if (store.admit(batch, purpose) != Verdict.ADMITTED) {
       return false;
     }

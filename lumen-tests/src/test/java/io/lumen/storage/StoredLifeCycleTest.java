@@ -113,7 +113,11 @@ class StoredLifeCycleTest {
     }
     int order = stored == null ? 1 : Fields.ORDER_IGNORING_VALUES.compare(record, stored);
     int valueOrder = order == 0 ? Long.compare(getValueHash(record), getValueHash(stored)) : 0;
-    if (order > 0 || (valueOrder > 0 && !isClientWrite)) {
+    int copyOrder =
+        order != 0 || record.time() == stored.time()
+            ? valueOrder
+            : Long.compare(stored.time(), record.time());
+    if (order > 0 || (copyOrder > 0 && !isClientWrite)) {
       model.put(record.key(), isClientWrite && record.time() == 0 ? record.withTime(time) : record);
     }
     if (order != 0) {

@@ -4,6 +4,7 @@ import io.lumen.network.Scheduler;
 import io.lumen.protocol.Records;
 import io.lumen.ring.Member;
 import io.lumen.ring.ReplicaSet;
+import io.lumen.ring.Ring;
 import io.lumen.simulation.SimulatedDisk;
 import io.lumen.simulation.SimulatedProcess;
 import io.lumen.storage.RecordStore;
@@ -133,6 +134,38 @@ public final class DurabilityChecker {
       }
     }
     return true;
+  }
+
+  /**
+   * Returns the meters of the replica set whose latest sequence is durable with one value on all
+   * old homes, and sets their {@link Meter#replicatedVersion}. No new home may have begun its copy.
+   */
+  List<Meter> markReplicatedMeters(ReplicaSet set) {
+    List<StoreContent> contents = new ArrayList<>();
+    for (Member home : set.homes().subList(0, Ring.RACK_COUNT)) {
+      contents.add(recover(cluster.getNode(home)));
+      if (contents.getLast().diskId() != home.diskId() || wasLost(home.diskId())) {
+        return List.of();
+      }
+    }
+    List<Meter> meters = new ArrayList<>();
+    for (Meter meter : cluster.getMeters().getAll()) {
+      Version version = contents.getFirst().versions().get(meter);
+      if (version != null
+          && version.sequence == meter.lastSequence
+          && set.ranges().stream().anyMatch(meter::isIn)
+          && contents.stream().allMatch(it -> version.equals(it.versions().get(meter)))) {
+        long maxReceiveTime =
+            contents.stream()
+                .mapToLong(it -> it.receiveTimes().getOrDefault(meter, 0L))
+                .max()
+                .orElseThrow();
+        meter.replicatedVersion =
+            new Meter.ReplicatedVersion(version, maxReceiveTime, meter.versions.size());
+        meters.add(meter);
+      }
+    }
+    return meters;
   }
 
   private long getDurableSequence(Member home, Meter meter) {

@@ -41,6 +41,11 @@ final class FrameHolds {
     return hold(cluster.getAddresses(), List.of(node.getAddress()), type);
   }
 
+  /** Keeps the node from fetching records. */
+  List<FrameRule> holdCopies(SimulatedNode node) {
+    return hold(List.of(node.getAddress()), cluster.getAddresses(), FrameType.FETCH_RECORDS);
+  }
+
   /** Keeps the node from learning any ring that another node sees chosen. */
   List<FrameRule> withholdRings(SimulatedNode node) {
     List<FrameRule> rules = holdInbound(node, FrameType.ANNOUNCE_RING);

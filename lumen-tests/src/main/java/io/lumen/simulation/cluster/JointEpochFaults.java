@@ -1,8 +1,10 @@
 package io.lumen.simulation.cluster;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.lumen.protocol.FrameType;
+import io.lumen.ring.Member;
 import io.lumen.ring.ReplicaSet;
 import io.lumen.ring.Ring;
 import io.lumen.simulation.FrameRule;
@@ -45,6 +47,26 @@ final class JointEpochFaults implements FaultGroup {
       delayRingAndHandshake(schedule.choose(moving));
     } else if (mix.isEnabled(Fault.PAUSE) && random.nextBoolean()) {
       scanThroughOutdatedHome(schedule.choose(moving));
+    } else if (cluster.getRings().getRingsFrom(ring.getEpoch() - 1).iterator().next().isStable()) {
+      repeatSequencesBeforeCopy(schedule.choose(moving));
+    }
+  }
+
+  /** Delays the new homes' copies, and meanwhile sends duplicates and conflicting values. */
+  private void repeatSequencesBeforeCopy(ReplicaSet set) {
+    List<Meter> meters = cluster.getDurability().markReplicatedMeters(set);
+    if (meters.isEmpty()) {
+      return;
+    }
+    List<FrameRule> rules = new ArrayList<>();
+    for (Member home : set.homes().subList(Ring.RACK_COUNT, set.homes().size())) {
+      rules.addAll(holds.holdCopies(cluster.getNode(home)));
+    }
+    mix.countFault(Fault.HELD_FRAMES);
+    schedule.scheduleEnd(random.nextLong(2 * BURST_NANOS), () -> holds.release(rules));
+    for (int remaining = BURST_SIZE; remaining > 0; remaining--) {
+      Version version = requireNonNull(schedule.choose(meters).replicatedVersion).version();
+      simulation.schedule(random.nextLong(BURST_NANOS), () -> workload.repeatSequence(version));
     }
   }
 

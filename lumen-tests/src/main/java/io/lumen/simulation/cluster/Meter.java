@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /** One key, every version that was sent for it, and what clients were told about them. */
 public final class Meter {
@@ -26,6 +27,16 @@ public final class Meter {
 
   /** The highest sequence of {@link #versions}. */
   long lastSequence = Records.ABSENT;
+
+  /**
+   * A version that was durable on all three homes when a ring change began.
+   *
+   * @param maxReceiveTime the latest of their receive times
+   * @param versionCount the size of {@link #versions} at that time
+   */
+  record ReplicatedVersion(Version version, long maxReceiveTime, int versionCount) {}
+
+  @Nullable ReplicatedVersion replicatedVersion;
 
   Meter(byte[] key) {
     this.key = key;
@@ -59,11 +70,24 @@ public final class Meter {
     for (Version version : versions.reversed()) {
       if (version.sequence == sequence && value.equals(ByteBuffer.wrap(version.value))) {
         version.recordAppearance();
+        checkNoLaterConflict(version);
         return version;
       }
     }
     Invariant.P7.check(false, "%s has a value for sequence %d that nobody wrote", this, sequence);
     throw new AssertionError("Unreachable");
+  }
+
+  /** No home may store a later value for the latest sequence once all homes have held one. */
+  private void checkNoLaterConflict(Version version) {
+    if (replicatedVersion != null
+        && version.sequence == lastSequence
+        && version.sequence == replicatedVersion.version().sequence) {
+      Invariant.OUTCOME.check(
+          versions.indexOf(version) < replicatedVersion.versionCount(),
+          "%s has appeared with a later value, although all homes held another",
+          version);
+    }
   }
 
   void recordAcknowledgement(long sequence, long nowNanos) {
@@ -85,6 +109,7 @@ public final class Meter {
   void acceptLossAbove(long sequence) {
     acknowledgements.replaceAll((nanos, acknowledged) -> Math.min(acknowledged, sequence));
     readSequence = Math.min(readSequence, sequence);
+    replicatedVersion = null;
   }
 
   @Override

@@ -46,6 +46,7 @@ public final class Meters {
   /** Returns the content of a store's table, durable or not. */
   StoreContent inspect(RecordStore store) {
     Map<Meter, Version> versions = new HashMap<>();
+    Map<Meter, Long> receiveTimes = new HashMap<>();
     store.visit(
         0,
         Positions.END,
@@ -53,8 +54,9 @@ public final class Meters {
           if (isTracked(buffer, offset)) {
             Version version = identify(buffer, offset);
             versions.put(version.meter, version);
+            receiveTimes.put(version.meter, Records.getReceiveTime(buffer, offset));
           }
         });
-    return new StoreContent(store.getDiskId(), store.getDurableCommit(), versions);
+    return new StoreContent(store.getDiskId(), store.getDurableCommit(), versions, receiveTimes);
   }
 }

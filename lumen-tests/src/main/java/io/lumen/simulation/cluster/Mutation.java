@@ -14,6 +14,8 @@ public enum Mutation {
   ONE_COPY_SOURCE("repair.CatchUp", "countRequiredCopySources", 1),
   NO_EPOCH_FENCE("ring.ReplicaSet", "hasChangedSince", 0),
   NO_JOINT_QUORUM("ring.ReplicaSet", "isNewQuorum", 1),
+  CONFLICTS_REACH_NEW_HOMES("quorum.Coordinator", "selectDeferredHomes", 0),
+  COPY_BY_DIGESTS("repair.CatchUp$Task", "usesDigests", 1),
   VOTE_BEFORE_ADOPTION("peer.EpochFence", "hasAdoptedEpoch", 1),
   ANY_HALF_IS_PAXOS_QUORUM("topology.PaxosQuorum", "spansMoreRacks", 1),
   NO_VERSION_FENCE("node.VersionFence", "isCompatible", 1),

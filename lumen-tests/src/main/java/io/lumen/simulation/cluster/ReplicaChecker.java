@@ -107,6 +107,7 @@ public final class ReplicaChecker implements NodeListener {
   private void checkMonotonicity(SimulatedNode node) {
     var sample = new Sample(node.getRun(), node.getContext().currentRing.getEpoch(), inspect(node));
     Sample previous = samples.put(node, sample);
+    checkReceiveTimes(node, sample.content());
     if (previous != null && previous.content().diskId() != node.getDiskId()) {
       Invariant.P2.check(
           cluster.getDurability().wasLost(previous.content().diskId()),
@@ -125,6 +126,25 @@ public final class ReplicaChecker implements NodeListener {
             cluster.getRings().getRingsFrom(previous.epoch()).stream()
                 .anyMatch(ring -> ring.getReplicaSet(meter.partition).findHome(diskId) < 0);
         Invariant.P5.check(hasLeft, "%s went from %s#%d to %d", node, meter, before, after);
+      }
+    }
+  }
+
+  /** A duplicate during a ring change must not renew the receive time on a new home. */
+  private void checkReceiveTimes(SimulatedNode node, StoreContent content) {
+    for (Meter meter : cluster.getMeters().getAll()) {
+      Meter.ReplicatedVersion replicated = meter.replicatedVersion;
+      if (replicated != null
+          && replicated.version().equals(content.versions().get(meter))
+          && cluster.getHomes(meter).stream().anyMatch(it -> it.diskId() == content.diskId())) {
+        long receiveTime = content.receiveTimes().getOrDefault(meter, 0L);
+        Invariant.LIFE_CYCLE.check(
+            receiveTime <= replicated.maxReceiveTime(),
+            "%s holds %s with receiveTime=%d, but all earlier homes had it by %d",
+            node,
+            replicated.version(),
+            receiveTime,
+            replicated.maxReceiveTime());
       }
     }
   }

@@ -141,6 +141,17 @@ public final class Workload {
     }
   }
 
+  /** Sends the sequence of {@code version} again, with the same or another value. */
+  void repeatSequence(Version version) {
+    if (isRunning) {
+      Version repeated =
+          random.nextBoolean()
+              ? version
+              : version.meter.createVersion(version.sequence, chooseValueLength());
+      cluster.getRequests().write(chooseGateway(), List.of(repeated));
+    }
+  }
+
   void writeAndReadThrough(Gateway gateway) {
     List<Version> versions = chooseMeters(liveMeters).stream().map(this::chooseVersion).toList();
     cluster.getRequests().write(gateway, versions);

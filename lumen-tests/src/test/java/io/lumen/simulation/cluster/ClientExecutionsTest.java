@@ -26,10 +26,14 @@ class ClientExecutionsTest {
   @Test
   void readWritesBackVersionThatOnlyLeavingAndJoiningHomesReport() {
     script.writeExcluding(a);
-    holds.drop(d, FrameType.GET_DIGESTS);
+    holds.drop(b, FrameType.FETCH_RECORDS);
+    holds.drop(c, FrameType.FETCH_RECORDS);
+    List<FrameRule> copyRules = holds.hold(d, a, FrameType.FETCH_RECORDS);
     script.beginJoin();
     script.runFor(500);
     long sequence = script.writeExcluding(a, b, c);
+    holds.release(copyRules);
+    script.runFor(100);
     assertThat(script.getSequence(d)).isEqualTo(sequence);
     Gateway client = cluster.addDirectClient();
     holdRequests(client, FrameType.READ_RECORDS, c);
@@ -74,7 +78,7 @@ class ClientExecutionsTest {
     holdRequests(client, FrameType.REPLICATE, c);
     List<FrameRule> rules = holds.hold(a, b, FrameType.GET_DIGESTS);
     holds.hold(a, c, FrameType.GET_DIGESTS);
-    holds.hold(d, b, FrameType.GET_DIGESTS);
+    holds.hold(d, b, FrameType.FETCH_RECORDS);
     SimulatedDisk.Snapshot snapshot = isolateAndTakeSnapshot();
     assertThat(cluster.join(script.startWrite(client, script.meter)))
         .containsExactly(Outcome.SAVED);
@@ -95,7 +99,7 @@ class ClientExecutionsTest {
   @Test
   void newHomeDoesNotVoteUntilItHasAdoptedTheRepeatedChange() {
     List<FrameRule> copyRules =
-        holds.hold(List.of(d.getAddress()), cluster.getAddresses(), FrameType.GET_DIGESTS);
+        holds.hold(List.of(d.getAddress()), cluster.getAddresses(), FrameType.FETCH_RECORDS);
     script.beginJoin();
     script.runUntil(() -> d.getContext().currentRing.getEpoch() == Script.JOINT_EPOCH);
     script.runFor(100);
@@ -103,7 +107,7 @@ class ClientExecutionsTest {
     script.runUntilEpoch(Script.JOINT_EPOCH + 1);
     holds.release(copyRules);
     List<FrameRule> rules =
-        holds.drop(d, FrameType.ANNOUNCE_RING, FrameType.GET_TOPOLOGY, FrameType.GET_DIGESTS);
+        holds.drop(d, FrameType.ANNOUNCE_RING, FrameType.GET_TOPOLOGY, FrameType.FETCH_RECORDS);
     d.start();
     script.runUntilEpoch(Script.JOINT_EPOCH + 2);
     script.runUntil(d.getNode().getVotingState()::isVerified);

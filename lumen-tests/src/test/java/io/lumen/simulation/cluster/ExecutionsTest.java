@@ -34,8 +34,8 @@ class ExecutionsTest {
 
   static void crashWhileCopying(Script script) {
     long sequence = script.writeExcluding(script.a, script.b);
-    List<FrameRule> rules = script.holds.hold(script.d, script.a, FrameType.GET_DIGESTS);
-    rules.addAll(script.holds.hold(script.d, script.c, FrameType.GET_DIGESTS));
+    List<FrameRule> rules = script.holds.hold(script.d, script.a, FrameType.FETCH_RECORDS);
+    rules.addAll(script.holds.hold(script.d, script.c, FrameType.FETCH_RECORDS));
     script.beginJoin();
     script.runUntil(() -> rules.getFirst().hasMatched() || rules.getLast().hasMatched());
     long diskId = script.d.getDiskId();
@@ -55,7 +55,7 @@ class ExecutionsTest {
   @Test
   void reportFromAbortedChangeDoesNotFinalizeNextAttempt() {
     SimulatedNode stuck = script.addPausedNode(c.getRack());
-    holds.hold(List.of(stuck.getAddress()), cluster.getAddresses(), FrameType.GET_DIGESTS);
+    holds.hold(List.of(stuck.getAddress()), cluster.getAddresses(), FrameType.FETCH_RECORDS);
     // The first proposal times out, so that the next one has both joiners.
     List<FrameRule> paxosRules = script.holdPaxos();
     stuck.getProcess().resume();
@@ -66,7 +66,7 @@ class ExecutionsTest {
     assertThat(script.getRing().getMembers()).filteredOn(Member::isJoining).hasSize(2);
     script.runUntil(() -> script.getReportedEpoch(b, d) == Script.JOINT_EPOCH);
     List<FrameRule> rules =
-        holds.hold(List.of(d.getAddress()), cluster.getAddresses(), FrameType.GET_DIGESTS);
+        holds.hold(List.of(d.getAddress()), cluster.getAddresses(), FrameType.FETCH_RECORDS);
     stuck.retire();
 
     script.runUntilEpoch(Script.JOINT_EPOCH + 2);
@@ -82,7 +82,7 @@ class ExecutionsTest {
   void readDoesNotCountReplyFromBeforeRingChange() {
     long sharedSequence = script.writeExcluding(a);
     script.writeExcluding(a, b, c);
-    holds.hold(d, a, FrameType.GET_DIGESTS);
+    holds.hold(d, a, FrameType.FETCH_RECORDS);
     List<FrameRule> rules = holds.hold(c, b, FrameType.READ_RECORDS);
     rules.addAll(holds.hold(a, c, FrameType.REPLY));
     CompletableFuture<List<Long>> read =
@@ -129,8 +129,8 @@ class ExecutionsTest {
   void restoredHomeIsNoSource() {
     SimulatedDisk.Snapshot snapshot = c.getDisk().takeSnapshot();
     long sequence = script.writeExcluding(b, a);
-    List<FrameRule> rules = holds.hold(d, b, FrameType.GET_DIGESTS);
-    rules.addAll(holds.hold(d, c, FrameType.GET_DIGESTS));
+    List<FrameRule> rules = holds.hold(d, b, FrameType.FETCH_RECORDS);
+    rules.addAll(holds.hold(d, c, FrameType.FETCH_RECORDS));
     script.beginJoin();
     script.restoreAndExpectNewDiskId(c, snapshot);
     holds.release(List.of(rules.removeLast()));
@@ -146,7 +146,7 @@ class ExecutionsTest {
   @Test
   void restoredHomeCannotForgetJointEpoch() {
     script.writeExcluding(a);
-    holds.hold(d, a, FrameType.GET_DIGESTS);
+    holds.hold(d, a, FrameType.FETCH_RECORDS);
     script.beginJoin();
     SimulatedDisk.Snapshot snapshot = c.getDisk().takeSnapshot();
     List<FrameRule> rules = script.holdPaxos();

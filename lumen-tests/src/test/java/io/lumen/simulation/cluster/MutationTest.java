@@ -26,6 +26,7 @@ class MutationTest {
         "ONE_COPY_SOURCE",
         "NO_EPOCH_FENCE",
         "NO_JOINT_QUORUM",
+        "CONFLICTS_REACH_NEW_HOMES",
         "ONLY_CO_REPLICA_WITNESSES",
         "VOTE_WITHOUT_CAPACITY"
       })
@@ -45,6 +46,27 @@ class MutationTest {
         Invariant.P2,
         Mutation.ONE_COPY_SOURCE,
         () -> ExecutionsTest.crashWhileCopying(new Script()));
+  }
+
+  @Test
+  void scriptDetectsCopyThatSkipsEqualDigests() {
+    ThrowingCallable execution =
+        new EqualHashTest()::replacedDiskCopiesVersionsThatCancelInTheDigests;
+
+    Throwable failure = Mutation.COPY_BY_DIGESTS.applyDuring(() -> catchThrowable(execution));
+
+    assertThat(failure).hasMessageContaining("sequence on");
+  }
+
+  @Test
+  void scriptDetectsConflictThatReachesANewHome() {
+    ThrowingCallable execution =
+        () -> new RepeatedSequenceTest().conflictDuringAJoinNeverReplacesTheSavedValue(1);
+
+    Throwable failure =
+        Mutation.CONFLICTS_REACH_NEW_HOMES.applyDuring(() -> catchThrowable(execution));
+
+    assertThat(failure).hasMessageContaining("value on");
   }
 
   @Test

@@ -86,8 +86,7 @@ abstract class RingChangeFixture {
 
   /** Lets the node pass every check, but not complete a copy. */
   List<FrameRule> stallCopies(SimulatedNode node) {
-    return new FrameHolds(cluster)
-        .hold(List.of(node.getAddress()), cluster.getAddresses(), FrameType.FETCH_RECORDS);
+    return new FrameHolds(cluster).holdCopies(node);
   }
 
   Link createClientLink() {

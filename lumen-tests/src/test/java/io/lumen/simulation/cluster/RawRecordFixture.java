@@ -1,0 +1,125 @@
+package io.lumen.simulation.cluster;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.lumen.client.RecordList;
+import io.lumen.protocol.Outcome;
+import io.lumen.protocol.Partitions;
+import io.lumen.protocol.RecordBatch;
+import io.lumen.protocol.Records;
+import io.lumen.storage.WriteResult;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+
+/** Writes and inspects records with chosen bytes, which the cluster's checkers do not track. */
+abstract class RawRecordFixture extends RingChangeFixture {
+  /** Each value is {@code valuePrefix} and the last byte of its key. */
+  static RecordList createRecords(List<byte[]> keys, long sequence, String valuePrefix) {
+    var records = new RecordList();
+    keys.forEach(
+        key -> records.add(key, sequence, (valuePrefix + key[key.length - 1]).getBytes(UTF_8)));
+    return records;
+  }
+
+  static List<String> listValues(RecordList records) {
+    return IntStream.range(0, records.size())
+        .mapToObj(index -> new String(records.getValue(index), UTF_8))
+        .toList();
+  }
+
+  List<Outcome> writeRecords(RecordList records) {
+    return List.of(callRouter(() -> client.router().write(records)));
+  }
+
+  /** Also waits for the third copies. */
+  void saveRecords(RecordList records) {
+    assertThat(writeRecords(records)).containsOnly(Outcome.SAVED);
+    cluster.getSimulation().runFor(MILLISECONDS.toNanos(100));
+  }
+
+  RecordList readRecords(List<byte[]> keys) {
+    var list = new RecordList();
+    keys.forEach(list::addKey);
+    var result = callRouter(() -> client.router().readEach(list));
+    assertThat(result.failures()).isEmpty();
+    return result.records();
+  }
+
+  <T> T callRouter(Supplier<CompletableFuture<T>> request) {
+    var started = new CompletableFuture<CompletableFuture<T>>();
+    client.thread().execute(() -> started.complete(request.get()));
+    return cluster.join(started.thenCompose(future -> future));
+  }
+
+  /** Applies a client's write on one node, as if the other copies were lost. */
+  void storeRecords(SimulatedNode node, RecordList records) {
+    node.getGateway()
+        .thread()
+        .execute(
+            () -> {
+              var results = new WriteResult[records.size()];
+              node.getContext().store.write(wrapRecords(records), true, results);
+              node.getContext().committer.requestCommit();
+            });
+    cluster.getSimulation().runFor(MILLISECONDS.toNanos(100));
+  }
+
+  /** Returns a list with the node's record, or with an absent one. */
+  RecordList inspectRecord(SimulatedNode node, byte[] key) {
+    var result = new RecordList().addKey(key);
+    node.getContext()
+        .store
+        .lookUp(
+            wrapKey(key),
+            (_, buffer, offset, _) -> {
+              if (buffer != null) {
+                result.set(0, buffer, offset);
+              }
+            });
+    return result;
+  }
+
+  List<SimulatedNode> listHomes(byte[] key) {
+    var set = getRing().getReplicaSet(Partitions.compute(key));
+    return set.homes().stream().map(cluster::getNode).toList();
+  }
+
+  void assertHomesHold(RecordList expected) {
+    for (int index = 0; index < expected.size(); index++) {
+      for (SimulatedNode home : listHomes(expected.getKey(index))) {
+        assertNodeHolds(home, expected.copyRecords(new int[] {index}));
+      }
+    }
+  }
+
+  void assertNodeHolds(SimulatedNode node, RecordList expected) {
+    for (int index = 0; index < expected.size(); index++) {
+      RecordList stored = inspectRecord(node, expected.getKey(index));
+      assertThat(stored.getSequence(0))
+          .as("sequence on %s", node)
+          .isEqualTo(expected.getSequence(index));
+      assertThat(stored.getValue(0)).as("value on %s", node).isEqualTo(expected.getValue(index));
+    }
+  }
+
+  private static RecordBatch wrapKey(byte[] key) {
+    var batch = new RecordBatch();
+    ByteBuffer buffer = encodeRecords(new RecordList().addKey(key));
+    batch.wrapPrefix(buffer, 0, buffer.limit(), Records.ABSENT);
+    return batch;
+  }
+
+  private static RecordBatch wrapRecords(RecordList records) {
+    return new RecordBatch().wrapRecords(encodeRecords(records));
+  }
+
+  private static ByteBuffer encodeRecords(RecordList records) {
+    return records.getBuffer().slice(0, records.getByteCount()).order(ByteOrder.LITTLE_ENDIAN);
+  }
+}
