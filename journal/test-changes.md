@@ -331,3 +331,8 @@ every assertion, and also checks the short forms' errors and a repeated reset.
 | `ClientExecutionsTest.readWritesBackVersionThatOnlyLeavingAndJoiningHomesReport` | A write that one old home has stored no longer reaches the new home, so that home now gets the version by its copy. The state before the read, and the assertions, are the same. |
 | `StoredLifeCycleTest` | Its model has the new order: the earlier receive time, and then the hash. |
 | `StoreHarness` | Its model has no receive times, so it gives all records the same one, and the hash decides a conflict as before. |
+
+## `DisputedRunTest`
+
+Its restarted home used to vote behind a broken link to a voting witness, which [no longer happens](bug-rolled-back-node-votes.md). The witness is now cut off
+from all nodes until the home votes, and after that only from the home. The state under test, the load and the assertion are the same.

@@ -46,32 +46,40 @@ public final class RingChanges {
    * @throws IllegalArgumentException unless the nodes have distinct names and three racks
    */
   public static Ring create(List<Member> nodes, int tokensPerNode, int featureLevel) {
-    List<Member> members =
-        nodes.stream()
-            .sorted(
-                Comparator.comparingInt((Member member) -> member.name().length())
-                    .thenComparing(Member::name))
-            .toList();
+    List<Member> members = sortByName(nodes);
     List<String> racks = members.stream().map(Member::rack).distinct().sorted().toList();
     if (racks.size() != Ring.RACK_COUNT) {
       throw new IllegalArgumentException("a ring needs exactly 3 racks, but has " + racks);
     }
-    HashStream64 clusterId = Hashing.xxh3_64().hashStream();
     for (int index = 0; index < members.size(); index++) {
       if (index > 0 && members.get(index).name().equals(members.get(index - 1).name())) {
         throw new IllegalArgumentException("two nodes are named " + members.get(index).name());
       }
-      clusterId.putLong(members.get(index).diskId());
     }
     long[][] owners = TokenAllocator.allocate(groupByRack(members, racks), tokensPerNode);
     List<Ring.Arc> arcs = buildArcs(members, owners, owners, partition -> 1);
     return new Ring(
-        clusterId.getAsLong() | 1,
+        computeClusterId(members),
         1,
         Ring.Kind.STABLE,
         RingMetadata.createInitial(featureLevel),
         members,
         arcs);
+  }
+
+  /** Returns the cluster ID of a first ring of these nodes. It is never 0. */
+  public static long computeClusterId(List<Member> nodes) {
+    HashStream64 hash = Hashing.xxh3_64().hashStream();
+    sortByName(nodes).forEach(node -> hash.putLong(node.diskId()));
+    return hash.getAsLong() | 1;
+  }
+
+  private static List<Member> sortByName(List<Member> nodes) {
+    return nodes.stream()
+        .sorted(
+            Comparator.comparingInt((Member member) -> member.name().length())
+                .thenComparing(Member::name))
+        .toList();
   }
 
   /**

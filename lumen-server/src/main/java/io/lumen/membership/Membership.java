@@ -34,8 +34,9 @@ import org.slf4j.LoggerFactory;
  * <p>{@link #start} and {@link #onDatagram} run on the heartbeat thread, which owns all state. The
  * other public methods are thread-safe.
  *
- * <p>Invariant: a datagram of another cluster changes nothing. A node without a ring adopts the
- * first cluster ID that it receives, before it merges anything, so it cannot bridge two clusters.
+ * <p>Invariant: a datagram of another cluster changes nothing. A node without a ring adopts one
+ * cluster ID (see {@link ClusterSelector}) before it merges anything of that cluster, so it cannot
+ * bridge two clusters.
  */
 public final class Membership {
   private static final Logger LOG = LoggerFactory.getLogger(Membership.class);
@@ -47,6 +48,7 @@ public final class Membership {
   private final ObserverClock clock;
   private final LocalNode localNode;
   private final NodeTable table;
+  private final ClusterSelector clusterSelector;
   private final Outbox outbox;
   private final AntiEntropy antiEntropy;
   private final RecordMerger merger;
@@ -84,6 +86,7 @@ public final class Membership {
     clock = new ObserverClock(config, scheduler);
     localNode = new LocalNode(config, health, name, rack, address, initial);
     table = new NodeTable(scheduler, listener);
+    clusterSelector = new ClusterSelector(scheduler, table, address, seeds);
     outbox = new Outbox(localNode, sender);
     antiEntropy = new AntiEntropy(table, outbox, random);
     antiEntropy.addSeeds(seeds);
@@ -103,6 +106,7 @@ public final class Membership {
   }
 
   public void start() {
+    clusterSelector.start();
     runTick();
     scheduler.repeat(config.heartbeatIntervalNanos(), this::runTick);
   }
@@ -135,11 +139,14 @@ public final class Membership {
       }
       return null;
     }
-    if (admitCluster(source, datagram)
-        && datagram.sender().diskId() != localNode.getRecord().diskId()) {
-      return handleDatagram(datagram);
+    if (!admitCluster(source, datagram)) {
+      return null;
     }
-    return null;
+    if (datagram.sender().diskId() == localNode.getRecord().diskId()) {
+      clusterSelector.onOwnDatagram();
+      return null;
+    }
+    return handleDatagram(datagram);
   }
 
   /**
@@ -165,6 +172,11 @@ public final class Membership {
           merger.publishLocalRecord();
           detector.sendHeartbeats(localNode.readLoad(), false);
         });
+  }
+
+  /** Returns the ID of a cluster that this node heard of while it had none, or 0. */
+  public long getGossipedClusterId() {
+    return clusterSelector.getGossipedClusterId();
   }
 
   public LocalProblems getLocalProblems() {
@@ -277,7 +289,17 @@ public final class Membership {
     long ownClusterId = localNode.getClusterId();
     boolean isRejection = datagram.message() instanceof WrongCluster;
     if (ownClusterId == 0 || datagram.clusterId() == 0 || datagram.clusterId() == ownClusterId) {
-      if (ownClusterId == 0 && !isRejection) {
+      if (ownClusterId == 0 && datagram.clusterId() != 0 && !isRejection) {
+        if (!clusterSelector.admitClusterId(datagram)) {
+          if (wrongClusterLogLimiter.tryAcquire()) {
+            LOG.info(
+                "Node {} at {} is ignored until a seed has answered: clusterId={}",
+                datagram.sender().name(),
+                source,
+                Long.toHexString(datagram.clusterId()));
+          }
+          return false;
+        }
         localNode.setClusterId(datagram.clusterId());
       }
       return !isRejection;

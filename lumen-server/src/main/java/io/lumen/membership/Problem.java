@@ -68,7 +68,7 @@ public enum Problem {
       "correct the file that its log names, and send the node SIGHUP"),
   ABANDONED_RING(
       Effect.CANNOT_VOTE,
-      "most nodes hold a ring that conflicts with its own, because of a forced recovery",
+      "the cluster holds a ring that conflicts with its own, because of a forced recovery",
       "restart it; if the problem remains, set its data directory aside and start it with an empty one");
 
   /** What a problem does to its node. Every effect but {@link #WARNING} makes it not ready. */

@@ -158,7 +158,8 @@ public final class Node implements StatusSource {
             copyChecker,
             ringLearner,
             environment.random().split(),
-            config.evictionDelay().toNanos());
+            config.evictionDelay().toNanos(),
+            membership::getGossipedClusterId);
     handlers =
         new RequestHandlers(
             forwarded,
@@ -281,7 +282,14 @@ public final class Node implements StatusSource {
   }
 
   private void verifyDisk() {
-    if (startupCheck.tryVerify()) {
+    boolean wasVerified = voting.isVerified();
+    if (ringLearner.isAbandoned()) {
+      // An unverified disk neither commits nor votes, on records or in Paxos.
+      voting.setVerified(false);
+    } else {
+      startupCheck.tryVerify();
+    }
+    if (voting.isVerified() != wasVerified) {
       catchUp.restart();
       updatePhase();
     }
@@ -376,7 +384,9 @@ public final class Node implements StatusSource {
 
   @Override
   public String getActivity() {
-    return lifecycle.describeActivity(ringChanger.getWaitReason());
+    return ringLearner.isAbandoned()
+        ? "not voting, because its ring is abandoned"
+        : lifecycle.describeActivity(ringChanger.getWaitReason());
   }
 
   /** The events of the store, the connections and the heartbeat thread. */
@@ -406,12 +416,9 @@ public final class Node implements StatusSource {
         if (voting.isVotingEverywhere()) {
           repair.onGap();
         }
-        scheduler.execute(
-            () -> {
-              verifyDisk();
-              catchUp.resumeTasks();
-            });
+        scheduler.execute(Node.this::verifyDisk);
       }
+      scheduler.execute(catchUp::resumeTasks);
     }
 
     @Override

@@ -7,6 +7,7 @@ import io.lumen.peer.NodeContext;
 import io.lumen.peer.VotingState;
 import io.lumen.repair.CatchUp;
 import io.lumen.topology.FeatureSupport;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -135,7 +136,11 @@ final class NodeLifecycle {
   private String describeCopy() {
     int partitionCount = catchUp.getPendingPartitionCount();
     if (!catchUp.isOutOfCapacity()) {
-      return "copying %d partitions".formatted(partitionCount);
+      List<String> witnessNames = catchUp.findAwaitedWitnessNames();
+      return "copying %d partitions".formatted(partitionCount)
+          + (witnessNames.isEmpty()
+              ? ""
+              : "; waiting for a connection to " + String.join(", ", witnessNames));
     }
     String resource = context.store.isDiskFull() ? "disk space" : "a higher --memory-limit";
     return "waiting for %s to copy %d partitions".formatted(resource, partitionCount);

@@ -18,12 +18,19 @@ public final class EpochFence {
 
   /** Returns OK only if both sides have the same homes for the partition, and this node is one. */
   public Status checkPartition(int senderEpoch, int requiredEpoch, int partition) {
+    return checkPartition(senderEpoch, requiredEpoch, partition, true);
+  }
+
+  private Status checkPartition(
+      int senderEpoch, int requiredEpoch, int partition, boolean requiresHome) {
     if (context.currentRing.getRing() == null || !hasAdoptedEpoch(requiredEpoch)) {
       return Status.UNKNOWN_EPOCH;
     }
     ReplicaSet set = context.currentRing.getReplicaSet(partition);
     boolean isStale = set.hasChangedSince(senderEpoch);
-    return isStale || set.findHome(context.getDiskId()) < 0 ? Status.STALE_EPOCH : Status.OK;
+    return isStale || (requiresHome && set.findHome(context.getDiskId()) < 0)
+        ? Status.STALE_EPOCH
+        : Status.OK;
   }
 
   private boolean hasAdoptedEpoch(int epoch) {
@@ -48,9 +55,19 @@ public final class EpochFence {
 
   /** Checks an interval of positions, which must lie in one replica set. */
   public Status checkInterval(Frame request, long from, long to) {
+    return checkInterval(request, from, to, true);
+  }
+
+  /** The same for a pull. In a recovery, its source need not be a home. */
+  public Status checkPulledInterval(Frame request, long from, long to) {
+    Ring ring = context.currentRing.getRing();
+    return checkInterval(request, from, to, ring == null || ring.getKind() != Ring.Kind.RECOVERY);
+  }
+
+  private Status checkInterval(Frame request, long from, long to, boolean requiresHome) {
     Positions.checkInterval(from, to);
     int first = Positions.getPartition(from);
-    Status status = checkPartition(request.epoch(), request.requiredEpoch(), first);
+    Status status = checkPartition(request.epoch(), request.requiredEpoch(), first, requiresHome);
     if (status != Status.OK) {
       return status;
     }

@@ -46,14 +46,14 @@ public final class StartupCheck {
     ringCurrentNanos = context.scheduler.getNanos();
   }
 
-  /** Returns whether the disk has just become verified. */
-  public boolean tryVerify() {
+  /** Marks the disk as verified if its witnesses have answered. */
+  public void tryVerify() {
     long nowNanos = context.scheduler.getNanos();
     Ring ring = context.currentRing.getRing();
     Member self = context.currentRing.findSelf();
     if (voting.isVerified() || ring == null || self == null) {
       ringCurrentNanos = nowNanos;
-      return false;
+      return;
     }
     Set<Long> witnessDiskIds = new LinkedHashSet<>();
     for (Member coReplica : ring.findCoReplicas(self.diskId())) {
@@ -66,12 +66,11 @@ public final class StartupCheck {
     ringCurrentNanos = links.isRingOutdated() ? ringCurrentNanos : nowNanos;
     if (!pollWitnesses(witnessDiskIds)
         || (links.isRingOutdated() && nowNanos - ringCurrentNanos < WITNESS_TIMEOUT_NANOS)) {
-      return false;
+      return;
     }
     silentSinceNanos.clear();
     answeredDiskIds.clear();
     voting.setVerified(true);
-    return true;
   }
 
   /**

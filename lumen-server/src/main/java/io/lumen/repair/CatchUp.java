@@ -2,6 +2,7 @@ package io.lumen.repair;
 
 import io.lumen.membership.NodeInfo;
 import io.lumen.membership.NodeState;
+import io.lumen.network.Link;
 import io.lumen.peer.NodeContext;
 import io.lumen.peer.PeerLinks;
 import io.lumen.peer.VotingState;
@@ -16,6 +17,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
 
 /**
  * Fetches what a node must hold before it votes as an old home, or reports ready as a new one. It
@@ -23,9 +25,9 @@ import java.util.concurrent.TimeUnit;
  *
  * <ul>
  *   <li>After a start, it pulls from both other homes; once one is complete, it skips the other
- *       after 2 s without progress.
+ *       after 2 s without progress, unless that one votes and is unreachable.
  *   <li>A new home pulls from two of the three old homes.
- *   <li>In a recovery, each remaining home pulls from all the others.
+ *   <li>In a recovery, each remaining home pulls from all other members ({@link RecoverySources}).
  * </ul>
  *
  * <p>No progress is stored: the ring says which copies are due, and after a restart only the
@@ -82,6 +84,15 @@ public final class CatchUp {
     return tasks.stream().flatMap(task -> task.pulls.stream()).anyMatch(Pull::isOutOfCapacity);
   }
 
+  /** Returns the names of the unreachable homes without which this node does not begin to vote. */
+  public List<String> findAwaitedWitnessNames() {
+    return tasks.stream()
+        .flatMap(task -> task.findAwaitedWitnesses().stream())
+        .map(Member::name)
+        .distinct()
+        .toList();
+  }
+
   /** Plans the work anew. Call it when the ring, the disk ID or the verification has changed. */
   public void restart() {
     tasks.forEach(Task::cancel);
@@ -95,11 +106,12 @@ public final class CatchUp {
       int homeIndex = set.findHome(context.getDiskId());
       if (ring.mustCopy(set, homeIndex)) {
         boolean isRecovery = ring.getKind() == Ring.Kind.RECOVERY;
-        List<Member> sources = findSources(set, isRecovery ? set.homes().size() : Ring.RACK_COUNT);
+        List<Member> sources =
+            isRecovery ? RecoverySources.findSources(context, ring, set) : findSources(set);
         tasks.add(new Task(set, sources, countRequiredCopySources(sources, isRecovery), true));
       }
       if (ReplicaSet.isOldHome(homeIndex) && !voting.isCaughtUp(set)) {
-        tasks.add(new Task(set, findSources(set, Ring.RACK_COUNT), 1, false));
+        tasks.add(new Task(set, findSources(set), 1, false));
       }
     }
     resumeTasks();
@@ -110,8 +122,8 @@ public final class CatchUp {
   }
 
   /** A home that is being evicted comes last, because it may be slow. */
-  private List<Member> findSources(ReplicaSet set, int homeCount) {
-    return set.homes().subList(0, homeCount).stream()
+  private List<Member> findSources(ReplicaSet set) {
+    return set.homes().subList(0, Ring.RACK_COUNT).stream()
         .filter(
             it -> it.diskId() != context.getDiskId() && it.transition() != Member.Transition.LOST)
         .sorted(Comparator.comparing(it -> it.transition() == Member.Transition.EVICTING))
@@ -146,6 +158,9 @@ public final class CatchUp {
     final List<Pull> pulls = new ArrayList<>();
     boolean isPulling = true;
 
+    /** The last time at which gossip had shown none of the sources. */
+    long noGossipNanos = context.scheduler.getNanos();
+
     Task(ReplicaSet replicaSet, List<Member> sources, int requiredCount, boolean isCopy) {
       this.replicaSet = replicaSet;
       this.sources = sources;
@@ -162,6 +177,9 @@ public final class CatchUp {
       if (!isPulling) {
         return;
       }
+      if (sources.stream().allMatch(it -> context.directory.findAddress(it.diskId()) == null)) {
+        noGossipNanos = context.scheduler.getNanos();
+      }
       if (isComplete()) {
         cancel();
         context.committer.runWhenFlushed(0, this::finish);
@@ -172,6 +190,10 @@ public final class CatchUp {
         pulls.add(new Pull(context, replicaSet, links.getLink(sourceDiskId), this));
       }
       for (Pull pull : pulls) {
+        if (!pull.isComplete()) {
+          // A source of a recovery may be no co-replica, whose link nothing else opens.
+          links.checkReachable(pull.getLink().getDiskId());
+        }
         pull.step(
             step -> {
               if (step.hasSucceeded()) {
@@ -207,7 +229,7 @@ public final class CatchUp {
       // A new home of a joint epoch counts toward its quorum already during the copy.
       boolean blocksQuorum =
           !voting.isVoting(replicaSet)
-              && sources.stream().filter(CatchUp.this::isVoting).count() < ReplicaSet.QUORUM_SIZE;
+              && sources.stream().filter(this::isVotingHome).count() < ReplicaSet.QUORUM_SIZE;
       if (blocksQuorum) {
         return Priority.URGENT;
       }
@@ -219,10 +241,43 @@ public final class CatchUp {
       return needsRecoveryReserve() ? Purpose.RECOVERY : Purpose.COPY;
     }
 
+    boolean isVotingHome(Member source) {
+      return replicaSet.findHome(source.diskId()) >= 0 && isVoting(source);
+    }
+
     boolean isComplete() {
+      if (isCopy) {
+        return IntStream.range(0, pulls.size()).filter(this::isCompleteOrOptional).count()
+            >= requiredCount;
+      }
       return pulls.stream().filter(Pull::isComplete).count() >= requiredCount
-          && (isCopy
-              || (pulls.size() == sources.size() && areAllCompleteOrStalled(SKIP_SOURCE_NANOS)));
+          && pulls.size() == sources.size()
+          && areAllCompleteOrStalled(SKIP_SOURCE_NANOS)
+          && findAwaitedWitnesses().isEmpty();
+    }
+
+    boolean isCompleteOrOptional(int sourceIndex) {
+      return pulls.get(sourceIndex).isComplete()
+          || RecoverySources.isOptional(context, replicaSet, sources.get(sourceIndex));
+    }
+
+    /**
+     * Returns the unreachable sources that vote, or of which gossip has had no time to tell. Each
+     * may hold writes that this disk has lost in a rollback. A voting node waits for no other, so
+     * there is no deadlock.
+     */
+    List<Member> findAwaitedWitnesses() {
+      boolean isGossipPending = context.scheduler.getNanos() - noGossipNanos <= SKIP_SOURCE_NANOS;
+      return IntStream.range(0, isCopy ? 0 : pulls.size())
+          .filter(it -> !pulls.get(it).isComplete() && !hasHadTimeToAnswer(pulls.get(it).getLink()))
+          .mapToObj(sources::get)
+          .filter(source -> isGossipPending || isVoting(source))
+          .toList();
+    }
+
+    boolean hasHadTimeToAnswer(Link link) {
+      return link.isEstablished()
+          && context.scheduler.getNanos() - link.getEstablishedNanos() > SKIP_SOURCE_NANOS;
     }
 
     boolean areAllCompleteOrStalled(long stallNanos) {

@@ -91,6 +91,10 @@ final class Pull {
   private final Link link;
   private final Fence fence;
   private final Owner owner;
+
+  /** A source that is no home usually has no records, so listing versions to it would not pay. */
+  private final boolean isSourceHome;
+
   private final ArrayDeque<Comparison> comparisons = new ArrayDeque<>();
   private final ArrayDeque<Interval> intervalsToFetch = new ArrayDeque<>();
   private boolean isWaiting;
@@ -116,6 +120,7 @@ final class Pull {
     this.store = context.store;
     this.link = link;
     fence = replicaSet.fence();
+    isSourceHome = replicaSet.findHome(link.getDiskId()) >= 0;
     progressNanos = context.scheduler.getNanos();
     for (PartitionRange range : replicaSet.ranges()) {
       var interval = new Interval(range.getStartPosition(), range.getEndPosition());
@@ -327,6 +332,11 @@ final class Pull {
           && listedCount < maxListedCount) {
         Interval interval = intervalsToFetch.removeFirst();
         long from = interval.from();
+        if (!isSourceHome) {
+          intervals.add(interval);
+          request.putLong(from).putLong(interval.to()).putInt(0);
+          continue;
+        }
         long end = store.limitInterval(from, interval.to(), maxListedCount, MAX_LISTED_BYTES);
         if (end < interval.to()) {
           intervalsToFetch.addFirst(new Interval(end, interval.to()));

@@ -19,8 +19,8 @@ import java.nio.ByteBuffer;
 /**
  * Answers the requests of a {@link Pull}.
  *
- * <p>Invariant: only a verified old home is a source (in a recovery, any verified home), and for a
- * new home only after its own catch-up. It answers after the epoch fence, and after flushing, so
+ * <p>Invariant: only a verified old home is a source (in a recovery, any verified member), and for
+ * a new home only after its own catch-up. It answers after the epoch fence, and after flushing, so
  * its ring and all that it reports are durable.
  */
 public final class RepairSource {
@@ -134,7 +134,7 @@ public final class RepairSource {
 
   /** Returns whether this node is a source for the interval; if not, it has replied. */
   private boolean admit(Call call, Frame frame, long from, long to) {
-    Status status = epochFence.checkInterval(frame, from, to);
+    Status status = epochFence.checkPulledInterval(frame, from, to);
     Ring ring = context.currentRing.getRing();
     if (status == Status.OK && ring != null) {
       ReplicaSet set = ring.getReplicaSet(Positions.getPartition(from));

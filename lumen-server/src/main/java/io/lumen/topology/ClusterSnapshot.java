@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.LongPredicate;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /** A ring's members and the nodes outside it, as one node sees them at one moment. */
@@ -155,11 +156,24 @@ final class ClusterSnapshot {
         || isDown(member, minDownNanos);
   }
 
+  /** Returns whether the member is neither SUSPECT nor gone. It may be BUSY or SLOW. */
+  boolean isLive(Member member) {
+    return view.find(member.diskId()) != null && !isGone(member, 0) && !isSuspect(member, 0);
+  }
+
   boolean isDown(Member member, long minDownNanos) {
+    return hasState(member, NodeState.DOWN, minDownNanos);
+  }
+
+  boolean isSuspect(Member member, long minSuspectNanos) {
+    return hasState(member, NodeState.SUSPECT, minSuspectNanos);
+  }
+
+  private boolean hasState(Member member, NodeState state, long minDurationNanos) {
     NodeInfo node = view.find(member.diskId());
     return node != null
-        && node.state() == NodeState.DOWN
-        && nowNanos - node.stateSinceNanos() >= minDownNanos;
+        && node.state() == state
+        && nowNanos - node.stateSinceNanos() >= minDurationNanos;
   }
 
   boolean hasCopied(Member member, int jointEpoch) {
@@ -169,11 +183,23 @@ final class ClusterSnapshot {
 
   /** Returns the old homes that are gone, if they leave the replica set without a quorum. */
   List<Member> findMissingQuorum(ReplicaSet set, long minDownNanos) {
-    List<Member> gone =
-        set.homes().subList(0, Ring.RACK_COUNT).stream()
-            .filter(it -> isGone(it, minDownNanos))
-            .toList();
-    return Ring.RACK_COUNT - gone.size() < ReplicaSet.QUORUM_SIZE ? gone : List.of();
+    return findMissingHomes(set, home -> isGone(home, minDownNanos));
+  }
+
+  /** Returns the old homes that are not live and voting, if the others are no quorum. */
+  List<Member> findMissingVotes(ReplicaSet set) {
+    return findMissingHomes(set, home -> !isLive(home) || !isVoting(home));
+  }
+
+  private boolean isVoting(Member member) {
+    NodeInfo node = view.find(member.diskId());
+    return node != null && node.voting();
+  }
+
+  private static List<Member> findMissingHomes(ReplicaSet set, Predicate<Member> isMissing) {
+    List<Member> missing =
+        set.homes().subList(0, Ring.RACK_COUNT).stream().filter(isMissing).toList();
+    return Ring.RACK_COUNT - missing.size() < ReplicaSet.QUORUM_SIZE ? missing : List.of();
   }
 
   /** Returns the homes that are gone, if an epoch of this kind cannot copy the set without them. */

@@ -16,8 +16,8 @@ import java.util.stream.Stream;
 /**
  * Decides whether a joint epoch becomes final or is aborted.
  *
- * <p>Invariant: a final epoch needs every new home's copy report for this joint epoch. An abort is
- * always safe.
+ * <p>Invariant: a final epoch needs every new home's copy report for this joint epoch, and each of
+ * those homes must still be live. An abort is always safe.
  */
 final class JointPlanner {
   /** A change is aborted when a node that it needs has been down for this long. */
@@ -34,15 +34,19 @@ final class JointPlanner {
   /** Finishes the change once every copy is reported, or aborts it if one cannot complete. */
   Plan planEnd(Predicate<Member> isStalled) {
     Map<Member, List<ReplicaSet>> pendingSets = ring.findCopiedSets();
+    boolean isNewHomeGone =
+        pendingSets.keySet().stream().anyMatch(home -> snapshot.isGone(home, ABORT_DOWN_NANOS));
+    List<Member> silentHomes =
+        pendingSets.keySet().stream().filter(home -> !snapshot.isLive(home)).toList();
     pendingSets.keySet().removeIf(home -> snapshot.hasCopied(home, ring.getEpoch()));
     List<Member> homes = List.copyOf(pendingSets.keySet());
-    if (homes.isEmpty()) {
-      return Plan.propose(RingChanges.finish(ring));
-    }
-    if (homes.stream().anyMatch(home -> snapshot.isGone(home, ABORT_DOWN_NANOS))
+    if (isNewHomeGone
         || pendingSets.values().stream().flatMap(List::stream).anyMatch(this::lacksSources)) {
       // No backoff: the change cannot begin again while that node is down.
       return Plan.propose(RingChanges.abort(ring));
+    }
+    if (homes.isEmpty()) {
+      return planFinish(silentHomes);
     }
     List<Member> stalled = homes.stream().filter(isStalled).toList();
     if (!stalled.isEmpty()) {
@@ -54,6 +58,22 @@ final class JointPlanner {
                 ClusterSnapshot.joinNames(homes),
                 ring.getEpoch(),
                 homes.stream().mapToLong(home -> snapshot.getReport(home).copyStepCount()).sum()));
+  }
+
+  /** Every copy is reported; {@code silentHomes} are the new homes that are SUSPECT or DOWN. */
+  private Plan planFinish(List<Member> silentHomes) {
+    if (silentHomes.isEmpty()) {
+      return Plan.propose(RingChanges.finish(ring));
+    }
+    // A home that another observer still hears never becomes DOWN.
+    long timeoutNanos = TimeUnit.SECONDS.toNanos(CopyProgress.TIMEOUT_SECONDS);
+    List<Member> stalled =
+        silentHomes.stream().filter(home -> snapshot.isSuspect(home, timeoutNanos)).toList();
+    return stalled.isEmpty()
+        ? Plan.waitFor(
+            "waiting for a heartbeat of %s before epoch %d becomes final"
+                .formatted(ClusterSnapshot.joinNames(silentHomes), ring.getEpoch()))
+        : planStallAbort(stalled);
   }
 
   Plan planOperatorAbort() {

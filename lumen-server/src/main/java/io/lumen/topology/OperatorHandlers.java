@@ -15,6 +15,7 @@ import io.lumen.topology.OperatorRequests.Removal;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 
 /** Answers the requests of the commands init, remove, maintenance, abort-change and recover. */
@@ -27,6 +28,7 @@ public final class OperatorHandlers {
   private final OperatorRequests requests;
   private final Function<Ring, ClusterSnapshot> snapshotFactory;
   private final Supplier<String> waitReasonSupplier;
+  private final LongSupplier gossipedClusterIdSupplier;
 
   /** The joining and leaving members of the change whose abort was requested last. */
   private List<Member> abortedMembers = List.of();
@@ -37,16 +39,21 @@ public final class OperatorHandlers {
       RecoveryHandler recovery,
       OperatorRequests requests,
       Function<Ring, ClusterSnapshot> snapshotFactory,
-      Supplier<String> waitReasonSupplier) {
+      Supplier<String> waitReasonSupplier,
+      LongSupplier gossipedClusterIdSupplier) {
     this.context = context;
     this.learner = learner;
     this.recovery = recovery;
     this.requests = requests;
     this.snapshotFactory = snapshotFactory;
     this.waitReasonSupplier = waitReasonSupplier;
+    this.gossipedClusterIdSupplier = gossipedClusterIdSupplier;
   }
 
-  /** Creates the first ring from the nodes that have met, if they are as many as requested. */
+  /**
+   * Creates the first ring from the nodes that have met, if they are as many as requested and
+   * gossip has shown no other ring.
+   */
   public void handleInitialize(Call call, Frame frame) {
     int nodeCount = new ByteSource(frame.body()).getInt();
     List<Member> nodes =
@@ -54,8 +61,15 @@ public final class OperatorHandlers {
             .filter(node -> node.state() != NodeState.DOWN)
             .map(node -> new Member(node.name(), node.rack(), node.diskId()))
             .toList();
+    // Read after the view: the ID is recorded before any node of its cluster enters the view.
+    long gossipedClusterId = gossipedClusterIdSupplier.getAsLong();
     if (context.currentRing.getRing() != null) {
       call.refuse("the cluster is already initialized: epoch=" + context.currentRing.getEpoch());
+    } else if (gossipedClusterId != 0 && gossipedClusterId != RingChanges.computeClusterId(nodes)) {
+      // An equal ID is that of an earlier initialization of these disks, which gave the same ring.
+      call.refuse(
+          "the cluster is already initialized, but this node has not fetched its ring: clusterId=%016x; to create a new cluster, first stop all nodes of that one, and then restart the new nodes"
+              .formatted(gossipedClusterId));
     } else if (nodes.size() != nodeCount) {
       call.refuse(
           "%d nodes were expected, but %d have met; nodes meet through their --seeds, over UDP on the peer port"
@@ -211,6 +225,8 @@ public final class OperatorHandlers {
     Ring ring = context.currentRing.getRing();
     if (ring == null) {
       call.refuse("the node has no ring yet");
+    } else if (learner.isAbandoned()) {
+      call.refuse("the node holds an abandoned ring: epoch=" + ring.getEpoch());
     } else {
       call.reply(Frame.encodeText(recovery.runStep(ring)));
     }

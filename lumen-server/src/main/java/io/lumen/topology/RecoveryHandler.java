@@ -70,7 +70,9 @@ final class RecoveryHandler {
     }
     boolean canChoose = !snapshot.checkPaxosQuorum().isBlocked();
     if (!ring.isStable() && canChoose) {
-      return "waiting for the ring change of epoch " + ring.getEpoch();
+      // The wait reason has the copy's step count, which the command takes for progress.
+      String reason = new JointPlanner(ring, snapshot).planEnd(_ -> false).waitReason();
+      return reason.isEmpty() ? "waiting for the ring change of epoch " + ring.getEpoch() : reason;
     }
     Ring stable = ring.isStable() ? ring : RingChanges.abort(ring);
     int epoch = canChoose ? ring.getEpoch() + 1 : drawForcedEpoch(ring.getEpoch());
@@ -79,7 +81,9 @@ final class RecoveryHandler {
             .planRecovery(epoch, !canChoose);
     Ring next = plan.ring();
     if (next == null) {
-      return plan.waitReason();
+      return plan.kind() == Plan.Kind.NONE
+          ? describeMissingVotes(ring, snapshot)
+          : plan.waitReason();
     }
     if (!canChoose) {
       return forceEpoch(ring, next, snapshot);
@@ -88,6 +92,18 @@ final class RecoveryHandler {
       proposer.proposeRing(ring, next);
     }
     return "agreeing on epoch " + epoch;
+  }
+
+  /** Returns an empty string, which means success, only if every partition has a voting quorum. */
+  private static String describeMissingVotes(Ring ring, ClusterSnapshot snapshot) {
+    List<Member> homes =
+        ring.getReplicaSets().stream()
+            .flatMap(set -> snapshot.findMissingVotes(set).stream())
+            .toList();
+    return homes.isEmpty()
+        ? ""
+        : "partitions have no quorum; waiting for %s to vote or to be DOWN"
+            .formatted(ClusterSnapshot.joinNames(homes));
   }
 
   private int drawForcedEpoch(int parentEpoch) {

@@ -9,9 +9,12 @@ import io.lumen.ring.ChangeBackoff;
 import io.lumen.ring.MaintenanceWindow;
 import io.lumen.ring.Member;
 import io.lumen.ring.Ring;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongPredicate;
+import java.util.function.LongSupplier;
 import java.util.random.RandomGenerator;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -65,7 +68,8 @@ public final class RingChanger {
       CopyChecker copyChecker,
       RingLearner learner,
       RandomGenerator random,
-      long evictionDelayNanos) {
+      long evictionDelayNanos,
+      LongSupplier gossipedClusterIdSupplier) {
     this.context = context;
     this.links = links;
     this.learner = learner;
@@ -77,7 +81,13 @@ public final class RingChanger {
         new RecoveryHandler(context, links, learner, proposer, random, this::takeSnapshot);
     operatorHandlers =
         new OperatorHandlers(
-            context, learner, recovery, requests, this::takeSnapshot, this::getWaitReason);
+            context,
+            learner,
+            recovery,
+            requests,
+            this::takeSnapshot,
+            this::getWaitReason,
+            gossipedClusterIdSupplier);
   }
 
   public OperatorHandlers getOperatorHandlers() {
@@ -195,9 +205,14 @@ public final class RingChanger {
     }
     // Only a replacement that can begin preempts a change, or the two would alternate forever.
     Ring aborted = RingChanges.abort(joint);
+    // The request of a running removal may be known only to the node that would propose it again.
+    Set<String> namesToRemove = new HashSet<>(requests.getNamesToRemove());
+    joint.getMembers().stream()
+        .filter(member -> member.transition() == Member.Transition.REMOVING)
+        .forEach(member -> namesToRemove.add(member.name()));
     Ring replacement =
         new Planner(aborted, takeSnapshot(aborted), copyChecks, blockedPlanCount)
-            .planReplacements(requests.getNamesToRemove())
+            .planReplacements(namesToRemove)
             .ring();
     boolean isPreempted =
         replacement != null

@@ -7,12 +7,15 @@ import io.lumen.membership.NodeState;
 import io.lumen.membership.Problem;
 import io.lumen.network.Address;
 import io.lumen.peer.NodeContext;
+import io.lumen.ring.Member;
 import io.lumen.ring.Ring;
-import java.util.HashSet;
+import java.util.HashMap;
 import java.util.List;
-import java.util.Set;
+import java.util.Map;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -20,8 +23,10 @@ import org.slf4j.LoggerFactory;
  * The nodes whose ring neither descends from this node's nor precedes it. That takes a forced
  * recovery which one side has missed.
  *
- * <p>Both sides keep their ring and their records. If at least half of a sample of the live nodes
- * are on the other side, this node reports its ring as abandoned, and gives it to no one.
+ * <p>Both sides keep their ring and their records. A ring is abandoned if the other one {@linkplain
+ * #supersedes supersedes} it. If neither or both do, it is abandoned while more than half of a
+ * sample of the other live nodes conflict. A node with an abandoned ring does not vote, and gives
+ * the ring to no one.
  */
 final class RingConflicts {
   private static final Logger LOG = LoggerFactory.getLogger(RingConflicts.class);
@@ -31,7 +36,13 @@ final class RingConflicts {
   private final NodeContext context;
   private final RingFetcher fetcher;
   private final LocalProblems problems;
-  private final Set<Long> conflictingDiskIds = new HashSet<>();
+
+  /** By disk ID. Disks that hold one epoch share one instance. */
+  private final Map<Long, Ring> conflictingRings = new HashMap<>();
+
+  /** Kept for the whole run: this node's ring stays outdated when the other side is unreachable. */
+  private @Nullable Ring supersedingRing;
+
   private long nextPollNanos;
   private boolean isAbandoned;
 
@@ -46,11 +57,16 @@ final class RingConflicts {
   boolean checkConflict(Ring other, long diskId) {
     Ring own = context.currentRing.getRing();
     if (own == null || own.descendsFrom(other) || other.descendsFrom(own)) {
-      conflictingDiskIds.remove(diskId);
+      conflictingRings.remove(diskId);
       return false;
     }
     NodeInfo node = context.directory.getView().find(diskId);
-    if (node != null && conflictingDiskIds.add(diskId)) {
+    Ring shared =
+        conflictingRings.values().stream()
+            .filter(it -> it.getEpoch() == other.getEpoch())
+            .findAny()
+            .orElse(other);
+    if (node != null && conflictingRings.put(diskId, shared) == null) {
       LOG.warn(
           "The ring of {} conflicts with this node's, because one of them has missed a forced recovery: epoch={}, forcedEpochs={}, ownEpoch={}, ownForcedEpochs={}",
           node.name(),
@@ -59,7 +75,26 @@ final class RingConflicts {
           own.getEpoch(),
           own.getMetadata().forcedEpochs());
     }
+    if (supersedes(other, own)) {
+      supersedingRing = shared;
+    }
+    updateAbandonment(own);
     return true;
+  }
+
+  /**
+   * Returns whether {@code ring} has completed a forced recovery that {@code other} lacks, and has
+   * given up a member of {@code other}, while the reverse does not hold.
+   */
+  private static boolean supersedes(Ring ring, Ring other) {
+    return hasRecoveredFrom(ring, other) && !hasRecoveredFrom(other, ring);
+  }
+
+  private static boolean hasRecoveredFrom(Ring ring, Ring other) {
+    return ring.getMetadata().forcedEpochs().stream()
+            .filter(it -> !other.getMetadata().forcedEpochs().contains(it))
+            .anyMatch(it -> ring.descendsFromEpoch(it.epoch() + 1))
+        && ring.getFormerMembers().stream().anyMatch(it -> other.findMember(it.diskId()) != null);
   }
 
   boolean isAbandoned() {
@@ -73,40 +108,66 @@ final class RingConflicts {
         .anyMatch(
             node ->
                 node.problems().contains(Problem.ABANDONED_RING)
-                    || (isAbandoned && conflictingDiskIds.contains(node.diskId())));
+                    || (isAbandoned && conflictingRings.containsKey(node.diskId())));
   }
 
   void tick(long nowNanos) {
-    if (conflictingDiskIds.isEmpty() && !isAbandoned) {
+    Ring own = context.currentRing.getRing();
+    if (own == null || (conflictingRings.isEmpty() && !isAbandoned)) {
       return;
     }
     MembershipView view = context.directory.getView();
-    conflictingDiskIds.removeIf(diskId -> view.find(diskId) == null);
-    List<NodeInfo> sample = selectSample(view);
+    conflictingRings.keySet().removeIf(diskId -> view.find(diskId) == null);
     if (nowNanos - nextPollNanos >= 0) {
       nextPollNanos = nowNanos + POLL_INTERVAL_NANOS;
-      sample.forEach(node -> fetcher.fetchRing(node.address()));
+      selectSample(_ -> true).forEach(node -> fetcher.fetchRing(node.address()));
+    }
+    updateAbandonment(own);
+  }
+
+  private void updateAbandonment(Ring own) {
+    List<Ring> supersededRings =
+        conflictingRings.values().stream().distinct().filter(it -> supersedes(own, it)).toList();
+    Predicate<NodeInfo> isCounted =
+        node ->
+            supersededRings.stream()
+                .noneMatch(it -> it.equals(conflictingRings.get(node.diskId())));
+    // The disks that a running recovery gives up do not outvote it, unless no other node is live.
+    List<NodeInfo> sample = selectSample(isCounted.and(node -> !isLost(own, node)));
+    if (sample.isEmpty()) {
+      sample = selectSample(isCounted);
     }
     long conflictCount =
-        sample.stream().filter(node -> conflictingDiskIds.contains(node.diskId())).count();
-    isAbandoned = 2 * conflictCount > sample.size();
+        sample.stream().filter(node -> conflictingRings.containsKey(node.diskId())).count();
+    Ring superseding = supersedingRing;
+    boolean isSuperseded = superseding != null && supersedes(superseding, own);
+    isAbandoned = isSuperseded || 2 * conflictCount > sample.size();
     if (isAbandoned) {
       problems.reportProblem(
           Problem.ABANDONED_RING,
-          "epoch=%d, conflictingNodeCount=%d, sampledNodeCount=%d"
-              .formatted(context.currentRing.getEpoch(), conflictCount, sample.size()));
+          "epoch=%d, isSuperseded=%s, conflictingNodeCount=%d, sampledNodeCount=%d"
+              .formatted(own.getEpoch(), isSuperseded, conflictCount, sample.size()));
     } else {
       problems.clearProblem(Problem.ABANDONED_RING);
     }
   }
 
+  private static boolean isLost(Ring ring, NodeInfo node) {
+    Member member = ring.findMember(node.diskId());
+    return ring.getKind() == Ring.Kind.RECOVERY
+        && member != null
+        && member.transition() == Member.Transition.LOST;
+  }
+
   /** Returns the other live nodes that follow this one in disk ID order, which is random. */
-  private List<NodeInfo> selectSample(MembershipView view) {
+  private List<NodeInfo> selectSample(Predicate<NodeInfo> filter) {
+    MembershipView view = context.directory.getView();
     long ownDiskId = context.getDiskId();
     return Stream.concat(
             view.getNodes().stream().filter(node -> node.diskId() > ownDiskId),
             view.getNodes().stream().filter(node -> node.diskId() < ownDiskId))
         .filter(node -> node.hasAddress() && node.state() != NodeState.DOWN)
+        .filter(filter)
         .limit(SAMPLE_SIZE)
         .toList();
   }

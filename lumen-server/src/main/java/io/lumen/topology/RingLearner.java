@@ -12,8 +12,6 @@ import io.lumen.protocol.Frame;
 import io.lumen.protocol.FrameType;
 import io.lumen.protocol.Status;
 import io.lumen.ring.Member;
-import io.lumen.ring.PartitionRange;
-import io.lumen.ring.ReplicaSet;
 import io.lumen.ring.Ring;
 import io.lumen.ring.RingCodec;
 import io.lumen.routing.Topology;
@@ -47,6 +45,7 @@ public final class RingLearner {
   private final NodeContext context;
   private final RingFetcher fetcher;
   private final RingConflicts conflicts;
+  private final PartitionDropper dropper;
   private final VotingState voting;
   private final PeerLinks links;
   private final Consumer<Ring> listener;
@@ -70,6 +69,7 @@ public final class RingLearner {
     this.context = context;
     fetcher = new RingFetcher(context, network, this::onRingFetched);
     conflicts = new RingConflicts(context, fetcher, problems);
+    dropper = new PartitionDropper(context, links);
     this.voting = voting;
     this.links = links;
     this.listener = listener;
@@ -81,8 +81,14 @@ public final class RingLearner {
     return fetcher.getVersionMismatch();
   }
 
+  /** Returns whether the cluster has continued with a ring that conflicts with this node's. */
+  public boolean isAbandoned() {
+    return conflicts.isAbandoned();
+  }
+
   void tick(long nowNanos) {
     conflicts.tick(nowNanos);
+    dropper.tick(nowNanos);
   }
 
   /** Puts the stored ring, if there is one, into effect. */
@@ -117,23 +123,7 @@ public final class RingLearner {
             .toList());
     context.currentRing.setRing(ring, context.getDiskId());
     listener.accept(ring);
-    dropForeignPartitions(ring);
-  }
-
-  /** A node outside the ring keeps its records: a recovery may need them. */
-  private void dropForeignPartitions(Ring ring) {
-    if (ring.getKind() == Ring.Kind.RECOVERY || context.currentRing.findSelf() == null) {
-      return;
-    }
-    for (ReplicaSet set : ring.getReplicaSets()) {
-      if (set.findHome(context.getDiskId()) < 0) {
-        for (PartitionRange range : set.ranges()) {
-          for (int partition = range.first(); partition <= range.last(); partition++) {
-            context.store.dropPartition(partition);
-          }
-        }
-      }
-    }
+    dropper.onRingChanged(ring);
   }
 
   /** Adopts a ring that this node has just seen chosen, and sends it to the members. */

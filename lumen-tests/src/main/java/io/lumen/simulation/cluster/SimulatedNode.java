@@ -26,6 +26,7 @@ import io.lumen.storage.RecordStore;
 import io.lumen.storage.StorageConfig;
 import io.lumen.storage.StorageException;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import org.jspecify.annotations.Nullable;
@@ -65,6 +66,7 @@ public final class SimulatedNode {
   private StorageConfig storageConfig;
   private double cpuShare = SimulatedThread.UNLIMITED_CPU;
   private @Nullable Run run;
+  private @Nullable List<Address> seeds;
   private int supportedFeatureLevel = Versions.CURRENT.supportedFeatureLevel();
   private boolean isRetired;
   private long connectionAttemptCount;
@@ -111,7 +113,7 @@ public final class SimulatedNode {
             name,
             rack,
             address,
-            cluster.getSeeds(),
+            seeds == null ? cluster.getSeeds() : seeds,
             Profile.DEFAULT,
             false,
             settings.evictionDelay(),
@@ -233,6 +235,11 @@ public final class SimulatedNode {
     kill();
     setLinkBandwidth(Bandwidth.UNLIMITED);
     address = newAddress;
+  }
+
+  /** Gives the next start these seeds instead of the cluster's. */
+  public void setSeeds(List<Address> addresses) {
+    seeds = List.copyOf(addresses);
   }
 
   /** Sets the store's sizes for the next start. */

@@ -18,10 +18,13 @@ class DisputedRunTest {
     var cluster = new SimulatedCluster(1, 3, ClusterSettings.DEFAULT);
     SimulatedNode witness = cluster.getNodes().get(1);
     SimulatedNode restarted = cluster.getNodes().get(2);
-    cluster.getNetwork().partition(List.of(restarted.getAddress()), List.of(witness.getAddress()));
+    // The restarted home votes without the witness only while that is DOWN.
+    cluster.getNetwork().partition(cluster.getAddresses(), List.of(witness.getAddress()));
     restarted.kill();
     restarted.start();
     cluster.waitUntil("the restarted home votes", restarted::isVoting);
+    cluster.getNetwork().heal();
+    cluster.getNetwork().partition(List.of(restarted.getAddress()), List.of(witness.getAddress()));
     cluster.getSimulation().runFor(SECONDS.toNanos(5));
     List<Meter> meters =
         IntStream.range(0, 100)

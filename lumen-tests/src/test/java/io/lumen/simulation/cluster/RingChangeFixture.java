@@ -79,6 +79,11 @@ abstract class RingChangeFixture {
     assertThat(meters.stream().map(this::writeMeter).toList()).containsOnly(Outcome.SAVED);
   }
 
+  void assertAllMetersReadable() {
+    assertThat(cluster.join(cluster.getRequests().read(cluster.addClient(), meters)))
+        .isEqualTo(meters.stream().map(Meter::getAcknowledgedSequence).toList());
+  }
+
   void eraseAndRestart(SimulatedNode node) {
     cluster.getDurability().loseDisk(node, SimulatedDisk::erase);
     node.start();

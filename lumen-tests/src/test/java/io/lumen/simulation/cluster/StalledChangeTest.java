@@ -195,6 +195,23 @@ class StalledChangeTest extends RingChangeFixture {
     assertWithinSeconds(10, () -> cluster.isVotingInLatestRing(getNode(3)));
   }
 
+  /** The node with the request would begin the removal again after each preemption. */
+  @Test
+  void replacementDoesNotPreemptRemovalOfSameNode() {
+    startCluster(4);
+    addMeters(50);
+    stallCopies(getNode(0));
+    getNode(3).kill();
+    sendRequest(createClientLink(), getNode(2), FrameType.REMOVE, Frame.encodeText("node-3"));
+    waitUntilJoint();
+
+    eraseAndRestart(getNode(3));
+    runForSeconds(50);
+
+    assertThat(getRing().getEpoch()).isEqualTo(2);
+    assertWithinSeconds(30, () -> cluster.isVotingInLatestRing(getNode(3)));
+  }
+
   @Test
   void stalledChangesOfSeveralNodesLeaveRingStableHalfOfTheTime() {
     startCluster(3);

@@ -1,0 +1,62 @@
+package io.lumen.membership;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.lumen.membership.Message.Origin;
+import io.lumen.membership.Message.Update;
+import io.lumen.network.Address;
+import io.lumen.network.Scheduler;
+import java.util.List;
+
+/**
+ * Decides from which datagram a node without a cluster ID takes one.
+ *
+ * <p>A cluster keeps sending to the address of a dead member, which a node of another cluster may
+ * have inherited. So the ID must come from a seed's answer, or from a node that was met before.
+ * Only a node that is a seed itself accepts any sender, once the other seeds have had time to
+ * answer: its cluster may have no other way to reach it.
+ */
+final class ClusterSelector {
+  private static final long SEED_TIMEOUT_NANOS = SECONDS.toNanos(3);
+
+  private final Scheduler scheduler;
+  private final NodeTable table;
+  private final boolean hasOtherSeeds;
+  private boolean isSeed;
+  private long startNanos;
+  private boolean hasStarted;
+  private volatile long gossipedClusterId;
+
+  ClusterSelector(Scheduler scheduler, NodeTable table, Address address, List<Address> seeds) {
+    this.scheduler = scheduler;
+    this.table = table;
+    hasOtherSeeds = seeds.stream().anyMatch(seed -> !seed.equals(address));
+    isSeed = seeds.contains(address);
+  }
+
+  /** Call it when the first requests are sent to the seeds. */
+  void start() {
+    hasStarted = true;
+    startNanos = scheduler.getNanos();
+  }
+
+  /** A node receives its own datagram if a seed is another spelling of its address. */
+  void onOwnDatagram() {
+    isSeed = true;
+  }
+
+  /** Returns whether to adopt the datagram's cluster ID, which is not 0. */
+  boolean admitClusterId(Datagram datagram) {
+    gossipedClusterId = datagram.clusterId();
+    // A seed is recognized by its answer, because a name may resolve to any address.
+    return (datagram.message() instanceof Update update && update.origin() == Origin.SYNC)
+        || table.find(datagram.sender().diskId()) != null
+        || !hasOtherSeeds
+        || (isSeed && hasStarted && scheduler.getNanos() - startNanos >= SEED_TIMEOUT_NANOS);
+  }
+
+  /** Returns the latest ID that was offered, whether or not it was adopted, or 0. Thread-safe. */
+  long getGossipedClusterId() {
+    return gossipedClusterId;
+  }
+}

@@ -1,0 +1,52 @@
+package io.lumen.repair;
+
+import io.lumen.membership.NodeInfo;
+import io.lumen.membership.NodeState;
+import io.lumen.peer.NodeContext;
+import io.lumen.protocol.Versions;
+import io.lumen.ring.Member;
+import io.lumen.ring.ReplicaSet;
+import io.lumen.ring.Ring;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
+
+/**
+ * Selects the members from which a recovery merges a replica set.
+ *
+ * <p>Any member may hold the only copy of a record: a joining one on a directory that has taken a
+ * new disk ID, and another from an aborted copy or from the time when it was a home.
+ */
+final class RecoverySources {
+  /** A member that restarts is DOWN for less than this. */
+  private static final long SKIP_DOWN_NANOS = TimeUnit.SECONDS.toNanos(15);
+
+  private RecoverySources() {}
+
+  /** Returns the other homes, and then the remaining members, without the lost ones. */
+  static List<Member> findSources(NodeContext context, Ring ring, ReplicaSet set) {
+    return Stream.concat(set.homes().stream(), ring.getMembers().stream())
+        .distinct()
+        .filter(it -> it.diskId() != context.getDiskId())
+        .filter(it -> it.transition() != Member.Transition.LOST && !isOptional(context, set, it))
+        .toList();
+  }
+
+  /**
+   * Returns whether the merge may end without this member: it neither joins nor is a home, and it
+   * is DOWN, or runs a release that keeps no partitions of other homes.
+   */
+  static boolean isOptional(NodeContext context, ReplicaSet set, Member member) {
+    NodeInfo node = context.directory.getView().find(member.diskId());
+    if (node == null || member.isJoining() || set.findHome(member.diskId()) >= 0) {
+      return false;
+    }
+    if (node.state() == NodeState.DOWN) {
+      return context.scheduler.getNanos() - node.stateSinceNanos() >= SKIP_DOWN_NANOS;
+    }
+    int level = node.report().supportedFeatureLevel();
+    return level >= Ring.INITIAL_FEATURE_LEVEL
+        && level <= Versions.LIFE_CYCLE_LEVEL
+        && level < context.getVersions().supportedFeatureLevel();
+  }
+}

@@ -1,0 +1,119 @@
+package io.lumen.topology;
+
+import io.lumen.peer.NodeContext;
+import io.lumen.peer.PeerLinks;
+import io.lumen.protocol.Frame;
+import io.lumen.protocol.FrameType;
+import io.lumen.protocol.Status;
+import io.lumen.ring.Member;
+import io.lumen.ring.PartitionRange;
+import io.lumen.ring.ReplicaSet;
+import io.lumen.ring.Ring;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Drops the partitions of which this member is no home.
+ *
+ * <p>Invariant: records are dropped only when a quorum of their homes has just answered a request.
+ * Until then a recovery may need them, as it may those of a node outside the ring. Gossip is not
+ * sufficient evidence, because it shows a dead node as ALIVE until the verdict.
+ */
+final class PartitionDropper {
+  private static final long POLL_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+  private final NodeContext context;
+  private final PeerLinks links;
+
+  /** The replica sets of other homes in which this node still has records. */
+  private final List<ReplicaSet> retainedSets = new ArrayList<>();
+
+  /** The homes that have answered since the latest poll began. */
+  private final Set<Long> answeredDiskIds = new HashSet<>();
+
+  private long pollNanos;
+
+  PartitionDropper(NodeContext context, PeerLinks links) {
+    this.context = context;
+    this.links = links;
+  }
+
+  void onRingChanged(Ring ring) {
+    retainedSets.clear();
+    if (ring.getKind() == Ring.Kind.RECOVERY || context.currentRing.findSelf() == null) {
+      return;
+    }
+    for (ReplicaSet set : ring.getReplicaSets()) {
+      if (set.findHome(context.getDiskId()) >= 0) {
+        continue;
+      }
+      if (hasRecords(set)) {
+        retainedSets.add(set);
+      } else {
+        dropPartitions(set);
+      }
+    }
+    pollHomes();
+  }
+
+  void tick(long nowNanos) {
+    if (!retainedSets.isEmpty() && nowNanos - pollNanos >= POLL_INTERVAL_NANOS) {
+      pollHomes();
+    }
+  }
+
+  private boolean hasRecords(ReplicaSet set) {
+    return set.ranges().stream()
+        .anyMatch(it -> context.store.countRecords(it.getStartPosition(), it.getEndPosition()) > 0);
+  }
+
+  private void pollHomes() {
+    pollNanos = context.scheduler.getNanos();
+    answeredDiskIds.clear();
+    retainedSets.stream()
+        .flatMap(set -> set.homes().stream())
+        .map(Member::diskId)
+        .distinct()
+        .filter(diskId -> !context.directory.isDown(diskId))
+        .toList()
+        .forEach(this::pollHome);
+  }
+
+  private void pollHome(long diskId) {
+    links.call(
+        diskId,
+        FrameType.GET_READINESS,
+        Frame.EMPTY_BODY,
+        (link, reply) -> {
+          // A newer ring may be a recovery, and a new disk ID is outside the ring.
+          if (reply != null
+              && reply.status() == Status.OK
+              && reply.epoch() <= context.currentRing.getEpoch()
+              && context.currentRing.findSelf() != null) {
+            answeredDiskIds.add(diskId);
+            List<ReplicaSet> sets = retainedSets.stream().filter(this::hasQuorumAnswered).toList();
+            retainedSets.removeAll(sets);
+            sets.forEach(this::dropPartitions);
+          }
+        });
+  }
+
+  private boolean hasQuorumAnswered(ReplicaSet set) {
+    int mask = 0;
+    for (int homeIndex = 0; homeIndex < set.homes().size(); homeIndex++) {
+      mask |= answeredDiskIds.contains(set.homes().get(homeIndex).diskId()) ? 1 << homeIndex : 0;
+    }
+    return set.isQuorum(mask);
+  }
+
+  private void dropPartitions(ReplicaSet set) {
+    for (PartitionRange range : set.ranges()) {
+      for (int partition = range.first(); partition <= range.last(); partition++) {
+        context.store.dropPartition(partition);
+      }
+    }
+  }
+}

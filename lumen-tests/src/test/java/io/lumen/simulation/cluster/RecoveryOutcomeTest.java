@@ -1,0 +1,66 @@
+package io.lumen.simulation.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.lumen.protocol.Frame;
+import io.lumen.protocol.FrameType;
+import io.lumen.protocol.Status;
+import io.lumen.ring.Ring;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+
+/** What the replies to the requests of the command recover report. An empty one is success. */
+class RecoveryOutcomeTest extends RingChangeFixture {
+  @Test
+  void succeedsOnHealthyCluster() {
+    startCluster(3);
+
+    assertThat(requestRecovery()).isEmpty();
+  }
+
+  @Test
+  void waitsForVerdictOnSuspectedHomes() {
+    startCluster(3);
+    addMeters(10);
+    getNode(1).powerOff();
+    getNode(2).powerOff();
+    runForSeconds(20);
+
+    assertThat(requestRecovery()).contains("no quorum", "node-1", "node-2");
+
+    getNode(1).start();
+    assertThat(runCommand(getNode(0), FrameType.RECOVER, Frame.EMPTY_BODY).status())
+        .isEqualTo(Status.OK);
+    assertAllMetersReadable();
+  }
+
+  /** The command fails if the reply does not change within its timeout. */
+  @Test
+  void replyChangesWhileCopyAdvances() {
+    startCluster(3);
+    addMeters(1000);
+    List.of(getNode(1), getNode(2)).forEach(this::eraseAndRestart);
+    runForSeconds(10);
+    getNode(0).setLinkBandwidth(20_000);
+    cluster.getOperator().recover();
+    waitUntilJoint();
+    runForSeconds(1);
+
+    Set<String> replies = new HashSet<>();
+    for (int index = 0; index < 3; index++) {
+      replies.add(requestRecovery());
+      assertThat(getRing().getKind()).isEqualTo(Ring.Kind.RECOVERY);
+      runForSeconds(6);
+    }
+
+    assertThat(replies).hasSize(3);
+  }
+
+  private String requestRecovery() {
+    Frame reply = sendRequest(createClientLink(), getNode(0), FrameType.RECOVER, Frame.EMPTY_BODY);
+    assertThat(reply.status()).isEqualTo(Status.OK);
+    return reply.decodeText();
+  }
+}

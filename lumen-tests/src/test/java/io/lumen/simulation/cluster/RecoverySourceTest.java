@@ -1,0 +1,95 @@
+package io.lumen.simulation.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.lumen.protocol.Frame;
+import io.lumen.protocol.FrameType;
+import io.lumen.ring.Member;
+import io.lumen.ring.ReplicaSet;
+import io.lumen.ring.Ring;
+import io.lumen.simulation.FrameRule;
+import io.lumen.simulation.SimulatedDisk;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** A recovery merges every live disk that holds records, whether or not it is a home. */
+class RecoverySourceTest extends RingChangeFixture {
+  @Test
+  void mergesCopiedDirectoryWhosePartitionsMoveToAnotherJoiner() {
+    startCluster(3);
+    addMeters(60);
+    runForSeconds(1);
+    SimulatedNode survivor = getNode(1);
+    SimulatedDisk.Snapshot snapshot = survivor.getDisk().takeSnapshot();
+    cluster.getDurability().loseDisk(survivor, disk -> disk.restoreAsCopy(snapshot));
+    List.of(getNode(0), getNode(2)).forEach(this::eraseAndRestart);
+    survivor.start();
+    cluster.addNode(survivor.getRack()).start();
+    runForSeconds(20);
+
+    cluster.getOperator().recover();
+    cluster.waitUntilStable();
+
+    assertAllMetersReadable();
+  }
+
+  @Test
+  void mergesCopyOfRemovalThatWasAbortedForLackOfSources() {
+    startCluster(9);
+    addMeters(100);
+    ReplicaSet set = getRing().getReplicaSets().getFirst();
+    List<SimulatedNode> homes = set.homes().stream().map(cluster::getNode).toList();
+    // Each receiver completes the pull from its first source only.
+    var holds = new FrameHolds(cluster);
+    List<SimulatedNode> receivers =
+        cluster.getNodes().stream()
+            .filter(it -> it.getRack().equals(homes.getFirst().getRack()) && !homes.contains(it))
+            .toList();
+    List<FrameRule> rules = new ArrayList<>();
+    for (SimulatedNode receiver : receivers) {
+      for (SimulatedNode source : homes.subList(1, Ring.RACK_COUNT)) {
+        rules.addAll(holds.hold(receiver, source, FrameType.GET_DIGESTS));
+        rules.addAll(holds.hold(receiver, source, FrameType.FETCH_RECORDS));
+      }
+    }
+    sendRequest(
+        createClientLink(),
+        receivers.getFirst(),
+        FrameType.REMOVE,
+        Frame.encodeText(homes.getFirst().getName()));
+    waitUntilJoint();
+    runForSeconds(2);
+    assertThat(getRing().getKind()).isEqualTo(Ring.Kind.JOINT);
+    homes.forEach(home -> cluster.getDurability().loseDisk(home, SimulatedDisk::erase));
+    holds.release(rules);
+    assertWithinSeconds(40, () -> getRing().isStable());
+    assertThat(getRing().getMembers()).containsAll(set.homes());
+    // The replacements take the partitions, so the receivers do not become their homes.
+    homes.forEach(SimulatedNode::start);
+    runForSeconds(5);
+
+    cluster.getOperator().recover();
+    cluster.waitUntilStable();
+
+    assertAllMetersReadable();
+  }
+
+  @Test
+  void deadMemberOfAnotherReplicaSetDoesNotBlockRecovery() {
+    startCluster(9);
+    addMeters(60);
+    runForSeconds(1);
+    List<Member> homes = getRing().getReplicaSets().getFirst().homes();
+    homes.stream().limit(2).map(cluster::getNode).forEach(this::eraseAndRestart);
+    runForSeconds(10);
+    SimulatedNode deadNode =
+        cluster.getNode(getRing().getReplicaSets().getLast().homes().getLast());
+    deadNode.powerOff();
+
+    cluster.getOperator().recover();
+
+    assertWithinSeconds(40, cluster.getOperator()::isIdle);
+    assertAllMetersReadable();
+  }
+}

@@ -1,0 +1,76 @@
+package io.lumen.simulation.cluster;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.lumen.simulation.SimulatedDisk;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A node restarts while only its own link to a voting home is broken. */
+class UnreachableWitnessTest extends RingChangeFixture {
+  private SimulatedNode restartedNode;
+  private SimulatedNode witness;
+  private SimulatedNode thirdHome;
+
+  @BeforeEach
+  void startThreeNodes() {
+    startCluster(3);
+    addMeters(10);
+    runForSeconds(1);
+    restartedNode = getNode(0);
+    witness = getNode(1);
+    thirdHome = getNode(2);
+  }
+
+  /**
+   * Without a heartbeat after the writes, the handshake succeeds and the catch-up restores them.
+   */
+  @ParameterizedTest(name = "isCommitWitnessed={0}")
+  @ValueSource(booleans = {true, false})
+  void rolledBackNodeDoesNotVoteUntilItReachesWitness(boolean isCommitWitnessed) {
+    long diskId = restartedNode.getDiskId();
+    cluster.getNetwork().partition(List.of(thirdHome.getAddress()), cluster.getAddresses());
+    SimulatedDisk.Snapshot snapshot = restartedNode.getDisk().takeSnapshot();
+    assertAllMetersWritable();
+    runForSeconds(isCommitWitnessed ? 1 : 0);
+    cluster.getDurability().loseDisk(restartedNode, disk -> disk.restore(snapshot));
+    thirdHome.getProcess().resetConnections();
+    cluster.getNetwork().heal();
+    breakLinkAndStart();
+
+    assertThat(cluster.pollUntil(restartedNode::isVoting, SECONDS.toNanos(60))).isFalse();
+    assertThat(restartedNode.getDiskId()).isEqualTo(diskId);
+    assertThat(restartedNode.getNode().getActivity())
+        .contains("connection to " + witness.getName());
+    assertAllMetersReadable();
+
+    cluster.getNetwork().heal();
+    cluster.waitUntilStable();
+    assertThat(restartedNode.getDiskId() != diskId).isEqualTo(isCommitWitnessed);
+    assertAllMetersReadable();
+  }
+
+  @Test
+  void intactNodeVotesOnceUnreachableHomeIsDown() {
+    restartedNode.kill();
+    breakLinkAndStart();
+    runForSeconds(10);
+    assertThat(restartedNode.isVoting()).isFalse();
+
+    witness.powerOff();
+
+    assertWithinSeconds(20, restartedNode::isVoting);
+    assertAllMetersWritable();
+  }
+
+  private void breakLinkAndStart() {
+    cluster
+        .getNetwork()
+        .partition(List.of(restartedNode.getAddress()), List.of(witness.getAddress()));
+    restartedNode.start();
+  }
+}
