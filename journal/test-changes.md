@@ -336,3 +336,10 @@ every assertion, and also checks the short forms' errors and a repeated reset.
 
 Its restarted home used to vote behind a broken link to a voting witness, which [no longer happens](bug-rolled-back-node-votes.md). The witness is now cut off
 from all nodes until the home votes, and after that only from the home. The state under test, the load and the assertion are the same.
+
+## The Kafka sink has its own dead letter producer and start offsets
+
+`SinkPipelineTest.deadLetterWriteThatEndsAtOnceIsNotTakenAsConfirmed` required the guess that killed tasks: a finished send had no
+result. Sends now have one, so two tests replace it: an immediate failure fails the task with no commit, and an immediate success is
+committed. `SinkPipelineTest`, `SinkIsolationTest` and `SinkHeapTest` pass the pipeline an assignment, a fake of the brokers and the reporter; their
+other assertions, seeds and workloads are the same. The manual's connector, which the Kafka ITs run, no longer has `errors.tolerance=all`.

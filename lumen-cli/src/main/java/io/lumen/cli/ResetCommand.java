@@ -2,6 +2,10 @@ package io.lumen.cli;
 
 import io.lumen.client.LumenClient;
 import io.lumen.protocol.Outcome;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Parameters;
@@ -13,7 +17,7 @@ import picocli.CommandLine.Parameters;
       "Needs the admin role. Stop the old writer first, and repeat a reset that timed out."
     },
     footer = {"%nExample:", "  lumen reset meter-1"})
-final class ResetCommand implements Runnable {
+final class ResetCommand implements Callable<Integer> {
   @Mixin ConnectionOptions connection;
   @Mixin Output output;
 
@@ -21,10 +25,15 @@ final class ResetCommand implements Runnable {
   String key;
 
   @Override
-  public void run() {
+  public Integer call() throws InterruptedException {
+    Instant nextSecond = Instant.now().truncatedTo(ChronoUnit.SECONDS).plusSeconds(1);
     try (LumenClient client = connection.connectClient()) {
+      // A Kafka replay is compared with the reset's time in whole seconds, so that time must be
+      // later than the second of the old writer's last record.
+      Thread.sleep(Duration.between(Instant.now(), nextSecond));
       client.reset(key);
     }
     output.printResult(Output.createObject().put("outcome", Outcome.SAVED.name()), () -> "OK");
+    return 0;
   }
 }

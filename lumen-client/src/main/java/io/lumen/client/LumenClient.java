@@ -83,6 +83,16 @@ public final class LumenClient implements AutoCloseable {
     return IntStream.range(0, PARTITION_COUNT).map(ring::getReplicaSetIndex).toArray();
   }
 
+  /**
+   * Returns the ID of the cluster, which never changes for one client.
+   *
+   * @hidden
+   */
+  @SuppressWarnings("InvalidBlockTag") // Error Prone does not know the standard hidden tag.
+  public long getClusterId() {
+    return submitter.getRing().getClusterId();
+  }
+
   /** Writes one reading under the UTF-8 encoding of {@code key}. */
   public Outcome put(String key, long sequence, byte[] value) {
     return put(Limits.encodeText("key", key), sequence, value);

@@ -5,6 +5,7 @@ import io.lumen.protocol.Frame;
 import io.lumen.protocol.Limits;
 import io.lumen.protocol.RecordBatch;
 import io.lumen.protocol.Records;
+import io.lumen.protocol.WriteTimestamp;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.time.Instant;
@@ -35,6 +36,9 @@ public final class RecordList {
   private int size;
   private boolean hasDeletion;
 
+  /** By index, or null if no record has one. Snapshots share it, so {@link #clear} drops it. */
+  private @Nullable WriteTimestamp @Nullable [] timestamps;
+
   /** Creates an empty list. */
   public RecordList() {
     this(8, 256);
@@ -58,6 +62,7 @@ public final class RecordList {
     offsets = origin.offsets;
     size = origin.size;
     hasDeletion = origin.hasDeletion;
+    timestamps = origin.timestamps;
   }
 
   /**
@@ -188,6 +193,7 @@ public final class RecordList {
     detachFromSnapshots(getByteCount());
     size = 0;
     hasDeletion = false;
+    timestamps = null;
     bytes.clear();
   }
 
@@ -199,6 +205,7 @@ public final class RecordList {
     detachFromSnapshots(0);
     size = 0;
     hasDeletion = false;
+    timestamps = null;
     bytes.release();
   }
 
@@ -301,6 +308,55 @@ public final class RecordList {
   }
 
   /**
+   * As {@link #set}, for a record of another list, with its timestamp.
+   *
+   * @hidden
+   */
+  public void copyRecord(int index, RecordList source, int sourceIndex) {
+    set(index, source.getBuffer(), source.getOffset(sourceIndex));
+    storeTimestamp(index, source.getTimestamp(sourceIndex));
+  }
+
+  /**
+   * Gives the record at {@code index} a {@link WriteTimestamp}.
+   *
+   * @hidden
+   */
+  public void setTimestamp(int index, long unixMillis) {
+    storeTimestamp(index, new WriteTimestamp(unixMillis));
+  }
+
+  /**
+   * Returns whether a finished write took the record at {@code index} for one from before a reset.
+   *
+   * @hidden
+   */
+  public boolean isBeforeReset(int index) {
+    WriteTimestamp timestamp = getTimestamp(index);
+    return timestamp != null && timestamp.isBeforeReset();
+  }
+
+  private void storeTimestamp(int index, @Nullable WriteTimestamp timestamp) {
+    if (timestamp == null) {
+      return;
+    } else if (timestamps == null) {
+      timestamps = new WriteTimestamp[offsets.length];
+    } else if (index >= timestamps.length) {
+      timestamps = Arrays.copyOf(timestamps, offsets.length);
+    }
+    timestamps[index] = timestamp;
+  }
+
+  /**
+   * Returns the timestamp of the record at {@code index}, if it has one.
+   *
+   * @hidden
+   */
+  public @Nullable WriteTimestamp getTimestamp(int index) {
+    return timestamps == null || index >= timestamps.length ? null : timestamps[index];
+  }
+
+  /**
    * Adds the version entry of an encoded record.
    *
    * @hidden
@@ -351,7 +407,7 @@ public final class RecordList {
         Arrays.stream(indexes).map(index -> Records.getSize(getBuffer(), getOffset(index))).sum();
     var copy = new RecordList(indexes.length, byteCount);
     for (int index : indexes) {
-      copy.set(copy.size, getBuffer(), getOffset(index));
+      copy.copyRecord(copy.size, this, index);
     }
     copy.hasDeletion = hasDeletion;
     return copy;

@@ -20,7 +20,7 @@ final class Mismatches {
   void addRecord(RecordList requestRecords, int requestIndex) {
     requestIndexes[records.size()] = requestIndex;
     requestIndexSet.set(requestIndex);
-    records.set(records.size(), requestRecords.getBuffer(), requestRecords.getOffset(requestIndex));
+    records.copyRecord(records.size(), requestRecords, requestIndex);
   }
 
   int getRequestIndex(int index) {

@@ -103,7 +103,7 @@ abstract sealed class Request {
     int[] indexes = IntStream.range(0, recordCount).filter(it -> !finishedFlags[it]).toArray();
     var copy = new RecordList(recordCount, Arrays.stream(indexes).map(this::getRecordSize).sum());
     for (int index : indexes) {
-      copy.set(index, records.getBuffer(), records.getOffset(index));
+      copy.copyRecord(index, records, index);
     }
     records = copy;
     retainedCount = remainingCount;

@@ -4,6 +4,7 @@ import io.lumen.client.RecordList;
 import io.lumen.network.Scheduler;
 import io.lumen.protocol.Outcome;
 import io.lumen.protocol.Records;
+import io.lumen.protocol.WriteTimestamp;
 import java.nio.ByteBuffer;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
@@ -86,6 +87,9 @@ final class Restamper {
             records.getBuffer(), records.getOffset(index), read.records().getGeneration(index));
       }
       Outcome outcome = compareWithStored(records, read.records(), index);
+      if (outcome == null) {
+        outcome = applyTimestamp(records, read.records(), index);
+      }
       if (outcome != null) {
         outcomes[mismatches.getRequestIndex(index)] = outcome;
       } else if (!isExpired(write)
@@ -119,6 +123,26 @@ final class Restamper {
     boolean isDuplicate =
         Records.isDuplicate(buffer, offset, stored.getBuffer(), stored.getOffset(index));
     return isDuplicate ? Outcome.SAVED : Outcome.CONFLICT;
+  }
+
+  /**
+   * Judges a record that is above the stored version of a reset key by its {@link WriteTimestamp}.
+   * Within a generation, a higher sequence is never produced earlier, so an earlier record is from
+   * before the reset: SUPERSEDED. Any other gets its timestamp as the receive time, or the next
+   * record of a lagging writer would be earlier than it.
+   */
+  private static @Nullable Outcome applyTimestamp(
+      RecordList records, RecordList stored, int index) {
+    WriteTimestamp timestamp = records.getTimestamp(index);
+    if (timestamp == null || stored.getGeneration(index) == 0) {
+      return null;
+    } else if (timestamp.getUnixSeconds() < stored.getReceiveTime(index)) {
+      timestamp.markBeforeReset();
+      return Outcome.SUPERSEDED;
+    }
+    Records.setRestoredReceiveTime(
+        records.getBuffer(), records.getOffset(index), timestamp.getUnixSeconds());
+    return null;
   }
 
   private boolean isExpired(Request request) {

@@ -28,10 +28,15 @@ import org.apache.kafka.connect.errors.DataException;
  * <p>Not thread-safe: the client's I/O thread touches only {@code completedAttempts}.
  */
 final class BatchWriter {
+  static final String REWIND_ADVICE =
+      "The new cluster lacks readings whose offsets are committed, so rewind the connector instead"
+          + " of only restarting it; see 'After a restore' in docs/kafka.md";
+
   /** At least the bytes that a record takes in a {@link RecordList} besides its key and value. */
   private static final int ENCODING_OVERHEAD_BYTES = 32;
 
-  private record Attempt(PendingBatch batch, CompletableFuture<List<Outcome>> outcomes) {}
+  private record Attempt(
+      PendingBatch batch, RecordList records, CompletableFuture<List<Outcome>> outcomes) {}
 
   /** A batch that is still in the window at {@code nanos} is stalled. */
   private record StallDeadline(PendingBatch batch, long nanos) {}
@@ -81,6 +86,10 @@ final class BatchWriter {
         } else {
           encodedRecords.add(record.key(), record.sequence(), record.value());
         }
+        Long unixMillis = record.source().timestamp();
+        if (unixMillis != null && unixMillis > 0) {
+          encodedRecords.setTimestamp(validRecords.size(), unixMillis);
+        }
         validRecords.add(record);
       } catch (IllegalArgumentException e) {
         metrics.countInvalidRecord();
@@ -90,7 +99,7 @@ final class BatchWriter {
     batch.retainRecords(validRecords);
     if (!batch.isFinished()) {
       stallDeadlines.add(new StallDeadline(batch, clock.getAsLong() + stallTimeoutNanos));
-      var attempt = new Attempt(batch, client.writeRecords(encodedRecords));
+      var attempt = new Attempt(batch, encodedRecords, client.writeRecords(encodedRecords));
       attempt.outcomes().whenComplete((outcomes, failure) -> completedAttempts.add(attempt));
     }
   }
@@ -136,7 +145,7 @@ final class BatchWriter {
 
   private void finishAttempt(Attempt attempt) {
     if (!attempt.batch().isFinished()) {
-      applyOutcomes(attempt.batch(), getOutcomes(attempt));
+      applyOutcomes(attempt.batch(), attempt.records(), getOutcomes(attempt));
     }
   }
 
@@ -146,24 +155,34 @@ final class BatchWriter {
       return attempt.outcomes().join();
     } catch (CompletionException e) {
       Throwable cause = LumenException.unwrap(e);
-      String remedy =
-          cause instanceof ClusterChangedException
-              ? ". The new cluster lacks readings whose offsets are committed, so rewind the"
-                  + " connector instead of only restarting it; see 'After a restore' in docs/kafka.md"
-              : "";
+      String remedy = cause instanceof ClusterChangedException ? ". " + REWIND_ADVICE : "";
       throw new ConnectException("Lumen refused a write: " + cause.getMessage() + remedy, cause);
     }
   }
 
-  private void applyOutcomes(PendingBatch batch, List<Outcome> outcomes) {
+  /** Usually a replay, but a slow clock looks the same, so the record is kept where possible. */
+  private void reportRecordBeforeReset(PendingRecord record) {
+    metrics.countRecordBeforeReset();
+    String message =
+        "The key has been reset, and the record is older than its stored version: sequence=%d, timestamp=%d"
+            .formatted(record.sequence(), record.source().timestamp());
+    deadLetters.reportSupersededRecord(record.source(), new DataException(message));
+  }
+
+  private void applyOutcomes(
+      PendingBatch batch, RecordList encodedRecords, List<Outcome> outcomes) {
     List<PendingRecord> failedRecords = new ArrayList<>();
+    boolean isRefusedForRoom = true;
     for (int index = 0; index < outcomes.size(); index++) {
       Outcome outcome = outcomes.get(index);
       metrics.countOutcome(outcome);
+      PendingRecord record = batch.getRecords().get(index);
       if (outcome.isAcknowledged()) {
+        if (encodedRecords.isBeforeReset(index)) {
+          reportRecordBeforeReset(record);
+        }
         continue;
       }
-      PendingRecord record = batch.getRecords().get(index);
       if (outcome == Outcome.CONFLICT) {
         String message =
             "%s %s: sequence=%d".formatted(outcome, outcome.getDescription(), record.sequence());
@@ -175,8 +194,12 @@ final class BatchWriter {
             record.source(), "outcome=" + outcome + " (" + outcome.getDescription() + ")");
       }
       failedRecords.add(record);
+      isRefusedForRoom &= outcome == Outcome.OVERLOADED;
     }
     batch.retainRecords(failedRecords);
+    if (!batch.isFinished() && isRefusedForRoom) {
+      metrics.countDeferredRecords(batch.evictRefusedRecords());
+    }
     if (!batch.isFinished()) {
       batch.scheduleRetry(clock.getAsLong());
       retries.add(batch);

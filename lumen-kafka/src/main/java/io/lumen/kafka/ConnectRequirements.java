@@ -11,8 +11,8 @@ import org.apache.kafka.common.utils.AppInfoParser;
 import org.apache.kafka.connect.sink.SinkRecord;
 
 /**
- * What the sink needs of Connect in order to receive exactly the committed records. A connector
- * cannot read the worker's defaults, so its own settings must name these.
+ * What the sink needs of Connect in order to receive exactly the committed records. The validation
+ * of a connector sees only its own settings, and the start of a task also the worker's.
  */
 final class ConnectRequirements {
   static final String ISOLATION_LEVEL = "consumer.override.isolation.level";
@@ -26,10 +26,35 @@ final class ConnectRequirements {
   private static final Set<String> LOSSY_CONVERTERS =
       Set.of("Json", "JsonSchema", "Boolean", "Short", "Integer", "Long", "Float", "Double");
 
+  /** A consumer setting whose default in Connect is the first of the {@code safeValues}. */
+  private record ConsumerRule(String name, List<String> safeValues, String hazard) {}
+
+  private static final List<ConsumerRule> CONSUMER_RULES =
+      List.of(
+          new ConsumerRule(
+              "enable.auto.commit",
+              List.of("false"),
+              "the consumer would commit records that are not stored"),
+          new ConsumerRule(
+              "auto.offset.reset",
+              List.of("earliest", "none"),
+              "the consumer would skip records when its offset is out of range"),
+          new ConsumerRule(
+              "group.protocol",
+              List.of("classic"),
+              "with that protocol, Connect fails a task in an ordinary rebalance"));
+
   private ConnectRequirements() {}
 
   static void checkSettings(Map<String, String> settings) {
-    Map<String, String> violations = findViolations(settings);
+    throwViolations(findViolations(settings));
+  }
+
+  static void checkConsumerSettings(KafkaClientSettings settings) {
+    throwViolations(findConsumerViolations(settings));
+  }
+
+  private static void throwViolations(Map<String, String> violations) {
     if (!violations.isEmpty()) {
       throw new ConfigException(String.join(". ", violations.values()));
     }
@@ -55,6 +80,8 @@ final class ConnectRequirements {
           describeViolation(settings, ISOLATION_LEVEL, "read_committed")
               + "a reading of an aborted transaction would be stored for good");
     }
+    violations.putAll(findConsumerViolations(new KafkaClientSettings(Map.of(), settings)));
+    boolean canConversionFail = !getSetting(settings, "transforms").isEmpty();
     for (String part : List.of("key", "value", "header")) {
       String name = part + ".converter";
       String alias = getSetting(settings, name).replaceAll(".*\\.|Converter$", "");
@@ -62,6 +89,7 @@ final class ConnectRequirements {
           part.equals("header")
               ? EXACT_CONVERTERS.contains(alias)
               : !alias.isEmpty() && !LOSSY_CONVERTERS.contains(alias);
+      canConversionFail |= isAllowed && !EXACT_CONVERTERS.contains(alias);
       if (!isAllowed) {
         violations.put(
             name,
@@ -69,6 +97,40 @@ final class ConnectRequirements {
                 + (alias.isEmpty() ? "the worker's default converter" : "that converter")
                 + " can change the data. The sink reads JSON fields by itself, and 8-byte headers"
                 + " with %s=int64_header".formatted(SinkConfig.SEQUENCE_SOURCE));
+      }
+    }
+    if (canConversionFail) {
+      // With a retry timeout, Connect drops the record that it is retrying when the task stops.
+      checkErrorSetting(settings, "errors.tolerance", "none", violations);
+      checkErrorSetting(settings, "errors.retry.timeout", "0", violations);
+    }
+    return violations;
+  }
+
+  private static void checkErrorSetting(
+      Map<String, String> settings, String name, String safeValue, Map<String, String> violations) {
+    String value = getSetting(settings, name);
+    if (!value.isEmpty() && !value.equalsIgnoreCase(safeValue)) {
+      violations.put(
+          name,
+          describeViolation(settings, name, safeValue)
+              + "Connect would commit a record that fails in a converter or transformation,"
+              + " without a confirmed dead letter. The sink's own dead letters need only "
+              + SinkConfig.DEAD_LETTER_TOPIC);
+    }
+  }
+
+  private static Map<String, String> findConsumerViolations(KafkaClientSettings settings) {
+    Map<String, String> violations = new LinkedHashMap<>();
+    for (ConsumerRule rule : CONSUMER_RULES) {
+      Object value = settings.getConsumerSettings().get(rule.name());
+      if (value != null
+          && rule.safeValues().stream().noneMatch(value.toString().trim()::equalsIgnoreCase)) {
+        String name = "consumer.override." + rule.name();
+        violations.put(
+            name,
+            "Set %s=%s. The connector or its worker sets it to %s, and %s"
+                .formatted(name, rule.safeValues().get(0), value, rule.hazard()));
       }
     }
     return violations;

@@ -51,6 +51,11 @@ final class ConnectingClient implements SinkClient, AutoCloseable {
   }
 
   @Override
+  public long getClusterId() {
+    return connection.join().getClusterId();
+  }
+
+  @Override
   public int[] getReplicaSetIndexes() {
     return connection.join().getReplicaSetIndexes();
   }

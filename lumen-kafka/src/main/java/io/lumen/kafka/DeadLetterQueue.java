@@ -13,46 +13,50 @@ import org.jspecify.annotations.Nullable;
 
 /** Reports records that can never be stored. A record that cannot be reported fails the task. */
 final class DeadLetterQueue {
-  private static final int MAX_ATTEMPT_COUNT = 3;
   private static final String WRITE_FAILURE =
-      "Cannot write to the dead letter topic; the worker's log has the producer's error. Allow the"
-          + " worker to write that topic, or for a large record raise the topic's max.message.bytes"
-          + " and producer.override.max.request.size. Then restart the task";
+      "Cannot write to the dead letter topic. Allow the worker to write that topic, or for a large"
+          + " record raise the topic's max.message.bytes and producer.override.max.request.size."
+          + " Then restart the task, which also creates a missing topic";
+
+  private record Report(String description, Future<Void> result) {}
 
   private final @Nullable ErrantRecordReporter reporter;
-  private final boolean hasTopic;
   private final RecordWarning warning;
-  private final Queue<Future<Void>> pendingReports = new ArrayDeque<>();
+  private final Queue<Report> pendingReports = new ArrayDeque<>();
 
-  DeadLetterQueue(@Nullable ErrantRecordReporter reporter, boolean hasTopic, LongSupplier clock) {
+  DeadLetterQueue(@Nullable ErrantRecordReporter reporter, LongSupplier clock) {
     this.reporter = reporter;
-    this.hasTopic = hasTopic;
     warning = new RecordWarning("Rejecting records", clock);
   }
 
   void reportRecord(SinkRecord record, RuntimeException cause) {
     if (reporter == null) {
-      throw createFailure(
-          record,
-          cause,
-          "To skip such records, set errors.tolerance=all and " + SinkConfig.DEAD_LETTER_TOPIC);
+      throw new ConnectException(
+          "%s. To skip such records, set %s"
+              .formatted(describeRejection(record, cause), SinkConfig.DEAD_LETTER_TOPIC),
+          cause);
     }
     warning.logWarning(record, "cause=" + cause.getMessage());
-    for (int attempt = 0; attempt < MAX_ATTEMPT_COUNT; attempt++) {
-      Future<Void> report = reporter.report(record, cause);
-      // Connect replaces a send that has already ended by a successful future, even if it failed.
-      // Only a future that is still pending has the producer's result.
-      if (!hasTopic || !report.isDone()) {
-        pendingReports.add(report);
-        return;
-      }
+    var report = new Report(describeRejection(record, cause), reporter.report(record, cause));
+    pendingReports.add(report);
+    if (report.result().isDone()) {
+      // A send that has blocked until its timeout must not be repeated for each further record.
+      awaitReport(report);
     }
-    throw createFailure(record, cause, WRITE_FAILURE);
+  }
+
+  /** As {@link #reportRecord}, but without a dead letter topic it only logs the record. */
+  void reportSupersededRecord(SinkRecord record, RuntimeException cause) {
+    if (reporter == null) {
+      warning.logWarning(record, "cause=" + cause.getMessage());
+    } else {
+      reportRecord(record, cause);
+    }
   }
 
   /** Throws if a report has failed. Never blocks. */
   void checkReports() {
-    while (!pendingReports.isEmpty() && pendingReports.element().isDone()) {
+    while (!pendingReports.isEmpty() && pendingReports.element().result().isDone()) {
       awaitOldestReport();
     }
   }
@@ -64,23 +68,26 @@ final class DeadLetterQueue {
     }
   }
 
-  /** A failed report stays: Connect forgets it, and would commit when it closes the task. */
+  /** A failed report stays, because Connect commits when it closes the failed task. */
   private void awaitOldestReport() {
+    awaitReport(pendingReports.element());
+    pendingReports.remove();
+  }
+
+  private static void awaitReport(Report report) {
     try {
-      pendingReports.element().get();
-      pendingReports.remove();
+      report.result().get();
     } catch (ExecutionException e) {
-      throw new ConnectException(WRITE_FAILURE, e.getCause());
+      throw new ConnectException(report.description() + ". " + WRITE_FAILURE, e.getCause());
     } catch (InterruptedException e) {
       throw new InterruptException(e);
     }
   }
 
-  private static ConnectException createFailure(
-      SinkRecord record, RuntimeException cause, String remedy) {
-    return new ConnectException(
-        "Cannot store a record: %s. %s. %s"
-            .formatted(RecordWarning.describePosition(record), cause.getMessage(), remedy),
-        cause);
+  private static String describeRejection(SinkRecord record, RuntimeException cause) {
+    return "Cannot store a record: "
+        + RecordWarning.describePosition(record)
+        + ". "
+        + cause.getMessage();
   }
 }

@@ -36,6 +36,18 @@ final class OffsetGaps {
     ranges.getLast().endOffset = offset + 1;
   }
 
+  /** Adds a range at any position. It absorbs every range that begins before its end. */
+  void addRange(long startOffset, long endOffset) {
+    var merged = new Range(startOffset);
+    merged.endOffset = endOffset;
+    while (ranges.size() >= MAX_RANGE_COUNT || getFirstOffset() <= merged.endOffset) {
+      Range first = ranges.removeFirst();
+      merged.startOffset = Math.min(merged.startOffset, first.startOffset);
+      merged.endOffset = Math.max(merged.endOffset, first.endOffset);
+    }
+    ranges.addFirst(merged);
+  }
+
   boolean isEmpty() {
     return ranges.isEmpty();
   }

@@ -14,6 +14,15 @@ import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 final class PartitionBacklog {
   private final Set<PendingBatch> batches = new HashSet<>();
   private final PartitionCursor cursor = new PartitionCursor();
+  private final OffsetScope scope;
+
+  PartitionBacklog(OffsetScope scope) {
+    this.scope = scope;
+  }
+
+  OffsetScope getScope() {
+    return scope;
+  }
 
   PartitionCursor getCursor() {
     return cursor;
@@ -32,12 +41,15 @@ final class PartitionBacklog {
     List.copyOf(batches).forEach(batch -> batch.retainRecords(List.of()));
   }
 
-  /** Returns {@code consumed}, or the offset of the first unacknowledged record if it is lower. */
-  OffsetAndMetadata getCommittableOffset(OffsetAndMetadata consumed) {
-    long offset = cursor.getFirstSkippedOffset();
+  /**
+   * Returns {@code consumedOffset}, or the offset of the first unacknowledged record if it is
+   * lower.
+   */
+  OffsetAndMetadata getCommittableOffset(long consumedOffset) {
+    long offset = Math.min(consumedOffset, cursor.getFirstSkippedOffset());
     for (PendingBatch batch : batches) {
       offset = Math.min(offset, batch.getRecords().get(0).source().originalKafkaOffset());
     }
-    return offset < consumed.offset() ? new OffsetAndMetadata(offset) : consumed;
+    return scope.createOffset(offset);
   }
 }

@@ -5,8 +5,11 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import java.util.BitSet;
 import java.util.HashMap;
+import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.OptionalLong;
+import java.util.function.IntPredicate;
 import java.util.stream.LongStream;
 
 /**
@@ -26,6 +29,9 @@ final class PartitionCursor {
   static final long MIN_SEEK_DISTANCE = 10_000;
 
   private final Map<Integer, OffsetGaps> gapsBySet = new HashMap<>();
+
+  /** The offsets of each replica set's evicted records. They are not yet in its gaps. */
+  private final Map<Integer, LongSummaryStatistics> evictedOffsetsBySet = new HashMap<>();
 
   /** The replica sets that have records in this topic partition. */
   private final BitSet knownSets = new BitSet();
@@ -88,21 +94,50 @@ final class PartitionCursor {
     return gaps.getFirstOffset() == offset;
   }
 
-  boolean hasGaps() {
-    return !gapsBySet.isEmpty();
+  /** Notes a record that was refused and has left the heap. */
+  void addEvictedOffset(int setIndex, long offset) {
+    evictedOffsetsBySet
+        .computeIfAbsent(setIndex, unused -> new LongSummaryStatistics())
+        .accept(offset);
   }
 
-  /** Returns {@link Long#MAX_VALUE} if no record is skipped. */
+  /**
+   * Adds evicted records to the gaps of each replica set that is no longer stalled. An earlier
+   * replay would only fill the set with refused records again.
+   */
+  void requeueEvictedOffsets(IntPredicate isSetStalled) {
+    for (int setIndex : List.copyOf(evictedOffsetsBySet.keySet())) {
+      if (isSetStalled.test(setIndex)) {
+        continue;
+      }
+      LongSummaryStatistics offsets = requireNonNull(evictedOffsetsBySet.remove(setIndex));
+      // After a rewind of the consumer, the records from endOffset on are delivered as new.
+      if (offsets.getMin() < endOffset) {
+        removeReplayedOffsets();
+        replayedSets.clear(setIndex);
+        gapsBySet
+            .computeIfAbsent(setIndex, unused -> new OffsetGaps())
+            .addRange(offsets.getMin(), Math.min(offsets.getMax() + 1, endOffset));
+      }
+    }
+  }
+
+  boolean hasGaps() {
+    return !gapsBySet.isEmpty() || !evictedOffsetsBySet.isEmpty();
+  }
+
+  /** Returns {@link Long#MAX_VALUE} if no record is skipped or evicted. */
   long getFirstSkippedOffset() {
-    return gapsBySet.values().stream()
-        .mapToLong(OffsetGaps::getFirstOffset)
+    return LongStream.concat(
+            gapsBySet.values().stream().mapToLong(OffsetGaps::getFirstOffset),
+            evictedOffsetsBySet.values().stream().mapToLong(LongSummaryStatistics::getMin))
         .min()
         .orElse(Long.MAX_VALUE);
   }
 
   /** Call it after each poll. The consumer must seek to the result before the next one. */
   OptionalLong planSeek(long nowNanos, BitSet fullSets) {
-    if (!hasGaps()) {
+    if (gapsBySet.isEmpty()) {
       sliceStartNanos = nowNanos;
       return OptionalLong.empty();
     }

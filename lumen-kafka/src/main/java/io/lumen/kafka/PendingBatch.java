@@ -82,6 +82,31 @@ final class PendingBatch {
     retryNanos = nowNanos + backoffNanos;
   }
 
+  /**
+   * Call it when every record was refused for lack of room. Full nodes refuse new keys for hours
+   * but take overwrites, so such records must not fill their replica set. Once the backoff is at
+   * its maximum, those beyond a limit are left in Kafka. At least one record of the set stays, and
+   * its success starts the replay.
+   *
+   * @return the number of evicted records
+   */
+  int evictRefusedRecords() {
+    long setBytes = buffer.getStalledBytes(buffer.findSetIndex(records.get(0).key()));
+    if (backoffNanos < MAX_BACKOFF_NANOS || setBytes <= buffer.getRefusedBytesLimit()) {
+      return 0;
+    }
+    int keptCount = setBytes > heapBytes ? 0 : 1;
+    List<PendingRecord> evictedRecords = records.subList(keptCount, records.size());
+    for (PendingRecord record : evictedRecords) {
+      backlog
+          .getCursor()
+          .addEvictedOffset(
+              buffer.findSetIndex(record.key()), record.source().originalKafkaOffset());
+    }
+    retainRecords(List.copyOf(records.subList(0, keptCount)));
+    return evictedRecords.size();
+  }
+
   long getRetryNanos() {
     return retryNanos;
   }

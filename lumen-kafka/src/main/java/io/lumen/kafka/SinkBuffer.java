@@ -59,6 +59,15 @@ final class SinkBuffer {
     stalledBytesBySet[setIndexes[ringPartition]] += byteCount;
   }
 
+  long getStalledBytes(int setIndex) {
+    return stalledBytesBySet[setIndex];
+  }
+
+  /** Returns the stalled bytes that a replica set may keep in refused records: far from full. */
+  long getRefusedBytesLimit() {
+    return getFreeBytes() / REPLICA_SET_DIVISOR / 4;
+  }
+
   long getUsedBytes() {
     return windowBytes + stalledBytes;
   }

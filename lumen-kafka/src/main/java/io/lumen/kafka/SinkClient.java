@@ -10,6 +10,8 @@ interface SinkClient {
   /** Returns whether the other methods may be called. Once true, it stays true. Never blocks. */
   boolean pollConnection();
 
+  long getClusterId();
+
   /** Returns the index of the replica set of each of Lumen's partitions. */
   int[] getReplicaSetIndexes();
 

@@ -103,8 +103,17 @@ final class SinkConfig extends AbstractConfig {
         : options.withCredentials(Credentials.load(Path.of(directory), getBoolean(PLAINTEXT)));
   }
 
-  boolean hasDeadLetterTopic() {
-    return originals().get(DEAD_LETTER_TOPIC) instanceof String topic && !topic.isBlank();
+  /** Returns an empty name if there is no such topic. */
+  String getDeadLetterTopic() {
+    return getConnectSetting(DEAD_LETTER_TOPIC);
+  }
+
+  boolean hasDeadLetterHeaders() {
+    return Boolean.parseBoolean(getConnectSetting("errors.deadletterqueue.context.headers.enable"));
+  }
+
+  private String getConnectSetting(String name) {
+    return originals().get(name) instanceof String value ? value.trim() : "";
   }
 
   ReadingConverter createReadingConverter() {

@@ -9,6 +9,7 @@ final class SinkMetrics implements SinkMetricsMXBean {
   private final AtomicLongArray outcomeCounts = new AtomicLongArray(Outcome.values().length);
   private final AtomicLong invalidCount = new AtomicLong();
   private final AtomicLong deferredCount = new AtomicLong();
+  private final AtomicLong beforeResetCount = new AtomicLong();
   private volatile long bufferedBytes;
   private volatile boolean isConnected;
 
@@ -21,8 +22,12 @@ final class SinkMetrics implements SinkMetricsMXBean {
     invalidCount.incrementAndGet();
   }
 
-  void countDeferredRecord() {
-    deferredCount.incrementAndGet();
+  void countDeferredRecords(int recordCount) {
+    deferredCount.addAndGet(recordCount);
+  }
+
+  void countRecordBeforeReset() {
+    beforeResetCount.incrementAndGet();
   }
 
   void setState(boolean newIsConnected, long newBufferedBytes) {
@@ -68,6 +73,11 @@ final class SinkMetrics implements SinkMetricsMXBean {
   @Override
   public long getDeferredTotal() {
     return deferredCount.get();
+  }
+
+  @Override
+  public long getBeforeResetTotal() {
+    return beforeResetCount.get();
   }
 
   @Override

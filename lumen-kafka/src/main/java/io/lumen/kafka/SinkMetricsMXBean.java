@@ -20,6 +20,9 @@ public interface SinkMetricsMXBean {
   /** Returns the number of records that were left in Kafka because their replica set was full. */
   long getDeferredTotal();
 
+  /** Returns the number of superseded records whose timestamp precedes a reset of their key. */
+  long getBeforeResetTotal();
+
   /** Returns the estimated heap of the unacknowledged records. */
   long getBufferedBytes();
 

@@ -1,6 +1,5 @@
 package io.lumen.kafka;
 
-import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import java.time.Duration;
@@ -13,8 +12,10 @@ import java.util.function.LongSupplier;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.connect.errors.DataException;
+import org.apache.kafka.connect.sink.ErrantRecordReporter;
 import org.apache.kafka.connect.sink.SinkRecord;
 import org.apache.kafka.connect.sink.SinkTaskContext;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The offsets and the flow control of one sink task. While Lumen answers, the task blocks whenever
@@ -27,7 +28,10 @@ import org.apache.kafka.connect.sink.SinkTaskContext;
  */
 final class SinkPipeline {
   /** The consumer's poll timeout while the task waits for Lumen. */
-  private static final long POLL_TIMEOUT_MILLIS = 5;
+  static final long POLL_TIMEOUT_MILLIS = 5;
+
+  /** An idle task polls too, because a rebalance within a poll pauses it until that poll ends. */
+  private static final long IDLE_POLL_TIMEOUT_MILLIS = 100;
 
   private static final long RING_REFRESH_INTERVAL_NANOS = SECONDS.toNanos(5);
 
@@ -39,16 +43,18 @@ final class SinkPipeline {
   private final ReadingConverter converter;
   private final DeadLetterQueue deadLetters;
   private final BatchWriter writer;
-  private final Map<TopicPartition, PartitionBacklog> backlogs = new HashMap<>();
+  private final AssignedPartitions partitions;
   private long nextRingRefreshNanos;
 
-  /** Whether all topic partitions are paused, as they are until the client has connected. */
+  /** Whether all topic partitions are paused, as they are until each has a start offset. */
   private boolean isPaused = true;
 
   SinkPipeline(
       SinkConfig config,
       SinkTaskContext context,
       SinkClient client,
+      TopicCatalog catalog,
+      @Nullable ErrantRecordReporter reporter,
       LongSupplier clock,
       Duration stallTimeout) {
     this.context = context;
@@ -56,8 +62,8 @@ final class SinkPipeline {
     this.clock = clock;
     buffer = new SinkBuffer(config.getLong(SinkConfig.BUFFER_BYTES));
     converter = config.createReadingConverter();
-    deadLetters =
-        new DeadLetterQueue(context.errantRecordReporter(), config.hasDeadLetterTopic(), clock);
+    partitions = new AssignedPartitions(context, catalog, clock);
+    deadLetters = new DeadLetterQueue(reporter, clock);
     writer = new BatchWriter(client, deadLetters, metrics, clock, stallTimeout);
     nextRingRefreshNanos = clock.getAsLong();
     context.timeout(POLL_TIMEOUT_MILLIS);
@@ -67,19 +73,13 @@ final class SinkPipeline {
     return metrics;
   }
 
-  void openPartitions(Collection<TopicPartition> partitions) {
-    partitions.forEach(partition -> backlogs.put(partition, new PartitionBacklog()));
-    // Connect keeps the state that a topic partition had before a rebalance.
-    applyPauseState(partitions);
-  }
-
-  void closePartitions(Collection<TopicPartition> partitions) {
-    for (TopicPartition partition : partitions) {
-      PartitionBacklog backlog = backlogs.remove(partition);
-      if (backlog != null) {
-        backlog.discardBatches();
-      }
-    }
+  /**
+   * Call it when a rebalance assigns or revokes partitions. Connect drops the records of the next
+   * poll if a wakeup interrupts the rebalance, so all partitions are paused until that has ended.
+   */
+  void resetPartitions(Collection<TopicPartition> changedPartitions) {
+    partitions.removePartitions(changedPartitions);
+    setPaused(true);
   }
 
   /** Sends the records of one poll, which may be none, and prepares the next poll. */
@@ -106,15 +106,7 @@ final class SinkPipeline {
   Map<TopicPartition, OffsetAndMetadata> getCommittableOffsets(
       Map<TopicPartition, OffsetAndMetadata> consumedOffsets) {
     deadLetters.awaitReports();
-    Map<TopicPartition, OffsetAndMetadata> offsets = new HashMap<>();
-    consumedOffsets.forEach(
-        (partition, consumed) -> {
-          PartitionBacklog backlog = backlogs.get(partition);
-          if (backlog != null) {
-            offsets.put(partition, backlog.getCommittableOffset(consumed));
-          }
-        });
-    return offsets;
+    return partitions.getCommittableOffsets(consumedOffsets);
   }
 
   /** Offsets belong to the consumed topic, which a transformation may have renamed. */
@@ -127,7 +119,10 @@ final class SinkPipeline {
   private void sendRun(List<SinkRecord> records) {
     SinkRecord first = records.get(0);
     var partition = new TopicPartition(first.originalTopic(), first.originalKafkaPartition());
-    PartitionBacklog backlog = requireNonNull(backlogs.get(partition));
+    PartitionBacklog backlog = partitions.getBacklogs().get(partition);
+    if (backlog == null) {
+      return; // The seek to the partition's start offset delivers these records again.
+    }
     Map<Integer, List<PendingRecord>> recordsBySet = new HashMap<>();
     for (SinkRecord record : records) {
       collectRecord(record, backlog.getCursor(), recordsBySet);
@@ -155,7 +150,7 @@ final class SinkPipeline {
         PendingRecord converted = converter.convertRecord(record, key);
         recordsBySet.computeIfAbsent(setIndex, unused -> new ArrayList<>()).add(converted);
       } else if (isNew) {
-        metrics.countDeferredRecord();
+        metrics.countDeferredRecords(1);
       }
     } catch (DataException e) {
       if (isAdmitted) {
@@ -174,33 +169,39 @@ final class SinkPipeline {
       buffer.setReplicaSetIndexes(client.getReplicaSetIndexes());
     }
     buffer.updateFullSets();
-    backlogs.forEach(
-        (partition, backlog) ->
-            backlog
-                .getCursor()
-                .planSeek(nowNanos, buffer.getFullSets())
-                .ifPresent(offset -> context.offset(partition, offset)));
-    boolean mustPause = !isConnected || buffer.getFullSets().cardinality() == buffer.getSetCount();
-    if (mustPause != isPaused) {
-      isPaused = mustPause;
-      applyPauseState(backlogs.keySet());
+    boolean isStarted = isConnected && partitions.startPartitions(client.getClusterId());
+    partitions
+        .getBacklogs()
+        .forEach(
+            (partition, backlog) -> {
+              PartitionCursor cursor = backlog.getCursor();
+              cursor.requeueEvictedOffsets(setIndex -> buffer.getStalledBytes(setIndex) > 0);
+              cursor
+                  .planSeek(nowNanos, buffer.getFullSets())
+                  .ifPresent(offset -> context.offset(partition, offset));
+            });
+    boolean mustPause = !isStarted || buffer.getFullSets().cardinality() == buffer.getSetCount();
+    // A partition that Connect assigned without a call of the task can have either pause state.
+    if (mustPause != isPaused || partitions.hasPendingSeeks()) {
+      setPaused(mustPause);
     }
-    if (isPaused || buffer.getUsedBytes() > 0 || hasGaps()) {
-      // Otherwise Connect would not call an idle task until the next offset commit.
-      context.timeout(POLL_TIMEOUT_MILLIS);
-    }
+    boolean isIdle = !isPaused && buffer.getUsedBytes() == 0 && !hasGaps();
+    context.timeout(isIdle ? IDLE_POLL_TIMEOUT_MILLIS : POLL_TIMEOUT_MILLIS);
     metrics.setState(isConnected, buffer.getUsedBytes());
   }
 
   private boolean hasGaps() {
-    return backlogs.values().stream().anyMatch(backlog -> backlog.getCursor().hasGaps());
+    return partitions.getBacklogs().values().stream()
+        .anyMatch(backlog -> backlog.getCursor().hasGaps());
   }
 
-  private void applyPauseState(Collection<TopicPartition> partitions) {
+  private void setPaused(boolean newIsPaused) {
+    isPaused = newIsPaused;
+    TopicPartition[] assignment = context.assignment().toArray(TopicPartition[]::new);
     if (isPaused) {
-      context.pause(partitions.toArray(TopicPartition[]::new));
+      context.pause(assignment);
     } else {
-      context.resume(partitions.toArray(TopicPartition[]::new));
+      context.resume(assignment);
     }
   }
 }

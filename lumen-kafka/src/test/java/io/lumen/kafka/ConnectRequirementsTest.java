@@ -1,6 +1,7 @@
 package io.lumen.kafka;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatNoException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.HashMap;
@@ -30,6 +31,12 @@ class ConnectRequirementsTest {
   @CsvSource({
     "consumer.override.isolation.level,",
     "consumer.override.isolation.level, read_uncommitted",
+    "consumer.override.enable.auto.commit, true",
+    "consumer.override.auto.offset.reset, latest",
+    "consumer.override.auto.offset.reset, by_duration:PT1H",
+    "consumer.override.group.protocol, CONSUMER",
+    "errors.tolerance, all",
+    "errors.retry.timeout, -1",
     "key.converter,",
     "value.converter,",
     "header.converter,",
@@ -43,6 +50,33 @@ class ConnectRequirementsTest {
 
     assertThat(getValidationErrors()).singleElement().asString().startsWith("Set " + name + "=");
     assertThatThrownBy(() -> new LumenSinkTask().start(settings)).hasMessageContaining(name);
+  }
+
+  @Test
+  void acceptsErrorToleranceOnlyIfNoConversionCanFail() {
+    settings.put("value.converter", ConnectRequirements.BYTE_ARRAY_CONVERTER);
+    settings.put("errors.tolerance", "all");
+    assertThat(getValidationErrors()).isEmpty();
+
+    settings.put("transforms", "cast");
+    assertThat(getValidationErrors()).singleElement().asString().contains("errors.tolerance=none");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "enable.auto.commit, true, false",
+    "auto.offset.reset, latest, earliest",
+    "group.protocol, consumer, classic"
+  })
+  void refusesAnUnsafeWorkerDefaultUnlessTheConnectorOverridesIt(
+      String name, String unsafeValue, String safeValue) {
+    var clientSettings = new KafkaClientSettings(Map.of("consumer." + name, unsafeValue), settings);
+    assertThatThrownBy(() -> ConnectRequirements.checkConsumerSettings(clientSettings))
+        .hasMessageContaining("Set consumer.override.%s=%s", name, safeValue);
+
+    settings.put("consumer.override." + name, safeValue);
+    assertThatNoException()
+        .isThrownBy(() -> ConnectRequirements.checkConsumerSettings(clientSettings));
   }
 
   @Test

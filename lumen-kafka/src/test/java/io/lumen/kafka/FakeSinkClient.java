@@ -14,6 +14,7 @@ final class FakeSinkClient implements SinkClient {
   final List<Write> writes = new ArrayList<>();
   final int[] setIndexes = new int[LumenClient.PARTITION_COUNT];
   boolean isConnected = true;
+  long clusterId = 1;
 
   FakeSinkClient(int setCount) {
     for (int index = 0; index < setCount; index++) {
@@ -24,6 +25,11 @@ final class FakeSinkClient implements SinkClient {
   @Override
   public boolean pollConnection() {
     return isConnected;
+  }
+
+  @Override
+  public long getClusterId() {
+    return clusterId;
   }
 
   @Override

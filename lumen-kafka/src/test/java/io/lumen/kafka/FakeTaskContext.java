@@ -7,14 +7,13 @@ import java.util.Map;
 import java.util.Set;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.metrics.PluginMetrics;
-import org.apache.kafka.connect.sink.ErrantRecordReporter;
 import org.apache.kafka.connect.sink.SinkTaskContext;
 
 /** Records what a task asks of its consumer. */
 final class FakeTaskContext implements SinkTaskContext {
+  final Set<TopicPartition> assignment = new HashSet<>();
   final Set<TopicPartition> pausedPartitions = new HashSet<>();
   final Map<TopicPartition, Long> seekOffsets = new HashMap<>();
-  ErrantRecordReporter reporter;
   long timeoutMillis;
 
   @Override
@@ -30,11 +29,6 @@ final class FakeTaskContext implements SinkTaskContext {
   @Override
   public void resume(TopicPartition... partitions) {
     pausedPartitions.removeAll(List.of(partitions));
-  }
-
-  @Override
-  public ErrantRecordReporter errantRecordReporter() {
-    return reporter;
   }
 
   @Override
@@ -54,7 +48,7 @@ final class FakeTaskContext implements SinkTaskContext {
 
   @Override
   public Set<TopicPartition> assignment() {
-    throw new UnsupportedOperationException();
+    return Set.copyOf(assignment);
   }
 
   @Override

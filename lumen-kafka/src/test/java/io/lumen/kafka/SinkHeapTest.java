@@ -32,8 +32,15 @@ class SinkHeapTest {
     var context = new FakeTaskContext();
     var config = new SinkConfig(Map.of(SinkConfig.SEEDS, "unused:1"));
     var pipeline =
-        new SinkPipeline(config, context, new FakeSinkClient(SET_COUNT), () -> 0, Duration.ZERO);
-    pipeline.openPartitions(List.of(new TopicPartition("readings", 0)));
+        new SinkPipeline(
+            config,
+            context,
+            new FakeSinkClient(SET_COUNT),
+            new FakeTopicCatalog(),
+            null,
+            () -> 0,
+            Duration.ZERO);
+    context.assignment.add(new TopicPartition("readings", 0));
     pipeline.putRecords(List.of());
     long initialBytes = measureLiveHeap();
 

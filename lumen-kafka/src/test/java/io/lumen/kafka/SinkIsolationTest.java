@@ -13,6 +13,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import net.jqwik.api.ForAll;
@@ -20,6 +22,7 @@ import net.jqwik.api.Property;
 import net.jqwik.api.lifecycle.BeforeTry;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.connect.sink.ErrantRecordReporter;
 import org.apache.kafka.connect.sink.SinkRecord;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -40,7 +43,9 @@ class SinkIsolationTest {
     /** Answers one write in 200 ms. */
     SLOW,
     UNAVAILABLE,
-    UNRESPONSIVE
+    UNRESPONSIVE,
+    /** Has full tables: it refuses the records of {@link #isNewKey}, and stores the others. */
+    FULL
   }
 
   private FakeTaskContext context;
@@ -67,7 +72,8 @@ class SinkIsolationTest {
     position = 0;
     committedOffset = 0;
     context = new FakeTaskContext();
-    context.reporter =
+    context.assignment.add(PARTITION);
+    ErrantRecordReporter reporter =
         (record, cause) -> {
           finishOffset((int) record.kafkaOffset());
           return CompletableFuture.completedFuture(null);
@@ -78,8 +84,14 @@ class SinkIsolationTest {
             Map.of(SinkConfig.SEEDS, "unused:1", SinkConfig.BUFFER_BYTES, "" + BUFFER_BYTES));
     pipeline =
         new SinkPipeline(
-            config, context, client, () -> MILLISECONDS.toNanos(nowMillis), Duration.ofNanos(1));
-    pipeline.openPartitions(List.of(PARTITION));
+            config,
+            context,
+            client,
+            new FakeTopicCatalog(),
+            reporter,
+            () -> MILLISECONDS.toNanos(nowMillis),
+            Duration.ofNanos(1));
+    pipeline.resetPartitions(List.of(PARTITION));
   }
 
   @ParameterizedTest
@@ -110,13 +122,37 @@ class SinkIsolationTest {
     assertCatchesUp();
   }
 
+  @Test
+  void refusedNewKeysStopNoOverwriteAndAreStoredOnceThereIsRoom() {
+    Arrays.fill(healthBySet, Health.FULL);
+    for (int poll = 0; poll < 3_000; poll++) {
+      endOffset += POLL_RECORDS / 10;
+      runPoll();
+    }
+
+    assertThat(findFirstUnfinishedOffset(offset -> !isNewKey(offset)))
+        .as("the overwrites are at most a second behind")
+        .isGreaterThan(endOffset - 1_000 / POLL_MILLIS * POLL_RECORDS / 10);
+    assertCatchesUp();
+  }
+
+  @Property(seed = "1", tries = 15)
+  void commitsNoEvictedRecordUnderRandomFaultsRewindsAndRingChanges(@ForAll long seed) {
+    runRandomFaults(
+        seed, random -> random.nextInt(4) > 0 ? Health.FULL : Health.values()[random.nextInt(4)]);
+  }
+
   @Property(seed = "1", tries = 25)
   void commitsNoUnfinishedRecordUnderRandomFaultsRewindsAndRingChanges(@ForAll long seed) {
+    runRandomFaults(seed, random -> Health.values()[random.nextInt(4)]);
+  }
+
+  private void runRandomFaults(long seed, Function<SplittableRandom, Health> healthGenerator) {
     var random = new SplittableRandom(seed);
     int meanPollsPerFault = random.nextInt(2, 100);
     for (int poll = 0; poll < 1_500; poll++) {
       if (random.nextInt(meanPollsPerFault) == 0) {
-        healthBySet[random.nextInt(SET_COUNT)] = Health.values()[random.nextInt(4)];
+        healthBySet[random.nextInt(SET_COUNT)] = healthGenerator.apply(random);
       }
       switch (random.nextInt(1_000)) {
         case 0 -> {
@@ -178,14 +214,20 @@ class SinkIsolationTest {
           }
         }
         case UNRESPONSIVE -> {}
+        case FULL -> completeWrite(write, it -> isNewKey(it) ? Outcome.OVERLOADED : Outcome.SAVED);
       }
     }
     client.writes.removeIf(write -> write.outcomes().isDone());
   }
 
   private void completeWrite(Write write, Outcome outcome) {
+    completeWrite(write, _ -> outcome);
+  }
+
+  private void completeWrite(Write write, IntFunction<Outcome> outcomeByOffset) {
     List<Outcome> outcomes = new ArrayList<>();
     for (int index = 0; index < write.records().size(); index++) {
+      Outcome outcome = outcomeByOffset.apply((int) write.records().getSequence(index));
       outcomes.add(outcome);
       if (outcome.isAcknowledged()) {
         finishOffset((int) write.records().getSequence(index));
@@ -204,6 +246,10 @@ class SinkIsolationTest {
         .filter(filter.and(offset -> !finishedOffsets.get(offset)))
         .findFirst()
         .orElse(endOffset);
+  }
+
+  private static boolean isNewKey(int offset) {
+    return offset % 10 == 0;
   }
 
   private static int getSetIndex(int offset) {

@@ -28,6 +28,7 @@ import net.jqwik.api.Property;
 import net.jqwik.api.lifecycle.BeforeTry;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.connect.sink.ErrantRecordReporter;
 import org.apache.kafka.connect.sink.SinkRecord;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -49,6 +50,8 @@ class SinkPipelineTest {
               "" + BUFFER_RECORDS * RECORD_HEAP_BYTES));
   private FakeTaskContext context;
   private FakeSinkClient client;
+  private FakeTopicCatalog catalog;
+  private ErrantRecordReporter reporter;
   private List<Write> writes;
   private long[] consumedOffsets;
 
@@ -63,11 +66,13 @@ class SinkPipelineTest {
   @BeforeTry
   void resetState() {
     context = new FakeTaskContext();
+    context.assignment.addAll(PARTITIONS);
+    catalog = new FakeTopicCatalog();
     client = new FakeSinkClient(PARTITION_COUNT);
     writes = client.writes;
     consumedOffsets = new long[PARTITION_COUNT];
     finishedOffsets = PARTITIONS.stream().map(unused -> new BitSet()).toList();
-    context.reporter =
+    reporter =
         (record, cause) -> {
           finishedOffsets.get(record.originalKafkaPartition()).set((int) record.kafkaOffset());
           return CompletableFuture.completedFuture(null);
@@ -86,8 +91,9 @@ class SinkPipelineTest {
       if (random.nextInt(30) == 0) {
         consumedOffsets[partition] = getCommittableOffset(partition);
         finishedOffsets.get(partition).clear((int) consumedOffsets[partition], Integer.MAX_VALUE);
-        pipeline.closePartitions(List.of(PARTITIONS.get(partition)));
-        pipeline.openPartitions(List.of(PARTITIONS.get(partition)));
+        catalog.committedOffsets.put(
+            PARTITIONS.get(partition), new OffsetAndMetadata(consumedOffsets[partition]));
+        pipeline.resetPartitions(List.of(PARTITIONS.get(partition)));
         // Late outcomes from before the rebalance must have no effect.
         takeWrites(partition).forEach(write -> completeWrite(write, () -> CONFLICT));
       } else if (random.nextInt(3) > 0 && !writes.isEmpty()) {
@@ -171,7 +177,7 @@ class SinkPipelineTest {
 
   @Test
   void conflictWithoutDeadLetterQueueFailsTheTaskAndIsNotCommitted() {
-    context.reporter = null;
+    reporter = null;
     startPipeline();
     pollRecords(0, 2);
     writes.getFirst().outcomes().complete(List.of(SAVED, CONFLICT));
@@ -184,8 +190,7 @@ class SinkPipelineTest {
   @Test
   void failedDeadLetterWritePreventsEveryLaterCommit() {
     var report = new CompletableFuture<Void>();
-    context.reporter = (record, cause) -> report;
-    settings.put(SinkConfig.DEAD_LETTER_TOPIC, "rejected");
+    reporter = (record, cause) -> report;
     startPipeline();
     pipeline.putRecords(List.of(createRecord(0, 65_537)));
     report.completeExceptionally(new Exception("too large"));
@@ -196,13 +201,30 @@ class SinkPipelineTest {
   }
 
   @Test
-  void deadLetterWriteThatEndsAtOnceIsNotTakenAsConfirmed() {
+  void deadLetterWriteThatFailsAtOnceFailsTheTaskBeforeTheNextWrite() {
+    List<SinkRecord> reportedRecords = new ArrayList<>();
+    reporter =
+        (record, cause) -> {
+          reportedRecords.add(record);
+          return CompletableFuture.failedFuture(new Exception("timeout"));
+        };
+    startPipeline();
+
+    assertThatThrownBy(
+            () -> pipeline.putRecords(List.of(createRecord(0, 65_537), createRecord(0, 65_537))))
+        .hasMessageContainingAll("offset=0", "65537", "dead letter topic");
+    assertThat(reportedRecords).hasSize(1);
+    assertThatThrownBy(() -> getCommittableOffset(0)).hasRootCauseMessage("timeout");
+  }
+
+  @Test
+  void deadLetterWriteThatSucceedsAtOnceIsConfirmed() {
     settings.put(SinkConfig.DEAD_LETTER_TOPIC, "rejected");
     startPipeline();
 
-    assertThatThrownBy(() -> pipeline.putRecords(List.of(createRecord(0, 65_537))))
-        .hasMessageContainingAll("offset=0", "65537", "dead letter topic");
-    assertThat(getCommittableOffset(0)).isZero();
+    pipeline.putRecords(List.of(createRecord(0, 65_537)));
+
+    assertThat(getCommittableOffset(0)).isEqualTo(1);
   }
 
   @Test
@@ -250,8 +272,15 @@ class SinkPipelineTest {
 
   private void startPipeline() {
     pipeline =
-        new SinkPipeline(new SinkConfig(settings), context, client, () -> nowNanos, stallTimeout);
-    pipeline.openPartitions(PARTITIONS);
+        new SinkPipeline(
+            new SinkConfig(settings),
+            context,
+            client,
+            catalog,
+            reporter,
+            () -> nowNanos,
+            stallTimeout);
+    pipeline.resetPartitions(PARTITIONS);
     advanceClock(0);
   }
 

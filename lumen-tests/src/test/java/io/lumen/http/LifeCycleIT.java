@@ -197,8 +197,11 @@ class LifeCycleIT {
         .contains("deleted up to 9");
 
     runCommand(cluster, Role.WRITE, "reset", "cli").assertFailure("role ADMIN");
+    long startSeconds = Instant.now().getEpochSecond();
     assertThat(runCommand(cluster, Role.ADMIN, "reset", "cli").output()).isEqualTo("OK\n");
     assertThat(client.put("cli", 1, VALUE)).isEqualTo(Outcome.SAVED);
+    assertThat(client.get("cli").orElseThrow().receivedAt().getEpochSecond())
+        .isGreaterThan(startSeconds);
   }
 
   @Test

@@ -95,6 +95,23 @@ public final class ConnectWorker implements AutoCloseable {
     sendRequest("PUT", name + "/resume", "");
   }
 
+  /** Pauses the connector, and waits until its tasks have paused. */
+  public void pauseConnector(String name) {
+    sendRequest("PUT", name + "/pause", "");
+    await()
+        .atMost(LocalCluster.DEFAULT_TIMEOUT)
+        .until(
+            () -> fetchStatus(name).findValuesAsText("state").stream().allMatch("PAUSED"::equals));
+  }
+
+  public void resumeConnector(String name) {
+    sendRequest("PUT", name + "/resume", "");
+  }
+
+  public void restartTask(String name, int taskIndex) {
+    sendRequest("POST", "%s/tasks/%d/restart".formatted(name, taskIndex), "");
+  }
+
   public void deleteConnector(String name) {
     sendRequest("DELETE", name, "");
   }

@@ -87,6 +87,14 @@ public final class KafkaBroker implements AutoCloseable {
         .until(() -> fetchEndOffsets(topic).size() == partitionCount);
   }
 
+  /** Deletes a topic, and waits until the broker no longer lists it. */
+  public void deleteTopic(String topic) {
+    join(admin.deleteTopics(List.of(topic)).all());
+    await()
+        .atMost(LocalCluster.DEFAULT_TIMEOUT)
+        .until(() -> !join(admin.listTopics().names()).contains(topic));
+  }
+
   public KafkaProducer<String, byte[]> createProducer(Map<String, String> settings) {
     return new KafkaProducer<>(
         createClientConfig(settings), new StringSerializer(), new ByteArraySerializer());

@@ -10,6 +10,7 @@ import io.lumen.client.LumenClient;
 import io.lumen.client.Reading;
 import io.lumen.cluster.LocalCluster;
 import java.nio.file.Files;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -155,6 +156,68 @@ class KafkaSinkIT extends KafkaTestBase {
     assertThat(readDeadLetterCauses()).doesNotContainKeys("retired", "reinstalled");
   }
 
+  @Test
+  void deletedDeadLetterTopicFailsTheTaskWithoutCommitting() throws Exception {
+    createTopic("no-dead-letters", createRecord("meter-7", 1, "value"));
+    Map<String, String> settings = readManualSettings("write.token");
+    settings.put("errors.deadletterqueue.topic.name", "deleted");
+    settings.put("producer.override.max.block.ms", "500");
+    startConnector("no-dead-letters", settings);
+    waitForReading("meter-7");
+
+    broker.deleteTopic("deleted");
+    sendRecords(List.of(copyToTopic("no-dead-letters", createRecord("meter-7", -1, "value"))));
+
+    waitForFailure("no-dead-letters", "Cannot write to the dead letter topic");
+    assertThat(broker.fetchCommittedOffsets("no-dead-letters").values()).doesNotContain(2L);
+  }
+
+  @Test
+  void readsARecreatedTopicFromItsStart() throws Exception {
+    createTopic("recreated", createRecord("old-topic", 1, "value"));
+    startConnector("recreated", readManualSettings("write.token"));
+    broker.waitUntilCommitted("recreated", broker.fetchEndOffsets("recreated"));
+    worker.pauseConnector("recreated");
+
+    broker.deleteTopic("recreated");
+    createTopic("recreated", createRecord("first", 1, "value"), createRecord("second", 1, "value"));
+    worker.resumeConnector("recreated");
+
+    broker.waitUntilCommitted("recreated", broker.fetchEndOffsets("recreated"));
+    try (LumenClient client = LumenClient.connect(cluster.getClientOptions())) {
+      assertThat(client.get("first")).isPresent();
+      assertThat(client.get("second")).isPresent();
+    }
+  }
+
+  @Test
+  void replayDoesNotUndoAReset() throws Exception {
+    long oldMillis = System.currentTimeMillis() - 10_000;
+    var oldRecord = createRecord("replaced", 9000, "old meter");
+    createTopic("replay");
+    sendRecords(
+        List.of(
+            new ProducerRecord<>(
+                "replay", 0, oldMillis, oldRecord.key(), oldRecord.value(), oldRecord.headers())));
+    Map<String, String> settings = readManualSettings("write.token");
+    settings.put("errors.deadletterqueue.topic.name", "replay-rejected");
+    startConnector("replay", settings);
+    broker.waitUntilCommitted("replay", broker.fetchEndOffsets("replay"));
+    try (LumenClient client = LumenClient.connect(cluster.getClientOptions())) {
+      client.reset("replaced");
+    }
+
+    worker.rewindConnector("replay");
+    sendRecords(List.of(copyToTopic("replay", createRecord("replaced", 1, "new meter"))));
+
+    broker.waitUntilCommitted("replay", broker.fetchEndOffsets("replay"));
+    assertThat(waitForReading("replaced").value()).asString(UTF_8).isEqualTo("new meter");
+    List<String> rejectedValues = new ArrayList<>();
+    broker.readTopic(
+        "replay-rejected", record -> rejectedValues.add(new String(record.value(), UTF_8)));
+    assertThat(rejectedValues).containsOnly("old meter");
+  }
+
   /** Runs last, because it replaces the cluster. */
   @Test
   @Order(Integer.MAX_VALUE)
@@ -167,6 +230,8 @@ class KafkaSinkIT extends KafkaTestBase {
     sendRecords(List.of(copyToTopic("restore", createRecord("meter-6", 1, "after"))));
 
     waitForFailure("restore", "rewind");
+    worker.restartTask("restore", 0);
+    waitForFailure("restore", "was committed for the Lumen cluster");
     worker.rewindConnector("restore");
     assertThat(waitForReading("meter-5").value()).asString(UTF_8).isEqualTo("before");
     assertThat(waitForReading("meter-6").value()).asString(UTF_8).isEqualTo("after");

@@ -1,0 +1,196 @@
+package io.lumen.kafka;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.SECONDS;
+import static java.util.stream.Collectors.toSet;
+
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.LongSupplier;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.Uuid;
+import org.apache.kafka.connect.errors.ConnectException;
+import org.apache.kafka.connect.sink.SinkTaskContext;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The backlogs of a task's topic partitions, and the offsets at which they start.
+ *
+ * <p>Invariant: a partition has a backlog only from a seek to a start offset that the brokers
+ * supplied, and only for the topic ID of that time. The consumer's own position proves nothing:
+ * Connect can omit {@code open} and drop a poll, and the position outlives a deleted topic.
+ */
+final class AssignedPartitions {
+  private static final Logger LOG = LoggerFactory.getLogger(AssignedPartitions.class);
+  private static final long RETRY_INTERVAL_NANOS = SECONDS.toNanos(1);
+
+  private final SinkTaskContext context;
+  private final TopicCatalog catalog;
+  private final LongSupplier clock;
+  private final Map<TopicPartition, PartitionBacklog> backlogs = new HashMap<>();
+
+  /** The start offsets to which the consumer seeks before its next poll. */
+  private final Map<TopicPartition, Long> pendingStartOffsets = new HashMap<>();
+
+  private long nextAttemptNanos;
+
+  AssignedPartitions(SinkTaskContext context, TopicCatalog catalog, LongSupplier clock) {
+    this.context = context;
+    this.catalog = catalog;
+    this.clock = clock;
+    nextAttemptNanos = clock.getAsLong();
+  }
+
+  /** Returns the started partitions. The records of any other must be ignored. */
+  Map<TopicPartition, PartitionBacklog> getBacklogs() {
+    return backlogs;
+  }
+
+  /** Returns whether the last {@link #startPartitions} started any partition. */
+  boolean hasPendingSeeks() {
+    return !pendingStartOffsets.isEmpty();
+  }
+
+  void removePartitions(Collection<TopicPartition> partitions) {
+    for (TopicPartition partition : partitions) {
+      PartitionBacklog backlog = backlogs.remove(partition);
+      if (backlog != null) {
+        backlog.discardBatches();
+      }
+    }
+  }
+
+  /**
+   * Call it after each poll. Starts the assigned partitions that have no backlog, and returns
+   * whether all have one.
+   *
+   * @throws ConnectException if an offset was committed for another cluster than {@code clusterId}
+   */
+  boolean startPartitions(long clusterId) {
+    pendingStartOffsets.clear();
+    Set<TopicPartition> assignment = context.assignment();
+    if (assignment.equals(backlogs.keySet())) {
+      return true;
+    }
+    removePartitions(backlogs.keySet().stream().filter(it -> !assignment.contains(it)).toList());
+    if (clock.getAsLong() - nextAttemptNanos < 0) {
+      return false;
+    }
+    Set<TopicPartition> partitions = new HashSet<>(assignment);
+    partitions.removeAll(backlogs.keySet());
+    try {
+      seekToStartOffsets(partitions, clusterId);
+      return true;
+    } catch (ConnectException e) {
+      throw e;
+    } catch (KafkaException e) {
+      LOG.warn(
+          "Cannot fetch the start offsets: partitions={}, cause={}. Retrying.",
+          partitions,
+          e.toString());
+      nextAttemptNanos = clock.getAsLong() + RETRY_INTERVAL_NANOS;
+      return false;
+    }
+  }
+
+  private void seekToStartOffsets(Set<TopicPartition> partitions, long clusterId) {
+    // The IDs come first, so that the next commit notices any later recreation of a topic.
+    Map<String, Uuid> topicIds = fetchTopicIds(partitions);
+    Map<TopicPartition, OffsetAndMetadata> committedOffsets =
+        catalog.fetchCommittedOffsets(partitions);
+    Map<TopicPartition, Long> startOffsets = new HashMap<>();
+    Set<TopicPartition> unreadPartitions = new HashSet<>();
+    for (TopicPartition partition : partitions) {
+      Uuid topicId = requireNonNull(topicIds.get(partition.topic()));
+      OffsetAndMetadata committed = committedOffsets.get(partition);
+      if (committed != null && isInScope(partition, committed, clusterId, topicId)) {
+        startOffsets.put(partition, committed.offset());
+      } else if (topicId.equals(Uuid.ZERO_UUID)) {
+        startOffsets.put(partition, 0L);
+      } else {
+        unreadPartitions.add(partition);
+      }
+    }
+    startOffsets.putAll(catalog.fetchEarliestOffsets(unreadPartitions));
+    startOffsets.forEach(
+        (partition, offset) -> {
+          var scope = new OffsetScope(clusterId, requireNonNull(topicIds.get(partition.topic())));
+          backlogs.put(partition, new PartitionBacklog(scope));
+          context.offset(partition, offset);
+        });
+    pendingStartOffsets.putAll(startOffsets);
+  }
+
+  private static boolean isInScope(
+      TopicPartition partition, OffsetAndMetadata committed, long clusterId, Uuid topicId) {
+    OffsetScope scope = OffsetScope.parseMetadata(committed);
+    if (scope != null && scope.clusterId() != clusterId) {
+      throw new ConnectException(
+          "Offset %d of %s was committed for the Lumen cluster %016x, but the seeds belong to %016x. %s"
+              .formatted(
+                  committed.offset(),
+                  partition,
+                  scope.clusterId(),
+                  clusterId,
+                  BatchWriter.REWIND_ADVICE));
+    }
+    return scope == null || scope.topicId().equals(topicId);
+  }
+
+  /**
+   * Returns an offset for each of the partitions or for none, because Connect adds an unchecked
+   * offset for a partition that the result omits.
+   */
+  Map<TopicPartition, OffsetAndMetadata> getCommittableOffsets(
+      Map<TopicPartition, OffsetAndMetadata> consumedOffsets) {
+    try {
+      removeRecreatedTopics();
+    } catch (KafkaException e) {
+      LOG.warn("Cannot fetch the topic IDs, so no offset is committed: cause={}", e.toString());
+      return Map.of();
+    }
+    Map<TopicPartition, OffsetAndMetadata> offsets = new HashMap<>();
+    Set<TopicPartition> assignment = context.assignment();
+    for (TopicPartition partition : consumedOffsets.keySet()) {
+      PartitionBacklog backlog = backlogs.get(partition);
+      if (backlog != null) {
+        long consumedOffset = requireNonNull(consumedOffsets.get(partition)).offset();
+        offsets.put(
+            partition,
+            backlog.getCommittableOffset(
+                pendingStartOffsets.getOrDefault(partition, consumedOffset)));
+      } else if (assignment.contains(partition)) {
+        return Map.of();
+      }
+    }
+    return offsets;
+  }
+
+  /** The batches of a removed backlog are still retried, because Kafka no longer has them. */
+  private void removeRecreatedTopics() {
+    Map<String, Uuid> topicIds = fetchTopicIds(backlogs.keySet());
+    for (TopicPartition partition : Set.copyOf(backlogs.keySet())) {
+      Uuid oldTopicId = requireNonNull(backlogs.get(partition)).getScope().topicId();
+      Uuid newTopicId = topicIds.get(partition.topic());
+      if (!oldTopicId.equals(newTopicId)) {
+        LOG.warn(
+            "The topic was deleted or recreated, and is read from its start: partition={},"
+                + " oldTopicId={}, newTopicId={}",
+            partition,
+            oldTopicId,
+            newTopicId);
+        backlogs.remove(partition);
+      }
+    }
+  }
+
+  private Map<String, Uuid> fetchTopicIds(Set<TopicPartition> partitions) {
+    return catalog.fetchTopicIds(partitions.stream().map(TopicPartition::topic).collect(toSet()));
+  }
+}

@@ -1,0 +1,53 @@
+package io.lumen.kafka;
+
+import java.lang.reflect.Field;
+import java.util.Map;
+import org.apache.kafka.clients.consumer.Consumer;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.common.config.AbstractConfig;
+import org.apache.kafka.common.utils.AppInfoParser;
+import org.apache.kafka.connect.errors.ConnectException;
+import org.apache.kafka.connect.sink.SinkRecord;
+import org.apache.kafka.connect.sink.SinkTaskContext;
+
+/**
+ * What the sink needs of Connect's runtime, and its API does not offer. All reflection is here. A
+ * method throws {@link ConnectException} if the worker lacks a field.
+ */
+final class ConnectInternals {
+  private ConnectInternals() {}
+
+  /** Returns the properties of the worker, with the values of its config providers. */
+  static Map<String, Object> getWorkerSettings(SinkTaskContext context) {
+    return ((AbstractConfig) readField(readField(context, "sinkTask"), "workerConfig")).originals();
+  }
+
+  static Consumer<?, ?> getConsumer(SinkTaskContext context) {
+    return (Consumer<?, ?>) readField(context, "consumer");
+  }
+
+  /** Returns the record as it was consumed, before the converters and transformations. */
+  @SuppressWarnings("unchecked") // Connect consumes with ByteArrayDeserializer.
+  static ConsumerRecord<byte[], byte[]> getOriginalRecord(SinkRecord record) {
+    Object original;
+    try {
+      original = readField(readField(record, "context"), "original");
+    } catch (ConnectException e) {
+      original = readField(record, "originalRecord"); // The field of Connect 3.6.
+    }
+    return (ConsumerRecord<byte[], byte[]>) original;
+  }
+
+  private static Object readField(Object target, String fieldName) {
+    try {
+      Field field = target.getClass().getDeclaredField(fieldName);
+      field.setAccessible(true);
+      return field.get(target);
+    } catch (ReflectiveOperationException e) {
+      throw new ConnectException(
+          "The Lumen sink does not support Kafka Connect %s: cannot read the field %s of %s"
+              .formatted(AppInfoParser.getVersion(), fieldName, target.getClass().getName()),
+          e);
+    }
+  }
+}

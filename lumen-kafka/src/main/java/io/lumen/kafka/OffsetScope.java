@@ -1,0 +1,30 @@
+package io.lumen.kafka;
+
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.common.Uuid;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The metadata of a committed offset: the records before it are those of this topic, and are stored
+ * in this Lumen cluster.
+ */
+record OffsetScope(long clusterId, Uuid topicId) {
+  private static final Pattern METADATA =
+      Pattern.compile("lumen\\.cluster=([0-9a-f]{16}) topic=([\\w-]{22})");
+
+  /** Returns null for an offset that an operator, or a sink before release 0.3.0, has set. */
+  static @Nullable OffsetScope parseMetadata(OffsetAndMetadata offset) {
+    Matcher matcher = METADATA.matcher(offset.metadata());
+    return matcher.matches()
+        ? new OffsetScope(
+            Long.parseUnsignedLong(matcher.group(1), 16), Uuid.fromString(matcher.group(2)))
+        : null;
+  }
+
+  OffsetAndMetadata createOffset(long offset) {
+    return new OffsetAndMetadata(
+        offset, "lumen.cluster=%016x topic=%s".formatted(clusterId, topicId));
+  }
+}

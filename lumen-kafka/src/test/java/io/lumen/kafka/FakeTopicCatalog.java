@@ -1,0 +1,38 @@
+package io.lumen.kafka;
+
+import static java.util.stream.Collectors.toMap;
+
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Set;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.errors.TimeoutException;
+
+/** Brokers on which every topic has the same ID and the same earliest offset. */
+final class FakeTopicCatalog implements TopicCatalog {
+  final Map<TopicPartition, OffsetAndMetadata> committedOffsets = new HashMap<>();
+  Uuid topicId = new Uuid(1, 1);
+  long earliestOffset;
+  boolean isAvailable = true;
+
+  @Override
+  public Map<String, Uuid> fetchTopicIds(Set<String> topics) {
+    if (!isAvailable) {
+      throw new TimeoutException("no broker answers");
+    }
+    return topics.stream().collect(toMap(topic -> topic, _ -> topicId));
+  }
+
+  @Override
+  public Map<TopicPartition, OffsetAndMetadata> fetchCommittedOffsets(
+      Set<TopicPartition> partitions) {
+    return committedOffsets;
+  }
+
+  @Override
+  public Map<TopicPartition, Long> fetchEarliestOffsets(Set<TopicPartition> partitions) {
+    return partitions.stream().collect(toMap(partition -> partition, _ -> earliestOffset));
+  }
+}

@@ -1,0 +1,148 @@
+package io.lumen.kafka;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.entry;
+
+import io.lumen.protocol.Outcome;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.Uuid;
+import org.apache.kafka.connect.sink.SinkRecord;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Where a task starts to read, with the call sequences of Connect's interrupted rebalances. */
+class SinkRebalanceTest {
+  private static final TopicPartition FIRST = new TopicPartition("readings", 0);
+  private static final TopicPartition SECOND = new TopicPartition("readings", 1);
+
+  private final FakeTaskContext context = new FakeTaskContext();
+  private final FakeSinkClient client = new FakeSinkClient(1);
+  private final FakeTopicCatalog catalog = new FakeTopicCatalog();
+  private SinkPipeline pipeline;
+  private long nowNanos;
+
+  @BeforeEach
+  void startPipeline() {
+    var config = new SinkConfig(Map.of(SinkConfig.SEEDS, "unused:1"));
+    pipeline =
+        new SinkPipeline(config, context, client, catalog, null, () -> nowNanos, Duration.ZERO);
+    context.assignment.add(FIRST);
+    pipeline.resetPartitions(List.of(FIRST));
+  }
+
+  /** Connect drops the first poll that returns after a wakeup in a revocation. */
+  @Test
+  void retainedAndAddedPartitionsArePausedUntilThePollOfARebalanceHasEnded() {
+    context.assignment.add(SECOND);
+    pollNothing();
+    assertThat(context.pausedPartitions).isEmpty();
+
+    pipeline.resetPartitions(List.of(SECOND));
+    assertThat(context.pausedPartitions).containsExactlyInAnyOrder(FIRST, SECOND);
+
+    pollNothing();
+    assertThat(context.pausedPartitions).isEmpty();
+  }
+
+  @Test
+  void partitionThatConnectNeverOpenedStartsAtItsCommittedOffset() {
+    pollNothing();
+    context.assignment.add(SECOND);
+    catalog.committedOffsets.put(SECOND, new OffsetAndMetadata(10));
+
+    pollRecord(SECOND, 510);
+
+    assertThat(context.seekOffsets).containsEntry(SECOND, 10L);
+    assertThat(commitOffset(SECOND, 511).get(SECOND).offset()).isEqualTo(10);
+    storeRecord(SECOND, 10);
+    assertThat(commitOffset(SECOND, 11).get(SECOND).offset()).isEqualTo(11);
+  }
+
+  @Test
+  void consumesAndCommitsNothingUntilTheBrokersSupplyTheStartOffset() {
+    catalog.isAvailable = false;
+    catalog.earliestOffset = 7;
+    pollNothing();
+    assertThat(context.pausedPartitions).containsExactly(FIRST);
+
+    catalog.isAvailable = true;
+    assertThat(commitOffset(FIRST, 100)).isEmpty();
+    pollNothing();
+    assertThat(context.seekOffsets).containsExactly(entry(FIRST, 7L));
+    assertThat(context.pausedPartitions).isEmpty();
+  }
+
+  @Test
+  void commitsNothingUnlessTheTopicIdIsConfirmed() {
+    pollNothing();
+    storeRecord(FIRST, 0);
+
+    catalog.isAvailable = false;
+
+    assertThat(commitOffset(FIRST, 1)).isEmpty();
+  }
+
+  @Test
+  void recreatedTopicIsReadFromItsStartAlthoughTheOldOffsetWasCommittedToIt() {
+    pollNothing();
+    storeRecord(FIRST, 299);
+    commitOffset(FIRST, 300);
+    context.seekOffsets.clear();
+
+    catalog.topicId = new Uuid(2, 2);
+    storeRecord(FIRST, 300);
+
+    assertThat(commitOffset(FIRST, 301)).isEmpty();
+    pollNothing();
+    assertThat(context.seekOffsets).containsExactly(entry(FIRST, 0L));
+  }
+
+  @Test
+  void restartedTaskContinuesOnlyInTheClusterOfItsOffsets() {
+    client.clusterId = -5;
+    pollNothing();
+    storeRecord(FIRST, 0);
+    commitOffset(FIRST, 1);
+
+    startPipeline();
+    pollNothing();
+    assertThat(context.seekOffsets).containsExactly(entry(FIRST, 1L));
+
+    client.clusterId = 6;
+    startPipeline();
+    assertThatThrownBy(this::pollNothing).hasMessageContainingAll("readings-0", "rewind");
+  }
+
+  private void pollNothing() {
+    nowNanos += SECONDS.toNanos(1);
+    pipeline.putRecords(List.of());
+  }
+
+  private void pollRecord(TopicPartition partition, long offset) {
+    var record =
+        new SinkRecord(
+            partition.topic(), partition.partition(), null, new byte[1], null, new byte[1], offset);
+    record.headers().addLong("sequence", offset);
+    pipeline.putRecords(List.of(record));
+  }
+
+  private void storeRecord(TopicPartition partition, long offset) {
+    pollRecord(partition, offset);
+    client.writes.removeLast().outcomes().complete(List.of(Outcome.SAVED));
+    pollNothing();
+  }
+
+  private Map<TopicPartition, OffsetAndMetadata> commitOffset(
+      TopicPartition partition, long consumedOffset) {
+    var offsets =
+        pipeline.getCommittableOffsets(Map.of(partition, new OffsetAndMetadata(consumedOffset)));
+    catalog.committedOffsets.putAll(offsets);
+    return offsets;
+  }
+}
