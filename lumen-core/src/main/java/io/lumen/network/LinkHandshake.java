@@ -20,7 +20,8 @@ final class LinkHandshake {
   }
 
   Frame createRequest() {
-    Hello hello = owner.getHello().withReceiver(expectedDiskId);
+    Hello hello =
+        owner.getHello().withReceiver(expectedDiskId, owner.getWitnessedCommit(expectedDiskId));
     return new Frame(FrameType.HELLO, Status.OK, 0, owner.getEpoch(), 0, 0, hello.encode());
   }
 

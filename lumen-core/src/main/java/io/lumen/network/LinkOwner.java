@@ -22,6 +22,10 @@ public interface LinkOwner {
     return 0;
   }
 
+  default Hello.WitnessedCommit getWitnessedCommit(long diskId) {
+    return Hello.WitnessedCommit.NONE;
+  }
+
   /** Returns what answers the requests of the other end. Only a node has any to answer. */
   default ConnectionHandler createRequestHandler() {
     throw new ProtocolException("A client received a request");

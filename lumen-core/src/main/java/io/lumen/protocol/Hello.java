@@ -15,6 +15,8 @@ import java.nio.ByteBuffer;
  * @param receiverDiskId in a request: the disk that the sender expects to answer, or 0 for any
  * @param votingEpoch in a reply: the sender's epoch if it votes on all its partitions and takes new
  *     keys, which saves the receiver its first probe; otherwise 0
+ * @param witnessed in a request: the highest commit that the sender has seen from the receiver's
+ *     disk
  */
 public record Hello(
     long clusterId,
@@ -24,11 +26,38 @@ public record Hello(
     boolean isReceiverRolledBack,
     long receiverDiskId,
     Versions versions,
-    int votingEpoch) {
+    int votingEpoch,
+    WitnessedCommit witnessed) {
+  /** A commit that a run has reported as durable. */
+  public record WitnessedCommit(long runId, long commit) {
+    public static final WitnessedCommit NONE = new WitnessedCommit(0, 0);
+  }
+
   private static final int MAGIC = 0x4E4D554C;
   private static final int LAYOUT_VERSION = 1;
 
-  public Hello withReceiver(long expectedDiskId) {
+  public Hello(
+      long clusterId,
+      long diskId,
+      long runId,
+      long recoveredCommit,
+      boolean isReceiverRolledBack,
+      long receiverDiskId,
+      Versions versions,
+      int votingEpoch) {
+    this(
+        clusterId,
+        diskId,
+        runId,
+        recoveredCommit,
+        isReceiverRolledBack,
+        receiverDiskId,
+        versions,
+        votingEpoch,
+        WitnessedCommit.NONE);
+  }
+
+  public Hello withReceiver(long expectedDiskId, WitnessedCommit witnessedCommit) {
     return new Hello(
         clusterId,
         diskId,
@@ -37,7 +66,8 @@ public record Hello(
         isReceiverRolledBack,
         expectedDiskId,
         versions,
-        0);
+        0,
+        witnessedCommit);
   }
 
   public static Hello forClient(long clusterId) {
@@ -66,7 +96,10 @@ public record Hello(
         // Protocol 1 ends here.
         source.hasRemaining() ? source.getLong() : 0,
         source.hasRemaining() ? Versions.decode(source) : Versions.PROTOCOL_1,
-        source.hasRemaining() ? source.getInt() : 0);
+        source.hasRemaining() ? source.getInt() : 0,
+        source.hasRemaining()
+            ? new WitnessedCommit(source.getLong(), source.getLong())
+            : WitnessedCommit.NONE);
   }
 
   public ByteBuffer encode() {
@@ -80,6 +113,11 @@ public record Hello(
             .putLong(recoveredCommit)
             .putBoolean(isReceiverRolledBack)
             .putLong(receiverDiskId);
-    return versions.encode(sink).putInt(votingEpoch).toBuffer();
+    return versions
+        .encode(sink)
+        .putInt(votingEpoch)
+        .putLong(witnessed.runId())
+        .putLong(witnessed.commit())
+        .toBuffer();
   }
 }

@@ -120,7 +120,8 @@ final class PeerSession implements ConnectionHandler {
     } else if (isNode && !call.connection().getRole().includes(Role.PEER)) {
       call.refuse("a node's handshake requires the role PEER");
       close();
-    } else if (isNode && hello.isReceiverRolledBack() && remote != null) {
+    } else if (isNode
+        && ((hello.isReceiverRolledBack() && remote != null) || showsLostCommitOfThisRun(hello))) {
       listener.onRollbackWitnessed(hello.diskId());
     } else {
       boolean isRolledBack = isNode && witnesses.isRolledBack(hello);
@@ -138,6 +139,13 @@ final class PeerSession implements ConnectionHandler {
         replyHandler = links.getLink(hello.diskId()).shareConnection(call.connection(), hello);
       }
     }
+  }
+
+  /** A snapshot that includes memory resumes with its run ID, so only this node can tell. */
+  private boolean showsLostCommitOfThisRun(Hello hello) {
+    return hello.receiverDiskId() == context.getDiskId()
+        && hello.witnessed().runId() == context.runId
+        && hello.witnessed().commit() > context.store.getDurableCommit();
   }
 
   /** A node that expected an earlier disk at this address is about to close the connection. */

@@ -150,6 +150,11 @@ public final class PeerLinks implements LinkOwner {
   }
 
   @Override
+  public Hello.WitnessedCommit getWitnessedCommit(long diskId) {
+    return witnesses.getHighestCommit(diskId);
+  }
+
+  @Override
   public void onEstablished(Link link, Hello remote) {
     if (remote.isReceiverRolledBack()) {
       link.close("this disk was rolled back");

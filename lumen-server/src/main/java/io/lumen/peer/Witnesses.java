@@ -80,6 +80,15 @@ public final class Witnesses {
         || membership.getHighestCommitOfOtherRuns(diskId, runId) > recoveredCommit;
   }
 
+  Hello.WitnessedCommit getHighestCommit(long diskId) {
+    Entry entry = entries.get(diskId);
+    if (entry == null) {
+      return Hello.WitnessedCommit.NONE;
+    }
+    observeHeartbeats(diskId, entry);
+    return new Hello.WitnessedCommit(entry.runId, entry.commit);
+  }
+
   /** Returns the run of the disk's last accepted handshake, or 0 if there was none. */
   long getAdmittedRunId(long diskId) {
     Entry entry = entries.get(diskId);

@@ -69,6 +69,7 @@ public final class SimulatedNode {
   private @Nullable List<Address> seeds;
   private int supportedFeatureLevel = Versions.CURRENT.supportedFeatureLevel();
   private boolean isRetired;
+  private long runSeed;
   private long connectionAttemptCount;
 
   SimulatedNode(SimulatedCluster cluster, String name, String rack, Address address) {
@@ -82,15 +83,24 @@ public final class SimulatedNode {
 
   /** Starts a process, wired as {@code NodeProcess} wires it, unless one runs or may not. */
   public void start() {
-    if (isRunning() || isRetired) {
-      return;
+    if (!isRunning() && !isRetired) {
+      startProcess(false);
     }
+  }
+
+  /** Starts a process with the run ID of the last one, as a snapshot that includes memory has. */
+  public void startAsLastRun() {
+    startProcess(true);
+  }
+
+  private void startProcess(boolean isLastRun) {
     SimulatedProcess process = cluster.getNetwork().startProcess(address);
     SimulatedThread eventLoop = process.createThread("event-loop");
     SimulatedThread heartbeatLoop = process.createThread("heartbeat");
     SimulatedEndpoint tcp = process.createEndpoint(eventLoop);
     SimulatedEndpoint udp = process.createEndpoint(heartbeatLoop);
-    var random = new SplittableRandom(cluster.getSimulation().createRandom().nextLong());
+    runSeed = isLastRun ? runSeed : cluster.getSimulation().createRandom().nextLong();
+    var random = new SplittableRandom(runSeed);
     RecordStore store;
     try {
       store =
