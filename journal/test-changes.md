@@ -343,3 +343,11 @@ from all nodes until the home votes, and after that only from the home. The stat
 result. Sends now have one, so two tests replace it: an immediate failure fails the task with no commit, and an immediate success is
 committed. `SinkPipelineTest`, `SinkIsolationTest` and `SinkHeapTest` pass the pipeline an assignment, a fake of the brokers and the reporter; their
 other assertions, seeds and workloads are the same. The manual's connector, which the Kafka ITs run, no longer has `errors.tolerance=all`.
+
+## Issued certificates, and the simulated disk
+
+| Test | Change |
+|---|---|
+| `CredentialsWriterTest` | `issue` writes only two files now. The test requires exactly those, and loads them beside the cluster's other files. |
+| `CredentialsReloadIT` | Its set-up copies the other files into the node's directory. No assertion changed. |
+| `SimulatedDisk` | Deleting a missing file succeeds, and a read beyond the end throws `StorageException`, both as in `FileDisk`. |
