@@ -1,7 +1,5 @@
 """CPU affinity and CPU limits of processes."""
 
-import os
-import random
 import subprocess
 import uuid
 from pathlib import Path
@@ -9,12 +7,6 @@ from pathlib import Path
 from harness.checks import UnsupportedError, poll_until
 
 PERIOD_MICROS = 20_000
-
-
-def choose_cpus(cpu_count):
-    """Returns at most cpu_count CPUs. They are random, so that concurrent tests seldom share them."""
-    cpus = sorted(os.sched_getaffinity(0))
-    return random.sample(cpus, min(cpu_count, len(cpus)))
 
 
 def pin_nodes(nodes, cpus):

@@ -1,12 +1,13 @@
 """A write that was answered TIMEOUT appears after a later `lumen delete` without a sequence has succeeded.
 
-The control has no partition, so the write is SAVED before the delete.
+The only home that has the write is unreachable during the delete. The control has no
+partition, so the write is SAVED before the delete.
 """
 
 import time
 
 from harness.checks import log_message, poll_until, require_condition
-from harness.network import heal_network, isolate_node
+from harness.network import drop_matching_packets, heal_network, isolate_node
 
 KEYS = ["first-write", "later-write"]
 
@@ -22,6 +23,8 @@ def reproduce_bug(cluster, is_control):
         isolate_node(gateway)
     replies = client.execute_pipeline([("METER.PUT", key, 7, "secret") for key in KEYS])
     log_message(f"METER.PUT with sequence 7 of {KEYS}: {replies}")
+    if not is_control:
+        drop_matching_packets(f"ip daddr {gateway.host}")
     deleted_keys = [key for key in KEYS if cluster.run_command("delete", key, seed=second).returncode == 0]
     require_condition(deleted_keys, "no delete succeeded")
     log_message(f"Deleted through {second.name}: {deleted_keys}")

@@ -12,10 +12,10 @@ import time
 from collections import Counter
 
 from harness.checks import log_message, wait_until
-from harness.cpu import choose_cpus, pin_nodes
+from harness.cpu import pin_nodes
 
 NODE_COUNT, WRITER_COUNT = 60, 6
-START_CPU_COUNT, ROTATION_CPU_COUNT = 4, 2
+ROTATION_CPU_COUNT = 2
 ROTATION_COUNT = 2
 
 
@@ -42,8 +42,6 @@ def reload_secrets(cluster, lines, interval):
 
 
 def reproduce_bug(cluster, is_control):
-    cpus = choose_cpus(START_CPU_COUNT)
-    os.sched_setaffinity(0, cpus)
     cluster.create_credentials()
     cluster.start_nodes(NODE_COUNT, options=["--profile", "small"], memory_limit="64m")
     samples = []
@@ -56,7 +54,7 @@ def reproduce_bug(cluster, is_control):
         return len(samples) > WRITER_COUNT and all(set(it[0]) == {"SAVED"} and it[1] < 2 for it in list(samples))
 
     wait_until(is_load_stable, "10 s without an error or a latency over 2 s")
-    pin_nodes(cluster.nodes, cpus[:ROTATION_CPU_COUNT])
+    pin_nodes(cluster.nodes, sorted(os.sched_getaffinity(0))[:ROTATION_CPU_COUNT])
     wait_until(is_load_stable, "the same on fewer CPUs")
     old_secret = (cluster.credentials / "cluster.secret").read_text().strip()
     log_message("Expected: every write is SAVED during each rotation.")
