@@ -351,3 +351,11 @@ other assertions, seeds and workloads are the same. The manual's connector, whic
 | `CredentialsWriterTest` | `issue` writes only two files now. The test requires exactly those, and loads them beside the cluster's other files. |
 | `CredentialsReloadIT` | Its set-up copies the other files into the node's directory. No assertion changed. |
 | `SimulatedDisk` | Deleting a missing file succeeds, and a read beyond the end throws `StorageException`, both as in `FileDisk`. |
+
+## check-stop and the status page
+
+| Test | Change |
+|---|---|
+| `MonitoredCluster` | It awaits `StopCheck`, which can now send requests. No assertion changed. |
+| `DatagramTest` | It generates survey answers with and without the data path report. The largest one has it. |
+| `LargeStatusPageIT` | Its server can edit the ring too. No assertion changed. |

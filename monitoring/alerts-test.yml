@@ -76,3 +76,21 @@ tests:
           - exp_labels: {job: lumen, severity: critical}
             exp_annotations: {summary: "The cluster no longer receives writes."}
       - {eval_time: 18m, alertname: LumenWritesStopped, exp_alerts: []}
+  - name: the loss of every node is critical, and the loss of all but one raises no such alert
+    interval: 30s
+    input_series:
+      - {series: 'up{job="lumen", instance="a"}', values: 1x4 0x20}
+      - {series: 'up{job="lumen", instance="b"}', values: 1x10 0x14}
+      - {series: 'lumen_writes_total{job="lumen", instance="b"}', values: 0+100x10 stale}
+    alert_rule_test:
+      - {eval_time: 5m, alertname: LumenClusterUnreachable, exp_alerts: []}
+      - eval_time: 7m
+        alertname: LumenClusterUnreachable
+        exp_alerts:
+          - exp_labels: {job: lumen, severity: critical}
+            exp_annotations: {summary: "No node of the cluster answers scrapes."}
+      - eval_time: 11m
+        alertname: LumenWritesStopped
+        exp_alerts:
+          - exp_labels: {job: lumen, severity: critical}
+            exp_annotations: {summary: "The cluster no longer receives writes."}

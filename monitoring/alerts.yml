@@ -10,6 +10,13 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} does not answer scrapes."
+      # The rules that read the nodes' own metrics have no result once all of them are absent.
+      - alert: LumenClusterUnreachable
+        expr: max by (job) (up{job=~"lumen.*"}) == 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "No node of the cluster answers scrapes."
       - alert: LumenNodeDown
         expr: quantile by (job) (0.5, lumen_nodes{state="DOWN"}) >= 1
         for: 1m
@@ -64,8 +71,8 @@ groups:
       # Writers that cannot connect, or have failed for good, report no failed writes.
       - alert: LumenWritesStopped
         expr: >
-          sum by (job) (rate(lumen_writes_total[2m])) == 0
-          and sum by (job) (rate(lumen_writes_total[6h])) > 0
+          sum by (job) (rate(lumen_writes_total[6h])) > 0
+          unless sum by (job) (rate(lumen_writes_total[2m])) > 0
         for: 3m
         labels: {severity: critical}
         annotations:

@@ -15,7 +15,7 @@ import picocli.CommandLine.Parameters;
     name = "check-stop",
     description = {
       "Check whether these nodes may stop now; it stops nothing.",
-      "Exits with 0 if every partition keeps a quorum without them, and otherwise with 1. A home that is SLOW, or does not yet keep up after its start, cannot replace a stopped one."
+      "Exits with 0 if every partition keeps a quorum without them, and otherwise with 1. A home cannot replace a stopped one if it is not ready, commits slowly, does not reach the other home, or is full and lacks keys."
     },
     footer = {"%nExample:", "  lumen check-stop node-4 && systemctl restart lumen"})
 final class CheckStopCommand implements Callable<Integer> {

@@ -94,9 +94,13 @@ final class StatusCommand implements Callable<Integer> {
   }
 
   private static String formatTotals(JsonNode totals) {
-    return "Totals: %d records, %d writes/s (%d more fail), %d reads/s (%d more fail)"
+    // Release 0.2.0 sends no such field.
+    int countedCount = totals.path("counted_partitions").asInt(Partitions.COUNT);
+    String recordCount =
+        (countedCount < Partitions.COUNT ? "about " : "") + totals.path("record_count").asLong();
+    return "Totals: %s records, %d writes/s (%d more fail), %d reads/s (%d more fail)"
         .formatted(
-            totals.path("record_count").asLong(),
+            countedCount == 0 ? "an unknown number of" : recordCount,
             totals.path("writes_per_second").asLong(),
             totals.path("failed_writes_per_second").asLong(),
             totals.path("reads_per_second").asLong(),

@@ -38,7 +38,7 @@ public final class AccessControl {
   public static AccessControl load(Path credentialsDirectory, boolean isPlaintext) {
     var files = new CredentialFiles(credentialsDirectory);
     return new AccessControl(
-        files, new GrantTable(readGrants(files)), isPlaintext ? null : NodeTls.load(files));
+        files, new GrantTable(readGrants(files)), isPlaintext ? null : NodeTls.loadAtStart(files));
   }
 
   private static List<Grant> readGrants(CredentialFiles files) {

@@ -26,16 +26,25 @@ import java.util.stream.Stream;
  */
 record NodeTls(ServerTls server, ClientTls client, Instant expiry) {
   /** Throws {@link IllegalArgumentException}, naming the file, if one is missing or invalid. */
-  static NodeTls load(CredentialFiles files) {
+  private static NodeTls load(CredentialFiles files) {
     return new NodeTls(
         new ServerTls(files),
         ClientTls.createSupplier(files.getAuthorityCertificate()).get(),
         readExpiry(files));
   }
 
+  /** As {@link #loadVerified}, but accepts an expired certificate, which makes a node not ready. */
+  static NodeTls loadAtStart(CredentialFiles files) {
+    NodeTls tls = load(files);
+    return tls.expiry.isAfter(Instant.now()) ? verifyHandshake(tls, files) : tls;
+  }
+
   /** As {@link #load}, but also throws unless a node with these files could connect to itself. */
   static NodeTls loadVerified(CredentialFiles files) {
-    NodeTls tls = load(files);
+    return verifyHandshake(load(files), files);
+  }
+
+  private static NodeTls verifyHandshake(NodeTls tls, CredentialFiles files) {
     try {
       tls.runHandshake();
     } catch (Exception e) {

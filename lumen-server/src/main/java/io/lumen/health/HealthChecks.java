@@ -2,8 +2,8 @@ package io.lumen.health;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import io.lumen.membership.DataPathReport;
 import io.lumen.membership.LocalHealth;
-import io.lumen.membership.LocalProblems;
 import io.lumen.membership.Membership;
 import io.lumen.network.Scheduler;
 import io.lumen.peer.NodeContext;
@@ -17,7 +17,7 @@ public final class HealthChecks {
   private static final long MIN_PROBE_INTERVAL_NANOS = SECONDS.toNanos(2);
 
   private final NodeContext context;
-  private final LocalProblems problems;
+  private final StoreCheck storeCheck;
   private final SlownessCheck slownessCheck;
   private final CopySampler startupSampler;
   private final NetworkCheck networkCheck;
@@ -34,7 +34,7 @@ public final class HealthChecks {
       long heartbeatIntervalNanos) {
     this.context = context;
     this.heartbeatIntervalNanos = heartbeatIntervalNanos;
-    problems = membership.getLocalProblems();
+    storeCheck = new StoreCheck(context.store, health, membership.getLocalProblems());
     long nowNanos = context.scheduler.getNanos();
     long windowNanos = HEARTBEATS_PER_WINDOW * heartbeatIntervalNanos;
     slownessCheck = new SlownessCheck(context, membership, health);
@@ -48,14 +48,18 @@ public final class HealthChecks {
     heartbeatLoop.execute(
         () -> heartbeatLoop.repeat(heartbeatIntervalNanos, slownessCheck::checkCopies));
     Scheduler scheduler = context.scheduler;
-    scheduler.repeat(
-        StoreCheck.INTERVAL_NANOS, new StoreCheck(context.store, problems)::checkStore);
+    scheduler.repeat(StoreCheck.INTERVAL_NANOS, storeCheck::checkStore);
     scheduler.repeat(
         probeIntervalNanos,
         () -> {
           networkCheck.runRound();
           gossipTunnel.updateDestinations();
         });
+  }
+
+  public DataPathReport createDataPathReport() {
+    return new DataPathReport(
+        storeCheck.hasSlowCommits(), networkCheck.findUnreachableCoReplicas());
   }
 
   public NetworkCheck getNetworkCheck() {

@@ -54,6 +54,12 @@ public final class NetworkCheck {
     call.reply(new ByteSink(Long.BYTES).putLong(datagramCount).toBuffer());
   }
 
+  List<Long> findUnreachableCoReplicas() {
+    return links.getCoReplicaDiskIds().stream()
+        .filter(diskId -> paths.containsKey(diskId) && paths.get(diskId).isUnreachable())
+        .toList();
+  }
+
   void runRound() {
     paths.values().forEach(path -> path.endRound(context.scheduler.getNanos()));
     List<PeerPath> answered = paths.values().stream().filter(PeerPath::wasAnswered).toList();

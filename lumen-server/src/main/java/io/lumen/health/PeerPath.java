@@ -26,6 +26,9 @@ final class PeerPath {
   /** An attempt of this age has connected, and is stalled in a handshake. */
   private static final long STALLED_HANDSHAKE_NANOS = 5 * Network.CONNECT_TIMEOUT_NANOS;
 
+  /** The first round of a path may only open its connection. */
+  private static final int UNREACHABLE_ROUND_COUNT = 2;
+
   private final long diskId;
   private final Membership membership;
   private final PeerLinks links;
@@ -34,6 +37,8 @@ final class PeerPath {
   private boolean hasConnectedDuringFailure;
   private int tcpFailureCount;
   private int udpFailureCount;
+  private int unansweredRoundCount;
+  private long peerRunId;
   private int connectionNumberBeforeFailure;
   private long receivedDatagramCount = -1;
 
@@ -63,6 +68,7 @@ final class PeerPath {
       previousDeliveredDatagramCount = deliveredDatagramCount;
       deliveredDatagramCount = new ByteSource(reply.body()).getLong();
       wasAnswered = true;
+      unansweredRoundCount = 0;
     }
   }
 
@@ -75,6 +81,9 @@ final class PeerPath {
       udpFailureCount = wasHeard && wasDelivered ? 0 : udpFailureCount + 1;
     }
     NodeInfo peer = membership.getView().find(diskId);
+    boolean isSameRun = peer != null && peer.state() != NodeState.DOWN && peer.runId() == peerRunId;
+    unansweredRoundCount = isSameRun && !wasAnswered ? unansweredRoundCount + 1 : 0;
+    peerRunId = peer == null ? 0 : peer.runId();
     boolean isAbleToAnswer =
         peer != null && (peer.state() == NodeState.ALIVE || peer.state() == NodeState.SLOW);
     Link link = links.getLink(diskId);
@@ -92,6 +101,14 @@ final class PeerPath {
 
   boolean wasAnswered() {
     return wasAnswered;
+  }
+
+  /** Returns whether the peer's current run answers no probe, with or without heartbeats. */
+  boolean isUnreachable() {
+    NodeInfo peer = membership.getView().find(diskId);
+    return unansweredRoundCount >= UNREACHABLE_ROUND_COUNT
+        && peer != null
+        && peer.runId() == peerRunId;
   }
 
   /** Returns the consecutive rounds with a heartbeat but no answer. */

@@ -2,11 +2,12 @@ package io.lumen.health;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import io.lumen.membership.LocalHealth;
 import io.lumen.membership.LocalProblems;
 import io.lumen.membership.Problem;
 import io.lumen.storage.RecordStore;
 
-/** Reports a store that is full, or whose commit does not complete. */
+/** Reports a store that is full, or whose commits are slow or do not complete. */
 final class StoreCheck {
   static final long INTERVAL_NANOS = SECONDS.toNanos(1);
 
@@ -16,22 +17,50 @@ final class StoreCheck {
   /** A store at its limit has room now and then, which must not be gossiped each time. */
   private static final int RECOVERY_CHECK_COUNT = 5;
 
+  /** A write waits for up to two commits, and every commit of twice this duration is sampled. */
+  private static final long SLOW_COMMIT_NANOS = SECONDS.toNanos(1);
+
+  /** A slow commit is reported until this many later ones are durable and were not slow. */
+  private static final int RECOVERY_COMMIT_COUNT = 2;
+
+  /** An idle store has no later commits, so the report also ends after this many checks. */
+  private static final int SLOW_COMMIT_CHECK_COUNT = 60;
+
   private final RecordStore store;
+  private final LocalHealth health;
   private final ProblemSlot stallSlot;
   private final ProblemSlot capacitySlot;
   private long checkedCommit;
   private int stalledCheckCount;
   private int remainingRecoveryCheckCount;
+  private long slowCommit;
+  private int remainingSlowCommitCheckCount;
 
-  StoreCheck(RecordStore store, LocalProblems problems) {
+  StoreCheck(RecordStore store, LocalHealth health, LocalProblems problems) {
     this.store = store;
+    this.health = health;
     stallSlot = new ProblemSlot(problems);
     capacitySlot = new ProblemSlot(problems);
   }
 
   void checkStore() {
     checkProgress();
+    checkLatency();
     checkCapacity();
+  }
+
+  boolean hasSlowCommits() {
+    return remainingSlowCommitCheckCount > 0
+        && store.getDurableCommit() < slowCommit + RECOVERY_COMMIT_COUNT;
+  }
+
+  private void checkLatency() {
+    if (health.getPendingCommitAgeNanos() >= SLOW_COMMIT_NANOS) {
+      slowCommit = store.getDurableCommit() + 1;
+      remainingSlowCommitCheckCount = SLOW_COMMIT_CHECK_COUNT;
+    } else if (remainingSlowCommitCheckCount > 0) {
+      remainingSlowCommitCheckCount--;
+    }
   }
 
   private void checkProgress() {

@@ -260,6 +260,9 @@ final class RecordJson {
       json.writeStringField("name", location.home().name());
       json.writeBooleanField("reachable", location.isReachable());
       json.writeStringField("sequence", hasReading ? Long.toString(location.sequence()) : null);
+      boolean isDeleted = location.isReachable() && location.deletedSequence() >= 0;
+      json.writeStringField(
+          "deleted_sequence", isDeleted ? Long.toString(location.deletedSequence()) : null);
       json.writeEndObject();
     }
     json.writeEndArray();

@@ -42,6 +42,7 @@ record Datagram(long clusterId, int epoch, long durableCommit, NodeRecord sender
   private static final int WRONG_CLUSTER = 5;
   private static final int REPORT_REQUEST = 6;
   private static final int REPORT_ANSWER = 7;
+  private static final int REPORT_ANSWER_WITH_DATA_PATH = 8;
 
   static Versions decodeVersions(ByteSource source) {
     int highest = source.getUnsignedByte();
@@ -117,7 +118,8 @@ record Datagram(long clusterId, int epoch, long durableCommit, NodeRecord sender
       case PROBE_REPORT -> new ProbeReport(source.getLong(), source.getEnum(Evidence.values()));
       case WRONG_CLUSTER -> new WrongCluster();
       case REPORT_REQUEST -> new ReportRequest(source.getLong());
-      case REPORT_ANSWER -> new ReportAnswer(source.getLong(), NodeReport.decode(source));
+      case REPORT_ANSWER, REPORT_ANSWER_WITH_DATA_PATH ->
+          new ReportAnswer(source.getLong(), NodeReport.decode(source, type != REPORT_ANSWER));
       default -> throw new ProtocolException("Unknown message: type=" + type);
     };
   }
@@ -150,8 +152,11 @@ record Datagram(long clusterId, int epoch, long durableCommit, NodeRecord sender
               .putByte(report.evidence().ordinal());
       case WrongCluster _ -> sink.putByte(WRONG_CLUSTER);
       case ReportRequest request -> sink.putByte(REPORT_REQUEST).putLong(request.surveyId());
-      case ReportAnswer answer ->
-          answer.report().encode(sink.putByte(REPORT_ANSWER).putLong(answer.surveyId()));
+      case ReportAnswer answer -> {
+        boolean hasDataPath = answer.report().dataPath() != null;
+        sink.putByte(hasDataPath ? REPORT_ANSWER_WITH_DATA_PATH : REPORT_ANSWER);
+        answer.report().encode(sink.putLong(answer.surveyId()));
+      }
     }
   }
 }

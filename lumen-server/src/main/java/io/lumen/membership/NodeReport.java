@@ -1,15 +1,19 @@
 package io.lumen.membership;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.lumen.protocol.ByteSink;
 import io.lumen.protocol.ByteSource;
 import java.util.List;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One node's answer to a {@link Survey}. The constructor truncates it to fit one datagram.
  *
  * @param hasStarted whether it votes, and has kept up with its co-replicas since it began to
  * @param pausedDiskIds the nodes that it observes, whose kernel answers while they are silent
+ * @param dataPath null if the asking or the answering node runs release 0.2.0
  */
 public record NodeReport(
     boolean hasStarted,
@@ -17,8 +21,10 @@ public record NodeReport(
     int pendingPartitionCount,
     Usage usage,
     ClusterTotals share,
-    List<Long> pausedDiskIds) {
+    List<Long> pausedDiskIds,
+    @Nullable DataPathReport dataPath) {
   private static final int MAX_ACTIVITY_LENGTH = 180;
+  private static final int MAX_ACTIVITY_BYTES = 2 * MAX_ACTIVITY_LENGTH;
   private static final int MAX_PAUSED_COUNT = 8;
 
   /** What a node's store holds and uses. */
@@ -31,10 +37,18 @@ public record NodeReport(
 
   public NodeReport {
     activity = activity.substring(0, Math.min(activity.length(), MAX_ACTIVITY_LENGTH));
+    while (activity.getBytes(UTF_8).length > MAX_ACTIVITY_BYTES) {
+      activity = activity.substring(0, activity.length() - 1);
+    }
     pausedDiskIds = pausedDiskIds.stream().limit(MAX_PAUSED_COUNT).toList();
   }
 
-  static NodeReport decode(ByteSource source) {
+  NodeReport withoutDataPath() {
+    return new NodeReport(
+        hasStarted, activity, pendingPartitionCount, usage, share, pausedDiskIds, null);
+  }
+
+  static NodeReport decode(ByteSource source, boolean hasDataPath) {
     return new NodeReport(
         source.getBoolean(),
         source.getString(),
@@ -46,7 +60,8 @@ public record NodeReport(
             source.getLong(),
             source.getLong()),
         ClusterTotals.decode(source),
-        Stream.generate(source::getLong).limit(source.getUnsignedByte()).toList());
+        Stream.generate(source::getLong).limit(source.getUnsignedByte()).toList(),
+        hasDataPath ? DataPathReport.decode(source) : null);
   }
 
   void encode(ByteSink sink) {
@@ -58,5 +73,8 @@ public record NodeReport(
     share.encode(sink);
     sink.putByte(pausedDiskIds.size());
     pausedDiskIds.forEach(sink::putLong);
+    if (dataPath != null) {
+      dataPath.encode(sink);
+    }
   }
 }

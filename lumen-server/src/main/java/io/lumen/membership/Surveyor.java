@@ -23,6 +23,12 @@ final class Surveyor {
 
   private static final long BURST_INTERVAL_NANOS = MILLISECONDS.toNanos(10);
 
+  /**
+   * The bit of a survey ID that requests a {@link DataPathReport}. Release 0.2.0 cannot decode one;
+   * it never sets the bit, and returns any ID unchanged.
+   */
+  private static final long DATA_PATH_FLAG = 1L << 62;
+
   private final Scheduler scheduler;
   private final NodeTable table;
   private final LocalNode localNode;
@@ -87,7 +93,7 @@ final class Surveyor {
     if (run != null) {
       throw new IllegalStateException("A survey is in progress: surveyId=" + run.id);
     }
-    var started = new Run(++lastSurveyId, callback);
+    var started = new Run(++lastSurveyId | DATA_PATH_FLAG, callback);
     run = started;
     table.getLivePeers().forEach(peer -> started.unansweredPeers.put(peer.record.diskId(), peer));
     startAttempt(started, ATTEMPT_COUNT);
@@ -144,7 +150,9 @@ final class Surveyor {
   private void answerRequests(NodeReport report) {
     pendingRequests.forEach(
         (requester, surveyId) -> {
-          var answer = new ReportAnswer(surveyId, report);
+          boolean requestsDataPath = (surveyId & DATA_PATH_FLAG) != 0;
+          var answer =
+              new ReportAnswer(surveyId, requestsDataPath ? report : report.withoutDataPath());
           if (isLocal(requester)) {
             onAnswer(requester, answer);
           } else {

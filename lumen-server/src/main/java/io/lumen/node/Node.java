@@ -2,6 +2,7 @@ package io.lumen.node;
 
 import io.lumen.health.HealthChecks;
 import io.lumen.membership.CopyReport;
+import io.lumen.membership.DataPathReport;
 import io.lumen.membership.LocalState;
 import io.lumen.membership.Membership;
 import io.lumen.membership.MembershipListener;
@@ -28,6 +29,7 @@ import io.lumen.replication.ReplicaReader;
 import io.lumen.replication.ReplicaWriter;
 import io.lumen.replication.SilentLister;
 import io.lumen.ring.Member;
+import io.lumen.ring.ReplicaSet;
 import io.lumen.ring.Ring;
 import io.lumen.routing.Directory;
 import io.lumen.routing.Router;
@@ -42,11 +44,13 @@ import io.lumen.topology.CopyChecker;
 import io.lumen.topology.CopyProgress;
 import io.lumen.topology.Eligibility;
 import io.lumen.topology.FeatureSupport;
+import io.lumen.topology.RecordCountRequest;
 import io.lumen.topology.RingChanger;
 import io.lumen.topology.RingLearner;
 import java.nio.ByteBuffer;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -375,6 +379,16 @@ public final class Node implements StatusSource {
   @Override
   public boolean hasStarted() {
     return isVoting() && !healthChecks.isStarting();
+  }
+
+  @Override
+  public DataPathReport createDataPathReport() {
+    return healthChecks.createDataPathReport();
+  }
+
+  @Override
+  public void fetchRecordCount(long diskId, ReplicaSet set, Consumer<OptionalLong> callback) {
+    RecordCountRequest.sendRequest(links, diskId, set, callback);
   }
 
   @Override

@@ -41,8 +41,17 @@ final class StatusRequests {
         call,
         health -> {
           try {
-            call.reply(ByteBuffer.wrap(JsonWriter.encodeObject(new StopCheck(health, names))));
+            pendingCount++;
+            StopCheck.evaluateStop(
+                node,
+                health,
+                names,
+                check -> {
+                  pendingCount--;
+                  call.reply(ByteBuffer.wrap(JsonWriter.encodeObject(check)));
+                });
           } catch (IllegalArgumentException e) {
+            pendingCount--;
             call.refuse(String.valueOf(e.getMessage()));
           }
         });

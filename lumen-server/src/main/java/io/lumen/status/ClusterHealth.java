@@ -1,6 +1,7 @@
 package io.lumen.status;
 
 import io.lumen.membership.ClusterTotals;
+import io.lumen.membership.DataPathReport;
 import io.lumen.membership.MembershipView;
 import io.lumen.membership.NodeInfo;
 import io.lumen.membership.NodeReport;
@@ -12,12 +13,14 @@ import io.lumen.ring.Member;
 import io.lumen.ring.PartitionRange;
 import io.lumen.ring.ReplicaSet;
 import io.lumen.ring.Ring;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,12 +32,15 @@ public final class ClusterHealth {
   private final Survey survey;
   private final Set<Long> pausedDiskIds = new HashSet<>();
 
+  /** The homes of all replica sets that have a quorum; computed on first use. */
+  private @Nullable Set<Long> availableHomeDiskIds;
+
   /**
    * The partitions by their homes. The first three add up to all partitions.
    *
    * @param healthyCount three homes vote and have no problem
-   * @param degradedCount a quorum votes
-   * @param unavailableCount no quorum votes
+   * @param degradedCount a quorum votes, and its homes reach each other
+   * @param unavailableCount no such quorum exists
    * @param fullCount those degraded partitions in which no quorum has room for new keys
    */
   public record PartitionCounts(
@@ -131,7 +137,74 @@ public final class ClusterHealth {
 
   boolean isReady(NodeInfo node) {
     NodeReport report = findReport(node);
-    return isHealthy(node) && report != null && report.hasStarted();
+    return isHealthy(node) && report != null && report.hasStarted() && hasAnyQuorum(node.diskId());
+  }
+
+  private boolean hasAnyQuorum(long diskId) {
+    if (availableHomeDiskIds == null) {
+      availableHomeDiskIds =
+          listReplicaSets().stream()
+              .filter(this::isAvailable)
+              .flatMap(set -> set.homes().stream())
+              .map(Member::diskId)
+              .collect(Collectors.toSet());
+    }
+    return availableHomeDiskIds.contains(diskId);
+  }
+
+  List<ReplicaSet> listReplicaSets() {
+    return ring == null ? List.of() : ring.getReplicaSets();
+  }
+
+  boolean isAvailable(ReplicaSet set) {
+    return isConnectedQuorum(set, findHomeMask(set, this::canVote));
+  }
+
+  /** Returns whether a home in {@code mask} reaches a quorum of the homes in {@code mask}. */
+  boolean isConnectedQuorum(ReplicaSet set, int mask) {
+    for (NodeInfo home : listHomes(set, mask)) {
+      if (set.isQuorum(mask & findHomeMask(set, other -> !isLinkBroken(home, other)))) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  boolean isLinkBroken(NodeInfo first, NodeInfo second) {
+    return first.diskId() != second.diskId()
+        && (reportsBrokenLink(first, second) || reportsBrokenLink(second, first));
+  }
+
+  /** Gossip names no peer, but both ends of a broken link have the problem. */
+  private boolean reportsBrokenLink(NodeInfo node, NodeInfo peer) {
+    DataPathReport dataPath = findDataPath(node);
+    return dataPath != null
+        ? !dataPath.canReach(peer.diskId())
+        : node.problems().contains(Problem.PEER_UNREACHABLE)
+            && peer.problems().contains(Problem.PEER_UNREACHABLE);
+  }
+
+  /** Without a report of its commits, any lag of a node may be that of its disk. */
+  boolean hasSlowCommits(NodeInfo node) {
+    DataPathReport dataPath = findDataPath(node);
+    return dataPath != null ? dataPath.hasSlowCommits() : getState(node) == NodeState.BUSY;
+  }
+
+  private @Nullable DataPathReport findDataPath(NodeInfo node) {
+    NodeReport report = findReport(node);
+    return report == null ? null : report.dataPath();
+  }
+
+  /** Returns the homes in {@code mask} that the view contains. */
+  List<NodeInfo> listHomes(ReplicaSet set, int mask) {
+    List<NodeInfo> homes = new ArrayList<>();
+    for (int homeIndex = 0; homeIndex < set.homes().size(); homeIndex++) {
+      NodeInfo node = view.find(set.homes().get(homeIndex).diskId());
+      if (node != null && (mask & 1 << homeIndex) != 0) {
+        homes.add(node);
+      }
+    }
+    return homes;
   }
 
   boolean acceptsNewKeys(NodeInfo node) {
@@ -155,8 +228,8 @@ public final class ClusterHealth {
     int healthyCount = 0;
     int availableCount = 0;
     int fullCount = 0;
-    for (ReplicaSet set : ring == null ? List.<ReplicaSet>of() : ring.getReplicaSets()) {
-      if (set.isQuorum(findHomeMask(set, this::canVote))) {
+    for (ReplicaSet set : listReplicaSets()) {
+      if (isAvailable(set)) {
         int count = countPartitions(set);
         int unhealthyMask = ReplicaSet.OLD_HOME_MASK & ~findHomeMask(set, this::isHealthy);
         availableCount += count;

@@ -12,6 +12,7 @@ import io.lumen.membership.Survey;
 import io.lumen.network.Scheduler;
 import io.lumen.protocol.Outcome;
 import io.lumen.protocol.Partitions;
+import io.lumen.ring.ReplicaSet;
 import io.lumen.ring.Ring;
 import java.util.ArrayList;
 import java.util.List;
@@ -25,7 +26,7 @@ import java.util.function.Consumer;
  * time, send nothing: they use gossip, and the totals that heartbeats spread from the latest
  * survey. A node refreshes those totals once they are older than a timeout that grows with its rank
  * among the live nodes. So normally only the first node does, and the next takes over with no
- * election.
+ * election. An isolated node gets no verdicts by gossip, so it relies on its own surveys.
  */
 public final class ClusterMonitor {
   private static final long TICK_NANOS = SECONDS.toNanos(1);
@@ -36,6 +37,12 @@ public final class ClusterMonitor {
   /** Limits periodic surveys to 50 requests a second, at any cluster size. */
   private static final long SURVEY_NANOS_PER_NODE = MILLISECONDS.toNanos(20);
 
+  /** Longer than a brief pause. Ticks are counted, so a pause of this process is no evidence. */
+  private static final int ISOLATED_TICK_COUNT = 5;
+
+  /** A survey that every node answered is evidence for this long: the status page's interval. */
+  private static final long SURVEY_LIFETIME_NANOS = SECONDS.toNanos(1);
+
   private final StatusSource node;
   private final Scheduler scheduler;
   private final long minSurveyIntervalNanos;
@@ -45,6 +52,7 @@ public final class ClusterMonitor {
   private final List<Consumer<ClusterHealth>> surveyCallbacks = new ArrayList<>();
   private Survey latestSurvey = Survey.EMPTY;
   private long latestSurveyNanos;
+  private int isolatedTickCount;
 
   public ClusterMonitor(StatusSource node, Scheduler scheduler, long heartbeatIntervalNanos) {
     this.node = node;
@@ -52,6 +60,7 @@ public final class ClusterMonitor {
     minSurveyIntervalNanos = HEARTBEATS_PER_SURVEY * heartbeatIntervalNanos;
     reporter = new NodeReporter(node, scheduler);
     eventLog = new EventLog(scheduler);
+    latestSurveyNanos = scheduler.getNanos();
   }
 
   public void start() {
@@ -60,7 +69,28 @@ public final class ClusterMonitor {
 
   /** Returns the health as gossip and this node's own observations show it. */
   public ClusterHealth getGossipedHealth() {
-    return createHealth(Survey.EMPTY);
+    return createHealth(isIsolated() ? getCurrentSurvey() : Survey.EMPTY);
+  }
+
+  /** Returns whether this node has voted for some seconds without a quorum for any partition. */
+  boolean isIsolated() {
+    return isolatedTickCount >= ISOLATED_TICK_COUNT && !hasAnyQuorum();
+  }
+
+  private boolean hasAnyQuorum() {
+    ClusterHealth health = createHealth(Survey.EMPTY);
+    return listOwnSets().stream().anyMatch(health::isAvailable);
+  }
+
+  private List<ReplicaSet> listOwnSets() {
+    Ring ring = node.getDirectory().getRing();
+    return ring == null ? List.of() : ring.findReplicaSets(node.getStore().getDiskId());
+  }
+
+  /** An outdated answer must not hide a silence. A survey with a missing answer is repeated. */
+  private Survey getCurrentSurvey() {
+    boolean isOutdated = scheduler.getNanos() - latestSurveyNanos > SURVEY_LIFETIME_NANOS;
+    return isOutdated && latestSurvey.unansweredDiskIds().isEmpty() ? Survey.EMPTY : latestSurvey;
   }
 
   public ClusterSummary getSummary() {
@@ -128,12 +158,12 @@ public final class ClusterMonitor {
 
   private void runTick() {
     reporter.recordSample();
-    eventLog.recordChanges(createHealth(latestSurvey));
-    Ring ring = node.getDirectory().getRing();
-    if (ring == null) {
+    eventLog.recordChanges(createHealth(getCurrentSurvey()));
+    if (node.getDirectory().getRing() == null) {
       return;
     }
-    quorumLog.checkQuorums(getGossipedHealth(), ring.findReplicaSets(node.getStore().getDiskId()));
+    isolatedTickCount = node.isVoting() && !hasAnyQuorum() ? isolatedTickCount + 1 : 0;
+    quorumLog.checkQuorums(getGossipedHealth(), listOwnSets());
     if (isSurveyDue()) {
       surveyHealth(_ -> {});
     }
@@ -143,7 +173,7 @@ public final class ClusterMonitor {
     List<NodeInfo> nodes = node.getMembership().getView().getNodes();
     long intervalNanos = Math.max(minSurveyIntervalNanos, nodes.size() * SURVEY_NANOS_PER_NODE);
     // The event log needs to know when a node that this one found silent answers again.
-    if (!latestSurvey.unansweredDiskIds().isEmpty()) {
+    if (!latestSurvey.unansweredDiskIds().isEmpty() || isIsolated()) {
       return scheduler.getNanos() - latestSurveyNanos >= intervalNanos;
     }
     long diskId = node.getStore().getDiskId();

@@ -23,21 +23,21 @@ final class EventLog {
    * One change.
    *
    * @param kind "state", "problem" or "ring"
+   * @param diskId that of the node, or 0 if {@code nodeName} is null
    */
   record Event(
       long unixMillis,
       String kind,
       @Nullable String nodeName,
+      long diskId,
       @Nullable NodeState state,
       String text) {}
 
   private record Condition(NodeState state, List<Problem> problems) {}
 
-  private static final Condition HEALTHY = new Condition(NodeState.ALIVE, List.of());
-
   private final Scheduler scheduler;
   private final Deque<Event> events = new ArrayDeque<>();
-  private Map<Long, Condition> unhealthyConditions = Map.of();
+  private Map<Long, Condition> conditionsByDiskId = Map.of();
   private @Nullable Ring ring;
 
   EventLog(Scheduler scheduler) {
@@ -61,14 +61,23 @@ final class EventLog {
     for (NodeInfo node : health.listNodes()) {
       // A starting node has heard of no member yet, which is not a change of theirs.
       if (node.hasAddress() || node.state() == NodeState.DOWN) {
-        var condition = new Condition(health.getState(node), node.problems());
-        recordNodeChanges(health, node, unhealthyConditions.getOrDefault(node.diskId(), HEALTHY));
-        if (!condition.equals(HEALTHY)) {
-          conditions.put(node.diskId(), condition);
-        }
+        Condition previous = conditionsByDiskId.get(node.diskId());
+        recordNodeChanges(health, node, previous != null ? previous : findInitialCondition(node));
+        conditions.put(node.diskId(), new Condition(health.getState(node), node.problems()));
       }
     }
-    unhealthyConditions = conditions;
+    conditionsByDiskId = conditions;
+  }
+
+  /** A node that returns after an eviction, or with a new disk, continues its name's history. */
+  private Condition findInitialCondition(NodeInfo node) {
+    for (Event event : events.reversed()) {
+      NodeState state = event.state();
+      if (state != null && node.name().equals(event.nodeName())) {
+        return new Condition(state, List.of());
+      }
+    }
+    return new Condition(NodeState.ALIVE, List.of());
   }
 
   private void recordNodeChanges(ClusterHealth health, NodeInfo node, Condition previous) {
@@ -77,7 +86,7 @@ final class EventLog {
     if (state != previous.state()) {
       addEvent(
           "state",
-          name,
+          node,
           state,
           "%s is %s: %s".formatted(name, state, health.describeEvidence(node)));
     }
@@ -85,14 +94,14 @@ final class EventLog {
       if (!previous.problems().contains(problem)) {
         addEvent(
             "problem",
-            name,
+            node,
             null,
             "%s reports %s: %s".formatted(name, problem, problem.getCause()));
       }
     }
     for (Problem problem : previous.problems()) {
       if (!node.problems().contains(problem)) {
-        addEvent("problem", name, null, "%s no longer reports %s".formatted(name, problem));
+        addEvent("problem", node, null, "%s no longer reports %s".formatted(name, problem));
       }
     }
   }
@@ -146,8 +155,15 @@ final class EventLog {
   }
 
   private void addEvent(
-      String kind, @Nullable String nodeName, @Nullable NodeState state, String text) {
-    events.addLast(new Event(scheduler.getUnixMillis(), kind, nodeName, state, text));
+      String kind, @Nullable NodeInfo node, @Nullable NodeState state, String text) {
+    events.addLast(
+        new Event(
+            scheduler.getUnixMillis(),
+            kind,
+            node == null ? null : node.name(),
+            node == null ? 0 : node.diskId(),
+            state,
+            text));
     if (events.size() > MAX_EVENT_COUNT) {
       events.removeFirst();
     }

@@ -112,11 +112,13 @@ public final class NodeMetrics {
     for (NodeState state : NodeState.values()) {
       stateCounts.put(state.name(), 0.0);
     }
+    ClusterHealth health = node.getClusterMonitor().getGossipedHealth();
     Map<String, Double> downCounts = new TreeMap<>();
     Map<String, Double> phis = new TreeMap<>();
     for (NodeInfo info : membership.getView().getNodes()) {
       if (ring == null || ring.findMember(info.diskId()) != null) {
-        stateCounts.merge(info.state().name(), 1.0, Double::sum);
+        NodeState state = health.isResponsive(info) ? info.state() : health.getState(info);
+        stateCounts.merge(state.name(), 1.0, Double::sum);
         downCounts.merge(info.rack(), info.state() == NodeState.DOWN ? 1.0 : 0.0, Double::sum);
       }
       double phi = membership.getPhi(info.diskId());
@@ -150,7 +152,11 @@ public final class NodeMetrics {
   }
 
   private void addTotals(ClusterTotals totals) {
-    addGauge("cluster_records", "Keys in the cluster.", totals.estimateRecordCount());
+    metrics.add(
+        Metric.createGauge(
+            PREFIX + "cluster_records",
+            "Keys in the cluster; NaN if no home has counted any partition.",
+            totals.partitionCount() == 0 ? Double.NaN : (double) totals.estimateRecordCount()));
     addGauge(
         "cluster_writes_per_second",
         "Acknowledged writes in the cluster.",

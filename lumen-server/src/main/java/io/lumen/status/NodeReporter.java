@@ -66,7 +66,8 @@ final class NodeReporter {
         node.getMembership().getView().getNodes().stream()
             .filter(peer -> peer.isSilent() && peer.state() == NodeState.BUSY)
             .map(NodeInfo::diskId)
-            .toList());
+            .toList(),
+        node.createDataPathReport());
   }
 
   /** The first healthy home of a replica set counts its records, or else the first voting one. */

@@ -129,9 +129,11 @@ public final class StatusHistory {
     return interval.getValueAtPercentile(99);
   }
 
+  /** A CONFLICT is in neither count: it is the correct answer to a writer's mistake. */
   static long countWrites(NodeStatistics statistics, boolean isAcknowledged) {
     return Arrays.stream(Outcome.values())
-        .filter(outcome -> outcome.isAcknowledged() == isAcknowledged)
+        .filter(
+            outcome -> outcome != Outcome.CONFLICT && outcome.isAcknowledged() == isAcknowledged)
         .mapToLong(statistics::getWriteCount)
         .sum();
   }

@@ -6,7 +6,6 @@ import com.fasterxml.jackson.core.JsonGenerator;
 import io.lumen.membership.ClusterTotals;
 import io.lumen.membership.NodeInfo;
 import io.lumen.membership.NodeReport;
-import io.lumen.membership.NodeState;
 import io.lumen.membership.Problem;
 import io.lumen.metrics.Metric;
 import io.lumen.network.Scheduler;
@@ -134,6 +133,7 @@ public final class StatusJson {
     ClusterTotals totals = health.computeTotals();
     json.writeObjectFieldStart("cluster");
     json.writeNumberField("record_count", totals.estimateRecordCount());
+    json.writeNumberField("counted_partitions", totals.partitionCount());
     json.writeNumberField("writes_per_second", Math.round(totals.writesPerSecond()));
     json.writeNumberField("reads_per_second", Math.round(totals.readsPerSecond()));
     // Rounded up, so that rare failures do not show as none.
@@ -170,6 +170,7 @@ public final class StatusJson {
       json.writeNumberField("time_ms", event.unixMillis());
       json.writeStringField("kind", event.kind());
       json.writeStringField("node", event.nodeName());
+      json.writeStringField("disk_id", event.nodeName() == null ? null : formatId(event.diskId()));
       json.writeStringField("new_state", Objects.toString(event.state(), null));
       json.writeStringField("text", event.text());
       json.writeEndObject();
@@ -198,8 +199,7 @@ public final class StatusJson {
     json.writeStringField("rack", info.rack());
     json.writeStringField("state", health.getState(info).name());
     writePhi(json, node.getMembership().getPhi(info.diskId()));
-    json.writeBooleanField(
-        "voting", info.voting() && member != null && info.state() != NodeState.DOWN);
+    json.writeBooleanField("voting", info.voting() && health.canVote(info));
     json.writeStringField("address", info.hasAddress() ? info.address().toString() : null);
     json.writeStringField("disk_id", formatId(info.diskId()));
     json.writeBooleanField("in_ring", member != null);
@@ -226,7 +226,7 @@ public final class StatusJson {
   private long findStateStartMillis(NodeInfo info) {
     if (health.getState(info) != info.state()) {
       for (EventLog.Event event : events.reversed()) {
-        if (event.state() != null && info.name().equals(event.nodeName())) {
+        if (event.state() != null && event.diskId() == info.diskId()) {
           return event.unixMillis();
         }
       }

@@ -1,10 +1,14 @@
 package io.lumen.status;
 
+import io.lumen.membership.DataPathReport;
 import io.lumen.membership.Membership;
 import io.lumen.membership.Problem;
 import io.lumen.metrics.NodeStatistics;
+import io.lumen.ring.ReplicaSet;
 import io.lumen.routing.Directory;
 import io.lumen.storage.RecordStore;
+import java.util.OptionalLong;
+import java.util.function.Consumer;
 
 /** What a node shows of itself to operators. Call it on the node's event loop, and only read. */
 public interface StatusSource {
@@ -26,9 +30,15 @@ public interface StatusSource {
   /** Returns whether this node votes, and has kept up with its co-replicas since it began to. */
   boolean hasStarted();
 
-  /** Returns whether this node has started, and has no problem that is more than a warning. */
+  DataPathReport createDataPathReport();
+
+  /** Asks a home for its record count in {@code set}, and calls back once on the event loop. */
+  void fetchRecordCount(long diskId, ReplicaSet set, Consumer<OptionalLong> callback);
+
+  /** Returns whether this node has started, reaches a quorum, and has no problem but warnings. */
   default boolean isReady() {
     return hasStarted()
+        && !getClusterMonitor().isIsolated()
         && getMembership().getLocalProblems().getProblems().stream()
             .noneMatch(Problem::preventsReadiness);
   }

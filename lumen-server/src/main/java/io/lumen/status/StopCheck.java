@@ -9,28 +9,41 @@ import io.lumen.ring.Member;
 import io.lumen.ring.ReplicaSet;
 import io.lumen.ring.Ring;
 import java.io.IOException;
-import java.util.HashSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Whether some nodes may stop. Every partition must keep a quorum. One that loses a voter must keep
- * a quorum that can take its load: a home that is SLOW, or has yet to keep up, does not count.
+ * a quorum of homes that reach each other and can take every write that succeeds now.
  */
 public final class StopCheck implements JsonWriter {
+  private record Replica(int setIndex, long diskId) {}
+
   private final ClusterHealth health;
   private final Set<String> names;
-  private final Set<Long> affectedDiskIds = new HashSet<>();
+  private final Map<Replica, Long> recordCounts = new HashMap<>();
+  private final Map<Long, String> obstaclesByDiskId = new HashMap<>();
   private int affectedPartitionCount;
 
+  private StopCheck(ClusterHealth health, Set<String> names) {
+    this.health = health;
+    this.names = names;
+  }
+
   /**
-   * Evaluates the stop of the nodes with these names.
+   * Evaluates the stop of the nodes with these names. It calls back on the event loop.
    *
    * @throws IllegalArgumentException if there is no ring, or no node has one of the names
    */
-  public StopCheck(ClusterHealth health, Set<String> names) {
-    this.health = health;
-    this.names = names;
+  public static void evaluateStop(
+      StatusSource source, ClusterHealth health, Set<String> names, Consumer<StopCheck> callback) {
     Ring ring = health.getRing();
     if (ring == null) {
       throw new IllegalArgumentException("the node has no ring yet");
@@ -42,48 +55,138 @@ public final class StopCheck implements JsonWriter {
       throw new IllegalArgumentException(
           "the cluster has no node named '%s'".formatted(String.join("', '", unknownNames)));
     }
-    for (ReplicaSet set : ring.getReplicaSets()) {
-      if (!keepsQuorum(set)) {
-        affectedPartitionCount += ClusterHealth.countPartitions(set);
-        set.homes().forEach(home -> affectedDiskIds.add(home.diskId()));
-      }
-    }
+    var check = new StopCheck(health, names);
+    check.fetchRecordCounts(
+        source,
+        () -> {
+          ring.getReplicaSets().forEach(check::evaluateSet);
+          callback.accept(check);
+        });
   }
 
   public boolean isSafe() {
     return affectedPartitionCount == 0;
   }
 
-  private boolean keepsQuorum(ReplicaSet set) {
-    int votingMask = health.findHomeMask(set, health::canVote);
-    int stoppedMask = health.findHomeMask(set, node -> names.contains(node.name()));
-    if ((votingMask & stoppedMask) == 0) {
-      return set.isQuorum(votingMask);
+  /** Fetches the counts of the sets that refuse new keys and lose a voter; normally of none. */
+  private void fetchRecordCounts(StatusSource source, Runnable completion) {
+    // Starts at 1, so that a synchronous callback cannot complete the loop.
+    var pendingCount = new AtomicInteger(1);
+    Runnable countDown =
+        () -> {
+          if (pendingCount.decrementAndGet() == 0) {
+            completion.run();
+          }
+        };
+    for (ReplicaSet set : health.listReplicaSets()) {
+      if (losesVoter(set) && !acceptsNewKeys(set)) {
+        for (NodeInfo home : listOldVoters(set)) {
+          pendingCount.incrementAndGet();
+          source.fetchRecordCount(
+              home.diskId(),
+              set,
+              count -> {
+                count.ifPresent(
+                    it -> recordCounts.put(new Replica(set.index(), home.diskId()), it));
+                countDown.run();
+              });
+        }
+      }
     }
-    // A partition that refuses new keys already loses nothing, and needs restarts to get memory.
-    int roomMask = health.findHomeMask(set, health::acceptsNewKeys);
-    return set.isQuorum(health.findHomeMask(set, this::canTakeLoad) & ~stoppedMask)
-        && set.isQuorum(roomMask) == set.isQuorum(roomMask & ~stoppedMask);
+    countDown.run();
   }
 
-  private boolean canTakeLoad(NodeInfo node) {
-    NodeReport report = health.findReport(node);
-    Member member = health.findMember(node);
-    return health.canVote(node)
-        && node.state() != NodeState.SLOW
-        && ((report != null && report.hasStarted()) || (member != null && member.isJoining()));
+  private void evaluateSet(ReplicaSet set) {
+    int remainingMask =
+        health.findHomeMask(set, home -> !isStopped(home) && findObstacle(set, home) == null);
+    if (losesVoter(set) ? health.isConnectedQuorum(set, remainingMask) : health.isAvailable(set)) {
+      return;
+    }
+    affectedPartitionCount += ClusterHealth.countPartitions(set);
+    List<NodeInfo> homes = health.listHomes(set, health.findHomeMask(set, it -> !isStopped(it)));
+    for (NodeInfo home : homes) {
+      Optional.ofNullable(findObstacle(set, home))
+          .or(() -> describeBrokenLink(home, homes))
+          .ifPresent(obstacle -> obstaclesByDiskId.putIfAbsent(home.diskId(), obstacle));
+    }
   }
 
-  private String describeObstacle(NodeInfo node) {
-    NodeReport report = health.findReport(node);
+  private boolean isStopped(NodeInfo node) {
+    return names.contains(node.name());
+  }
+
+  private boolean losesVoter(ReplicaSet set) {
+    return health.findHomeMask(set, home -> isStopped(home) && health.canVote(home)) != 0;
+  }
+
+  private boolean acceptsNewKeys(ReplicaSet set) {
+    return set.isQuorum(health.findHomeMask(set, health::acceptsNewKeys));
+  }
+
+  private List<NodeInfo> listOldVoters(ReplicaSet set) {
+    return health.listHomes(
+        set, ReplicaSet.OLD_HOME_MASK & health.findHomeMask(set, health::canVote));
+  }
+
+  /** Returns why {@code home} cannot replace a stopped home of {@code set}, or null if it can. */
+  private @Nullable String findObstacle(ReplicaSet set, NodeInfo home) {
+    NodeReport report = health.findReport(home);
     if (report == null) {
-      return health.describeEvidence(node);
+      return health.describeEvidence(home);
     }
-    return node.problems().stream()
-        .filter(Problem::preventsReadiness)
-        .map(Problem::getCause)
+    // A partition that refuses new keys already needs restarts to get memory.
+    boolean mayBeFull = !acceptsNewKeys(set);
+    for (Problem problem : home.problems()) {
+      if (problem.preventsReadiness()
+          && !(mayBeFull && problem.getEffect() == Problem.Effect.REFUSES_NEW_KEYS)) {
+        return problem.getCause();
+      }
+    }
+    Member member = health.findMember(home);
+    if (!health.canVote(home)
+        || home.state() == NodeState.SLOW
+        || !(report.hasStarted() || (member != null && member.isJoining()))) {
+      return report.activity();
+    }
+    if (health.hasSlowCommits(home)) {
+      return "its commits are slow, so writes that need it may time out";
+    }
+    return health.acceptsNewKeys(home) || !losesVoter(set) ? null : findMissingKeys(set, home);
+  }
+
+  /**
+   * A full home refuses overwrites of the keys that it lacks. The home with the fewest records is
+   * never blocked by this rule, and its catch-up after a restart exceeds its memory limit.
+   */
+  private @Nullable String findMissingKeys(ReplicaSet set, NodeInfo fullHome) {
+    Long ownCount = recordCounts.get(new Replica(set.index(), fullHome.diskId()));
+    long otherCount = Long.MAX_VALUE;
+    for (NodeInfo home : listOldVoters(set)) {
+      Long count = recordCounts.get(new Replica(set.index(), home.diskId()));
+      if (count == null) {
+        return "it is full, and whether it lacks keys is unknown: %s sent no record count"
+            .formatted(home.name());
+      }
+      otherCount = home.diskId() == fullHome.diskId() ? otherCount : Math.min(otherCount, count);
+    }
+    if (ownCount == null) {
+      return "it is full, and still joining";
+    }
+    if (ownCount >= otherCount) {
+      return null;
+    }
+    // A catch-up cannot exceed the disk, so such a node might not vote again after a restart.
+    return "it is full and lacks keys that the other homes hold; "
+        + (fullHome.problems().contains(Problem.DISK_FULL)
+            ? "free space on its disk first"
+            : "restart it first");
+  }
+
+  private Optional<String> describeBrokenLink(NodeInfo home, List<NodeInfo> homes) {
+    return homes.stream()
+        .filter(other -> health.canVote(other) && health.isLinkBroken(home, other))
         .findFirst()
-        .orElse(report.activity());
+        .map(other -> "it does not reach %s over TCP".formatted(other.name()));
   }
 
   @Override
@@ -92,13 +195,12 @@ public final class StopCheck implements JsonWriter {
     json.writeNumberField("affected_partitions", affectedPartitionCount);
     json.writeArrayFieldStart("blocking_nodes");
     for (NodeInfo node : health.listNodes()) {
-      if (affectedDiskIds.contains(node.diskId())
-          && !names.contains(node.name())
-          && !(canTakeLoad(node) && health.acceptsNewKeys(node))) {
+      String obstacle = obstaclesByDiskId.get(node.diskId());
+      if (obstacle != null) {
         json.writeStartObject();
         json.writeStringField("name", node.name());
         json.writeStringField("state", health.getState(node).name());
-        json.writeStringField("reason", describeObstacle(node));
+        json.writeStringField("reason", obstacle);
         json.writeEndObject();
       }
     }

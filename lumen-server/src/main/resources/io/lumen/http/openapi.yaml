@@ -222,6 +222,7 @@ paths:
                         name: {type: string}
                         reachable: {type: boolean}
                         sequence: {type: string, nullable: true}
+                        deleted_sequence: {type: string, nullable: true}
         default: {$ref: "#/components/responses/Failure"}
   /v1/status:
     get:
@@ -388,14 +389,15 @@ components:
           type: object
           properties:
             healthy: {type: integer, description: Three homes vote and can store.}
-            degraded: {type: integer, description: A quorum votes.}
-            unavailable: {type: integer, description: No quorum votes.}
+            degraded: {type: integer, description: A quorum of homes that reach each other votes.}
+            unavailable: {type: integer, description: No such quorum exists.}
         full_partitions: {type: integer, description: Degraded partitions that refuse new keys.}
         cluster:
           type: object
           description: Each key and request counts once. Rates are means of the last 5 s.
           properties:
             record_count: {type: integer, format: int64}
+            counted_partitions: {type: integer, description: "With 0, record_count is unknown; below 16384, extrapolated."}
             writes_per_second: {type: integer}
             reads_per_second: {type: integer}
             failed_writes_per_second: {type: integer}
@@ -418,6 +420,7 @@ components:
               time_ms: {type: integer, format: int64}
               kind: {type: string, enum: [state, problem, ring]}
               node: {type: string, nullable: true}
+              disk_id: {type: string, nullable: true}
               new_state: {type: string, nullable: true}
               text: {type: string}
         counters: {type: object, description: The lumen_*_total counters of /metrics.}

@@ -1,11 +1,13 @@
 // Polls this node once a second, and asks for a token if the node requires one.
 
-import { renderLookup, renderPage, renderUnknownState } from './view.js';
+import { renderLookup, renderPage, renderPendingLookup, renderUnknownState } from './view.js';
 
 const POLL_INTERVAL_MILLIS = 1000;
 const REQUEST_TIMEOUT_MILLIS = 4000;
 const LOOKUP_TIMEOUT_MILLIS = 10000;
 const HISTORY_MILLIS = 300000;
+const MAX_HEADER_BYTES = 8192;
+const OVERSIZED_TOKEN_MESSAGE = `The token is too long: all headers must fit in ${MAX_HEADER_BYTES} bytes.`;
 const COUNTERS = ['writes', 'failed_writes', 'replica_writes', 'reads', 'failed_reads', 'repair_bytes', 'repair_records'];
 
 const main = document.querySelector('main');
@@ -14,32 +16,37 @@ const signInForm = document.getElementById('sign-in');
 const filterInput = document.getElementById('filter');
 let status;
 let ring;
+let ringClusterId;
 let samples = [];
+let lookupCount = 0;
 let showsAllNodes = false;
 
 class UnauthorizedError extends Error {}
 
-async function fetchResponse(path, timeoutMillis) {
+/** Sends a GET, or a POST if there is a `body`. */
+async function fetchJson(path, timeoutMillis = REQUEST_TIMEOUT_MILLIS, body = undefined) {
   const token = sessionStorage.getItem('token');
+  if (token?.length >= MAX_HEADER_BYTES) throw new UnauthorizedError(OVERSIZED_TOKEN_MESSAGE);
   const response = await fetch(path, {
+    method: body ? 'POST' : 'GET',
+    body: JSON.stringify(body),
     headers: token ? { Authorization: `Bearer ${token}` } : {},
     signal: AbortSignal.timeout(timeoutMillis),
   });
-  if (response.ok) return response;
+  if (response.ok) return response.json();
+  if (response.status === 431 && token) throw new UnauthorizedError(OVERSIZED_TOKEN_MESSAGE);
   const { error } = await response.json();
   throw response.status === 401 ? new UnauthorizedError(token ? error : '') : new Error(error);
 }
 
-async function fetchJson(path, timeoutMillis = REQUEST_TIMEOUT_MILLIS) {
-  return (await fetchResponse(path, timeoutMillis)).json();
-}
-
-async function fetchReading(encodedKey) {
-  const response = await fetchResponse(`v1/meters/${encodedKey}`, LOOKUP_TIMEOUT_MILLIS);
+/** The key is not in the path, from which a browser removes the segments "." and "..". */
+async function fetchReading(key) {
+  const { records: [record] } = await fetchJson('v1/meters:batchGet', LOOKUP_TIMEOUT_MILLIS, { keys: [{ key }] });
+  if (record === null) throw new Error('key has no reading');
   return {
-    sequence: response.headers.get('Lumen-Sequence'),
-    receivedAtMillis: 1000 * response.headers.get('Lumen-Received-At'),
-    value: new Uint8Array(await response.arrayBuffer()),
+    sequence: record.sequence,
+    receivedAtMillis: 1000 * record.received_at,
+    value: Uint8Array.from(atob(record.value_base64), (character) => character.charCodeAt(0)),
   };
 }
 
@@ -73,7 +80,10 @@ function showError(message) {
 async function refresh() {
   try {
     status = await fetchJson('v1/status');
-    if (ring?.epoch !== status.epoch) ring = await fetchJson('v1/ring');
+    if (ring?.epoch !== status.epoch || ringClusterId !== status.cluster_id) {
+      ring = await fetchJson('v1/ring');
+      ringClusterId = status.cluster_id;
+    }
     appendSamples((await fetchJson(`v1/status/history?after=${samples.at(-1)?.id ?? 0}`)).samples);
     render();
     showError('');
@@ -95,7 +105,9 @@ async function refresh() {
 signInForm.addEventListener('submit', (event) => {
   event.preventDefault();
   // Chat and word processors add quotes and invisible characters, which no token has.
-  sessionStorage.setItem('token', document.getElementById('token').value.replace(/[^!-~]|["'`]/g, ''));
+  const token = document.getElementById('token').value.replace(/[^!-~]|["'`]/g, '');
+  // A longer token is refused just the same, and could exceed the storage quota.
+  sessionStorage.setItem('token', token.slice(0, MAX_HEADER_BYTES));
   signInForm.reset();
   signInForm.hidden = true;
   refresh();
@@ -108,9 +120,11 @@ document.getElementById('show-all').addEventListener('click', () => {
 document.getElementById('lookup').addEventListener('submit', async (event) => {
   event.preventDefault();
   const key = document.getElementById('key').value;
-  const encodedKey = encodeURIComponent(key);
-  renderLookup(key, ...await Promise.allSettled(
-    [fetchReading(encodedKey), fetchJson(`v1/meters:locate?key=${encodedKey}`, LOOKUP_TIMEOUT_MILLIS)]));
+  const lookupNumber = ++lookupCount;
+  renderPendingLookup(key);
+  const results = await Promise.allSettled(
+    [fetchReading(key), fetchJson(`v1/meters:locate?key=${encodeURIComponent(key)}`, LOOKUP_TIMEOUT_MILLIS)]);
+  if (lookupNumber === lookupCount) renderLookup(key, ...results);
 });
 document.getElementById('racks').addEventListener('click', (event) => {
   const name = event.target.closest('.tile')?.dataset.name;

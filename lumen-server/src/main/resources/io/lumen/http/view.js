@@ -60,7 +60,12 @@ function describeKeys({ epoch, partitions, full_partitions: fullCount, cluster }
   if (fullCount > 0) return [`${formatShare(fullCount)} are on full nodes, which refuse new keys`, 'DOWN'];
   if (cluster.failed_writes_per_second + cluster.failed_reads_per_second > 0) return ['Requests are failing', 'DOWN'];
   if (partitions.degraded > 0) return [`All keys are available; ${formatShare(partitions.degraded)} are degraded`, 'BUSY'];
-  return ['All keys have three healthy copies', 'ALIVE'];
+  return ['All keys have three healthy homes', 'ALIVE'];
+}
+
+function formatKeyCount({ record_count: recordCount, counted_partitions: countedCount }) {
+  if (countedCount === 0) return 'unknown';
+  return `${countedCount < PARTITION_COUNT ? 'about ' : ''}${formatCount(recordCount)}`;
 }
 
 function renderHeadline(text, className) {
@@ -89,13 +94,18 @@ function renderOverview(status, nodes) {
   document.getElementById('summary').className = abnormalStates.at(-1) ?? '';
   setContent('identity', `Served by ${status.name} · cluster ${status.cluster_id ?? 'none'}`);
   setContent('totals',
-    createValue(formatCount(cluster.record_count), 'keys'),
+    createValue(formatKeyCount(cluster), 'keys'),
     createValue(formatNumber(cluster.writes_per_second), 'writes/s'),
     createValue(formatNumber(cluster.reads_per_second), 'reads/s'),
     createValue(formatNumber(failedCount), 'failures/s', failedCount > 0 ? 'DOWN' : ''),
     createValue(formatCount(partitions.healthy), 'healthy partitions', partitions.healthy > 0 ? 'ALIVE' : ''),
     createValue(formatCount(partitions.degraded), 'degraded', partitions.degraded > 0 ? 'BUSY' : ''),
     createValue(formatCount(partitions.unavailable), 'unavailable', partitions.unavailable > 0 ? 'DOWN' : ''));
+}
+
+function countIncomingPartitions(ring, node) {
+  return ring.replica_sets.filter((set) => set.incoming_homes.includes(node.disk_id))
+    .flatMap((set) => set.ranges).reduce((sum, [first, last]) => sum + last - first + 1, 0);
 }
 
 /** Shows each problem with its remedy, and the progress of a ring change and of catch-ups. */
@@ -114,10 +124,13 @@ function renderNotices(status, ring, nodesByDiskId) {
       createElement('progress', { value: copiedCount, max: Math.max(1, incoming.length) })));
   }
   for (const node of status.nodes.filter((each) => each.activity && (each.pending_partitions > 0 || !each.voting))) {
-    const doneCount = node.partition_count - node.pending_partitions;
+    // A voting node is caught up on its old partitions, so it copies only the incoming ones.
+    const totalCount = Math.max(node.pending_partitions,
+      (node.voting && countIncomingPartitions(ring, node)) || node.partition_count);
+    const doneCount = totalCount - node.pending_partitions;
     notices.push(createNotice(node.name, node.activity, node.pending_partitions > 0 ? [
-      `; ${formatCount(doneCount)} of ${formatCount(node.partition_count)} partitions done.`,
-      createElement('progress', { value: doneCount, max: node.partition_count })] : []));
+      `; ${formatCount(doneCount)} of ${formatCount(totalCount)} partitions done.`,
+      createElement('progress', { value: doneCount, max: totalCount })] : []));
   }
   setContent('notices', notices);
   document.getElementById('notices').hidden = notices.length === 0;
@@ -184,7 +197,8 @@ function renderTable(status, matchingNodes, timeWindow, showsAllNodes) {
     + (isLong ? 2 * eventsByName.has(node.name) + (node.phi != null) : 0);
   const nodes = matchingNodes.toSorted((left, right) => computePriority(right) - computePriority(left))
     .slice(0, showsAllNodes ? undefined : MAX_TABLE_ROWS);
-  setContent('nodes', nodes.map((node) => createRow(node, eventsByName.get(node.name) ?? [], timeWindow)));
+  const eventsByDiskId = Map.groupBy([...eventsByName.values()].flat(), (event) => event.disk_id);
+  setContent('nodes', nodes.map((node) => createRow(node, eventsByDiskId.get(node.disk_id) ?? [], timeWindow)));
   setContent('timeline-heading', `State and phi, last ${formatDuration(timeWindow.millis)}`);
   setContent('node-count',
     `Showing ${formatCount(nodes.length)} of ${formatCount(matchingNodes.length)} nodes, problems first. `,
@@ -192,21 +206,37 @@ function renderTable(status, matchingNodes, timeWindow, showsAllNodes) {
   document.getElementById('show-all').hidden = nodes.length === matchingNodes.length;
 }
 
-/** Returns the value as text if it is printable UTF-8, and else in hexadecimal. */
+const escapeNonAscii = (bytes) => Array.from(bytes, (byte) => (byte >= 0x20 && byte <= 0x7e && byte !== 0x5c
+  ? String.fromCharCode(byte) : `\\x${byte.toString(16).padStart(2, '0')}`)).join('');
+const escapeText = (text) => text.replace(/[\p{Cc}\p{Cf}\\]/gu, (match) => escapeNonAscii(new TextEncoder().encode(match)));
+
+/** Returns the value as `lumen get` prints it, with unprintable bytes and backslashes as \xNN. */
 function formatValue(bytes) {
-  const text = new TextDecoder().decode(bytes);
-  return /[\0-\x08\x0e-\x1f\ufffd]/.test(text)
-    ? `hex ${[...bytes].map((byte) => byte.toString(16).padStart(2, '0')).join(' ')}` : text;
+  try {
+    return escapeText(new TextDecoder('utf-8', { fatal: true, ignoreBOM: true }).decode(bytes));
+  } catch {
+    return escapeNonAscii(bytes);
+  }
+}
+
+const createKeyLine = (key, text) => createElement('p', {}, createElement('b', {}, `${escapeText(key)}: `), text);
+
+function describeHome(home) {
+  if (!home.reachable) return 'is unreachable';
+  return `has ${home.sequence ?? (home.deleted_sequence == null ? 'nothing' : `deleted up to ${home.deleted_sequence}`)}`;
+}
+
+export function renderPendingLookup(key) {
+  setContent('reading', createKeyLine(key, 'looking up…'));
 }
 
 /** Shows the settled promises of a key's quorum read and of its homes. */
 export function renderLookup(key, read, location) {
   const { sequence, receivedAtMillis, value } = read.value ?? {};
   const received = receivedAtMillis ? `, received ${formatTime(receivedAtMillis)}` : '';
-  const homes = location.value?.homes.map((home) =>
-    `${home.name} ${home.reachable ? `has ${home.sequence ?? 'nothing'}` : 'is unreachable'}`);
+  const homes = location.value?.homes.map((home) => `${home.name} ${describeHome(home)}`);
   setContent('reading',
-    createElement('p', {}, createElement('b', {}, `${key}: `), read.reason?.message ?? `sequence ${sequence}${received}`),
+    createKeyLine(key, read.reason?.message ?? `sequence ${sequence}${received}`),
     value ? createElement('pre', {}, formatValue(value)) : [],
     createElement('p', { class: 'muted' }, homes?.join(' · ') ?? location.reason.message));
 }

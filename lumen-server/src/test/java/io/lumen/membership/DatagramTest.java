@@ -156,7 +156,11 @@ class DatagramTest {
             random.nextInt(Partitions.COUNT + 1),
             usage,
             createTotals(random),
-            random.longs(pausedCount).boxed().toList()));
+            random.longs(pausedCount).boxed().toList(),
+            pausedCount % 2 == 1
+                ? null
+                : new DataPathReport(
+                    random.nextBoolean(), random.longs(pausedCount).boxed().toList())));
   }
 
   private static SyncRequest createSyncRequest(RandomGenerator random) {

@@ -96,6 +96,18 @@ class CredentialsWriterTest {
   }
 
   @Test
+  void nodeRefusesToStartWithACertificateOfAnotherAuthority(@TempDir Path other) throws Exception {
+    createWriter(other).createCluster();
+    for (String name : List.of("node.crt", "node.key")) {
+      Files.copy(other.resolve(name), directory.resolve(name), StandardCopyOption.REPLACE_EXISTING);
+    }
+
+    assertThatThrownBy(() -> AccessControl.load(directory, false))
+        .isInstanceOf(IllegalArgumentException.class)
+        .hasMessageContainingAll("node.crt", "be signed by ca.crt");
+  }
+
+  @Test
   void nodeAcceptsEveryLineOfATokenFile() throws Exception {
     Files.writeString(
         directory.resolve("read.token"),

@@ -53,6 +53,9 @@ class LargeStatusPageIT {
   /** Edits each response of /v1/status. */
   private volatile Consumer<ObjectNode> statusEditor = _ -> {};
 
+  /** Edits each response of /v1/ring. */
+  private volatile Consumer<ObjectNode> ringEditor = _ -> {};
+
   LargeStatusPageIT() throws IOException {}
 
   @BeforeEach
@@ -134,6 +137,40 @@ class LargeStatusPageIT {
   }
 
   @Test
+  void countsOnlyTheIncomingPartitionsInTheProgressOfACopy() {
+    ringEditor =
+        json -> {
+          ObjectNode set = json.withArrayProperty("replica_sets").addObject();
+          set.set("homes", json.at("/replica_sets/0/homes"));
+          set.putArray("incoming_homes").add(HexFormat.of().toHexDigits(members.get(20).diskId()));
+          set.putArray("ranges").addArray().add(100).add(109);
+          json.put("epoch", 2);
+        };
+    statusEditor =
+        status -> status.put("epoch", 2).put("ring_kind", "JOINT").put("moving_partitions", 10);
+
+    BROWSER.waitForText("#notices", "Ring change");
+
+    assertThat(BROWSER.getText("#notices"))
+        .contains("node-20: catching up; 0 of 10 partitions done");
+  }
+
+  @Test
+  void fetchesTheRingOfARecreatedClusterWithTheSameEpoch() {
+    assertThat(BROWSER.getText("#ring-caption")).contains("rack-0, rack-1, rack-2");
+    ringEditor =
+        json -> {
+          ArrayNode homes = json.withArray("/replica_sets/0/homes");
+          homes.add(homes.remove(0));
+        };
+    statusEditor = status -> status.put("cluster_id", "fedcba9876543210");
+
+    BROWSER.waitForText("#identity", "fedcba9876543210");
+
+    assertThat(BROWSER.getText("#ring-caption")).contains("rack-1, rack-2, rack-0");
+  }
+
+  @Test
   void keepsFocusAndSelectionThroughARefresh() {
     BROWSER.enterText(".tile[data-name=node-99]", "");
     assertThat(BROWSER.countElements("#nodes tr")).isEqualTo(1);
@@ -165,7 +202,7 @@ class LargeStatusPageIT {
     byte[] body =
         switch (path) {
           case "/v1/status" -> mapper.writeValueAsBytes(createStatus());
-          case "/v1/ring" -> JsonWriter.encodeObject(new RingJson(ring));
+          case "/v1/ring" -> mapper.writeValueAsBytes(createRing());
           case "/v1/status/history" ->
               mapper.writeValueAsBytes(createHistory(isFirstPoll ? SAMPLE_COUNT : 0));
           default -> readResource(exchange, path.equals("/") ? "index.html" : path.substring(1));
@@ -198,6 +235,12 @@ class LargeStatusPageIT {
     return node.put("state", state)
         .put("phi", nodeIndex > 0 && nodeIndex < 9 ? phi : null)
         .put("evidence", "synthetic evidence for " + state);
+  }
+
+  private ObjectNode createRing() throws IOException {
+    var json = (ObjectNode) mapper.readTree(JsonWriter.encodeObject(new RingJson(ring)));
+    ringEditor.accept(json);
+    return json;
   }
 
   private ObjectNode createStatus() {

@@ -103,6 +103,25 @@ class MonitoringIT {
   }
 
   @Test
+  void statusPageAsksAgainAfterAnOversizedToken() {
+    try (var browser = new Browser()) {
+      browser.openPage(http.baseUrl() + "/");
+      // The first length exceeds the limit on headers only together with the other headers.
+      for (int length : List.of(8_100, 1 << 20)) {
+        browser.waitForText("#sign-in", "requires a token");
+        browser.runScript("return !(document.getElementById('error').textContent = '')");
+        browser.runScript(
+            "return (document.getElementById('token').value = 'x'.repeat(arguments[0])).length",
+            length);
+        browser.clickElement("#sign-in button");
+        browser.waitForText("#error", "too long");
+      }
+      browser.enterText("#token", readToken);
+      browser.waitForText("#summary", "of 3 nodes voting");
+    }
+  }
+
+  @Test
   void statusPageWorksWithAReadTokenAndExplainsAFailure() throws Exception {
     try (var browser = new Browser()) {
       browser.openPage(http.baseUrl() + "/");

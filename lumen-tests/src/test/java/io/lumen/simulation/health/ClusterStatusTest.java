@@ -90,6 +90,21 @@ class ClusterStatusTest {
   }
 
   @Test
+  void returnOfAnEvictedNodeIsAnEvent() {
+    var monitored = new MonitoredCluster(9, 0);
+    SimulatedNode evicted = monitored.nodes.getFirst();
+    evicted.kill();
+    monitored.runSeconds(330);
+    evicted.start();
+    monitored.runSeconds(30);
+
+    JsonNode events = monitored.fetchStatus(monitored.nodes.getLast()).path("events");
+
+    assertThat(String.join("\n", events.findValuesAsText("text")))
+        .containsSubsequence(evicted + " is DOWN", evicted + " was evicted", evicted + " is ALIVE");
+  }
+
+  @Test
   void slowNodeIsEvictedAndThenNoLongerReportsMissedCopies() {
     var monitored = new MonitoredCluster(6, 4_000);
     SimulatedNode slow = monitored.nodes.getFirst();

@@ -19,8 +19,9 @@ import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
-import java.util.function.Function;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -104,7 +105,11 @@ final class MonitoredCluster {
   }
 
   JsonNode fetchStatus(SimulatedNode source) {
-    byte[] json = runSurvey(source, health -> StatusJson.encodeStatus(source.getNode(), health));
+    byte[] json =
+        runSurvey(
+            source,
+            (health, callback) ->
+                callback.accept(StatusJson.encodeStatus(source.getNode(), health)));
     try {
       return new ObjectMapper().readTree(json);
     } catch (IOException e) {
@@ -114,16 +119,21 @@ final class MonitoredCluster {
 
   boolean checkStop(SimulatedNode source, SimulatedNode... stopped) {
     Set<String> names = Stream.of(stopped).map(SimulatedNode::getName).collect(Collectors.toSet());
-    return runSurvey(source, health -> new StopCheck(health, names).isSafe());
+    StopCheck check =
+        runSurvey(
+            source,
+            (health, callback) ->
+                StopCheck.evaluateStop(source.getNode(), health, names, callback));
+    return check.isSafe();
   }
 
-  private <T> T runSurvey(SimulatedNode source, Function<ClusterHealth, T> reader) {
+  private <T> T runSurvey(SimulatedNode source, BiConsumer<ClusterHealth, Consumer<T>> reader) {
     var result = new CompletableFuture<T>();
     ClusterMonitor monitor = source.getNode().getClusterMonitor();
     source
         .getContext()
         .scheduler
-        .execute(() -> monitor.surveyHealth(health -> result.complete(reader.apply(health))));
+        .execute(() -> monitor.surveyHealth(health -> reader.accept(health, result::complete)));
     return cluster.join(result);
   }
 
