@@ -112,22 +112,27 @@ public final class ClusterMonitor {
     surveyCallbacks.add(callback);
   }
 
-  /** Counts the keys by a survey. It fails if the answering nodes do not cover every partition. */
+  /** Counts the keys by a survey. It fails unless every partition has a quorum and is counted. */
   public CompletableFuture<Long> countKeys() {
     var surveyed = new CompletableFuture<ClusterHealth>();
     surveyHealth(surveyed::complete);
-    return surveyed
-        .thenApply(ClusterHealth::computeTotals)
-        .thenApply(
-            totals -> {
-              if (totals.partitionCount() != Partitions.COUNT) {
-                throw new LumenException(
-                    Outcome.UNAVAILABLE,
-                    "the answering nodes counted %d of %d partitions"
-                        .formatted(totals.partitionCount(), Partitions.COUNT));
-              }
-              return totals.recordCount();
-            });
+    return surveyed.thenApply(
+        health -> {
+          int unavailableCount = health.computePartitionCounts().unavailableCount();
+          if (unavailableCount > 0) {
+            throw new LumenException(
+                Outcome.UNAVAILABLE,
+                "%d of %d partitions have no quorum".formatted(unavailableCount, Partitions.COUNT));
+          }
+          ClusterTotals totals = health.computeTotals();
+          if (totals.partitionCount() != Partitions.COUNT) {
+            throw new LumenException(
+                Outcome.UNAVAILABLE,
+                "the answering nodes counted %d of %d partitions"
+                    .formatted(totals.partitionCount(), Partitions.COUNT));
+          }
+          return totals.recordCount();
+        });
   }
 
   public NodeReport createReport() {
