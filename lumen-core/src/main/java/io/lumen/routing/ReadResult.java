@@ -3,6 +3,7 @@ package io.lumen.routing;
 import io.lumen.client.LumenException;
 import io.lumen.client.RecordList;
 import io.lumen.protocol.KeyVersion;
+import io.lumen.protocol.Outcome;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -15,6 +16,13 @@ import org.jspecify.annotations.Nullable;
 public record ReadResult(RecordList records, Map<Integer, LumenException> failures) {
   /** The highest {@link RouterConfig#maxResultBytes}, and that of every client. */
   public static final int MAX_BYTES = 32 << 20;
+
+  /** Creates the failure of a read whose result exceeds {@code maxResultBytes}. */
+  public static LumenException createSizeFailure(int maxResultBytes) {
+    return new LumenException(
+        Outcome.OVERLOADED,
+        "the result exceeds %d bytes; read fewer keys in one request".formatted(maxResultBytes));
+  }
 
   /** Returns the first failure among the keys at {@code [firstIndex, endIndex)}, or null. */
   public @Nullable LumenException findFailure(int firstIndex, int endIndex) {

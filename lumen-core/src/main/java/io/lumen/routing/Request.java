@@ -219,10 +219,28 @@ abstract sealed class Request {
     private @Nullable LumenException lastFailure;
     private int releasedBytes;
 
+    /** Null unless this read is relayed; the others reserve their results before they start. */
+    private @Nullable ResultQuota quota;
+
+    private int chargedBytes;
+
     Read(RecordList keys, Origin origin, long startNanos, long timeoutNanos, int maxResultBytes) {
       super(keys, origin, startNanos, timeoutNanos);
       this.maxResultBytes = maxResultBytes;
       result = RecordList.createPooled(keys.size(), keys.size() * TYPICAL_RECORD_BYTES);
+    }
+
+    /** Charges the result to {@code resultQuota} until {@link #releaseRecords}. */
+    void setQuota(ResultQuota resultQuota) {
+      quota = resultQuota;
+    }
+
+    private void updateQuota() {
+      if (quota != null) {
+        int capacity = result.getBuffer().capacity();
+        quota.addBytes(capacity - chargedBytes);
+        chargedBytes = capacity;
+      }
     }
 
     ReadResult getResult() {
@@ -238,6 +256,7 @@ abstract sealed class Request {
     void releaseRecords() {
       releasedBytes += result.getByteCount();
       result.release();
+      updateQuota();
     }
 
     void setResult(int index, ByteBuffer source, int offset) {
@@ -248,7 +267,13 @@ abstract sealed class Request {
       int size = Records.getSize(source, offset);
       if (size > result.getBuffer().capacity() - result.getByteCount()) {
         // The other records are probably as large; doubling would copy the result once more.
-        result.ensureSpace(Math.min(getRemainingCount() * size, maxResultBytes / 8));
+        int spaceBytes = Math.max(size, Math.min(getRemainingCount() * size, maxResultBytes / 8));
+        if (quota != null && !quota.hasRoom(result.getByteCount() + spaceBytes)) {
+          finishRecord(index, Outcome.OVERLOADED);
+          return;
+        }
+        result.ensureSpace(spaceBytes);
+        updateQuota();
       }
       result.set(index, source, offset);
       countRecord(index);
@@ -271,10 +296,7 @@ abstract sealed class Request {
       if (lastFailure == null || lastFailure.getOutcome() != outcome) {
         lastFailure =
             outcome == Outcome.OVERLOADED && isTooLarge()
-                ? new LumenException(
-                    outcome,
-                    "the result exceeds %d bytes; read fewer keys in one request"
-                        .formatted(maxResultBytes))
+                ? ReadResult.createSizeFailure(maxResultBytes)
                 : new LumenException(outcome);
       }
       failures.put(index, lastFailure);

@@ -53,6 +53,7 @@ public final class Router {
   private final RequestShrinker shrinker;
   private final PlainOperations plainOperations = new UncountedOperations();
   private final RecordLifeCycle lifeCycle;
+  private final ResultQuota relayedResultQuota;
   private int pendingCount;
 
   /** The requests since the last flush, and those of that flush. */
@@ -64,6 +65,7 @@ public final class Router {
     this.environment = environment;
     this.config = config;
     scheduler = environment.scheduler();
+    relayedResultQuota = new ResultQuota(2L * config.maxResultBytes());
     dispatcher = new Dispatcher(environment, config);
     shrinker = new RequestShrinker(scheduler, dispatcher.getBacklog(true));
     lifeCycle = new RecordLifeCycle(environment, config.timeoutNanos(), plainOperations);
@@ -159,6 +161,9 @@ public final class Router {
             ? new Request.Write(
                 records, new Outcome[records.size()], origin, nowNanos, timeoutNanos)
             : new Request.Read(records, origin, nowNanos, timeoutNanos, maxResultBytes);
+    if (origin == Request.Origin.RELAYED && request instanceof Request.Read read) {
+      read.setQuota(relayedResultQuota);
+    }
     var answer = new ForwardedAnswer(request);
     submit(
         request,

@@ -63,6 +63,28 @@ class ForwardedAnswerTest {
     assertThat(source.getRemainder()).isEqualTo(stored.getBuffer().slice(0, stored.getByteCount()));
   }
 
+  @Test
+  void relayedReadsShareAQuotaUntilTheirResultsAreTaken() {
+    var quota = new ResultQuota(100_000);
+    Request.Read first = readLargeRecord(quota);
+
+    assertThat(first.findForwardedOutcome(0)).isEqualTo(Outcome.SAVED);
+    assertThat(readLargeRecord(quota).findForwardedOutcome(0)).isEqualTo(Outcome.OVERLOADED);
+
+    new ForwardedAnswer(first).takeResults().release();
+    assertThat(quota.hasRoom(100_000)).isTrue();
+    assertThat(readLargeRecord(quota).findForwardedOutcome(0)).isEqualTo(Outcome.SAVED);
+  }
+
+  private static Request.Read readLargeRecord(ResultQuota quota) {
+    byte[] key = {1};
+    var request =
+        new Request.Read(new RecordList().addKey(key), Request.Origin.RELAYED, 0, 1, 1 << 20);
+    request.setQuota(quota);
+    request.setResult(0, new RecordList().add(key, 7, new byte[60_000]).getBuffer(), 0);
+    return request;
+  }
+
   private static void takeReply(ForwardedAnswer answer, int count, Map<Integer, Outcome> outcomes) {
     var source = new ByteSource(answer.takeResults().toBuffer());
     for (int index = 0; index < count; index++) {

@@ -20,8 +20,11 @@ public final class Quota {
   /** The set index of a request whose keys may belong to several replica sets. */
   public static final int MIXED_SETS = -1;
 
+  /** The set index of a request for no keys, such as one for the node's status. */
+  public static final int NO_SET = -2;
+
   /** Covers one record of the largest size, in every encoding. */
-  static final int SMALL_REQUEST_BYTES = 128 << 10;
+  public static final int SMALL_REQUEST_BYTES = 128 << 10;
 
   private final long smallLimitBytes;
   private final long sharedLimitBytes;

@@ -174,6 +174,7 @@ public final class RecordGateway {
     private final SocketQuota.Share socket;
     private final Channel channel;
     private long unsentBytes;
+    private long pinnedInputBytes;
 
     /** The output's length in tick {@link #markTick}; the mark moves on when that much is sent. */
     private long markOffset;
@@ -238,6 +239,17 @@ public final class RecordGateway {
     }
 
     /**
+     * Records how much of the input belongs to a request in progress. That part stays charged after
+     * the channel has closed, until the next call.
+     */
+    public void setPinnedInputBytes(long byteCount) {
+      pinnedInputBytes = byteCount;
+      if (isClosed) {
+        input.setHeldBytes(byteCount);
+      }
+    }
+
+    /**
      * Records the bytes of all replies so far, and how many of them the socket has taken. The call
      * may close any channel, this one too.
      */
@@ -291,7 +303,7 @@ public final class RecordGateway {
         isClosed = true;
         accountCount--;
         socket.release();
-        input.setHeldBytes(0);
+        input.setHeldBytes(pinnedInputBytes);
         setUnsentBytes(0);
         writes.cancelWait();
         reads.cancelWait();

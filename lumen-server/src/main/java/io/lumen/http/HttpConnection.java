@@ -1,5 +1,6 @@
 package io.lumen.http;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -19,7 +20,6 @@ import io.netty.handler.codec.http.HttpContent;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpObject;
 import io.netty.handler.codec.http.HttpRequest;
-import io.netty.handler.codec.http.HttpRequestDecoder;
 import io.netty.handler.codec.http.HttpResponseEncoder;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpUtil;
@@ -30,6 +30,7 @@ import io.netty.util.ReferenceCountUtil;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -38,7 +39,8 @@ import org.jspecify.annotations.Nullable;
  * are answered in order, and a client that does not read holds one response at most.
  *
  * <p>Invariant: every state has a deadline, which only a wait for the gateway suspends, and the
- * socket is not read while input is queued.
+ * socket is not read while input is queued. Every complete request ends in {@link #sendResponse},
+ * also on a closed connection, and its memory is charged until then.
  */
 @SuppressWarnings("FutureReturnValueIgnored") // A failed write or close ends in channelInactive.
 final class HttpConnection extends ChannelInboundHandlerAdapter {
@@ -66,6 +68,16 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   /** The request that is being received. */
   private record Exchange(HttpRequest head, String path, Route route, RequestBody body) {}
 
+  /** What a response depends on. A request in flight keeps this instead of its uncharged head. */
+  private record ResponseFormat(HttpVersion version, boolean isKeepAlive, boolean hasBody) {
+    ResponseFormat(HttpRequest head) {
+      this(
+          head.protocolVersion(),
+          HttpUtil.isKeepAlive(head),
+          !head.method().equals(HttpMethod.HEAD));
+    }
+  }
+
   private final Channel channel;
   private final Scheduler scheduler;
   private final BiFunction<HttpRequest, String, Route> routeSelector;
@@ -73,6 +85,11 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   private final RequestAdmission admission = new RequestAdmission();
   private final InputQueue input = new InputQueue(this::processInput);
   private final Queue<Object> decodedInput = new ArrayDeque<>();
+
+  /** A timer cannot be cancelled, so it reaches the connection only through this reference. */
+  private final AtomicReference<Runnable> deadlineCheck =
+      new AtomicReference<>(this::checkDeadline);
+
   private @Nullable Exchange exchange;
   private State state = State.RECEIVING;
   private long deadlineNanos;
@@ -94,12 +111,12 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     this.routeSelector = routeSelector;
     account = gateway.openAccount(channel, this::resume);
     enterState(State.IDLE);
-    scheduler.schedule(MAX_CHECK_INTERVAL_NANOS, this::checkDeadline);
+    scheduleDeadlineCheck(MAX_CHECK_INTERVAL_NANOS);
   }
 
   /** Adds the input queue, the HTTP codec and this handler to the channel's pipeline. */
   void addHandlers() {
-    channel.pipeline().addLast(input, new HttpRequestDecoder(), new HttpResponseEncoder(), this);
+    channel.pipeline().addLast(input, new RequestDecoder(), new HttpResponseEncoder(), this);
   }
 
   @Override
@@ -124,7 +141,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
       } else if (state == State.IDLE) {
         enterState(State.RECEIVING);
       } else if (decodedInput.isEmpty()) {
-        input.decodeSlice();
+        input.decodeSlice(exchange == null ? 0 : exchange.body().getMissingBytes());
       } else {
         processMessage((HttpObject) decodedInput.remove());
       }
@@ -208,21 +225,22 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
       HttpRequest head = current.head();
       var request =
           new Route.Request(head, current.path(), current.body().getBytes(), account, admission);
+      var format = new ResponseFormat(head);
       exchange = null;
+      account.setPinnedInputBytes(bodyCapacity);
       enterState(State.RESPONDING);
       Failures.requireSuccess(
           CompletableFuture.completedFuture(request)
               .thenCompose(current.route().handler())
               .exceptionally(Response::forFailure)
-              .thenAcceptAsync(response -> sendResponse(head, response), channel.eventLoop()));
+              .thenAcceptAsync(response -> sendResponse(format, response), channel.eventLoop()));
     }
   }
 
-  private void sendResponse(HttpRequest head, Response response) {
+  private void sendResponse(ResponseFormat format, Response response) {
     FullHttpResponse message = response.getMessage();
-    boolean isKeepAlive = HttpUtil.isKeepAlive(head);
-    HttpUtil.setKeepAlive(message.headers(), head.protocolVersion(), isKeepAlive);
-    if (head.method().equals(HttpMethod.HEAD)) {
+    HttpUtil.setKeepAlive(message.headers(), format.version(), format.isKeepAlive());
+    if (!format.hasBody()) {
       message.content().clear();
     }
     deadlineNanos += message.content().readableBytes() * NANOS_PER_BODY_BYTE;
@@ -236,7 +254,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     write.addListener(
         written -> {
           account.setOutputBytes(writtenByteCount, writtenByteCount);
-          if (isKeepAlive && written.isSuccess()) {
+          if (format.isKeepAlive() && written.isSuccess()) {
             enterState(State.IDLE);
             processInput();
           } else {
@@ -247,6 +265,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
 
   private void releaseRequest() {
     bodyCapacity = 0;
+    account.setPinnedInputBytes(0);
     account.setInputBytes(input.getCapacity());
     account.writes.shrinkTo(0);
     account.reads.shrinkTo(0);
@@ -273,6 +292,11 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     deadlineNanos = scheduler.getNanos() + next.timeoutNanos;
   }
 
+  private void scheduleDeadlineCheck(long delayNanos) {
+    AtomicReference<Runnable> check = deadlineCheck;
+    scheduler.schedule(delayNanos, () -> requireNonNull(check.get()).run());
+  }
+
   private void checkDeadline() {
     if (!channel.isOpen()) {
       return;
@@ -280,7 +304,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     long remainingNanos =
         account.isWaiting() ? Long.MAX_VALUE : deadlineNanos - scheduler.getNanos();
     long delayNanos = remainingNanos > 0 ? remainingNanos : State.DRAINING.timeoutNanos;
-    scheduler.schedule(Math.min(delayNanos, MAX_CHECK_INTERVAL_NANOS), this::checkDeadline);
+    scheduleDeadlineCheck(Math.min(delayNanos, MAX_CHECK_INTERVAL_NANOS));
     if (remainingNanos > 0) {
       return;
     }
@@ -295,6 +319,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
 
   @Override
   public void channelInactive(ChannelHandlerContext context) {
+    deadlineCheck.set(() -> {});
     admission.close();
     exchange = null;
     discardInput();

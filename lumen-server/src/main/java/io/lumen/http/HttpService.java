@@ -57,7 +57,7 @@ public final class HttpService {
   /** Creates the routes at the first request, so that an unused port loads no HTTP classes. */
   private List<Route> getRoutes() {
     if (routes == null) {
-      // Each connection has one task at most, which bounds the queue.
+      // Each task's request is charged to a quota until it has ended, which bounds the queue.
       var threadFactory = new DefaultThreadFactory("lumen-http-worker", true);
       Executor worker =
           new ThreadPoolExecutor(

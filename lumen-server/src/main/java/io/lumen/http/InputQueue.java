@@ -14,7 +14,10 @@ import org.jspecify.annotations.Nullable;
  * Decoded requests take about 30 times the memory of their bytes, so a pipeline waits undecoded.
  */
 final class InputQueue extends ChannelInboundHandlerAdapter {
-  private static final int SLICE_BYTES = 4 << 10;
+  /** No quota counts the requests of a decoded slice, so they must fit in a connection's share. */
+  private static final int MIN_SLICE_BYTES = 512;
+
+  private static final int MAX_SLICE_BYTES = 4 << 10;
 
   private final Queue<ByteBuf> buffers = new ArrayDeque<>();
   private final Runnable listener;
@@ -41,12 +44,17 @@ final class InputQueue extends ChannelInboundHandlerAdapter {
     return isShutDown;
   }
 
-  /** Passes one slice to the decoder. The queue must not be empty. */
-  void decodeSlice() {
+  /**
+   * Passes one slice to the decoder. The queue must not be empty.
+   *
+   * @param bodyBytes how many of the next bytes are known to belong to a body
+   */
+  void decodeSlice(long bodyBytes) {
+    int sliceBytes = Math.clamp(bodyBytes, MIN_SLICE_BYTES, MAX_SLICE_BYTES);
     ByteBuf buffer = buffers.element();
-    boolean isLastSlice = buffer.readableBytes() <= SLICE_BYTES;
+    boolean isLastSlice = buffer.readableBytes() <= sliceBytes;
     capacity -= isLastSlice ? buffer.capacity() : 0;
-    ByteBuf slice = isLastSlice ? buffers.remove() : buffer.readRetainedSlice(SLICE_BYTES);
+    ByteBuf slice = isLastSlice ? buffers.remove() : buffer.readRetainedSlice(sliceBytes);
     Objects.requireNonNull(context).fireChannelRead(slice);
   }
 

@@ -4,6 +4,7 @@ import static io.netty.handler.codec.http.HttpMethod.GET;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import io.lumen.gateway.Quota;
 import io.lumen.http.Route.Request;
 import io.lumen.metrics.Metric;
 import io.lumen.metrics.ProcessMetrics;
@@ -25,12 +26,16 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.Function;
 
 /** The endpoints for operators: status, readiness, metrics and the static files. */
 final class OperatorApi {
   private static final String SCRIPT_TYPE = "text/javascript; charset=utf-8";
   private static final String CONTENT_SECURITY_POLICY =
       "default-src 'self'; img-src data:; base-uri 'none'; form-action 'none'; frame-ancestors 'none'";
+
+  /** An estimate of what each node adds to the status, the history or the ring. */
+  private static final long RESPONSE_BYTES_PER_NODE = 2 << 10;
 
   private final StatusSource node;
   private final StatusHistory history;
@@ -44,18 +49,42 @@ final class OperatorApi {
 
   List<Route> createRoutes() {
     return List.of(
-        new Route(GET, "/v1/status", Role.READ, 0, this::getStatus),
+        createClusterRoute("/v1/status", this::getStatus),
         new Route(GET, "/health/ready", Role.NONE, 0, request -> completedFuture(getReadiness())),
         new Route(GET, "/health/live", Role.NONE, 0, request -> completedFuture(getLiveness())),
-        new Route(GET, "/metrics", Role.READ, 0, request -> getMetrics()),
-        new Route(GET, "/v1/status/history", Role.READ, 0, this::getHistory),
-        new Route(GET, "/v1/ring", Role.READ, 0, this::getRing),
+        new Route(
+            GET,
+            "/metrics",
+            Role.READ,
+            0,
+            request -> reserveResponse(request, 0).thenCompose(_ -> getMetrics())),
+        createClusterRoute("/v1/status/history", this::getHistory),
+        createClusterRoute("/v1/ring", this::getRing),
         createFileRoute("/", "index.html", "text/html; charset=utf-8"),
         createFileRoute("/status.css", "status.css", "text/css; charset=utf-8"),
         createFileRoute("/status.js", "status.js", SCRIPT_TYPE),
         createFileRoute("/view.js", "view.js", SCRIPT_TYPE),
         createFileRoute("/graphics.js", "graphics.js", SCRIPT_TYPE),
         createFileRoute("/v1/openapi.yaml", "openapi.yaml", "application/yaml"));
+  }
+
+  /** Creates a route whose response grows with the number of nodes. */
+  private Route createClusterRoute(
+      String path, Function<Request, CompletableFuture<Response>> handler) {
+    return new Route(
+        GET,
+        path,
+        Role.READ,
+        0,
+        request ->
+            reserveResponse(request, node.getMembership().getView().getNodes().size())
+                .thenCompose(_ -> handler.apply(request)));
+  }
+
+  /** A request that waits for the worker or a survey can outlive its connection. */
+  private static CompletableFuture<Boolean> reserveResponse(Request request, int nodeCount) {
+    long byteCount = Math.max(Quota.SMALL_REQUEST_BYTES, nodeCount * RESPONSE_BYTES_PER_NODE);
+    return request.admission().acquire(request.account().reads, byteCount, Quota.NO_SET);
   }
 
   private CompletableFuture<Response> getStatus(Request request) {
@@ -112,7 +141,8 @@ final class OperatorApi {
         Role.NONE,
         0,
         request ->
-            CompletableFuture.supplyAsync(() -> readFile(resourceName, contentType), worker));
+            reserveResponse(request, 0)
+                .thenApplyAsync(_ -> readFile(resourceName, contentType), worker));
   }
 
   private static Response readFile(String resourceName, String contentType) {

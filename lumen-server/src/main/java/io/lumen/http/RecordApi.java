@@ -265,6 +265,7 @@ final class RecordApi {
       Request request, Function<ByteSink, RecordList> parser) {
     return CompletableFuture.supplyAsync(
         () -> {
+          request.admission().checkOpen();
           RecordList records = parser.apply(request.body());
           request.body().release();
           return records;

@@ -2,17 +2,18 @@ package io.lumen.http;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.core.JsonToken;
+import com.fasterxml.jackson.core.StreamReadConstraints;
 import com.fasterxml.jackson.core.io.SerializedString;
 import io.lumen.client.Location;
 import io.lumen.client.RecordList;
 import io.lumen.protocol.ByteSink;
 import io.lumen.protocol.Limits;
 import io.lumen.protocol.Records;
-import io.lumen.status.JsonWriter;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.netty.handler.codec.http.HttpResponseStatus;
@@ -36,6 +37,21 @@ final class RecordJson {
   private static final SerializedString SEQUENCE = new SerializedString("sequence");
   private static final SerializedString VALUE_BASE64 = new SerializedString("value_base64");
   private static final SerializedString RECEIVED_AT = new SerializedString("received_at");
+
+  /** More than the base64 form of the largest value. */
+  private static final int MAX_STRING_LENGTH = 2 * Limits.MAX_VALUE_BYTES;
+
+  /** The factory caches thousands of field names across requests, unknown ones too. */
+  private static final int MAX_NAME_LENGTH = 64;
+
+  private static final JsonFactory PARSER_FACTORY =
+      JsonFactory.builder()
+          .streamReadConstraints(
+              StreamReadConstraints.builder()
+                  .maxStringLength(MAX_STRING_LENGTH)
+                  .maxNameLength(MAX_NAME_LENGTH)
+                  .build())
+          .build();
 
   private final JsonParser parser;
   private final ByteSink body;
@@ -75,7 +91,7 @@ final class RecordJson {
 
   private static RecordList parseBody(ByteSink body, String arrayName, boolean hasValues) {
     try (JsonParser parser =
-        JsonWriter.FACTORY.createParser(body.getBuffer().array(), 0, body.getSize())) {
+        PARSER_FACTORY.createParser(body.getBuffer().array(), 0, body.getSize())) {
       return new RecordJson(parser, body, hasValues).parseArray(arrayName);
     } catch (JsonProcessingException e) {
       throw new IllegalArgumentException("invalid JSON: " + e.getOriginalMessage(), e);
@@ -162,10 +178,10 @@ final class RecordJson {
   private byte[] decodeBase64() throws IOException {
     int start = (int) parser.currentTokenLocation().getByteOffset() + 1;
     // The start is 0 for UTF-16 input, which has no byte offsets.
-    if (start > 0) {
+    int length = findQuote(start) - start;
+    if (start > 0 && length <= MAX_STRING_LENGTH) {
       try {
-        ByteBuffer text = body.getBuffer().slice(start, findQuote(start) - start);
-        return Base64.getDecoder().decode(text).array();
+        return Base64.getDecoder().decode(body.getBuffer().slice(start, length)).array();
       } catch (IllegalArgumentException e) {
         // A backslash is not base64. Any other cause is reported by the second attempt.
       }

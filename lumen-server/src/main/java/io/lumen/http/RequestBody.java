@@ -14,12 +14,14 @@ final class RequestBody {
   /** Beyond this size the buffer only doubles. */
   private static final int MAX_ANTICIPATED_BYTES = 128 << 10;
 
+  private final long announcedBytes;
   private final int maxBytes;
   private final int expectedBytes;
   private final ByteSink bytes = new ByteSink(0, true);
 
   /** {@code announcedBytes} is 0 for a chunked body. Throws if it exceeds {@code maxBytes}. */
   RequestBody(long announcedBytes, int maxBytes) {
+    this.announcedBytes = announcedBytes;
     this.maxBytes = maxBytes;
     checkSize(announcedBytes);
     expectedBytes = announcedBytes > 0 ? (int) announcedBytes : maxBytes;
@@ -36,6 +38,11 @@ final class RequestBody {
     }
     int offset = bytes.reserve(length);
     content.readBytes(bytes.getBuffer().array(), offset, length);
+  }
+
+  /** Returns how many bytes of the announced length are missing; 0 for a chunked body. */
+  long getMissingBytes() {
+    return Math.max(0, announcedBytes - bytes.getSize());
   }
 
   int getCapacity() {

@@ -45,6 +45,11 @@ final class Arguments {
     }
   }
 
+  /** Returns the memory of the ranges if it exceeds what an idle connection keeps, or else 0. */
+  long getExcessBytes() {
+    return ranges.length > 2 * MAX_RETAINED_CAPACITY ? (long) ranges.length * Integer.BYTES : 0;
+  }
+
   int getCount() {
     return count;
   }

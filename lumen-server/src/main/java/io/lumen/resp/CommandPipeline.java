@@ -55,9 +55,9 @@ final class CommandPipeline {
    * For each unanswered command, in order: its run, and its record count and ordinal. The commands
    * of a {@link PutBatch} share one entry.
    */
-  private final ArrayDeque<Run> commandRuns = new ArrayDeque<>();
+  private ArrayDeque<Run> commandRuns = new ArrayDeque<>();
 
-  private final IntArrayQueue commandEntries = new IntArrayQueue();
+  private IntArrayQueue commandEntries = new IntArrayQueue();
 
   /** The runs of the current group, which still take commands. */
   private final List<Run> openRuns = new ArrayList<>();
@@ -397,10 +397,21 @@ final class CommandPipeline {
         run.mergeNext(recordCount, keyOrder, overlappedWrites);
       }
       keyOrder.forgetOldest(recordCount);
-      if (run.writeReply(command, recordCount, writer)) {
+      if (run.writeReply(command, recordCount, gateway.getLimits().maxResultBytes(), writer)) {
         retireRun(run);
       }
     }
+    // A reservation covers the tracking of its own records only, not that of an earlier burst.
+    if (keyOrder.tryShrink()) {
+      shrinkCommandQueues();
+    }
+  }
+
+  private void shrinkCommandQueues() {
+    commandRuns = new ArrayDeque<>(commandRuns);
+    var entries = new IntArrayQueue();
+    commandEntries.forEachInt(entries::addInt);
+    commandEntries = entries;
   }
 
   /**
@@ -416,6 +427,9 @@ final class CommandPipeline {
     getShare(run.isWrite).release(run.reservedByteCount);
     scratch.recycleRun(run);
     if (isEmpty()) {
+      if (keyOrder.getCapacity() > MAX_GROUP_RECORDS) {
+        shrinkCommandQueues();
+      }
       scratch.recycleKeyOrder(keyOrder);
       keyOrder = NO_KEYS;
     }

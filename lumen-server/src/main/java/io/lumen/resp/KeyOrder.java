@@ -1,7 +1,5 @@
 package io.lumen.resp;
 
-import java.util.Arrays;
-
 /**
  * Finds the unanswered reads and writes of a key on one connection, for {@link CommandPipeline}.
  * Keys are known by a 32-bit hash, so it may also report the access of another key.
@@ -17,6 +15,8 @@ final class KeyOrder {
 
   private static final int NOT_FOUND = -1;
   private static final int INITIAL_CAPACITY = 4;
+  private static final int MIN_SHRUNK_CAPACITY = 256;
+  private static final int SHRINK_FACTOR = 16;
 
   /** Most buckets are then empty, which makes the search's one branch predictable. */
   private static final int BUCKETS_PER_ACCESS = 4;
@@ -164,7 +164,7 @@ final class KeyOrder {
 
   private void recordAccess(int keyHash, long readGroup, int writeSerial) {
     if (accessCount == keyHashes.length) {
-      grow();
+      resize(2 * keyHashes.length);
     }
     int serial = oldestSerial + accessCount;
     int bucket = keyHash & (buckets.length - 1);
@@ -188,23 +188,37 @@ final class KeyOrder {
     accessCount++;
   }
 
-  private void grow() {
+  int getCapacity() {
+    return keyHashes.length;
+  }
+
+  /** Gives up most of the tables if they are nearly empty; returns whether it did. */
+  boolean tryShrink() {
+    if (getCapacity() <= MIN_SHRUNK_CAPACITY || accessCount > getCapacity() / SHRINK_FACTOR) {
+      return false;
+    }
+    resize(Math.max(MIN_SHRUNK_CAPACITY, 2 * Integer.highestOneBit(accessCount)));
+    return true;
+  }
+
+  private void resize(int capacity) {
     int[] oldKeyHashes = keyHashes;
     long[] oldReadGroups = readGroups;
     int[] oldWriteSerials = writeSerials;
-    int capacity = 2 * oldKeyHashes.length;
+    long[] oldWriteFields = writeFields;
+    int oldAccessCount = accessCount;
     keyHashes = new int[capacity];
     readGroups = new long[capacity];
     writeSerials = new int[capacity];
     linkDistances = new int[capacity];
     buckets = new int[capacity * BUCKETS_PER_ACCESS];
-    // A serial's new index is its old one in either half.
-    int oldFieldCount = writeFields.length;
-    writeFields = Arrays.copyOf(writeFields, 2 * oldFieldCount);
-    System.arraycopy(writeFields, 0, writeFields, oldFieldCount, oldFieldCount);
+    writeFields = new long[capacity * FIELD_COUNT];
     accessCount = 0;
-    while (accessCount < oldKeyHashes.length) {
-      int index = (oldestSerial + accessCount) & (oldKeyHashes.length - 1);
+    while (accessCount < oldAccessCount) {
+      int serial = oldestSerial + accessCount;
+      int index = serial & (oldKeyHashes.length - 1);
+      System.arraycopy(
+          oldWriteFields, index * FIELD_COUNT, writeFields, getFieldOffset(serial), FIELD_COUNT);
       recordAccess(oldKeyHashes[index], oldReadGroups[index], oldWriteSerials[index]);
     }
   }

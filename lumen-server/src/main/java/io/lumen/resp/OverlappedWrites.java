@@ -11,6 +11,7 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
 import org.agrona.collections.Int2ObjectHashMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Lets a read see the earlier writes of its connection although it ran concurrently with them.
@@ -22,7 +23,7 @@ import org.agrona.collections.Int2ObjectHashMap;
  * <p>It also gives two writes with a read between them the outcomes of their order in the pipeline.
  * The second starts after the read has ended, so the read's result is free of it.
  *
- * <p>It holds one record at most for each registered read or write.
+ * <p>It holds a value only while its key has a registered read, whose reservation covers that.
  */
 final class OverlappedWrites {
   /** The key at {@code index} of {@code run}. */
@@ -30,8 +31,11 @@ final class OverlappedWrites {
 
   /** The keys of one hash. */
   private static final class Entry {
-    /** Each list has one record. */
+    /** Each list has one record. It is empty while {@link #reads} is. */
     final Map<ByteBuffer, RecordList> newestWritesByKey = new HashMap<>();
+
+    /** The highest acknowledged sequence of each key. */
+    final Map<ByteBuffer, Long> sequencesByKey = new HashMap<>();
 
     /** The registered reads, in the order of their commands. */
     final ArrayDeque<Read> reads = new ArrayDeque<>(1);
@@ -63,7 +67,7 @@ final class OverlappedWrites {
     return entry != null && !entry.reads.isEmpty();
   }
 
-  /** Registers a read that follows an unanswered write, until {@link #mergeInto}. */
+  /** Registers a read that follows an unanswered write, until {@link #finishRead}. */
   void addRead(int keyHash, Run run, int index) {
     entriesByKeyHash.computeIfAbsent(keyHash, _ -> new Entry()).reads.addLast(new Read(run, index));
   }
@@ -83,8 +87,8 @@ final class OverlappedWrites {
     if (entry.hasSeenReset || (outcome != Outcome.SAVED && outcome != Outcome.CONFLICT)) {
       return outcome;
     }
-    RecordList newest = entry.newestWritesByKey.get(ByteBuffer.wrap(records.getKey(index)));
-    return newest != null && newest.getSequence(0) > records.getSequence(index)
+    Long newestSequence = entry.sequencesByKey.get(ByteBuffer.wrap(records.getKey(index)));
+    return newestSequence != null && newestSequence > records.getSequence(index)
         ? Outcome.SUPERSEDED
         : outcome;
   }
@@ -137,6 +141,10 @@ final class OverlappedWrites {
       return;
     }
     ByteBuffer key = ByteBuffer.wrap(records.getKey(index));
+    entry.sequencesByKey.merge(key, records.getSequence(index), Math::max);
+    if (entry.reads.isEmpty()) {
+      return;
+    }
     RecordList newest = entry.newestWritesByKey.computeIfAbsent(key, _ -> new RecordList(1, 0));
     if (newest.size() == 0 || newest.getSequence(0) < records.getSequence(index)) {
       newest.clear();
@@ -144,17 +152,23 @@ final class OverlappedWrites {
     }
   }
 
-  /** Ends a registered read, and replaces its result at {@code index} if a write is newer. */
-  void mergeInto(int keyHash, RecordList result, int index) {
+  /**
+   * Ends a registered read. Returns the write that is newer than its result at {@code index}, as a
+   * list of one record that is valid until the next {@link #recordWrite}, or null.
+   */
+  @Nullable RecordList finishRead(int keyHash, RecordList result, int index) {
     Entry entry = requireNonNull(entriesByKeyHash.get(keyHash));
     entry.reads.removeFirst();
     entry.hasSeenReset |= result.getGeneration(index) > 0;
     removeIfUnused(keyHash, entry);
     RecordList newest = entry.newestWritesByKey.get(ByteBuffer.wrap(result.getKey(index)));
-    if (newest != null
-        && isComparable(result, index)
-        && newest.getSequence(0) > result.getSequence(index)) {
-      result.set(index, newest.getBuffer(), newest.getOffset(0));
+    if (entry.reads.isEmpty()) {
+      entry.newestWritesByKey.clear();
     }
+    boolean isNewer =
+        newest != null
+            && isComparable(result, index)
+            && newest.getSequence(0) > result.getSequence(index);
+    return isNewer ? newest : null;
   }
 }

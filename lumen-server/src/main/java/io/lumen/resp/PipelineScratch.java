@@ -8,6 +8,7 @@ import org.agrona.collections.LongArrayList;
 final class PipelineScratch {
   private static final int MAX_SPARE_RUNS = 256;
   private static final int MAX_SPARE_KEY_ORDERS = 16;
+  private static final int MAX_SPARE_KEY_ORDER_CAPACITY = 4096;
 
   /** The key hashes and sequences of the command that is being added. */
   final IntArrayList keyHashes = new IntArrayList();
@@ -26,7 +27,8 @@ final class PipelineScratch {
 
   /** {@code keyOrder} must have no access left. */
   void recycleKeyOrder(KeyOrder keyOrder) {
-    if (spareKeyOrders.size() < MAX_SPARE_KEY_ORDERS) {
+    if (spareKeyOrders.size() < MAX_SPARE_KEY_ORDERS
+        && keyOrder.getCapacity() <= MAX_SPARE_KEY_ORDER_CAPACITY) {
       spareKeyOrders.push(keyOrder);
     }
   }

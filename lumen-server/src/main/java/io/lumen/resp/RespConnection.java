@@ -18,6 +18,7 @@ import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -74,12 +75,14 @@ final class RespConnection extends ChannelInboundHandlerAdapter {
   /** The last reply of a connection that is closing; empty for none. Null while it is open. */
   private @Nullable String closingError;
 
+  /** The scheduled call of {@link #checkProgress}, or null. */
+  private @Nullable Future<?> progressCheck;
+
   private int maxPutCount = PutBatch.MAX_COUNT;
   private boolean isAwaitingInput;
   private boolean isLingering;
   private boolean isInputShutdown;
   private boolean isProcessingScheduled;
-  private boolean isCheckScheduled;
   private boolean hasProgressed;
   private long receivedByteCount;
 
@@ -121,6 +124,10 @@ final class RespConnection extends ChannelInboundHandlerAdapter {
   public void channelInactive(ChannelHandlerContext context) {
     // Requests in flight still end normally, which releases their memory.
     beginClosing("");
+    if (progressCheck != null) {
+      // The timer would keep the closed connection reachable.
+      progressCheck.cancel(false);
+    }
   }
 
   @Override
@@ -153,6 +160,7 @@ final class RespConnection extends ChannelInboundHandlerAdapter {
   private void beginClosing(String error) {
     closingError = error;
     input.clear();
+    parser.getArguments().clear();
   }
 
   private void scheduleProcessing() {
@@ -196,7 +204,7 @@ final class RespConnection extends ChannelInboundHandlerAdapter {
       writer.flush();
     }
     writer.updateAccount();
-    account.setInputBytes(input.getBytes().capacity());
+    account.setInputBytes(input.getBytes().capacity() + parser.getArguments().getExcessBytes());
     isAwaitingInput = needsInput && account.requestRead();
     boolean hasLittleInput = input.getBytes().remaining() < MIN_PAUSED_INPUT_BYTES;
     boolean isReadingAhead =
@@ -349,11 +357,11 @@ final class RespConnection extends ChannelInboundHandlerAdapter {
 
   private void scheduleCheck() {
     boolean holdsMemory = input.getBytes().hasRemaining() || !pipeline.isEmpty();
-    if (!isCheckScheduled && channel.isActive() && (holdsMemory || parser.isInsideRequest())) {
-      isCheckScheduled = true;
+    if (progressCheck == null && channel.isActive() && (holdsMemory || parser.isInsideRequest())) {
       hasProgressed = !hasUnfinishedRequest();
       receivedByteCount = 0;
-      channel.eventLoop().schedule(this::checkProgress, CHECK_PERIOD_SECONDS, TimeUnit.SECONDS);
+      progressCheck =
+          channel.eventLoop().schedule(this::checkProgress, CHECK_PERIOD_SECONDS, TimeUnit.SECONDS);
     }
   }
 
@@ -363,7 +371,7 @@ final class RespConnection extends ChannelInboundHandlerAdapter {
 
   /** Runs once a period while the connection holds memory or an unfinished request. */
   private void checkProgress() {
-    isCheckScheduled = false;
+    progressCheck = null;
     boolean isStalled = !hasProgressed && receivedByteCount < MIN_PROGRESS_BYTES;
     if (isStalled && hasUnfinishedRequest() && closingError == null) {
       beginClosing(

@@ -8,6 +8,7 @@ import io.lumen.protocol.Outcome;
 import io.lumen.protocol.Records;
 import io.lumen.routing.ReadResult;
 import java.util.Objects;
+import org.agrona.collections.Int2ObjectHashMap;
 import org.agrona.collections.IntArrayList;
 import org.jspecify.annotations.Nullable;
 
@@ -43,6 +44,12 @@ final class Run {
   private @Nullable ReadResult result;
   private int repliedCount;
   private int mergedCount;
+
+  /**
+   * The writes that replace records of the next reply, by index, or null if none does. They are not
+   * copied, because a command can name one key 10,000 times.
+   */
+  private @Nullable Int2ObjectHashMap<RecordList> newerWritesByIndex;
 
   /** Sends the request. {@code onEnd} may run before this returns. */
   void start(Backend backend, Runnable onEnd) {
@@ -105,7 +112,7 @@ final class Run {
         if (isWrite) {
           outcomes[index] = writes.finishWrite(keyHash, records, index, outcomes[index]);
         } else {
-          writes.mergeInto(keyHash, Objects.requireNonNull(result).records(), index);
+          mergeRead(keyHash, index, writes);
         }
       }
       if (isWrite && outcomes[index] == Outcome.SUPERSEDED) {
@@ -115,6 +122,33 @@ final class Run {
         writes.recordWrite(keyHash, records, index);
       }
     }
+  }
+
+  private void mergeRead(int keyHash, int index, OverlappedWrites writes) {
+    RecordList newer = writes.finishRead(keyHash, Objects.requireNonNull(result).records(), index);
+    if (newer != null) {
+      if (newerWritesByIndex == null) {
+        newerWritesByIndex = new Int2ObjectHashMap<>();
+      }
+      newerWritesByIndex.put(index, newer);
+    }
+  }
+
+  private @Nullable RecordList findNewerWrite(int index) {
+    return newerWritesByIndex == null ? null : newerWritesByIndex.get(index);
+  }
+
+  /** Returns the size of the records at {@code [first, end)} after the merge. */
+  private long computeMergedBytes(RecordList found, int first, int end) {
+    long byteCount = 0;
+    for (int index = first; index < end; index++) {
+      RecordList newer = findNewerWrite(index);
+      byteCount +=
+          newer == null
+              ? Records.getSize(found.getBuffer(), found.getOffset(index))
+              : newer.getByteCount();
+    }
+    return byteCount;
   }
 
   /**
@@ -129,7 +163,7 @@ final class Run {
   }
 
   /** Writes the reply of the run's next command; returns whether it was the last one. */
-  boolean writeReply(Command command, int recordCount, ReplyWriter writer) {
+  boolean writeReply(Command command, int recordCount, int maxResultBytes, ReplyWriter writer) {
     int first = repliedCount;
     repliedCount += recordCount;
     if (command == Command.METER_PUT) {
@@ -147,7 +181,8 @@ final class Run {
         }
       }
     } else {
-      writeReadReply(command, first, repliedCount, writer);
+      writeReadReply(command, first, repliedCount, maxResultBytes, writer);
+      newerWritesByIndex = null;
     }
     return repliedCount == records.size();
   }
@@ -162,7 +197,8 @@ final class Run {
     }
   }
 
-  private void writeReadReply(Command command, int first, int end, ReplyWriter writer) {
+  private void writeReadReply(
+      Command command, int first, int end, int maxResultBytes, ReplyWriter writer) {
     ReadResult read = Objects.requireNonNull(result);
     LumenException failure = read.findFailure(first, end);
     if (failure != null) {
@@ -178,18 +214,25 @@ final class Run {
       writer.writeInteger(existingCount);
       return;
     }
+    if (newerWritesByIndex != null && computeMergedBytes(found, first, end) > maxResultBytes) {
+      writer.writeFailure(ReadResult.createSizeFailure(maxResultBytes));
+      return;
+    }
     if (command == Command.MGET || command == Command.METER_MGET) {
       writer.writeArrayHeader(end - first);
     }
     boolean hasSequence = command == Command.METER_GET || command == Command.METER_MGET;
     for (int index = first; index < end; index++) {
-      long sequence = found.getSequence(index);
+      RecordList newer = findNewerWrite(index);
+      RecordList source = newer == null ? found : newer;
+      int sourceIndex = newer == null ? index : 0;
+      long sequence = source.getSequence(sourceIndex);
       if (sequence == Records.ABSENT) {
         writer.writeNull(hasSequence ? '*' : '$');
       } else if (hasSequence) {
-        writer.writeArrayHeader(2).writeDecimal(sequence).writeValue(found, index);
+        writer.writeArrayHeader(2).writeDecimal(sequence).writeValue(source, sourceIndex);
       } else {
-        writer.writeValue(found, index);
+        writer.writeValue(source, sourceIndex);
       }
     }
   }
