@@ -194,6 +194,8 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   }
 
   private void receiveHead(HttpRequest head) {
+    RequestHeads.checkNoFragment(head);
+    RequestHeads.checkNoPrecondition(head);
     RequestHeads.convertToOriginForm(head);
     RequestHeads.checkBodyEncoding(head);
     String path = new QueryStringDecoder(head.uri()).rawPath();

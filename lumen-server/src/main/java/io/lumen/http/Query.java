@@ -14,7 +14,13 @@ final class Query {
   private final Map<String, List<String>> parameters;
 
   Query(HttpRequest head) {
-    parameters = new HashMap<>(new QueryStringDecoder(head.uri(), ISO_8859_1).parameters());
+    // By default, the decoder also ends a value at ';'.
+    QueryStringDecoder decoder =
+        QueryStringDecoder.builder()
+            .charset(ISO_8859_1)
+            .semicolonIsNormalChar(true)
+            .build(head.uri());
+    parameters = new HashMap<>(decoder.parameters());
   }
 
   long takeNumber(String name, long defaultValue) {

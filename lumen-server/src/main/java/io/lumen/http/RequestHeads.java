@@ -2,9 +2,11 @@ package io.lumen.http;
 
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaderValues;
+import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.util.AsciiString;
+import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -13,7 +15,37 @@ final class RequestHeads {
   private static final Pattern ABSOLUTE_TARGET =
       Pattern.compile("https?://([^/?]*)/?(.*)", Pattern.CASE_INSENSITIVE | Pattern.DOTALL);
 
+  private static final List<AsciiString> PRECONDITION_HEADERS =
+      List.of(
+          HttpHeaderNames.IF_MATCH,
+          HttpHeaderNames.IF_NONE_MATCH,
+          HttpHeaderNames.IF_UNMODIFIED_SINCE);
+
   private RequestHeads() {}
+
+  /** Throws {@link HttpException} if the target has a '#', at which Netty would truncate a key. */
+  static void checkNoFragment(HttpRequest head) {
+    if (head.uri().indexOf('#') >= 0) {
+      throw new HttpException(
+          HttpResponseStatus.BAD_REQUEST,
+          "the request target must not contain '#'; encode it as %23");
+    }
+  }
+
+  /** Throws {@link HttpException} if a request that can write has a precondition. */
+  static void checkNoPrecondition(HttpRequest head) {
+    if (head.method().equals(HttpMethod.GET) || head.method().equals(HttpMethod.HEAD)) {
+      return;
+    }
+    for (AsciiString name : PRECONDITION_HEADERS) {
+      if (head.headers().contains(name)) {
+        // Status 412 would claim that the condition was evaluated, and is false.
+        throw new HttpException(
+            HttpResponseStatus.BAD_REQUEST,
+            "header %s is not supported; only sequences order the writes of a key".formatted(name));
+      }
+    }
+  }
 
   /** Splits a target such as {@code http://host/path} into the Host header and the path. */
   static void convertToOriginForm(HttpRequest head) {
