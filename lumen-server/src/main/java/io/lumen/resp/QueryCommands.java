@@ -4,6 +4,7 @@ import io.lumen.client.Location;
 import io.lumen.client.RecordList;
 import io.lumen.client.ScanPage;
 import io.lumen.gateway.Backend;
+import io.lumen.gateway.RecordGateway;
 import io.lumen.protocol.GlobPattern;
 import io.lumen.protocol.Partitions;
 import io.lumen.protocol.Records;
@@ -25,7 +26,8 @@ final class QueryCommands {
   private QueryCommands() {}
 
   static CompletableFuture<Consumer<ReplyWriter>> start(
-      Command command, Arguments arguments, Backend backend) {
+      Command command, Arguments arguments, RecordGateway gateway) {
+    Backend backend = gateway.getBackend();
     return switch (command) {
       case METER_LOCATE ->
           backend
@@ -35,12 +37,12 @@ final class QueryCommands {
       case METER_VERSION -> LifeCycleCommands.startVersionRead(arguments, backend);
       case METER_RESET -> LifeCycleCommands.startReset(arguments, backend);
       case DBSIZE -> backend.countKeys().thenApply(count -> writer -> writer.writeInteger(count));
-      default -> startScan(command, arguments, backend);
+      default -> startScan(command, arguments, backend, gateway.getLimits().maxResultBytes());
     };
   }
 
   private static CompletableFuture<Consumer<ReplyWriter>> startScan(
-      Command command, Arguments arguments, Backend backend) {
+      Command command, Arguments arguments, Backend backend, int maxResultBytes) {
     boolean hasRecords = command == Command.METER_SCAN;
     boolean isSilent = command == Command.METER_SILENT;
     long cursor = arguments.parseNumber(0, "cursor", Long.MAX_VALUE);
@@ -69,15 +71,18 @@ final class QueryCommands {
             "syntax error: unknown option '%s'".formatted(arguments.abbreviate(index)));
       }
     }
+    PartitionRange range = partitions;
+    int pageCount = count;
     if (isSilent) {
       long seconds = arguments.parseNumber(1, "seconds", SilenceFilter.MAX_SECONDS);
-      return backend
-          .scanSilent(cursor, partitions, count, new SilenceFilter(seconds, pattern))
+      var silence = new SilenceFilter(seconds, pattern);
+      return ScanCursors.readPage(
+              cursor, maxResultBytes, from -> backend.scanSilent(from, range, pageCount, silence))
           .thenApply(page -> writer -> writeRecords(page, false, writer));
     }
     Predicate<byte[]> keyFilter = filter;
-    return backend
-        .scan(cursor, partitions, count)
+    return ScanCursors.readPage(
+            cursor, maxResultBytes, from -> backend.scan(from, range, pageCount))
         .thenApply(
             page ->
                 hasRecords

@@ -329,7 +329,7 @@ final class RespConnection extends ChannelInboundHandlerAdapter {
     }
     CompletableFuture<Consumer<ReplyWriter>> query;
     try {
-      query = QueryCommands.start(command, parser.getArguments(), service.gateway.getBackend());
+      query = QueryCommands.start(command, parser.getArguments(), service.gateway);
     } catch (IllegalArgumentException e) {
       account.reads.release(queryReservation);
       if (!queries.isEmpty()) {
