@@ -53,16 +53,16 @@ waits for the read, but the read does not wait for the first write, so 812 can o
 
 - A `SUPERSEDED` write is compared with the next read's result and with the connection's earlier acknowledged
   writes. That read ended before any later write began, so this gives `SAVED`, `CONFLICT` or `SUPERSEDED` as in order.
-- A lower write that overtook an acknowledged higher one is `SUPERSEDED`, unless a read saw a reset.
+- A lower write that overtook an acknowledged higher one is `SUPERSEDED`, unless it met a reset.
 - For two values of one sequence, order decides what is stored. So the connection stops parsing at the second until
   the first is answered. It also does so for a sequence that is more than 1,024 unanswered writes of its key late.
 
 `PipelineOrderTest` has the check's case, and a property that compares every reply with sequential execution under
 random completion order. Both failed on the old code. Duplicate and lower sequences still take two round trips.
 
-Two limits remain, from the code. A read that fails has no result, and leaves the first write's `SUPERSEDED`; repeating
-it would build a backlog on an unavailable hot key. And if another client resets a key for the first time between
-the read and a lower write, that write is stored but reported as `SUPERSEDED`.
+Two limits remained, from the code. A read that fails has no result, and leaves the first write's `SUPERSEDED`; repeating
+it would build a backlog on an unavailable hot key. The other, a reset between the read and a lower write, is
+fixed: see [bug-superseded-after-reset.md](bug-superseded-after-reset.md).
 
 After the change, the command under Options gave a write p99 of 144, 6.2 and 5.8 ms, with no error or wrong answer, at a
 load average of 45 to 70. The first run's cause is unknown, and the old version did not run beside it. In

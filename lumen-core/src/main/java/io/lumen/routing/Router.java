@@ -21,7 +21,9 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.IntConsumer;
+import java.util.function.IntPredicate;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
@@ -111,12 +113,31 @@ public final class Router {
       Outcome[] outcomes,
       long startNanos,
       @Nullable IntConsumer shrinkListener) {
+    return submitWrite(records, outcomes, startNanos, shrinkListener, unused -> outcomes);
+  }
+
+  /**
+   * As {@link #write(RecordList, Outcome[])}, but the future tells, by index, whether a record met
+   * a reset of its key.
+   */
+  public CompletableFuture<IntPredicate> writeAndFindResets(
+      RecordList records, Outcome[] outcomes) {
+    return submitWrite(records, outcomes, scheduler.getNanos(), null, write -> write::isMismatch);
+  }
+
+  private <T> CompletableFuture<T> submitWrite(
+      RecordList records,
+      Outcome[] outcomes,
+      long startNanos,
+      @Nullable IntConsumer shrinkListener,
+      Function<Request.Write, T> resultReader) {
     var request =
         new Request.Write(
             records, outcomes, Request.Origin.CALLER, startNanos, config.timeoutNanos());
+    Supplier<T> result = () -> resultReader.apply(request);
     return records.hasDeletion()
-        ? lifeCycle.runIfSupported(() -> submitOwn(request, shrinkListener, () -> outcomes))
-        : submitOwn(request, shrinkListener, () -> outcomes);
+        ? lifeCycle.runIfSupported(() -> submitOwn(request, shrinkListener, result))
+        : submitOwn(request, shrinkListener, result);
   }
 
   /** Reads the keys; the result has a record for each, with sequence -1 if it has no reading. */

@@ -28,6 +28,7 @@ import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.IntPredicate;
 
 /**
  * Measures the thread CPU time and allocation of the RESP layer alone, for each pipelined METER.PUT
@@ -124,10 +125,10 @@ public final class RespCostExperiment implements Backend {
   }
 
   @Override
-  public CompletableFuture<Outcome[]> write(RecordList records, Outcome[] outcomes) {
+  public CompletableFuture<IntPredicate> write(RecordList records, Outcome[] outcomes) {
     Arrays.fill(outcomes, 0, records.size(), Outcome.SAVED);
-    var future = new CompletableFuture<Outcome[]>();
-    completions.add(() -> future.complete(outcomes));
+    var future = new CompletableFuture<IntPredicate>();
+    completions.add(() -> future.complete(_ -> false));
     return future;
   }
 

@@ -13,12 +13,16 @@ import io.lumen.routing.ReadResult;
 import io.lumen.routing.Router;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.IntPredicate;
 import java.util.function.Supplier;
 
 /** The {@link Router} operations that the ports use; tests complete them in any order. */
 public interface Backend {
-  /** The future has {@code outcomes}, which begins with the records' outcomes. */
-  CompletableFuture<Outcome[]> write(RecordList records, Outcome[] outcomes);
+  /**
+   * Puts the records' outcomes at the start of {@code outcomes}. The future tells, by index,
+   * whether a record met a reset of its key.
+   */
+  CompletableFuture<IntPredicate> write(RecordList records, Outcome[] outcomes);
 
   CompletableFuture<ReadResult> readEach(RecordList keys);
 
@@ -58,8 +62,8 @@ public interface Backend {
     }
 
     @Override
-    public CompletableFuture<Outcome[]> write(RecordList records, Outcome[] outcomes) {
-      return router.write(records, outcomes);
+    public CompletableFuture<IntPredicate> write(RecordList records, Outcome[] outcomes) {
+      return router.writeAndFindResets(records, outcomes);
     }
 
     @Override

@@ -172,14 +172,16 @@ final class RecordApi {
   }
 
   private CompletableFuture<Outcome[]> writeAndRelease(Request request, RecordList records) {
+    var outcomes = new Outcome[records.size()];
     return request
         .admission()
         .acquire(
             request.account().writes,
             records.getByteCount() + REQUEST_OVERHEAD_BYTES,
             findSetIndex(records))
-        .thenCompose(_ -> backend.write(records, new Outcome[records.size()]))
-        .whenComplete((outcomes, failure) -> records.release());
+        .thenCompose(_ -> backend.write(records, outcomes))
+        .thenApply(_ -> outcomes)
+        .whenComplete((_, _) -> records.release());
   }
 
   private CompletableFuture<RecordList> readRecords(Request request, RecordList keys) {

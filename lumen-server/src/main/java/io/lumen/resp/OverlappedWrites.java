@@ -41,9 +41,6 @@ final class OverlappedWrites {
     final ArrayDeque<Read> reads = new ArrayDeque<>(1);
 
     int writeCount;
-
-    /** Whether a read saw a reset, after which a lower sequence can follow a higher one. */
-    boolean hasSeenReset;
   }
 
   private final Int2ObjectHashMap<Entry> entriesByKeyHash = new Int2ObjectHashMap<>();
@@ -79,12 +76,15 @@ final class OverlappedWrites {
 
   /**
    * Ends a registered write. Returns SUPERSEDED if it overtook a higher one, else {@code outcome}.
+   *
+   * @param hasMetReset whether the key has been reset, after which a lower sequence can be valid
    */
-  Outcome finishWrite(int keyHash, RecordList records, int index, Outcome outcome) {
+  Outcome finishWrite(
+      int keyHash, RecordList records, int index, Outcome outcome, boolean hasMetReset) {
     Entry entry = requireNonNull(entriesByKeyHash.get(keyHash));
     entry.writeCount--;
     removeIfUnused(keyHash, entry);
-    if (entry.hasSeenReset || (outcome != Outcome.SAVED && outcome != Outcome.CONFLICT)) {
+    if (hasMetReset || (outcome != Outcome.SAVED && outcome != Outcome.CONFLICT)) {
       return outcome;
     }
     Long newestSequence = entry.sequencesByKey.get(ByteBuffer.wrap(records.getKey(index)));
@@ -159,7 +159,6 @@ final class OverlappedWrites {
   @Nullable RecordList finishRead(int keyHash, RecordList result, int index) {
     Entry entry = requireNonNull(entriesByKeyHash.get(keyHash));
     entry.reads.removeFirst();
-    entry.hasSeenReset |= result.getGeneration(index) > 0;
     removeIfUnused(keyHash, entry);
     RecordList newest = entry.newestWritesByKey.get(ByteBuffer.wrap(result.getKey(index)));
     if (entry.reads.isEmpty()) {

@@ -8,6 +8,7 @@ import io.lumen.protocol.Outcome;
 import io.lumen.protocol.Records;
 import io.lumen.routing.ReadResult;
 import java.util.Objects;
+import java.util.function.IntPredicate;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.agrona.collections.IntArrayList;
 import org.jspecify.annotations.Nullable;
@@ -41,6 +42,10 @@ final class Run {
   boolean isRepeated;
 
   private Outcome[] outcomes = {};
+
+  /** Whether the record at an index of this finished write met a reset of its key. */
+  private IntPredicate hasMetReset = _ -> false;
+
   private @Nullable ReadResult result;
   private int repliedCount;
   private int mergedCount;
@@ -58,14 +63,16 @@ final class Run {
       if (outcomes.length < records.size()) {
         outcomes = new Outcome[2 * Integer.highestOneBit(records.size())];
       }
-      Failures.requireSuccess(backend.write(records, outcomes).thenRun(() -> finishWrite(onEnd)));
+      Failures.requireSuccess(
+          backend.write(records, outcomes).thenAccept(resets -> finishWrite(resets, onEnd)));
     } else {
       Failures.requireSuccess(
           backend.readEach(records).thenAccept(read -> finishRead(read, onEnd)));
     }
   }
 
-  private void finishWrite(Runnable onEnd) {
+  private void finishWrite(IntPredicate resets, Runnable onEnd) {
+    hasMetReset = resets;
     state = State.DONE;
     onEnd.run();
   }
@@ -110,7 +117,8 @@ final class Run {
       if (mergedCount < overlapIndexes.size() && overlapIndexes.getInt(mergedCount) == index) {
         mergedCount++;
         if (isWrite) {
-          outcomes[index] = writes.finishWrite(keyHash, records, index, outcomes[index]);
+          outcomes[index] =
+              writes.finishWrite(keyHash, records, index, outcomes[index], hasMetReset.test(index));
         } else {
           mergeRead(keyHash, index, writes);
         }
@@ -248,6 +256,7 @@ final class Run {
     isRepeated = false;
     overlapIndexes.clear();
     mergedCount = 0;
+    hasMetReset = _ -> false;
     result = null;
     repliedCount = 0;
   }

@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.IntPredicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -33,7 +34,7 @@ public final class FakeBackend implements Backend {
   /** The elements of {@link #pendingRequests} that are writes. */
   private final List<Runnable> pendingWrites = new ArrayList<>();
 
-  /** The generation of every record that a read returns. */
+  /** The generation of every record that a read returns or a write meets. */
   public int generation;
 
   public final Map<String, Reading> readingsByKey = new TreeMap<>();
@@ -55,14 +56,15 @@ public final class FakeBackend implements Backend {
   }
 
   @Override
-  public CompletableFuture<Outcome[]> write(RecordList records, Outcome[] outcomes) {
-    CompletableFuture<Outcome[]> written =
+  public CompletableFuture<IntPredicate> write(RecordList records, Outcome[] outcomes) {
+    CompletableFuture<IntPredicate> written =
         defer(
             () -> {
               for (int index = 0; index < records.size(); index++) {
                 outcomes[index] = apply(records, index);
               }
-              return outcomes;
+              boolean hasMetReset = generation > 0;
+              return _ -> hasMetReset;
             });
     Runnable request = pendingRequests.getLast();
     pendingWrites.add(request);
