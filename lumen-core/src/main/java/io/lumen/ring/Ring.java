@@ -179,6 +179,17 @@ public final class Ring {
     return hasFormerMember(diskId, Member.Transition.REPLACED);
   }
 
+  /** Returns whether a recovery has ended without this disk, which is permanent too. */
+  public boolean wasLost(long diskId) {
+    return hasFormerMember(diskId, Member.Transition.LOST);
+  }
+
+  /** Returns whether a recovery has ended in an epoch later than {@code sinceEpoch}. */
+  public boolean hasRecoveredSince(int sinceEpoch) {
+    return metadata.forcedEpochs().stream()
+        .anyMatch(it -> it.isRecoveryEnd() && it.epoch() > sinceEpoch);
+  }
+
   private boolean hasFormerMember(long diskId, Member.Transition transition) {
     return getFormerMembers().stream()
         .anyMatch(it -> it.diskId() == diskId && it.transition() == transition);

@@ -9,7 +9,8 @@ import java.util.List;
  * @param formerMembers the members that have left, each with the transition that took it out
  * @param backoffs at most one for each disk and scope
  * @param maintenanceWindows at most one for each name
- * @param forcedEpochs those that the ring descends from, its own included, in ascending order
+ * @param forcedEpochs those that the ring descends from, its own included, in ascending order; also
+ *     the final epoch of each recovery
  */
 public record RingMetadata(
     int featureLevel,

@@ -143,6 +143,11 @@ public final class RingChanges {
             member.transition() != Transition.REMOVING && names.contains(member.name())
                 ? member.withTransition(Transition.REPLACED)
                 : member);
+    if (joint.getKind() == Ring.Kind.RECOVERY) {
+      metadata.forcedEpochs.add(new ForcedEpoch(joint.getEpoch(), joint.getEpoch() + 1));
+      metadata.formerMembers.replaceAll(
+          it -> it.transition() == Transition.EVICTING ? it.withTransition(Transition.LOST) : it);
+    }
     metadata.backoffs.removeIf(backoff -> isEndedByChange(backoff, joint));
     metadata.maintenanceWindows.removeIf(window -> !names.contains(window.name()));
     return buildStableRing(joint, remaining, metadata, true);

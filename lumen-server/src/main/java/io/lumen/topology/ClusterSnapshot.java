@@ -55,6 +55,7 @@ final class ClusterSnapshot {
           && ring.getRacks().contains(node.rack())
           && !ring.wasRemoved(node.diskId())
           && !ring.wasReplaced(node.diskId())
+          && !ring.wasLost(node.diskId())
           && !candidates.containsKey(node.name())) {
         if (isReachable.test(node.diskId())) {
           addCandidate(node);

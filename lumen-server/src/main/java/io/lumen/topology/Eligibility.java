@@ -7,6 +7,7 @@ import io.lumen.peer.NodeContext;
 import io.lumen.peer.PeerLinks;
 import io.lumen.ring.Member;
 import io.lumen.ring.Ring;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Finds out whether a node outside the ring can never join it, and so should stop. */
@@ -20,6 +21,10 @@ public final class Eligibility {
       return "Node %s cannot join the cluster: %s.".formatted(name, learner.getVersionMismatch());
     }
     Ring ring = context.currentRing.getRing();
+    if (learner.hasMissedRecovery() || (ring != null && ring.wasLost(context.getDiskId()))) {
+      return "The data directory of node %s took no part in a recovery, so its records could replace later writes: diskId=%016x. To use this machine again, start it with an empty data directory."
+          .formatted(name, context.getDiskId());
+    }
     if (ring == null || context.currentRing.findSelf() != null) {
       return null;
     }
@@ -53,6 +58,36 @@ public final class Eligibility {
       }
     }
     return null;
+  }
+
+  /**
+   * Returns whether this disk has records from before a recovery of {@code next} that did not merge
+   * them. A recovery can lower a key's version, so such a record could outrank later writes.
+   */
+  static boolean hasMissedRecovery(NodeContext context, Ring next) {
+    if (context.store.getRecordCount() == 0
+        || !next.hasRecoveredSince(context.currentRing.getEpoch())) {
+      return false;
+    }
+    Member self = next.findMember(context.getDiskId());
+    if (self != null && !self.isJoining()) {
+      return false;
+    }
+    Member origin = findOrigin(context, next);
+    Member laterOrigin = origin == null ? null : next.findMember(origin.diskId());
+    return laterOrigin == null || laterOrigin.isJoining();
+  }
+
+  /**
+   * Returns the member that wrote this directory's records: this disk, or the one of its name if
+   * the directory was copied or damaged. Only damage leaves records without a stored ring.
+   */
+  private static @Nullable Member findOrigin(NodeContext context, Ring next) {
+    Member self = context.currentRing.findSelf();
+    NodeInfo node = context.directory.getView().find(context.getDiskId());
+    return self != null || node == null
+        ? self
+        : Objects.requireNonNullElse(context.currentRing.getRing(), next).findMember(node.name());
   }
 
   /**

@@ -92,7 +92,7 @@ final class RingConflicts {
 
   private static boolean hasRecoveredFrom(Ring ring, Ring other) {
     return ring.getMetadata().forcedEpochs().stream()
-            .filter(it -> !other.getMetadata().forcedEpochs().contains(it))
+            .filter(it -> !it.isRecoveryEnd() && !other.getMetadata().forcedEpochs().contains(it))
             .anyMatch(it -> ring.descendsFromEpoch(it.epoch() + 1))
         && ring.getFormerMembers().stream().anyMatch(it -> other.findMember(it.diskId()) != null);
   }

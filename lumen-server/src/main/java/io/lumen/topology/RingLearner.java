@@ -59,6 +59,9 @@ public final class RingLearner {
 
   private int confirmationRoundCount;
 
+  /** Set when a ring was refused, because this disk has missed one of its recoveries. */
+  private boolean hasMissedRecovery;
+
   public RingLearner(
       NodeContext context,
       VotingState voting,
@@ -81,9 +84,13 @@ public final class RingLearner {
     return fetcher.getVersionMismatch();
   }
 
-  /** Returns whether the cluster has continued with a ring that conflicts with this node's. */
+  /** Returns whether the cluster has continued with a ring that this node must not adopt. */
   public boolean isAbandoned() {
-    return conflicts.isAbandoned();
+    return conflicts.isAbandoned() || hasMissedRecovery;
+  }
+
+  boolean hasMissedRecovery() {
+    return hasMissedRecovery;
   }
 
   void tick(long nowNanos) {
@@ -102,6 +109,11 @@ public final class RingLearner {
   private void adoptRing(Ring ring) {
     Ring current = context.currentRing.getRing();
     if (current == null || (ring.descendsFrom(current) && ring.getEpoch() > current.getEpoch())) {
+      // The stored ring is the evidence of the records' age, so it stays for the next start.
+      hasMissedRecovery |= Eligibility.hasMissedRecovery(context, ring);
+      if (hasMissedRecovery) {
+        return;
+      }
       context.store.putMetadata(METADATA_KEY, RingCodec.encode(ring));
       ringCommit = context.store.getPendingCommit();
       storingRacks.clear();
@@ -182,7 +194,7 @@ public final class RingLearner {
       return;
     }
     adoptRing(ring);
-    call.reply(isRingDurable() ? Status.OK : Status.UNAVAILABLE);
+    call.reply(isRingDurable() && !hasMissedRecovery ? Status.OK : Status.UNAVAILABLE);
   }
 
   /** Replies with the members' addresses, and with the ring unless the sender has that epoch. */
@@ -190,7 +202,7 @@ public final class RingLearner {
     Ring ring = context.currentRing.getRing();
     if (ring == null) {
       call.refuse("the node has no ring yet; a new cluster needs 'lumen init'");
-    } else if (conflicts.isAbandoned()) {
+    } else if (isAbandoned()) {
       call.refuse("the node holds an abandoned ring: epoch=" + ring.getEpoch());
     } else if (frame.epoch() == ring.getEpoch() || isRingDurable() || !voting.isVerified()) {
       // An unverified disk cannot commit. If all nodes lose its ring, RemoteDirectory leaves it

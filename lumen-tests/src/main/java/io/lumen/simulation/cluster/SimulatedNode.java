@@ -16,6 +16,7 @@ import io.lumen.protocol.Frame;
 import io.lumen.protocol.FrameType;
 import io.lumen.protocol.Hello;
 import io.lumen.protocol.Versions;
+import io.lumen.ring.Member;
 import io.lumen.ring.Ring;
 import io.lumen.simulation.Bandwidth;
 import io.lumen.simulation.SimulatedDisk;
@@ -205,17 +206,26 @@ public final class SimulatedNode {
     setLinkBandwidth(Bandwidth.UNLIMITED);
   }
 
-  /** A node may stop by itself for two reasons: its disk failed, or it was removed or replaced. */
+  /** A node may stop by itself for two reasons: its disk failed, or it can never join the ring. */
   private void handleStop(String reason) {
     cluster.trace("%s stops: %s", name, reason);
     Ring ring = getRing();
     boolean wasRemoved =
-        ring != null && (ring.wasRemoved(getDiskId()) || ring.wasReplaced(getDiskId()));
+        (ring != null && (ring.wasRemoved(getDiskId()) || ring.wasReplaced(getDiskId())))
+            || hasMissedRecovery();
     Invariant.LIVENESS.check(
         wasRemoved || reason.contains("Input/output error"), "%s stopped: %s", name, reason);
     isRetired |= wasRemoved;
     kill();
     cluster.getSimulation().schedule(SUPERVISOR_DELAY_NANOS, this::start);
+  }
+
+  /** Returns whether this disk is outside the ring, which has recovered since its own epoch. */
+  private boolean hasMissedRecovery() {
+    Ring latest = cluster.getRings().getLatest();
+    Member member = latest.findMember(getDiskId());
+    return (member == null || member.isJoining())
+        && latest.hasRecoveredSince(getContext().currentRing.getEpoch());
   }
 
   /** Ends the process as SIGKILL does, which keeps its unsynced writes. */

@@ -1,0 +1,137 @@
+package io.lumen.simulation.cluster;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.lumen.client.RecordList;
+import io.lumen.protocol.Outcome;
+import io.lumen.ring.Ring;
+import io.lumen.simulation.SimulatedDisk;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** A disk with generation 1 of some keys returns after a recovery that has lost that generation. */
+class MissedRecoveryTest extends RingChangeFixture {
+  private static final long OLD_SEQUENCE = 100;
+  private static final long NEW_SEQUENCE = 500;
+  private static final List<byte[]> KEYS =
+      IntStream.range(0, 20)
+          .mapToObj(index -> (Meters.UNTRACKED_KEY_PREFIX + index).getBytes(UTF_8))
+          .toList();
+
+  /** With 4 nodes, the 3 lost homes are a majority, so the recovery is forced. */
+  @ParameterizedTest(name = "nodeCount={0}, isCopy={1}")
+  @CsvSource({"9,false", "9,true", "4,false", "4,true"})
+  void lostDiskDoesNotReplaceLaterWrites(int nodeCount, boolean isCopy) {
+    startCluster(nodeCount);
+    writeSecondGeneration();
+    List<SimulatedNode> homes =
+        getRing().getReplicaSets().getFirst().homes().stream().map(cluster::getNode).toList();
+    SimulatedNode returningNode = homes.getFirst();
+    returningNode.kill();
+    homes.subList(1, Ring.RACK_COUNT).forEach(this::eraseAndRestart);
+    recoverAndWrite();
+    assertThat(getRing().getEpoch() > 1000).as("isForced").isEqualTo(nodeCount == 4);
+
+    assertReturnChangesNothing(returningNode, isCopy);
+  }
+
+  @ParameterizedTest(name = "isCopy={0}")
+  @CsvSource({"false", "true"})
+  void evictedDiskDoesNotReplaceLaterWrites(boolean isCopy) {
+    startCluster(1, 6, new ClusterSettings(Duration.ofSeconds(40), false));
+    writeSecondGeneration();
+    SimulatedNode returningNode = cluster.getNode(getRing().getReplicaSets().getFirst().homes().getFirst());
+    returningNode.kill();
+    assertWithinSeconds(90, () -> getRing().isEvicted(returningNode.getName()));
+    runForSeconds(3);
+    getRing().getReplicaSets().getFirst().homes().stream()
+        .map(cluster::getNode)
+        .forEach(this::eraseAndRestart);
+    recoverAndWrite();
+
+    assertReturnChangesNothing(returningNode, isCopy);
+  }
+
+  @Test
+  void copyOfDirectoryThatTookPartInRecoveryRejoins() {
+    startCluster(3);
+    writeSecondGeneration();
+    SimulatedNode survivor = getNode(0);
+    SimulatedDisk.Snapshot snapshot = survivor.getDisk().takeSnapshot();
+    List.of(getNode(1), getNode(2)).forEach(this::eraseAndRestart);
+    recoverAndWrite();
+
+    cluster.getDurability().loseDisk(survivor, disk -> disk.restoreAsCopy(snapshot));
+    survivor.start();
+
+    assertWithinSeconds(30, () -> cluster.isVotingInLatestRing(survivor));
+    assertThat(readSequences()).containsOnly(NEW_SEQUENCE);
+  }
+
+  private void writeSecondGeneration() {
+    writeKeys(900);
+    KEYS.forEach(key -> assertSaved(target -> target.resetKey(key)));
+    writeKeys(OLD_SEQUENCE);
+    runForSeconds(3);
+  }
+
+  private void recoverAndWrite() {
+    runForSeconds(20);
+    cluster.getOperator().recover();
+    assertWithinSeconds(60, cluster.getOperator()::isIdle);
+    runForSeconds(3);
+    client = cluster.getRunningNodes().getFirst().getGateway();
+    writeKeys(NEW_SEQUENCE);
+  }
+
+  private void assertReturnChangesNothing(SimulatedNode node, boolean isCopy) {
+    long recordCount = node.getNode().getStore().getRecordCount();
+    if (isCopy) {
+      SimulatedDisk.Snapshot snapshot = node.getDisk().takeSnapshot();
+      node.getDisk().restoreAsCopy(snapshot);
+    }
+
+    node.start();
+    runForSeconds(60);
+
+    assertThat(readSequences()).containsOnly(NEW_SEQUENCE);
+    assertThat(node.isRetired()).as("the node has exited").isTrue();
+    assertThat(node.getNode().getStore().getRecordCount()).isPositive().isEqualTo(recordCount);
+    var emptyNode =
+        new SimulatedNode(cluster, node.getName(), node.getRack(), node.getAddress());
+    emptyNode.start();
+    assertWithinSeconds(90, emptyNode::isVoting);
+  }
+
+  private void writeKeys(long sequence) {
+    for (byte[] key : KEYS) {
+      assertSaved(target -> target.writeRecord(new RecordList().add(key, sequence, new byte[1])));
+    }
+  }
+
+  private List<Long> readSequences() {
+    client = cluster.addClient();
+    runForSeconds(1);
+    return KEYS.stream()
+        .map(key -> callTarget(target -> target.readKeys(new RecordList().addKey(key))))
+        .map(records -> records.getSequence(0))
+        .toList();
+  }
+
+  private void assertSaved(Function<RouterTarget, CompletableFuture<Outcome>> request) {
+    assertThat(callTarget(request)).isEqualTo(Outcome.SAVED);
+  }
+
+  private <T> T callTarget(Function<RouterTarget, CompletableFuture<T>> request) {
+    return cluster.join(
+        CompletableFuture.completedFuture(new RouterTarget(client.router()))
+            .thenComposeAsync(request, client.thread()::execute));
+  }
+}
