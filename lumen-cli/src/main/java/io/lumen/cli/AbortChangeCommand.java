@@ -20,7 +20,7 @@ final class AbortChangeCommand implements Runnable {
   @Override
   public void run() {
     try (AdminClient admin = connection.connectAdmin()) {
-      Ring ring = admin.getTopology().ring();
+      Ring ring = fetchLatestRing(admin);
       if (!ring.isStable()) {
         waitOptions.repeatRequest(output, () -> admin.requestAbort(ring.getEpoch()));
       }
@@ -31,5 +31,24 @@ final class AbortChangeCommand implements Runnable {
                   ? "No ring change is in progress."
                   : "Aborted the ring change of epoch " + ring.getEpoch() + ".");
     }
+  }
+
+  /** Returns a joint ring, or a stable one that the seed has confirmed with the other members. */
+  private Ring fetchLatestRing(AdminClient admin) {
+    Ring ring = admin.getTopology().ring();
+    while (ring.isStable()) {
+      int epoch = ring.getEpoch();
+      try {
+        waitOptions.repeatRequest(output, () -> admin.requestAbort(epoch));
+        return ring;
+      } catch (AdminClient.RefusedException e) {
+        // The seed has adopted a later epoch, or runs 0.2.0, which refuses every stable one.
+        ring = admin.getTopology().ring();
+        if (ring.getEpoch() == epoch) {
+          return ring;
+        }
+      }
+    }
+    return ring;
   }
 }

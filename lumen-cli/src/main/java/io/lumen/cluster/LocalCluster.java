@@ -174,10 +174,35 @@ public final class LocalCluster implements AutoCloseable {
         .withCredentials(options.loadClientCredentials());
   }
 
-  /** Starts those of the nodes that are not running, and waits until their peer ports listen. */
+  /**
+   * Starts those of the nodes that are not running, and waits until their peer ports listen. A
+   * removed node whose directory was deleted would join again, so it starts only if it is named.
+   */
   public void startNodes(String... names) {
     List<LocalNode> stopped = getNodes(names).stream().filter(not(LocalNode::isRunning)).toList();
     MachineCapacity.checkMachine(directory, options.profile(), stopped);
+    List<LocalNode> empty =
+        names.length == 0 && file.read().initialized()
+            ? stopped.stream().filter(not(LocalCluster::hasDataFiles)).toList()
+            : List.of();
+    launchNodes(stopped.stream().filter(not(empty::contains)).toList());
+    if (!empty.isEmpty()) {
+      try (var admin = new AdminClient(getClientOptions())) {
+        Optional<Ring> ring = findRing(admin);
+        launchNodes(
+            empty.stream()
+                .filter(node -> ring.filter(it -> isRemoved(it, node.name())).isEmpty())
+                .toList());
+      }
+    }
+  }
+
+  private static boolean hasDataFiles(LocalNode node) {
+    String[] fileNames = node.getDataPath().toFile().list();
+    return fileNames != null && fileNames.length > 0;
+  }
+
+  private void launchNodes(List<LocalNode> stopped) {
     var launcher = new NodeLauncher(options);
     Deque<LocalNode> queued = new ArrayDeque<>(stopped);
     List<LocalNode> starting = new ArrayList<>();

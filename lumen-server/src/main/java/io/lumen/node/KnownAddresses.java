@@ -35,13 +35,20 @@ final class KnownAddresses {
   }
 
   static void storeIfChanged(NodeContext context, Ring ring) {
-    var sink = new ByteSink();
-    for (Member member : selectMembers(ring, context.getDiskId())) {
+    Set<Member> members = selectMembers(ring, context.getDiskId());
+    List<Address> addresses = new ArrayList<>();
+    for (Member member : members) {
       Address address = context.directory.findAddress(member.diskId());
       if (address != null) {
-        address.encode(sink);
+        addresses.add(address);
       }
     }
+    if (addresses.size() < members.size()) {
+      // A member that was not heard of in this run may still have one of the stored addresses.
+      addresses.addAll(load(context.store));
+    }
+    var sink = new ByteSink();
+    addresses.stream().distinct().limit(2L * members.size()).forEach(it -> it.encode(sink));
     byte[] encoded = sink.toArray();
     if (encoded.length > 0 && !Arrays.equals(encoded, context.store.getMetadata(METADATA_KEY))) {
       context.store.putMetadata(METADATA_KEY, encoded);

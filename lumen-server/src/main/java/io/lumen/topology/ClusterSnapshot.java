@@ -89,12 +89,11 @@ final class ClusterSnapshot {
     return new ArrayList<>(candidates.values());
   }
 
-  /** Returns the disks of this name outside the ring that could still join it. */
+  /** Returns the disks of this name outside the ring that could still join it, also DOWN ones. */
   List<Member> findNonMembers(String name) {
     Stream<Member> waiting =
         view.getNodes().stream()
-            .filter(
-                node -> node.state() != NodeState.DOWN && ring.findMember(node.diskId()) == null)
+            .filter(node -> ring.findMember(node.diskId()) == null)
             .map(node -> new Member(node.name(), node.rack(), node.diskId()));
     return Stream.concat(ring.getFormerMembers().stream(), waiting)
         .filter(it -> it.name().equals(name))

@@ -12,6 +12,10 @@ import org.jspecify.annotations.Nullable;
 
 /** Finds out whether a node outside the ring can never join it, and so should stop. */
 public final class Eligibility {
+  private static final String REPLACED_CAUSE = "was replaced by another one";
+  private static final String MISSED_RECOVERY_CAUSE =
+      "took no part in a recovery, so its records could replace later writes";
+
   private Eligibility() {}
 
   /** Returns why this node must stop, or null if it is a member, may become one, or must wait. */
@@ -21,9 +25,12 @@ public final class Eligibility {
       return "Node %s cannot join the cluster: %s.".formatted(name, learner.getVersionMismatch());
     }
     Ring ring = context.currentRing.getRing();
-    if (learner.hasMissedRecovery() || (ring != null && ring.wasLost(context.getDiskId()))) {
-      return "The data directory of node %s took no part in a recovery, so its records could replace later writes: diskId=%016x. To use this machine again, start it with an empty data directory."
-          .formatted(name, context.getDiskId());
+    String cause =
+        ring != null && ring.wasLost(context.getDiskId())
+            ? MISSED_RECOVERY_CAUSE
+            : learner.getAdoptionRefusal();
+    if (cause != null) {
+      return describeRefusedDirectory(context, name, cause);
     }
     if (ring == null || context.currentRing.findSelf() != null) {
       return null;
@@ -41,10 +48,7 @@ public final class Eligibility {
           successor == null
               ? ring.findMember(name) != null
               : !successor.hasAddress() && successor.state() != NodeState.DOWN;
-      return isAddressPending
-          ? null
-          : "The data directory of node %s was replaced by another one: diskId=%016x. To use this machine again, start it with an empty data directory."
-              .formatted(name, context.getDiskId());
+      return isAddressPending ? null : describeRefusedDirectory(context, name, REPLACED_CAUSE);
     }
     if (!ring.getRacks().contains(rack)) {
       return "Rack %s is not one of the cluster's racks: %s".formatted(rack, ring.getRacks());
@@ -60,11 +64,37 @@ public final class Eligibility {
     return null;
   }
 
+  private static String describeRefusedDirectory(NodeContext context, String name, String cause) {
+    return "The data directory of node %s %s: diskId=%016x. To use this machine again, start it with an empty data directory."
+        .formatted(name, cause, context.getDiskId());
+  }
+
+  /** Returns why this disk, given its stored ring, must not adopt {@code next}, or null. */
+  static @Nullable String findAdoptionRefusal(NodeContext context, Ring next) {
+    if (hasMissedRecovery(context, next)) {
+      return MISSED_RECOVERY_CAUSE;
+    }
+    return isReplacedWithoutRecord(context, next) ? REPLACED_CAUSE : null;
+  }
+
+  /** Release 0.1.0 kept no replaced disk among the former members. */
+  private static boolean isReplacedWithoutRecord(NodeContext context, Ring next) {
+    Member self = context.currentRing.findSelf();
+    if (self == null || self.isJoining()) {
+      return false;
+    }
+    Member later = next.findMember(self.diskId());
+    return (later == null || later.isJoining())
+        && next.getFormerMembers().stream().noneMatch(it -> it.diskId() == self.diskId())
+        && next.getMembers().stream()
+            .anyMatch(it -> it.name().equals(self.name()) && it.diskId() != self.diskId());
+  }
+
   /**
    * Returns whether this disk has records from before a recovery of {@code next} that did not merge
    * them. A recovery can lower a key's version, so such a record could outrank later writes.
    */
-  static boolean hasMissedRecovery(NodeContext context, Ring next) {
+  private static boolean hasMissedRecovery(NodeContext context, Ring next) {
     if (context.store.getRecordCount() == 0
         || !next.hasRecoveredSince(context.currentRing.getEpoch())) {
       return false;

@@ -5,6 +5,7 @@ import io.lumen.allocation.TokenAllocator;
 import io.lumen.membership.NodeState;
 import io.lumen.peer.Call;
 import io.lumen.peer.NodeContext;
+import io.lumen.peer.PeerLinks;
 import io.lumen.protocol.ByteSource;
 import io.lumen.protocol.Frame;
 import io.lumen.protocol.Status;
@@ -23,6 +24,7 @@ public final class OperatorHandlers {
   private static final int MAX_MAINTENANCE_HOURS = 30 * 24;
 
   private final NodeContext context;
+  private final PeerLinks links;
   private final RingLearner learner;
   private final RecoveryHandler recovery;
   private final OperatorRequests requests;
@@ -35,6 +37,7 @@ public final class OperatorHandlers {
 
   OperatorHandlers(
       NodeContext context,
+      PeerLinks links,
       RingLearner learner,
       RecoveryHandler recovery,
       OperatorRequests requests,
@@ -42,6 +45,7 @@ public final class OperatorHandlers {
       Supplier<String> waitReasonSupplier,
       LongSupplier gossipedClusterIdSupplier) {
     this.context = context;
+    this.links = links;
     this.learner = learner;
     this.recovery = recovery;
     this.requests = requests;
@@ -107,7 +111,7 @@ public final class OperatorHandlers {
       requests.endRemoval(name);
       if (ring.getFormerMembers().stream().anyMatch(former -> former.name().equals(name))) {
         // The operator switches the machine off next.
-        replyWhenRingIsStored(call);
+        replyWhenRingIsStored(call, ring);
       } else {
         call.refuse(describeUnknownName(ring, name));
       }
@@ -115,7 +119,7 @@ public final class OperatorHandlers {
       Removal removal = requests.registerRemoval(name, context.scheduler.getNanos());
       String failure = member == null ? "" : findRemovalFailure(ring, member, removal);
       if (failure.isEmpty()) {
-        replyWithWaitReason(call);
+        replyWithWaitReason(call, ring);
       } else {
         requests.endRemoval(name);
         call.refuse(failure);
@@ -149,10 +153,10 @@ public final class OperatorHandlers {
     if (ring == null || !failure.isEmpty()) {
       call.refuse(failure);
     } else if (OperatorRequests.isApplied(window, ring)) {
-      replyWhenRingIsStored(call);
+      replyWhenRingIsStored(call, ring);
     } else {
       requests.registerMaintenance(window, context.scheduler.getNanos());
-      replyWithWaitReason(call);
+      replyWithWaitReason(call, ring);
     }
   }
 
@@ -181,7 +185,10 @@ public final class OperatorHandlers {
     return "the ring of epoch %d has no node named '%s'".formatted(ring.getEpoch(), name);
   }
 
-  /** Registers the abort of the joint epoch in the body, and replies like {@link #handleRemove}. */
+  /**
+   * Registers the abort of the joint epoch in the body, and replies like {@link #handleRemove}. For
+   * the current stable epoch, it confirms that no change is in progress.
+   */
   public void handleAbortChange(Call call, Frame frame) {
     int jointEpoch = new ByteSource(frame.body()).getInt();
     Ring ring = context.currentRing.getRing();
@@ -191,10 +198,11 @@ public final class OperatorHandlers {
       requests.registerAbort(jointEpoch);
       abortedMembers =
           ring.getMembers().stream().filter(it -> it.isJoining() || it.isLeaving()).toList();
-      replyWithWaitReason(call);
-    } else if (requests.isAbortRequested(jointEpoch)
-        && abortedMembers.stream().noneMatch(member -> isTransitionFinal(member, ring))) {
-      replyWhenRingIsStored(call);
+      replyWithWaitReason(call, ring);
+    } else if (ring.getEpoch() == jointEpoch
+        || (requests.isAbortRequested(jointEpoch)
+            && abortedMembers.stream().noneMatch(member -> isTransitionFinal(member, ring)))) {
+      replyWhenRingIsStored(call, ring);
     } else {
       call.refuse(
           "the ring change of epoch %d ended before it could be aborted: currentEpoch=%d"
@@ -207,17 +215,19 @@ public final class OperatorHandlers {
     return member.isJoining() ? later != null && !later.isJoining() : later == null;
   }
 
-  private void replyWithWaitReason(Call call) {
-    String reason = waitReasonSupplier.get();
+  private void replyWithWaitReason(Call call, Ring ring) {
+    Plan quorum = snapshotFactory.apply(ring).checkPaxosQuorum();
+    String reason = quorum.isBlocked() ? quorum.waitReason() : waitReasonSupplier.get();
     call.reply(Frame.encodeText(reason.isEmpty() ? "agreeing on the next epoch" : reason));
   }
 
-  private void replyWhenRingIsStored(Call call) {
-    call.reply(
-        Frame.encodeText(
-            learner.checkRingStored()
-                ? ""
-                : "storing epoch %d in two racks".formatted(context.currentRing.getEpoch())));
+  /** Replies with success only if {@code ring} is durable in two racks, and is the latest. */
+  private void replyWhenRingIsStored(Call call, Ring ring) {
+    if (learner.checkRingStored()) {
+      new EpochConfirmation(call, ring).sendRequests(context, links);
+    } else {
+      call.reply(Frame.encodeText("storing epoch %d in two racks".formatted(ring.getEpoch())));
+    }
   }
 
   /** Takes a recovery one step further, and replies with what it is waiting for. */

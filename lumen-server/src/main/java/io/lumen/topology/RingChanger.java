@@ -82,6 +82,7 @@ public final class RingChanger {
     operatorHandlers =
         new OperatorHandlers(
             context,
+            links,
             learner,
             recovery,
             requests,

@@ -59,8 +59,8 @@ public final class RingLearner {
 
   private int confirmationRoundCount;
 
-  /** Set when a ring was refused, because this disk has missed one of its recoveries. */
-  private boolean hasMissedRecovery;
+  /** Why this disk must not adopt the cluster's ring, or null. */
+  private @Nullable String adoptionRefusal;
 
   public RingLearner(
       NodeContext context,
@@ -86,11 +86,11 @@ public final class RingLearner {
 
   /** Returns whether the cluster has continued with a ring that this node must not adopt. */
   public boolean isAbandoned() {
-    return conflicts.isAbandoned() || hasMissedRecovery;
+    return conflicts.isAbandoned() || adoptionRefusal != null;
   }
 
-  boolean hasMissedRecovery() {
-    return hasMissedRecovery;
+  @Nullable String getAdoptionRefusal() {
+    return adoptionRefusal;
   }
 
   void tick(long nowNanos) {
@@ -109,9 +109,11 @@ public final class RingLearner {
   private void adoptRing(Ring ring) {
     Ring current = context.currentRing.getRing();
     if (current == null || (ring.descendsFrom(current) && ring.getEpoch() > current.getEpoch())) {
-      // The stored ring is the evidence of the records' age, so it stays for the next start.
-      hasMissedRecovery |= Eligibility.hasMissedRecovery(context, ring);
-      if (hasMissedRecovery) {
+      if (adoptionRefusal == null) {
+        adoptionRefusal = Eligibility.findAdoptionRefusal(context, ring);
+      }
+      if (adoptionRefusal != null) {
+        // The stored ring is the evidence for the refusal, so it stays for the next start.
         return;
       }
       context.store.putMetadata(METADATA_KEY, RingCodec.encode(ring));
@@ -194,7 +196,7 @@ public final class RingLearner {
       return;
     }
     adoptRing(ring);
-    call.reply(isRingDurable() && !hasMissedRecovery ? Status.OK : Status.UNAVAILABLE);
+    call.reply(isRingDurable() && adoptionRefusal == null ? Status.OK : Status.UNAVAILABLE);
   }
 
   /** Replies with the members' addresses, and with the ring unless the sender has that epoch. */

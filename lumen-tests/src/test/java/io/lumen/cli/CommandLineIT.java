@@ -199,6 +199,32 @@ class CommandLineIT {
     assertThat(
             runLumen("get", "meter-1", "--seed", cluster.getNode("node-3").getAddress()).output())
         .isEqualTo("meter-1\t1\tkept\n");
+
+    cluster.stopNodes();
+    cluster.eraseNode("node-0");
+    assertThat(runCluster("start").assertSuccess().errors()).contains("node-0 was removed");
+    assertThat(cluster.getNode("node-0").isRunning()).isFalse();
+  }
+
+  @Test
+  void removalSucceedsOnlyWithThreeCopies() throws IOException {
+    LocalCluster cluster = startCluster(4);
+    assertThat(runOnSeed("abort-change").assertSuccess().output()).contains("No ring change");
+    cluster.killNodes("node-1");
+
+    // On a loaded machine, the timeout may expire before the removal is final.
+    await()
+        .atMost(TIMEOUT)
+        .until(
+            () -> {
+              var result = runOnSeed("remove", "node-3", "--timeout", "3s");
+              result.assertFailure("no progress");
+              return result.errors().contains("is final");
+            });
+    runOnSeed("remove", "node-3", "--timeout", "3s").assertFailure("no progress");
+
+    cluster.startNodes("node-1");
+    runOnSeed("remove", "node-3").assertSuccess();
   }
 
   @Test

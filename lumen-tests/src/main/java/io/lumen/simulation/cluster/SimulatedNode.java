@@ -212,7 +212,7 @@ public final class SimulatedNode {
     Ring ring = getRing();
     boolean wasRemoved =
         (ring != null && (ring.wasRemoved(getDiskId()) || ring.wasReplaced(getDiskId())))
-            || hasMissedRecovery();
+            || (reason.contains("empty data directory") && isExcludedByLaterRing());
     Invariant.LIVENESS.check(
         wasRemoved || reason.contains("Input/output error"), "%s stopped: %s", name, reason);
     isRetired |= wasRemoved;
@@ -220,12 +220,14 @@ public final class SimulatedNode {
     cluster.getSimulation().schedule(SUPERVISOR_DELAY_NANOS, this::start);
   }
 
-  /** Returns whether this disk is outside the ring, which has recovered since its own epoch. */
-  private boolean hasMissedRecovery() {
+  /** Returns whether this disk has missed a recovery, or was replaced as by release 0.1.0. */
+  private boolean isExcludedByLaterRing() {
     Ring latest = cluster.getRings().getLatest();
     Member member = latest.findMember(getDiskId());
     return (member == null || member.isJoining())
-        && latest.hasRecoveredSince(getContext().currentRing.getEpoch());
+        && (latest.hasRecoveredSince(getContext().currentRing.getEpoch())
+            || (latest.getFormerMembers().isEmpty()
+                && getContext().currentRing.findSelf() != null));
   }
 
   /** Ends the process as SIGKILL does, which keeps its unsynced writes. */

@@ -47,7 +47,8 @@ class MissedRecoveryTest extends RingChangeFixture {
   void evictedDiskDoesNotReplaceLaterWrites(boolean isCopy) {
     startCluster(1, 6, new ClusterSettings(Duration.ofSeconds(40), false));
     writeSecondGeneration();
-    SimulatedNode returningNode = cluster.getNode(getRing().getReplicaSets().getFirst().homes().getFirst());
+    SimulatedNode returningNode =
+        cluster.getNode(getRing().getReplicaSets().getFirst().homes().getFirst());
     returningNode.kill();
     assertWithinSeconds(90, () -> getRing().isEvicted(returningNode.getName()));
     runForSeconds(3);
@@ -104,8 +105,7 @@ class MissedRecoveryTest extends RingChangeFixture {
     assertThat(readSequences()).containsOnly(NEW_SEQUENCE);
     assertThat(node.isRetired()).as("the node has exited").isTrue();
     assertThat(node.getNode().getStore().getRecordCount()).isPositive().isEqualTo(recordCount);
-    var emptyNode =
-        new SimulatedNode(cluster, node.getName(), node.getRack(), node.getAddress());
+    var emptyNode = new SimulatedNode(cluster, node.getName(), node.getRack(), node.getAddress());
     emptyNode.start();
     assertWithinSeconds(90, emptyNode::isVoting);
   }

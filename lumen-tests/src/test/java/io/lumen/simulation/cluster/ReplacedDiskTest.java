@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lumen.ring.Ring;
+import io.lumen.ring.RingMetadata;
 import io.lumen.simulation.SimulatedDisk;
 import java.time.Duration;
 import java.util.List;
@@ -43,6 +44,40 @@ class ReplacedDiskTest {
     assertThat(cluster.getRings().getLatest()).isSameAs(expectedRing);
     assertThat(successor.isVoting()).isTrue();
     assertThat(replaced.isRunning()).isFalse();
+  }
+
+  @Test
+  void diskStopsAlthoughRingOfFirstReleaseOmitsItsReplacement() {
+    var cluster = new SimulatedCluster(1, 3, ClusterSettings.DEFAULT);
+    cluster.getSimulation().runFor(SECONDS.toNanos(1));
+    SimulatedNode replaced = cluster.getNodes().getLast();
+    replaced.kill();
+    var successor =
+        new SimulatedNode(
+            cluster, replaced.getName(), replaced.getRack(), cluster.createAddress("successor"));
+    successor.start();
+    cluster.waitUntil("the successor votes", successor::isVoting);
+    Ring ring = cluster.getRings().getLatest();
+    var ringWithoutHistory =
+        new Ring(
+            ring.getClusterId(),
+            ring.getEpoch() + 1,
+            ring.getKind(),
+            RingMetadata.createInitial(ring.getFeatureLevel()),
+            ring.getMembers(),
+            ring.getArcs());
+    cluster.getOperator().announceFirstRing(ringWithoutHistory);
+    cluster.waitUntil(
+        "the successor adopts the ring", () -> successor.getRing().getFormerMembers().isEmpty());
+    successor.kill();
+
+    replaced.start();
+    cluster.getSimulation().runFor(SECONDS.toNanos(40));
+    successor.start();
+    cluster.getSimulation().runFor(SECONDS.toNanos(20));
+
+    assertThat(replaced.isRunning()).isFalse();
+    assertThat(successor.isVoting()).isTrue();
   }
 
   @Test

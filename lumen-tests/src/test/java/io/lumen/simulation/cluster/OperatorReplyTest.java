@@ -1,0 +1,83 @@
+package io.lumen.simulation.cluster;
+
+import static java.util.concurrent.TimeUnit.HOURS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.lumen.protocol.ByteSink;
+import io.lumen.protocol.Frame;
+import io.lumen.protocol.FrameType;
+import io.lumen.protocol.Status;
+import io.lumen.simulation.FrameRule;
+import java.nio.ByteBuffer;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** An empty reply to an operator's request means that the request has taken effect. */
+class OperatorReplyTest extends RingChangeFixture {
+  @Test
+  void isolatedSeedDoesNotReportSuccessFromOutdatedRing() {
+    startCluster(6);
+    SimulatedNode seed = getNode(0);
+    ByteBuffer abortBody = new ByteSink().putInt(1).toBuffer();
+    assertSuccess(runCommand(seed, FrameType.SET_MAINTENANCE, encodeWindow(0)));
+    assertSuccess(runCommand(seed, FrameType.ABORT_CHANGE, abortBody));
+    cluster
+        .getNetwork()
+        .partition(
+            List.of(seed.getAddress()),
+            cluster.getNodes().stream().skip(1).map(SimulatedNode::getAddress).toList());
+    long endUnixMillis = cluster.getSimulation().getUnixMillis() + HOURS.toMillis(1);
+    assertSuccess(runCommand(getNode(2), FrameType.SET_MAINTENANCE, encodeWindow(endUnixMillis)));
+
+    assertThat(
+            List.of(
+                sendRequest(createClientLink(), seed, FrameType.SET_MAINTENANCE, encodeWindow(0)),
+                sendRequest(createClientLink(), seed, FrameType.ABORT_CHANGE, abortBody)))
+        .allSatisfy(reply -> assertThat(reply.decodeText()).contains("epoch 1 is the latest"));
+  }
+
+  @Test
+  void removesJoinerThatDiedDuringItsCopy() {
+    startCluster(3);
+    addMeters(50);
+    SimulatedNode joiner = cluster.addNode("rack-0");
+    List<FrameRule> rules = stallCopies(joiner);
+    joiner.start();
+    waitUntilJoint();
+    joiner.kill();
+
+    assertSuccess(runCommand(getNode(1), FrameType.REMOVE, Frame.encodeText(joiner.getName())));
+
+    new FrameHolds(cluster).release(rules);
+    joiner.start();
+    assertWithinSeconds(30, joiner::isRetired);
+  }
+
+  @Test
+  void removalWithoutPaxosQuorumHasOneWaitReason() {
+    startCluster(4);
+    List.of(cluster.addNode("rack-1"), cluster.addNode("rack-1"), cluster.addNode("rack-1"))
+        .forEach(SimulatedNode::start);
+    cluster.waitUntilStable();
+    cluster.getNodes().stream()
+        .filter(node -> node.getRack().equals("rack-1"))
+        .forEach(SimulatedNode::kill);
+    runForSeconds(20);
+
+    for (int second = 0; second < 20; second++) {
+      Frame reply =
+          sendRequest(createClientLink(), getNode(0), FrameType.REMOVE, Frame.encodeText("node-3"));
+      assertThat(reply.decodeText()).contains("needs a majority");
+      runForSeconds(1);
+    }
+  }
+
+  private static ByteBuffer encodeWindow(long endUnixMillis) {
+    return new ByteSink().putString("node-4").putLong(endUnixMillis).toBuffer();
+  }
+
+  private static void assertSuccess(Frame reply) {
+    assertThat(reply.decodeText()).isEmpty();
+    assertThat(reply.status()).isEqualTo(Status.OK);
+  }
+}
