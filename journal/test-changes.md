@@ -359,3 +359,10 @@ other assertions, seeds and workloads are the same. The manual's connector, whic
 | `MonitoredCluster` | It awaits `StopCheck`, which can now send requests. No assertion changed. |
 | `DatagramTest` | It generates survey answers with and without the data path report. The largest one has it. |
 | `LargeStatusPageIT` | Its server can edit the ring too. No assertion changed. |
+
+## Recoveries and removals
+
+| Test | Change |
+|---|---|
+| `SimulatedNode` | A disk outside the ring may also exit if it has missed a recovery, or if a ring without former members has replaced it. |
+| `CommandLineIT.removesTheSeedNodeForGood` | It also deletes the directory and starts the cluster again. No assertion was removed. |
