@@ -12,7 +12,8 @@ final class SpaceReserve {
   /** As long as a segment's name, so that its directory entry has room for one. */
   private static final String FILE_NAME = "reserved-space-and-inode.tmp";
 
-  private static final int SIZE_BYTES = 32 << 10;
+  /** XFS reserves dozens of blocks to create a file. */
+  private static final int SIZE_BYTES = 512 << 10;
 
   @FunctionalInterface
   interface DirectoryChange {

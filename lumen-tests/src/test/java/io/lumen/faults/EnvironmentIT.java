@@ -124,14 +124,29 @@ class EnvironmentIT extends ClusterTestBase {
     }
 
     for (FileDisk disk : disks) {
-      runProcess(
-              createProcess(
-                  "sh", "-c", "dd if=/dev/zero bs=4k >>\"$0\"", mountPoint.resolve("filler")))
-          .assertFailure("No space left");
+      fillVolume(mountPoint);
       String newName = "segment-%016x.log".formatted(1000);
       disk.renameFile("segment-%016x.log".formatted(0), newName);
       assertThat(disk.listFiles()).containsKey(newName);
     }
+  }
+
+  @Test
+  void fullXfsVolumeTakesTheFileOfACleanStop() throws Exception {
+    Path mountPoint = mountImage("mkfs.xfs -q", "320m");
+    FileDisk disk = closeAfterTest(FileDisk.open(mountPoint.resolve("data"), scheduler));
+    fillVolume(mountPoint);
+
+    disk.writeFile("clean-stop", new byte[Long.BYTES]);
+
+    assertThat(disk.readFile("clean-stop")).hasSize(Long.BYTES);
+  }
+
+  private static void fillVolume(Path mountPoint) throws Exception {
+    runProcess(
+            createProcess(
+                "sh", "-c", "dd if=/dev/zero bs=4k >>\"$0\"", mountPoint.resolve("filler")))
+        .assertFailure("No space left");
   }
 
   /** The port comes from a file, which ranks below the variables. */

@@ -1,0 +1,14 @@
+# A node on a full XFS could not stop cleanly
+
+**Found by** an independent storage tester (a model). SIGTERM ended with exit code 1 and no `clean-stop`, so `--moved` refused the
+directory.
+
+**Cause.** XFS needs free blocks to create even an empty file.
+
+**Fix.** The file is written with [the reserve](bug-full-xfs-rename-crash.md). A first reserve of 32 KiB was enough for a rename,
+but the script still failed in 3 of 3 runs.
+
+**Test.** `EnvironmentIT.fullXfsVolumeTakesTheFileOfACleanStop`. The script was seen to fail without the fix. The tester's script
+and its control each exited 0 in 3 of 3 runs.
+
+**Remains.** If a rename has used the reserve and another program has taken that space too, the stop fails as before.

@@ -1,0 +1,18 @@
+# A snapshot with memory resumed as the same run, and no witness objected
+
+**Found by** an independent disk tester (a model). It was found by reading, and has not been shown on real processes: the tester's
+checkpoint tool did not start, and no virtual machines were available.
+
+**Cause.** Witnesses compared only different runs. A witness cannot judge the same run by itself either, because a handshake may
+be older than the last heartbeat.
+
+**Fix.** A handshake now carries the run and the highest commit that its sender has seen from the receiver. The receiver compares
+that with its own durable commit, which cannot give a false alarm, and takes a new disk ID. The fields are appended, so 0.2.0
+ignores them.
+
+**Test.** `UnaskedWitnessTest.witnessExposesARollbackThatKeepsTheRunId` restarts a simulated node on an old disk with its old run
+ID. It failed before the change, and passes now.
+
+**Remains.** **The bug is narrowed, not closed.** The resumed process has passed its start-up check, so it votes until the first
+handshake from a co-replica, and the evidence ends once it has made as many commits as it lost. Closing that needs a lease on
+every vote, or a signal from the hypervisor. The simulator cannot resume a process's memory, so no test shows the window.
