@@ -350,6 +350,7 @@ other assertions, seeds and workloads are the same. The manual's connector, whic
 |---|---|
 | `CredentialsWriterTest` | `issue` writes only two files now. The test requires exactly those, and loads them beside the cluster's other files. |
 | `CredentialsReloadIT` | Its set-up copies the other files into the node's directory. No assertion changed. |
+| `ClientCredentialsIT` | It gave a running client the read role by deleting `write.token`, which is the bug of [the missing token file](bug-missing-token-file-downgrades-role.md). It now puts the read token into that file. No assertion changed. |
 | `SimulatedDisk` | Deleting a missing file succeeds, and a read beyond the end throws `StorageException`, both as in `FileDisk`. |
 
 ## check-stop and the status page

@@ -79,8 +79,9 @@ class ClientCredentialsIT extends SecuredClusterTestBase {
 
   @Test
   void reportsAnOutageAsAnOutcomeOnceTheTokenMayWrite() throws Exception {
-    Files.delete(clientDirectory.resolve("write.token"));
-    copyFiles(nodeDirectory, clientDirectory, "read.token");
+    Files.writeString(
+        clientDirectory.resolve("write.token"),
+        Files.readString(nodeDirectory.resolve("read.token")));
     restartCluster();
     await()
         .atMost(TIMEOUT)
