@@ -1,5 +1,6 @@
 package io.lumen.topology;
 
+import io.lumen.membership.NodeInfo;
 import io.lumen.peer.NodeContext;
 import io.lumen.peer.PeerLinks;
 import io.lumen.protocol.Frame;
@@ -16,14 +17,17 @@ import java.util.Set;
 import java.util.concurrent.TimeUnit;
 
 /**
- * Drops the partitions of which this member is no home.
+ * Drops the partitions of which this node is no home.
  *
  * <p>Invariant: records are dropped only when a quorum of their homes has just answered a request.
- * Until then a recovery may need them, as it may those of a node outside the ring. Gossip is not
- * sufficient evidence, because it shows a dead node as ALIVE until the verdict.
+ * Until then a recovery may need them. Gossip is not sufficient evidence, because it shows a dead
+ * node as ALIVE until the verdict.
  */
 final class PartitionDropper {
   private static final long POLL_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+  /** No delete reaches a node outside the ring, so it keeps its records for a join only so long. */
+  private static final long OUTSIDE_RETENTION_NANOS = TimeUnit.MINUTES.toNanos(3);
 
   private final NodeContext context;
   private final PeerLinks links;
@@ -35,15 +39,18 @@ final class PartitionDropper {
   private final Set<Long> answeredDiskIds = new HashSet<>();
 
   private long pollNanos;
+  private long retentionStartNanos;
+  private boolean isRetentionExpired;
 
   PartitionDropper(NodeContext context, PeerLinks links) {
     this.context = context;
     this.links = links;
+    retentionStartNanos = context.scheduler.getNanos();
   }
 
   void onRingChanged(Ring ring) {
     retainedSets.clear();
-    if (ring.getKind() == Ring.Kind.RECOVERY || context.currentRing.findSelf() == null) {
+    if (ring.getKind() == Ring.Kind.RECOVERY || !canDrop()) {
       return;
     }
     for (ReplicaSet set : ring.getReplicaSets()) {
@@ -59,7 +66,28 @@ final class PartitionDropper {
     pollHomes();
   }
 
-  void tick(long nowNanos) {
+  private boolean canDrop() {
+    return context.currentRing.findSelf() != null || isRetentionExpired;
+  }
+
+  /** Returns whether this disk is a member, or may have the records of the member of its name. */
+  private boolean hasMemberName(Ring ring) {
+    if (context.currentRing.findSelf() != null) {
+      return true;
+    }
+    NodeInfo node = context.directory.getView().find(context.getDiskId());
+    return node == null || ring.findMember(node.name()) != null;
+  }
+
+  void tick(long nowNanos, boolean isRingAbandoned) {
+    Ring ring = context.currentRing.getRing();
+    if (ring == null || isRingAbandoned || hasMemberName(ring)) {
+      retentionStartNanos = nowNanos;
+      isRetentionExpired = false;
+    } else if (!isRetentionExpired && nowNanos - retentionStartNanos >= OUTSIDE_RETENTION_NANOS) {
+      isRetentionExpired = true;
+      onRingChanged(ring);
+    }
     if (!retainedSets.isEmpty() && nowNanos - pollNanos >= POLL_INTERVAL_NANOS) {
       pollHomes();
     }
@@ -92,7 +120,7 @@ final class PartitionDropper {
           if (reply != null
               && reply.status() == Status.OK
               && reply.epoch() <= context.currentRing.getEpoch()
-              && context.currentRing.findSelf() != null) {
+              && canDrop()) {
             answeredDiskIds.add(diskId);
             List<ReplicaSet> sets = retainedSets.stream().filter(this::hasQuorumAnswered).toList();
             retainedSets.removeAll(sets);

@@ -95,7 +95,7 @@ public final class RingLearner {
 
   void tick(long nowNanos) {
     conflicts.tick(nowNanos);
-    dropper.tick(nowNanos);
+    dropper.tick(nowNanos, isAbandoned());
   }
 
   /** Puts the stored ring, if there is one, into effect. */
