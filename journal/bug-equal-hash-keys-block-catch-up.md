@@ -17,3 +17,6 @@ The other users of `limitInterval` send version entries, and a scan page cannot 
 
 **Tests.** `EqualHashTest.catchUpFetchesOnePositionThatExceedsTheFrameLimit` and `fullPositionRefusesOnlyItsOwnNewKeys`; both fail on the old
 code. The tester's script and its control each passed three times.
+
+A recovery lists no versions to a source that is no home, so that source sent the same part of a position for ever. The puller now lists
+them after a reply without progress. `RecoverySourceTest.mergesCopyOfRemovalThatWasAbortedForLackOfSources` has such keys, and fails without that.

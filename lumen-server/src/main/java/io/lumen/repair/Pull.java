@@ -106,6 +106,9 @@ final class Pull {
   /** Background repair had no capacity for some of the latest records. */
   private boolean hasSkippedRecords;
 
+  /** A reply has ended within this position, and the source continues after the listed keys. */
+  private long incompletePosition = -1;
+
   private long progressNanos;
   private long storeNanos;
   private long costBytesPerListedRecord = BackgroundBudget.SCAN_COST_BYTES;
@@ -332,7 +335,7 @@ final class Pull {
           && listedCount < maxListedCount) {
         Interval interval = intervalsToFetch.removeFirst();
         long from = interval.from();
-        if (!isSourceHome) {
+        if (!isSourceHome && from != incompletePosition) {
           intervals.add(interval);
           request.putLong(from).putLong(interval.to()).putInt(0);
           continue;
@@ -369,8 +372,10 @@ final class Pull {
         Interval interval = intervals.get(index);
         long from = index == completedCount ? reachedPosition : interval.from();
         Positions.checkInterval(from, interval.to());
-        if (index == 0 && from == interval.from() && hasSkippedRecords) {
-          from++; // The source would send the same records of this position again.
+        if (index == 0 && from == interval.from()) {
+          incompletePosition = from;
+          // The source would send skipped records of this position again.
+          from += hasSkippedRecords ? 1 : 0;
         }
         if (from < interval.to()) {
           intervalsToFetch.addFirst(new Interval(from, interval.to()));

@@ -23,7 +23,7 @@ class EqualHashTest extends RawRecordFixture {
   private static final long SECRET_WORD = 0xDED46DE9839097DBL;
 
   /** Returns 32-byte strings with one hash, one hash tag, and the prefix of untracked keys. */
-  private static List<byte[]> createCollisions(int groupIndex, int count) {
+  static List<byte[]> createCollisions(int groupIndex, int count) {
     byte[] prefix = "#{group-%07d}".formatted(groupIndex).getBytes(UTF_8);
     List<byte[]> keys =
         IntStream.range(0, count)
@@ -38,7 +38,7 @@ class EqualHashTest extends RawRecordFixture {
     return keys;
   }
 
-  private static RecordList createEqualRecords(List<byte[]> keys, int valueLength) {
+  static RecordList createEqualRecords(List<byte[]> keys, int valueLength) {
     var records = new RecordList();
     keys.forEach(key -> records.add(key, 7, new byte[valueLength]));
     return records;

@@ -2,6 +2,7 @@ package io.lumen.simulation.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.lumen.client.RecordList;
 import io.lumen.protocol.Frame;
 import io.lumen.protocol.FrameType;
 import io.lumen.ring.Member;
@@ -11,10 +12,11 @@ import io.lumen.simulation.FrameRule;
 import io.lumen.simulation.SimulatedDisk;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** A recovery merges every live disk that holds records, whether or not it is a home. */
-class RecoverySourceTest extends RingChangeFixture {
+class RecoverySourceTest extends RawRecordFixture {
   @Test
   void mergesCopiedDirectoryWhosePartitionsMoveToAnotherJoiner() {
     startCluster(3);
@@ -40,6 +42,15 @@ class RecoverySourceTest extends RingChangeFixture {
     addMeters(100);
     ReplicaSet set = getRing().getReplicaSets().getFirst();
     List<SimulatedNode> homes = set.homes().stream().map(cluster::getNode).toList();
+    // These records have one position, and take several fetch replies.
+    List<byte[]> equalHashKeys =
+        IntStream.range(0, 100)
+            .mapToObj(groupIndex -> EqualHashTest.createCollisions(groupIndex, 100))
+            .filter(keys -> listHomes(keys.getFirst()).equals(homes))
+            .findFirst()
+            .orElseThrow();
+    RecordList equalHashRecords = EqualHashTest.createEqualRecords(equalHashKeys, 200);
+    saveRecords(equalHashRecords);
     // Each receiver completes the pull from its first source only.
     var holds = new FrameHolds(cluster);
     List<SimulatedNode> receivers =
@@ -73,6 +84,7 @@ class RecoverySourceTest extends RingChangeFixture {
     cluster.waitUntilStable();
 
     assertAllMetersReadable();
+    assertHomesHold(equalHashRecords);
   }
 
   @Test
