@@ -8,10 +8,12 @@ import io.lumen.history.Operation.Kind;
 import io.lumen.protocol.Outcome;
 import io.lumen.protocol.Records;
 import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -34,6 +36,9 @@ public final class LifeCycleLoad {
   private static final int GROUP_KEYS = 5;
   private static final int GROUP_REQUESTS = 100;
 
+  /** Above every sequence that a group's own requests reach. */
+  private static final long LATE_SEQUENCE_BASE = 1000;
+
   /** A client. A future may fail with {@link LumenException}. */
   public interface Target {
     /** Writes one reading or deletion. */
@@ -54,6 +59,7 @@ public final class LifeCycleLoad {
   private final LongSupplier nanoClock;
   private final Consumer<Operation> history;
   private final Set<Operation> unansweredMutations = new LinkedHashSet<>();
+  private final Queue<String> timedOutResetKeys = new ArrayDeque<>();
   private final long[] lastSequences = new long[GROUP_KEYS];
   private @Nullable Throwable unexpectedFailure;
   private int requestCount;
@@ -76,8 +82,14 @@ public final class LifeCycleLoad {
         .toList();
   }
 
-  /** Starts one random request. */
+  /**
+   * Starts one random request. It also writes a key whose reset has timed out, since its group has
+   * usually ended by then.
+   */
   public synchronized void sendRequest(Target target) {
+    if (!timedOutResetKeys.isEmpty()) {
+      sendWrite(target, timedOutResetKeys.remove(), LATE_SEQUENCE_BASE + requestCount);
+    }
     int group = ++requestCount / GROUP_REQUESTS;
     int keyIndex = random.nextInt(GROUP_KEYS);
     int percentile = random.nextInt(100);
@@ -110,11 +122,7 @@ public final class LifeCycleLoad {
     lastSequences[keyIndex] = sequence;
     int percentile = random.nextInt(100);
     if (percentile < 70) {
-      int value = random.nextInt();
-      RecordList record =
-          new RecordList()
-              .add(keyBytes, sequence, ByteBuffer.allocate(Integer.BYTES).putInt(value).array());
-      recordMutation(createOperation(Kind.WRITE, key, sequence, value), target.writeRecord(record));
+      sendWrite(target, key, sequence);
     } else if (percentile < 80) {
       recordMutation(
           createOperation(Kind.DELETE, key, sequence, 0),
@@ -129,11 +137,25 @@ public final class LifeCycleLoad {
     }
   }
 
+  private void sendWrite(Target target, String key, long sequence) {
+    int value = random.nextInt();
+    RecordList record =
+        new RecordList()
+            .add(
+                key.getBytes(UTF_8),
+                sequence,
+                ByteBuffer.allocate(Integer.BYTES).putInt(value).array());
+    recordMutation(createOperation(Kind.WRITE, key, sequence, value), target.writeRecord(record));
+  }
+
   private void recordMutation(Operation mutation, CompletableFuture<Outcome> answer) {
     unansweredMutations.add(mutation);
     Consumer<Outcome> recorder =
         outcome -> {
           if (unansweredMutations.remove(mutation)) {
+            if (mutation.kind() == Kind.RESET && outcome == Outcome.TIMEOUT) {
+              timedOutResetKeys.add(mutation.key());
+            }
             history.accept(mutation.withResult(nanoClock.getAsLong(), outcome));
           }
         };

@@ -5,6 +5,7 @@ import io.lumen.protocol.Outcome;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 
 /**
  * When the resets of one key may have taken effect. A history shows no generations, but an
@@ -40,13 +41,15 @@ final class ResetTimeline {
   List<List<Operation>> splitByGeneration() {
     List<List<Operation>> periods = new ArrayList<>();
     long fromNanos = Long.MIN_VALUE;
+    long lastEndNanos = Long.MIN_VALUE;
     for (Operation reset : resets) {
-      periods.add(selectPeriod(fromNanos, reset.startNanos()));
-      // A marker that timed out may appear until a later reset has reached its generation.
+      periods.add(selectPeriod(lastEndNanos, fromNanos, reset.startNanos()));
+      lastEndNanos = Math.max(lastEndNanos, reset.endNanos());
+      // A reset that timed out may take effect until a later one has succeeded.
       fromNanos =
           Math.max(fromNanos, reset.isSuccess() ? reset.endNanos() : findNextSuccessNanos(reset));
     }
-    periods.add(selectPeriod(fromNanos, Long.MAX_VALUE));
+    periods.add(selectPeriod(lastEndNanos, fromNanos, Long.MAX_VALUE));
     return periods;
   }
 
@@ -59,6 +62,33 @@ final class ResetTimeline {
       }
     }
     return endNanos;
+  }
+
+  /**
+   * A reset that timed out erases no new reading that is saved after it, so the first such write
+   * after {@code lastEndNanos} starts the period before {@code fromNanos}.
+   */
+  private List<Operation> selectPeriod(long lastEndNanos, long fromNanos, long toNanos) {
+    Optional<Operation> firstWrite =
+        operations.stream()
+            .filter(each -> each.kind() == Kind.WRITE && each.outcome() == Outcome.SAVED)
+            .filter(write -> write.startNanos() > lastEndNanos)
+            .filter(write -> write.endNanos() < Math.min(fromNanos, toNanos))
+            .filter(write -> !wasSentUntil(write.sequence(), lastEndNanos))
+            .min(Comparator.comparingLong(Operation::endNanos));
+    List<Operation> period =
+        selectPeriod(firstWrite.map(Operation::endNanos).orElse(fromNanos), toNanos);
+    firstWrite.ifPresent(period::add);
+    return period;
+  }
+
+  private boolean wasSentUntil(long sequence, long nanos) {
+    return operations.stream()
+        .anyMatch(
+            each ->
+                each.kind() == Kind.WRITE
+                    && each.sequence() == sequence
+                    && each.startNanos() <= nanos);
   }
 
   /** Both bounds are exclusive. */

@@ -95,7 +95,16 @@ public enum FrameType {
    */
   LIST_SILENT(Role.READ),
   /** The reply is the {@link Role} of the connection. */
-  GET_ROLE(Role.READ);
+  GET_ROLE(Role.READ),
+  /**
+   * Whether a newer version cancels the reset, and a {@link ResetRequest}, to one home. The reply
+   * is the key's {@link KeyVersion}: of a later generation, or else the newer one, which is sealed.
+   */
+  RESET(Role.ADMIN),
+  /**
+   * Either Paxos phase of a reset, from a home to all; the reply has the home's seal and record.
+   */
+  SEAL(Role.PEER);
 
   private final Role requiredRole;
 

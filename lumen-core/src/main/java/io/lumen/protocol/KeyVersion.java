@@ -14,6 +14,8 @@ import java.util.regex.Pattern;
  */
 public record KeyVersion(int generation, long sequence, boolean isDeleted)
     implements Comparable<KeyVersion> {
+  public static final KeyVersion NEVER_WRITTEN = new KeyVersion(0, Records.ABSENT, false);
+
   private static final Pattern TEXT = Pattern.compile("(\\d{1,2}):(?:none|(\\d{1,19})(:deleted)?)");
   private static final int MAX_QUOTED_LENGTH = 64;
   private static final Comparator<KeyVersion> ORDER =
@@ -26,6 +28,14 @@ public record KeyVersion(int generation, long sequence, boolean isDeleted)
         Records.getGeneration(buffer, offset),
         Records.getSequence(buffer, offset),
         Records.isTombstone(buffer, offset) && !Records.isResetMarker(buffer, offset));
+  }
+
+  public static KeyVersion decode(ByteSource source) {
+    return new KeyVersion(source.getUnsignedByte(), source.getLong(), source.getBoolean());
+  }
+
+  public ByteSink encode(ByteSink sink) {
+    return sink.putByte(generation).putLong(sequence).putBoolean(isDeleted);
   }
 
   /** Parses the result of {@link #toString}, or throws {@link IllegalArgumentException}. */

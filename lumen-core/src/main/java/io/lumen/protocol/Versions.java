@@ -11,8 +11,11 @@ public record Versions(
   /** The feature level from which there are tombstones, generations and silent listings. */
   public static final int LIFE_CYCLE_LEVEL = 2;
 
+  /** The feature level from which a reset seals its key first. */
+  public static final int SEAL_LEVEL = 3;
+
   /** This release. Raise the feature level with each stored or wire feature that is added. */
-  public static final Versions CURRENT = new Versions(3, 3, LIFE_CYCLE_LEVEL, 0);
+  public static final Versions CURRENT = new Versions(3, 3, SEAL_LEVEL, 0);
 
   /** Release 0.1.0, which sends no range. */
   public static final Versions PROTOCOL_1 = new Versions(1, 1, 1, 0);

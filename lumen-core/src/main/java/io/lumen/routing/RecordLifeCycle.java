@@ -20,10 +20,13 @@ import io.lumen.protocol.Versions;
 import io.lumen.ring.Member;
 import io.lumen.ring.PartitionRange;
 import io.lumen.ring.Ring;
+import io.lumen.routing.GenerationChanger.OnNewerVersion;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 
 /**
  * Deletes, resets and restores records, and lists silent keys, by a {@link Router}'s plain reads
@@ -46,6 +49,7 @@ public final class RecordLifeCycle {
   private final long timeoutNanos;
   private final PlainOperations operations;
   private final Restamper restamper;
+  private final GenerationChanger generations;
 
   RecordLifeCycle(RouterEnvironment environment, long timeoutNanos, PlainOperations operations) {
     this.environment = environment;
@@ -53,6 +57,7 @@ public final class RecordLifeCycle {
     this.operations = operations;
     scheduler = environment.scheduler();
     restamper = new Restamper(scheduler, operations);
+    generations = new GenerationChanger(environment, restamper);
   }
 
   Restamper getRestamper() {
@@ -105,7 +110,7 @@ public final class RecordLifeCycle {
                           .reduce(current.sequence(), Math::max);
                   return sequence == Records.ABSENT
                       ? CompletableFuture.completedFuture(Outcome.SAVED)
-                      : writeTombstone(key, current.generation(), sequence, deadlineNanos);
+                      : writeDeletion(key, current, sequence, deadlineNanos);
                 }));
   }
 
@@ -126,7 +131,16 @@ public final class RecordLifeCycle {
         deadlineNanos,
         current -> {
           if (current.equals(expected)) {
-            return startGeneration(key, current, deadlineNanos);
+            return startGeneration(key, current, OnNewerVersion.CANCEL, deadlineNanos)
+                .thenApply(
+                    outcome -> {
+                      if (outcome == Outcome.CONFLICT) {
+                        throw new LifeCycleException(
+                            "the key no longer has version %s, and keeps its newer one"
+                                .formatted(expected));
+                      }
+                      return outcome;
+                    });
           } else if (current.isResetSince(expected)) {
             return CompletableFuture.completedFuture(Outcome.SAVED);
           }
@@ -137,8 +151,8 @@ public final class RecordLifeCycle {
   }
 
   /**
-   * As {@link #resetKey(byte[])}, for a client. A node refuses a whole frame that has a forbidden
-   * marker, so this asks for the role first, and the client's other writes are not affected.
+   * As {@link #resetKey(byte[])}, for a client. It asks for the role first, so a forbidden reset
+   * fails at once and affects no other write.
    */
   public CompletableFuture<Outcome> resetKeyAsAdmin(byte[] key) {
     long deadlineNanos = scheduler.getNanos() + timeoutNanos;
@@ -153,28 +167,59 @@ public final class RecordLifeCycle {
             });
   }
 
+  /** It starts again, within the deadline, if another reset or a cancellation came first. */
   private CompletableFuture<Outcome> resetCurrent(byte[] key, long deadlineNanos) {
     return replaceCurrent(
-        key, deadlineNanos, current -> startGeneration(key, current, deadlineNanos));
+            key,
+            deadlineNanos,
+            current -> startGeneration(key, current, OnNewerVersion.REPLACE, deadlineNanos))
+        .thenCompose(
+            outcome ->
+                outcome == Outcome.CONFLICT
+                    ? resetCurrent(key, deadlineNanos)
+                        .thenApply(RecordLifeCycle::convertRefusalToTimeout)
+                    : CompletableFuture.completedFuture(outcome));
+  }
+
+  /** For a step that follows one which may have been applied. */
+  private static Outcome convertRefusalToTimeout(Outcome outcome) {
+    return outcome.isRefusal() ? Outcome.TIMEOUT : outcome;
   }
 
   private CompletableFuture<Outcome> startGeneration(
-      byte[] key, KeyVersion current, long deadlineNanos) {
+      byte[] key, KeyVersion current, OnNewerVersion policy, long deadlineNanos) {
     if (current.generation() == Records.MAX_GENERATION) {
       throw new LifeCycleException(
           "the key has been reset %d times, which is the limit; use another key"
               .formatted(current.generation()));
     }
-    return writeTombstone(key, current.generation() + 1, Records.ABSENT, deadlineNanos)
-        // A higher version is in the marker's generation or a later one.
-        .thenApply(outcome -> outcome.isAcknowledged() ? Outcome.SAVED : outcome);
+    RecordList marker =
+        new RecordList().addTombstone(key, current.generation() + 1, Records.ABSENT);
+    return generations.replaceWithMarker(current, marker, policy, deadlineNanos);
   }
 
-  private CompletableFuture<Outcome> writeTombstone(
-      byte[] key, int generation, long sequence, long deadlineNanos) {
+  /**
+   * Deletes up to {@code sequence} in the generation of {@code current}. A cancelled reset moves
+   * the reading to the next generation, so the deletion follows it there.
+   */
+  private CompletableFuture<Outcome> writeDeletion(
+      byte[] key, KeyVersion current, long sequence, long deadlineNanos) {
+    RecordList tombstone = new RecordList().addTombstone(key, current.generation(), sequence);
     return restamper
-        .writeUnchanged(new RecordList().addTombstone(key, generation, sequence), deadlineNanos)
-        .thenApply(outcomes -> outcomes[0]);
+        .writeUnchanged(tombstone, deadlineNanos)
+        .thenCompose(
+            outcomes ->
+                outcomes[0] != Outcome.SUPERSEDED
+                    ? CompletableFuture.completedFuture(outcomes[0])
+                    : replaceCurrent(
+                            key,
+                            deadlineNanos,
+                            next ->
+                                next.generation() == current.generation()
+                                        || next.isResetSince(current)
+                                    ? CompletableFuture.completedFuture(Outcome.SUPERSEDED)
+                                    : writeDeletion(key, next, sequence, deadlineNanos))
+                        .thenApply(RecordLifeCycle::convertRefusalToTimeout));
   }
 
   /** Reads {@code key} once, and passes its version to {@code replacement}. */
@@ -209,47 +254,58 @@ public final class RecordLifeCycle {
         .thenCompose(
             current -> {
               var plan = new RestorePlan(versions, current);
-              return writeAfterMarkers(plan.getVersionsToWrite(), deadlineNanos)
-                  .thenApply(plan::mergeOutcomes);
+              return writeAfterMarkers(plan, deadlineNanos).thenApply(plan::mergeOutcomes);
             });
   }
 
-  private CompletableFuture<Outcome[]> writeAfterMarkers(RecordList versions, long deadlineNanos) {
-    var markers = new RecordList();
+  private CompletableFuture<Outcome[]> writeAfterMarkers(RestorePlan plan, long deadlineNanos) {
+    RecordList versions = plan.getVersionsToWrite();
+    var outcomes = new Outcome[versions.size()];
+    List<CompletableFuture<?>> resets = new ArrayList<>();
     for (int index = 0; index < versions.size(); index++) {
-      int generation = versions.getGeneration(index);
-      if (generation > 0) {
-        markers.addTombstone(versions.getKey(index), generation, Records.ABSENT);
-        // The reset was no later than the version, and a marker's time is that of its reset.
-        Records.setRestoredReceiveTime(
-            markers.getBuffer(),
-            markers.getOffset(markers.size() - 1),
-            versions.getReceiveTime(index));
+      KeyVersion replaced = plan.findReplacedVersion(index);
+      if (replaced != null) {
+        int resetIndex = index;
+        resets.add(
+            generations
+                .replaceWithMarker(
+                    replaced, createMarker(versions, index), OnNewerVersion.CANCEL, deadlineNanos)
+                // The key has changed since the plan, so the caller must repeat this version.
+                .thenApply(outcome -> outcome == Outcome.CONFLICT ? Outcome.TIMEOUT : outcome)
+                .thenAccept(outcome -> outcomes[resetIndex] = outcome));
       }
     }
-    return operations
-        .write(markers, deadlineNanos)
-        .thenCompose(
-            markerWrite ->
-                restamper
-                    .writeUnchanged(versions, deadlineNanos)
-                    .thenApply(
-                        outcomes ->
-                            mergeMarkerOutcomes(versions, markerWrite.getOutcomes(), outcomes)));
+    return CompletableFuture.allOf(resets.toArray(CompletableFuture<?>[]::new))
+        .thenCompose(unused -> writeUnlessResetFailed(versions, outcomes, deadlineNanos));
   }
 
-  private static Outcome[] mergeMarkerOutcomes(
-      RecordList versions, Outcome[] markerOutcomes, Outcome[] outcomes) {
-    int markerIndex = 0;
-    for (int index = 0; index < versions.size(); index++) {
-      if (versions.getGeneration(index) > 0) {
-        if (outcomes[index].isRefusal() && !markerOutcomes[markerIndex].isRefusal()) {
-          outcomes[index] = Outcome.TIMEOUT;
-        }
-        markerIndex++;
-      }
-    }
-    return outcomes;
+  private static RecordList createMarker(RecordList versions, int index) {
+    RecordList marker =
+        new RecordList()
+            .addTombstone(versions.getKey(index), versions.getGeneration(index), Records.ABSENT);
+    // The reset was no later than the version, and a marker's time is that of its reset.
+    Records.setRestoredReceiveTime(marker.getBuffer(), 0, versions.getReceiveTime(index));
+    return marker;
+  }
+
+  /** {@code outcomes} has that of each version's reset, or null if it needed none. */
+  private CompletableFuture<Outcome[]> writeUnlessResetFailed(
+      RecordList versions, Outcome[] outcomes, long deadlineNanos) {
+    int[] indexes =
+        IntStream.range(0, outcomes.length)
+            .filter(index -> outcomes[index] == null || outcomes[index].isAcknowledged())
+            .toArray();
+    return restamper
+        .writeUnchanged(versions.copyRecords(indexes), deadlineNanos)
+        .thenApply(
+            results -> {
+              for (int index = 0; index < indexes.length; index++) {
+                boolean wasReset = outcomes[indexes[index]] != null;
+                outcomes[indexes[index]] =
+                    wasReset ? convertRefusalToTimeout(results[index]) : results[index];
+              }
+              return outcomes;
+            });
   }
 
   /**

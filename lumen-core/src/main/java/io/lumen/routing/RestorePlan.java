@@ -2,9 +2,11 @@ package io.lumen.routing;
 
 import io.lumen.client.LumenException;
 import io.lumen.client.RecordList;
+import io.lumen.protocol.KeyVersion;
 import io.lumen.protocol.Outcome;
 import io.lumen.protocol.Records;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Decides in which generation each exported version is written. A generation is only a count of
@@ -17,12 +19,14 @@ import java.util.stream.IntStream;
  */
 final class RestorePlan {
   private final Outcome[] outcomes;
+  private final @Nullable KeyVersion[] replacedVersions;
   private final int[] writtenIndexes;
   private final RecordList written;
 
   /** {@code current} is the result of reading {@link #listKeys}. It changes {@code versions}. */
   RestorePlan(RecordList versions, ReadResult current) {
     outcomes = new Outcome[versions.size()];
+    replacedVersions = new KeyVersion[versions.size()];
     for (int index = 0, keyIndex = 0; index < versions.size(); index++) {
       if (versions.getGeneration(index) == 0) {
         continue;
@@ -35,6 +39,8 @@ final class RestorePlan {
         if (getSequence(versions, index) == Records.ABSENT) {
           outcomes[index] = Outcome.SUPERSEDED;
         }
+      } else if (versions.getGeneration(index) > current.records().getGeneration(keyIndex)) {
+        replacedVersions[index] = current.getVersion(keyIndex);
       }
       keyIndex++;
     }
@@ -56,6 +62,14 @@ final class RestorePlan {
 
   RecordList getVersionsToWrite() {
     return written;
+  }
+
+  /**
+   * Returns the stored version that a reset must replace before the one at {@code index} of {@link
+   * #getVersionsToWrite} is written, or null if it needs no reset.
+   */
+  @Nullable KeyVersion findReplacedVersion(int index) {
+    return replacedVersions[writtenIndexes[index]];
   }
 
   /** Returns the outcomes of all versions, given those of {@link #getVersionsToWrite}. */

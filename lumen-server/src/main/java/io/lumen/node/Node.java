@@ -27,6 +27,8 @@ import io.lumen.repair.RepairSource;
 import io.lumen.replication.ForwardedRequests;
 import io.lumen.replication.ReplicaReader;
 import io.lumen.replication.ReplicaWriter;
+import io.lumen.replication.ResetProposer;
+import io.lumen.replication.SealAcceptor;
 import io.lumen.replication.SilentLister;
 import io.lumen.ring.Member;
 import io.lumen.ring.ReplicaSet;
@@ -164,6 +166,7 @@ public final class Node implements StatusSource {
             environment.random().split(),
             config.evictionDelay().toNanos(),
             membership::getGossipedClusterId);
+    var sealAcceptor = new SealAcceptor(context, voting, epochFence);
     handlers =
         new RequestHandlers(
             forwarded,
@@ -171,6 +174,9 @@ public final class Node implements StatusSource {
             new ReplicaReader(
                 context, voting, epochFence, routerConfig.maxQueuedBytes(), repair::onGap),
             new SilentLister(context, voting, epochFence, routerConfig.maxQueuedBytes()),
+            new ResetProposer(
+                context, links.getPool(), sealAcceptor, routerConfig.maxQueuedBytes()),
+            sealAcceptor,
             new RepairSource(context, voting, epochFence),
             ringLearner,
             new Acceptor(context, voting),
@@ -257,6 +263,7 @@ public final class Node implements StatusSource {
     verifyDisk();
     ringChanger.tick(nowNanos);
     repair.tick(nowNanos);
+    handlers.resetProposer().resolveAbandonedSeals(nowNanos);
     if (lifecycle.getPhase() != NodePhase.STOPPING) {
       checkEligibility();
     }
@@ -301,6 +308,7 @@ public final class Node implements StatusSource {
 
   private void onRingChanged(Ring ring) {
     voting.onRingChanged();
+    context.seals.onRingChanged(ring);
     context.copyCounts.onRingChanged(ring, context.getDiskId());
     featureSupport.onRingChanged(ring);
     links.onRingChanged(ring);

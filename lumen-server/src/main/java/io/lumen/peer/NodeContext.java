@@ -19,6 +19,7 @@ public final class NodeContext {
   public final CopyCounts copyCounts;
   public final CurrentRing currentRing = new CurrentRing();
   public final GossipDirectory directory;
+  public final Seals seals;
   public final long runId;
   private final int supportedFeatureLevel;
 
@@ -36,6 +37,7 @@ public final class NodeContext {
     this.supportedFeatureLevel = supportedFeatureLevel;
     directory = new GossipDirectory(currentRing, viewSupplier);
     this.pacer = pacer;
+    seals = new Seals(store);
 
     committer =
         new Committer(

@@ -144,7 +144,8 @@ public final class RepairSource {
           ring.getKind() == Ring.Kind.RECOVERY || (isOldHome && (!isCopy || isCopySource(set)));
       if (!voting.isVerified() || !isSource) {
         status = Status.NOT_VOTING;
-      } else if (context.committer.isSaturated()) {
+      } else if (context.committer.isSaturated()
+          || (isCopy && context.seals.blocksCopy(from, to))) {
         status = Status.OVERLOADED;
       }
     }

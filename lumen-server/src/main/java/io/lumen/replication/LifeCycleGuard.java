@@ -53,7 +53,7 @@ final class LifeCycleGuard {
   }
 
   /** Percent-encodes the bytes that could end the log's line or field. */
-  private static String escapeKey(byte[] key) {
+  static String escapeKey(byte[] key) {
     var text = new StringBuilder();
     for (byte next : key) {
       text.append(

@@ -59,7 +59,8 @@ public final class ReplicaReader {
     if (status != Status.OK) {
       call.replyPaced(status);
     } else if (heldBytes + call.connection().getQueuedBytes() > maxQueuedBytes
-        || context.committer.isSaturated()) {
+        || context.committer.isSaturated()
+        || context.seals.blocksRead(keys)) {
       call.replyPaced(Status.OVERLOADED);
     } else if (lookup.tryLookUp(call)) {
       replyWhenDurable(call, lookup.getRecords(), lookup.getRequiredCommit());

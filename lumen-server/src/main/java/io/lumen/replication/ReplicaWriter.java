@@ -19,6 +19,7 @@ import io.lumen.storage.NativeRecordBatch;
 import io.lumen.storage.WriteResult;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
+import java.util.BitSet;
 
 /**
  * Stores coordinators' writes as one home replica. A write that finds the open commit full waits
@@ -39,6 +40,7 @@ public final class ReplicaWriter {
   private final RecordBatch batch = new NativeRecordBatch();
   private final WriteResult[] results = new WriteResult[RecordBatch.MAX_RECORDS];
   private final ArrayDeque<WaitingWrite> waitingWrites = new ArrayDeque<>();
+  private final BitSet sealedIndexes = new BitSet();
   private long waitingBytes;
 
   private record WaitingWrite(
@@ -105,8 +107,7 @@ public final class ReplicaWriter {
         || context.store.admit(batch, getPurpose(frame.type())) == Admission.Verdict.BUSY) {
       return false;
     }
-    boolean isClientWrite = frame.type() != FrameType.WRITE_BACK;
-    boolean hasExceptions = context.store.writeAdmitted(batch, isClientWrite, results) > 0;
+    boolean hasExceptions = writeUnsealedRecords(frame.type() != FrameType.WRITE_BACK) > 0;
     LifeCycleGuard.logResets(batch, results);
     context.statistics.replicaWriteCount += batch.getCount();
     ReplicaSet set = context.currentRing.getReplicaSet(batch.getPartition(0));
@@ -121,6 +122,22 @@ public final class ReplicaWriter {
     }
     context.committer.requestCommit();
     return true;
+  }
+
+  /**
+   * Writes the admitted records that no seal blocks, and returns the number of exceptions. A
+   * client's blocked record is a mismatch, which its router repeats in the generation that follows.
+   */
+  private int writeUnsealedRecords(boolean isClientWrite) {
+    sealedIndexes.clear();
+    context.seals.markBlockedWrites(batch, sealedIndexes);
+    context.store.refuseAdmitted(sealedIndexes);
+    int exceptionCount = context.store.writeAdmitted(batch, isClientWrite, results);
+    if (isClientWrite && !sealedIndexes.isEmpty()) {
+      sealedIndexes.stream().forEach(index -> results[index] = WriteResult.GENERATION_MISMATCH);
+    }
+    context.seals.removeEndedSeals(batch);
+    return exceptionCount;
   }
 
   private static Admission.Purpose getPurpose(FrameType type) {

@@ -166,6 +166,7 @@ public final class SilentLister {
       boolean isOverloaded =
           context.scheduler.getNanos() - deadlineNanos >= 0
               || context.committer.isSaturated()
+              || context.seals.blocksListing(from, to)
               || call.connection().getQueuedBytes() > maxQueuedBytes;
       return isOverloaded ? Status.OVERLOADED : Status.OK;
     }

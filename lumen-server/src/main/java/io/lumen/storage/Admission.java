@@ -132,6 +132,10 @@ public final class Admission {
     }
   }
 
+  void refuseRecords(BitSet indexes) {
+    refusedIndexes.or(indexes);
+  }
+
   /** Judges {@code bytes} of records that make nothing grow. */
   Verdict admitOverwrites(int bytes, Purpose purpose) {
     long uncommittedBytes = log.getOpenBuffer().getPayloadBytes();

@@ -4,6 +4,7 @@ import io.lumen.network.Scheduler;
 import io.lumen.protocol.Positions;
 import io.lumen.protocol.RecordBatch;
 import io.lumen.protocol.Records;
+import java.util.BitSet;
 import java.util.concurrent.TimeUnit;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -199,6 +200,11 @@ public final class RecordStore implements AutoCloseable {
   /** Like {@link #admit}, for {@code bytes} of records that make nothing grow, or for a probe. */
   public Admission.Verdict admitOverwrites(int bytes, Admission.Purpose purpose) {
     return admission.admitOverwrites(bytes, purpose);
+  }
+
+  /** Refuses further records of the batch of the latest call of {@link #admit}. */
+  public void refuseAdmitted(BitSet indexes) {
+    admission.refuseRecords(indexes);
   }
 
   /**

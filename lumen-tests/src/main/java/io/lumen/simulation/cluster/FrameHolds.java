@@ -16,9 +16,13 @@ final class FrameHolds {
     this.cluster = cluster;
   }
 
-  /** Returns the type by which faults select a frame. A relayed write counts as WRITE. */
+  /** Returns the type by which faults select a frame. Relays and resets count as plain writes. */
   static FrameType getTargetType(Frame frame) {
-    return frame.type() == FrameType.RELAY_WRITE ? FrameType.WRITE : frame.type();
+    return switch (frame.type()) {
+      case RELAY_WRITE, RESET -> FrameType.WRITE;
+      case SEAL -> FrameType.REPLICATE;
+      default -> frame.type();
+    };
   }
 
   List<FrameRule> hold(List<Address> sources, List<Address> destinations, FrameType type) {

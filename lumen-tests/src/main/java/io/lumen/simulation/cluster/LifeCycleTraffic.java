@@ -8,10 +8,14 @@ import io.lumen.client.RecordList;
 import io.lumen.history.HistoryChecker;
 import io.lumen.history.LifeCycleLoad;
 import io.lumen.history.Operation;
+import io.lumen.network.Address;
+import io.lumen.protocol.FrameType;
 import io.lumen.protocol.Outcome;
 import io.lumen.protocol.RecordBatch;
 import io.lumen.protocol.Records;
 import io.lumen.ring.Member;
+import io.lumen.routing.RouterConfig;
+import io.lumen.simulation.FrameRule;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -23,6 +27,13 @@ final class LifeCycleTraffic {
   private static final long MEAN_GAP_NANOS = MILLISECONDS.toNanos(150);
   private static final int MAX_BURST_REQUESTS = 8;
   private static final long BURST_NANOS = MILLISECONDS.toNanos(20);
+
+  /** Its requests time out while their key is still in use, and their frames arrive after that. */
+  private static final RouterConfig SHORT_TIMEOUT_CONFIG =
+      RouterConfig.forClient(MILLISECONDS.toNanos(200), 0, RouterConfig.DEFAULT.maxPendingBytes());
+
+  private static final long MEAN_HOLD_GAP_NANOS = MILLISECONDS.toNanos(1000);
+  private static final long MAX_HOLD_NANOS = MILLISECONDS.toNanos(1000);
 
   private final SimulatedCluster cluster;
   private final RandomGenerator random;
@@ -43,11 +54,14 @@ final class LifeCycleTraffic {
 
   /** Sends bursts of overlapping requests through the workload's gateways, until it stops. */
   void start(Workload workload) {
+    Gateway shortTimeoutClient = cluster.startUnlistedClient(SHORT_TIMEOUT_CONFIG);
+    workload.repeatUntilStopped(MEAN_HOLD_GAP_NANOS, () -> delayWrites(shortTimeoutClient));
     workload.repeatUntilStopped(
         MEAN_GAP_NANOS,
         () -> {
           for (int remaining = random.nextInt(MAX_BURST_REQUESTS); remaining >= 0; remaining--) {
-            Gateway gateway = workload.chooseGateway();
+            Gateway gateway =
+                random.nextInt(4) == 0 ? shortTimeoutClient : workload.chooseGateway();
             gateway
                 .thread()
                 .schedule(
@@ -55,6 +69,17 @@ final class LifeCycleTraffic {
                     () -> load.sendRequest(new RouterTarget(gateway.router())));
           }
         });
+  }
+
+  /** Stalls most of the client's connections at their next write or reset, for a random time. */
+  private void delayWrites(Gateway client) {
+    var holds = new FrameHolds(cluster);
+    List<Address> nodes =
+        cluster.getAddresses().stream().filter(_ -> random.nextInt(4) > 0).toList();
+    for (FrameType type : List.of(FrameType.WRITE, FrameType.REPLICATE)) {
+      List<FrameRule> rules = holds.hold(List.of(client.getAddress()), nodes, type);
+      client.thread().schedule(random.nextLong(MAX_HOLD_NANOS), () -> holds.release(rules));
+    }
   }
 
   /**

@@ -123,6 +123,12 @@ public final class SimulatedCluster {
     return clients.getLast();
   }
 
+  /** Starts a client that the workload, the faults and the availability check do not use. */
+  Gateway startUnlistedClient(RouterConfig config) {
+    startClient(config);
+    return clients.removeLast();
+  }
+
   /** Starts a new client in place of one whose process has ended, and does not wait for it. */
   void replaceClient(Gateway client, boolean isDirect) {
     clients.remove(client);

@@ -46,6 +46,22 @@ class LifeCycleMutationTest {
             () -> new LifeCycleTest().listingWaitsUntilItsVersionsAreDurable()),
         pairWith(Mutation.ANY_RECEIVE_TIME, () -> new LifeCycleTest().earliestReceiveTimeCounts()),
         pairWith(
+            Mutation.UNSEALED_RESET,
+            () -> new ResetSealTest().resetInterruptedAtAnyTimeErasesNoLaterWrite()),
+        pairWith(
+            Mutation.RESET_OF_NEWER_VERSION,
+            () -> new ResetSealTest().lateResetErasesNoLaterWrite()),
+        pairWith(
+            Mutation.SEAL_BLOCKS_NO_WRITE,
+            () -> new ResetSealTest().writeAfterAnAcceptedResetSurvives(false)),
+        pairWith(
+            Mutation.SEAL_IN_MEMORY_ONLY,
+            () -> new ResetSealTest().writeAfterAnAcceptedResetSurvives(true)),
+        pairWith(
+            Mutation.SEAL_BLOCKS_NO_READ,
+            () -> new ResetSealTest().versionThatReachesSealedHomesIsNotRead()),
+        pairWith(Mutation.SEAL_BLOCKS_NO_COPY, () -> new ResetSealTest().ringChangeWaitsForSeals()),
+        pairWith(
             Mutation.RESET_WITHOUT_ADMIN_ROLE,
             () -> new LifeCycleGuardTest().writeRoleCannotRaiseAGeneration(FrameType.WRITE)),
         pairWith(

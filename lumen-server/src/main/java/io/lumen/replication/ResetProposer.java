@@ -1,0 +1,282 @@
+package io.lumen.replication;
+
+import io.lumen.network.LinkPool;
+import io.lumen.peer.Call;
+import io.lumen.peer.NodeContext;
+import io.lumen.peer.Seal;
+import io.lumen.peer.Seal.Decision;
+import io.lumen.peer.Seal.Proposal;
+import io.lumen.peer.Seals;
+import io.lumen.protocol.ByteSink;
+import io.lumen.protocol.ByteSource;
+import io.lumen.protocol.Frame;
+import io.lumen.protocol.FrameType;
+import io.lumen.protocol.KeyVersion;
+import io.lumen.protocol.Outcome;
+import io.lumen.protocol.Records;
+import io.lumen.protocol.ResetRequest;
+import io.lumen.protocol.Status;
+import io.lumen.protocol.Versions;
+import io.lumen.quorum.Coordinator;
+import io.lumen.quorum.HomeGroup;
+import io.lumen.quorum.ListRound;
+import io.lumen.quorum.Round;
+import io.lumen.quorum.WriteRound;
+import io.lumen.replication.SealAcceptor.Vote;
+import io.lumen.ring.ReplicaSet;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Decides how a generation of a key ends, by one Paxos instance among the key's homes. It does so
+ * for a RESET frame, and for each abandoned seal of this home.
+ *
+ * <p>Invariant: a record of the next generation outranks all of this one, so it is written only
+ * once a decision is chosen. A reset is proposed only if a sealed quorum holds nothing above the
+ * version that its request names.
+ */
+public final class ResetProposer {
+  private static final Logger LOG = LoggerFactory.getLogger(ResetProposer.class);
+
+  /** New requests are refused at this many attempts, or seals. Abandoned seals never are. */
+  private static final int MAX_PENDING_COUNT = 256;
+
+  private static final long ROUND_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(5);
+
+  private final NodeContext context;
+  private final LinkPool links;
+  private final SealAcceptor acceptor;
+  private final Coordinator coordinator;
+  private final Set<ByteBuffer> activeKeys = new HashSet<>();
+
+  /** The highest ballot that this node has used or seen, for any key. */
+  private long highestBallot;
+
+  public ResetProposer(
+      NodeContext context, LinkPool links, SealAcceptor acceptor, long maxQueuedBytes) {
+    this.context = context;
+    this.links = links;
+    this.acceptor = acceptor;
+    coordinator =
+        new Coordinator(context.scheduler, context.pacer, context.statistics, maxQueuedBytes, true);
+  }
+
+  /** Makes one attempt. UNAVAILABLE means that it has failed; other errors, that none began. */
+  public void handleReset(Call call, Frame frame) {
+    var source = new ByteSource(frame.body());
+    boolean mayCancel = source.getBoolean();
+    ResetRequest request = ResetRequest.decode(source);
+    Status status = checkRequest(request);
+    if (status == Status.OK && !hasCapacity(request)) {
+      status = Status.OVERLOADED;
+    }
+    if (status != Status.OK) {
+      call.reply(status);
+      return;
+    }
+    // Homes keep the time of a write-back, so the proposer sets it.
+    int currentTime = Records.encodeReceiveTime(context.scheduler.getUnixMillis());
+    int markerTime = (int) Records.getReceiveTime(request.marker(), 0);
+    request
+        .marker()
+        .putInt(Records.RECEIVE_TIME_OFFSET, Records.resolveReceiveTime(markerTime, currentTime));
+    new Attempt(request, mayCancel, call).prepare();
+  }
+
+  /** Completes or cancels each reset whose proposer has stopped. Call it periodically. */
+  public void resolveAbandonedSeals(long nowNanos) {
+    for (ResetRequest request : acceptor.findAbandonedRequests(nowNanos)) {
+      if (checkRequest(request) == Status.OK) {
+        new Attempt(request, true, null).prepare();
+      }
+    }
+  }
+
+  private Status checkRequest(ResetRequest request) {
+    if (context.currentRing.getFeatureLevel() < Versions.SEAL_LEVEL) {
+      return Status.UNKNOWN_EPOCH;
+    }
+    return activeKeys.contains(Seals.sliceKey(request.marker(), 0))
+        ? Status.OVERLOADED
+        : acceptor.checkHome(context.currentRing.getEpoch(), 0, request);
+  }
+
+  /** A write-back may use the recovery reserve, so the limit on new keys is checked here. */
+  private boolean hasCapacity(ResetRequest request) {
+    boolean isNewKey = request.expected().equals(KeyVersion.NEVER_WRITTEN);
+    return context.seals.findSeal(request.marker(), 0) != null
+        || (Math.max(activeKeys.size(), context.seals.getCount()) < MAX_PENDING_COUNT
+            && !(isNewKey && context.store.refusesNewKeys()));
+  }
+
+  private static @Nullable Proposal findAcceptedProposal(List<Vote> votes) {
+    return votes.stream()
+        .map(vote -> Objects.requireNonNull(vote.seal()).proposal())
+        .filter(Proposal::hasDecision)
+        .max(Comparator.comparingLong(Proposal::ballot))
+        .orElse(null);
+  }
+
+  private static boolean hasNewerVersion(ByteBuffer highest, ResetRequest request) {
+    return KeyVersion.fromRecord(highest, 0).compareTo(request.expected()) > 0;
+  }
+
+  private static ByteBuffer findHighestRecord(List<Vote> votes) {
+    return votes.stream()
+        .map(Vote::record)
+        .max((left, right) -> Records.compareCopiesWithValues(left, 0, right, 0))
+        .orElseThrow();
+  }
+
+  /** One ballot. All its rounds have the homes and the fence of one ring. */
+  private final class Attempt {
+    private final ResetRequest request;
+    private final boolean mayCancel;
+    private final @Nullable Call call;
+    private final HomeGroup homes;
+
+    Attempt(ResetRequest request, boolean mayCancel, @Nullable Call call) {
+      this.request = request;
+      this.mayCancel = mayCancel;
+      this.call = call;
+      ReplicaSet set = context.currentRing.getReplicaSet(request.computePartition());
+      set.homes().forEach(home -> links.openLink(home.diskId()));
+      homes = new HomeGroup(context.scheduler, links, set, context.getDiskId(), context.pacer);
+    }
+
+    void prepare() {
+      activeKeys.add(Seals.sliceKey(request.marker(), 0));
+      observeBallot(context.seals.findSeal(request.marker(), 0));
+      long ballot = ++highestBallot;
+      collectVotes(new Proposal(ballot, Decision.NONE, request), votes -> propose(ballot, votes));
+    }
+
+    private void propose(long ballot, List<Vote> promises) {
+      ByteBuffer highest = findHighestRecord(promises);
+      Proposal accepted = findAcceptedProposal(promises);
+      Proposal proposal;
+      if (accepted != null) {
+        proposal = new Proposal(ballot, accepted.decision(), accepted.request());
+      } else if (!hasNewerVersion(highest, request)) {
+        proposal = new Proposal(ballot, Decision.RESET, request);
+      } else if (mayCancel) {
+        proposal = new Proposal(ballot, Decision.CANCEL, request);
+      } else {
+        finish(highest);
+        return;
+      }
+      collectVotes(
+          proposal,
+          _ ->
+              writeRecord(
+                  proposal.decision() == Decision.RESET
+                      ? proposal.request().marker()
+                      : moveToNextGeneration(highest)));
+    }
+
+    private ByteBuffer moveToNextGeneration(ByteBuffer record) {
+      LOG.info(
+          "A reset was cancelled, because the key has a newer version: key={}, expected={}, stored={}",
+          LifeCycleGuard.escapeKey(Records.copyKey(record, 0)),
+          request.expected(),
+          KeyVersion.fromRecord(record, 0));
+      if (Records.getSequence(record, 0) == Records.ABSENT) {
+        Records.setTombstone(record, 0, Records.ABSENT);
+      }
+      Records.setGeneration(record, 0, request.getGeneration() + 1);
+      return record;
+    }
+
+    /** Passes on the votes if a quorum grants {@code proposal}; otherwise it ends the attempt. */
+    private void collectVotes(Proposal proposal, Consumer<List<Vote>> onGranted) {
+      int homeMask = coordinator.findWritableMask(homes);
+      if (!homes.isQuorum(homeMask)) {
+        finish(null);
+        return;
+      }
+      List<Vote> votes = new ArrayList<>();
+      coordinator.listKeys(
+          homes,
+          homeMask,
+          FrameType.SEAL,
+          proposal.encode(new ByteSink()).toBuffer(),
+          context.scheduler.getNanos() + ROUND_TIMEOUT_NANOS,
+          new ListRound.ListListener() {
+            @Override
+            public void onList(ByteBuffer reply) {
+              votes.add(Vote.decode(new ByteSource(reply)));
+              observeBallot(votes.getLast().seal());
+            }
+
+            @Override
+            public void onEnd(Round.Result result) {
+              if (votes.stream().anyMatch(vote -> vote.seal() == null)) {
+                writeRecord(findHighestRecord(votes)); // The generation has already ended.
+              } else if (result == Round.Result.COMPLETE
+                  && votes.stream().allMatch(Vote::isGranted)) {
+                onGranted.accept(votes);
+              } else {
+                finish(null);
+              }
+            }
+
+            @Override
+            public void onForbidden(String reason) {}
+          });
+    }
+
+    private void observeBallot(@Nullable Seal seal) {
+      highestBallot = Math.max(highestBallot, seal == null ? 0 : seal.promisedBallot());
+    }
+
+    private void writeRecord(ByteBuffer record) {
+      var listener =
+          new WriteRound.OutcomeListener() {
+            private boolean isOnQuorum;
+
+            @Override
+            public void onAllSaved() {
+              isOnQuorum = true;
+            }
+
+            @Override
+            public void onOutcome(int index, Outcome outcome) {
+              isOnQuorum = outcome.isAcknowledged() || outcome == Outcome.CONFLICT;
+            }
+
+            @Override
+            public void onEnd(Round.Result result) {
+              finish(isOnQuorum ? record : null);
+            }
+
+            @Override
+            public void onForbidden(String reason) {}
+          };
+      long deadlineNanos = context.scheduler.getNanos() + ROUND_TIMEOUT_NANOS;
+      if (!coordinator.writeBack(
+          homes, homes.getReplicaSet().fence(), record, 1, deadlineNanos, listener)) {
+        finish(null);
+      }
+    }
+
+    /** Reports the version of {@code record}, or a failure if that is null. */
+    private void finish(@Nullable ByteBuffer record) {
+      activeKeys.remove(Seals.sliceKey(request.marker(), 0));
+      if (call != null && record != null) {
+        call.reply(KeyVersion.fromRecord(record, 0).encode(new ByteSink()).toBuffer());
+      } else if (call != null) {
+        call.reply(Status.UNAVAILABLE);
+      }
+    }
+  }
+}

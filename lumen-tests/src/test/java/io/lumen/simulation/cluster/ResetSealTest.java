@@ -1,0 +1,333 @@
+package io.lumen.simulation.cluster;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.concurrent.TimeUnit.MICROSECONDS;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.lumen.client.RecordList;
+import io.lumen.network.Address;
+import io.lumen.peer.Seal;
+import io.lumen.protocol.ByteSource;
+import io.lumen.protocol.Frame;
+import io.lumen.protocol.FrameType;
+import io.lumen.protocol.KeyVersion;
+import io.lumen.protocol.Outcome;
+import io.lumen.protocol.RecordBatch;
+import io.lumen.protocol.Records;
+import io.lumen.routing.ReadResult;
+import io.lumen.routing.Router;
+import io.lumen.simulation.FrameRule;
+import io.lumen.storage.WriteResult;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Scripted executions of interrupted resets on the homes A, B and C. The key has sequence 100. */
+class ResetSealTest {
+  private static final byte[] VALUE = {1};
+  private static final KeyVersion FIRST_VERSION = new KeyVersion(0, 100, false);
+
+  private final SimulatedCluster cluster = new SimulatedCluster(1, 3, ClusterSettings.DEFAULT);
+  private final SimulatedNode a = cluster.getNodes().get(0);
+  private final SimulatedNode b = cluster.getNodes().get(1);
+  private final SimulatedNode c = cluster.getNodes().get(2);
+  private final FrameHolds holds = new FrameHolds(cluster);
+  private byte[] key = createKey(0);
+
+  ResetSealTest() {
+    writeReading(a, 100);
+    runForMillis(100);
+  }
+
+  /** A is cut off a little later in each round, until its reset completes before that. */
+  @Test
+  void resetInterruptedAtAnyTimeErasesNoLaterWrite() {
+    int timeoutCount = 0;
+    for (int round = 1; ; round++) {
+      key = createKey(round);
+      writeReading(a, 100);
+      runForMillis(100);
+      CompletableFuture<Outcome> reset = startReset(a);
+      cluster.getSimulation().runFor(MICROSECONDS.toNanos(round * round * 20L));
+      if (reset.isDone()) {
+        break;
+      }
+      cluster
+          .getNetwork()
+          .partition(List.of(a.getAddress()), List.of(b.getAddress(), c.getAddress()));
+      timeoutCount += cluster.join(reset) == Outcome.TIMEOUT ? 1 : 0;
+      assertThat(writeReading(b, 105)).isEqualTo(Outcome.SAVED);
+      cluster.getNetwork().heal();
+      runForMillis(15_000);
+      cluster.waitUntilStable();
+
+      assertThat(countSeals()).isZero();
+      assertThat(cluster.getNodes()).allMatch(node -> readVersion(node).sequence() == 105);
+    }
+    assertThat(timeoutCount).isPositive();
+  }
+
+  @Test
+  void lateResetErasesNoLaterWrite() {
+    Gateway client = cluster.addDirectClient();
+    List<FrameRule> rules = holdFrames(List.of(client.getAddress()), FrameType.RESET);
+    assertThat(cluster.join(startReset(client))).isEqualTo(Outcome.TIMEOUT);
+    assertThat(writeReading(b, 105)).isEqualTo(Outcome.SAVED);
+    holds.release(rules);
+    runForMillis(10_000);
+
+    assertThat(countSeals()).isZero();
+    assertThat(readVersion(b).sequence()).isEqualTo(105);
+  }
+
+  /** Every home has accepted the reset, and no marker is written until the write has ended. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void writeAfterAnAcceptedResetSurvives(boolean hasPowerCut) {
+    List<FrameRule> rules = holdFrames(cluster.getAddresses(), FrameType.WRITE_BACK);
+    CompletableFuture<Outcome> reset = startReset(cluster.addDirectClient());
+    cluster.waitUntil("a marker is sent", () -> rules.stream().anyMatch(FrameRule::hasMatched));
+    runForMillis(100);
+    // Only the proposer has the marker.
+    SimulatedNode proposer =
+        cluster.getNodes().stream().filter(node -> countSeals(node) == 0).findAny().orElseThrow();
+    List<SimulatedNode> others = cluster.getNodes().stream().filter(it -> it != proposer).toList();
+    proposer.kill();
+    List<FrameRule> sealRules = dropFrames(frame -> frame.type() == FrameType.SEAL);
+    assertThat(cluster.join(reset)).isEqualTo(Outcome.TIMEOUT);
+    if (hasPowerCut) {
+      others.forEach(SimulatedNode::powerOff);
+      others.forEach(SimulatedNode::start);
+      runForMillis(10_000);
+    }
+    Outcome outcome = writeReading(others.getFirst(), 105);
+    holds.release(rules);
+    holds.release(sealRules);
+    proposer.start();
+    runForMillis(20_000);
+
+    assertThat(countSeals()).isZero();
+    assertThat(readVersion(b).generation()).isEqualTo(1);
+    assertThat(readVersion(b).sequence())
+        .isEqualTo(outcome == Outcome.SAVED ? 105 : Records.ABSENT);
+  }
+
+  /** Repair brings a write that timed out, which the accepted reset is going to erase. */
+  @Test
+  void versionThatReachesSealedHomesIsNotRead() {
+    sealAllHomes(1);
+    assertThat(readVersion(b)).isEqualTo(FIRST_VERSION);
+    cluster.getNodes().forEach(node -> storeReading(node, 0, 105));
+
+    assertThat(cluster.join(startRead(b)).failures()).isNotEmpty();
+  }
+
+  /** About half of the sealed keys move to the new node. */
+  @Test
+  void ringChangeWaitsForSeals() {
+    SimulatedNode joiner = cluster.addNode(a.getRack());
+    List<FrameRule> rules = sealAllHomes(30);
+    joiner.start();
+    cluster.waitUntil("the join has begun", () -> cluster.getRings().getLatest().getEpoch() > 1);
+    int jointEpoch = cluster.getRings().getLatest().getEpoch();
+    runForMillis(8000);
+    assertThat(cluster.getRings().getLatest().getEpoch()).isEqualTo(jointEpoch);
+
+    holds.release(rules);
+    runForMillis(30_000);
+    cluster.waitUntilStable();
+    assertThat(joiner.isVoting()).isTrue();
+    assertThat(readVersion(joiner)).isEqualTo(new KeyVersion(1, Records.ABSENT, false));
+    assertThat(countSeals()).isZero();
+  }
+
+  /** Sequence 105 has timed out on B, and C is down, so the sealed quorum includes it. */
+  @Test
+  void newerVersionCancelsOnlyAResetThatNamesItsVersion() {
+    c.kill();
+    for (boolean isNamed : List.of(true, false)) {
+      KeyVersion current = readVersion(a);
+      List<FrameRule> rules = holdFrames(cluster.getAddresses(), FrameType.SEAL);
+      CompletableFuture<Outcome> reset =
+          startCall(
+              a.getGateway(),
+              router ->
+                  isNamed
+                      ? router.getLifeCycle().resetKey(key, current)
+                      : router.getLifeCycle().resetKey(key));
+      cluster.waitUntil("a seal is sent", () -> rules.stream().anyMatch(FrameRule::hasMatched));
+      List.of(a, b)
+          .forEach(node -> storeReading(node, current.generation(), current.sequence() + 5));
+      holds.release(rules);
+      runForMillis(1000);
+
+      assertThat(reset.isCompletedExceptionally()).isEqualTo(isNamed);
+      assertThat(readVersion(a))
+          .isEqualTo(
+              isNamed ? new KeyVersion(1, 105, false) : new KeyVersion(2, Records.ABSENT, false));
+    }
+  }
+
+  @Test
+  void deleteFollowsItsReadingThroughACancelledReset() {
+    Gateway client = cluster.addDirectClient();
+    List<FrameRule> rules = holdFrames(List.of(client.getAddress()), FrameType.REPLICATE);
+    CompletableFuture<Outcome> delete =
+        startCall(client, router -> router.getLifeCycle().deleteCurrent(key));
+    cluster.waitUntil("a delete is sent", () -> rules.stream().anyMatch(FrameRule::hasMatched));
+    cluster.getNodes().forEach(node -> storeReading(node, 1, 100));
+    holds.release(rules);
+
+    assertThat(cluster.join(delete)).isEqualTo(Outcome.SAVED);
+    assertThat(readVersion(a)).isEqualTo(new KeyVersion(1, 100, true));
+  }
+
+  @Test
+  void writeSavedAfterTheReadOfARestoreSurvives() {
+    Gateway client = cluster.addDirectClient();
+    RecordList row = new RecordList().add(key, 7, VALUE);
+    Records.setGeneration(row.getBuffer(), 0, 3);
+    Records.setRestoredReceiveTime(
+        row.getBuffer(), 0, cluster.getSimulation().getUnixMillis() / 1000 + 1);
+    List<FrameRule> rules = holdFrames(List.of(client.getAddress()), FrameType.RESET);
+    CompletableFuture<Outcome[]> restore =
+        startCall(client, router -> router.getLifeCycle().restoreVersions(row));
+    cluster.waitUntil("a reset is sent", () -> rules.stream().anyMatch(FrameRule::hasMatched));
+    assertThat(writeReading(b, 105)).isEqualTo(Outcome.SAVED);
+    holds.release(rules);
+
+    assertThat(cluster.join(restore)).containsExactly(Outcome.TIMEOUT);
+    assertThat(readVersion(a).sequence()).isEqualTo(105);
+  }
+
+  @Test
+  void concurrentResetsWritesAndReadsOfOneKeyAllSucceed() {
+    for (int round = 1; round <= 30; round++) {
+      key = createKey(round);
+      List<CompletableFuture<Boolean>> results = new ArrayList<>();
+      for (int step = 0; step < 60; step++) {
+        SimulatedNode node = cluster.getNodes().get(step % 3);
+        results.add(startWrite(node, step).thenApply(Outcome::isAcknowledged));
+        results.add(startRead(node).thenApply(read -> read.failures().isEmpty()));
+        if (step % 20 == 10) {
+          results.add(startReset(node).thenApply(Outcome.SAVED::equals));
+        }
+        cluster.getSimulation().runFor(MICROSECONDS.toNanos(round * 30L));
+      }
+      assertThat(results).allMatch(cluster::join);
+    }
+  }
+
+  @Test
+  void burstOfResetsSucceeds() {
+    assertThat(resetKeys(cluster.addDirectClient(), 2000)).containsOnly(Outcome.SAVED);
+  }
+
+  private List<Outcome> resetKeys(Gateway gateway, int keyCount) {
+    List<CompletableFuture<Outcome>> resets =
+        IntStream.range(0, keyCount)
+            .mapToObj(
+                index -> startCall(gateway, it -> it.getLifeCycle().resetKey(createKey(index))))
+            .toList();
+    return resets.stream().map(cluster::join).toList();
+  }
+
+  /** Leaves a promise on every home, until the returned rules are released. */
+  private List<FrameRule> sealAllHomes(int keyCount) {
+    List<FrameRule> rules =
+        dropFrames(
+            frame ->
+                frame.type() == FrameType.SEAL
+                    && Seal.Proposal.decode(new ByteSource(frame.body())).hasDecision());
+    assertThat(resetKeys(a.getGateway(), keyCount)).containsOnly(Outcome.TIMEOUT);
+    assertThat(countSeals()).isEqualTo(3 * keyCount);
+    return rules;
+  }
+
+  private List<FrameRule> holdFrames(List<Address> sources, FrameType type) {
+    List<FrameRule> rules = new ArrayList<>();
+    for (Address source : sources) {
+      for (Address destination : cluster.getAddresses()) {
+        rules.add(FrameRule.holdFrames(source, destination, frame -> frame.type() == type));
+      }
+    }
+    rules.forEach(cluster.getNetwork()::addRule);
+    return rules;
+  }
+
+  private List<FrameRule> dropFrames(Predicate<Frame> filter) {
+    List<FrameRule> rules = new ArrayList<>();
+    for (Address source : cluster.getAddresses()) {
+      for (Address destination : cluster.getAddresses()) {
+        rules.add(FrameRule.dropFrames(source, destination, filter));
+      }
+    }
+    rules.forEach(cluster.getNetwork()::addRule);
+    return rules;
+  }
+
+  private static byte[] createKey(int index) {
+    return (Meters.UNTRACKED_KEY_PREFIX + "meter-" + index).getBytes(UTF_8);
+  }
+
+  private int countSeals() {
+    return cluster.getRunningNodes().stream().mapToInt(ResetSealTest::countSeals).sum();
+  }
+
+  private static int countSeals(SimulatedNode node) {
+    return node.getContext().seals.getCount();
+  }
+
+  /** Stores a reading as repair would. */
+  private void storeReading(SimulatedNode node, int generation, long sequence) {
+    RecordList record = new RecordList().add(key, sequence, VALUE);
+    Records.setGeneration(record.getBuffer(), 0, generation);
+    var batch = new RecordBatch();
+    batch.wrapPrefix(record.getBuffer(), 0, record.getByteCount(), 0);
+    node.getNode().getStore().write(batch, false, new WriteResult[1]);
+    node.getGateway().thread().execute(node.getContext().committer::requestCommit);
+  }
+
+  private void runForMillis(long millis) {
+    cluster.getSimulation().runFor(MILLISECONDS.toNanos(millis));
+  }
+
+  private CompletableFuture<Outcome> startReset(SimulatedNode node) {
+    return startReset(node.getGateway());
+  }
+
+  private CompletableFuture<Outcome> startReset(Gateway gateway) {
+    return startCall(gateway, router -> router.getLifeCycle().resetKey(key));
+  }
+
+  private Outcome writeReading(SimulatedNode node, long sequence) {
+    return cluster.join(startWrite(node, sequence));
+  }
+
+  private CompletableFuture<Outcome> startWrite(SimulatedNode node, long sequence) {
+    RecordList record = new RecordList().add(key, sequence, VALUE);
+    return startCall(node.getGateway(), router -> router.write(record)).thenApply(it -> it[0]);
+  }
+
+  private KeyVersion readVersion(SimulatedNode node) {
+    return cluster.join(startRead(node)).getVersion(0);
+  }
+
+  private CompletableFuture<ReadResult> startRead(SimulatedNode node) {
+    RecordList keys = new RecordList().addKey(key);
+    return startCall(node.getGateway(), router -> router.readEach(keys));
+  }
+
+  private static <T> CompletableFuture<T> startCall(
+      Gateway gateway, Function<Router, CompletableFuture<T>> request) {
+    return CompletableFuture.completedFuture(gateway.router())
+        .thenComposeAsync(request, gateway.thread()::execute);
+  }
+}
