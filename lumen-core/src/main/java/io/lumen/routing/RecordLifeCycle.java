@@ -64,6 +64,11 @@ public final class RecordLifeCycle {
     return restamper;
   }
 
+  /** Reports that this node has just resumed, so its next requests may be that old. */
+  public void recordPause(long durationNanos) {
+    restamper.recordPause(durationNanos);
+  }
+
   /** Returns whether the newest known ring permits the operations of this class. */
   public boolean isSupported() {
     return getFeatureLevel() >= Versions.LIFE_CYCLE_LEVEL;

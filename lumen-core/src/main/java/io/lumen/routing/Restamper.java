@@ -7,6 +7,7 @@ import io.lumen.protocol.Records;
 import io.lumen.protocol.WriteTimestamp;
 import java.nio.ByteBuffer;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -32,12 +33,37 @@ final class Restamper {
     }
   }
 
+  /** A shorter pause is unlikely to cover a client's timeout and the reset that follows it. */
+  private static final long MIN_PAUSE_NANOS = TimeUnit.SECONDS.toNanos(2);
+
+  /** The requests that waited in the sockets during a pause are read within this time after it. */
+  private static final long BACKLOG_NANOS = TimeUnit.SECONDS.toNanos(2);
+
+  /** Allows for the resolution of receive times, and for a difference between the clocks. */
+  private static final long CLOCK_MARGIN_MILLIS = 2000;
+
+  /** The latest long pause of this node. */
+  private record Pause(long startUnixSeconds, long endNanos) {}
+
   private final Scheduler scheduler;
   private final PlainOperations operations;
+  private @Nullable Pause pause;
 
   Restamper(Scheduler scheduler, PlainOperations operations) {
     this.scheduler = scheduler;
     this.operations = operations;
+  }
+
+  void recordPause(long durationNanos) {
+    if (durationNanos >= MIN_PAUSE_NANOS) {
+      long nowNanos = scheduler.getNanos();
+      long startMillis = scheduler.getUnixMillis() - TimeUnit.NANOSECONDS.toMillis(durationNanos);
+      long startSeconds = (startMillis - CLOCK_MARGIN_MILLIS) / 1000;
+      if (pause != null && nowNanos - durationNanos - pause.endNanos() < BACKLOG_NANOS) {
+        startSeconds = pause.startUnixSeconds(); // That pause's requests may still be unread.
+      }
+      pause = new Pause(startSeconds, nowNanos);
+    }
   }
 
   /**
@@ -93,6 +119,7 @@ final class Restamper {
       if (outcome != null) {
         outcomes[mismatches.getRequestIndex(index)] = outcome;
       } else if (!isExpired(write)
+          && !(policy.mayRestamp() && mayPrecedeReset(write, read.records(), index))
           && records.getGeneration(index) == read.records().getGeneration(index)) {
         undecided.add(index);
       }
@@ -143,6 +170,17 @@ final class Restamper {
     Records.setRestoredReceiveTime(
         records.getBuffer(), records.getOffset(index), timestamp.getUnixSeconds());
     return null;
+  }
+
+  /**
+   * Returns whether the write may have waited in a socket of this node, while its client gave up
+   * and the key was reset. It then stays TIMEOUT, and only a client that still needs it repeats it.
+   */
+  private boolean mayPrecedeReset(Request.Write write, RecordList stored, int index) {
+    return pause != null
+        && write.startNanos - pause.endNanos() < BACKLOG_NANOS
+        && stored.getGeneration(index) > 0
+        && stored.getReceiveTime(index) >= pause.startUnixSeconds();
   }
 
   private boolean isExpired(Request request) {

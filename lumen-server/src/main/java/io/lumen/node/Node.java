@@ -257,6 +257,7 @@ public final class Node implements StatusSource {
     long lagNanos = health.recordTick();
     healthChecks.onTick(isVoting(), lagNanos);
     if (lagNanos > PAUSE_NANOS) {
+      router.getLifeCycle().recordPause(lagNanos);
       repair.onGap();
     }
     links.tick(nowNanos);

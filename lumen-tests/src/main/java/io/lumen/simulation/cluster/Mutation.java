@@ -44,6 +44,7 @@ public enum Mutation {
   SEAL_BLOCKS_NO_COPY("peer.Seals", "blocksCopy", 0),
   SEAL_IN_MEMORY_ONLY("peer.Seals", "storeSeals", null),
   RESET_OF_NEWER_VERSION("replication.ResetProposer", "hasNewerVersion", 0),
+  RESTAMP_AFTER_PAUSE("routing.Restamper", "mayPrecedeReset", 0),
   NO_ERASURE("storage.LogEraser", "requestErasure", null),
   NO_ERASURE_AFTER_RESTART("storage.LogEraser", "resumeErasure", null),
   NO_ERASURE_OF_RECYCLED_SEGMENTS("storage.LogEraser$Round", "hasStaleContentAt", 0),

@@ -62,6 +62,9 @@ class LifeCycleMutationTest {
             () -> new ResetSealTest().versionThatReachesSealedHomesIsNotRead()),
         pairWith(Mutation.SEAL_BLOCKS_NO_COPY, () -> new ResetSealTest().ringChangeWaitsForSeals()),
         pairWith(
+            Mutation.RESTAMP_AFTER_PAUSE,
+            () -> new LifeCycleTest().writeThatWaitedForAPausedNodeDoesNotUndoAReset()),
+        pairWith(
             Mutation.RESET_WITHOUT_ADMIN_ROLE,
             () -> new LifeCycleGuardTest().writeRoleCannotRaiseAGeneration(FrameType.WRITE)),
         pairWith(

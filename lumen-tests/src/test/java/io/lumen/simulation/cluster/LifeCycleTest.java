@@ -144,6 +144,26 @@ class LifeCycleTest {
     assertThat(readSequence()).isEqualTo(Records.ABSENT);
   }
 
+  @Test
+  void writeThatWaitedForAPausedNodeDoesNotUndoAReset() {
+    writeReading(9000);
+    a.getProcess().pause();
+    gateway = a.getGateway();
+    CompletableFuture<Outcome[]> oldWrite =
+        startCall(router -> router.write(new RecordList().add(KEY, 9001, VALUE)));
+    cluster.getSimulation().runFor(MILLISECONDS.toNanos(3000));
+    gateway = b.getGateway();
+    assertThat(resetKey()).isEqualTo(Outcome.SAVED);
+    assertThat(writeReading(5)).isEqualTo(Outcome.SAVED);
+    a.getProcess().resume();
+
+    assertThat(cluster.join(oldWrite)).containsExactly(Outcome.TIMEOUT);
+    assertThat(readSequence()).isEqualTo(5);
+    cluster.getSimulation().runFor(MILLISECONDS.toNanos(3000));
+    gateway = a.getGateway();
+    assertThat(writeReading(6)).isEqualTo(Outcome.SAVED);
+  }
+
   /** The role arrives just before the deadline, and a quorum only after it. */
   @Test
   void resetEndsAtItsDeadline() {
