@@ -55,7 +55,7 @@ class ResetSealTest {
       writeReading(a, 100);
       runForMillis(100);
       CompletableFuture<Outcome> reset = startReset(a);
-      cluster.getSimulation().runFor(MICROSECONDS.toNanos(round * round * 20L));
+      cluster.getSimulation().runFor(MICROSECONDS.toNanos(20L * round * round));
       if (reset.isDone()) {
         break;
       }
