@@ -367,3 +367,11 @@ other assertions, seeds and workloads are the same. The manual's connector, whic
 |---|---|
 | `SimulatedNode` | A disk outside the ring may also exit if it has missed a recovery, or if a ring without former members has replaced it. |
 | `CommandLineIT.removesTheSeedNodeForGood` | It also deletes the directory and starts the cluster again. No assertion was removed. |
+
+## Resets seal their key
+
+| Test | Change |
+|---|---|
+| `HistoryCheckerTest` | Stricter. Its case "reset appears late" accepted that a reset which timed out erases a later write. That history is now a violation of P3, and the accepted case erases only a duplicate. |
+| The odd seeds | A further client with a timeout of 200 ms sends a quarter of the life-cycle requests. A hold of `WRITE` also holds `RESET`, and one of `REPLICATE` also `SEAL`. |
+| The independent check's upgrade | Waits for feature level 3 instead of 2. Not run. |

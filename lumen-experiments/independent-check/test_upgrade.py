@@ -95,7 +95,7 @@ class UpgradeTest(unittest.TestCase):
         self.assert_records()
         self.run_lumen("verify")
         wait_until(
-            lambda: json.loads(self.run_lumen("status --json"))["feature_level"] == 2,
+            lambda: json.loads(self.run_lumen("status --json"))["feature_level"] == 3,
             "feature level 2",
         )
         self.assertEqual(int(self.run_lumen("silent --for 1s --count")), KEY_COUNT)
