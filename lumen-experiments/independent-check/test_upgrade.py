@@ -96,7 +96,7 @@ class UpgradeTest(unittest.TestCase):
         self.run_lumen("verify")
         wait_until(
             lambda: json.loads(self.run_lumen("status --json"))["feature_level"] == 3,
-            "feature level 2",
+            "feature level 3",
         )
         self.assertEqual(int(self.run_lumen("silent --for 1s --count")), KEY_COUNT)
         self.run_lumen("delete key-1")
