@@ -9,3 +9,5 @@
 **Cost.** A connector with that setting must remove it.
 
 **Tests.** Both refusal tests of `ConnectRequirementsTest`.
+
+**Results.** The script and its control passed 3 of 3 runs each. The unit tests fail with the fix disabled.

@@ -19,3 +19,5 @@ reading by itself, and an import of a plain file, have no timestamp, and still c
 **Cost.** `lumen reset` takes up to 1 s longer. For reset keys, the producer's clock sets the receive time. If the sink lags at its upgrade, its backlog for such keys can be taken for old until it has caught up.
 
 **Tests.** `WriteTimestampTest`, `KafkaSinkIT.replayDoesNotUndoAReset`, and the command's wait in `LifeCycleIT`.
+
+**Results.** The script and its control passed 3 of 3 runs each. The script also passed once on Kafka 3.6.2 with Java 17. The first case of `WriteTimestampTest` fails with the fix disabled.

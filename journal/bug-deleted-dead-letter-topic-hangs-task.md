@@ -9,3 +9,5 @@
 **Cost.** A dead letter topic that is unavailable for 2 minutes fails the task, where it used to wait.
 
 **Tests.** `KafkaSinkIT.deletedDeadLetterTopicFailsTheTaskWithoutCommitting`, `SinkPipelineTest.deadLetterWriteThatFailsAtOnceFailsTheTaskBeforeTheNextWrite`.
+
+**Results.** The script and its control passed 3 of 3 runs each. The task fails after `max.block.ms`. The tests were not run on the old code.

@@ -12,3 +12,5 @@ The script's connector is now refused, also in its control.
 **Cost.** A record that fails in such a converter or transformation stops the task. An Avro connector with the settings of the 0.2.0 manual must drop `errors.tolerance`.
 
 **Tests.** `ConnectRequirementsTest.acceptsErrorToleranceOnlyIfNoConversionCanFail`, `refusesAnUnsafeSettingAtValidationAndAtStart`.
+
+**Results.** The script and its control passed 3 of 3 runs each. The unit tests fail with the fix disabled. `no-topic` and `log-only` passed 3 of 3. All pass by the refusal.

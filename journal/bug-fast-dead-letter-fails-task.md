@@ -9,3 +9,5 @@
 **Cost.** A second producer for each task. Connect's error metrics and `errors.log.enable` no longer cover the sink's own rejects; its bean and log do.
 
 **Tests.** `SinkPipelineTest.deadLetterWriteThatSucceedsAtOnceIsConfirmed`; `KafkaSinkIT` reads the headers.
+
+**Results.** The script and its control passed 3 of 3 runs each. Each had 760,000 to 1,160,000 invalid records. Four had exactly as many dead letters; two had fewer when the script ended, 3 s after its load. The tests were not run on the old code.

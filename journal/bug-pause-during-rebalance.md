@@ -9,3 +9,5 @@
 **Cost.** See bug-pause-during-revocation-loses-records.md.
 
 **Tests.** `SinkRebalanceTest.partitionThatConnectNeverOpenedStartsAtItsCommittedOffset`.
+
+**Results.** The script and its control passed 3 of 3 runs each. The script also passed once on Kafka 3.6.2 with Java 17. The unit tests fail with the fix disabled. In a load of 16 pauses and resumes during slow rebalances of three tasks, no record was lost and no task failed, with the range and with the cooperative assignor (one run each); on 0.2.0, tasks failed in both.

@@ -15,3 +15,5 @@ have refused every configuration of 0.2.0, so `ConnectInternals` reads the worke
 **Cost.** Up to three broker requests after a rebalance, an admin client for each task, and an idle poll every 100 ms. A pause inside a poll of 60 s would otherwise stall the task.
 
 **Tests.** `SinkRebalanceTest.retainedAndAddedPartitionsArePausedUntilThePollOfARebalanceHasEnded`.
+
+**Results.** The script and its control passed 3 of 3 runs each. The script also passed once on Kafka 3.6.2 with Java 17. The unit tests fail with the fix disabled.

@@ -9,3 +9,5 @@
 **Cost.** A thread for each task. A resume can take 2 s.
 
 **Tests.** `PollWatchdogTest` covers the timer. Only the script covers its effect on a worker.
+
+**Results.** The script and its control passed 3 of 3 runs each. The script also passed once on Kafka 3.6.2 with Java 17. `outage` passed 3 of 3. Records were stored at most 2.4 s after the resume.

@@ -9,3 +9,5 @@
 **Cost.** An offset of 0.2.0 has no ID until the task's first commit. A restart no longer gets past the failure; setting the offsets through Connect does.
 
 **Tests.** `SinkRebalanceTest.restartedTaskContinuesOnlyInTheClusterOfItsOffsets`, `KafkaSinkIT.recreatedClusterFailsTheTaskAndARewindRestoresTheReadings`.
+
+**Results.** The script and its control passed 3 of 3 runs each. The unit tests fail with the fix disabled.

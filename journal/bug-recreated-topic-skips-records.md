@@ -11,3 +11,5 @@ another ID is void. A commit has all assigned partitions or none, because Connec
 **Cost.** One metadata request for each commit, which can block the task for 10 s. The skipped records are stored up to one commit interval late.
 
 **Tests.** `SinkRebalanceTest.recreatedTopicIsReadFromItsStartAlthoughTheOldOffsetWasCommittedToIt`, `commitsNothingUnlessTheTopicIdIsConfirmed`; `KafkaSinkIT.readsARecreatedTopicFromItsStart`.
+
+**Results.** The script and its control passed 3 of 3 runs each. The script also passed once on Kafka 3.6.2 with Java 17. `outage` passed 3 of 3. The first unit test fails without the comparison of IDs.

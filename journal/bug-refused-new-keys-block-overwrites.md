@@ -10,3 +10,5 @@ evicted offsets become a gap only when the set has no stalled record left. As or
 **Cost.** Once there is room, the range from the first to the last evicted record is read again. A burst of refused records still delays its set by about 3 s for each share of the buffer.
 
 **Tests.** `SinkIsolationTest.refusedNewKeysStopNoOverwriteAndAreStoredOnceThereIsRoom`, `commitsNoEvictedRecordUnderRandomFaultsRewindsAndRingChanges`.
+
+**Results.** The script and its control passed 3 of 3 runs each. The script also passed once on Kafka 3.6.2 with Java 17. The unit tests fail with the fix disabled.

@@ -9,3 +9,5 @@
 **Cost.** None.
 
 **Tests.** `MetricsRegistrationTest`.
+
+**Results.** The script and its control passed 3 of 3 runs each. The unit tests fail with the fix disabled.

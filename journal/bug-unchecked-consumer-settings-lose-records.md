@@ -12,3 +12,5 @@ The script expects the refusal from the REST call, which cannot see the worker's
 **Cost.** Such a worker needs an override in the connector.
 
 **Tests.** `ConnectRequirementsTest.refusesAnUnsafeWorkerDefaultUnlessTheConnectorOverridesIt`.
+
+**Results.** The script and its control passed 3 of 3 runs each. The unit tests fail with the fix disabled. These runs used the copy; `auto-commit` passed 3 of 3 too.
