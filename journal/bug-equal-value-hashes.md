@@ -9,6 +9,9 @@ ordinary client: the second write was `SAVED` although no home stored it, and a 
 in a read, in a write-back and in restamping. Listings and the silent list carry no values, and return none. A RESP pipeline uses
 the hash only to order commands, and the homes decide the outcomes.
 
+Repair and `verify` find such values by [keyed digests](bug-equal-hash-keys-lost.md).
+
 **Cost.** A read compares the values of its votes, and a home those of a duplicate. Not measured.
 
 **Tests.** `EqualHashTest.secondValueWithAnEqualHashIsAConflict` and `readWritesBackOneOfTwoValuesWithAnEqualHash`; both fail on the old code.
+`repairKeepsTheEarlierOfTwoValuesWithAnEqualHash` covers repair.

@@ -375,3 +375,8 @@ other assertions, seeds and workloads are the same. The manual's connector, whic
 | `HistoryCheckerTest` | Stricter. Its case "reset appears late" accepted that a reset which timed out erases a later write. That history is now a violation of P3, and the accepted case erases only a duplicate. |
 | The odd seeds | A further client with a timeout of 200 ms sends a quarter of the life-cycle requests. A hold of `WRITE` also holds `RESET`, and one of `REPLICATE` also `SEAL`. |
 | The independent check's upgrade | Waits for feature level 3 instead of 2. Not run. |
+
+## Keyed digests
+
+`ReplicaSetComparisonTest` runs four of its cases with both hashes, and `WireCodesTest` has the four new frame types. `RecoverySourceTest` also requires
+records with equal key hashes. Every earlier case and assertion remains.

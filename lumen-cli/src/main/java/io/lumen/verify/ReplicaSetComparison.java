@@ -1,9 +1,12 @@
 package io.lumen.verify;
 
+import static java.util.Objects.requireNonNull;
+
 import io.lumen.client.RecordList;
 import io.lumen.protocol.ByteSink;
 import io.lumen.protocol.ByteSource;
 import io.lumen.protocol.FrameType;
+import io.lumen.protocol.KeyedHash;
 import io.lumen.protocol.Partitions;
 import io.lumen.protocol.Positions;
 import io.lumen.protocol.RecordBatch;
@@ -18,11 +21,13 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Gatherers;
-import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Compares the homes of one replica set while writes continue.
@@ -31,6 +36,9 @@ import java.util.stream.IntStream;
  * whose versions differ is only a suspect, because its write may be in flight. It is cleared once
  * every home holds at least the newest version that was listed; later writes do not raise that bar,
  * so a hot key is cleared too. A suspect that outlasts the settle time is a difference.
+ *
+ * <p>With a {@link KeyedHash}, the homes hash all their records instead, because a writer can
+ * construct records that cancel in the stored digests, and values with equal hashes.
  */
 final class ReplicaSetComparison {
   /**
@@ -58,8 +66,9 @@ final class ReplicaSetComparison {
 
   /** A version entry, without the receive time in which equal versions may differ. */
   private record Version(ByteBuffer entry) {
+    /** Either of two values for one sequence may win. */
     static final Comparator<Version> ORDER =
-        (left, right) -> Records.compareVersions(left.entry, 0, right.entry, 0);
+        (left, right) -> Records.compareIgnoringValues(left.entry, 0, right.entry, 0);
 
     static Version decode(ByteBuffer entries, int offset) {
       var sink = new ByteSink(Records.getSize(entries, offset));
@@ -73,13 +82,21 @@ final class ReplicaSetComparison {
   private final List<Member> homes;
   private final Duration settleTime;
 
+  /** Null while the cluster's feature level is too low. */
+  private final @Nullable KeyedHash keyedHash;
+
   /** The newest version that was listed for each suspect key. */
   private final Map<ByteBuffer, Version> suspects = new LinkedHashMap<>();
 
   private final List<Difference> differences = new ArrayList<>();
   private boolean isComplete = true;
 
-  ReplicaSetComparison(HomeQueries queries, ReplicaSet replicaSet, Duration settleTime) {
+  ReplicaSetComparison(
+      HomeQueries queries,
+      ReplicaSet replicaSet,
+      Duration settleTime,
+      @Nullable KeyedHash keyedHash) {
+    this.keyedHash = keyedHash;
     this.queries = queries;
     this.replicaSet = replicaSet;
     this.settleTime = settleTime;
@@ -96,10 +113,39 @@ final class ReplicaSetComparison {
   }
 
   void compareHomes() throws InterruptedException {
-    List<Interval> level =
+    List<Interval> ranges =
         replicaSet.ranges().stream()
             .map(range -> new Interval(range.getStartPosition(), range.getEndPosition()))
             .toList();
+    if (keyedHash == null) {
+      compareStoredDigests(ranges);
+    } else {
+      for (Interval range : ranges) {
+        compareKeyedDigests(range);
+      }
+    }
+    resolveSuspects();
+  }
+
+  private void compareKeyedDigests(Interval range) throws InterruptedException {
+    for (long from = range.from(); from < range.to() && isComplete; ) {
+      ByteBuffer body = new ByteSink().putLong(from).putLong(range.to()).toBuffer();
+      List<ByteSource> replies =
+          askHomes(FrameType.GET_DIGESTS, body).values().stream().map(ByteSource::new).toList();
+      long[] ends = replies.stream().mapToLong(ByteSource::getLong).distinct().sorted().toArray();
+      var page = new Interval(from, ends.length == 0 ? range.to() : ends[0]);
+      Positions.checkInterval(from, page.to());
+      if (ends.length > 1) {
+        compareKeys(page);
+      } else {
+        compareKeys(page, readDifferingIndexes(replies));
+      }
+      from = page.to();
+    }
+  }
+
+  private void compareStoredDigests(List<Interval> ranges) throws InterruptedException {
+    List<Interval> level = ranges;
     List<Interval> partitions = new ArrayList<>();
     while (!level.isEmpty()) {
       level.stream().filter(Interval::isWithinPartition).forEach(partitions::add);
@@ -115,14 +161,20 @@ final class ReplicaSetComparison {
     }
     for (List<Interval> batch : splitList(partitions, MAX_SCANNED_INTERVALS)) {
       for (Map.Entry<Interval, List<Integer>> entry : findDifferingChildren(batch).entrySet()) {
-        List<Integer> indexes = entry.getValue();
-        compareKeys(entry.getKey().getChildren(indexes.getFirst(), indexes.getLast()));
+        compareKeys(entry.getKey(), entry.getValue());
         if (!isComplete) {
           return;
         }
       }
     }
-    resolveSuspects();
+  }
+
+  /** Sends the keyed form of the request, if there is a {@link #keyedHash}. */
+  private Map<Member, ByteBuffer> askHomes(FrameType type, ByteBuffer body) {
+    return keyedHash == null
+        ? queries.askHomes(homes, type, body)
+        : queries.askHomes(
+            homes, type.getKeyedType(), keyedHash.encode(new ByteSink()).put(body).toBuffer());
   }
 
   /** Returns the intervals with a child whose digests differ, and the indexes of those children. */
@@ -130,19 +182,35 @@ final class ReplicaSetComparison {
     var body = new ByteSink();
     intervals.forEach(interval -> body.putLong(interval.from()).putLong(interval.to()));
     List<ByteSource> replies =
-        queries.askHomes(homes, FrameType.GET_DIGESTS, body.toBuffer()).values().stream()
+        askHomes(FrameType.GET_DIGESTS, body.toBuffer()).values().stream()
             .map(ByteSource::new)
             .toList();
     Map<Interval, List<Integer>> differingChildren = new LinkedHashMap<>();
     for (Interval interval : intervals) {
-      for (int childIndex = 0; childIndex < Positions.FANOUT; childIndex++) {
-        long[] digests = replies.stream().mapToLong(ByteSource::getLong).toArray();
-        if (IntStream.range(1, digests.length).anyMatch(index -> digests[index] != digests[0])) {
-          differingChildren.computeIfAbsent(interval, unused -> new ArrayList<>()).add(childIndex);
-        }
+      List<Integer> indexes = readDifferingIndexes(replies);
+      if (!indexes.isEmpty()) {
+        differingChildren.put(interval, indexes);
       }
     }
     return differingChildren;
+  }
+
+  /** Reads the digests of one interval's children from each reply. */
+  private static List<Integer> readDifferingIndexes(List<ByteSource> replies) {
+    List<Integer> indexes = new ArrayList<>();
+    for (int childIndex = 0; childIndex < Positions.FANOUT; childIndex++) {
+      if (replies.stream().mapToLong(ByteSource::getLong).distinct().toArray().length > 1) {
+        indexes.add(childIndex);
+      }
+    }
+    return indexes;
+  }
+
+  private void compareKeys(Interval parent, List<Integer> childIndexes)
+      throws InterruptedException {
+    if (!childIndexes.isEmpty()) {
+      compareKeys(parent.getChildren(childIndexes.getFirst(), childIndexes.getLast()));
+    }
   }
 
   /** Lists an interval page by page, and adds the keys whose versions differ to the suspects. */
@@ -150,8 +218,7 @@ final class ReplicaSetComparison {
     for (long from = interval.from(); from < interval.to() && isComplete; ) {
       ByteBuffer body =
           new ByteSink().putLong(from).putLong(interval.to()).putInt(LIST_PAGE_RECORDS).toBuffer();
-      Collection<ByteBuffer> replies =
-          queries.askHomes(homes, FrameType.LIST_VERSIONS, body).values();
+      Collection<ByteBuffer> replies = askHomes(FrameType.LIST_VERSIONS, body).values();
       long pageEnd = replies.stream().mapToLong(it -> it.getLong(0)).min().orElse(interval.to());
       Positions.checkInterval(from, pageEnd);
       Map<ByteBuffer, List<Version>> versionsByKey = new LinkedHashMap<>();
@@ -196,21 +263,25 @@ final class ReplicaSetComparison {
       keys.forEach(key -> encodedKeys.addKey(key.array()));
       ByteBuffer body = encodedKeys.getBuffer().slice(0, encodedKeys.getByteCount());
       Map<Member, Map<ByteBuffer, Version>> versionsByHome = new LinkedHashMap<>();
-      queries
-          .askHomes(homes, FrameType.INSPECT, body)
+      askHomes(FrameType.INSPECT, body)
           .forEach(
               (home, reply) -> versionsByHome.put(home, decodeVersions(reply, 0, Positions.END)));
       for (ByteBuffer key : keys) {
         Map<Member, Long> sequences = new LinkedHashMap<>();
+        Version newest = requireNonNull(suspects.get(key));
+        Set<Version> newestValues = new HashSet<>();
         boolean isBehind = false;
         for (Map.Entry<Member, Map<ByteBuffer, Version>> entry : versionsByHome.entrySet()) {
           Version version = entry.getValue().get(key);
           sequences.put(
               entry.getKey(),
               version == null ? Records.ABSENT : Records.getSequence(version.entry(), 0));
-          isBehind |= version == null || Version.ORDER.compare(version, suspects.get(key)) < 0;
+          isBehind |= version == null || Version.ORDER.compare(version, newest) < 0;
+          if (version != null && Version.ORDER.compare(version, newest) == 0) {
+            newestValues.add(version);
+          }
         }
-        if (isBehind) {
+        if (isBehind || newestValues.size() > 1) {
           remaining.add(new Difference(key.array(), Partitions.compute(key.array()), sequences));
         } else {
           suspects.remove(key);

@@ -1,10 +1,13 @@
 package io.lumen.verify;
 
 import io.lumen.client.AdminClient;
+import io.lumen.protocol.KeyedHash;
+import io.lumen.protocol.Versions;
 import io.lumen.ring.Member;
 import io.lumen.ring.ReplicaSet;
 import io.lumen.routing.Topology;
 import io.lumen.verify.Verification.Difference;
+import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -16,6 +19,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.stream.Gatherers;
+import org.jspecify.annotations.Nullable;
 
 /** Compares the replicas of a whole cluster. It only reads, and none of its reads repairs. */
 public final class Verifier {
@@ -56,9 +60,15 @@ public final class Verifier {
     var queries =
         new HomeQueries((home, type, body) -> admin.callMember(topology, home, type, body));
     List<ReplicaSet> replicaSets = topology.ring().getReplicaSets();
+    KeyedHash keyedHash =
+        topology.ring().getFeatureLevel() < Versions.KEYED_HASH_LEVEL
+            ? null
+            : KeyedHash.create(new SecureRandom());
     Iterator<ReplicaSetComparison> comparisons =
         replicaSets.stream()
-            .gather(Gatherers.mapConcurrent(CONCURRENT_SET_COUNT, set -> compareSet(queries, set)))
+            .gather(
+                Gatherers.mapConcurrent(
+                    CONCURRENT_SET_COUNT, set -> compareSet(queries, set, keyedHash)))
             .iterator();
     long keyCount = 0;
     SortedSet<Integer> partitions = new TreeSet<>();
@@ -84,8 +94,9 @@ public final class Verifier {
         topology.ring().getEpoch(), keyCount, partitions, examples, failures, isComplete);
   }
 
-  private ReplicaSetComparison compareSet(HomeQueries queries, ReplicaSet replicaSet) {
-    var comparison = new ReplicaSetComparison(queries, replicaSet, settleTime);
+  private ReplicaSetComparison compareSet(
+      HomeQueries queries, ReplicaSet replicaSet, @Nullable KeyedHash keyedHash) {
+    var comparison = new ReplicaSetComparison(queries, replicaSet, settleTime, keyedHash);
     try {
       comparison.compareHomes();
       return comparison;

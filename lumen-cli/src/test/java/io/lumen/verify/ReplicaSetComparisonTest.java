@@ -9,11 +9,13 @@ import io.lumen.protocol.ByteSource;
 import io.lumen.protocol.Fence;
 import io.lumen.protocol.Frame;
 import io.lumen.protocol.FrameType;
+import io.lumen.protocol.KeyedHash;
 import io.lumen.protocol.Partitions;
 import io.lumen.protocol.Positions;
 import io.lumen.protocol.RecordBatch;
 import io.lumen.protocol.Records;
 import io.lumen.protocol.Status;
+import io.lumen.protocol.VersionEncoder;
 import io.lumen.ring.Member;
 import io.lumen.ring.PartitionRange;
 import io.lumen.ring.ReplicaSet;
@@ -22,11 +24,14 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Runs the comparison against homes in memory, which no repair makes equal. */
 class ReplicaSetComparisonTest {
@@ -37,6 +42,7 @@ class ReplicaSetComparisonTest {
   private final List<FrameType> requestTypes = new ArrayList<>();
   private final HomeQueries queries = new HomeQueries(this::answerRequest);
   private Consumer<FrameType> beforeRequest = type -> {};
+  private KeyedHash keyedHash;
 
   private static final class FakeHome {
     final NavigableMap<Long, ByteBuffer> recordsByPosition = new TreeMap<>();
@@ -71,8 +77,31 @@ class ReplicaSetComparisonTest {
       }
     }
 
+    void appendKeyedDigests(ByteSink reply, KeyedHash hash, long from, long to) {
+      long end = findEnd(from, to, 1000);
+      reply.putLong(end);
+      for (int child = 0; child < Positions.FANOUT; child++) {
+        long start = Positions.getChildStart(from, end, child);
+        reply.putLong(
+            recordsByPosition
+                .subMap(start, Positions.getChildStart(from, end, child + 1))
+                .values()
+                .stream()
+                .mapToLong(record -> hash.hashRecord(record, 0))
+                .sum());
+      }
+    }
+
+    long findEnd(long from, long to, int recordCount) {
+      return recordsByPosition.subMap(from, to).keySet().stream()
+          .skip(recordCount)
+          .findFirst()
+          .orElse(to);
+    }
+
     ByteBuffer answer(FrameType type, ByteBuffer body) {
       var request = new ByteSource(body);
+      VersionEncoder encoder = VersionEncoder.decode(type, request);
       var reply = new ByteSink();
       switch (type) {
         case GET_DIGESTS -> {
@@ -80,20 +109,18 @@ class ReplicaSetComparisonTest {
             appendDigests(reply, request.getLong(), request.getLong());
           }
         }
-        case LIST_VERSIONS -> {
+        case GET_KEYED_DIGESTS ->
+            appendKeyedDigests(reply, (KeyedHash) encoder, request.getLong(), request.getLong());
+        case LIST_VERSIONS, LIST_KEYED_VERSIONS -> {
           long from = request.getLong();
           long to = request.getLong();
-          long end =
-              recordsByPosition.subMap(from, to).keySet().stream()
-                  .skip(request.getInt())
-                  .findFirst()
-                  .orElse(to);
+          long end = findEnd(from, to, request.getInt());
           reply.putLong(end);
           recordsByPosition
               .subMap(from, end)
-              .forEach((position, record) -> Records.appendVersion(reply, record, 0));
+              .forEach((position, record) -> encoder.appendVersion(reply, record, 0));
         }
-        case INSPECT -> {
+        case INSPECT, INSPECT_KEYED -> {
           RecordBatch keys = new RecordBatch().wrapVersions(request.getRemainder());
           for (int index = 0; index < keys.getCount(); index++) {
             int offset = keys.getOffset(index);
@@ -101,7 +128,7 @@ class ReplicaSetComparisonTest {
             if (record == null) {
               Records.appendAbsent(reply, keys.getBuffer(), offset);
             } else {
-              Records.appendVersion(reply, record, 0);
+              encoder.appendVersion(reply, record, 0);
             }
           }
         }
@@ -128,7 +155,7 @@ class ReplicaSetComparisonTest {
     List<PartitionRange> ranges =
         List.of(new PartitionRange(0, 0), new PartitionRange(1, Partitions.COUNT - 1));
     var replicaSet = new ReplicaSet(0, MEMBERS, ReplicaSet.OLD_HOME_MASK, new Fence(1, 1), ranges);
-    var comparison = new ReplicaSetComparison(queries, replicaSet, settleTime);
+    var comparison = new ReplicaSetComparison(queries, replicaSet, settleTime, keyedHash);
     comparison.compareHomes();
     return comparison;
   }
@@ -159,8 +186,53 @@ class ReplicaSetComparisonTest {
     assertThat(requestTypes).filteredOn(FrameType.LIST_VERSIONS::equals).hasSize(9);
   }
 
+  private void selectHash(boolean isKeyed) {
+    keyedHash = isKeyed ? KeyedHash.create(new SplittableRandom(1)) : null;
+  }
+
   @Test
-  void comparesPagesThatEndAtDifferentKeys() throws InterruptedException {
+  void keyedComparisonListsNoKeysOfEqualHomes() throws InterruptedException {
+    selectHash(true);
+    fillHomes(homes, "meter-", 5000);
+
+    assertThat(compareHomes(Duration.ZERO).getDifferences()).isEmpty();
+    assertThat(requestTypes).containsOnly(FrameType.GET_KEYED_DIGESTS);
+  }
+
+  @Test
+  void keyedComparisonAlsoFindsValuesWithEqualHashes() throws InterruptedException {
+    selectHash(true);
+    fillHomes(homes, "meter-", 5000);
+    homes.get(0).put("extra", 0, "v");
+    homes.get(1).put("meter-7", 4, "v");
+    ByteBuffer record = homes.get(2).recordsByPosition.lastEntry().getValue();
+    record.put(Records.getSize(record, 0) - 1, (byte) 'w');
+    String key = new String(Records.copyKey(record, 0), UTF_8);
+
+    assertThat(describeDifferences(compareHomes(Duration.ZERO)))
+        .containsExactlyInAnyOrder("extra[0, -1, -1]", "meter-7[5, 4, 5]", key + "[5, 5, 5]");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"first", "second"})
+  void clearsAConflictWhicheverValueWins(String winner) throws InterruptedException {
+    homes.forEach(home -> home.put("meter", 5, "first"));
+    homes.get(2).put("meter", 5, "second");
+    beforeRequest =
+        type -> {
+          if (type == FrameType.INSPECT) {
+            homes.forEach(home -> home.put("meter", 5, winner));
+          }
+        };
+
+    assertThat(compareHomes(Duration.ZERO).getDifferences()).isEmpty();
+    assertThat(requestTypes).contains(FrameType.INSPECT);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void comparesPagesThatEndAtDifferentKeys(boolean isKeyed) throws InterruptedException {
+    selectHash(isKeyed);
     fillHomes(homes, "{tag}", 9000);
     fillHomes(homes.subList(0, 2), "{tag}new-", 500);
 
@@ -169,8 +241,10 @@ class ReplicaSetComparisonTest {
         .allMatch(text -> text.matches("\\{tag}new-\\d+\\[5, 5, -1]"));
   }
 
-  @Test
-  void clearsKeyThatAlwaysHasWriteInFlight() throws InterruptedException {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void clearsKeyThatAlwaysHasWriteInFlight(boolean isKeyed) throws InterruptedException {
+    selectHash(isKeyed);
     beforeRequest =
         type -> {
           int sequence = 10 + requestTypes.size();
@@ -180,11 +254,13 @@ class ReplicaSetComparisonTest {
         };
 
     assertThat(compareHomes(Duration.ofMinutes(1)).getDifferences()).isEmpty();
-    assertThat(requestTypes).contains(FrameType.INSPECT);
+    assertThat(requestTypes).contains(isKeyed ? FrameType.INSPECT_KEYED : FrameType.INSPECT);
   }
 
-  @Test
-  void stopsEarlyWhenHomeIsEmpty() throws InterruptedException {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void stopsEarlyWhenHomeIsEmpty(boolean isKeyed) throws InterruptedException {
+    selectHash(isKeyed);
     fillHomes(homes.subList(0, 2), "meter-", 30_000);
 
     ReplicaSetComparison comparison = compareHomes(Duration.ZERO);
@@ -193,8 +269,10 @@ class ReplicaSetComparisonTest {
     assertThat(comparison.getDifferences()).hasSizeBetween(10_000, 12_000);
   }
 
-  @Test
-  void comparesRemainingHomesWhenOneRefuses() throws InterruptedException {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void comparesRemainingHomesWhenOneRefuses(boolean isKeyed) throws InterruptedException {
+    selectHash(isKeyed);
     homes.get(0).status = Status.NOT_VOTING;
     homes.get(1).put("meter-1", 1, "v");
 

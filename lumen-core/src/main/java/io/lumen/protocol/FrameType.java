@@ -104,7 +104,18 @@ public enum FrameType {
   /**
    * Either Paxos phase of a reset, from a home to all; the reply has the home's seal and record.
    */
-  SEAL(Role.PEER);
+  SEAL(Role.PEER),
+  /**
+   * A {@link KeyedHash} and an interval. The reply has the end of the part covered, and the keyed
+   * digests of that part's children.
+   */
+  GET_KEYED_DIGESTS(Role.READ),
+  /** A {@link KeyedHash}, then as {@link #FETCH_RECORDS}, with keyed version entries. */
+  FETCH_KEYED_RECORDS(Role.PEER),
+  /** A {@link KeyedHash}, then as {@link #LIST_VERSIONS}, with keyed version entries. */
+  LIST_KEYED_VERSIONS(Role.READ),
+  /** A {@link KeyedHash}, then as {@link #INSPECT}, with keyed version entries. */
+  INSPECT_KEYED(Role.READ);
 
   private final Role requiredRole;
 
@@ -133,6 +144,24 @@ public enum FrameType {
 
   public boolean isRelayed() {
     return this == RELAY_WRITE || this == RELAY_READ;
+  }
+
+  /** Returns whether the body begins with a {@link KeyedHash}. */
+  public boolean isKeyed() {
+    return this == GET_KEYED_DIGESTS
+        || this == FETCH_KEYED_RECORDS
+        || this == LIST_KEYED_VERSIONS
+        || this == INSPECT_KEYED;
+  }
+
+  public FrameType getKeyedType() {
+    return switch (this) {
+      case GET_DIGESTS -> GET_KEYED_DIGESTS;
+      case FETCH_RECORDS -> FETCH_KEYED_RECORDS;
+      case LIST_VERSIONS -> LIST_KEYED_VERSIONS;
+      case INSPECT -> INSPECT_KEYED;
+      default -> throw new IllegalStateException("The request has no keyed form: type=" + this);
+    };
   }
 
   public TrafficClass getTrafficClass() {

@@ -14,6 +14,9 @@ public record Versions(
   /** The feature level from which a reset seals its key first. */
   public static final int SEAL_LEVEL = 3;
 
+  /** The feature level from which repair and verification use a {@link KeyedHash}. */
+  public static final int KEYED_HASH_LEVEL = 3;
+
   /** This release. Raise the feature level with each stored or wire feature that is added. */
   public static final Versions CURRENT = new Versions(3, 3, SEAL_LEVEL, 0);
 

@@ -21,7 +21,7 @@ import io.lumen.peer.PeerListener;
 import io.lumen.peer.StartupCheck;
 import io.lumen.peer.VotingState;
 import io.lumen.peer.Witnesses;
-import io.lumen.repair.BackgroundRepair;
+import io.lumen.repair.AntiEntropy;
 import io.lumen.repair.CatchUp;
 import io.lumen.repair.RepairSource;
 import io.lumen.replication.ForwardedRequests;
@@ -90,7 +90,7 @@ public final class Node implements StatusSource {
   private final StartupCheck startupCheck;
   private final ForwardedRequests forwarded;
   private final CatchUp catchUp;
-  private final BackgroundRepair repair;
+  private final AntiEntropy repair;
   private final RingLearner ringLearner;
   private final CopyChecker copyChecker;
   private final RingChanger ringChanger;
@@ -152,7 +152,9 @@ public final class Node implements StatusSource {
     catchUp = new CatchUp(context, voting, links, this::updatePhase);
     lifecycle =
         new NodeLifecycle(config.name(), context, voting, catchUp, featureSupport, membership);
-    repair = new BackgroundRepair(context, voting, links, profile.repairIntervalNanos);
+    repair =
+        new AntiEntropy(
+            context, voting, links, profile.repairIntervalNanos, environment.random().split());
     ringLearner =
         new RingLearner(
             context, voting, network, links, membership.getLocalProblems(), this::onRingChanged);

@@ -50,15 +50,16 @@ record RequestHandlers(
         call.replyPaced(Status.OK);
       }
       case PROBE -> replicaReader.handleProbe(call, frame);
-      case LIST_VERSIONS -> replicaReader.handleListVersions(call, frame);
+      case LIST_VERSIONS, LIST_KEYED_VERSIONS -> replicaReader.handleListVersions(call, frame);
       case LIST_SILENT -> silentLister.handleListSilent(call, frame);
       case RESET -> resetProposer.handleReset(call, frame);
       case SEAL -> sealAcceptor.handleSeal(call, frame);
       case GET_ROLE ->
           call.reply(new ByteSink(1).putByte(call.connection().getRole().ordinal()).toBuffer());
-      case INSPECT -> replicaReader.handleInspect(call, frame);
+      case INSPECT, INSPECT_KEYED -> replicaReader.handleInspect(call, frame);
       case GET_DIGESTS -> repairSource.handleGetDigests(call, frame);
-      case FETCH_RECORDS -> repairSource.handleFetchRecords(call, frame);
+      case GET_KEYED_DIGESTS -> repairSource.handleGetKeyedDigests(call, frame);
+      case FETCH_RECORDS, FETCH_KEYED_RECORDS -> repairSource.handleFetchRecords(call, frame);
       case GET_TOPOLOGY -> ringLearner.handleGetTopology(call, frame);
       case ANNOUNCE_RING -> ringLearner.handleAnnouncement(call, frame);
       case PREPARE, ACCEPT -> acceptor.handle(call, frame);

@@ -7,11 +7,12 @@ import io.lumen.protocol.ByteSource;
 import io.lumen.protocol.Fence;
 import io.lumen.protocol.Frame;
 import io.lumen.protocol.FrameType;
+import io.lumen.protocol.KeyedHash;
 import io.lumen.protocol.Positions;
 import io.lumen.protocol.ProtocolException;
 import io.lumen.protocol.RecordBatch;
-import io.lumen.protocol.Records;
 import io.lumen.protocol.Status;
+import io.lumen.protocol.VersionEncoder;
 import io.lumen.ring.PartitionRange;
 import io.lumen.ring.ReplicaSet;
 import io.lumen.storage.Admission.Purpose;
@@ -58,6 +59,11 @@ final class Pull {
     default boolean usesDigests() {
       return true;
     }
+
+    /** Returns the hash that replaces the stored digests and value hashes in a pull, if any. */
+    default @Nullable KeyedHash createKeyedHash() {
+      return null;
+    }
   }
 
   record Step(boolean hasSucceeded, boolean isFetch, long scannedRecordCount) {}
@@ -83,6 +89,9 @@ final class Pull {
   /** The bounds of one interval in a request, and its digests in the reply. */
   private static final int COMPARISON_BYTES = (2 + Positions.FANOUT) * Long.BYTES;
 
+  /** The records of one keyed comparison. A write in flight makes an eighth of them be listed. */
+  private static final int MAX_KEYED_RECORDS = 1024;
+
   private static final int MAX_LISTED_RECORDS = RepairSource.MAX_FETCH_RECORDS / 2;
   private static final int MAX_LISTED_BYTES = RepairSource.MAX_FETCH_BYTES / 2;
 
@@ -95,6 +104,7 @@ final class Pull {
   /** A source that is no home usually has no records, so listing versions to it would not pay. */
   private final boolean isSourceHome;
 
+  private final @Nullable KeyedHash keyedHash;
   private final ArrayDeque<Comparison> comparisons = new ArrayDeque<>();
   private final ArrayDeque<Interval> intervalsToFetch = new ArrayDeque<>();
   private boolean isWaiting;
@@ -103,7 +113,7 @@ final class Pull {
   private boolean isCancelled;
   private boolean isOutOfCapacity;
 
-  /** Background repair had no capacity for some of the latest records. */
+  /** Background repair stored none of the latest records: they were lower, or did not fit. */
   private boolean hasSkippedRecords;
 
   /** A reply has ended within this position, and the source continues after the listed keys. */
@@ -122,6 +132,7 @@ final class Pull {
     this.context = context;
     this.store = context.store;
     this.link = link;
+    keyedHash = owner.createKeyedHash();
     fence = replicaSet.fence();
     isSourceHome = replicaSet.findHome(link.getDiskId()) >= 0;
     progressNanos = context.scheduler.getNanos();
@@ -175,15 +186,16 @@ final class Pull {
       return;
     }
     boolean isFetch = comparisons.isEmpty() || intervalsToFetch.size() >= MIN_FETCH_INTERVALS;
-    Exchange exchange = isFetch ? new RecordExchange() : new DigestExchange();
+    Exchange exchange = isFetch ? new RecordExchange() : createDigestExchange();
     long startNanos = context.scheduler.getNanos();
-    var request = new ByteSink();
+    ByteSink request = keyedHash == null ? new ByteSink() : keyedHash.encode(new ByteSink());
     long scannedCount = exchange.buildRequest(request);
     isWaiting = true;
     context.statistics.repairBytesSent += Frame.HEADER_BYTES + request.getSize();
     int requestBytes = request.getSize();
+    FrameType type = isFetch ? FrameType.FETCH_RECORDS : FrameType.GET_DIGESTS;
     link.send(
-        isFetch ? FrameType.FETCH_RECORDS : FrameType.GET_DIGESTS,
+        keyedHash == null ? type : type.getKeyedType(),
         fence,
         request.toBuffer(),
         (unused, reply) -> {
@@ -203,6 +215,10 @@ final class Pull {
             callback.accept(step);
           }
         });
+  }
+
+  private Exchange createDigestExchange() {
+    return keyedHash == null ? new DigestExchange() : new KeyedDigestExchange(keyedHash);
   }
 
   /**
@@ -318,7 +334,52 @@ final class Pull {
     }
   }
 
+  /** Compares the next records in the order of their positions, and does not descend. */
+  private final class KeyedDigestExchange implements Exchange {
+    private final KeyedHash hash;
+    private final Comparison comparison = comparisons.removeFirst();
+    private final long from = comparison.interval.from();
+    private final long to = comparison.interval.to();
+    private final long requestedEnd =
+        store.limitInterval(from, to, MAX_KEYED_RECORDS, MAX_LISTED_BYTES);
+
+    KeyedDigestExchange(KeyedHash hash) {
+      this.hash = hash;
+    }
+
+    @Override
+    public long buildRequest(ByteSink request) {
+      request.putLong(from).putLong(requestedEnd);
+      return store.countRecords(from, requestedEnd);
+    }
+
+    @Override
+    public boolean applyReply(ByteSource reply) {
+      long end = reply.getLong();
+      if (end <= from || end > requestedEnd) {
+        throw new ProtocolException("Invalid keyed digests: from=%d, end=%d".formatted(from, end));
+      }
+      long[] digests = store.computeKeyedDigests(from, end, hash);
+      for (int childIndex = 0; childIndex < Positions.FANOUT; childIndex++) {
+        Interval child = Interval.getChild(from, end, childIndex);
+        if (reply.getLong() != digests[childIndex] && child.from() < child.to()) {
+          intervalsToFetch.add(child);
+        }
+      }
+      if (end < to) {
+        comparisons.addFirst(new Comparison(new Interval(end, to)));
+      }
+      return true;
+    }
+
+    @Override
+    public void requeueIntervals() {
+      comparisons.addFirst(comparison);
+    }
+  }
+
   private final class RecordExchange implements Exchange {
+    private final VersionEncoder encoder = keyedHash == null ? VersionEncoder.PLAIN : keyedHash;
     private final List<Interval> intervals = new ArrayList<>();
 
     /** Sizes the request by the previous fetch, so that the reply can cover nearly all of it. */
@@ -347,7 +408,7 @@ final class Pull {
         intervals.add(new Interval(from, end));
         int start = request.putLong(from).putLong(end).putInt(0).getSize();
         store.visit(
-            from, end, (buffer, offset, commit) -> Records.appendVersion(request, buffer, offset));
+            from, end, (buffer, offset, commit) -> encoder.appendVersion(request, buffer, offset));
         request.getBuffer().putInt(start - Integer.BYTES, request.getSize() - start);
         listedCount += store.countRecords(from, end);
       }
@@ -402,6 +463,7 @@ final class Pull {
     var batch = new RecordBatch();
     var results = new WriteResult[RecordBatch.MAX_RECORDS];
     boolean isBusy = false;
+    long appliedBytes = store.getAppliedBytes();
     for (int offset = 0; offset < records.limit() && !isBusy; ) {
       offset = batch.wrapPrefix(records, offset, records.limit(), 0);
       Verdict verdict = store.admit(batch, purpose);
@@ -411,9 +473,9 @@ final class Pull {
                   Arrays.asList(results).subList(0, batch.getCount()), WriteResult.APPLIED)
               >= MIN_RESTORED_RECORDS;
       isBusy = verdict == Verdict.BUSY;
-      hasSkippedRecords |= verdict == Verdict.FULL && purpose == Purpose.REPAIR;
       isOutOfCapacity |= verdict == Verdict.FULL && purpose != Purpose.REPAIR;
     }
+    hasSkippedRecords = purpose == Purpose.REPAIR && store.getAppliedBytes() == appliedBytes;
     storeNanos = context.scheduler.getNanos();
     context.committer.requestCommit();
     return !isBusy && !isOutOfCapacity;

@@ -7,6 +7,7 @@ import io.lumen.peer.VotingState;
 import io.lumen.protocol.ByteSink;
 import io.lumen.protocol.ByteSource;
 import io.lumen.protocol.Frame;
+import io.lumen.protocol.KeyedHash;
 import io.lumen.protocol.Positions;
 import io.lumen.protocol.ProtocolException;
 import io.lumen.protocol.Records;
@@ -15,6 +16,7 @@ import io.lumen.ring.ReplicaSet;
 import io.lumen.ring.Ring;
 import io.lumen.storage.RecordStore;
 import java.nio.ByteBuffer;
+import java.util.Arrays;
 
 /**
  * Answers the requests of a {@link Pull}.
@@ -58,6 +60,23 @@ public final class RepairSource {
   }
 
   /**
+   * The request is a {@link KeyedHash} and an interval. The reply has the end of the part that was
+   * scanned, and the digests of that part's children.
+   */
+  public void handleGetKeyedDigests(Call call, Frame frame) {
+    var source = new ByteSource(frame.body());
+    KeyedHash hash = KeyedHash.decode(source);
+    long from = source.getLong();
+    long to = source.getLong();
+    if (admit(call, frame, from, to)) {
+      long end = context.store.limitInterval(from, to, MAX_FETCH_RECORDS, MAX_FETCH_BYTES);
+      var reply = new ByteSink().putLong(end);
+      Arrays.stream(context.store.computeKeyedDigests(from, end, hash)).forEach(reply::putLong);
+      replyWhenFlushed(call, reply);
+    }
+  }
+
+  /**
    * Returns the byte limit of the fetch replies that a node requests or sends. A reply has up to
    * twice the limit, and the puller discards one that its commit buffer cannot take.
    */
@@ -76,6 +95,7 @@ public final class RepairSource {
     int completedCount = 0;
     long remainingRecords = MAX_FETCH_RECORDS;
     var source = new ByteSource(frame.body());
+    KeyedHash hash = frame.type().isKeyed() ? KeyedHash.decode(source) : null;
     int requestedBytes = source.getInt();
     if (requestedBytes <= 0) {
       throw new ProtocolException("Invalid fetch request: maxBytes=" + requestedBytes);
@@ -92,7 +112,7 @@ public final class RepairSource {
       if (remainingRecords > 0 && reply.getSize() < maxBytes) {
         end = context.store.limitInterval(from, to, MAX_FETCH_RECORDS, maxBytes);
         remainingRecords -= context.store.countRecords(from, end);
-        end = appendMissingRecords(reply, from, end, versions, maxBytes);
+        end = appendMissingRecords(reply, from, end, new ListedVersions(versions, hash), maxBytes);
       }
       if (end < to) {
         reply.getBuffer().putLong(Integer.BYTES, end);
@@ -109,8 +129,7 @@ public final class RepairSource {
    * one position exceeds {@code maxBytes}.
    */
   private long appendMissingRecords(
-      ByteSink reply, long from, long to, ByteBuffer versions, int maxBytes) {
-    var listed = new ListedVersions(versions);
+      ByteSink reply, long from, long to, ListedVersions listed, int maxBytes) {
     int maxReplyBytes = reply.getSize() + maxBytes;
     long[] reachedPosition = {to};
     context.store.visit(

@@ -13,6 +13,7 @@ import io.lumen.protocol.ProtocolException;
 import io.lumen.protocol.RecordBatch;
 import io.lumen.protocol.Records;
 import io.lumen.protocol.Status;
+import io.lumen.protocol.VersionEncoder;
 import io.lumen.quorum.ProbeReply;
 import java.nio.ByteBuffer;
 
@@ -126,6 +127,7 @@ public final class ReplicaReader {
   /** Lists the keys at the start of an interval. A scan then reads them, so they need no fsync. */
   public void handleListVersions(Call call, Frame frame) {
     var source = new ByteSource(frame.body());
+    VersionEncoder encoder = VersionEncoder.decode(frame.type(), source);
     long from = source.getLong();
     long to = source.getLong();
     int count = Math.clamp(source.getInt(), 1, MAX_LISTED_RECORDS);
@@ -138,13 +140,15 @@ public final class ReplicaReader {
     long end = context.store.limitInterval(from, to, count, MAX_LISTED_BYTES);
     output.clear().putLong(end);
     context.store.visit(
-        from, end, (buffer, offset, commit) -> Records.appendVersion(output, buffer, offset));
+        from, end, (buffer, offset, commit) -> encoder.appendVersion(output, buffer, offset));
     call.replyPaced(Status.OK, output.toBuffer());
   }
 
   /** Reports what this node holds, whether or not it is a home or votes. This is not a vote. */
   public void handleInspect(Call call, Frame frame) {
-    RecordBatch keys = lookup.wrapKeys(frame);
+    var source = new ByteSource(frame.body());
+    VersionEncoder encoder = VersionEncoder.decode(frame.type(), source);
+    RecordBatch keys = new RecordBatch().wrapVersions(source.getRemainder());
     output.clear();
     context.store.lookUp(
         keys,
@@ -152,7 +156,7 @@ public final class ReplicaReader {
           if (buffer == null) {
             Records.appendAbsent(output, keys.getBuffer(), keys.getOffset(index));
           } else {
-            Records.appendVersion(output, buffer, offset);
+            encoder.appendVersion(output, buffer, offset);
           }
         });
     call.reply(output.toBuffer());

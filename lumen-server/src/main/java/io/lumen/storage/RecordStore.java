@@ -1,6 +1,7 @@
 package io.lumen.storage;
 
 import io.lumen.network.Scheduler;
+import io.lumen.protocol.KeyedHash;
 import io.lumen.protocol.Positions;
 import io.lumen.protocol.RecordBatch;
 import io.lumen.protocol.Records;
@@ -298,6 +299,19 @@ public final class RecordStore implements AutoCloseable {
   /** Returns the digest of each child of the interval; see {@link Positions#getChildStart}. */
   public long[] getChildDigests(long from, long to) {
     return intervals.computeChildDigests(from, to);
+  }
+
+  /** Like {@link #getChildDigests}, but reads and hashes every record of the interval. */
+  public long[] computeKeyedDigests(long from, long to, KeyedHash hash) {
+    long[] digests = new long[Positions.FANOUT];
+    for (int childIndex = 0; childIndex < Positions.FANOUT; childIndex++) {
+      int index = childIndex;
+      visit(
+          Positions.getChildStart(from, to, index),
+          Positions.getChildStart(from, to, index + 1),
+          (buffer, offset, commit) -> digests[index] ^= hash.hashRecord(buffer, offset));
+    }
+    return digests;
   }
 
   /**

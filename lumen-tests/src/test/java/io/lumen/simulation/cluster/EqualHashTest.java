@@ -4,15 +4,29 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lumen.client.RecordList;
+import io.lumen.network.Link;
+import io.lumen.protocol.ByteSink;
+import io.lumen.protocol.Fence;
+import io.lumen.protocol.Frame;
+import io.lumen.protocol.FrameType;
+import io.lumen.protocol.KeyedHash;
 import io.lumen.protocol.Limits;
 import io.lumen.protocol.Outcome;
+import io.lumen.protocol.Partitions;
+import io.lumen.protocol.Positions;
 import io.lumen.protocol.Records;
+import io.lumen.protocol.Status;
 import io.lumen.storage.StorageConfig;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /** Keys and values that a writer has chosen to have equal hashes. */
 class EqualHashTest extends RawRecordFixture {
@@ -55,6 +69,116 @@ class EqualHashTest extends RawRecordFixture {
     cluster.waitUntilStable();
 
     assertNodeHolds(getNode(0), records);
+  }
+
+  @Test
+  void repairBringsVersionsThatCancelInTheDigests() {
+    startCluster(3);
+    List<byte[]> otherKeys =
+        IntStream.range(0, 3000).mapToObj(it -> ("#" + it).getBytes(UTF_8)).toList();
+    saveRecords(createEqualRecords(otherKeys, 8));
+    getNode(2).kill();
+    RecordList records = createEqualRecords(createCollisions(0, 2), 200);
+    saveRecords(records);
+    runForSeconds(6);
+    getNode(2).start();
+    cluster.waitUntilStable();
+    runForSeconds(60);
+    assertThat(getNode(2).getContext().store.getRecordCount()).isEqualTo(otherKeys.size());
+    long sentCount = countRepairRecords();
+
+    runForSeconds(540);
+
+    assertHomesHold(records);
+    assertThat(countRepairRecords() - sentCount).isEqualTo(records.size());
+  }
+
+  /** The values of the one position take several fetch replies, which the first homes discard. */
+  @Test
+  void repairKeepsTheEarlierOfTwoValuesWithAnEqualHash() {
+    startCluster(3);
+    RecordList expected =
+        storeValuesWithEqualHashes(createCollisions(1, Limits.MAX_KEYS_PER_POSITION));
+
+    runForSeconds(600);
+
+    assertHomesHold(expected);
+    long sentCount = countRepairRecords();
+    runForSeconds(600);
+    assertThat(countRepairRecords()).isEqualTo(sentCount);
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"GET_DIGESTS", "LIST_VERSIONS", "INSPECT"})
+  void onlyKeyedRequestsDistinguishValuesWithAnEqualHash(FrameType type) {
+    startCluster(3);
+    byte[] key = "#key".getBytes(UTF_8);
+    List<byte[]> values = createCollisions(0, 2);
+    for (int index = 0; index < 3; index++) {
+      var records = new RecordList().add(key, 7, values.get(index / 2));
+      Records.setRestoredReceiveTime(records.getBuffer(), 0, 1);
+      storeRecords(getNode(index), records);
+    }
+    long from = Positions.getStart(Partitions.compute(key));
+    var body = new ByteSink();
+    switch (type) {
+      case INSPECT -> Records.appendCopy(body, new RecordList().addKey(key).getBuffer(), 0);
+      case LIST_VERSIONS -> body.putLong(from).putLong(from + Positions.getStart(1)).putInt(10);
+      default -> body.putLong(from).putLong(from + Positions.getStart(1));
+    }
+    ByteSink keyedBody =
+        KeyedHash.create(new SplittableRandom(1)).encode(new ByteSink()).put(body.toBuffer());
+
+    List<ByteBuffer> plainReplies = askAllNodes(type, body);
+    List<ByteBuffer> keyedReplies = askAllNodes(type.getKeyedType(), keyedBody);
+
+    assertThat(plainReplies).containsOnly(plainReplies.getFirst());
+    assertThat(keyedReplies.getFirst())
+        .isEqualTo(keyedReplies.get(1))
+        .isNotEqualTo(keyedReplies.get(2));
+  }
+
+  private List<ByteBuffer> askAllNodes(FrameType type, ByteSink body) {
+    List<ByteBuffer> replies = new ArrayList<>();
+    for (SimulatedNode node : cluster.getNodes()) {
+      Link link = createClientLink();
+      sendRequest(link, node, FrameType.GET_ROLE, Frame.EMPTY_BODY);
+      var future = new CompletableFuture<Frame>();
+      Fence fence = getRing().getReplicaSet(0).fence();
+      client
+          .thread()
+          .execute(
+              () ->
+                  link.send(
+                      type, fence, body.toBuffer(), (_, reply) -> future.complete(reply.copy())));
+      Frame reply = cluster.join(future);
+      assertThat(reply.status()).isEqualTo(Status.OK);
+      replies.add(reply.body());
+    }
+    return replies;
+  }
+
+  /** Stores one value on two homes, and later another on the third. Returns the first records. */
+  private RecordList storeValuesWithEqualHashes(List<byte[]> keys) {
+    var first = new RecordList();
+    var second = new RecordList();
+    for (int index = 0; index < keys.size(); index++) {
+      first.add(keys.get(index), 7, new byte[400]);
+      second.add(keys.get(index), 7, new byte[400]);
+      second.getBuffer().put(second.getByteCount() - 1, (byte) 1);
+    }
+    storeRecords(getNode(0), first);
+    storeRecords(getNode(1), first);
+    runForSeconds(2);
+    storeRecords(getNode(2), second);
+    assertNodeHolds(getNode(2), second);
+    return first;
+  }
+
+  private long countRepairRecords() {
+    return cluster.getNodes().stream()
+        .mapToLong(it -> it.getContext().statistics.repairRecordsSent)
+        .sum();
   }
 
   @Test

@@ -1,0 +1,56 @@
+package io.lumen.protocol;
+
+import com.dynatrace.hash4j.hashing.Hasher64;
+import com.dynatrace.hash4j.hashing.Hashing;
+import java.nio.ByteBuffer;
+import java.util.random.RandomGenerator;
+
+/**
+ * A hash of whole records under random seeds, which a requester draws after the records were
+ * written. A writer therefore cannot choose records that collide or cancel in it, as it can in the
+ * stored digests. Nodes compare it, so it is protocol.
+ */
+public final class KeyedHash implements VersionEncoder {
+  private final long firstSeed;
+  private final long secondSeed;
+  private final Hasher64 hasher;
+
+  private KeyedHash(long firstSeed, long secondSeed) {
+    this.firstSeed = firstSeed;
+    this.secondSeed = secondSeed;
+    hasher = Hashing.polymurHash2_0(0, firstSeed, secondSeed);
+  }
+
+  public static KeyedHash create(RandomGenerator random) {
+    return new KeyedHash(random.nextLong(), random.nextLong());
+  }
+
+  public static KeyedHash decode(ByteSource source) {
+    return new KeyedHash(source.getLong(), source.getLong());
+  }
+
+  public ByteSink encode(ByteSink sink) {
+    return sink.putLong(firstSeed).putLong(secondSeed);
+  }
+
+  /** Covers every byte of the record but its receive time. */
+  public long hashRecord(ByteBuffer buffer, int offset) {
+    int contentBytes = Records.getSize(buffer, offset) - Records.HEADER_BYTES;
+    return hasher.hashLongLongToLong(
+        hasher.hashBytesToLong(buffer, offset, Records.RECEIVE_TIME_OFFSET, Records.BUFFER_ACCESS),
+        hasher.hashBytesToLong(
+            buffer, offset + Records.HEADER_BYTES, contentBytes, Records.BUFFER_ACCESS));
+  }
+
+  /** Returns the value hash field of the record's keyed version entry. */
+  public long computeValueHash(ByteBuffer buffer, int offset) {
+    return Records.isTombstone(buffer, offset) ? 0 : hashRecord(buffer, offset);
+  }
+
+  @Override
+  public void appendVersion(ByteSink sink, ByteBuffer buffer, int offset) {
+    int start = sink.getSize();
+    Records.appendVersion(sink, buffer, offset);
+    sink.getBuffer().putLong(start + Records.VALUE_HASH_OFFSET, computeValueHash(buffer, offset));
+  }
+}
