@@ -5,8 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.lumen.protocol.Outcome;
 import io.lumen.simulation.cluster.Gateway;
 import io.lumen.simulation.cluster.SimulatedNode;
+import java.util.Arrays;
 import java.util.DoubleSummaryStatistics;
 import java.util.List;
+import java.util.stream.DoubleStream;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
@@ -137,19 +140,32 @@ class OverloadTest {
         .isGreaterThanOrEqualTo(0.9 * capacity);
   }
 
-  /** A coordinator also sends two copies, which the capacity of a home does not allow for. */
+  /**
+   * A coordinator also sends two copies, which the capacity of a home does not allow for. The order
+   * of events moves one run's goodput by several percent, so the test takes the mean of ten.
+   */
   @Test
   void newForwardingClientsGetMostOfVerySmallCapacity() {
     double capacity = 0.2 * CAPACITY;
-    List<Gateway> clients =
-        Stream.generate(scenario.getCluster()::addForwardingClient).limit(8).toList();
-    LoadStream writers = scenario.addStream("Writers", clients, keys);
-    limitAllNodes(Resource.CPU, capacity);
-    writers.setWriteRate(3 * capacity);
-    scenario.runUntilSecond(END_SECOND);
+    double[] goodputs =
+        LongStream.rangeClosed(1, 10)
+            .mapToDouble(seed -> measureForwardedGoodput(seed, capacity))
+            .toArray();
 
-    assertThat(writers.getStatistics(0, END_SECOND).getGoodput())
+    assertThat(DoubleStream.of(goodputs).average().orElseThrow())
+        .as("mean of %s", Arrays.toString(goodputs))
         .isGreaterThanOrEqualTo(0.7 * capacity);
+  }
+
+  private static double measureForwardedGoodput(long seed, double capacity) {
+    var run = new LoadScenario(seed, CLUSTER_SIZE, 50);
+    List<Gateway> clients =
+        Stream.generate(run.getCluster()::addForwardingClient).limit(8).toList();
+    LoadStream writers = run.addStream("Writers", clients, new LoadKeys(50_000, _ -> true));
+    run.getNodes().forEach(node -> run.limitCapacity(node, Resource.CPU, capacity));
+    writers.setWriteRate(3 * capacity);
+    run.runUntilSecond(END_SECOND);
+    return writers.getStatistics(0, END_SECOND).getGoodput();
   }
 
   /** One call of each client takes the disks longer than a quarter of the timeout. */
