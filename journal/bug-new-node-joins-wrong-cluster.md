@@ -6,8 +6,8 @@
 
 **Cause.** A node without a ring took the cluster ID of the first datagram, and co-replicas keep sending heartbeats to a dead member's address.
 
-**Fix.** `ClusterSelector` takes the ID only from the answer to a request, which such a node sends to its seeds alone, or from a node that it met
-before there was a ring. Comparing addresses would fail for seeds that are DNS names.
+**Fix.** `ClusterSelector` takes the ID only from a node with a seed's address, from the answer to a request, which such a node sends to its seeds alone, or from a node that it met
+before there was a ring. Comparing addresses alone would fail for seeds that are DNS names.
 
 A node that is its own seed accepts any sender after 3 s, or at once if it has no other seed. Otherwise a cluster whose seeds all lost their disks could not
 admit them again. So a seed at another cluster's former address can still join that one while its other seeds are down; only separate secrets prevent that.

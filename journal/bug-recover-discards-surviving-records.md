@@ -15,4 +15,4 @@ A member that neither joins nor is a home is skipped once it has been `DOWN` for
 **Cost.** Each recovering home contacts every member in turn, and a live member that it cannot reach stalls the recovery. A joining node that runs
 0.2.0 refuses the pull of a partition that is not its own, and a home that runs 0.2.0 keeps the bug.
 
-**Tests.** `RecoverySourceTest`.
+**Tests.** `RecoverySourceTest`. Every thirtieth simulator seed now gives the surviving directory a new disk ID, and adds a joiner to its rack.

@@ -12,15 +12,16 @@ import java.util.List;
  * Decides from which datagram a node without a cluster ID takes one.
  *
  * <p>A cluster keeps sending to the address of a dead member, which a node of another cluster may
- * have inherited. So the ID must come from a seed's answer, or from a node that was met before.
- * Only a node that is a seed itself accepts any sender, once the other seeds have had time to
- * answer: its cluster may have no other way to reach it.
+ * have inherited. So the ID must come from a seed, or from a node that was met before. Only a node
+ * that is a seed itself accepts any sender, once the other seeds have had time to answer: its
+ * cluster may have no other way to reach it.
  */
 final class ClusterSelector {
   private static final long SEED_TIMEOUT_NANOS = SECONDS.toNanos(3);
 
   private final Scheduler scheduler;
   private final NodeTable table;
+  private final List<Address> seeds;
   private final boolean hasOtherSeeds;
   private boolean isSeed;
   private long startNanos;
@@ -30,6 +31,7 @@ final class ClusterSelector {
   ClusterSelector(Scheduler scheduler, NodeTable table, Address address, List<Address> seeds) {
     this.scheduler = scheduler;
     this.table = table;
+    this.seeds = List.copyOf(seeds);
     hasOtherSeeds = seeds.stream().anyMatch(seed -> !seed.equals(address));
     isSeed = seeds.contains(address);
   }
@@ -48,8 +50,9 @@ final class ClusterSelector {
   /** Returns whether to adopt the datagram's cluster ID, which is not 0. */
   boolean admitClusterId(Datagram datagram) {
     gossipedClusterId = datagram.clusterId();
-    // A seed is recognized by its answer, because a name may resolve to any address.
-    return (datagram.message() instanceof Update update && update.origin() == Origin.SYNC)
+    // A seed that is given by another name or address is recognized by its answer.
+    return seeds.contains(datagram.sender().address())
+        || (datagram.message() instanceof Update update && update.origin() == Origin.SYNC)
         || table.find(datagram.sender().diskId()) != null
         || !hasOtherSeeds
         || (isSeed && hasStarted && scheduler.getNanos() - startNanos >= SEED_TIMEOUT_NANOS);

@@ -436,14 +436,21 @@ public final class Node implements StatusSource {
 
     @Override
     public void onLinkEstablished(Link link) {
+      Ring ring = context.currentRing.getRing();
       if (links.getCoReplicaDiskIds().contains(link.getDiskId())) {
         // A link that is older than the catch-up has lost nothing that the catch-up will not fetch.
         if (voting.isVotingEverywhere()) {
           repair.onGap();
         }
-        scheduler.execute(Node.this::verifyDisk);
+        scheduler.execute(
+            () -> {
+              verifyDisk();
+              catchUp.resumeTasks();
+            });
+      } else if (ring != null && ring.getKind() == Ring.Kind.RECOVERY) {
+        // A source of a recovery may be no co-replica.
+        scheduler.execute(catchUp::resumeTasks);
       }
-      scheduler.execute(catchUp::resumeTasks);
     }
 
     @Override

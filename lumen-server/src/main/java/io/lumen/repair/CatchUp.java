@@ -25,7 +25,7 @@ import java.util.stream.IntStream;
  *
  * <ul>
  *   <li>After a start, it pulls from both other homes; once one is complete, it skips the other
- *       after 2 s without progress, unless that one votes and is unreachable.
+ *       after 2 s without progress, unless that one is live and unreachable.
  *   <li>A new home pulls from two of the three old homes.
  *   <li>In a recovery, each remaining home pulls from all other members ({@link RecoverySources}).
  * </ul>
@@ -135,6 +135,12 @@ public final class CatchUp {
     return node != null && node.voting() && node.state() != NodeState.DOWN;
   }
 
+  /** An unverified node may reach no home at all, and must not keep the other two from voting. */
+  private boolean isLiveWitness(Member home) {
+    NodeInfo node = context.directory.getView().find(home.diskId());
+    return node != null && node.report().isVerified() && node.state() != NodeState.DOWN;
+  }
+
   /** Continues every task that can; call it when a link has been established. */
   public void resumeTasks() {
     List.copyOf(tasks).forEach(Task::resumePulls);
@@ -190,7 +196,7 @@ public final class CatchUp {
         pulls.add(new Pull(context, replicaSet, links.getLink(sourceDiskId), this));
       }
       for (Pull pull : pulls) {
-        if (!pull.isComplete()) {
+        if (!pull.isComplete() && replicaSet.findHome(pull.getLink().getDiskId()) < 0) {
           // A source of a recovery may be no co-replica, whose link nothing else opens.
           links.checkReachable(pull.getLink().getDiskId());
         }
@@ -262,16 +268,16 @@ public final class CatchUp {
     }
 
     /**
-     * Returns the unreachable sources that vote, or of which gossip has had no time to tell. Each
-     * may hold writes that this disk has lost in a rollback. A voting node waits for no other, so
-     * there is no deadlock.
+     * Returns the unreachable sources that are live, or of which gossip has had no time to tell.
+     * Each may hold writes that this disk has lost in a rollback. A handshake needs no vote, so two
+     * nodes wait for each other only while their link is broken.
      */
     List<Member> findAwaitedWitnesses() {
       boolean isGossipPending = context.scheduler.getNanos() - noGossipNanos <= SKIP_SOURCE_NANOS;
       return IntStream.range(0, isCopy ? 0 : pulls.size())
           .filter(it -> !pulls.get(it).isComplete() && !hasHadTimeToAnswer(pulls.get(it).getLink()))
           .mapToObj(sources::get)
-          .filter(source -> isGossipPending || isVoting(source))
+          .filter(source -> isGossipPending || isLiveWitness(source))
           .toList();
     }
 

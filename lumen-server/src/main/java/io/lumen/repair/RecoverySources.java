@@ -45,8 +45,6 @@ final class RecoverySources {
       return context.scheduler.getNanos() - node.stateSinceNanos() >= SKIP_DOWN_NANOS;
     }
     int level = node.report().supportedFeatureLevel();
-    return level >= Ring.INITIAL_FEATURE_LEVEL
-        && level <= Versions.LIFE_CYCLE_LEVEL
-        && level < context.getVersions().supportedFeatureLevel();
+    return level >= Ring.INITIAL_FEATURE_LEVEL && level <= Versions.LIFE_CYCLE_LEVEL;
   }
 }

@@ -70,13 +70,15 @@ final class BackoffPolicy {
       if (backoff.diskId() == diskId
           && coversTransition(backoff.scope(), transition)
           && isRunning(backoff, backoff.delaySeconds(), view, nowNanos)) {
+        String reason =
+            "epoch %d delays the next attempt by %d s, because %s"
+                .formatted(backoff.epoch(), backoff.delaySeconds(), backoff.cause());
         return Plan.blockOn(
-            "epoch %d delays the next attempt by %d s, because %s; a restart of %s ends the delay"
-                .formatted(
-                    backoff.epoch(),
-                    backoff.delaySeconds(),
-                    backoff.cause(),
-                    backoff.scope() == Scope.ALL_CHANGES ? "that node" : "the node"));
+            backoff.runs().isEmpty()
+                ? reason + "; the node was in a crash loop"
+                : "%s; a restart of %s ends the delay"
+                    .formatted(
+                        reason, backoff.scope() == Scope.ALL_CHANGES ? "that node" : "the node"));
       }
     }
     return Plan.NONE;

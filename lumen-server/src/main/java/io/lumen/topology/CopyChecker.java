@@ -57,12 +57,19 @@ public final class CopyChecker {
         new Check(call, frame.epoch(), CopyRequest.decode(new ByteSource(frame.body()))));
   }
 
-  /** Replies, as a source, with the {@link StoreUsage} of the requested partitions. */
+  /**
+   * Replies with the {@link StoreUsage} of the requested partitions: as a source, or as a node
+   * outside the sender's ring, whose records a recovery may need.
+   */
   public void handleGetUsage(Call call, Frame frame) {
     List<PartitionRange> ranges = CopyRequest.decodeRanges(new ByteSource(frame.body()));
+    boolean isOutsideRing =
+        context.currentRing.findSelf() == null && frame.epoch() == context.currentRing.getEpoch();
     if (context.currentRing.getRing() == null
-        || !ranges.stream()
-            .allMatch(it -> voting.isCaughtUp(context.currentRing.getReplicaSet(it.first())))) {
+        || !(isOutsideRing
+            || ranges.stream()
+                .allMatch(
+                    it -> voting.isCaughtUp(context.currentRing.getReplicaSet(it.first()))))) {
       call.reply(Status.NOT_VOTING); // A restarted home is no source until its catch-up.
       return;
     }

@@ -27,6 +27,7 @@ public final class CopyProgress {
     int runCount;
     int highestStepCount;
     long stallNanos;
+    boolean isCrashLooping;
   }
 
   private final Map<Member, Entry> entries = new LinkedHashMap<>();
@@ -44,7 +45,8 @@ public final class CopyProgress {
         (home, entry) -> {
           NodeInfo node = view.find(home.diskId());
           // A DOWN home has a timeout of its own, and this node may be the one that is cut off.
-          if (node != null && node.state() != NodeState.DOWN) {
+          // In a crash loop that timeout never expires.
+          if (node != null && (node.state() != NodeState.DOWN || entry.isCrashLooping)) {
             updateEntry(entry, node, elapsedNanos);
           }
         });
@@ -56,9 +58,16 @@ public final class CopyProgress {
       entry.runCount++;
       entry.highestStepCount = 0;
     }
+    entry.isCrashLooping |= node.runId() != entry.runId;
     int stepCount = node.report().copyStepCount();
     entry.stallNanos = stepCount > entry.highestStepCount ? 0 : entry.stallNanos + elapsedNanos;
     entry.highestStepCount = Math.max(entry.highestStepCount, stepCount);
+  }
+
+  /** Returns whether the home has had more than {@link #MAX_RUN_COUNT} runs in this epoch. */
+  boolean isCrashLooping(Member home) {
+    Entry entry = entries.get(home);
+    return entry != null && entry.isCrashLooping;
   }
 
   boolean isStalled(Member home) {

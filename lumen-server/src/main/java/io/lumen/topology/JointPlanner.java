@@ -10,7 +10,6 @@ import io.lumen.ring.Ring;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /**
@@ -25,14 +24,16 @@ final class JointPlanner {
 
   private final Ring ring;
   private final ClusterSnapshot snapshot;
+  private final CopyProgress progress;
 
-  JointPlanner(Ring ring, ClusterSnapshot snapshot) {
+  JointPlanner(Ring ring, ClusterSnapshot snapshot, CopyProgress progress) {
+    this.progress = progress;
     this.ring = ring;
     this.snapshot = snapshot;
   }
 
   /** Finishes the change once every copy is reported, or aborts it if one cannot complete. */
-  Plan planEnd(Predicate<Member> isStalled) {
+  Plan planEnd() {
     Map<Member, List<ReplicaSet>> pendingSets = ring.findCopiedSets();
     boolean isNewHomeGone =
         pendingSets.keySet().stream().anyMatch(home -> snapshot.isGone(home, ABORT_DOWN_NANOS));
@@ -48,7 +49,7 @@ final class JointPlanner {
     if (homes.isEmpty()) {
       return planFinish(silentHomes);
     }
-    List<Member> stalled = homes.stream().filter(isStalled).toList();
+    List<Member> stalled = homes.stream().filter(progress::isStalled).toList();
     if (!stalled.isEmpty()) {
       return planStallAbort(stalled);
     }
@@ -126,13 +127,17 @@ final class JointPlanner {
     return Plan.propose(RingChanges.addBackoffs(RingChanges.abort(ring), backoffs.toList()));
   }
 
-  /** A restart of the member, or of a stalled home that copies because of it, ends the delay. */
+  /**
+   * A restart of the member, or of a stalled home that copies because of it, ends the delay, unless
+   * that node is in a crash loop.
+   */
   private ChangeBackoff createBackoff(
       Member member, Scope scope, List<Member> stalledHomes, String cause) {
     List<ChangeBackoff.Run> runs =
         Stream.concat(
                 Stream.of(member), stalledHomes.stream().filter(home -> causesCopy(member, home)))
             .distinct()
+            .filter(node -> !progress.isCrashLooping(node))
             .map(snapshot::getRun)
             .toList();
     return BackoffPolicy.createBackoff(ring, member.diskId(), scope, runs, cause);

@@ -238,7 +238,12 @@ public final class OperatorHandlers {
     } else if (learner.isAbandoned()) {
       call.refuse("the node holds an abandoned ring: epoch=" + ring.getEpoch());
     } else {
-      call.reply(Frame.encodeText(recovery.runStep(ring)));
+      String failure = recovery.takeFailure(ring);
+      if (failure.isEmpty()) {
+        call.reply(Frame.encodeText(recovery.runStep(ring)));
+      } else {
+        call.refuse(failure);
+      }
     }
   }
 }

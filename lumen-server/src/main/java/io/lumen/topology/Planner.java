@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -210,8 +211,10 @@ final class Planner {
 
   /**
    * Gives up the lost members of a stable ring, in favour of their replacements if they have any.
+   * Another waiting node is admitted only if it {@code hasRecords} for the merge, or its rack loses
+   * a member: it could stall the recovery, and can join afterwards.
    */
-  Plan planRecovery(int epoch, boolean isForced) {
+  Plan planRecovery(int epoch, boolean isForced, Predicate<Member> hasRecords) {
     List<Member> lost = findLostMembers();
     if (lost.isEmpty() && isForced) {
       // Every partition has a quorum, but Paxos has none, so no other change can replace them.
@@ -219,12 +222,27 @@ final class Planner {
     }
     Map<Long, Transition> leaving = new LinkedHashMap<>();
     lost.forEach(member -> leaving.put(member.diskId(), Transition.LOST));
+    List<Member> candidates = snapshot.getCandidates();
+    Set<String> shrinkingRacks =
+        lost.stream()
+            .filter(
+                member ->
+                    candidates.stream()
+                        .noneMatch(
+                            it ->
+                                it.name().equals(member.name()) && it.rack().equals(member.rack())))
+            .map(Member::rack)
+            .collect(Collectors.toSet());
     List<Member> joining = new ArrayList<>();
-    for (Member candidate : snapshot.getCandidates()) {
+    for (Member candidate : candidates) {
       Member sameNameMember = ring.findMember(candidate.name());
-      joining.add(candidate);
       if (sameNameMember != null) {
         leaving.put(sameNameMember.diskId(), Transition.LOST);
+      }
+      if (sameNameMember != null
+          || shrinkingRacks.contains(candidate.rack())
+          || hasRecords.test(candidate)) {
+        joining.add(candidate);
       }
     }
     return lost.isEmpty()

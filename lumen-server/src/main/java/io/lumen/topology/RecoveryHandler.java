@@ -3,14 +3,22 @@ package io.lumen.topology;
 import io.lumen.allocation.RingChanges;
 import io.lumen.peer.NodeContext;
 import io.lumen.peer.PeerLinks;
+import io.lumen.protocol.ByteSink;
+import io.lumen.protocol.ByteSource;
 import io.lumen.protocol.Frame;
 import io.lumen.protocol.FrameType;
+import io.lumen.protocol.Partitions;
+import io.lumen.protocol.Status;
+import io.lumen.ring.ChangeBackoff;
 import io.lumen.ring.Member;
+import io.lumen.ring.PartitionRange;
 import io.lumen.ring.Ring;
 import io.lumen.ring.RingCodec;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.random.RandomGenerator;
@@ -42,27 +50,56 @@ final class RecoveryHandler {
   private final PeerLinks links;
   private final RingLearner learner;
   private final Proposer proposer;
+  private final CopyProgress progress;
   private final RandomGenerator random;
   private final Function<Ring, ClusterSnapshot> snapshotFactory;
   private @Nullable Confirmation confirmation;
+
+  /** The recovery epoch that the latest step was waiting for, or 0. */
+  private int awaitedEpoch;
+
+  /** Whether each waiting node has records, by disk ID, as of {@link #surveyedEpoch}. */
+  private final Map<Long, Boolean> hasRecordsByDiskId = new HashMap<>();
+
+  private int surveyedEpoch;
 
   RecoveryHandler(
       NodeContext context,
       PeerLinks links,
       RingLearner learner,
       Proposer proposer,
+      CopyProgress progress,
       RandomGenerator random,
       Function<Ring, ClusterSnapshot> snapshotFactory) {
     this.context = context;
     this.links = links;
     this.learner = learner;
     this.proposer = proposer;
+    this.progress = progress;
     this.random = random;
     this.snapshotFactory = snapshotFactory;
   }
 
+  /**
+   * Returns why the recovery of the latest step was aborted, once, or an empty string. A repetition
+   * would be likely to stall again, so the command fails.
+   */
+  String takeFailure(Ring ring) {
+    int abortEpoch = awaitedEpoch + 1;
+    awaitedEpoch = 0;
+    return ring.getBackoffs().stream()
+        .filter(it -> it.epoch() == abortEpoch && it.scope() != ChangeBackoff.Scope.REJOIN)
+        .map(
+            it ->
+                "the recovery was aborted, because %s; see the activity in the status of the receiving nodes, and run the command again"
+                    .formatted(it.cause()))
+        .findFirst()
+        .orElse("");
+  }
+
   /** Takes a recovery one step further, and returns what it is waiting for. */
   String runStep(Ring ring) {
+    awaitedEpoch = ring.getKind() == Ring.Kind.RECOVERY ? ring.getEpoch() : 0;
     ClusterSnapshot snapshot = snapshotFactory.apply(ring);
     if (!snapshot.getUnreachedNames().isEmpty()) {
       // Each may show that a member's disk is lost, and may hold records for the merge.
@@ -71,14 +108,20 @@ final class RecoveryHandler {
     boolean canChoose = !snapshot.checkPaxosQuorum().isBlocked();
     if (!ring.isStable() && canChoose) {
       // The wait reason has the copy's step count, which the command takes for progress.
-      String reason = new JointPlanner(ring, snapshot).planEnd(_ -> false).waitReason();
+      String reason = new JointPlanner(ring, snapshot, progress).planEnd().waitReason();
       return reason.isEmpty() ? "waiting for the ring change of epoch " + ring.getEpoch() : reason;
     }
     Ring stable = ring.isStable() ? ring : RingChanges.abort(ring);
     int epoch = canChoose ? ring.getEpoch() + 1 : drawForcedEpoch(ring.getEpoch());
+    ClusterSnapshot stableSnapshot = snapshotFactory.apply(stable);
+    List<Member> unsurveyed = surveyCandidates(ring, stableSnapshot.getCandidates());
+    if (!unsurveyed.isEmpty()) {
+      return "asking %s for records".formatted(ClusterSnapshot.joinNames(unsurveyed));
+    }
     Plan plan =
-        new Planner(stable, snapshotFactory.apply(stable), Planner.CopyCheck.SKIP, 0)
-            .planRecovery(epoch, !canChoose);
+        new Planner(stable, stableSnapshot, Planner.CopyCheck.SKIP, 0)
+            .planRecovery(
+                epoch, !canChoose, it -> hasRecordsByDiskId.getOrDefault(it.diskId(), true));
     Ring next = plan.ring();
     if (next == null) {
       return plan.kind() == Plan.Kind.NONE
@@ -92,6 +135,36 @@ final class RecoveryHandler {
       proposer.proposeRing(ring, next);
     }
     return "agreeing on epoch " + epoch;
+  }
+
+  /** Asks the candidates whether they have records, and returns those that have not answered. */
+  private List<Member> surveyCandidates(Ring ring, List<Member> candidates) {
+    if (surveyedEpoch != ring.getEpoch()) {
+      surveyedEpoch = ring.getEpoch();
+      hasRecordsByDiskId.clear();
+    }
+    List<Member> pending =
+        candidates.stream().filter(it -> !hasRecordsByDiskId.containsKey(it.diskId())).toList();
+    List<PartitionRange> allPartitions = List.of(new PartitionRange(0, Partitions.COUNT - 1));
+    ByteBuffer body = CopyRequest.encodeRanges(new ByteSink(), allPartitions).toBuffer();
+    for (Member candidate : pending) {
+      links.call(
+          candidate.diskId(),
+          FrameType.GET_USAGE,
+          body,
+          (link, reply) -> {
+            // A node that is behind is asked again. One that refuses may have records.
+            if (reply != null
+                && reply.epoch() >= surveyedEpoch
+                && surveyedEpoch == ring.getEpoch()) {
+              hasRecordsByDiskId.put(
+                  candidate.diskId(),
+                  reply.status() != Status.OK
+                      || StoreUsage.decode(new ByteSource(reply.body())).recordCount() > 0);
+            }
+          });
+    }
+    return pending;
   }
 
   /** Returns an empty string, which means success, only if every partition has a voting quorum. */

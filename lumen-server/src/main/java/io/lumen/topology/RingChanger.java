@@ -78,7 +78,8 @@ public final class RingChanger {
     this.copyChecker = copyChecker;
     copyChecks = new CopyCheckCache(context.scheduler, links);
     var recovery =
-        new RecoveryHandler(context, links, learner, proposer, random, this::takeSnapshot);
+        new RecoveryHandler(
+            context, links, learner, proposer, progress, random, this::takeSnapshot);
     operatorHandlers =
         new OperatorHandlers(
             context,
@@ -193,11 +194,11 @@ public final class RingChanger {
   }
 
   private Plan planJoint(Ring joint, ClusterSnapshot snapshot, long ageNanos) {
-    var planner = new JointPlanner(joint, snapshot);
+    var planner = new JointPlanner(joint, snapshot, progress);
     if (requests.isAbortRequested(joint.getEpoch())) {
       return planner.planOperatorAbort();
     }
-    Plan plan = planner.planEnd(progress::isStalled);
+    Plan plan = planner.planEnd();
     if (plan.ring() != null
         || ageNanos < PREEMPTION_AGE_NANOS
         || joint.getKind() == Ring.Kind.RECOVERY

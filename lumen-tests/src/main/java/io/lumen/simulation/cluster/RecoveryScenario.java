@@ -23,6 +23,8 @@ final class RecoveryScenario {
   /** Long enough for a silent machine to be DOWN, and for any automatic change to be tried. */
   private static final int MIN_OUTAGE_SECONDS = 12;
 
+  private static final int COPIED_SURVIVOR_SEED_INTERVAL = 30;
+
   private final SimulatedCluster cluster;
   private final Workload workload;
   private final RandomGenerator random;
@@ -43,8 +45,12 @@ final class RecoveryScenario {
     cluster.waitUntilStable();
     Meter meter = cluster.getMeters().getAll().getFirst();
     List<Member> lostHomes = new ArrayList<>(cluster.getHomes(meter));
-    lostHomes.remove(random.nextInt(lostHomes.size()));
+    Member survivor = lostHomes.remove(random.nextInt(lostHomes.size()));
     loseDisks(lostHomes.stream().map(cluster::getNode).toList(), copies);
+    if (cluster.getSimulation().getSeed() % COPIED_SURVIVOR_SEED_INTERVAL == 0) {
+      copyDirectoryAndAddJoiner(cluster.getNode(survivor));
+      lostHomes.add(survivor);
+    }
     cluster.getSimulation().runFor(SECONDS.toNanos(MIN_OUTAGE_SECONDS + random.nextInt(20)));
     List<Long> sequences =
         cluster.join(cluster.getRequests().read(cluster.getClients().getFirst(), List.of(meter)));
@@ -80,6 +86,14 @@ final class RecoveryScenario {
       cluster.getNodes().forEach(SimulatedNode::powerOff);
     }
     cluster.getNodes().forEach(SimulatedNode::start);
+  }
+
+  /** The only complete copy takes a new disk ID, and a new node competes for its partitions. */
+  private void copyDirectoryAndAddJoiner(SimulatedNode node) {
+    cluster.trace("the directory of %s is copied", node);
+    cluster.getDurability().loseDisk(node, disk -> disk.restoreAsCopy(disk.takeSnapshot()));
+    node.start();
+    cluster.addNode(node.getRack()).start();
   }
 
   /** Requires of each key that lost its quorum only what the disks of its homes still hold. */

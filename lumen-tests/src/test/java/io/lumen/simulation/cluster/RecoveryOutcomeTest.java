@@ -58,6 +58,42 @@ class RecoveryOutcomeTest extends RingChangeFixture {
     assertThat(replies).hasSize(3);
   }
 
+  @Test
+  void emptyJoinerThatCannotCopyIsLeftOut() {
+    startCluster(3);
+    addMeters(50);
+    List.of(getNode(1), getNode(2)).forEach(this::eraseAndRestart);
+    SimulatedNode joiner = cluster.addNode("rack-0");
+    joiner.restartWithMemoryLimit(1);
+    runForSeconds(10);
+
+    Frame reply = runCommand(getNode(0), FrameType.RECOVER, Frame.EMPTY_BODY);
+
+    assertThat(reply.status()).isEqualTo(Status.OK);
+    assertThat(getRing().findMember(joiner.getDiskId())).isNull();
+    assertAllMetersReadable();
+  }
+
+  @Test
+  void failsAndNamesReplacementThatCannotCopy() {
+    startCluster(3);
+    addMeters(50);
+    List.of(getNode(1), getNode(2)).forEach(this::eraseAndRestart);
+    getNode(1).restartWithMemoryLimit(1);
+    runForSeconds(10);
+
+    Frame reply = runCommand(getNode(0), FrameType.RECOVER, Frame.EMPTY_BODY);
+
+    assertThat(reply.status()).isNotEqualTo(Status.OK);
+    assertThat(reply.decodeText()).contains("aborted", "the copy of node-1 made no progress");
+
+    getNode(1).restartWithMemoryLimit(64 << 20);
+    runForSeconds(2);
+    assertThat(runCommand(getNode(0), FrameType.RECOVER, Frame.EMPTY_BODY).status())
+        .isEqualTo(Status.OK);
+    assertAllMetersReadable();
+  }
+
   private String requestRecovery() {
     Frame reply = sendRequest(createClientLink(), getNode(0), FrameType.RECOVER, Frame.EMPTY_BODY);
     assertThat(reply.status()).isEqualTo(Status.OK);

@@ -36,6 +36,49 @@ class RecoverySourceTest extends RawRecordFixture {
     assertAllMetersReadable();
   }
 
+  /** The rack also loses a member, so the empty nodes are admitted, and take a share of both. */
+  @Test
+  void mergesCopiedDirectoryInRackThatIsReallocated() {
+    startCluster(4);
+    SimulatedNode survivor = getNode(0);
+    addMetersOf(survivor);
+    SimulatedDisk.Snapshot snapshot = survivor.getDisk().takeSnapshot();
+    cluster.getDurability().loseDisk(survivor, disk -> disk.restoreAsCopy(snapshot));
+    List.of(getNode(1), getNode(2), getNode(3)).forEach(this::eraseAndRestart);
+    getNode(3).retire();
+    survivor.start();
+    cluster.addNode(survivor.getRack()).start();
+    cluster.addNode(survivor.getRack()).start();
+    runForSeconds(20);
+
+    cluster.getOperator().recover();
+    assertWithinSeconds(30, cluster.getOperator()::isIdle);
+
+    assertThat(survivor.getNode().getStore().getRecordCount()).isLessThan(meters.size());
+    assertAllMetersReadable();
+  }
+
+  /** The node is outside the ring, and its rack loses no member. */
+  @Test
+  void mergesEvictedNodeThatHoldsTheOnlyCopy() {
+    startCluster(9);
+    SimulatedNode evictedNode = getNode(8);
+    addMetersOf(evictedNode);
+    evictedNode.kill();
+    assertWithinSeconds(400, () -> getRing().isEvicted(evictedNode.getName()));
+    runForSeconds(1);
+    List<SimulatedNode> homes =
+        cluster.getHomes(meters.getFirst()).stream().map(cluster::getNode).toList();
+    homes.forEach(this::eraseAndRestart);
+    evictedNode.start();
+    runForSeconds(20);
+
+    cluster.getOperator().recover();
+    cluster.waitUntilStable();
+
+    assertAllMetersReadable();
+  }
+
   @Test
   void mergesCopyOfRemovalThatWasAbortedForLackOfSources() {
     startCluster(9);
@@ -103,5 +146,17 @@ class RecoverySourceTest extends RawRecordFixture {
 
     assertWithinSeconds(40, cluster.getOperator()::isIdle);
     assertAllMetersReadable();
+  }
+
+  /** Writes only keys of which {@code node} is a home. */
+  private void addMetersOf(SimulatedNode node) {
+    for (int index = 0; index < 120; index++) {
+      Meter meter = cluster.getMeters().add("meter-" + index);
+      if (cluster.getHomes(meter).stream().map(cluster::getNode).anyMatch(node::equals)) {
+        meters.add(meter);
+      }
+    }
+    assertAllMetersWritable();
+    runForSeconds(1);
   }
 }

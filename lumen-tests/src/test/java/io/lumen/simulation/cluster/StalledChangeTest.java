@@ -126,6 +126,35 @@ class StalledChangeTest extends RingChangeFixture {
     assertThat(getRing().getBackoffs()).isEmpty();
   }
 
+  /** The joiner is never DOWN for 15 s, and runs for less than a tenth of the time. */
+  @Test
+  void joinerInCrashLoopIsAbortedAndItsRestartsDoNotEndTheBackoff() {
+    startCluster(3);
+    addMeters(50);
+    SimulatedNode joiner = cluster.addNode("rack-0");
+    stallCopies(joiner);
+    joiner.start();
+    waitUntilJoint();
+
+    runCrashLoop(joiner, 10);
+    assertThat(getRing().getEpoch()).isEqualTo(3);
+    runCrashLoop(joiner, 5);
+
+    assertThat(getRing().getEpoch()).isEqualTo(3);
+    getNode(1).kill();
+    runForSeconds(2);
+    assertAllMetersWritable();
+  }
+
+  private void runCrashLoop(SimulatedNode node, int cycleCount) {
+    for (int cycleIndex = 0; cycleIndex < cycleCount; cycleIndex++) {
+      node.kill();
+      runForSeconds(11);
+      node.start();
+      runForSeconds(1);
+    }
+  }
+
   @Test
   void stalledRemovalFailsItsCommand() {
     startCluster(4);

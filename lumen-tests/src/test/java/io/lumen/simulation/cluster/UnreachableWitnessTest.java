@@ -55,6 +55,20 @@ class UnreachableWitnessTest extends RingChangeFixture {
   }
 
   @Test
+  void nodesWaitForEachOtherIfBothRestart() {
+    restartedNode.kill();
+    witness.kill();
+    breakLinkAndStart();
+    witness.start();
+
+    runForSeconds(60);
+    assertThat(List.of(restartedNode, witness)).noneMatch(SimulatedNode::isVoting);
+
+    cluster.getNetwork().heal();
+    assertWithinSeconds(15, cluster::isStable);
+  }
+
+  @Test
   void intactNodeVotesOnceUnreachableHomeIsDown() {
     restartedNode.kill();
     breakLinkAndStart();
