@@ -15,6 +15,7 @@ import java.util.stream.IntStream;
  */
 public class ResetKeysBatch {
   private static final int KEY_COUNT = 1000;
+  private static final int RESET_BATCH_SIZE = 20;
   private static final int LARGE_VALUE_BYTES = 65_536;
 
   public static void main(String[] arguments) {
@@ -24,7 +25,11 @@ public class ResetKeysBatch {
             .toList();
     try (LumenClient client = LumenClient.connect(arguments[0])) {
       if (Boolean.parseBoolean(arguments[1])) {
-        keys.stream().map(client::resetAsync).toList().forEach(future -> future.join());
+        // All resets at once could exceed their deadline on a busy machine.
+        for (int start = 0; start < KEY_COUNT; start += RESET_BATCH_SIZE) {
+          var batch = keys.subList(start, start + RESET_BATCH_SIZE);
+          batch.stream().map(client::resetAsync).toList().forEach(future -> future.join());
+        }
       }
       saveLargeValues(client, keys, 1);
       var readings = new RecordList();

@@ -79,11 +79,6 @@ class Cluster:
         wait_until(lambda: all(node.is_ready() for node in nodes) and all(map(is_healthy, nodes[:6])),
                    f"{len(nodes)} nodes are ready and vote", 240)
 
-    def find_homes(self, key):
-        """Returns the three homes of the key, in the order of their racks."""
-        names = next(node for node in self.nodes if node.is_running()).get_home_names(key)
-        return sorted((node for node in self.nodes if node.name in names), key=lambda node: node.rack)
-
     def start_command(self, name, *arguments, seed=None, **options):
         credentials_options = ["--credentials", self.credentials] if self.credentials else []
         seeds = seed.address if seed else ",".join(self.seeds)

@@ -27,19 +27,10 @@ class FaultyDisk:
     def clear_fault(self):
         self.set_fault(0, 0, 0)
 
-    def apply_fault(self, opcode, offset, length):
-        """Returns whether the request must fail. A write repairs an unreadable range, as it remaps a bad sector."""
+    def has_fault(self, opcode, offset, length):
+        """Returns whether the request must fail."""
         fault_opcode, start_offset, end_offset = struct.unpack("3q", self.shared_fault)
-        if offset >= end_offset or offset + length <= start_offset:
-            return False
-        if (fault_opcode, opcode) == (self.READ_OPCODE, self.WRITE_OPCODE):
-            self.clear_fault()
-        return opcode == fault_opcode
-
-    def damage_first_block(self, path):
-        """Makes the reads of the file's first block fail."""
-        start_offset = self.find_device_offset(path)
-        self.set_fault(self.READ_OPCODE, start_offset, start_offset + self.BLOCK_BYTES)
+        return opcode == fault_opcode and offset < end_offset and offset + length > start_offset
 
     def fail_file_writes(self, path):
         """Makes the writes to the blocks of a contiguous file fail."""
@@ -86,7 +77,7 @@ class FaultyDisk:
             reply = struct.pack("QII", 0, 1, 0)
         elif opcode in (self.READ_OPCODE, self.WRITE_OPCODE):
             offset, length = struct.unpack_from("QI", request, 48)
-            if self.apply_fault(opcode, offset, length):
+            if self.has_fault(opcode, offset, length):
                 error = errno.EIO
             elif opcode == self.WRITE_OPCODE:
                 reply = struct.pack("II", os.pwrite(image_descriptor, request[80:], offset), 0)

@@ -29,14 +29,6 @@ def isolate_node(node):
     drop_packets([node], [other for other in node.cluster.nodes if other.host != node.host])
 
 
-def power_off_nodes(nodes):
-    """Kills the nodes, and drops all packets of their addresses."""
-    for direction in ("saddr", "daddr"):
-        drop_matching_packets(f"ip {direction} {format_hosts(nodes)}")
-    for node in nodes:
-        node.kill()
-
-
 def heal_network():
     change_filter("flush chain ip faults input")
 

@@ -63,14 +63,6 @@ class Node:
     def is_running(self):
         return self.process is not None and self.process.poll() is None
 
-    def reload_credentials(self):
-        """Sends SIGHUP, and returns whether the node logs a successful reload."""
-        offset = len(self.read_log())
-        self.process.send_signal(signal.SIGHUP)
-        markers = ("Reloaded the credentials", "CREDENTIALS_NOT_RELOADED")
-        wait_until(lambda: any(marker in self.read_log()[offset:] for marker in markers), "the reload")
-        return markers[0] in self.read_log()[offset:]
-
     def destroy_disk(self):
         self.kill()
         shutil.rmtree(self.data_directory)
@@ -130,10 +122,6 @@ class Node:
             return 0, repr(error)
         finally:
             connection.close()
-
-    def put_over_http(self, key, sequence):
-        """Returns the HTTP status."""
-        return self.send_request("PUT", f"/v1/meters/{key}", "value", {"Lumen-Sequence": str(sequence)})[0]
 
     def fetch_json(self, path):
         """Returns an empty dictionary unless the HTTP status is 200."""

@@ -25,7 +25,3 @@ def finish_command(process, timeout_seconds=300):
     """Waits for a process of start_lumen, and returns its CompletedProcess."""
     stdout, stderr = process.communicate(timeout=timeout_seconds)
     return subprocess.CompletedProcess(process.args, process.returncode, stdout, stderr)
-
-
-def run_lumen(*arguments, **options):
-    return finish_command(start_lumen(*arguments, **options))

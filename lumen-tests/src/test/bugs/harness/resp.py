@@ -96,30 +96,9 @@ class RespClient:
                 batch = [record for record, outcome in zip(batch, outcomes) if outcome != "SAVED"]
                 time.sleep(0.1)
 
-    def get_reading(self, key):
-        """Returns (sequence, value), or None for an absent key."""
-        reply = self.execute_with_retry("METER.GET", key)
-        return reply and (int(reply[0]), reply[1])
-
     def locate_key(self, key):
         """Returns the sequence at each home as text, by node name."""
         return dict(self.execute_with_retry("METER.LOCATE", key))
-
-    def list_rows(self, command, *arguments):
-        """Returns the rows of all pages of a command whose first argument is a cursor."""
-        rows, cursor = [], "0"
-        while True:
-            cursor, page = self.execute_with_retry(command, cursor, *arguments)
-            rows += page
-            if cursor == "0":
-                return rows
-
-    def scan_readings(self):
-        return {key: (int(sequence), value) for key, sequence, value in self.list_rows("METER.SCAN", "COUNT", 2000)}
-
-    def list_silent_keys(self, seconds):
-        """Returns the receive time of each key that has been silent for this many seconds."""
-        return {row[0]: int(row[2]) for row in self.list_rows("METER.SILENT", seconds, "COUNT", 10_000)}
 
 
 def split_batches(records):

@@ -27,7 +27,6 @@ int fdatasync(int descriptor) {
     errno = EIO;
     return -1;
   }
-  if (is_fault_active("delay")) sleep(4);
   wait_for_disk();
   return syscall(SYS_fdatasync, descriptor);
 }

@@ -8,7 +8,7 @@ from harness.checks import run_program
 class SyncFaults:
     """Preloads sync_faults.c at the node's next start.
 
-    The faults are "hang" (both calls block), "failure" (fdatasync returns EIO) and "delay" (fdatasync takes 4 s).
+    The faults are "hang" (both calls block) and "failure" (fdatasync returns EIO).
     """
 
     def __init__(self, node):
