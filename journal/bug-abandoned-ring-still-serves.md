@@ -20,3 +20,5 @@ The verdict is not stored. If the recovered cluster is lost too, a restart makes
 **What remains.** Machines that reach no recovered node serve their old ring, as the two sides of a partition do if `recover` runs during it.
 
 **Tests.** `SupersededRingTest`, with 3, 6 and 12 nodes, and a return after and during the recovery.
+
+**On processes.** Both of the tester's scripts and their controls exited with 0 in 3 of 3 runs each.

@@ -17,3 +17,5 @@ have no quorum, the records keep their memory, and a value that was deleted afte
 **Tests.** `RecoverySourceTest.mergesCopyOfRemovalThatWasAbortedForLackOfSources`, and the third case of `DeadNewHomeTest`.
 
 **Also checked.** The same code drops after a final epoch, after the abort of a recovery, when an evicted node rejoins, and at a start.
+
+**On processes.** The reproduction lost keys in its one run on 0.2.0. With the fix, it and its control, in which the leaving node survives, lost none in 3 of 3 runs each.

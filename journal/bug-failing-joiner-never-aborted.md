@@ -13,3 +13,5 @@
 **Tests.** `StalledChangeTest.joinerInCrashLoopIsAbortedAndItsRestartsDoNotEndTheBackoff`.
 
 **Also checked.** The receivers of a removal, an eviction and a recovery use the same timer.
+
+**On processes.** The tester's script and its control exited with 0 in 3 of 3 runs each.

@@ -18,3 +18,5 @@ and an `init` just before that meeting has the same result.
 **Cost.** To reuse the addresses of a cluster for a new one, all its nodes must stop before the new ones start.
 
 **Tests.** `ClusterIdentityTest`.
+
+**On processes.** Both of the tester's scripts and their controls exited with 0 in 3 of 3 runs each.

@@ -23,3 +23,5 @@ members as the old ones, so an abort would only be worse.
 **Tests.** `DeadNewHomeTest`.
 
 **Also checked.** Removals, evictions, replacements and recoveries end through the same method.
+
+**On processes.** The tester's script and its control exited with 0 in 3 of 3 runs each.

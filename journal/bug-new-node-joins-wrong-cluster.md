@@ -15,3 +15,5 @@ admit them again. So a seed at another cluster's former address can still join t
 **Cost.** A replaced disk that is no seed now waits while all its seeds are down. In 0.2.0 its co-replicas' heartbeats found it.
 
 **Tests.** `ClusterIdentityTest`.
+
+**On processes.** The tester's script and its control exited with 0 in 3 of 3 runs each.

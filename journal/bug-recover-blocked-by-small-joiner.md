@@ -14,3 +14,5 @@ A small node that has records still takes part: leaving it out could lose them. 
 **Cost.** One more round of requests. A waiting node that runs 0.2.0 gives no count, and is admitted as before.
 
 **Tests.** `RecoveryOutcomeTest`; `RecoverySourceTest.mergesEvictedNodeThatHoldsTheOnlyCopy` for a waiting node with records.
+
+**On processes.** The tester's script and its control exited with 0 in 3 of 3 runs each.

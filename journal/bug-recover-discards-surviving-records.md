@@ -16,3 +16,5 @@ A member that neither joins nor is a home is skipped once it has been `DOWN` for
 0.2.0 refuses the pull of a partition that is not its own, and a home that runs 0.2.0 keeps the bug.
 
 **Tests.** `RecoverySourceTest`. Every thirtieth simulator seed now gives the surviving directory a new disk ID, and adds a joiner to its rack.
+
+**On processes.** The tester's script and its control exited with 0 in 3 of 3 runs each. Without the fix, seed 60 now fails P2; seeds 30, 90 and 120 pass. A recovery beside 0.2.0 nodes was not run.

@@ -15,3 +15,5 @@ During a copy it replies with the step count, as for `remove`.
 **Cost.** The command also waits for homes that are catching up.
 
 **Tests.** `RecoveryOutcomeTest`.
+
+**On processes.** Both of the tester's scripts and their controls exited with 0 in 3 of 3 runs each.

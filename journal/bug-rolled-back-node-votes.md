@@ -21,3 +21,5 @@ its first request. The simulator's check of P9 caught that.
 **What remains.** If every witness is down or not yet verified, a rollback looks like an intact disk whose co-replica is dead, and P2 requires progress then.
 
 **Tests.** `UnreachableWitnessTest`.
+
+**On processes.** The tester's script and its control exited with 0 in 3 of 3 runs each.
