@@ -47,6 +47,7 @@ final class CsvRowParser implements RowParser {
           if (lineIndex == lines.size() - 1) {
             throw new IllegalArgumentException("the file is truncated: its header has no line end");
           }
+          checkSkippedLines(lines.subList(0, lineIndex), delimiter, labels);
           return new Header(lineIndex, delimiter, labels);
         }
       }
@@ -56,6 +57,20 @@ final class CsvRowParser implements RowParser {
         "the header must name the columns key, sequence and value, but the file starts with "
             + Row.quote(lines.getFirst().strip())
             + "; select other columns with --key-column, --sequence-column and --value-column");
+  }
+
+  /** An export with no totals would lose the rows that a sort has moved above its header. */
+  private static void checkSkippedLines(List<String> lines, char delimiter, List<String> labels)
+      throws IOException {
+    List<@Nullable Column> named = Arrays.asList(findColumns(labels));
+    int sequenceIndex = named.indexOf(Column.SEQUENCE);
+    for (String line : named.contains(Column.LUMEN_EXPORT) ? lines : List.<String>of()) {
+      List<String> cells = CsvCellReader.splitLine(line, delimiter);
+      if (cells.size() > sequenceIndex && cells.get(sequenceIndex).matches("'?-?[0-9]+")) {
+        throw new IllegalArgumentException(
+            "the export has rows above its header; keep the header first when you sort it");
+      }
+    }
   }
 
   @Override

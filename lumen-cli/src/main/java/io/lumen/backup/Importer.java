@@ -4,6 +4,7 @@ import io.lumen.client.Reading;
 import io.lumen.protocol.Outcome;
 import java.io.IOException;
 import java.io.InputStream;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -39,6 +40,7 @@ public final class Importer {
   private final Function<List<BackupRecord>, List<Outcome>> writer;
   private final Predicate<BackupRecord> isApplicable;
   private final Duration retryTimeout;
+  private final KeyLocks keyLocks = new KeyLocks();
   private final TreeSet<Long> firstConflictLines = new TreeSet<>();
   private final long[] countsByOutcome = new long[Outcome.values().length];
   private List<Entry> batch = new ArrayList<>();
@@ -95,7 +97,19 @@ public final class Importer {
     List<Entry> entries = batch;
     batch = new ArrayList<>();
     batchByteCount = 0;
-    workers.submit(() -> writeBatch(entries));
+    workers.submit(() -> writeExclusively(entries));
+  }
+
+  /** A row that another batch writes during the reset of its key would cancel that reset. */
+  private void writeExclusively(List<Entry> entries) throws InterruptedException {
+    List<ByteBuffer> keys =
+        entries.stream().map(entry -> ByteBuffer.wrap(entry.record().reading().key())).toList();
+    keyLocks.lockKeys(keys);
+    try {
+      writeBatch(entries);
+    } finally {
+      keyLocks.unlockKeys(keys);
+    }
   }
 
   private void writeBatch(List<Entry> entries) throws InterruptedException {

@@ -6,7 +6,7 @@ package io.lumen.backup;
  */
 final class TruncationCheck {
   private static final String REMEDY =
-      "; a sorted export must begin with its header, and to import an edited or partial export, delete its %s column or fields"
+      "; to import an edited or partial export, delete its %s column or fields"
           .formatted(Column.LUMEN_EXPORT.label);
 
   private final ExportTotals actualTotals = new ExportTotals();

@@ -10,6 +10,7 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import net.jqwik.api.Arbitrary;
 import net.jqwik.api.ForAll;
@@ -146,6 +147,18 @@ class ExportIntegrityTest {
     assertThatThrownBy(() -> parseText(FileFormat.CSV, PLAIN_FILE + key + ",1,v\n"))
         .hasMessageContainingAll("line 5", "rounded");
     assertThat(parseText(FileFormat.CSV, UNMARKED_HEADER + key + ",1,v,,\n")).hasSize(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void rejectsARowThatASortHasPutAboveTheHeader(boolean isForSpreadsheet) throws IOException {
+    List<String> lines =
+        new ArrayList<>(
+            exportText(FileFormat.CSV, isForSpreadsheet).replace("\uFEFF", "").lines().toList());
+    Collections.swap(lines, 0, 1);
+
+    assertThatThrownBy(() -> parseText(FileFormat.CSV, String.join("\n", lines) + "\n"))
+        .hasMessageContaining("above its header");
   }
 
   @Test

@@ -10,7 +10,10 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.LockSupport;
 import org.junit.jupiter.api.Test;
 
 class ImporterTest {
@@ -43,6 +46,32 @@ class ImporterTest {
 
     assertThat(sentSequences).containsExactly(1L, 2L, 3L, 1L, 3L, 3L);
     assertThat(importer.getSummary()).isEqualTo(new Importer.Summary(1, 1, 1, List.of(3L)));
+  }
+
+  /** A row that is written during the reset of its key would cancel that reset. */
+  @Test
+  void neverWritesOneKeyInTwoBatchesAtOnce() throws IOException {
+    var writerCount = new AtomicInteger();
+    var maxWriterCount = new AtomicInteger();
+    var importer =
+        new Importer(
+            records -> {
+              maxWriterCount.accumulateAndGet(writerCount.incrementAndGet(), Math::max);
+              LockSupport.parkNanos(Duration.ofMillis(200).toNanos());
+              writerCount.decrementAndGet();
+              return Collections.nCopies(records.size(), Outcome.SAVED);
+            },
+            _ -> true,
+            Duration.ZERO);
+
+    importer.importFrom(
+        new ByteArrayInputStream(
+            ("key,sequence,value\n" + "a,1,v\n".repeat(10_000)).getBytes(UTF_8)),
+        new ReadingParser("input", FileFormat.CSV, UTF_8, null),
+        notice -> {});
+
+    assertThat(importer.getSummary().savedCount()).isEqualTo(10_000);
+    assertThat(maxWriterCount).hasValue(1);
   }
 
   @Test

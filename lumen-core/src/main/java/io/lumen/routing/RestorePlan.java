@@ -83,11 +83,12 @@ final class RestorePlan {
   private static boolean keepsGeneration(
       RecordList versions, int index, RecordList stored, int storedIndex) {
     long storedSequence = getSequence(stored, storedIndex);
-    if (storedSequence == Records.ABSENT) {
-      return true; // Nothing, or a reset marker, which an interrupted restore leaves.
-    }
     int timeOrder =
         Long.compare(getReceiveTime(versions, index), stored.getReceiveTime(storedIndex));
+    if (storedSequence == Records.ABSENT) {
+      // Nothing has the time 0, and the marker of an interrupted restore has that of its version.
+      return timeOrder >= 0;
+    }
     return versions.getGeneration(index) > stored.getGeneration(storedIndex)
         ? timeOrder > 0
         : timeOrder >= 0 || getSequence(versions, index) <= storedSequence;

@@ -28,19 +28,29 @@ public final class Credentials {
   private final AuthenticationMonitor monitor;
   private final BiConsumer<Channel, Secret> channelListener;
 
+  /** Runs before a connection reads the secret, if the nodes have rejected the previous one. */
+  private final Runnable rejectionListener;
+
   private Credentials(Supplier<Secret> secret, @Nullable Supplier<ClientTls> tls) {
-    this(secret, tls, new AuthenticationMonitor(System::nanoTime), (channel, usedSecret) -> {});
+    this(
+        secret,
+        tls,
+        new AuthenticationMonitor(System::nanoTime),
+        (channel, usedSecret) -> {},
+        () -> {});
   }
 
   private Credentials(
       Supplier<Secret> secret,
       @Nullable Supplier<ClientTls> tls,
       AuthenticationMonitor monitor,
-      BiConsumer<Channel, Secret> channelListener) {
+      BiConsumer<Channel, Secret> channelListener,
+      Runnable rejectionListener) {
     this.secret = secret;
     this.tls = tls;
     this.monitor = monitor;
     this.channelListener = channelListener;
+    this.rejectionListener = rejectionListener;
   }
 
   /** Returns credentials for TLS from the PEM file of the certificate authority and a token. */
@@ -79,15 +89,14 @@ public final class Credentials {
   /** As {@link #load(Path)}; with {@code isPlaintext} it uses no TLS and needs no certificate. */
   public static Credentials load(Path directory, boolean isPlaintext) {
     var files = new CredentialFiles(directory);
-    // The role never falls, because a file that is being replaced is briefly missing.
+    // A file that is being replaced is briefly missing, so the role falls only after a rejection.
     var role = new AtomicReference<>(files.findClientRole());
-    return load(
-        files,
+    Supplier<Role> selector =
         () ->
             role.accumulateAndGet(
                 files.findClientRole(),
-                (previous, found) -> found.includes(previous) ? found : previous),
-        isPlaintext);
+                (previous, found) -> found.includes(previous) ? found : previous);
+    return load(files, selector, isPlaintext, () -> role.set(Role.NONE));
   }
 
   /**
@@ -96,13 +105,17 @@ public final class Credentials {
    * @hidden
    */
   public static Credentials load(CredentialFiles files, Role role, boolean isPlaintext) {
-    return load(files, () -> role, isPlaintext);
+    return load(files, () -> role, isPlaintext, () -> {});
   }
 
-  private static Credentials load(CredentialFiles files, Supplier<Role> role, boolean isPlaintext) {
+  private static Credentials load(
+      CredentialFiles files, Supplier<Role> role, boolean isPlaintext, Runnable rejectionListener) {
     return new Credentials(
         new ReloadingSupplier<>(() -> files.readSecrets(role.get()).get(0), Function.identity()),
-        isPlaintext ? null : ClientTls.createSupplier(files.getAuthorityCertificate()));
+        isPlaintext ? null : ClientTls.createSupplier(files.getAuthorityCertificate()),
+        new AuthenticationMonitor(System::nanoTime),
+        (channel, usedSecret) -> {},
+        rejectionListener);
   }
 
   /**
@@ -116,7 +129,7 @@ public final class Credentials {
       @Nullable Supplier<ClientTls> tls,
       BiConsumer<Channel, Secret> channelListener) {
     return new Credentials(
-        secret, tls, new AuthenticationMonitor(System::nanoTime), channelListener);
+        secret, tls, new AuthenticationMonitor(System::nanoTime), channelListener, () -> {});
   }
 
   /**
@@ -125,7 +138,7 @@ public final class Credentials {
    * @hidden
    */
   public Credentials withMonitor(AuthenticationMonitor newMonitor) {
-    return new Credentials(secret, tls, newMonitor, channelListener);
+    return new Credentials(secret, tls, newMonitor, channelListener, rejectionListener);
   }
 
   /**
@@ -136,6 +149,9 @@ public final class Credentials {
   public void initializeChannel(Channel channel) {
     if (tls != null) {
       tls.get().initializeChannel(channel);
+    }
+    if (monitor.findFailureReason() != null) {
+      rejectionListener.run();
     }
     Secret currentSecret = secret.get();
     channel.pipeline().addLast(new ClientHandshake(currentSecret, monitor));

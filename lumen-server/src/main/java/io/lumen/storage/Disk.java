@@ -30,7 +30,10 @@ public interface Disk extends AutoCloseable {
     return fingerprint.equals(getFingerprint());
   }
 
-  /** Returns the size in bytes of each file, by name. It throws rather than omit a file. */
+  /**
+   * Returns the size in bytes of each of the store's files, by name. It throws rather than omit
+   * one.
+   */
   SortedMap<String, Long> listFiles();
 
   /** Returns how many more bytes the file system could allocate. */

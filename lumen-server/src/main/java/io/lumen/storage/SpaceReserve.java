@@ -26,10 +26,10 @@ final class SpaceReserve {
     file = directory.resolve(FILE_NAME);
   }
 
-  /** Creates the file if it is missing, as far as the space allows. */
+  /** Allocates the file if it is missing or short, as far as the space allows. */
   void refill() throws IOException {
-    if (Files.notExists(file)) {
-      tryWithFreeSpace(() -> Libc.allocateBlocks(Files.createFile(file), SIZE_BYTES));
+    if (file.toFile().length() < SIZE_BYTES) {
+      tryWithFreeSpace(() -> Libc.allocateBlocks(Files.write(file, new byte[0]), SIZE_BYTES));
     }
   }
 

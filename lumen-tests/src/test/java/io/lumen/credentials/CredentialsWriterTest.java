@@ -90,6 +90,7 @@ class CredentialsWriterTest {
 
     assertThat(readCertificate(parent.resolve("issued/node.crt")).getIssuerX500Principal())
         .isEqualTo(authority.getSubjectX500Principal());
+    readCertificate(parent.resolve("issued/node.crt")).verify(authority.getPublicKey());
     Files.writeString(bundle, other);
     assertThatThrownBy(() -> createWriter(parent.resolve("refused")).issueForNode(directory))
         .hasMessageContaining("has no certificate for");

@@ -60,6 +60,22 @@ class ClientCredentialsIT extends SecuredClusterTestBase {
   }
 
   @Test
+  void takesALowerRoleOnceItsDeletedTokenIsRevoked() throws Exception {
+    copyFiles(nodeDirectory, clientDirectory, "admin.token");
+    restartCluster();
+    writeKeys(2);
+    Files.delete(clientDirectory.resolve("admin.token"));
+    Files.writeString(nodeDirectory.resolve("admin.token"), "t".repeat(40));
+
+    restartCluster();
+
+    await()
+        .atMost(TIMEOUT)
+        .ignoreExceptions()
+        .until(() -> client.put("key", 1, new byte[1]), Outcome::isAcknowledged);
+  }
+
+  @Test
   void reportsAnExpiredCertificateAndTrustsANewAuthority() throws Exception {
     Path expired = directory.resolve("expired");
     new CredentialsWriter(expired, List.of(), Duration.ofHours(-1)).issueForNode(nodeDirectory);

@@ -109,11 +109,11 @@ class FileDiskTest {
   @Test
   void allocationBeyondTheFreeSpaceChangesNothing(@TempDir Path directory) {
     try (FileDisk disk = FileDisk.open(directory, scheduler)) {
-      var files = disk.listFiles();
+      String[] files = directory.toFile().list();
 
       assertThatThrownBy(() -> disk.allocateFile("large", Long.MAX_VALUE))
           .isInstanceOf(DiskFullException.class);
-      assertThat(disk.listFiles()).isEqualTo(files);
+      assertThat(directory.toFile().list()).containsExactlyInAnyOrder(files);
     }
   }
 
@@ -159,6 +159,24 @@ class FileDiskTest {
 
       assertThat(commitBlock(disk, Disk.BLOCK_BYTES)).containsInstanceOf(StorageException.class);
     }
+  }
+
+  @Test
+  void ignoresAnUnreadableFileOfAnotherProgram(@TempDir Path directory) throws IOException {
+    Files.createSymbolicLink(directory.resolve("latest"), directory.resolve("missing"));
+
+    try (RecordStore store = open(directory, StorageConfig.SMALL)) {
+      assertThat(store.wasEmpty()).isTrue();
+    }
+  }
+
+  @Test
+  void refillsAReserveThatAFullDiskLeftEmpty(@TempDir Path directory) throws IOException {
+    Path reserve = Files.createFile(directory.resolve("reserved-space-and-inode.tmp"));
+
+    FileDisk.open(directory, scheduler).close();
+
+    assertThat(reserve).hasSize(512 << 10);
   }
 
   private Optional<Throwable> commitBlock(Disk disk, long offset) {

@@ -195,10 +195,6 @@ class LifeCycleTest {
 
   @Test
   void restoredVersionKeepsItsGenerationAndReceiveTime() {
-    resetKey();
-    assertThat(restoreVersion(createReading(0, 9, 1000))).isEqualTo(Outcome.SUPERSEDED);
-    assertThat(readSequence()).isEqualTo(Records.ABSENT);
-
     for (int receiveTime : new int[] {0, 1000}) {
       assertThat(restoreVersion(createReading(3, receiveTime, receiveTime)))
           .isEqualTo(Outcome.SAVED);
@@ -207,6 +203,15 @@ class LifeCycleTest {
     }
     restoreVersion(createReading(3, 2000, getUnixSeconds() + 1000));
     assertThat(readKey().getReceiveTime(0)).isLessThanOrEqualTo(getUnixSeconds());
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 3})
+  void restoreDoesNotUndoALaterResetOfAKeyWithNoReading(int generation) {
+    resetKey();
+
+    assertThat(restoreVersion(createReading(generation, 9, 1000))).isEqualTo(Outcome.SUPERSEDED);
+    assertThat(readSequence()).isEqualTo(Records.ABSENT);
   }
 
   /** As after a recovery that lost the reset, or in another cluster. */

@@ -155,6 +155,12 @@ class OverloadTest {
     assertThat(DoubleStream.of(goodputs).average().orElseThrow())
         .as("mean of %s", Arrays.toString(goodputs))
         .isGreaterThanOrEqualTo(0.7 * capacity);
+    double minGoodput = DoubleStream.of(goodputs).min().orElseThrow();
+    assertThat(minGoodput).as("the lowest goodput").isGreaterThanOrEqualTo(0.65 * capacity);
+    assertThat(minGoodput)
+        .as(
+            "expected failure: if every run now reaches 70%, require that, and remove the known issue")
+        .isLessThan(0.7 * capacity);
   }
 
   private static double measureForwardedGoodput(long seed, double capacity) {
