@@ -167,7 +167,8 @@ public final class Node implements StatusSource {
             ringLearner,
             environment.random().split(),
             config.evictionDelay().toNanos(),
-            membership::getGossipedClusterId);
+            membership::getGossipedClusterId,
+            () -> getClusterMonitor().pollActivities());
     var sealAcceptor = new SealAcceptor(context, voting, epochFence);
     handlers =
         new RequestHandlers(

@@ -6,6 +6,7 @@ import io.lumen.membership.TopologyReport;
 import io.lumen.peer.NodeContext;
 import io.lumen.peer.VotingState;
 import io.lumen.repair.CatchUp;
+import io.lumen.topology.BlockedRecovery;
 import io.lumen.topology.FeatureSupport;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -138,6 +139,7 @@ final class NodeLifecycle {
     if (!catchUp.isOutOfCapacity()) {
       List<String> witnessNames = catchUp.findAwaitedWitnessNames();
       return "copying %d partitions".formatted(partitionCount)
+          + catchUp.findBlockingSourceName().map(BlockedRecovery::formatClause).orElse("")
           + (witnessNames.isEmpty()
               ? ""
               : "; waiting for a connection to " + String.join(", ", witnessNames));

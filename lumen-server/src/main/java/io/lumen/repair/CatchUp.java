@@ -16,8 +16,10 @@ import io.lumen.storage.BackgroundBudget.Priority;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * Fetches what a node must hold before it votes as an old home, or reports ready as a new one. It
@@ -38,6 +40,9 @@ public final class CatchUp {
 
   /** Sources are used one after another, so that records cross once, unless one stalls. */
   private static final long NEXT_SOURCE_NANOS = TimeUnit.MILLISECONDS.toNanos(300);
+
+  /** A source of a recovery is reported after this time without progress. */
+  private static final long REPORT_SOURCE_NANOS = TimeUnit.SECONDS.toNanos(5);
 
   private static final long RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
@@ -91,6 +96,11 @@ public final class CatchUp {
         .map(Member::name)
         .distinct()
         .toList();
+  }
+
+  /** Returns the name of a stalled member that a recovery would skip if it were stopped. */
+  public Optional<String> findBlockingSourceName() {
+    return tasks.stream().flatMap(Task::findBlockingSources).map(Member::name).findFirst();
   }
 
   /** Plans the work anew. Call it when the ring, the disk ID or the verification has changed. */
@@ -260,6 +270,16 @@ public final class CatchUp {
           && pulls.size() == sources.size()
           && areAllCompleteOrStalled(SKIP_SOURCE_NANOS)
           && findAwaitedWitnesses().isEmpty();
+    }
+
+    /** Sources begin with the homes. While a home is incomplete, no other source is reported. */
+    Stream<Member> findBlockingSources() {
+      return IntStream.range(0, isCopy ? pulls.size() : 0)
+          .filter(it -> !isCompleteOrOptional(it))
+          .limit(1)
+          .filter(it -> pulls.get(it).getStallNanos() > REPORT_SOURCE_NANOS)
+          .mapToObj(sources::get)
+          .filter(source -> !RecoverySources.isRequired(replicaSet, source));
     }
 
     boolean isCompleteOrOptional(int sourceIndex) {

@@ -32,13 +32,18 @@ final class RecoverySources {
         .toList();
   }
 
+  /** Returns whether the merge needs this member even if it is DOWN. */
+  static boolean isRequired(ReplicaSet set, Member member) {
+    return member.isJoining() || set.findHome(member.diskId()) >= 0;
+  }
+
   /**
    * Returns whether the merge may end without this member: it neither joins nor is a home, and it
    * is DOWN, or runs a release that keeps no partitions of other homes.
    */
   static boolean isOptional(NodeContext context, ReplicaSet set, Member member) {
     NodeInfo node = context.directory.getView().find(member.diskId());
-    if (node == null || member.isJoining() || set.findHome(member.diskId()) >= 0) {
+    if (node == null || isRequired(set, member)) {
       return false;
     }
     if (node.state() == NodeState.DOWN) {

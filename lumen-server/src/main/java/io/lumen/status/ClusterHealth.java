@@ -30,6 +30,10 @@ public final class ClusterHealth {
   private final @Nullable Ring ring;
   private final MembershipView view;
   private final Survey survey;
+
+  /** Reports from outside the survey. They only refute a broken link that gossip suggests. */
+  private final Map<Long, DataPathReport> recentDataPaths;
+
   private final Set<Long> pausedDiskIds = new HashSet<>();
 
   /** The homes of all replica sets that have a quorum; computed on first use. */
@@ -53,7 +57,12 @@ public final class ClusterHealth {
     }
   }
 
-  ClusterHealth(@Nullable Ring ring, MembershipView view, Survey survey) {
+  ClusterHealth(
+      @Nullable Ring ring,
+      MembershipView view,
+      Survey survey,
+      Map<Long, DataPathReport> recentDataPaths) {
+    this.recentDataPaths = recentDataPaths;
     this.ring = ring;
     this.view = view;
     this.survey = survey;
@@ -181,7 +190,24 @@ public final class ClusterHealth {
     return dataPath != null
         ? !dataPath.canReach(peer.diskId())
         : node.problems().contains(Problem.PEER_UNREACHABLE)
-            && peer.problems().contains(Problem.PEER_UNREACHABLE);
+            && peer.problems().contains(Problem.PEER_UNREACHABLE)
+            && !isLinkConfirmed(node, peer);
+  }
+
+  /** Returns whether at least one end has a recent report, and no such report names the other. */
+  private boolean isLinkConfirmed(NodeInfo first, NodeInfo second) {
+    DataPathReport firstPath = recentDataPaths.get(first.diskId());
+    DataPathReport secondPath = recentDataPaths.get(second.diskId());
+    return (firstPath != null || secondPath != null)
+        && (firstPath == null || firstPath.canReach(second.diskId()))
+        && (secondPath == null || secondPath.canReach(first.diskId()));
+  }
+
+  /** Returns whether a replica set has a quorum of voting homes, but no connected one. */
+  boolean hasDisconnectedQuorum() {
+    return view.getNodes().stream().anyMatch(it -> it.problems().contains(Problem.PEER_UNREACHABLE))
+        && listReplicaSets().stream()
+            .anyMatch(set -> set.isQuorum(findHomeMask(set, this::canVote)) && !isAvailable(set));
   }
 
   /** Without a report of its commits, any lag of a node may be that of its disk. */

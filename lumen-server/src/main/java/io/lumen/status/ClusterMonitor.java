@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.lumen.client.LumenException;
 import io.lumen.membership.ClusterTotals;
+import io.lumen.membership.DataPathReport;
 import io.lumen.membership.NodeInfo;
 import io.lumen.membership.NodeReport;
 import io.lumen.membership.NodeState;
@@ -15,7 +16,9 @@ import io.lumen.protocol.Partitions;
 import io.lumen.ring.ReplicaSet;
 import io.lumen.ring.Ring;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 
@@ -42,6 +45,9 @@ public final class ClusterMonitor {
 
   /** A survey that every node answered is evidence for this long: the status page's interval. */
   private static final long SURVEY_LIFETIME_NANOS = SECONDS.toNanos(1);
+
+  /** A survey's data path reports outlast the survey interval by this, until the next one ends. */
+  private static final long DATA_PATH_GRACE_NANOS = SECONDS.toNanos(3);
 
   private final StatusSource node;
   private final Scheduler scheduler;
@@ -78,8 +84,23 @@ public final class ClusterMonitor {
   }
 
   private boolean hasAnyQuorum() {
-    ClusterHealth health = createHealth(Survey.EMPTY);
+    ClusterHealth health = createHealth(Survey.EMPTY, createOwnDataPaths());
     return listOwnSets().stream().anyMatch(health::isAvailable);
+  }
+
+  private Map<Long, DataPathReport> createOwnDataPaths() {
+    return Map.of(node.getStore().getDiskId(), node.createDataPathReport());
+  }
+
+  private Map<Long, DataPathReport> collectRecentDataPaths() {
+    Map<Long, DataPathReport> dataPaths = new HashMap<>(createOwnDataPaths());
+    long surveyAgeNanos = scheduler.getNanos() - latestSurveyNanos;
+    if (surveyAgeNanos <= getSurveyIntervalNanos() + DATA_PATH_GRACE_NANOS) {
+      latestSurvey
+          .reportsByDiskId()
+          .forEach((diskId, report) -> dataPaths.computeIfAbsent(diskId, _ -> report.dataPath()));
+    }
+    return dataPaths;
   }
 
   private List<ReplicaSet> listOwnSets() {
@@ -135,6 +156,14 @@ public final class ClusterMonitor {
         });
   }
 
+  /** Returns the activities in the latest survey, and starts another if that one is outdated. */
+  public List<String> pollActivities() {
+    if (scheduler.getNanos() - latestSurveyNanos > SURVEY_LIFETIME_NANOS) {
+      surveyHealth(_ -> {});
+    }
+    return latestSurvey.reportsByDiskId().values().stream().map(NodeReport::activity).toList();
+  }
+
   public NodeReport createReport() {
     return reporter.createReport(getGossipedHealth());
   }
@@ -158,7 +187,12 @@ public final class ClusterMonitor {
   }
 
   private ClusterHealth createHealth(Survey survey) {
-    return new ClusterHealth(node.getDirectory().getRing(), node.getMembership().getView(), survey);
+    return createHealth(survey, collectRecentDataPaths());
+  }
+
+  private ClusterHealth createHealth(Survey survey, Map<Long, DataPathReport> recentDataPaths) {
+    return new ClusterHealth(
+        node.getDirectory().getRing(), node.getMembership().getView(), survey, recentDataPaths);
   }
 
   private void runTick() {
@@ -174,11 +208,19 @@ public final class ClusterMonitor {
     }
   }
 
+  private long getSurveyIntervalNanos() {
+    int nodeCount = node.getMembership().getView().getNodes().size();
+    return Math.max(minSurveyIntervalNanos, nodeCount * SURVEY_NANOS_PER_NODE);
+  }
+
   private boolean isSurveyDue() {
     List<NodeInfo> nodes = node.getMembership().getView().getNodes();
-    long intervalNanos = Math.max(minSurveyIntervalNanos, nodes.size() * SURVEY_NANOS_PER_NODE);
+    long intervalNanos = getSurveyIntervalNanos();
     // The event log needs to know when a node that this one found silent answers again.
-    if (!latestSurvey.unansweredDiskIds().isEmpty() || isIsolated()) {
+    // Gossip does not name the peer of a broken link, so only a survey shows which links work.
+    if (!latestSurvey.unansweredDiskIds().isEmpty()
+        || isIsolated()
+        || createHealth(Survey.EMPTY, Map.of()).hasDisconnectedQuorum()) {
       return scheduler.getNanos() - latestSurveyNanos >= intervalNanos;
     }
     long diskId = node.getStore().getDiskId();

@@ -21,6 +21,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -53,7 +54,11 @@ final class RecoveryHandler {
   private final CopyProgress progress;
   private final RandomGenerator random;
   private final Function<Ring, ClusterSnapshot> snapshotFactory;
+  private final Supplier<List<String>> activitySupplier;
   private @Nullable Confirmation confirmation;
+
+  /** The {@link BlockedRecovery} clause of the latest step, or an empty string. */
+  private String blockedClause = "";
 
   /** The recovery epoch that the latest step was waiting for, or 0. */
   private int awaitedEpoch;
@@ -70,7 +75,9 @@ final class RecoveryHandler {
       Proposer proposer,
       CopyProgress progress,
       RandomGenerator random,
-      Function<Ring, ClusterSnapshot> snapshotFactory) {
+      Function<Ring, ClusterSnapshot> snapshotFactory,
+      Supplier<List<String>> activitySupplier) {
+    this.activitySupplier = activitySupplier;
     this.context = context;
     this.links = links;
     this.learner = learner;
@@ -91,8 +98,8 @@ final class RecoveryHandler {
         .filter(it -> it.epoch() == abortEpoch && it.scope() != ChangeBackoff.Scope.REJOIN)
         .map(
             it ->
-                "the recovery was aborted, because %s; see the activity in the status of the receiving nodes, and run the command again"
-                    .formatted(it.cause()))
+                "the recovery was aborted, because %s%s; see the activity in the status of the receiving nodes, and run the command again"
+                    .formatted(it.cause(), blockedClause))
         .findFirst()
         .orElse("");
   }
@@ -100,6 +107,7 @@ final class RecoveryHandler {
   /** Takes a recovery one step further, and returns what it is waiting for. */
   String runStep(Ring ring) {
     awaitedEpoch = ring.getKind() == Ring.Kind.RECOVERY ? ring.getEpoch() : 0;
+    blockedClause = awaitedEpoch == 0 ? "" : BlockedRecovery.findClause(activitySupplier.get());
     ClusterSnapshot snapshot = snapshotFactory.apply(ring);
     if (!snapshot.getUnreachedNames().isEmpty()) {
       // Each may show that a member's disk is lost, and may hold records for the merge.
@@ -109,7 +117,9 @@ final class RecoveryHandler {
     if (!ring.isStable() && canChoose) {
       // The wait reason has the copy's step count, which the command takes for progress.
       String reason = new JointPlanner(ring, snapshot, progress).planEnd().waitReason();
-      return reason.isEmpty() ? "waiting for the ring change of epoch " + ring.getEpoch() : reason;
+      return reason.isEmpty()
+          ? "waiting for the ring change of epoch " + ring.getEpoch()
+          : reason + blockedClause;
     }
     Ring stable = ring.isStable() ? ring : RingChanges.abort(ring);
     int epoch = canChoose ? ring.getEpoch() + 1 : drawForcedEpoch(ring.getEpoch());

@@ -15,6 +15,7 @@ import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongPredicate;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -69,7 +70,8 @@ public final class RingChanger {
       RingLearner learner,
       RandomGenerator random,
       long evictionDelayNanos,
-      LongSupplier gossipedClusterIdSupplier) {
+      LongSupplier gossipedClusterIdSupplier,
+      Supplier<List<String>> activitySupplier) {
     this.context = context;
     this.links = links;
     this.learner = learner;
@@ -79,7 +81,14 @@ public final class RingChanger {
     copyChecks = new CopyCheckCache(context.scheduler, links);
     var recovery =
         new RecoveryHandler(
-            context, links, learner, proposer, progress, random, this::takeSnapshot);
+            context,
+            links,
+            learner,
+            proposer,
+            progress,
+            random,
+            this::takeSnapshot,
+            activitySupplier);
     operatorHandlers =
         new OperatorHandlers(
             context,

@@ -14,6 +14,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A recovery merges every live disk that holds records, whether or not it is a home. */
 class RecoverySourceTest extends RawRecordFixture {
@@ -142,6 +144,36 @@ class RecoverySourceTest extends RawRecordFixture {
         cluster.getNode(getRing().getReplicaSets().getLast().homes().getLast());
     deadNode.powerOff();
 
+    cluster.getOperator().recover();
+
+    assertWithinSeconds(40, cluster.getOperator()::isIdle);
+    assertAllMetersReadable();
+  }
+
+  @ParameterizedTest(name = "isAborted={0}")
+  @ValueSource(booleans = {false, true})
+  void recoveryNamesUnreachableMemberAndEndsOnceThatIsStopped(boolean isAborted) {
+    startCluster(9);
+    addMeters(60);
+    runForSeconds(1);
+    List<SimulatedNode> homes =
+        getRing().getReplicaSets().getFirst().homes().stream().map(cluster::getNode).toList();
+    homes.stream().limit(2).forEach(this::eraseAndRestart);
+    runForSeconds(10);
+    SimulatedNode survivor = homes.getLast();
+    SimulatedNode member = cluster.getNode(getRing().getReplicaSets().getLast().homes().getLast());
+    cluster.getNetwork().partition(List.of(member.getAddress()), List.of(survivor.getAddress()));
+    SimulatedNode seed = cluster.getNode(getRing().getReplicaSets().get(1).homes().getFirst());
+
+    String expectedPart = isAborted ? "was aborted" : "the recovery waits for";
+    String reply = "";
+    for (int second = 0; second < 90 && !reply.contains(expectedPart); second++) {
+      runForSeconds(1);
+      reply = runCommand(seed, FrameType.RECOVER, Frame.EMPTY_BODY).decodeText();
+    }
+    assertThat(reply).contains(expectedPart, "waits for " + member.getName() + ":", "stop it");
+
+    member.kill();
     cluster.getOperator().recover();
 
     assertWithinSeconds(40, cluster.getOperator()::isIdle);

@@ -57,6 +57,44 @@ class QuorumEvidenceTest {
   }
 
   @Test
+  void homeThatBothCoReplicasCannotReachLeavesThemReadyAndTheirPartitionsAvailable() {
+    var monitored = new MonitoredCluster(9, 0);
+    SimulatedNode unreachable = monitored.nodes.getFirst();
+    List<SimulatedNode> coReplicas = monitored.nodes.subList(1, 3);
+    monitored.cluster.getNetwork().restrictPartitionsToTcp();
+    monitored
+        .cluster
+        .getNetwork()
+        .partition(
+            List.of(unreachable.getAddress()),
+            coReplicas.stream().map(SimulatedNode::getAddress).toList());
+    monitored.runSeconds(35);
+
+    for (int second = 0; second < 30; second++) {
+      assertThat(coReplicas).as("second %d", second).allMatch(it -> it.getNode().isReady());
+      for (SimulatedNode node : monitored.nodes) {
+        assertThat(readMetric(node, "lumen_partitions"))
+            .as("%s in second %d", node, second)
+            .containsEntry("unavailable", 0.0);
+      }
+      monitored.runSeconds(1);
+    }
+    assertThat(monitored.checkStop(coReplicas.getFirst(), coReplicas.getLast())).isFalse();
+
+    monitored
+        .cluster
+        .getNetwork()
+        .partition(
+            List.of(coReplicas.getFirst().getAddress()),
+            List.of(coReplicas.getLast().getAddress()));
+    monitored.runSeconds(20);
+    assertThat(coReplicas).noneMatch(it -> it.getNode().isReady());
+    for (SimulatedNode node : monitored.nodes) {
+      assertThat(readMetric(node, "lumen_partitions").get("unavailable")).isPositive();
+    }
+  }
+
+  @Test
   void homeWithSlowCommitsCannotReplaceAStoppedOne() {
     var monitored = new MonitoredCluster(3, 1);
     SimulatedNode slow = monitored.nodes.getFirst();
