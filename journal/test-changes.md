@@ -393,3 +393,16 @@ middle of the spread, so the test measured the order of events:
 
 It now requires the same limit of the mean of these ten seeds, with the same workload. The replacement was chosen after these figures were known.
 The margin is still small, and 70% is still below the 90% that the other cases require.
+
+## The exits that the simulator accepts
+
+An independent reviewer (a model) found that `SimulatedNode.isExcludedByLaterRing` accepted too many exits. It never checked that the disk was replaced,
+and after a recovery it also accepted an empty disk, and one whose origin took part in the recovery.
+
+| Test | Change |
+|---|---|
+| `SimulatedNode` | Stricter. Each branch requires its own cause in the exit message. A missed recovery requires records, and an origin that is absent from the latest ring or joining. A replacement that the ring omits requires a member with the same name and another disk ID, and is off by default. |
+| `ReplacedDiskTest.diskStopsAlthoughRingOfFirstReleaseOmitsItsReplacement` | The only test that enables the replacement branch, with `allowUnrecordedReplacement`. Its assertions are unchanged. |
+
+Seeds 1 to 200 passed, and so did every test class of `simulation.cluster` but `SeedsTest`, whose run was stopped for time. No mutation was run to show
+that the stricter check rejects a wrong exit.

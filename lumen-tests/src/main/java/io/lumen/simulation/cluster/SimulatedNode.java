@@ -1,6 +1,7 @@
 package io.lumen.simulation.cluster;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.lumen.network.Address;
@@ -70,6 +71,7 @@ public final class SimulatedNode {
   private @Nullable List<Address> seeds;
   private int supportedFeatureLevel = Versions.CURRENT.supportedFeatureLevel();
   private boolean isRetired;
+  private boolean isUnrecordedReplacementAllowed;
   private long runSeed;
   private long connectionAttemptCount;
 
@@ -212,7 +214,7 @@ public final class SimulatedNode {
     Ring ring = getRing();
     boolean wasRemoved =
         (ring != null && (ring.wasRemoved(getDiskId()) || ring.wasReplaced(getDiskId())))
-            || (reason.contains("empty data directory") && isExcludedByLaterRing());
+            || isExcludedByLaterRing(reason);
     Invariant.LIVENESS.check(
         wasRemoved || reason.contains("Input/output error"), "%s stopped: %s", name, reason);
     isRetired |= wasRemoved;
@@ -220,14 +222,43 @@ public final class SimulatedNode {
     cluster.getSimulation().schedule(SUPERVISOR_DELAY_NANOS, this::start);
   }
 
-  /** Returns whether this disk has missed a recovery, or was replaced as by release 0.1.0. */
-  private boolean isExcludedByLaterRing() {
+  /** Returns whether the latest ring confirms the cause that {@code reason} gives for the exit. */
+  private boolean isExcludedByLaterRing(String reason) {
     Ring latest = cluster.getRings().getLatest();
-    Member member = latest.findMember(getDiskId());
-    return (member == null || member.isJoining())
-        && (latest.hasRecoveredSince(getContext().currentRing.getEpoch())
-            || (latest.getFormerMembers().isEmpty()
-                && getContext().currentRing.findSelf() != null));
+    return !isFullMember(latest, getDiskId())
+        && ((reason.contains("took no part in a recovery") && hasMissedRecovery(latest))
+            || (reason.contains("was replaced by another one") && isReplacedWithoutRecord(latest)));
+  }
+
+  /** Returns whether this disk has records whose origin took no part in a later recovery. */
+  private boolean hasMissedRecovery(Ring latest) {
+    Member origin = getContext().currentRing.findSelf();
+    if (origin == null) {
+      // A copied or damaged directory has the records of the member with its name.
+      origin = requireNonNullElse(getRing(), latest).findMember(name);
+    }
+    return getNode().getStore().getRecordCount() > 0
+        && latest.hasRecoveredSince(getContext().currentRing.getEpoch())
+        && (origin == null || !isFullMember(latest, origin.diskId()));
+  }
+
+  /** Returns whether another disk has this one's name in a ring without former members. */
+  private boolean isReplacedWithoutRecord(Ring latest) {
+    return isUnrecordedReplacementAllowed
+        && latest.getFormerMembers().isEmpty()
+        && getContext().currentRing.findSelf() != null
+        && latest.getMembers().stream()
+            .anyMatch(it -> it.name().equals(name) && it.diskId() != getDiskId());
+  }
+
+  private static boolean isFullMember(Ring ring, long diskId) {
+    Member member = ring.findMember(diskId);
+    return member != null && !member.isJoining();
+  }
+
+  /** Allows an exit after a replacement that the ring omits, as a ring of release 0.1.0 does. */
+  void allowUnrecordedReplacement() {
+    isUnrecordedReplacementAllowed = true;
   }
 
   /** Ends the process as SIGKILL does, which keeps its unsynced writes. */

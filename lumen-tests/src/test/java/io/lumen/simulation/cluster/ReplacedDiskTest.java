@@ -71,6 +71,7 @@ class ReplacedDiskTest {
         "the successor adopts the ring", () -> successor.getRing().getFormerMembers().isEmpty());
     successor.kill();
 
+    replaced.allowUnrecordedReplacement();
     replaced.start();
     cluster.getSimulation().runFor(SECONDS.toNanos(40));
     successor.start();
