@@ -8,8 +8,10 @@ base64 as text. (4) An export sorted together with its header was called truncat
 above a header are skipped as titles.
 
 **Fix.** (1) In a file with receive times, a row without one is a new write. (2) It is refused as ambiguous. (3) A last row with
-an empty `value_encoding` needs its line end. (4) The refusal is right, because a pipe cannot be read before its header; the
-message and the manual now say that the header stays first.
+an empty `value_encoding` needs its line end. (4) The manual's promise
+was narrowed, as the tester proposed, to sorting below the header, because a pipe cannot be read before its header. An independent reviewer
+(a model) saw that a sorted spreadsheet export, which has no totals, would lose the rows above its header. Such rows are now refused by name
+(`ExportIntegrityTest.rejectsARowThatASortHasPutAboveTheHeader`, which failed before).
 
 **Test.** `VersionCellsTest.rowAddedToASpreadsheetExportIsANewWrite`, `TimeFormatTest` and
 `ExportIntegrityTest.acceptsAnUnmarkedExportUnlessItEndsInsideAValue`. They failed on 0beeb8a, and pass now. The tester's script

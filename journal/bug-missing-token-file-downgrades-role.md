@@ -5,7 +5,7 @@
 
 **Cause.** Each connection took the most privileged file that existed.
 
-**Fix.** The role never falls, so a missing file leaves its last content in use, as documented.
+**Fix.** The role falls only [after a rejection](bug-client-keeps-deleted-admin-token.md), so a missing file leaves its last content in use, as documented.
 
 **Test.** `ClientCredentialsIT.keepsItsRoleWhileItsTokenFileIsMissing`. It failed on 0beeb8a, and passes now. The tester's script
 and its control each exited 0 in 3 of 3 runs.

@@ -6,7 +6,7 @@
 **Cause.** The import wrote a reset marker for every row with a generation, on the assumption that a cluster's generations never
 fall.
 
-**Fix.** `RestorePlan` reads those keys first. A row keeps its generation only over nothing, a reset marker, or a version that was
+**Fix.** `RestorePlan` reads those keys first. A row keeps its generation only over nothing, or a version that was
 received earlier. Otherwise it is written in generation 0, where only its sequence counts, and a `reset` row is superseded. The
 same holds for a row with the stored generation and a higher sequence, which would undo a later reset. Simply counting such a row
 as superseded was rejected: it would lose a higher sequence to an older reading that a Kafka rewind has stored.

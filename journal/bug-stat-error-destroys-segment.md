@@ -6,8 +6,7 @@ replace the segment with an empty file: 1,000 of 1,000 keys were lost.
 **Cause.** `FileDisk.listFiles` filtered with `Files::isRegularFile`, which returns false on any error. The invariant that was
 broken: a file counts as missing only if the directory has no such entry.
 
-**Fix.** The listing reads the attributes, and any error stops the start before a file is changed. It skips `*.tmp`, which can
-vanish while a running node lists. A fingerprint in the inode-generation form is accepted too, so one failed `statx` does not make
+**Fix.** The listing reads the attributes, and any error stops the start before a file is changed. It reads [only the store's own files](bug-foreign-file-stops-node.md). A fingerprint in the inode-generation form is accepted too, so one failed `statx` does not make
 the directory look like a copy later.
 
 **Places checked.** Every `Files.exists`, `isDirectory` and `isRegularFile` of the product. `createDirectory` fails in the next

@@ -1,0 +1,19 @@
+# What the correctness fixes cost on the hot path
+
+    RAM_DISK_GIB=16 lumen-experiments/scripts/with_ram_disk lumen-experiments/scripts/measure_one_machine steady:27000 heavy:1000000
+
+Three nodes with TLS on an otherwise idle 32-core AMD EPYC virtual machine, with the log in memory. Commits 0beeb8a and e883e90 alternated, three runs
+each. No request failed. The cases are short (5 and 12 s after the warm-up), and measure all fixes together, in a stable ring with no reset.
+
+| Case | Figure | 0beeb8a | e883e90 |
+|---|---|---|---|
+| 27,000 writes/s | Writes per server CPU-second, thousands | 27.2, 35.8, 34.1 | 24.2, 31.8, 25.7 |
+| | Write p50, ms | 1.74, 1.59, 1.50 | 1.63, 1.84, 1.46 |
+| | Write p99, ms | 5.57, 4.19, 4.01 | 4.45, 4.93, 3.89 |
+| 1 M writes/s | Writes per server CPU-second, thousands | 512, 640, 631 | 557, 610, 620 |
+| | Write p50, ms | 6.43, 6.37, 6.43 | 6.82, 6.53, 6.46 |
+| | Write p99, ms | 10.2, 9.9, 10.1 | 11.1, 10.1, 10.1 |
+| | Share that the third replica received | 0.998, 1, 1 | 0.983, 1, 1 |
+
+At the low rate, each pair of runs needed 12 to 33% more server CPU. The stat after each commit is a suspect, but no fix was measured by itself. At the
+high rate the difference is within the spread. The runs ended before the first keyed repair round.
