@@ -13,8 +13,8 @@ import java.util.List;
  *
  * <p>A cluster keeps sending to the address of a dead member, which a node of another cluster may
  * have inherited. So the ID must come from a seed, or from a node that was met before. Only a node
- * that is a seed itself accepts any sender, once the other seeds have had time to answer: its
- * cluster may have no other way to reach it.
+ * that is a seed itself accepts any sender, if no other seed has answered in time: its cluster may
+ * have no other way to reach it. Seeds that answer without an ID may be forming a new cluster.
  */
 final class ClusterSelector {
   private static final long SEED_TIMEOUT_NANOS = SECONDS.toNanos(3);
@@ -26,6 +26,7 @@ final class ClusterSelector {
   private boolean isSeed;
   private long startNanos;
   private boolean hasStarted;
+  private boolean hasSeedAnswered;
   private volatile long gossipedClusterId;
 
   ClusterSelector(Scheduler scheduler, NodeTable table, Address address, List<Address> seeds) {
@@ -47,15 +48,30 @@ final class ClusterSelector {
     isSeed = true;
   }
 
+  /** Call it for each admitted datagram of another node. */
+  void onPeerDatagram(Datagram datagram) {
+    hasSeedAnswered = hasSeedAnswered || isFromSeed(datagram);
+  }
+
   /** Returns whether to adopt the datagram's cluster ID, which is not 0. */
   boolean admitClusterId(Datagram datagram) {
     gossipedClusterId = datagram.clusterId();
-    // A seed that is given by another name or address is recognized by its answer.
-    return seeds.contains(datagram.sender().address())
-        || (datagram.message() instanceof Update update && update.origin() == Origin.SYNC)
+    return isFromSeed(datagram)
         || table.find(datagram.sender().diskId()) != null
         || !hasOtherSeeds
-        || (isSeed && hasStarted && scheduler.getNanos() - startNanos >= SEED_TIMEOUT_NANOS);
+        || (isSeed && haveSeedsTimedOut());
+  }
+
+  /** A seed that is given by another name or address is recognized by its answer. */
+  private boolean isFromSeed(Datagram datagram) {
+    return seeds.contains(datagram.sender().address())
+        || (datagram.message() instanceof Update update && update.origin() == Origin.SYNC);
+  }
+
+  private boolean haveSeedsTimedOut() {
+    return hasStarted
+        && !hasSeedAnswered
+        && scheduler.getNanos() - startNanos >= SEED_TIMEOUT_NANOS;
   }
 
   /** Returns the latest ID that was offered, whether or not it was adopted, or 0. Thread-safe. */

@@ -146,6 +146,7 @@ public final class Membership {
       clusterSelector.onOwnDatagram();
       return null;
     }
+    clusterSelector.onPeerDatagram(datagram);
     return handleDatagram(datagram);
   }
 

@@ -145,10 +145,13 @@ public final class CatchUp {
     return node != null && node.voting() && node.state() != NodeState.DOWN;
   }
 
-  /** An unverified node may reach no home at all, and must not keep the other two from voting. */
+  /**
+   * A home that is unverified or cannot vote may still hold the only copy of a saved write. One
+   * without an address is a placeholder for a member that gossip has not shown.
+   */
   private boolean isLiveWitness(Member home) {
     NodeInfo node = context.directory.getView().find(home.diskId());
-    return node != null && node.report().isVerified() && node.state() != NodeState.DOWN;
+    return node != null && node.hasAddress() && node.state() != NodeState.DOWN;
   }
 
   /** Continues every task that can; call it when a link has been established. */

@@ -82,6 +82,25 @@ class ClusterIdentityTest extends RingChangeFixture {
     assertWithinSeconds(30, () -> node.getRing() != null);
   }
 
+  @Test
+  void seedAtAddressOfDeadMemberStaysWithSeedsThatHaveNoRing() {
+    startCluster(3);
+    SimulatedNode otherSeed = cluster.addNode(getNode(0).getRack());
+    List<Address> seeds = List.of(otherSeed.getAddress(), getNode(2).getAddress());
+    otherSeed.setSeeds(seeds);
+    SimulatedNode node = startAtAddressOfDeadMember(seeds);
+    otherSeed.start();
+
+    runForSeconds(60);
+
+    assertThat(List.of(node, otherSeed)).allMatch(it -> it.getRing() == null);
+
+    node.kill();
+    node.setSeeds(List.of(getNode(0).getAddress()));
+    node.start();
+    assertWithinSeconds(30, () -> node.getRing() != null);
+  }
+
   private SimulatedNode startAtAddressOfDeadMember(List<Address> seeds) {
     getNode(2).retire();
     runForSeconds(10);

@@ -33,13 +33,7 @@ class UnreachableWitnessTest extends RingChangeFixture {
   @ValueSource(booleans = {true, false})
   void rolledBackNodeDoesNotVoteUntilItReachesWitness(boolean isCommitWitnessed) {
     long diskId = restartedNode.getDiskId();
-    cluster.getNetwork().partition(List.of(thirdHome.getAddress()), cluster.getAddresses());
-    SimulatedDisk.Snapshot snapshot = restartedNode.getDisk().takeSnapshot();
-    assertAllMetersWritable();
-    runForSeconds(isCommitWitnessed ? 1 : 0);
-    cluster.getDurability().loseDisk(restartedNode, disk -> disk.restore(snapshot));
-    thirdHome.getProcess().resetConnections();
-    cluster.getNetwork().heal();
+    rollBackWritesThatThirdHomeMissed(isCommitWitnessed);
     breakLinkAndStart();
 
     assertThat(cluster.pollUntil(restartedNode::isVoting, SECONDS.toNanos(60))).isFalse();
@@ -51,6 +45,27 @@ class UnreachableWitnessTest extends RingChangeFixture {
     cluster.getNetwork().heal();
     cluster.waitUntilStable();
     assertThat(restartedNode.getDiskId() != diskId).isEqualTo(isCommitWitnessed);
+    assertAllMetersReadable();
+  }
+
+  /** A restarted witness stays unverified, because it completes no handshake. */
+  @ParameterizedTest(name = "isWitnessRestarted={0}")
+  @ValueSource(booleans = {true, false})
+  void rolledBackNodeWaitsForWitnessWithBlockedTcp(boolean isWitnessRestarted) {
+    rollBackWritesThatThirdHomeMissed(true);
+    cluster.getNetwork().restrictPartitionsToTcp();
+    cluster.getNetwork().partition(List.of(witness.getAddress()), cluster.getAddresses());
+    if (isWitnessRestarted) {
+      witness.kill();
+      witness.start();
+    }
+    runForSeconds(20);
+    restartedNode.start();
+
+    assertThat(cluster.pollUntil(restartedNode::isVoting, SECONDS.toNanos(60))).isFalse();
+
+    cluster.getNetwork().heal();
+    cluster.waitUntilStable();
     assertAllMetersReadable();
   }
 
@@ -79,6 +94,16 @@ class UnreachableWitnessTest extends RingChangeFixture {
 
     assertWithinSeconds(20, restartedNode::isVoting);
     assertAllMetersWritable();
+  }
+
+  private void rollBackWritesThatThirdHomeMissed(boolean isCommitWitnessed) {
+    cluster.getNetwork().partition(List.of(thirdHome.getAddress()), cluster.getAddresses());
+    SimulatedDisk.Snapshot snapshot = restartedNode.getDisk().takeSnapshot();
+    assertAllMetersWritable();
+    runForSeconds(isCommitWitnessed ? 1 : 0);
+    cluster.getDurability().loseDisk(restartedNode, disk -> disk.restore(snapshot));
+    thirdHome.getProcess().resetConnections();
+    cluster.getNetwork().heal();
   }
 
   private void breakLinkAndStart() {
