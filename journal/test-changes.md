@@ -427,3 +427,5 @@ It has not seen the responses, nor the two changes above.
 | The independent check's `delete_key` | For an absent key it returns `SAVED` without sending a delete. | Open; the check has not been run since. |
 | `RecoveryScenario` | Every thirtieth seed runs a harder scenario instead of the old one. | Recorded here |
 | `LifeCycleLoad`, `JointEpochFaults`, `Workload`, `Meter`, `Meters`, `StoreContent`, `DurabilityChecker`, `ReplicaChecker`, `Mutation` | Stricter, and existing seeds get other schedules. | Recorded here |
+
+`LifeCycleMutationTest` pairs `RESTAMP_EVERY_WRITE` with `restoreDoesNotUndoALaterResetOfAKeyWithNoReading(0)`, to which e264632 moved the assertions that detect it. It is as strict.

@@ -31,7 +31,7 @@ class LifeCycleMutationTest {
                     .delayedDeleteOfTheCurrentReadingDoesNotEnterTheNextGeneration()),
         pairWith(
             Mutation.RESTAMP_EVERY_WRITE,
-            () -> new LifeCycleTest().restoredVersionKeepsItsGenerationAndReceiveTime()),
+            () -> new LifeCycleTest().restoreDoesNotUndoALaterResetOfAKeyWithNoReading(0)),
         pairWith(
             Mutation.NO_READ_WRITE_BACK,
             () -> new LifeCycleTest().secondResetOutranksAWriteThatMetTheMarkerOfTheFirst()),
