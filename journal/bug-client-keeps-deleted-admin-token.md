@@ -7,5 +7,7 @@
 
 **Fix.** After the nodes have rejected a token, the next connection takes the best file that exists.
 
-**Test.** `ClientCredentialsIT.takesALowerRoleOnceItsDeletedTokenIsRevoked`. It failed before the change, and passes now. The
-tester's script and its control each exited 0 in 3 of 3 runs.
+**Test.** `ClientCredentialsIT.takesALowerRoleOnceItsDeletedTokenIsRevoked`. It failed before the change, and passes now.
+
+**Not confirmed on processes.** This file first claimed 3 of 3 passes of the tester's script, before those runs had ended. Their
+results and the script were lost unread.

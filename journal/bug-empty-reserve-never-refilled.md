@@ -7,5 +7,7 @@ had been free in between.
 
 **Fix.** It checks the size.
 
-**Test.** `FileDiskTest.refillsAReserveThatAFullDiskLeftEmpty`. It failed before the change, and passes now. The tester's script
-and its control each exited 0 in 3 of 3 runs.
+**Test.** `FileDiskTest.refillsAReserveThatAFullDiskLeftEmpty`. It failed before the change, and passes now.
+
+**Not confirmed on processes.** This file first claimed 3 of 3 passes of the tester's script, before those runs had ended. Their
+results and the script were lost unread.

@@ -10,7 +10,9 @@ that row to generation 1.
 
 **Cost.** A file with many rows for each key is written one batch at a time.
 
-**Test.** `ImporterTest.neverWritesOneKeyInTwoBatchesAtOnce`. It failed before the change, and passes now. The tester's script and
-its control each exited 0 in 3 of 3 runs.
+**Test.** `ImporterTest.neverWritesOneKeyInTwoBatchesAtOnce`. It failed before the change, and passes now.
+
+**Not confirmed on processes.** This file first claimed 3 of 3 passes of the tester's script, before those runs had ended. Their
+results and the script were lost unread.
 
 **Remains.** By reading: a second import, or a write that timed out, can still cancel the reset with an old reading.

@@ -9,6 +9,9 @@ also kept generations in other clusters, which exposed the race there.
 **Fix.** The seal, which had been written meanwhile, binds the reset to the version that was read. A newer write cancels it, and
 the row is planned again.
 
-**Test.** `ResetSealTest` covers restores. The tester's script and its control each exited 0 in 3 of 3 runs.
+**Test.** `ResetSealTest` covers restores.
+
+**Not confirmed on processes.** This file first claimed 3 of 3 passes of the tester's script, before those runs had ended. Their
+results and the script were lost unread.
 
 **Remains.** Below feature level 3 there is no seal, so the race stays until an upgrade is complete.

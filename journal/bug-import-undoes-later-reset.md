@@ -7,5 +7,7 @@ restored the old meter's reading, and blocked the new meter. 0.2.0 did not have 
 
 **Fix.** A marker counts as that only if it is not later than the row. A restore's marker has its row's time.
 
-**Test.** `LifeCycleTest.restoreDoesNotUndoALaterResetOfAKeyWithNoReading`. It failed before the change, and passes now. The
-tester's script and its control each exited 0 in 3 of 3 runs.
+**Test.** `LifeCycleTest.restoreDoesNotUndoALaterResetOfAKeyWithNoReading`. It failed before the change, and passes now.
+
+**Not confirmed on processes.** This file first claimed 3 of 3 passes of the tester's script, before those runs had ended. Their
+results and the script were lost unread.
