@@ -202,7 +202,10 @@ public final class Membership {
     return peer == null ? 0 : peer.getWitnessedCommit(runId);
   }
 
-  /** Returns the highest durable commit in a direct datagram from any run but that one, or 0. */
+  /**
+   * Returns the highest durable commit in a direct datagram from any run but that one, or 0. A run
+   * that appeared after that one had voted counts only once it has voted too.
+   */
   public long getHighestCommitOfOtherRuns(long diskId, long runId) {
     Peer peer = table.find(diskId);
     return peer == null ? 0 : peer.getHighestCommitOfOtherRuns(runId);
@@ -324,7 +327,7 @@ public final class Membership {
   private Peer handleDatagram(Datagram datagram) {
     NodeRecord record = datagram.sender();
     Peer sender = merger.mergeSender(record);
-    sender.witnessCommit(record.runId(), datagram.durableCommit());
+    sender.witnessCommit(record, datagram.durableCommit());
     detector.onDatagram(sender, record.address());
     switch (datagram.message()) {
       case Heartbeat heartbeat -> {

@@ -120,6 +120,7 @@ final class NodeTable {
         changeTopology();
       }
     }
+    peer.witnessVote(record);
     toggleDigest(record);
     if (record.isDown()) {
       downPeers.add(peer);

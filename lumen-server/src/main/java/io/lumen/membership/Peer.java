@@ -11,9 +11,24 @@ final class Peer {
   /** This node's own assessment, which overrides any gossiped state except DOWN and SLOW. */
   record Assessment(NodeState state, String evidence, boolean isSilent) {}
 
-  private record WitnessedCommit(long runId, long commit) {}
+  /**
+   * The highest commit of one run.
+   *
+   * @param exemptRunId the last run that voted before this one was heard, or 0 once this one has
+   *     voted. If that run is still running, this one is a copy of its disk that has acknowledged
+   *     nothing.
+   */
+  private record WitnessedCommit(long runId, long commit, long exemptRunId) {
+    long getEvidenceAgainst(long otherRunId) {
+      return otherRunId == runId || otherRunId == exemptRunId ? 0 : commit;
+    }
 
-  private static final WitnessedCommit NO_COMMIT = new WitnessedCommit(0, 0);
+    WitnessedCommit withVoteOf(long votingRunId) {
+      return votingRunId == runId ? new WitnessedCommit(runId, commit, 0) : this;
+    }
+  }
+
+  private static final WitnessedCommit NO_COMMIT = new WitnessedCommit(0, 0, 0);
 
   NodeRecord record;
   @Nullable Assessment assessment;
@@ -31,28 +46,42 @@ final class Peer {
   /** Of the other runs, the one with the highest commit. */
   private WitnessedCommit otherRun = NO_COMMIT;
 
+  private long lastVotingRunId;
+
   Peer(NodeRecord record) {
     this.record = record;
   }
 
-  synchronized void witnessCommit(long runId, long commit) {
-    WitnessedCommit highest =
-        new WitnessedCommit(runId, Math.max(commit, getWitnessedCommit(runId)));
+  synchronized void witnessVote(NodeRecord reported) {
+    if (reported.voting()) {
+      lastVotingRunId = reported.runId();
+      latestRun = latestRun.withVoteOf(lastVotingRunId);
+      otherRun = otherRun.withVoteOf(lastVotingRunId);
+    }
+  }
+
+  synchronized void witnessCommit(NodeRecord sender, long commit) {
+    long runId = sender.runId();
+    WitnessedCommit known = findRun(runId);
     if (latestRun.runId() != runId
         && (otherRun.runId() == runId || latestRun.commit() >= otherRun.commit())) {
       otherRun = latestRun;
     }
-    latestRun = highest;
+    latestRun =
+        new WitnessedCommit(
+            runId, Math.max(commit, known.commit()), sender.voting() ? 0 : known.exemptRunId());
   }
 
   synchronized long getWitnessedCommit(long runId) {
-    WitnessedCommit candidate = latestRun.runId() == runId ? latestRun : otherRun;
-    return candidate.runId() == runId ? candidate.commit() : 0;
+    return findRun(runId).commit();
   }
 
   synchronized long getHighestCommitOfOtherRuns(long runId) {
-    return Math.max(
-        latestRun.runId() == runId ? 0 : latestRun.commit(),
-        otherRun.runId() == runId ? 0 : otherRun.commit());
+    return Math.max(latestRun.getEvidenceAgainst(runId), otherRun.getEvidenceAgainst(runId));
+  }
+
+  private WitnessedCommit findRun(long runId) {
+    WitnessedCommit candidate = latestRun.runId() == runId ? latestRun : otherRun;
+    return candidate.runId() == runId ? candidate : new WitnessedCommit(runId, 0, lastVotingRunId);
   }
 }
