@@ -10,6 +10,6 @@
 
 **Tests.** `OperatorReplyTest.removesJoinerThatDiedDuringItsCopy`.
 
-**Not covered.** Gossip forgets a node outside the ring after 60 s of `DOWN`. Its disk ID is then unknown, and the old behaviour remains; the manual says so.
+**Not covered.** Gossip forgets a node outside the ring after 60 s of `DOWN`. That case has [a fix of its own](bug-forgotten-joiner-not-removed.md).
 
 **On processes.** The tester's script and its control exited with 0, once each.

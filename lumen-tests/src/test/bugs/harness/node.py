@@ -63,10 +63,6 @@ class Node:
     def is_running(self):
         return self.process is not None and self.process.poll() is None
 
-    def destroy_disk(self):
-        self.kill()
-        shutil.rmtree(self.data_directory)
-
     def list_segments(self):
         return sorted(self.data_directory.glob("segment-*"))
 
@@ -135,9 +131,6 @@ class Node:
         """Returns the first sample of the metric, or None. The name may include the labels."""
         lines = self.send_request("GET", "/metrics")[1].splitlines()
         return next((int(float(line.split()[-1])) for line in lines if line.startswith((name + " ", name + "{"))), None)
-
-    def is_listening(self):
-        return self.send_request("GET", "/health/live")[0] == 200
 
     def is_ready(self):
         return self.send_request("GET", "/health/ready")[0] == 200

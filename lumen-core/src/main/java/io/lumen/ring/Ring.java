@@ -46,6 +46,7 @@ public final class Ring {
   private final Kind kind;
   private final RingMetadata metadata;
   private final List<Member> members;
+  private final List<Member> formerMembers;
   private final List<Arc> arcs;
   private final Map<Long, Member> membersByDiskId = new HashMap<>();
   private final List<ReplicaSet> replicaSets = new ArrayList<>();
@@ -64,6 +65,7 @@ public final class Ring {
     this.kind = kind;
     this.metadata = metadata;
     this.members = List.copyOf(members);
+    formerMembers = metadata.formerMembers().stream().filter(it -> !it.isJoining()).toList();
     this.arcs = List.copyOf(arcs);
     members.forEach(member -> membersByDiskId.put(member.diskId(), member));
     Map<List<List<Integer>>, List<Arc>> arcsByHomes = new LinkedHashMap<>();
@@ -162,7 +164,12 @@ public final class Ring {
 
   /** Returns the members that have left, each with the transition that took it out. */
   public List<Member> getFormerMembers() {
-    return metadata.formerMembers();
+    return formerMembers;
+  }
+
+  /** Returns the disks that became DOWN before they had joined, and may still return and join. */
+  public List<Member> getAbsentJoiners() {
+    return metadata.formerMembers().stream().filter(Member::isJoining).toList();
   }
 
   public List<ChangeBackoff> getBackoffs() {

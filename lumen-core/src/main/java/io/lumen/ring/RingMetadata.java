@@ -6,7 +6,8 @@ import java.util.List;
  * What a ring passes on to its next epoch, beside members and homes.
  *
  * @param featureLevel the level up to which stored and wire features may be used; it never falls
- * @param formerMembers the members that have left, each with the transition that took it out
+ * @param formerMembers the members that have left, each with the transition that took it out; also
+ *     the absent joiners, as JOINING
  * @param backoffs at most one for each disk and scope
  * @param maintenanceWindows at most one for each name
  * @param forcedEpochs those that the ring descends from, its own included, in ascending order; also

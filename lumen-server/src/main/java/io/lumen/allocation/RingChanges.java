@@ -140,7 +140,9 @@ public final class RingChanges {
     metadata.formerMembers.removeIf(member -> diskIds.contains(member.diskId()));
     metadata.formerMembers.replaceAll(
         member ->
-            member.transition() != Transition.REMOVING && names.contains(member.name())
+            member.transition() != Transition.REMOVING
+                    && !member.isJoining()
+                    && names.contains(member.name())
                 ? member.withTransition(Transition.REPLACED)
                 : member);
     if (joint.getKind() == Ring.Kind.RECOVERY) {
@@ -186,6 +188,19 @@ public final class RingChanges {
       metadata.formerMembers.removeIf(former -> former.diskId() == node.diskId());
       metadata.formerMembers.add(node.withTransition(Transition.REMOVING));
     }
+    return buildStableRing(stable, stable.getMembers(), metadata, false);
+  }
+
+  /**
+   * Returns the next epoch, in which {@code joiners} replace the absent joiners of the same names.
+   * Nothing moves.
+   */
+  public static Ring recordAbsentJoiners(Ring stable, List<Member> joiners) {
+    Set<String> names = joiners.stream().map(Member::name).collect(Collectors.toSet());
+    var metadata = new MetadataBuilder(stable);
+    metadata.formerMembers.removeIf(it -> it.isJoining() && names.contains(it.name()));
+    // A full history drops its first entries, and those of former members matter more.
+    joiners.forEach(it -> metadata.formerMembers.addFirst(it.withTransition(Transition.JOINING)));
     return buildStableRing(stable, stable.getMembers(), metadata, false);
   }
 

@@ -14,8 +14,8 @@ import java.util.random.RandomGenerator;
 /**
  * Pulls the records that rumors missed, and the whole table after a start.
  *
- * <p>Every heartbeat carries a digest of the sender's table. While digests agree and the seeds are
- * live, this class sends nothing.
+ * <p>Every heartbeat carries a digest of the sender's table. While digests agree and the seeds and
+ * ring members are live, this class sends nothing.
  */
 final class AntiEntropy {
   /** Bounds an answer to about 500 records, a third of the default UDP receive buffer. */
@@ -27,13 +27,15 @@ final class AntiEntropy {
   private static final int MAX_SEEDS_PER_TICK = 3;
 
   private final NodeTable table;
+  private final LocalNode localNode;
   private final Outbox outbox;
   private final RandomGenerator random;
   private final Set<Address> seeds = new LinkedHashSet<>();
   private final Set<Address> divergentAddresses = new LinkedHashSet<>();
 
-  AntiEntropy(NodeTable table, Outbox outbox, RandomGenerator random) {
+  AntiEntropy(NodeTable table, LocalNode localNode, Outbox outbox, RandomGenerator random) {
     this.table = table;
+    this.localNode = localNode;
     this.outbox = outbox;
     this.random = random;
   }
@@ -52,16 +54,29 @@ final class AntiEntropy {
     List<Address> targets =
         new ArrayList<>(RandomSample.select(List.copyOf(divergentAddresses), 1, random));
     divergentAddresses.clear();
-    List<Peer> livePeers = table.getLivePeers();
-    if (random.nextInt(livePeers.size() + 1) < SEED_CALLER_COUNT) {
-      // A seed that is not a live node may be the only way to another part of the cluster.
-      Set<Address> missingSeeds = new LinkedHashSet<>(seeds);
-      livePeers.forEach(peer -> missingSeeds.remove(peer.record.address()));
-      targets.addAll(RandomSample.select(List.copyOf(missingSeeds), MAX_SEEDS_PER_TICK, random));
+    if (random.nextInt(table.getLivePeers().size() + 1) < SEED_CALLER_COUNT) {
+      // A seed or a member that is not live may be the only way to another part of the cluster.
+      targets.addAll(selectMissingAddresses(seeds, MAX_SEEDS_PER_TICK));
+      targets.addAll(selectMissingAddresses(findDownMemberAddresses(), 1));
     }
     if (!targets.isEmpty()) {
       outbox.send(targets, new SyncRequest(table.getBucketDigests()));
     }
+  }
+
+  private List<Address> findDownMemberAddresses() {
+    return table.getDownPeers().stream()
+        .map(peer -> peer.record)
+        .filter(record -> !record.isPlaceholder() && localNode.isRingMember(record.diskId()))
+        .map(NodeRecord::address)
+        .toList();
+  }
+
+  /** Returns a random sample of those {@code addresses} that no live node has. */
+  private List<Address> selectMissingAddresses(Collection<Address> addresses, int maxCount) {
+    Set<Address> missing = new LinkedHashSet<>(addresses);
+    table.getLivePeers().forEach(peer -> missing.remove(peer.record.address()));
+    return RandomSample.select(List.copyOf(missing), maxCount, random);
   }
 
   void onSyncRequest(Address sender, SyncRequest request) {

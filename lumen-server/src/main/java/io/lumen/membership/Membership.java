@@ -60,6 +60,7 @@ public final class Membership {
   private final RateLimiter versionLogLimiter;
   private final AtomicLong receivedByteCount = new AtomicLong();
   private int highestNotifiedEpoch;
+  private long retentionEndNanos;
 
   /**
    * Creates the membership of one node, which sends nothing until it is started.
@@ -83,12 +84,13 @@ public final class Membership {
     this.config = config;
     this.scheduler = heartbeatLoop;
     this.listener = listener;
+    retentionEndNanos = scheduler.getNanos();
     clock = new ObserverClock(config, scheduler);
     localNode = new LocalNode(config, health, name, rack, address, initial);
     table = new NodeTable(scheduler, listener);
     clusterSelector = new ClusterSelector(scheduler, table, address, seeds);
     outbox = new Outbox(localNode, sender);
-    antiEntropy = new AntiEntropy(table, outbox, random);
+    antiEntropy = new AntiEntropy(table, localNode, outbox, random);
     antiEntropy.addSeeds(seeds);
     surveyor = new Surveyor(config, scheduler, table, localNode, outbox, listener);
     detector =
@@ -263,11 +265,23 @@ public final class Membership {
     if (!localNode.getRecord().equals(previous)) {
       merger.publishLocalRecord();
     }
-    table.forgetDownPeers(
-        scheduler.getNanos() - config.forgetAfterNanos(),
-        peer -> !localNode.isRingMember(peer.record.diskId()) && !isLocal(peer));
+    forgetDownNonMembers();
     detector.onTick(load);
     antiEntropy.onTick();
+  }
+
+  /** Only a stable ring can record an absent joiner, so the proposers get time after a change. */
+  private void forgetDownNonMembers() {
+    long nowNanos = scheduler.getNanos();
+    Ring ring = localNode.getState().ring();
+    if (ring != null && !ring.isStable()) {
+      retentionEndNanos = nowNanos + config.forgetAfterNanos() / 2;
+    }
+    if (nowNanos - retentionEndNanos >= 0) {
+      table.forgetDownPeers(
+          nowNanos - config.forgetAfterNanos(),
+          peer -> !localNode.isRingMember(peer.record.diskId()) && !isLocal(peer));
+    }
   }
 
   private boolean admitVersions(Address source, ByteBuffer buffer) {

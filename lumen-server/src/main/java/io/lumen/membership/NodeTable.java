@@ -82,6 +82,10 @@ final class NodeTable {
     return livePeers;
   }
 
+  Set<Peer> getDownPeers() {
+    return downPeers;
+  }
+
   MembershipView getView() {
     return view;
   }

@@ -111,7 +111,8 @@ final class NodeLifecycle {
             context.runId,
             context.currentRing.getRing(),
             phase == NodePhase.SERVING,
-            catchUp.getCopiedEpoch(),
+            // No ring change may become final onto a node that is about to exit.
+            phase == NodePhase.STOPPING ? 0 : catchUp.getCopiedEpoch(),
             report);
     if (!state.equals(publishedState)) {
       publishedState = state;

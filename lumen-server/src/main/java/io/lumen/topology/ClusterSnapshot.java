@@ -91,16 +91,30 @@ final class ClusterSnapshot {
 
   /** Returns the disks of this name outside the ring that could still join it, also DOWN ones. */
   List<Member> findNonMembers(String name) {
-    Stream<Member> waiting =
-        view.getNodes().stream()
-            .filter(node -> ring.findMember(node.diskId()) == null)
-            .map(node -> new Member(node.name(), node.rack(), node.diskId()));
-    return Stream.concat(ring.getFormerMembers().stream(), waiting)
+    return Stream.concat(ring.getMetadata().formerMembers().stream(), streamGossipedNonMembers())
         .filter(it -> it.name().equals(name))
         .filter(it -> !ring.wasRemoved(it.diskId()) && !ring.wasReplaced(it.diskId()))
         .map(it -> it.withTransition(Transition.NONE))
         .distinct()
         .toList();
+  }
+
+  /** Returns the disks that never completed a join, and have been DOWN for at least this long. */
+  List<Member> findDownJoiners(long minDownNanos) {
+    return streamGossipedNonMembers()
+        .filter(it -> isDown(it, minDownNanos) && ring.getRacks().contains(it.rack()))
+        .filter(
+            it ->
+                ring.getFormerMembers().stream()
+                    .noneMatch(former -> former.diskId() == it.diskId()))
+        .map(it -> it.withTransition(Transition.JOINING))
+        .toList();
+  }
+
+  private Stream<Member> streamGossipedNonMembers() {
+    return view.getNodes().stream()
+        .filter(node -> ring.findMember(node.diskId()) == null)
+        .map(node -> new Member(node.name(), node.rack(), node.diskId()));
   }
 
   Plan checkBackoff(long diskId, Transition transition) {

@@ -56,12 +56,19 @@ public final class Eligibility {
     for (Member member : ring.getMembers()) {
       if (member.name().equals(name)
           && member.transition() == Member.Transition.NONE
+          && !isDown(context, member)
           && links.checkReachable(member.diskId())) {
         return "The name %s belongs to a live node at %s. Choose another name, or stop that node first."
             .formatted(name, context.directory.findAddress(member.diskId()));
       }
     }
     return null;
+  }
+
+  /** A member with a hung disk answers handshakes, but is DOWN, so the proposers replace it. */
+  private static boolean isDown(NodeContext context, Member member) {
+    NodeInfo node = context.directory.getView().find(member.diskId());
+    return node != null && node.state() == NodeState.DOWN;
   }
 
   private static String describeRefusedDirectory(NodeContext context, String name, String cause) {

@@ -9,6 +9,8 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,17 +18,26 @@ import org.jspecify.annotations.Nullable;
  * for the whole delay, and are not in maintenance. Eviction as SLOW delays the rejoin, so it also
  * requires that the member has been SLOW for half of the delay in total.
  *
+ * <p>An impairment ends only when the member has voted for {@link #RECOVERY_NANOS}, so the restarts
+ * of a crash loop do not start the delay again. A member is due only while it is DOWN or SLOW.
+ *
  * <p>Eviction is suspended while so many members are impaired that the cause is a partition, a
  * power cut or overload. The delay then starts again, or the last node to recover would be evicted.
  */
 final class EvictionPolicy {
   private static final int MAX_IMPAIRED_PERCENT = 5;
 
-  /** An uninterrupted interval as DOWN or SLOW, of which {@code slowNanos} were SLOW. */
+  private static final long RECOVERY_NANOS = TimeUnit.SECONDS.toNanos(10);
+
+  /** The interval since a member became DOWN or SLOW, of which {@code slowNanos} were SLOW. */
   private record Impairment(long startNanos, long slowNanos) {}
 
   private final long delayNanos;
   private final Map<Long, Impairment> impairmentsByDiskId = new HashMap<>();
+
+  /** For each member with an impairment that votes again, the time at which the impairment ends. */
+  private final Map<Long, Long> recoveryEndNanosByDiskId = new HashMap<>();
+
   private long lastSuspensionNanos;
   private long lastSampleNanos;
 
@@ -45,9 +56,7 @@ final class EvictionPolicy {
   List<Member> findDueMembers(Ring ring, MembershipView view, long nowNanos, long nowUnixMillis) {
     List<Member> impaired = new ArrayList<>();
     List<Member> due = new ArrayList<>();
-    impairmentsByDiskId
-        .keySet()
-        .removeIf(diskId -> ring.findMember(diskId) == null || !isImpaired(view.find(diskId)));
+    removeEndedImpairments(ring, view, nowNanos);
     for (Member member : ring.getMembers()) {
       NodeInfo node = view.find(member.diskId());
       if (node != null && isImpaired(node)) {
@@ -66,6 +75,21 @@ final class EvictionPolicy {
       return List.of();
     }
     return nowNanos - lastSuspensionNanos < delayNanos ? List.of() : due;
+  }
+
+  private void removeEndedImpairments(Ring ring, MembershipView view, long nowNanos) {
+    for (long diskId : List.copyOf(impairmentsByDiskId.keySet())) {
+      NodeInfo node = view.find(diskId);
+      long endNanos =
+          Objects.requireNonNullElse(
+              recoveryEndNanosByDiskId.remove(diskId),
+              nowNanos + Math.min(RECOVERY_NANOS, delayNanos));
+      if (ring.findMember(diskId) == null || nowNanos - endNanos >= 0) {
+        impairmentsByDiskId.remove(diskId);
+      } else if (node != null && node.voting() && !isImpaired(node)) {
+        recoveryEndNanosByDiskId.put(diskId, endNanos);
+      }
+    }
   }
 
   private Impairment extendImpairment(NodeInfo node, long nowNanos) {

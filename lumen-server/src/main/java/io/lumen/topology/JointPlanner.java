@@ -78,15 +78,16 @@ final class JointPlanner {
   }
 
   Plan planOperatorAbort() {
-    return planAbort(
-        findChangingMembers()
-            .map(
-                member ->
-                    createBackoff(
-                        member,
-                        Scope.AUTOMATIC_CHANGES,
-                        List.of(),
-                        "an operator ran 'lumen abort-change'")));
+    return planAbort(findChangingMembers().map(this::createOperatorBackoff));
+  }
+
+  /** A removal is never retried, so its entry only fails the command, and delays no eviction. */
+  private ChangeBackoff createOperatorBackoff(Member member) {
+    String cause = "an operator ran 'lumen abort-change'";
+    return member.transition() == Transition.REMOVING
+        ? new ChangeBackoff(
+            member.diskId(), Scope.AUTOMATIC_CHANGES, List.of(), ring.getEpoch() + 1, 0, cause)
+        : createBackoff(member, Scope.AUTOMATIC_CHANGES, List.of(), cause);
   }
 
   private Plan planStallAbort(List<Member> stalledHomes) {

@@ -1,6 +1,8 @@
 package io.lumen.topology;
 
 import io.lumen.allocation.RingChanges;
+import io.lumen.membership.MembershipConfig;
+import io.lumen.protocol.Versions;
 import io.lumen.ring.ChangeBackoff;
 import io.lumen.ring.Member;
 import io.lumen.ring.Member.Transition;
@@ -13,6 +15,7 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
@@ -33,6 +36,10 @@ final class Planner {
 
   /** Nodes that join and leave together. */
   private record Change(List<Member> joining, Map<Long, Transition> leaving) {}
+
+  /** Half of the time after which gossip forgets a DOWN node outside the ring. */
+  private static final long ABSENT_JOINER_DOWN_NANOS =
+      MembershipConfig.DEFAULT.forgetAfterNanos() / 2;
 
   private final Ring ring;
   private final ClusterSnapshot snapshot;
@@ -55,6 +62,37 @@ final class Planner {
    * replacement that has stalled before comes after the joiners whose copy is complete.
    */
   Plan planStable(Collection<String> namesToRemove, List<Member> membersToEvict) {
+    Plan plan = planChanges(namesToRemove, membersToEvict);
+    if (plan.kind() == Plan.Kind.NONE) {
+      plan = checkEvictionBackoffs(membersToEvict);
+    }
+    return plan.isActive() ? plan : recordAbsentJoiners().map(Plan::propose).orElse(plan);
+  }
+
+  /** A removal must find these disks after gossip has forgotten them. */
+  private Optional<Ring> recordAbsentJoiners() {
+    List<Member> joiners = snapshot.findDownJoiners(ABSENT_JOINER_DOWN_NANOS);
+    if (ring.getFeatureLevel() < Versions.ABSENT_JOINER_LEVEL
+        || ring.getAbsentJoiners().containsAll(joiners)) {
+      return Optional.empty();
+    }
+    // A full history drops the new entries, and the proposal would then repeat forever.
+    return Optional.of(RingChanges.recordAbsentJoiners(ring, joiners))
+        .filter(next -> next.getAbsentJoiners().containsAll(joiners));
+  }
+
+  private Plan checkEvictionBackoffs(List<Member> membersToEvict) {
+    for (Member member : membersToEvict) {
+      Plan backoff = snapshot.checkBackoff(member.diskId(), Transition.EVICTING);
+      if (backoff.isBlocked()) {
+        return Plan.blockOn(
+            "%s is due for eviction, but %s".formatted(member.name(), backoff.waitReason()));
+      }
+    }
+    return Plan.NONE;
+  }
+
+  private Plan planChanges(Collection<String> namesToRemove, List<Member> membersToEvict) {
     Map<Long, Transition> removed = new LinkedHashMap<>();
     for (String name : namesToRemove) {
       Member member = ring.findMember(name);
@@ -85,8 +123,9 @@ final class Planner {
     }
     changes.addAll(findJoins());
     Map<Long, Transition> evicted = new LinkedHashMap<>();
+    // No replacement can begin, so a member for which one waits is evicted too.
     membersToEvict.stream()
-        .filter(it -> !snapshot.isSuperseded(it) && !removed.containsKey(it.diskId()))
+        .filter(it -> !removed.containsKey(it.diskId()))
         .filter(it -> !isBackingOff(it.diskId(), Transition.EVICTING))
         .forEach(it -> evicted.put(it.diskId(), Transition.EVICTING));
     if (!evicted.isEmpty()) {

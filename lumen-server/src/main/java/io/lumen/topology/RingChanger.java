@@ -117,12 +117,14 @@ public final class RingChanger {
     progress.onRingChanged(ring);
     requests.onRingChanged(ring, context.scheduler.getUnixMillis());
     for (ChangeBackoff backoff : backoffs.startTimers(ring, ringSinceNanos)) {
-      LOG.warn(
-          "Epoch {} delays the ring changes of a node, because {}: diskId={}, delaySeconds={}",
-          backoff.epoch(),
-          backoff.cause(),
-          Long.toHexString(backoff.diskId()),
-          backoff.delaySeconds());
+      if (backoff.delaySeconds() > 0) {
+        LOG.warn(
+            "Epoch {} delays the ring changes of a node, because {}: diskId={}, delaySeconds={}",
+            backoff.epoch(),
+            backoff.cause(),
+            Long.toHexString(backoff.diskId()),
+            backoff.delaySeconds());
+      }
       Member member = ring.findMember(backoff.diskId());
       if (member != null && backoff.scope() != ChangeBackoff.Scope.REJOIN) {
         requests.onChangeAborted(member.name(), backoff.cause());

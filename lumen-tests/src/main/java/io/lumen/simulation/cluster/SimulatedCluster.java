@@ -100,6 +100,14 @@ public final class SimulatedCluster {
     return nodes.getLast();
   }
 
+  /** Lists a new machine with the name of {@code node} instead of it; {@code node} may run on. */
+  SimulatedNode addReplacement(SimulatedNode node) {
+    var replacement =
+        new SimulatedNode(this, node.getName(), node.getRack(), createAddress(node.getName()));
+    nodes.set(nodes.indexOf(node), replacement);
+    return replacement;
+  }
+
   /**
    * Starts a client. Every second one forwards all its requests, as a client of a large cluster
    * does.

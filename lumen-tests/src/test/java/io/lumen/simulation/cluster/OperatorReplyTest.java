@@ -11,6 +11,8 @@ import io.lumen.simulation.FrameRule;
 import java.nio.ByteBuffer;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** An empty reply to an operator's request means that the request has taken effect. */
 class OperatorReplyTest extends RingChangeFixture {
@@ -51,6 +53,53 @@ class OperatorReplyTest extends RingChangeFixture {
     new FrameHolds(cluster).release(rules);
     joiner.start();
     assertWithinSeconds(30, joiner::isRetired);
+  }
+
+  @ParameterizedTest(name = "isRemoved={0}")
+  @ValueSource(booleans = {true, false})
+  void joinerThatGossipHasForgottenJoinsUnlessItIsRemoved(boolean isRemoved) {
+    startCluster(3);
+    addMeters(50);
+    SimulatedNode joiner = cluster.addNode("rack-0");
+    List<FrameRule> rules = stallCopies(joiner);
+    joiner.start();
+    waitUntilJoint();
+    joiner.kill();
+    runForSeconds(120);
+    cluster.getRunningNodes().forEach(SimulatedNode::powerOff);
+    cluster.getNodes().subList(0, 3).forEach(SimulatedNode::start);
+    SimulatedNode otherJoiner = cluster.addNode("rack-1");
+    otherJoiner.start();
+    assertWithinSeconds(30, otherJoiner::isVoting);
+    assertThat(getRing().getFormerMembers()).isEmpty();
+
+    if (isRemoved) {
+      assertSuccess(runCommand(getNode(1), FrameType.REMOVE, Frame.encodeText(joiner.getName())));
+    }
+
+    new FrameHolds(cluster).release(rules);
+    joiner.start();
+    assertWithinSeconds(30, isRemoved ? joiner::isRetired : joiner::isVoting);
+  }
+
+  @Test
+  void removesNodeThatDiedWhileItWaitedForAnotherChange() {
+    startCluster(3);
+    addMeters(50);
+    SimulatedNode waiting = cluster.addNode("rack-1");
+    waiting.restartWithMemoryLimit(1);
+    runForSeconds(5);
+    waiting.kill();
+    runForSeconds(20);
+    SimulatedNode stalled = cluster.addNode("rack-0");
+    stallCopies(stalled);
+    stalled.start();
+    runForSeconds(120);
+
+    assertSuccess(runCommand(getNode(1), FrameType.REMOVE, Frame.encodeText(waiting.getName())));
+
+    waiting.restartWithMemoryLimit(64 << 20);
+    assertWithinSeconds(30, waiting::isRetired);
   }
 
   @Test

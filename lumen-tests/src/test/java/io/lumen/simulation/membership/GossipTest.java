@@ -74,6 +74,35 @@ class GossipTest {
   }
 
   @Test
+  void healsPartitionBetweenDisjointReplicaSetsWithoutLiveSeed() {
+    MembershipCluster cluster = new MembershipCluster(SEED, MembershipConfig.DEFAULT);
+    List<MembershipNode> members = cluster.addNodes(6);
+    List<MembershipNode> seeds = cluster.addNodes(1);
+    cluster.getNodes().forEach(node -> node.start(getAddresses(seeds)));
+    cluster.runFor(Duration.ofSeconds(5));
+    var ring = cluster.createRing(members);
+    members.forEach(node -> node.setRing(ring));
+    seeds.getFirst().getProcess().kill();
+    cluster.runFor(Duration.ofSeconds(5));
+    var groups =
+        members.stream()
+            .collect(
+                Collectors.partitioningBy(
+                    node -> ring.getReplicaSet(0).findHome(node.getDiskId()) >= 0));
+    cluster.getNetwork().partition(getAddresses(groups.get(true)), getAddresses(groups.get(false)));
+    cluster.runFor(Duration.ofSeconds(60));
+    assertThat(groups.get(false))
+        .allMatch(node -> groups.get(true).getFirst().findInfo(node).state() == NodeState.DOWN);
+
+    cluster.getNetwork().heal();
+    cluster.runFor(Duration.ofSeconds(3));
+
+    for (MembershipNode observer : members) {
+      assertThat(members).allMatch(node -> observer.findInfo(node).state() == NodeState.ALIVE);
+    }
+  }
+
+  @Test
   void givesEveryNodeTwoObserversInEachRack() {
     MembershipCluster cluster = Scenarios.createCluster();
     cluster.startNodes(cluster.addNodes(6));
