@@ -1,14 +1,23 @@
-# A write late in a paused node's pipeline undoes a reset
+# A write late in a paused node's pipeline undid a reset
 
-**Open.** It is a remaining case of [the write in a paused node's socket](bug-paused-write-undoes-reset.md).
+It was a remaining case of [the write in a paused node's socket](bug-paused-write-undoes-reset.md).
 
 **Found by** an independent tester of the reset fixes (a model). A paused node is sent one RESP pipeline of 1,000 pairs of a write and a delete
 of other keys, followed by the old meter's sequence 9001. After 6 s the key is reset through another node, and 1 to 3 are saved. When the node
-resumes, 9001 is `SAVED`, every node returns it, and the new meter is blocked: 2 of 2 runs. With 0 or 300 pairs, the bug did not show.
+resumed, 9001 was `SAVED`, every node returned it, and the new meter was blocked: 2 of 2 runs. With 0 or 300 pairs, the bug did not show.
 
-**Cause**, from the tester's reading. `Restamper` guards only the writes that start within 2 s of the resume. Each delete waits for the commands
-before it, so this pipeline of about 100 KB takes longer.
+**Cause.** `Restamper` guarded only the writes that started within 2 s of the resume. Each delete waits for the commands before it, so this
+pipeline of about 100 KB takes longer. So can an HTTP pipeline, and any write that waits for a quota.
 
-**Suggested remedy**, not tried. Keep the guard for each connection that existed at the resume, until it has read the bytes that were then pending.
+**Fix.** The guard uses a write's arrival time instead of its start. Each RESP and HTTP connection has an `ArrivalClock`, which stands still while
+the connection has a backlog. It passes a point in time once the connection has since waited 250 ms in total for its client, or received 16 MiB.
+`Restamper` keeps the last 16 pauses, because a backlog can outlast several.
 
-**Test.** `history/paused-pipeline-undoes-reset` is expected to fail. Its mode is `race`, because a fast machine may finish the pipeline within 2 s.
+Counting the bytes in the socket at the resume was rejected: the rest of the pipeline is in the client's send buffer.
+
+**Cost.** The guard lasts up to 0.75 s longer, and on a connection that is always backlogged for up to 32 MiB of its input.
+
+**Not covered.** A backlog with no pause, for example behind a stalled replica set. Those writes are unanswered at the reset, and count as new.
+
+**Tests.** `ResetInPipelineTest`, `HttpConnectionTest.aPipelinedWriteKeepsItsArrivalTime` and `LifeCycleTest.writeInTheBacklogOfAPausedNodeDoesNotUndoAReset`
+fail without the fix. The tester's script passed 3 of 3 runs, as did its control.

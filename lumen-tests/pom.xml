@@ -33,20 +33,6 @@
           <environmentVariables><LUMEN_WARM_UP>0</LUMEN_WARM_UP></environmentVariables>
         </configuration>
       </plugin>
-      <plugin>
-        <artifactId>maven-dependency-plugin</artifactId>
-        <executions>
-          <execution>
-            <!-- The Jedis driver of src/test/bugs runs outside Maven. -->
-            <phase>package</phase>
-            <goals><goal>build-classpath</goal></goals>
-            <configuration>
-              <excludeGroupIds>${project.groupId}</excludeGroupIds>
-              <outputFile>${project.build.directory}/libraries.classpath</outputFile>
-            </configuration>
-          </execution>
-        </executions>
-      </plugin>
     </plugins>
   </build>
 </project>

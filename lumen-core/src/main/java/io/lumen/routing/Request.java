@@ -132,6 +132,9 @@ abstract sealed class Request {
   static final class Write extends Request {
     private static final Outcome[] OUTCOMES = Outcome.values();
 
+    /** Since when it may have waited in a gateway, before {@link #startNanos}. */
+    long arrivalNanos = startNanos;
+
     private final Outcome[] outcomes;
 
     /** Until this is set, every outcome is SAVED, which so costs no reference store per record. */

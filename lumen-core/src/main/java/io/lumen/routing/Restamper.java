@@ -6,6 +6,7 @@ import io.lumen.protocol.Outcome;
 import io.lumen.protocol.Records;
 import io.lumen.protocol.WriteTimestamp;
 import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
@@ -36,18 +37,24 @@ final class Restamper {
   /** A shorter pause is unlikely to cover a client's timeout and the reset that follows it. */
   private static final long MIN_PAUSE_NANOS = TimeUnit.SECONDS.toNanos(2);
 
-  /** The requests that waited in the sockets during a pause are read within this time after it. */
+  private static final int MAX_PAUSE_COUNT = 16;
+
+  /**
+   * The sockets in which requests waited during a pause are first read within this time after it.
+   */
   private static final long BACKLOG_NANOS = TimeUnit.SECONDS.toNanos(2);
 
   /** Allows for the resolution of receive times, and for a difference between the clocks. */
   private static final long CLOCK_MARGIN_MILLIS = 2000;
 
-  /** The latest long pause of this node. */
+  /** A long pause of this node. */
   private record Pause(long startUnixSeconds, long endNanos) {}
 
   private final Scheduler scheduler;
   private final PlainOperations operations;
-  private @Nullable Pause pause;
+
+  /** The latest pauses, oldest first. A connection's backlog can outlast several. */
+  private final ArrayDeque<Pause> pauses = new ArrayDeque<>();
 
   Restamper(Scheduler scheduler, PlainOperations operations) {
     this.scheduler = scheduler;
@@ -59,10 +66,14 @@ final class Restamper {
       long nowNanos = scheduler.getNanos();
       long startMillis = scheduler.getUnixMillis() - TimeUnit.NANOSECONDS.toMillis(durationNanos);
       long startSeconds = (startMillis - CLOCK_MARGIN_MILLIS) / 1000;
+      Pause pause = pauses.peekLast();
       if (pause != null && nowNanos - durationNanos - pause.endNanos() < BACKLOG_NANOS) {
         startSeconds = pause.startUnixSeconds(); // That pause's requests may still be unread.
       }
-      pause = new Pause(startSeconds, nowNanos);
+      pauses.addLast(new Pause(startSeconds, nowNanos));
+      if (pauses.size() > MAX_PAUSE_COUNT) {
+        pauses.removeFirst();
+      }
     }
   }
 
@@ -177,10 +188,13 @@ final class Restamper {
    * and the key was reset. It then stays TIMEOUT, and only a client that still needs it repeats it.
    */
   private boolean mayPrecedeReset(Request.Write write, RecordList stored, int index) {
-    return pause != null
-        && write.startNanos - pause.endNanos() < BACKLOG_NANOS
-        && stored.getGeneration(index) > 0
-        && stored.getReceiveTime(index) >= pause.startUnixSeconds();
+    for (Pause pause : pauses) {
+      if (write.arrivalNanos - pause.endNanos() < BACKLOG_NANOS) {
+        return stored.getGeneration(index) > 0
+            && stored.getReceiveTime(index) >= pause.startUnixSeconds();
+      }
+    }
+    return false;
   }
 
   private boolean isExpired(Request request) {

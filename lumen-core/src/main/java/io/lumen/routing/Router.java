@@ -21,7 +21,6 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
-import java.util.function.Function;
 import java.util.function.IntConsumer;
 import java.util.function.IntPredicate;
 import java.util.function.LongConsumer;
@@ -113,29 +112,30 @@ public final class Router {
       Outcome[] outcomes,
       long startNanos,
       @Nullable IntConsumer shrinkListener) {
-    return submitWrite(records, outcomes, startNanos, shrinkListener, unused -> outcomes);
+    return submitWrite(createWrite(records, outcomes, startNanos), shrinkListener, () -> outcomes);
   }
 
   /**
    * As {@link #write(RecordList, Outcome[])}, but the future tells, by index, whether a record met
    * a reset of its key.
+   *
+   * @param arrivalNanos since when the request may have waited in a gateway
    */
   public CompletableFuture<IntPredicate> writeAndFindResets(
-      RecordList records, Outcome[] outcomes) {
-    return submitWrite(records, outcomes, scheduler.getNanos(), null, write -> write::isMismatch);
+      RecordList records, Outcome[] outcomes, long arrivalNanos) {
+    Request.Write request = createWrite(records, outcomes, scheduler.getNanos());
+    request.arrivalNanos = arrivalNanos;
+    return submitWrite(request, null, () -> request::isMismatch);
+  }
+
+  private Request.Write createWrite(RecordList records, Outcome[] outcomes, long startNanos) {
+    return new Request.Write(
+        records, outcomes, Request.Origin.CALLER, startNanos, config.timeoutNanos());
   }
 
   private <T> CompletableFuture<T> submitWrite(
-      RecordList records,
-      Outcome[] outcomes,
-      long startNanos,
-      @Nullable IntConsumer shrinkListener,
-      Function<Request.Write, T> resultReader) {
-    var request =
-        new Request.Write(
-            records, outcomes, Request.Origin.CALLER, startNanos, config.timeoutNanos());
-    Supplier<T> result = () -> resultReader.apply(request);
-    return records.hasDeletion()
+      Request.Write request, @Nullable IntConsumer shrinkListener, Supplier<T> result) {
+    return request.getRecords().hasDeletion()
         ? lifeCycle.runIfSupported(() -> submitOwn(request, shrinkListener, result))
         : submitOwn(request, shrinkListener, result);
   }

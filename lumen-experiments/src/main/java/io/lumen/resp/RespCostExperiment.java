@@ -125,7 +125,8 @@ public final class RespCostExperiment implements Backend {
   }
 
   @Override
-  public CompletableFuture<IntPredicate> write(RecordList records, Outcome[] outcomes) {
+  public CompletableFuture<IntPredicate> write(
+      RecordList records, Outcome[] outcomes, long arrivalNanos) {
     Arrays.fill(outcomes, 0, records.size(), Outcome.SAVED);
     var future = new CompletableFuture<IntPredicate>();
     completions.add(() -> future.complete(_ -> false));

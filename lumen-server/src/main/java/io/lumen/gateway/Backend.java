@@ -21,8 +21,10 @@ public interface Backend {
   /**
    * Puts the records' outcomes at the start of {@code outcomes}. The future tells, by index,
    * whether a record met a reset of its key.
+   *
+   * @param arrivalNanos since when the request may have waited behind others of its connection
    */
-  CompletableFuture<IntPredicate> write(RecordList records, Outcome[] outcomes);
+  CompletableFuture<IntPredicate> write(RecordList records, Outcome[] outcomes, long arrivalNanos);
 
   CompletableFuture<ReadResult> readEach(RecordList keys);
 
@@ -62,8 +64,9 @@ public interface Backend {
     }
 
     @Override
-    public CompletableFuture<IntPredicate> write(RecordList records, Outcome[] outcomes) {
-      return router.writeAndFindResets(records, outcomes);
+    public CompletableFuture<IntPredicate> write(
+        RecordList records, Outcome[] outcomes, long arrivalNanos) {
+      return router.writeAndFindResets(records, outcomes, arrivalNanos);
     }
 
     @Override

@@ -137,6 +137,11 @@ final class InputQuota {
       return isWaiting;
     }
 
+    /** Returns whether other connections wait for the memory or the exemption of this one. */
+    boolean blocksWaiters() {
+      return !getPool().waiters.isEmpty() || !chargedPool.waiters.isEmpty();
+    }
+
     private void resume() {
       cancelWait();
       onResume.run();

@@ -20,9 +20,9 @@ import org.slf4j.LoggerFactory;
  *
  * <p>A request passes three quotas: for its input, and then for a write's records or a read's
  * result. Where one is exhausted, the request waits and its socket is not read. Only unsent replies
- * last as long as a client chooses, so a client that does not take them is evicted once others need
- * the memory. A connection is also evicted if the kernel's buffers would exceed the {@link
- * SocketQuota}.
+ * and incomplete requests last as long as a client chooses, so a client that stalls either is
+ * evicted once others need the memory. A connection is also evicted if the kernel's buffers would
+ * exceed the {@link SocketQuota}.
  *
  * <p>Not thread-safe: the node's event loop owns it.
  */
@@ -30,10 +30,16 @@ public final class RecordGateway {
   /** A connection may hold back this many bytes of replies; more fill packets anyway. */
   public static final int MAX_DEFERRED_REPLY_BYTES = 16 << 10;
 
+  public static final String STALLED_UPLOAD_MESSAGE =
+      "a request stayed incomplete while others waited for its memory";
+
   static final long TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
 
   /** A reply that is unsent for this long has a slow reader. A pause of this node adds one tick. */
   static final int SLOW_READER_TICKS = 8;
+
+  /** An upload is stalled if it takes {@link #SLOW_READER_TICKS} to grow by this much. */
+  private static final int MIN_UPLOAD_PROGRESS_BYTES = 12 << 10;
 
   /** A paused connection can still hold the plaintext of one TLS record. */
   private static final int INPUT_BYTES_PER_CONNECTION = 16 << 10;
@@ -51,6 +57,10 @@ public final class RecordGateway {
   private final Quota writeQuota;
   private final Quota replyQuota;
   private final Set<Account> accountsWithUnsentBytes = new LinkedHashSet<>();
+
+  /** The connections that wait for the rest of a request. */
+  private final Set<Account> uploadingAccounts = new LinkedHashSet<>();
+
   private int accountCount;
   private long evictionCount;
   private long tickCount;
@@ -151,6 +161,10 @@ public final class RecordGateway {
   private void runTick() {
     isTickScheduled = false;
     tickCount++;
+    uploadingAccounts.stream()
+        .filter(Account::isBlockingUpload)
+        .toList()
+        .forEach(account -> account.uploadCanceller.run());
     scheduleResume();
   }
 
@@ -173,6 +187,15 @@ public final class RecordGateway {
     private final InputQuota.Share input;
     private final SocketQuota.Share socket;
     private final Channel channel;
+    private final ArrivalClock arrivalClock = new ArrivalClock(scheduler);
+    private Runnable uploadCanceller = this::evict;
+    private boolean isUploading;
+
+    /** The input that has arrived since tick {@link #progressTick}. */
+    private long progressBytes;
+
+    private long progressTick;
+    private boolean hasUnreadReplies;
     private long unsentBytes;
     private long pinnedInputBytes;
 
@@ -193,6 +216,49 @@ public final class RecordGateway {
     /** Returns whether the socket may be read. If not, the connection is resumed when it may. */
     public boolean requestRead() {
       return input.requestRead();
+    }
+
+    /** Sets what answers a stalled upload with an error, and releases its input. */
+    public void setUploadCanceller(Runnable canceller) {
+      uploadCanceller = canceller;
+    }
+
+    /** Records a read from the socket, before its requests are executed. */
+    public void recordInput(int byteCount) {
+      arrivalClock.recordInput(byteCount);
+      progressBytes += byteCount;
+    }
+
+    /**
+     * Records whether the connection has started all its complete requests and may read more. It
+     * follows {@link #setInputBytes}.
+     */
+    public void setAwaitingInput(boolean isAwaiting) {
+      arrivalClock.setAwaitingInput(isAwaiting);
+      if (!isUploading || progressBytes >= MIN_UPLOAD_PROGRESS_BYTES) {
+        progressTick = tickCount;
+        progressBytes = 0;
+      }
+      setUploading(
+          isAwaiting && input.getHeldBytes() - pinnedInputBytes > MIN_UPLOAD_PROGRESS_BYTES);
+    }
+
+    private void setUploading(boolean isNowUploading) {
+      if (isNowUploading && !isUploading) {
+        uploadingAccounts.add(this);
+      } else if (!isNowUploading && isUploading) {
+        uploadingAccounts.remove(this);
+      }
+      isUploading = isNowUploading;
+    }
+
+    private boolean isBlockingUpload() {
+      return tickCount - progressTick > SLOW_READER_TICKS && input.blocksWaiters();
+    }
+
+    /** Returns the {@code arrivalNanos} of {@link Backend#write} for the current request. */
+    public long getArrivalNanos() {
+      return arrivalClock.getArrivalNanos();
     }
 
     /** Resumes or pauses the reading of the socket. The call may close the channel. */
@@ -254,11 +320,17 @@ public final class RecordGateway {
      * may close any channel, this one too.
      */
     public void setOutputBytes(long writtenByteCount, long sentByteCount) {
+      setOutputBytes(writtenByteCount, writtenByteCount, sentByteCount);
+    }
+
+    /** The same, if the connection itself defers the replies beyond {@code flushedByteCount}. */
+    public void setOutputBytes(long writtenByteCount, long flushedByteCount, long sentByteCount) {
       if (isClosed) {
         return;
       }
+      hasUnreadReplies = sentByteCount < flushedByteCount;
       if (sentByteCount >= markOffset) {
-        markOffset = writtenByteCount;
+        markOffset = flushedByteCount;
         markTick = tickCount;
       }
       setUnsentBytes(writtenByteCount - sentByteCount);
@@ -281,7 +353,7 @@ public final class RecordGateway {
     }
 
     private boolean isSlowReader() {
-      return tickCount - markTick > SLOW_READER_TICKS;
+      return hasUnreadReplies && tickCount - markTick > SLOW_READER_TICKS;
     }
 
     @SuppressWarnings("FutureReturnValueIgnored") // The close is immediate.
@@ -305,6 +377,7 @@ public final class RecordGateway {
         socket.release();
         input.setHeldBytes(pinnedInputBytes);
         setUnsentBytes(0);
+        setUploading(false);
         writes.cancelWait();
         reads.cancelWait();
       }

@@ -83,7 +83,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   private final BiFunction<HttpRequest, String, Route> routeSelector;
   private final RecordGateway.Account account;
   private final RequestAdmission admission = new RequestAdmission();
-  private final InputQueue input = new InputQueue(this::processInput);
+  private final InputQueue input;
   private final Queue<Object> decodedInput = new ArrayDeque<>();
 
   /** A timer cannot be cancelled, so it reaches the connection only through this reference. */
@@ -110,6 +110,8 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     this.scheduler = scheduler;
     this.routeSelector = routeSelector;
     account = gateway.openAccount(channel, this::resume);
+    account.setUploadCanceller(this::cancelUpload);
+    input = new InputQueue(account, this::processInput);
     enterState(State.IDLE);
     scheduleDeadlineCheck(MAX_CHECK_INTERVAL_NANOS);
   }
@@ -149,8 +151,10 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     isProcessing = false;
     account.setInputBytes(input.getCapacity() + bodyCapacity);
     // Reading again after the end of the input would close the channel before the last response.
-    account.setReading(
-        !hasInput() && !input.isShutDown() && (state == State.RESPONDING || account.requestRead()));
+    boolean isReading =
+        !hasInput() && !input.isShutDown() && (state == State.RESPONDING || account.requestRead());
+    account.setAwaitingInput(isReading);
+    account.setReading(isReading);
     if (input.isShutDown() && state != State.RESPONDING) {
       channel.close();
     }
@@ -287,6 +291,14 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
                 socket.shutdownOutput();
               }
             });
+  }
+
+  private void cancelUpload() {
+    if (state == State.RECEIVING) {
+      refuseRequest(
+          Response.createError(
+              HttpResponseStatus.REQUEST_TIMEOUT, RecordGateway.STALLED_UPLOAD_MESSAGE));
+    }
   }
 
   private void enterState(State next) {

@@ -1,5 +1,6 @@
 package io.lumen.http;
 
+import io.lumen.gateway.RecordGateway;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
@@ -20,13 +21,15 @@ final class InputQueue extends ChannelInboundHandlerAdapter {
   private static final int MAX_SLICE_BYTES = 4 << 10;
 
   private final Queue<ByteBuf> buffers = new ArrayDeque<>();
+  private final RecordGateway.Account account;
   private final Runnable listener;
   private @Nullable ChannelHandlerContext context;
   private long capacity;
   private boolean isShutDown;
 
   /** {@code listener} runs when input arrives or ends. */
-  InputQueue(Runnable listener) {
+  InputQueue(RecordGateway.Account account, Runnable listener) {
+    this.account = account;
     this.listener = listener;
   }
 
@@ -68,6 +71,7 @@ final class InputQueue extends ChannelInboundHandlerAdapter {
   public void channelRead(ChannelHandlerContext readContext, Object bytes) {
     context = readContext;
     var buffer = (ByteBuf) bytes;
+    account.recordInput(buffer.readableBytes());
     buffers.add(buffer);
     capacity += buffer.capacity();
     listener.run();

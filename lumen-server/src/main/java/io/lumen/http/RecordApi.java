@@ -173,13 +173,14 @@ final class RecordApi {
 
   private CompletableFuture<Outcome[]> writeAndRelease(Request request, RecordList records) {
     var outcomes = new Outcome[records.size()];
+    long arrivalNanos = request.account().getArrivalNanos();
     return request
         .admission()
         .acquire(
             request.account().writes,
             records.getByteCount() + REQUEST_OVERHEAD_BYTES,
             findSetIndex(records))
-        .thenCompose(_ -> backend.write(records, outcomes))
+        .thenCompose(_ -> backend.write(records, outcomes, arrivalNanos))
         .thenApply(_ -> outcomes)
         .whenComplete((_, _) -> records.release());
   }

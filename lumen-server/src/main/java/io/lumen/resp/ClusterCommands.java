@@ -92,7 +92,13 @@ final class ClusterCommands {
         : new Master(home.name(), address.host(), address.getRespPort());
   }
 
+  /** redis-py replaces its seeds with the nodes of a map, so a map of one node would strand it. */
   private static void writeSlots(List<SlotRange> ranges, ReplyWriter writer) {
+    if (ranges.stream().map(range -> range.master().name()).distinct().count() == 1) {
+      // At any error without this word, redis-py 4 does not ask its next seed.
+      throw new LumenException(
+          Outcome.UNAVAILABLE, "this node knows no partition with a quorum (CLUSTERDOWN)");
+    }
     writer.writeArrayHeader(ranges.size());
     for (SlotRange range : ranges) {
       Master master = range.master();

@@ -219,6 +219,7 @@ final class CommandPipeline {
       run = scratch.takeRun();
       run.isWrite = isWrite;
       run.group = group;
+      run.arrivalNanos = account.getArrivalNanos();
       run.readGroup = readGroup;
       openRuns.add(run);
     }

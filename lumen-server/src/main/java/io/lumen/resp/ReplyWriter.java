@@ -33,6 +33,7 @@ final class ReplyWriter {
   private long writtenByteCount;
 
   private long sentByteCount;
+  private long flushedByteCount;
 
   ReplyWriter(Channel channel, RecordGateway.Account account) {
     this.channel = channel;
@@ -53,7 +54,7 @@ final class ReplyWriter {
 
   /** Reports the unsent bytes to the gateway, which may then close any connection. */
   void updateAccount() {
-    account.setOutputBytes(writtenByteCount, sentByteCount);
+    account.setOutputBytes(writtenByteCount, flushedByteCount, sentByteCount);
   }
 
   void writeSaved() {
@@ -211,6 +212,7 @@ final class ReplyWriter {
     queueBuffer();
     if (isFlushNeeded) {
       isFlushNeeded = false;
+      flushedByteCount = writtenByteCount;
       channel.flush();
     }
   }

@@ -90,6 +90,7 @@ final class RespConnection extends ChannelInboundHandlerAdapter {
     this.service = service;
     this.channel = channel;
     account = service.gateway.openAccount(channel, this::processPendingWork);
+    account.setUploadCanceller(this::cancelUpload);
     writer = new ReplyWriter(channel, account);
     session = new Session(service, writer, channel, sessionId);
     parser = new RequestParser(session::findRefusal);
@@ -101,6 +102,7 @@ final class RespConnection extends ChannelInboundHandlerAdapter {
     var received = (ByteBuf) message;
     if (closingError == null) {
       receivedByteCount += received.readableBytes();
+      account.recordInput(received.readableBytes());
       input.append(received);
     }
     received.release();
@@ -163,6 +165,13 @@ final class RespConnection extends ChannelInboundHandlerAdapter {
     parser.getArguments().clear();
   }
 
+  private void cancelUpload() {
+    if (closingError == null) {
+      beginClosing("ERR Protocol error: " + RecordGateway.STALLED_UPLOAD_MESSAGE);
+      scheduleProcessing();
+    }
+  }
+
   private void scheduleProcessing() {
     if (!isProcessingScheduled) {
       isProcessingScheduled = true;
@@ -206,6 +215,7 @@ final class RespConnection extends ChannelInboundHandlerAdapter {
     writer.updateAccount();
     account.setInputBytes(input.getBytes().capacity() + parser.getArguments().getExcessBytes());
     isAwaitingInput = needsInput && account.requestRead();
+    account.setAwaitingInput(isAwaitingInput);
     boolean hasLittleInput = input.getBytes().remaining() < MIN_PAUSED_INPUT_BYTES;
     boolean isReadingAhead =
         !needsInput && hasLittleInput && !isInputShutdown && closingError == null;

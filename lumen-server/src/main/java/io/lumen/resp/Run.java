@@ -36,6 +36,9 @@ final class Run {
   /** What the run holds of the gateway's quota for writes or for reads. */
   long reservedByteCount;
 
+  /** See {@link Backend#write}. */
+  long arrivalNanos;
+
   State state = State.WAITING;
 
   /** Whether this read had a result that it cannot merge, and so follows the earlier writes. */
@@ -64,7 +67,9 @@ final class Run {
         outcomes = new Outcome[2 * Integer.highestOneBit(records.size())];
       }
       Failures.requireSuccess(
-          backend.write(records, outcomes).thenAccept(resets -> finishWrite(resets, onEnd)));
+          backend
+              .write(records, outcomes, arrivalNanos)
+              .thenAccept(resets -> finishWrite(resets, onEnd)));
     } else {
       Failures.requireSuccess(
           backend.readEach(records).thenAccept(read -> finishRead(read, onEnd)));

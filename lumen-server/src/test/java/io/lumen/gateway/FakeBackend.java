@@ -39,6 +39,8 @@ public final class FakeBackend implements Backend {
 
   public final Map<String, Reading> readingsByKey = new TreeMap<>();
 
+  public long lastArrivalNanos;
+
   /** If set, every request fails with this exception. */
   public @Nullable RuntimeException injectedFailure;
 
@@ -56,7 +58,9 @@ public final class FakeBackend implements Backend {
   }
 
   @Override
-  public CompletableFuture<IntPredicate> write(RecordList records, Outcome[] outcomes) {
+  public CompletableFuture<IntPredicate> write(
+      RecordList records, Outcome[] outcomes, long arrivalNanos) {
+    lastArrivalNanos = arrivalNanos;
     CompletableFuture<IntPredicate> written =
         defer(
             () -> {

@@ -119,4 +119,37 @@ class HttpConnectionTest {
     clients.getFirst().receiveAll();
     assertThat(clients.get(2).receiveAll()).startsWith("HTTP/1.1 200");
   }
+
+  @Test
+  void aPipelinedWriteKeepsItsArrivalTime() {
+    Client client = fixture.connect();
+    fixture.scheduler.advanceTime(TimeUnit.SECONDS.toNanos(6));
+
+    client.send("GET /v1/meters/k HTTP/1.1\r\n\r\n");
+    fixture.scheduler.runTasks();
+    client.send("PUT /v1/meters/k HTTP/1.1\r\nLumen-Sequence: 1\r\nContent-Length: 1\r\n\r\nv");
+    fixture.scheduler.advanceTime(TimeUnit.SECONDS.toNanos(4));
+    client.receiveAll();
+
+    assertThat(fixture.backend.lastArrivalNanos).isEqualTo(TimeUnit.SECONDS.toNanos(6));
+  }
+
+  @Test
+  void refusesAStalledUploadThatBlocksAnother() {
+    String request = HttpFixture.encodePost("batchPut", " ".repeat(HttpFixture.MEMORY_BYTES));
+    Client stalled = fixture.connect();
+    stalled.send(request.substring(0, request.length() - 1));
+    stalled.receiveAll();
+    Client blocked = fixture.connect();
+    blocked.send(request.substring(0, 256 << 10));
+    assertThat(blocked.config().isAutoRead()).isFalse();
+
+    for (int tick = 0; tick < 10; tick++) {
+      fixture.scheduler.advanceTime(TimeUnit.MILLISECONDS.toNanos(250));
+    }
+
+    assertThat(stalled.receiveAll()).startsWith("HTTP/1.1 408");
+    assertThat(blocked.isOpen()).isTrue();
+    assertThat(blocked.config().isAutoRead()).isTrue();
+  }
 }

@@ -182,4 +182,15 @@ class ClusterCommandsTest {
     assertThat(client.call("CLUSTER", "INFO")).contains("cluster_state:fail");
     assertThat(client.call("CLUSTER", "KEYSLOT", "123456789")).isEqualTo(":12739\r\n");
   }
+
+  @Test
+  void refusesASlotMapOfOneNode() {
+    fixture.ring = createRing(3);
+    fixture.suspectedDiskIds.addAll(List.of(2L, 3L));
+
+    assertThat(client.call("CLUSTER", "SLOTS")).startsWith("-UNAVAILABLE").contains("CLUSTERDOWN");
+
+    fixture.suspectedDiskIds.remove(2L);
+    assertThat(Set.copyOf(fetchMasters(client))).containsOnly(1L, 2L);
+  }
 }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lumen.resp.RespFixture.Client;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -13,6 +14,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Requests that do not end leave memory for others. A hash tag selects the replica set. */
 class IsolationTest {
   private static final String LARGE_VALUE = "v".repeat(60_000);
+  private static final String RECORD = encode("k", "1", LARGE_VALUE).substring("*3\r\n".length());
 
   private final RespFixture fixture = new RespFixture(Authenticator.OPEN, 32 << 20);
   private final List<Runnable> pending = fixture.backend.pendingRequests;
@@ -82,5 +84,72 @@ class IsolationTest {
     client.receive();
 
     assertThat(client.config().isAutoRead()).isTrue();
+  }
+
+  private Client startUpload(int recordCount) {
+    Client client = fixture.connect();
+    client.send("*%d\r\n$10\r\nMETER.MPUT\r\n".formatted(1 + 3 * 250) + RECORD.repeat(recordCount));
+    client.receive();
+    return client;
+  }
+
+  /** The second upload fills the pool for large input, and gets its exemption. */
+  private List<Client> fillInputPool() {
+    return List.of(startUpload(200), startUpload(200));
+  }
+
+  private void advanceSeconds(int secondCount) {
+    for (int step = 0; step < 4 * secondCount; step++) {
+      fixture.scheduler.advanceTime(TimeUnit.MILLISECONDS.toNanos(250));
+    }
+  }
+
+  @Test
+  void stalledUploadsAreEvictedOnlyWhileAnotherRequestWaits() {
+    List<Client> stalled = fillInputPool();
+    advanceSeconds(5);
+    assertThat(stalled).allMatch(client -> client.receive().isEmpty() && client.isOpen());
+    Client blocked = startUpload(10);
+    assertThat(blocked.config().isAutoRead()).isFalse();
+
+    advanceSeconds(3);
+
+    assertThat(stalled).allMatch(client -> client.receive().contains("stayed incomplete"));
+    assertThat(stalled).noneMatch(Client::isOpen);
+    assertThat(blocked.config().isAutoRead()).isTrue();
+    blocked.send(RECORD.repeat(240));
+    assertThat(blocked.receiveAll()).isEqualTo("*250\r\n" + "+SAVED\r\n".repeat(250));
+  }
+
+  @Test
+  void uploadsThatProgressOrWaitForTheNodeAreNotEvicted() {
+    List<Client> progressing = fillInputPool();
+    Client blocked = startUpload(10);
+
+    for (int second = 0; second < 10; second++) {
+      progressing.forEach(client -> client.send(RECORD));
+      advanceSeconds(1);
+    }
+
+    assertThat(progressing).allMatch(client -> client.receive().isEmpty() && client.isOpen());
+    assertThat(blocked.receive()).isEmpty();
+    assertThat(blocked.isOpen()).isTrue();
+  }
+
+  @Test
+  void aReplyThatTheNodeDefersEvictsNoClient() {
+    List<Client> progressing = fillInputPool();
+    startUpload(10);
+    Client client = fixture.connect();
+    client.send("GET healthy\r\nMETER.PUT stalled 1 v\r\nPING\r\n");
+    pending.removeLast().run();
+    assertThat(client.receive()).isEmpty();
+
+    for (int second = 0; second < 4; second++) {
+      progressing.forEach(upload -> upload.send(RECORD));
+      advanceSeconds(1);
+    }
+
+    assertThat(client.receiveAll()).isEqualTo("$-1\r\n+SAVED\r\n+PONG\r\n");
   }
 }

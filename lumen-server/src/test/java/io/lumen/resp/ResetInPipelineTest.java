@@ -1,5 +1,7 @@
 package io.lumen.resp;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lumen.resp.RespFixture.Client;
@@ -24,5 +26,33 @@ class ResetInPipelineTest {
 
     assertThat(client.receiveAll()).isEqualTo("$-1\r\n+SAVED\r\n$3\r\nold\r\n+SAVED\r\n");
     assertThat(client.call("GET", "meter")).isEqualTo("$3\r\nnew\r\n");
+  }
+
+  @Test
+  void aWriteKeepsItsArrivalTimeBehindSlowCommands() {
+    fixture.scheduler.advanceTime(SECONDS.toNanos(6));
+    String commandPair = "METER.PUT live 1 v\r\nMETER.DELETE retired 1\r\n";
+    for (int readIndex = 0; readIndex < 5; readIndex++) {
+      client.send(commandPair + "PING\r\n");
+      fixture.scheduler.advanceTime(SECONDS.toNanos(1));
+      client.receiveAll();
+    }
+
+    client.call("METER.PUT", "meter", "9001", "old");
+    assertThat(fixture.backend.lastArrivalNanos).isEqualTo(SECONDS.toNanos(6));
+
+    fixture.scheduler.advanceTime(SECONDS.toNanos(1));
+    client.call("METER.PUT", "meter", "4", "new");
+    assertThat(fixture.backend.lastArrivalNanos).isEqualTo(SECONDS.toNanos(12));
+  }
+
+  @Test
+  void theArrivalTimeAdvancesOnAConnectionThatIsNeverIdle() {
+    for (int sequence = 0; sequence < 300; sequence++) {
+      client.send("METER.PUT meter %d v\r\n".formatted(sequence));
+      fixture.scheduler.advanceTime(MILLISECONDS.toNanos(10));
+    }
+
+    assertThat(fixture.backend.lastArrivalNanos).isGreaterThan(SECONDS.toNanos(2));
   }
 }

@@ -164,6 +164,31 @@ class LifeCycleTest {
     assertThat(writeReading(6)).isEqualTo(Outcome.SAVED);
   }
 
+  /** The write starts 7 s after the first pause, and after a second one. */
+  @Test
+  void writeInTheBacklogOfAPausedNodeDoesNotUndoAReset() {
+    writeReading(9000);
+    a.getProcess().pause();
+    cluster.getSimulation().runFor(MILLISECONDS.toNanos(3000));
+    gateway = b.getGateway();
+    assertThat(resetKey()).isEqualTo(Outcome.SAVED);
+    assertThat(writeReading(5)).isEqualTo(Outcome.SAVED);
+    a.getProcess().resume();
+    gateway = a.getGateway();
+    long arrivalNanos = gateway.thread().getNanos();
+    cluster.getSimulation().runFor(MILLISECONDS.toNanos(4000));
+    a.getProcess().pause();
+    cluster.getSimulation().runFor(MILLISECONDS.toNanos(3000));
+    a.getProcess().resume();
+
+    var outcomes = new Outcome[1];
+    RecordList record = new RecordList().add(KEY, 9001, VALUE);
+    callRouter(router -> router.writeAndFindResets(record, outcomes, arrivalNanos));
+
+    assertThat(outcomes).containsExactly(Outcome.TIMEOUT);
+    assertThat(readSequence()).isEqualTo(5);
+  }
+
   /** The role arrives just before the deadline, and a quorum only after it. */
   @Test
   void resetEndsAtItsDeadline() {

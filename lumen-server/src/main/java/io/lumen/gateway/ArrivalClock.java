@@ -1,0 +1,60 @@
+package io.lumen.gateway;
+
+import io.lumen.network.Scheduler;
+import io.lumen.protocol.Limits;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Estimates since when the unexecuted requests of one connection have been waiting, in this node's
+ * buffers or in those of TCP. See journal/bug-paused-pipeline-undoes-reset.md.
+ *
+ * <p>The input that was pending at some time has been consumed once the connection has since waited
+ * {@link #DRAIN_WAIT_NANOS} for its client, or received more than the socket buffers hold.
+ */
+final class ArrivalClock {
+  private static final long DRAIN_WAIT_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+  private static final long DRAIN_BYTES = Limits.MAX_REQUEST_BYTES;
+
+  private final Scheduler scheduler;
+  private long arrivalNanos;
+
+  /** The start of the period that {@link #totalWaitNanos} and {@link #receivedBytes} cover. */
+  private long markNanos;
+
+  private long totalWaitNanos;
+  private long receivedBytes;
+  private long waitStartNanos;
+  private boolean isAwaitingInput;
+
+  ArrivalClock(Scheduler scheduler) {
+    this.scheduler = scheduler;
+    arrivalNanos = scheduler.getNanos();
+    markNanos = arrivalNanos;
+    setAwaitingInput(true);
+  }
+
+  long getArrivalNanos() {
+    return arrivalNanos;
+  }
+
+  void setAwaitingInput(boolean isAwaiting) {
+    if (isAwaiting && !isAwaitingInput) {
+      waitStartNanos = scheduler.getNanos();
+    }
+    isAwaitingInput = isAwaiting;
+  }
+
+  void recordInput(int byteCount) {
+    long nowNanos = scheduler.getNanos();
+    long waitNanos = isAwaitingInput ? nowNanos - waitStartNanos : 0;
+    isAwaitingInput = false;
+    totalWaitNanos += waitNanos;
+    receivedBytes += byteCount;
+    if (totalWaitNanos >= DRAIN_WAIT_NANOS || receivedBytes >= DRAIN_BYTES) {
+      arrivalNanos = waitNanos >= DRAIN_WAIT_NANOS ? nowNanos : markNanos;
+      markNanos = nowNanos;
+      totalWaitNanos = 0;
+      receivedBytes = 0;
+    }
+  }
+}
