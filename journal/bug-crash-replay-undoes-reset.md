@@ -1,5 +1,7 @@
 # A Kafka replay undid a reset
 
+The comparison below caused another bug, and [a stored reset time](bug-sink-drops-newer-reading-of-reset-key.md) has replaced it.
+
 **Found by** an independent Kafka tester (a model), on Kafka 4.3.1. After a reset, a worker's crash replayed the old meter's sequence 9000 over the new meter's 1, and blocked the meter.
 
 **Cause.** A record has no generation, so `Restamper` gave a replayed one the key's present generation.

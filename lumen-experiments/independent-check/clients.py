@@ -150,7 +150,8 @@ class RespClient:
             if version is None:
                 return "SAVED"
             sequence = version[0]
-        return self.call_command("METER.DELETE", key, sequence)
+        generation = int(self.call_command("METER.VERSION", key).partition(b":")[0])
+        return self.call_command("METER.DELETE", key, f"{generation}:{sequence}")
 
     def reset_key(self, key: str) -> None:
         self.call_command("METER.RESET", key, self.call_command("METER.VERSION", key))
@@ -245,16 +246,22 @@ class HttpClient:
                 return "SAVED"
             sequence = version[0]
         path = f"/v1/meters/{quote(key)}"
-        status, _, data = self.send_request("DELETE", path, Lumen_Sequence=str(sequence))
+        generation = self.fetch_version(path).partition(":")[0]
+        status, _, data = self.send_request(
+            "DELETE", path, Lumen_Sequence=f"{generation}:{sequence}"
+        )
         return parse_json_response(status, data)["outcome"]
 
-    def reset_key(self, key: str) -> None:
-        path = f"/v1/meters/{quote(key)}"
+    def fetch_version(self, path: str) -> str:
         status, headers, data = self.send_request("GET", path)
         if status not in (200, 404):
             parse_json_response(status, data)
+        return headers["Lumen-Version"]
+
+    def reset_key(self, key: str) -> None:
+        path = f"/v1/meters/{quote(key)}"
         status, _, data = self.send_request(
-            "POST", f"{path}:reset", Lumen_Version=headers["Lumen-Version"]
+            "POST", f"{path}:reset", Lumen_Version=self.fetch_version(path)
         )
         parse_json_response(status, data)
 

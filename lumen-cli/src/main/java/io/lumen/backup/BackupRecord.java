@@ -12,6 +12,7 @@ import java.util.HexFormat;
  * @param reading has no value unless the row is live, and the sequence -1 in a reset marker
  * @param receiveTime in Unix seconds, or {@link #NO_RECEIVE_TIME}
  * @param clusterId the cluster that counted {@code generation}; 0 for generation 0
+ * @param resetMillis the Unix milliseconds of the key's latest reset, or 0 if unknown
  * @param isExported whether it is a row of an export, which never enters a later generation
  */
 public record BackupRecord(
@@ -20,6 +21,7 @@ public record BackupRecord(
     long receiveTime,
     int generation,
     long clusterId,
+    long resetMillis,
     boolean isExported) {
   static final long NO_RECEIVE_TIME = -1;
 
@@ -39,11 +41,13 @@ public record BackupRecord(
         versions.getReceiveTime(index),
         generation,
         generation == 0 ? 0 : clusterId,
+        versions.getResetMillis(index),
         true);
   }
 
   BackupRecord markExported() {
-    return new BackupRecord(reading, isTombstone, receiveTime, generation, clusterId, true);
+    return new BackupRecord(
+        reading, isTombstone, receiveTime, generation, clusterId, resetMillis, true);
   }
 
   boolean isResetMarker() {
@@ -60,9 +64,10 @@ public record BackupRecord(
     return isResetMarker() ? RESET_LABEL : DELETED_LABEL;
   }
 
-  /** Returns the cell {@code GENERATION:CLUSTER_ID}, which is empty for generation 0. */
+  /** Returns the cell {@code GENERATION:CLUSTER_ID[:RESET_AT]}, which is empty for generation 0. */
   String formatGeneration() {
-    return generation == 0 ? "" : generation + ":" + HexFormat.of().toHexDigits(clusterId);
+    String suffix = resetMillis == 0 ? "" : ":" + resetMillis;
+    return generation == 0 ? "" : generation + ":" + HexFormat.of().toHexDigits(clusterId) + suffix;
   }
 
   /** Adds the version to write, in {@code targetGeneration}. */

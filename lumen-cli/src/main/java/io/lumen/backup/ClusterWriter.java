@@ -6,11 +6,14 @@ import io.lumen.client.RecordList;
 import io.lumen.protocol.Outcome;
 import io.lumen.protocol.Partitions;
 import io.lumen.protocol.Role;
+import io.lumen.routing.LifeCycleException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.IdentityHashMap;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 
@@ -23,6 +26,10 @@ import java.util.concurrent.ThreadLocalRandom;
 public final class ClusterWriter {
   private final LumenClient client;
   private final Role role;
+
+  /** When each failed plain row was first sent. Its retries do not undo a reset since then. */
+  private final Map<BackupRecord, Long> firstAttemptMillisByRecord =
+      Collections.synchronizedMap(new IdentityHashMap<>());
 
   /**
    * Throws {@link BackupException} unless a node grants the write role within {@code retryTimeout}.
@@ -63,13 +70,32 @@ public final class ClusterWriter {
   public List<Outcome> writeRecords(List<BackupRecord> records) {
     var exported = new RecordList();
     var others = new RecordList();
-    records.forEach(
-        record -> record.addTo(record.isExported() ? exported : others, chooseGeneration(record)));
-    Iterator<Outcome> exportedOutcomes = restoreVersions(exported).iterator();
+    long startMillis = System.currentTimeMillis();
+    for (BackupRecord record : records) {
+      record.addTo(record.isExported() ? exported : others, chooseGeneration(record));
+      Long firstAttemptMillis = record.isExported() ? null : firstAttemptMillisByRecord.get(record);
+      if (firstAttemptMillis != null) {
+        others.setTimestamp(others.size() - 1, firstAttemptMillis);
+      }
+    }
+    long[] resetTimes =
+        records.stream()
+            .filter(BackupRecord::isExported)
+            .mapToLong(record -> chooseGeneration(record) == 0 ? 0 : record.resetMillis())
+            .toArray();
+    Iterator<Outcome> exportedOutcomes =
+        restoreVersions(exported.copyWithResetTimes(index -> resetTimes[index])).iterator();
     Iterator<Outcome> otherOutcomes = client.putAllAsync(others).join().iterator();
     List<Outcome> outcomes = new ArrayList<>();
-    records.forEach(
-        record -> outcomes.add((record.isExported() ? exportedOutcomes : otherOutcomes).next()));
+    for (BackupRecord record : records) {
+      Outcome outcome = (record.isExported() ? exportedOutcomes : otherOutcomes).next();
+      outcomes.add(outcome);
+      if (outcome.isAcknowledged() || outcome == Outcome.CONFLICT) {
+        firstAttemptMillisByRecord.remove(record);
+      } else if (!record.isExported()) {
+        firstAttemptMillisByRecord.putIfAbsent(record, startMillis);
+      }
+    }
     return outcomes;
   }
 
@@ -78,6 +104,8 @@ public final class ClusterWriter {
       return List.of(client.callRouter(router -> router.getLifeCycle().restoreVersions(versions)));
     } catch (LumenException e) {
       return Collections.nCopies(versions.size(), e.getOutcome());
+    } catch (LifeCycleException e) {
+      throw new BackupException("Cannot restore a record: " + e.getMessage());
     }
   }
 

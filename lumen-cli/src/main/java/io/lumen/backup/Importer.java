@@ -46,6 +46,7 @@ public final class Importer {
   private List<Entry> batch = new ArrayList<>();
   private int batchByteCount;
   private long skippedCount;
+  private boolean hasImportedResetKeys;
 
   /** A record that {@code writer} keeps failing for {@code retryTimeout} ends the import. */
   public Importer(
@@ -69,14 +70,39 @@ public final class Importer {
   /** Returns once every record has a final outcome, or throws {@link BackupException}. */
   public void importFrom(InputStream input, ReadingParser parser, Consumer<String> notices)
       throws IOException {
-    try (var workers = new Workers(PARALLELISM)) {
-      parser.parse(input, notices, (record, line) -> addEntry(new Entry(record, line), workers));
-      submitBatch(workers);
-      workers.awaitAll();
-    }
+    writeRows(input, parser, notices, record -> !hasImportedResetKeys || record.generation() == 0);
     if (skippedCount > 0) {
       notices.accept(
           "Skipped %,d reset rows, which apply only with the admin role.".formatted(skippedCount));
+    }
+  }
+
+  /**
+   * Writes only the rows above generation 0, which {@link #importFrom} then skips. A row from
+   * before their resets is thus superseded wherever it is in the file.
+   */
+  public void importResetKeys(InputStream input, ReadingParser parser) throws IOException {
+    writeRows(input, parser, notice -> {}, record -> record.generation() > 0);
+    hasImportedResetKeys = true;
+  }
+
+  private void writeRows(
+      InputStream input,
+      ReadingParser parser,
+      Consumer<String> notices,
+      Predicate<BackupRecord> isSelected)
+      throws IOException {
+    try (var workers = new Workers(PARALLELISM)) {
+      parser.parse(
+          input,
+          notices,
+          (record, line) -> {
+            if (isSelected.test(record)) {
+              addEntry(new Entry(record, line), workers);
+            }
+          });
+      submitBatch(workers);
+      workers.awaitAll();
     }
   }
 

@@ -13,7 +13,7 @@ import java.util.regex.Pattern;
  */
 final class VersionCells {
   private static final Pattern GENERATION =
-      Pattern.compile("'?([1-9]|[12][0-9]|3[01]):([0-9a-f]{16})");
+      Pattern.compile("'?([1-9]|[12][0-9]|3[01]):([0-9a-f]{16})(?::([1-9][0-9]{0,17}))?");
 
   private VersionCells() {}
 
@@ -27,7 +27,7 @@ final class VersionCells {
     }
     if (!isTombstone && isAbsentKey(row)) {
       return new BackupRecord(
-          new Reading(row.decodeKey(), Records.ABSENT, new byte[0]), false, 0, 0, 0, true);
+          new Reading(row.decodeKey(), Records.ABSENT, new byte[0]), false, 0, 0, 0, 0, true);
     }
     Reading reading =
         isTombstone
@@ -38,20 +38,27 @@ final class VersionCells {
     String generationCell = getCell(row, Column.LUMEN_GENERATION);
     if (generationCell.isEmpty() && !isResetMarker) {
       return new BackupRecord(
-          reading, isTombstone, receiveTime, 0, 0, receiveTime != BackupRecord.NO_RECEIVE_TIME);
+          reading, isTombstone, receiveTime, 0, 0, 0, receiveTime != BackupRecord.NO_RECEIVE_TIME);
     }
     Matcher generation = GENERATION.matcher(generationCell);
     if (!generation.matches()) {
       throw new IllegalArgumentException(
-          "%s must be GENERATION:CLUSTER_ID, with a generation from 1 to %d, but is %s"
+          "%s must be GENERATION:CLUSTER_ID[:RESET_AT], with a generation from 1 to %d, but is %s"
               .formatted(
                   Column.LUMEN_GENERATION.label,
                   Records.MAX_GENERATION,
                   Row.quote(generationCell)));
     }
     long clusterId = HexFormat.fromHexDigitsToLong(generation.group(2));
+    long resetMillis = generation.group(3) == null ? 0 : Long.parseLong(generation.group(3));
     return new BackupRecord(
-        reading, isTombstone, receiveTime, Integer.parseInt(generation.group(1)), clusterId, true);
+        reading,
+        isTombstone,
+        receiveTime,
+        Integer.parseInt(generation.group(1)),
+        clusterId,
+        resetMillis,
+        true);
   }
 
   /** Release 0.2.0 exported such a row for a key whose only write had timed out. */

@@ -49,6 +49,9 @@ final class ImportCommand implements Callable<Integer> {
       description = "The character set of a file with no byte order mark. Default: UTF-8.")
   Charset charset = UTF_8;
 
+  /** Whether {@link #checkFile} has found a row above generation 0. */
+  private boolean hasResetKeys;
+
   @Override
   public Integer call() throws IOException, InterruptedException {
     boolean isStandardInput = file.equals(TransferOptions.STANDARD_STREAM);
@@ -66,7 +69,14 @@ final class ImportCommand implements Callable<Integer> {
         TransferOptions.runWithProgress(
             output,
             () -> "Imported %,d%s records".formatted(importer.getSummary().getRecordCount(), total),
-            () -> importer.importFrom(input, parser, output::printProgress));
+            () -> {
+              if (hasResetKeys) {
+                try (InputStream firstPass = Files.newInputStream(file)) {
+                  importer.importResetKeys(firstPass, parser);
+                }
+              }
+              importer.importFrom(input, parser, output::printProgress);
+            });
       } catch (BackupException e) {
         throw new CommandException(
             "%s. Only %,d records were imported; it is safe to import the file again."
@@ -84,7 +94,14 @@ final class ImportCommand implements Callable<Integer> {
       TransferOptions.runWithProgress(
           output,
           () -> "Checked %,d records".formatted(recordCount.get()),
-          () -> parser.parse(input, notice -> {}, (_, _) -> recordCount.incrementAndGet()));
+          () ->
+              parser.parse(
+                  input,
+                  notice -> {},
+                  (record, _) -> {
+                    recordCount.incrementAndGet();
+                    hasResetKeys |= record.generation() > 0;
+                  }));
     } catch (BackupException e) {
       throw new CommandException(e.getMessage() + ". Nothing was imported.");
     }

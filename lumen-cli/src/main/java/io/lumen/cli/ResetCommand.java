@@ -2,9 +2,6 @@ package io.lumen.cli;
 
 import io.lumen.client.LumenClient;
 import io.lumen.protocol.Outcome;
-import java.time.Duration;
-import java.time.Instant;
-import java.time.temporal.ChronoUnit;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -25,12 +22,8 @@ final class ResetCommand implements Callable<Integer> {
   String key;
 
   @Override
-  public Integer call() throws InterruptedException {
-    Instant nextSecond = Instant.now().truncatedTo(ChronoUnit.SECONDS).plusSeconds(1);
+  public Integer call() {
     try (LumenClient client = connection.connectClient()) {
-      // A Kafka replay is compared with the reset's time in whole seconds, so that time must be
-      // later than the second of the old writer's last record.
-      Thread.sleep(Duration.between(Instant.now(), nextSecond));
       client.reset(key);
     }
     output.printResult(Output.createObject().put("outcome", Outcome.SAVED.name()), () -> "OK");

@@ -187,23 +187,9 @@ final class OrderChecker {
             listing.startNanos()
                 - silenceNanos
                 - (silenceNanos == 0 ? 0 : MAX_RECEIVE_DELAY_NANOS));
-    if (old.isAbove(Rank.ABSENT)
-        && !old.isDeletion()
-        && !getUpperBound(listing).isAbove(old)
-        && !hasConflictingValues(old.sequence(), listing.endNanos())) {
+    if (old.isAbove(Rank.ABSENT) && !old.isDeletion() && !getUpperBound(listing).isAbove(old)) {
       reporter.report(Rule.SILENT, listing, old + " is old enough, and nothing newer was sent");
     }
-  }
-
-  /** A home that missed the first value may store the second much later, as a newer version. */
-  private boolean hasConflictingValues(long sequence, long endNanos) {
-    return operations.stream()
-            .filter(it -> it.kind() == Operation.Kind.WRITE && it.sequence() == sequence)
-            .filter(write -> write.startNanos() <= endNanos && !write.isRefused())
-            .map(Operation::valueHash)
-            .distinct()
-            .count()
-        > 1;
   }
 
   private void checkReplicas(List<Operation> inspections) {

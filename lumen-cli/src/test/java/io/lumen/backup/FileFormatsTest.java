@@ -37,7 +37,7 @@ class FileFormatsTest {
 
   static List<BackupRecord> toRecords(List<Reading> readings) {
     return readings.stream()
-        .map(it -> new BackupRecord(it, false, 1_800_000_000, 0, 0, true))
+        .map(it -> new BackupRecord(it, false, 1_800_000_000, 0, 0, 0, true))
         .toList();
   }
 

@@ -39,10 +39,17 @@ class VersionCellsTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"deleted,text", "1800000000,1800000001", "3:0,4:0"})
+  @CsvSource({"deleted,text", "1800000000,1800000001", "3:0,4:0", ":17000,:17001"})
   void checksumCoversTheWholeVersion(String original, String replacement) throws IOException {
     var record =
-        new BackupRecord(new Reading("key", 7, new byte[0]), true, 1_800_000_000, 3, 1, true);
+        new BackupRecord(
+            new Reading("key", 7, new byte[0]),
+            true,
+            1_800_000_000,
+            3,
+            1,
+            1_700_000_000_000L,
+            true);
     String content = exportRecords(new RecordEncoder(FileFormat.CSV, false), List.of(record));
 
     assertThatThrownBy(() -> parseRecords(FileFormat.CSV, content.replace(original, replacement)))
@@ -52,8 +59,8 @@ class VersionCellsTest {
   @Property(seed = "1")
   void skipsTheRowOfAnAbsentKey(@ForAll FileFormat format, @ForAll boolean isForSpreadsheet)
       throws IOException {
-    var absent = new BackupRecord(new Reading("absent", -1, new byte[0]), false, 0, 0, 0, true);
-    var live = new BackupRecord(new Reading("live", 7, new byte[0]), false, 1000, 0, 0, true);
+    var absent = new BackupRecord(new Reading("absent", -1, new byte[0]), false, 0, 0, 0, 0, true);
+    var live = new BackupRecord(new Reading("live", 7, new byte[0]), false, 1000, 0, 0, 0, true);
 
     assertThat(
             parseRecords(
@@ -64,7 +71,7 @@ class VersionCellsTest {
 
   @Test
   void rowAddedToASpreadsheetExportIsANewWrite() throws IOException {
-    var record = new BackupRecord(new Reading("key", 7, new byte[0]), false, 1000, 0, 0, true);
+    var record = new BackupRecord(new Reading("key", 7, new byte[0]), false, 1000, 0, 0, 0, true);
     String content = exportRecords(new RecordEncoder(FileFormat.CSV, true), List.of(record));
 
     assertThat(parseRecords(FileFormat.CSV, content + "added,6,v\n"))
@@ -110,6 +117,7 @@ class VersionCellsTest {
         receiveTime,
         generation,
         generation == 0 ? 0 : random.nextLong(),
+        generation == 0 || random.nextBoolean() ? 0 : random.nextLong(1L << 42),
         true);
   }
 

@@ -57,8 +57,8 @@ class HistoryCheckerTest {
           reset appears late         |         | 0 1 write 1 a SAVED; 2 3 reset -1 0 TIMEOUT; 4 5 write 1 a SAVED; 6 7 read -1 0 OK
           reset hides later write    | P3      | 0 1 reset -1 0 TIMEOUT; 2 3 write 1 a SAVED; 4 5 read -1 0 OK
           silent key is listed       |         | 0 1 write 1 a SAVED; 9000000000 9000000001 silent 1 2 OK
-          second value arrives late  |         | 0 1 write 1 a SAVED; 2 3 write 1 b CONFLICT; 9000000000 9000000001 silent -1 2 OK
-          second value is concurrent |         | 0 1 write 1 a SAVED; 2 5 silent -1 0 OK; 3 4 write 1 b CONFLICT
+          second value arrives late  | SILENT  | 0 1 write 1 a SAVED; 2 3 write 1 b CONFLICT; 9000000000 9000000001 silent -1 2 OK
+          second value is concurrent | SILENT  | 0 1 write 1 a SAVED; 2 5 silent -1 0 OK; 3 4 write 1 b CONFLICT
           active key is not listed   |         | 0 1 write 1 a SAVED; 2 3 silent -1 2 OK
           deleted reading is read    | REVIVAL | 0 1 write 1 a SAVED; 2 3 delete 1 0 SAVED; 4 5 read 1 a OK
           current reading survives   | REVIVAL | 0 1 write 1 a SAVED; 2 3 delete -1 0 SAVED; 4 5 read 1 a OK

@@ -13,6 +13,8 @@ import java.util.Arrays;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.IntPredicate;
+import java.util.function.IntToLongFunction;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -258,6 +260,15 @@ public final class RecordList {
     return Records.getGeneration(getBuffer(), getOffset(index));
   }
 
+  /**
+   * Returns {@link Records#getResetMillis} of the version at {@code index}.
+   *
+   * @hidden
+   */
+  public long getResetMillis(int index) {
+    return Records.getResetMillis(getBuffer(), getOffset(index));
+  }
+
   /** Returns a copy of the value at {@code index}. */
   public byte[] getValue(int index) {
     return Records.copyValue(getBuffer(), getOffset(index));
@@ -403,14 +414,44 @@ public final class RecordList {
    * @hidden
    */
   public RecordList copyRecords(int[] indexes) {
-    int byteCount =
-        Arrays.stream(indexes).map(index -> Records.getSize(getBuffer(), getOffset(index))).sum();
-    var copy = new RecordList(indexes.length, byteCount);
+    var copy = new RecordList(indexes.length, sumSizes(indexes));
     for (int index : indexes) {
       copy.copyRecord(copy.size, this, index);
     }
     copy.hasDeletion = hasDeletion;
     return copy;
+  }
+
+  /**
+   * As {@link #copyRecords}, with the reset time that the function returns for each index.
+   *
+   * @hidden
+   */
+  public RecordList copyWithResetTimes(int[] indexes, IntToLongFunction resetMillisByIndex) {
+    var copy = new RecordList(indexes.length, sumSizes(indexes) + indexes.length * Long.BYTES);
+    for (int index : indexes) {
+      copy.storeTimestamp(copy.size, getTimestamp(index));
+      copy.offsets[copy.size++] = copy.bytes.getSize();
+      Records.appendWithResetTime(
+          copy.bytes, getBuffer(), getOffset(index), resetMillisByIndex.applyAsLong(index));
+    }
+    copy.hasDeletion = hasDeletion;
+    return copy;
+  }
+
+  /**
+   * The same, for all records.
+   *
+   * @hidden
+   */
+  public RecordList copyWithResetTimes(IntToLongFunction resetMillisByIndex) {
+    return copyWithResetTimes(IntStream.range(0, size).toArray(), resetMillisByIndex);
+  }
+
+  private int sumSizes(int[] indexes) {
+    return Arrays.stream(indexes)
+        .map(index -> Records.getSize(getBuffer(), getOffset(index)))
+        .sum();
   }
 
   private static ByteBuffer wrap(byte[] array) {

@@ -54,6 +54,19 @@ public record KeyVersion(int generation, long sequence, boolean isDeleted)
             .formatted(parameter, text.substring(0, Math.min(text.length(), MAX_QUOTED_LENGTH))));
   }
 
+  /**
+   * Parses {@code GENERATION:SEQUENCE} as the version that a delete stores, or throws {@link
+   * IllegalArgumentException}.
+   */
+  public static KeyVersion parseDeletion(String parameter, String text) {
+    KeyVersion version = parseText(parameter, text);
+    if (version.sequence == Records.ABSENT) {
+      throw new IllegalArgumentException(
+          "%s must have a sequence, but is '%s'".formatted(parameter, text));
+    }
+    return new KeyVersion(version.generation, version.sequence, true);
+  }
+
   /** Returns whether only a reset can have led from {@code earlier} to this version. */
   public boolean isResetSince(KeyVersion earlier) {
     return generation > earlier.generation

@@ -33,8 +33,13 @@ public final class KeyedHash implements VersionEncoder {
     return sink.putLong(firstSeed).putLong(secondSeed);
   }
 
-  /** Covers every byte of the record but its receive time. */
+  /** Covers every byte of the record but its receive time and its reset time. */
   public long hashRecord(ByteBuffer buffer, int offset) {
+    if (Records.hasResetTime(buffer, offset)) {
+      var copy = new ByteSink(Records.getSize(buffer, offset));
+      Records.appendWithResetTime(copy, buffer, offset, 0);
+      return hashRecord(copy.getBuffer(), 0);
+    }
     int contentBytes = Records.getSize(buffer, offset) - Records.HEADER_BYTES;
     return hasher.hashLongLongToLong(
         hasher.hashBytesToLong(buffer, offset, Records.RECEIVE_TIME_OFFSET, Records.BUFFER_ACCESS),

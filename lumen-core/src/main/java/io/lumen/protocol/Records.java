@@ -16,7 +16,11 @@ import java.util.Objects;
  * 12  int64  value hash, computed once by the encoder
  * 20  uint32 receive time in Unix seconds, or 0 if unknown
  * 24  key bytes, then value bytes
+ *     int64  reset time in Unix milliseconds, if the key length field is the length XOR 256
  * </pre>
+ *
+ * <p>The <em>reset time</em> is that of the key's latest reset. Only a record above generation 0
+ * has one, from {@link Versions#SEAL_LEVEL} on. It is no part of a version, or of a version entry.
  *
  * <p>Versions are ordered by generation, sequence, tombstone and value hash. The receive time is no
  * part of a version, so equal versions may differ in their bytes; {@link #compareCopies} decides
@@ -30,7 +34,9 @@ import java.util.Objects;
  */
 public final class Records {
   public static final int HEADER_BYTES = 24;
-  public static final int MAX_BYTES = HEADER_BYTES + Limits.MAX_KEY_BYTES + Limits.MAX_VALUE_BYTES;
+  private static final int RESET_TIME_BYTES = Long.BYTES;
+  public static final int MAX_BYTES =
+      HEADER_BYTES + Limits.MAX_KEY_BYTES + Limits.MAX_VALUE_BYTES + RESET_TIME_BYTES;
 
   /** The sequence of a key that was never written; lower than every real sequence. */
   public static final long ABSENT = -1;
@@ -41,7 +47,10 @@ public final class Records {
 
   private static final int KEY_LENGTH_BITS = 9;
   private static final int VALUE_LENGTH_BITS = 17;
-  public static final int KEY_LENGTH_MASK = (1 << KEY_LENGTH_BITS) - 1;
+
+  /** Keys have 1 to 256 bytes, so this bit of the key length field minus 1 is free. */
+  private static final int RESET_TIME_FLAG = 1 << (KEY_LENGTH_BITS - 1);
+
   private static final int VALUE_LENGTH_MASK = ((1 << VALUE_LENGTH_BITS) - 1) << KEY_LENGTH_BITS;
 
   /** The descriptor's bits from this one on are the tombstone flag and the generation. */
@@ -87,7 +96,11 @@ public final class Records {
   private Records() {}
 
   public static int getKeyLength(ByteBuffer buffer, int offset) {
-    return buffer.getInt(offset) & KEY_LENGTH_MASK;
+    return decodeKeyLength(buffer.getInt(offset));
+  }
+
+  public static int decodeKeyLength(int descriptor) {
+    return ((descriptor - 1) & (RESET_TIME_FLAG - 1)) + 1;
   }
 
   public static int getValueLength(ByteBuffer buffer, int offset) {
@@ -96,9 +109,21 @@ public final class Records {
 
   /** Returns the encoded size, header included. */
   public static int getSize(ByteBuffer buffer, int offset) {
-    int descriptor = buffer.getInt(offset);
-    int valueLength = (descriptor & VALUE_LENGTH_MASK) >>> KEY_LENGTH_BITS;
-    return HEADER_BYTES + (descriptor & KEY_LENGTH_MASK) + valueLength;
+    return getValueEnd(buffer, offset) + (hasResetTime(buffer, offset) ? RESET_TIME_BYTES : 0);
+  }
+
+  /** Returns the distance from the start of the record to the end of its value. */
+  public static int getValueEnd(ByteBuffer buffer, int offset) {
+    return HEADER_BYTES + getKeyLength(buffer, offset) + getValueLength(buffer, offset);
+  }
+
+  public static boolean hasResetTime(ByteBuffer buffer, int offset) {
+    return ((buffer.getInt(offset) - 1) & RESET_TIME_FLAG) != 0;
+  }
+
+  /** Returns the Unix milliseconds of the key's latest reset, or 0 if the record has none. */
+  public static long getResetMillis(ByteBuffer buffer, int offset) {
+    return hasResetTime(buffer, offset) ? buffer.getLong(offset + getValueEnd(buffer, offset)) : 0;
   }
 
   public static int getGeneration(ByteBuffer buffer, int offset) {
@@ -274,8 +299,8 @@ public final class Records {
   /** Orders the values of one key by length, then by int64 words, then by the remaining bytes. */
   private static int compareValues(
       ByteBuffer left, int leftOffset, ByteBuffer right, int rightOffset) {
-    int size = getSize(left, leftOffset);
-    int order = Integer.compare(size, getSize(right, rightOffset));
+    int size = getValueEnd(left, leftOffset);
+    int order = Integer.compare(size, getValueEnd(right, rightOffset));
     int index = HEADER_BYTES + getKeyLength(left, leftOffset);
     for (; order == 0 && index + Long.BYTES <= size; index += Long.BYTES) {
       order = Long.compare(left.getLong(leftOffset + index), right.getLong(rightOffset + index));
@@ -350,10 +375,25 @@ public final class Records {
     sink.put(buffer, offset, getSize(buffer, offset));
   }
 
+  /** Appends a copy of the record with the reset time {@code resetMillis}, or with none for 0. */
+  public static void appendWithResetTime(
+      ByteSink sink, ByteBuffer buffer, int offset, long resetMillis) {
+    sink.putInt(getPlainDescriptor(buffer, offset) ^ (resetMillis == 0 ? 0 : RESET_TIME_FLAG));
+    sink.put(buffer, offset + SEQUENCE_OFFSET, getValueEnd(buffer, offset) - SEQUENCE_OFFSET);
+    if (resetMillis != 0) {
+      sink.putLong(resetMillis);
+    }
+  }
+
+  /** Returns the descriptor that the record would have without a reset time. */
+  private static int getPlainDescriptor(ByteBuffer buffer, int offset) {
+    return buffer.getInt(offset) ^ (hasResetTime(buffer, offset) ? RESET_TIME_FLAG : 0);
+  }
+
   /** Appends the record's version entry. */
   public static void appendVersion(ByteSink sink, ByteBuffer buffer, int offset) {
     int keyLength = getKeyLength(buffer, offset);
-    sink.putInt(buffer.getInt(offset) & ~VALUE_LENGTH_MASK);
+    sink.putInt(getPlainDescriptor(buffer, offset) & ~VALUE_LENGTH_MASK);
     sink.put(buffer, offset + SEQUENCE_OFFSET, HEADER_BYTES - SEQUENCE_OFFSET + keyLength);
   }
 
@@ -372,12 +412,10 @@ public final class Records {
     if (limit - offset < HEADER_BYTES) {
       throw new ProtocolException("Truncated record header: remainingBytes=" + (limit - offset));
     }
-    int keyLength = getKeyLength(buffer, offset);
     int valueLength = getValueLength(buffer, offset);
     long sequence = getSequence(buffer, offset);
-    int size = HEADER_BYTES + keyLength + valueLength;
-    if (keyLength < 1
-        || keyLength > Limits.MAX_KEY_BYTES
+    int size = getSize(buffer, offset);
+    if ((hasResetTime(buffer, offset) && getGeneration(buffer, offset) == 0)
         || valueLength > Limits.MAX_VALUE_BYTES
         || (hasLifeCycleBits(buffer, offset)
             ? !hasValidLifeCycle(buffer, offset)
@@ -386,7 +424,7 @@ public final class Records {
       throw new ProtocolException(
           "Malformed record: keyLength=%d, valueLength=%d, sequence=%d, generation=%d, isTombstone=%b, remainingBytes=%d"
               .formatted(
-                  keyLength,
+                  buffer.getInt(offset) & ((1 << KEY_LENGTH_BITS) - 1),
                   valueLength,
                   sequence,
                   getGeneration(buffer, offset),

@@ -7,8 +7,10 @@ import java.nio.ByteBuffer;
  *
  * @param expected a version in a generation that a complete read has returned
  * @param marker a reset marker of a later generation, at offset 0; it must stay unchanged
+ * @param isRestore whether it repeats an earlier reset, whose time {@code marker} has if known. A
+ *     version that cancels it takes that reset time.
  */
-public record ResetRequest(KeyVersion expected, ByteBuffer marker) {
+public record ResetRequest(KeyVersion expected, ByteBuffer marker, boolean isRestore) {
   /** Copies the marker, so the result outlives {@code source}. */
   public static ResetRequest decode(ByteSource source) {
     KeyVersion expected = KeyVersion.decode(source);
@@ -19,12 +21,12 @@ public record ResetRequest(KeyVersion expected, ByteBuffer marker) {
           "Invalid reset: expected=%s, marker=%s"
               .formatted(expected, KeyVersion.fromRecord(marker, 0)));
     }
-    return new ResetRequest(expected, marker);
+    return new ResetRequest(expected, marker, source.getBoolean());
   }
 
   public ByteSink encode(ByteSink sink) {
     Records.appendCopy(expected.encode(sink), marker, 0);
-    return sink;
+    return sink.putBoolean(isRestore);
   }
 
   /** Returns the generation that the reset ends. */

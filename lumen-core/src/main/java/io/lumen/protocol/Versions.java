@@ -11,7 +11,7 @@ public record Versions(
   /** The feature level from which there are tombstones, generations and silent listings. */
   public static final int LIFE_CYCLE_LEVEL = 2;
 
-  /** The feature level from which a reset seals its key first. */
+  /** The feature level from which a reset seals its key first, and records keep its time. */
   public static final int SEAL_LEVEL = 3;
 
   /** The feature level from which repair and verification use a {@link KeyedHash}. */
@@ -36,8 +36,17 @@ public record Versions(
 
   /** Explains the refusal of an operation that needs {@link #LIFE_CYCLE_LEVEL}. */
   public static String describeMissingLifeCycle(int featureLevel) {
-    return "delete, reset and silent need feature level %d, but the cluster has level %d; it rises once every node is upgraded and running"
-        .formatted(LIFE_CYCLE_LEVEL, featureLevel);
+    return describeMissingLevel("delete and silent need", LIFE_CYCLE_LEVEL, featureLevel);
+  }
+
+  /** Explains the refusal of an operation that needs {@link #SEAL_LEVEL}. */
+  public static String describeMissingSeals(int featureLevel) {
+    return describeMissingLevel("a reset, also by an import, needs", SEAL_LEVEL, featureLevel);
+  }
+
+  private static String describeMissingLevel(String subject, int requiredLevel, int featureLevel) {
+    return "%s feature level %d, but the cluster has level %d; it rises once every node is upgraded and running"
+        .formatted(subject, requiredLevel, featureLevel);
   }
 
   public ByteSink encode(ByteSink sink) {

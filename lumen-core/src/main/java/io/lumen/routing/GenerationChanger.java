@@ -42,45 +42,36 @@ final class GenerationChanger {
   enum OnNewerVersion {
     /** The reset is cancelled. */
     CANCEL,
+    /** As {@link #CANCEL}, for a {@linkplain ResetRequest#isRestore restore}. */
+    CANCEL_RESTORE,
     /** The reset replaces that version instead. The key is sealed, so it moves no further. */
     REPLACE
   }
 
   private final RouterEnvironment environment;
   private final Scheduler scheduler;
-  private final Restamper restamper;
   private final Set<Change> waitingChanges = new LinkedHashSet<>();
   private int activeCount;
 
-  GenerationChanger(RouterEnvironment environment, Restamper restamper) {
+  GenerationChanger(RouterEnvironment environment) {
     this.environment = environment;
-    this.restamper = restamper;
     scheduler = environment.scheduler();
   }
 
   /**
    * Replaces the version {@code current}, which a complete read has returned, with the one reset
    * marker in {@code marker}. The outcome is CONFLICT if the key has entered a later generation
-   * with a version that does not show a reset.
+   * with a version that does not show a reset. The caller has checked {@link Versions#SEAL_LEVEL}.
    */
   CompletableFuture<Outcome> replaceWithMarker(
       KeyVersion current, RecordList marker, OnNewerVersion policy, long deadlineNanos) {
-    if (!isSealSupported()) {
-      // During an upgrade from 0.2.0. A higher version is in the marker's generation or above.
-      return restamper
-          .writeUnchanged(marker, deadlineNanos)
-          .thenApply(outcomes -> outcomes[0].isAcknowledged() ? Outcome.SAVED : outcomes[0]);
-    }
-    var change = new Change(new ResetRequest(current, marker.getBuffer()), policy, deadlineNanos);
+    var request =
+        new ResetRequest(current, marker.getBuffer(), policy == OnNewerVersion.CANCEL_RESTORE);
+    var change = new Change(request, policy, deadlineNanos);
     waitingChanges.add(change);
     scheduler.schedule(deadlineNanos - scheduler.getNanos(), change::expire);
     startWaitingChanges();
     return change.result;
-  }
-
-  private boolean isSealSupported() {
-    Ring ring = environment.directory().getRing();
-    return ring != null && ring.getFeatureLevel() >= Versions.SEAL_LEVEL;
   }
 
   private void startWaitingChanges() {
@@ -126,7 +117,7 @@ final class GenerationChanger {
       }
       List<Member> homes = ring.getReplicaSet(request.computePartition()).homes();
       int number = ++sentCount;
-      var body = new ByteSink().putBoolean(policy == OnNewerVersion.CANCEL);
+      var body = new ByteSink().putBoolean(policy != OnNewerVersion.REPLACE);
       environment
           .links()
           .call(
@@ -169,7 +160,7 @@ final class GenerationChanger {
       if (version.generation() > readVersion.generation()) {
         finish(version.isResetSince(readVersion) ? Outcome.SAVED : Outcome.CONFLICT);
       } else if (isLatest(number)) {
-        request = new ResetRequest(version, request.marker());
+        request = new ResetRequest(version, request.marker(), request.isRestore());
         sendRequest();
       }
     }

@@ -1,6 +1,7 @@
 package io.lumen.routing;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.lumen.client.LumenException;
 import io.lumen.client.RecordList;
@@ -17,14 +18,17 @@ import io.lumen.protocol.Role;
 import io.lumen.protocol.SilenceFilter;
 import io.lumen.protocol.Status;
 import io.lumen.protocol.Versions;
+import io.lumen.quorum.RequestMetrics;
 import io.lumen.ring.Member;
 import io.lumen.ring.PartitionRange;
 import io.lumen.ring.Ring;
 import io.lumen.routing.GenerationChanger.OnNewerVersion;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Function;
+import java.util.function.BiFunction;
+import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
@@ -35,7 +39,8 @@ import java.util.stream.IntStream;
  * <p>Invariant: a default sequence or a new generation comes from a complete read, and the version
  * that is built from it is never restamped.
  *
- * <p>A future fails with {@link LifeCycleException} below {@link Versions#LIFE_CYCLE_LEVEL}.
+ * <p>A future fails with {@link LifeCycleException} below {@link Versions#LIFE_CYCLE_LEVEL}, and
+ * for a reset below {@link Versions#SEAL_LEVEL}.
  */
 public final class RecordLifeCycle {
   /** A client whose ring lacks the feature level waits this long for a newer one. */
@@ -57,7 +62,7 @@ public final class RecordLifeCycle {
     this.operations = operations;
     scheduler = environment.scheduler();
     restamper = new Restamper(scheduler, operations);
-    generations = new GenerationChanger(environment, restamper);
+    generations = new GenerationChanger(environment);
   }
 
   Restamper getRestamper() {
@@ -78,16 +83,27 @@ public final class RecordLifeCycle {
    * Starts {@code operation} if the feature level permits tombstones: at once, if that is known.
    */
   public <T> CompletableFuture<T> runIfSupported(Supplier<CompletableFuture<T>> operation) {
-    if (isSupported() || environment.directory().getRing() == null) {
+    return runAtLevel(Versions.LIFE_CYCLE_LEVEL, Versions::describeMissingLifeCycle, operation);
+  }
+
+  /** Without a seal, a reset that times out can erase later writes. */
+  private <T> CompletableFuture<T> runIfSealsSupported(Supplier<CompletableFuture<T>> operation) {
+    return runAtLevel(Versions.SEAL_LEVEL, Versions::describeMissingSeals, operation);
+  }
+
+  private <T> CompletableFuture<T> runAtLevel(
+      int requiredLevel, IntFunction<String> refusal, Supplier<CompletableFuture<T>> operation) {
+    if (getFeatureLevel() >= requiredLevel || environment.directory().getRing() == null) {
       return operation.get(); // Without a ring, it ends as UNAVAILABLE.
     }
     var refreshed = new CompletableFuture<Boolean>();
     environment.directory().requestRefresh(null);
-    scheduler.schedule(REFRESH_TIMEOUT_NANOS, () -> refreshed.complete(isSupported()));
+    scheduler.schedule(
+        REFRESH_TIMEOUT_NANOS, () -> refreshed.complete(getFeatureLevel() >= requiredLevel));
     return refreshed.thenCompose(
         isSupported -> {
           if (!isSupported) {
-            throw new LifeCycleException(Versions.describeMissingLifeCycle(getFeatureLevel()));
+            throw new LifeCycleException(refusal.apply(getFeatureLevel()));
           }
           return operation.get();
         });
@@ -105,7 +121,7 @@ public final class RecordLifeCycle {
     return replaceCurrent(
         key,
         deadlineNanos,
-        current ->
+        (current, resetMillis) ->
             homeVersions.thenCompose(
                 versions -> {
                   long sequence =
@@ -115,8 +131,69 @@ public final class RecordLifeCycle {
                           .reduce(current.sequence(), Math::max);
                   return sequence == Records.ABSENT
                       ? CompletableFuture.completedFuture(Outcome.SAVED)
-                      : writeDeletion(key, current, sequence, deadlineNanos);
+                      : writeDeletion(key, current, resetMillis, sequence, deadlineNanos);
                 }));
+  }
+
+  /**
+   * Deletes up to the sequence of {@code deletion} in its generation only, so a late or repeated
+   * call removes no reading from after a reset. If the key has another generation, and that has a
+   * lower sequence or that reading, it fails with {@link LifeCycleException}.
+   */
+  public CompletableFuture<Outcome> deleteInGeneration(byte[] key, KeyVersion deletion) {
+    long startNanos = scheduler.getNanos();
+    long deadlineNanos = startNanos + timeoutNanos;
+    CompletableFuture<Outcome> result =
+        deletion.generation() == 0
+            ? runIfSupported(() -> writeNamedDeletion(key, deletion, 0, deadlineNanos))
+            : replaceCurrent(
+                key,
+                deadlineNanos,
+                (current, resetMillis) ->
+                    current.generation() == deletion.generation()
+                        ? writeNamedDeletion(key, deletion, resetMillis, deadlineNanos)
+                        : judgeUnappliedDeletion(deletion, current));
+    return result.thenApply(
+        outcome -> {
+          long latencyMicros = NANOSECONDS.toMicros(scheduler.getNanos() - startNanos);
+          environment
+              .metrics()
+              .recordEvents(
+                  RequestMetrics.Event.forWrite(outcome),
+                  1,
+                  (int) Math.min(latencyMicros, Integer.MAX_VALUE));
+          return outcome;
+        });
+  }
+
+  private CompletableFuture<Outcome> writeNamedDeletion(
+      byte[] key, KeyVersion deletion, long resetMillis, long deadlineNanos) {
+    RecordList tombstone =
+        createTombstone(key, deletion.generation(), deletion.sequence(), resetMillis);
+    return restamper
+        .writeUnchanged(tombstone, deadlineNanos)
+        .thenCompose(
+            outcomes ->
+                outcomes[0] != Outcome.SUPERSEDED
+                    ? CompletableFuture.completedFuture(outcomes[0])
+                    : replaceCurrent(
+                            key,
+                            deadlineNanos,
+                            (current, unused) -> judgeUnappliedDeletion(deletion, current))
+                        .thenApply(RecordLifeCycle::convertRefusalToTimeout));
+  }
+
+  /** SUPERSEDED alone would be wrong, because the caller may mean the current generation. */
+  private static CompletableFuture<Outcome> judgeUnappliedDeletion(
+      KeyVersion deletion, KeyVersion current) {
+    if (current.sequence() > deletion.sequence()) {
+      return CompletableFuture.completedFuture(Outcome.SUPERSEDED);
+    } else if (current.sequence() == deletion.sequence() && current.isDeleted()) {
+      return CompletableFuture.completedFuture(Outcome.SAVED);
+    }
+    throw new LifeCycleException(
+        "the key has version %s, but this delete is for generation %d; to delete in the current one, send the sequence as %d:%d"
+            .formatted(current, deletion.generation(), current.generation(), deletion.sequence()));
   }
 
   /** Starts the next generation of {@code key}. The caller has checked the admin role. */
@@ -134,7 +211,7 @@ public final class RecordLifeCycle {
     return replaceCurrent(
         key,
         deadlineNanos,
-        current -> {
+        (current, resetMillis) -> {
           if (current.equals(expected)) {
             return startGeneration(key, current, OnNewerVersion.CANCEL, deadlineNanos)
                 .thenApply(
@@ -161,7 +238,7 @@ public final class RecordLifeCycle {
    */
   public CompletableFuture<Outcome> resetKeyAsAdmin(byte[] key) {
     long deadlineNanos = scheduler.getNanos() + timeoutNanos;
-    return runIfSupported(() -> fetchRole(Partitions.compute(key), deadlineNanos))
+    return runIfSealsSupported(() -> fetchRole(Partitions.compute(key), deadlineNanos))
         .thenCompose(
             role -> {
               if (!role.includes(Role.ADMIN)) {
@@ -177,7 +254,8 @@ public final class RecordLifeCycle {
     return replaceCurrent(
             key,
             deadlineNanos,
-            current -> startGeneration(key, current, OnNewerVersion.REPLACE, deadlineNanos))
+            (current, resetMillis) ->
+                startGeneration(key, current, OnNewerVersion.REPLACE, deadlineNanos))
         .thenCompose(
             outcome ->
                 outcome == Outcome.CONFLICT
@@ -200,16 +278,18 @@ public final class RecordLifeCycle {
     }
     RecordList marker =
         new RecordList().addTombstone(key, current.generation() + 1, Records.ABSENT);
-    return generations.replaceWithMarker(current, marker, policy, deadlineNanos);
+    return runIfSealsSupported(
+        () -> generations.replaceWithMarker(current, marker, policy, deadlineNanos));
   }
 
   /**
    * Deletes up to {@code sequence} in the generation of {@code current}. A cancelled reset moves
-   * the reading to the next generation, so the deletion follows it there.
+   * the reading to the next generation, so the deletion follows it there. With another reset time,
+   * it may be a new meter's reading.
    */
   private CompletableFuture<Outcome> writeDeletion(
-      byte[] key, KeyVersion current, long sequence, long deadlineNanos) {
-    RecordList tombstone = new RecordList().addTombstone(key, current.generation(), sequence);
+      byte[] key, KeyVersion current, long resetMillis, long sequence, long deadlineNanos) {
+    RecordList tombstone = createTombstone(key, current.generation(), sequence, resetMillis);
     return restamper
         .writeUnchanged(tombstone, deadlineNanos)
         .thenCompose(
@@ -219,19 +299,22 @@ public final class RecordLifeCycle {
                     : replaceCurrent(
                             key,
                             deadlineNanos,
-                            next ->
+                            (next, nextResetMillis) ->
                                 next.generation() == current.generation()
                                         || next.isResetSince(current)
                                     ? CompletableFuture.completedFuture(Outcome.SUPERSEDED)
-                                    : writeDeletion(key, next, sequence, deadlineNanos))
+                                    : nextResetMillis != resetMillis
+                                        ? CompletableFuture.completedFuture(Outcome.TIMEOUT)
+                                        : writeDeletion(
+                                            key, next, resetMillis, sequence, deadlineNanos))
                         .thenApply(RecordLifeCycle::convertRefusalToTimeout));
   }
 
-  /** Reads {@code key} once, and passes its version to {@code replacement}. */
+  /** Reads {@code key} once, and passes its version and reset time to {@code replacement}. */
   private CompletableFuture<Outcome> replaceCurrent(
       byte[] key,
       long deadlineNanos,
-      Function<KeyVersion, CompletableFuture<Outcome>> replacement) {
+      BiFunction<KeyVersion, Long, CompletableFuture<Outcome>> replacement) {
     RecordList keys = new RecordList().addKey(key);
     return runIfSupported(() -> operations.read(keys, deadlineNanos))
         .thenCompose(
@@ -239,7 +322,7 @@ public final class RecordLifeCycle {
               LumenException failure = read.findFailure(0, 1);
               return failure != null
                   ? CompletableFuture.completedFuture(failure.getOutcome())
-                  : replacement.apply(read.getVersion(0));
+                  : replacement.apply(read.getVersion(0), read.records().getResetMillis(0));
             });
   }
 
@@ -255,12 +338,39 @@ public final class RecordLifeCycle {
     if (keys.size() == 0 && !versions.hasDeletion()) {
       return restamper.writeUnchanged(versions, deadlineNanos);
     }
-    return runIfSupported(() -> operations.read(keys, deadlineNanos))
+    return runIfSupported(() -> planRestore(versions, keys, deadlineNanos));
+  }
+
+  /** It plans again after it has recorded missing resets, until none is left or a read fails. */
+  private CompletableFuture<Outcome[]> planRestore(
+      RecordList versions, RecordList keys, long deadlineNanos) {
+    return operations
+        .read(keys, deadlineNanos)
         .thenCompose(
             current -> {
-              var plan = new RestorePlan(versions, current);
-              return writeAfterMarkers(plan, deadlineNanos).thenApply(plan::mergeOutcomes);
+              var plan = new RestorePlan(versions, current, scheduler.getUnixMillis());
+              if (plan.getMissingResets().isEmpty()) {
+                return writeAfterMarkers(plan, deadlineNanos).thenApply(plan::mergeOutcomes);
+              }
+              return CompletableFuture.allOf(
+                      plan.getMissingResets().stream()
+                          .map(reset -> restoreReset(reset, deadlineNanos))
+                          .toArray(CompletableFuture<?>[]::new))
+                  .thenCompose(
+                      unused ->
+                          scheduler.getNanos() - deadlineNanos < 0
+                              ? planRestore(versions, keys, deadlineNanos)
+                              : CompletableFuture.completedFuture(
+                                  Collections.nCopies(versions.size(), Outcome.TIMEOUT)
+                                      .toArray(Outcome[]::new)));
             });
+  }
+
+  private CompletableFuture<Outcome> restoreReset(RestorePlan.Reset reset, long deadlineNanos) {
+    return runIfSealsSupported(
+        () ->
+            generations.replaceWithMarker(
+                reset.replaced(), reset.marker(), OnNewerVersion.CANCEL_RESTORE, deadlineNanos));
   }
 
   private CompletableFuture<Outcome[]> writeAfterMarkers(RestorePlan plan, long deadlineNanos) {
@@ -268,13 +378,11 @@ public final class RecordLifeCycle {
     var outcomes = new Outcome[versions.size()];
     List<CompletableFuture<?>> resets = new ArrayList<>();
     for (int index = 0; index < versions.size(); index++) {
-      KeyVersion replaced = plan.findReplacedVersion(index);
-      if (replaced != null) {
+      RestorePlan.Reset reset = plan.findReset(index);
+      if (reset != null) {
         int resetIndex = index;
         resets.add(
-            generations
-                .replaceWithMarker(
-                    replaced, createMarker(versions, index), OnNewerVersion.CANCEL, deadlineNanos)
+            restoreReset(reset, deadlineNanos)
                 // The key has changed since the plan, so the caller must repeat this version.
                 .thenApply(outcome -> outcome == Outcome.CONFLICT ? Outcome.TIMEOUT : outcome)
                 .thenAccept(outcome -> outcomes[resetIndex] = outcome));
@@ -284,13 +392,11 @@ public final class RecordLifeCycle {
         .thenCompose(unused -> writeUnlessResetFailed(versions, outcomes, deadlineNanos));
   }
 
-  private static RecordList createMarker(RecordList versions, int index) {
-    RecordList marker =
-        new RecordList()
-            .addTombstone(versions.getKey(index), versions.getGeneration(index), Records.ABSENT);
-    // The reset was no later than the version, and a marker's time is that of its reset.
-    Records.setRestoredReceiveTime(marker.getBuffer(), 0, versions.getReceiveTime(index));
-    return marker;
+  private static RecordList createTombstone(
+      byte[] key, int generation, long sequence, long resetMillis) {
+    return new RecordList()
+        .addTombstone(key, generation, sequence)
+        .copyWithResetTimes(index -> resetMillis);
   }
 
   /** {@code outcomes} has that of each version's reset, or null if it needed none. */

@@ -16,9 +16,9 @@ import org.jspecify.annotations.Nullable;
  * Decides the records of a write that a home answered with a generation mismatch. See
  * journal/life-cycle.md.
  *
- * <p>Invariants: a record takes a generation only from a complete read, and only before the caller
- * gets its answer. No vote on an earlier attempt counts. Another home may have applied that
- * attempt, so every failure is TIMEOUT.
+ * <p>Invariants: a record takes a generation and its reset time only from a complete read, and only
+ * before the caller gets its answer. No vote on an earlier attempt counts. Another home may have
+ * applied that attempt, so every failure is TIMEOUT.
  *
  * <p>Each round makes progress: a quorum has answered the write, so the read meets a home that has
  * stored the record or has another generation, and writes that home's version back.
@@ -46,6 +46,9 @@ final class Restamper {
 
   /** Allows for the resolution of receive times, and for a difference between the clocks. */
   private static final long CLOCK_MARGIN_MILLIS = 2000;
+
+  /** A write that began less than this before a reset counts as new. */
+  private static final long MAX_OVERLAP_MILLIS = 500;
 
   /** A long pause of this node. */
   private record Pause(long startUnixSeconds, long endNanos) {}
@@ -124,20 +127,23 @@ final class Restamper {
             records.getBuffer(), records.getOffset(index), read.records().getGeneration(index));
       }
       Outcome outcome = compareWithStored(records, read.records(), index);
-      if (outcome == null) {
-        outcome = applyTimestamp(records, read.records(), index);
+      if ((outcome == null || outcome == Outcome.CONFLICT)
+          && applyTimestamp(records, read.records(), index)) {
+        outcome = Outcome.SUPERSEDED;
       }
       if (outcome != null) {
         outcomes[mismatches.getRequestIndex(index)] = outcome;
       } else if (!isExpired(write)
           && !(policy.mayRestamp() && mayPrecedeReset(write, read.records(), index))
+          && !wasPendingAtReset(write, read.records().getResetMillis(index))
           && records.getGeneration(index) == read.records().getGeneration(index)) {
         undecided.add(index);
       }
     }
-    read.records().release();
     int[] indexes = undecided.build().toArray();
-    return writeRecords(records.copyRecords(indexes), write.deadlineNanos, policy)
+    RecordList rewritten = records.copyWithResetTimes(indexes, read.records()::getResetMillis);
+    read.records().release();
+    return writeRecords(rewritten, write.deadlineNanos, policy)
         .thenAccept(
             results -> {
               for (int index = 0; index < indexes.length; index++) {
@@ -164,23 +170,16 @@ final class Restamper {
   }
 
   /**
-   * Judges a record that is above the stored version of a reset key by its {@link WriteTimestamp}.
-   * Within a generation, a higher sequence is never produced earlier, so an earlier record is from
-   * before the reset: SUPERSEDED. Any other gets its timestamp as the receive time, or the next
-   * record of a lagging writer would be earlier than it.
+   * Returns whether the {@link WriteTimestamp} supersedes a record that is above, or conflicts
+   * with, the stored version: it does if it is earlier than the key's reset time.
    */
-  private static @Nullable Outcome applyTimestamp(
-      RecordList records, RecordList stored, int index) {
+  private static boolean applyTimestamp(RecordList records, RecordList stored, int index) {
     WriteTimestamp timestamp = records.getTimestamp(index);
-    if (timestamp == null || stored.getGeneration(index) == 0) {
-      return null;
-    } else if (timestamp.getUnixSeconds() < stored.getReceiveTime(index)) {
-      timestamp.markBeforeReset();
-      return Outcome.SUPERSEDED;
+    if (timestamp == null || timestamp.getUnixMillis() >= stored.getResetMillis(index)) {
+      return false;
     }
-    Records.setRestoredReceiveTime(
-        records.getBuffer(), records.getOffset(index), timestamp.getUnixSeconds());
-    return null;
+    timestamp.markBeforeReset();
+    return true;
   }
 
   /**
@@ -195,6 +194,16 @@ final class Restamper {
       }
     }
     return false;
+  }
+
+  /**
+   * Returns whether the key was reset while the write was queued or being retried. It then stays
+   * TIMEOUT. Clocks that differ by any amount affect only the writes pending at one instant.
+   */
+  private boolean wasPendingAtReset(Request.Write write, long resetMillis) {
+    long resetAgeMillis = scheduler.getUnixMillis() - resetMillis;
+    long writeAgeMillis = TimeUnit.NANOSECONDS.toMillis(scheduler.getNanos() - write.startNanos);
+    return resetAgeMillis >= 0 && writeAgeMillis - resetAgeMillis >= MAX_OVERLAP_MILLIS;
   }
 
   private boolean isExpired(Request request) {

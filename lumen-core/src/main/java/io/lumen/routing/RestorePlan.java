@@ -1,10 +1,14 @@
 package io.lumen.routing;
 
+import static java.util.concurrent.TimeUnit.SECONDS;
+
 import io.lumen.client.LumenException;
 import io.lumen.client.RecordList;
 import io.lumen.protocol.KeyVersion;
 import io.lumen.protocol.Outcome;
 import io.lumen.protocol.Records;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -13,20 +17,31 @@ import org.jspecify.annotations.Nullable;
  * resets, which a recovery can lower and another cluster need not share, so it cannot show by
  * itself that the version is the newer one.
  *
- * <p>Invariant: a version above generation 0 never replaces a reading or a deletion that was
- * received after it by its generation. It is then written in generation 0, where only its sequence
- * counts, and only if the key has had no reset.
+ * <p>Invariants: a version above generation 0 never replaces a reading or a deletion that was
+ * received after it by its generation. Its sequence counts only if both follow the same reset. A
+ * version that starts no generation takes the stored reset time.
  */
 final class RestorePlan {
-  private final Outcome[] outcomes;
-  private final @Nullable KeyVersion[] replacedVersions;
-  private final int[] writtenIndexes;
-  private final RecordList written;
+  /** The arguments of {@link GenerationChanger#replaceWithMarker}. */
+  record Reset(KeyVersion replaced, RecordList marker) {}
 
-  /** {@code current} is the result of reading {@link #listKeys}. It changes {@code versions}. */
-  RestorePlan(RecordList versions, ReadResult current) {
+  private final RecordList versions;
+  private final long nowMillis;
+  private final Outcome[] outcomes;
+  private final int[] generations;
+  private final long[] resetTimes;
+  private final @Nullable Reset[] resets;
+  private final List<Reset> missingResets = new ArrayList<>();
+  private final int[] writtenIndexes;
+
+  /** {@code current} is the result of reading {@link #listKeys}. */
+  RestorePlan(RecordList versions, ReadResult current, long nowMillis) {
+    this.versions = versions;
+    this.nowMillis = nowMillis;
     outcomes = new Outcome[versions.size()];
-    replacedVersions = new KeyVersion[versions.size()];
+    generations = new int[versions.size()];
+    resetTimes = new long[versions.size()];
+    resets = new Reset[versions.size()];
     for (int index = 0, keyIndex = 0; index < versions.size(); index++) {
       if (versions.getGeneration(index) == 0) {
         continue;
@@ -34,19 +49,36 @@ final class RestorePlan {
       LumenException failure = current.failures().get(keyIndex);
       if (failure != null) {
         outcomes[index] = failure.getOutcome();
-      } else if (!keepsGeneration(versions, index, current.records(), keyIndex)) {
-        Records.setGeneration(versions.getBuffer(), versions.getOffset(index), 0);
-        if (getSequence(versions, index) == Records.ABSENT) {
-          outcomes[index] = Outcome.SUPERSEDED;
-        }
-      } else if (versions.getGeneration(index) > current.records().getGeneration(keyIndex)) {
-        replacedVersions[index] = current.getVersion(keyIndex);
+      } else {
+        planVersion(index, current, keyIndex);
       }
       keyIndex++;
     }
     writtenIndexes =
         IntStream.range(0, outcomes.length).filter(index -> outcomes[index] == null).toArray();
-    written = versions.copyRecords(writtenIndexes);
+  }
+
+  private void planVersion(int index, ReadResult current, int keyIndex) {
+    RecordList stored = current.records();
+    int storedGeneration = stored.getGeneration(keyIndex);
+    if (followsSameReset(index, stored, keyIndex)) {
+      generations[index] = storedGeneration;
+    } else if (keepsGeneration(versions, index, stored, keyIndex)) {
+      generations[index] = versions.getGeneration(index);
+    } else if (isResetMissing(index, stored, keyIndex)) {
+      // The stored version is above the named one, so it cancels this reset and takes its time.
+      var lowestVersion = new KeyVersion(storedGeneration, Records.ABSENT, false);
+      missingResets.add(new Reset(lowestVersion, createMarker(index, estimateResetMillis(index))));
+    } else if (getSequence(versions, index) == Records.ABSENT) {
+      outcomes[index] = Outcome.SUPERSEDED;
+    }
+    if (generations[index] > storedGeneration) {
+      resetTimes[index] = getResetMillis(index);
+      resets[index] =
+          new Reset(current.getVersion(keyIndex), createMarker(index, resetTimes[index]));
+    } else if (generations[index] == storedGeneration) {
+      resetTimes[index] = stored.getResetMillis(keyIndex);
+    }
   }
 
   /** Returns the keys of the versions above generation 0. */
@@ -60,16 +92,29 @@ final class RestorePlan {
     return keys;
   }
 
+  /**
+   * Returns the resets that precede a stored version which does not show them. No version may be
+   * written until they are recorded, or one from before them could replace it.
+   */
+  List<Reset> getMissingResets() {
+    return missingResets;
+  }
+
   RecordList getVersionsToWrite() {
+    RecordList written = versions.copyWithResetTimes(writtenIndexes, index -> resetTimes[index]);
+    for (int index = 0; index < written.size(); index++) {
+      Records.setGeneration(
+          written.getBuffer(), written.getOffset(index), generations[writtenIndexes[index]]);
+    }
     return written;
   }
 
   /**
-   * Returns the stored version that a reset must replace before the one at {@code index} of {@link
-   * #getVersionsToWrite} is written, or null if it needs no reset.
+   * Returns the reset that must precede the version at {@code index} of {@link
+   * #getVersionsToWrite}, or null if it needs none.
    */
-  @Nullable KeyVersion findReplacedVersion(int index) {
-    return replacedVersions[writtenIndexes[index]];
+  @Nullable Reset findReset(int index) {
+    return resets[writtenIndexes[index]];
   }
 
   /** Returns the outcomes of all versions, given those of {@link #getVersionsToWrite}. */
@@ -78,6 +123,49 @@ final class RestorePlan {
       outcomes[writtenIndexes[index]] = writeOutcomes[index];
     }
     return outcomes;
+  }
+
+  private boolean followsSameReset(int index, RecordList stored, int storedIndex) {
+    long storedMillis = stored.getResetMillis(storedIndex);
+    if (versions.getResetMillis(index) != 0) {
+      return versions.getResetMillis(index) == storedMillis;
+    }
+    // Each was received after the other's reset.
+    return storedMillis != 0
+        && versions.getGeneration(index) >= stored.getGeneration(storedIndex)
+        && estimateResetMillis(index) >= storedMillis
+        && getReceiveTime(versions, index) <= stored.getReceiveTime(storedIndex);
+  }
+
+  /** For a stored version that was received after the one at {@code index}. */
+  private boolean isResetMissing(int index, RecordList stored, int storedIndex) {
+    long storedMillis = stored.getResetMillis(storedIndex);
+    return getSequence(stored, storedIndex) != Records.ABSENT
+        && versions.getGeneration(index) > stored.getGeneration(storedIndex)
+        && (storedMillis != 0 || stored.getGeneration(storedIndex) == 0)
+        && estimateResetMillis(index) > storedMillis;
+  }
+
+  /** A reset time in the future would supersede every timestamped write until then. */
+  private long getResetMillis(int index) {
+    return Math.min(versions.getResetMillis(index), nowMillis);
+  }
+
+  /** Returns the reset time, or else the receive time, which is no earlier. */
+  private long estimateResetMillis(int index) {
+    return versions.getResetMillis(index) != 0
+        ? getResetMillis(index)
+        : Math.min(SECONDS.toMillis(getReceiveTime(versions, index)), nowMillis);
+  }
+
+  private RecordList createMarker(int index, long resetMillis) {
+    RecordList marker =
+        new RecordList()
+            .addTombstone(versions.getKey(index), versions.getGeneration(index), Records.ABSENT)
+            .copyWithResetTimes(unused -> resetMillis);
+    // The reset was no later than the version.
+    Records.setRestoredReceiveTime(marker.getBuffer(), 0, versions.getReceiveTime(index));
+    return marker;
   }
 
   private static boolean keepsGeneration(

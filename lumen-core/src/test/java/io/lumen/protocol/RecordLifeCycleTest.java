@@ -3,9 +3,11 @@ package io.lumen.protocol;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.lumen.client.RecordList;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 
 class RecordLifeCycleTest {
@@ -60,6 +62,32 @@ class RecordLifeCycleTest {
       assertThat(batch.hasLifeCycleBits()).isTrue();
     }
     assertThat(batch.wrapRecords(createLive(0, 1, 5)).hasLifeCycleBits()).isFalse();
+  }
+
+  @Test
+  void resetTimeChangesNeitherKeyNorValueNorVersion() {
+    KeyedHash hash = KeyedHash.create(new SplittableRandom(1));
+    for (int keyLength = 1; keyLength <= Limits.MAX_KEY_BYTES; keyLength++) {
+      byte[] value = new byte[keyLength % 2 == 0 ? Limits.MAX_VALUE_BYTES : keyLength - 1];
+      RecordList plain = new RecordList().add(new byte[keyLength], 1, value);
+      assertMalformed(plain.copyWithResetTimes(index -> 7).getBuffer());
+      Records.setGeneration(plain.getBuffer(), 0, 1);
+      RecordList timed = plain.copyWithResetTimes(index -> 7);
+
+      assertThat(Records.checkRecord(timed.getBuffer(), 0, timed.getByteCount(), 0))
+          .isEqualTo(plain.getByteCount() + Long.BYTES)
+          .isLessThanOrEqualTo(Records.MAX_BYTES);
+      assertThat(timed.getResetMillis(0)).isEqualTo(7);
+      assertThat(timed.getReading(0)).isEqualTo(plain.getReading(0));
+      assertThat(Records.isDuplicate(timed.getBuffer(), 0, plain.getBuffer(), 0)).isTrue();
+      assertThat(hash.hashRecord(timed.getBuffer(), 0))
+          .isEqualTo(hash.hashRecord(plain.getBuffer(), 0));
+      var entries = new RecordList();
+      entries.addVersion(timed.getBuffer(), 0);
+      assertThat(Records.getSize(entries.getBuffer(), 0))
+          .isEqualTo(entries.getByteCount())
+          .isEqualTo(Records.HEADER_BYTES + keyLength);
+    }
   }
 
   @Test

@@ -149,7 +149,7 @@ public final class RespCostExperiment implements Backend {
   }
 
   @Override
-  public CompletableFuture<Outcome> deleteKey(byte[] key, long sequence) {
+  public CompletableFuture<Outcome> deleteKey(byte[] key, KeyVersion deletion) {
     throw new UnsupportedOperationException("The experiment only writes");
   }
 

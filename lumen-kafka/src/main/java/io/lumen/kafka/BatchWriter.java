@@ -164,7 +164,7 @@ final class BatchWriter {
   private void reportRecordBeforeReset(PendingRecord record) {
     metrics.countRecordBeforeReset();
     String message =
-        "The key has been reset, and the record is older than its stored version: sequence=%d, timestamp=%d"
+        "The record is older than the reset of its key: sequence=%d, timestamp=%d"
             .formatted(record.sequence(), record.source().timestamp());
     deadLetters.reportSupersededRecord(record.source(), new DataException(message));
   }

@@ -45,10 +45,10 @@ final class DeadLetterQueue {
     }
   }
 
-  /** As {@link #reportRecord}, but without a dead letter topic it only logs the record. */
+  /** As {@link #reportRecord}, but without a dead letter topic it logs every record. */
   void reportSupersededRecord(SinkRecord record, RuntimeException cause) {
     if (reporter == null) {
-      warning.logWarning(record, "cause=" + cause.getMessage());
+      warning.logWithoutRateLimit(record, "cause=" + cause.getMessage());
     } else {
       reportRecord(record, cause);
     }

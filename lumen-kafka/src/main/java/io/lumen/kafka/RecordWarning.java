@@ -32,7 +32,11 @@ final class RecordWarning {
     long nowNanos = clock.getAsLong();
     if (nowNanos - nextWarningNanos >= 0) {
       nextWarningNanos = nowNanos + INTERVAL_NANOS;
-      LOG.warn("{}: {}, {}", message, describePosition(record), cause);
+      logWithoutRateLimit(record, cause);
     }
+  }
+
+  void logWithoutRateLimit(SinkRecord record, String cause) {
+    LOG.warn("{}: {}, {}", message, describePosition(record), cause);
   }
 }

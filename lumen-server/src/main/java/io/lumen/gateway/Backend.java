@@ -37,8 +37,8 @@ public interface Backend {
    */
   int findSetIndex(int partition);
 
-  /** Deletes the readings up to {@code sequence}. */
-  CompletableFuture<Outcome> deleteKey(byte[] key, long sequence);
+  /** Deletes the readings up to the sequence of {@code deletion}, in its generation. */
+  CompletableFuture<Outcome> deleteKey(byte[] key, KeyVersion deletion);
 
   /** Resets the key if it has the version {@code expected}. */
   CompletableFuture<Outcome> resetKey(byte[] key, KeyVersion expected);
@@ -85,10 +85,8 @@ public interface Backend {
     }
 
     @Override
-    public CompletableFuture<Outcome> deleteKey(byte[] key, long sequence) {
-      return router
-          .write(new RecordList().addDeletion(key, sequence))
-          .thenApply(outcomes -> outcomes[0]);
+    public CompletableFuture<Outcome> deleteKey(byte[] key, KeyVersion deletion) {
+      return router.getLifeCycle().deleteInGeneration(key, deletion);
     }
 
     @Override

@@ -151,12 +151,15 @@ final class RecordApi {
 
   private CompletableFuture<Response> deleteRecord(Request request) {
     new Query(request.head()).checkAllTaken();
-    long sequence =
-        RecordJson.parseNonNegative(
-            "header " + SEQUENCE_HEADER, getRequiredHeader(request, SEQUENCE_HEADER));
+    String parameter = "header " + SEQUENCE_HEADER;
+    String text = getRequiredHeader(request, SEQUENCE_HEADER);
+    KeyVersion deletion =
+        text.contains(":")
+            ? KeyVersion.parseDeletion(parameter, text)
+            : new KeyVersion(0, RecordJson.parseNonNegative(parameter, text), true);
     byte[] key = decodeKey(request);
     return reserveResult(request, 1, backend.findSetIndex(Partitions.compute(key)))
-        .thenCompose(_ -> backend.deleteKey(key, sequence))
+        .thenCompose(_ -> backend.deleteKey(key, deletion))
         .thenApply(Response::forOutcome);
   }
 

@@ -208,7 +208,7 @@ final class RecordJson {
     ByteBuffer buffer = records.getBuffer();
     int offset = records.getOffset(index);
     int valueLength = Records.getValueLength(buffer, offset);
-    return buffer.slice(offset + Records.getSize(buffer, offset) - valueLength, valueLength);
+    return buffer.slice(offset + Records.getValueEnd(buffer, offset) - valueLength, valueLength);
   }
 
   private static void require(boolean condition, String message) {

@@ -84,13 +84,25 @@ public final class ResetProposer {
       call.reply(status);
       return;
     }
-    // Homes keep the time of a write-back, so the proposer sets it.
-    int currentTime = Records.encodeReceiveTime(context.scheduler.getUnixMillis());
-    int markerTime = (int) Records.getReceiveTime(request.marker(), 0);
-    request
-        .marker()
-        .putInt(Records.RECEIVE_TIME_OFFSET, Records.resolveReceiveTime(markerTime, currentTime));
-    new Attempt(request, mayCancel, call).prepare();
+    new Attempt(stampMarker(request), mayCancel, call).prepare();
+  }
+
+  /** Homes keep the times of a write-back, so the proposer sets them. */
+  private ResetRequest stampMarker(ResetRequest request) {
+    long nowMillis = context.scheduler.getUnixMillis();
+    ByteBuffer marker =
+        request.isRestore() ? request.marker() : copyWithResetTime(request.marker(), nowMillis);
+    int markerTime = (int) Records.getReceiveTime(marker, 0);
+    marker.putInt(
+        Records.RECEIVE_TIME_OFFSET,
+        Records.resolveReceiveTime(markerTime, Records.encodeReceiveTime(nowMillis)));
+    return new ResetRequest(request.expected(), marker, request.isRestore());
+  }
+
+  private static ByteBuffer copyWithResetTime(ByteBuffer record, long resetMillis) {
+    var copy = new ByteSink();
+    Records.appendWithResetTime(copy, record, 0, resetMillis);
+    return copy.toBuffer();
   }
 
   /** Completes or cancels each reset whose proposer has stopped. Call it periodically. */
@@ -113,7 +125,9 @@ public final class ResetProposer {
 
   /** A write-back may use the recovery reserve, so the limit on new keys is checked here. */
   private boolean hasCapacity(ResetRequest request) {
-    boolean isNewKey = request.expected().equals(KeyVersion.NEVER_WRITTEN);
+    boolean isNewKey =
+        request.expected().equals(KeyVersion.NEVER_WRITTEN)
+            && !hasNewerVersion(context.seals.copyStoredRecord(request.marker()), request);
     return context.seals.findSeal(request.marker(), 0) != null
         || (Math.max(activeKeys.size(), context.seals.getCount()) < MAX_PENDING_COUNT
             && !(isNewKey && context.store.refusesNewKeys()));
@@ -181,10 +195,10 @@ public final class ResetProposer {
               writeRecord(
                   proposal.decision() == Decision.RESET
                       ? proposal.request().marker()
-                      : moveToNextGeneration(highest)));
+                      : moveToNextGeneration(highest, proposal.request())));
     }
 
-    private ByteBuffer moveToNextGeneration(ByteBuffer record) {
+    private ByteBuffer moveToNextGeneration(ByteBuffer record, ResetRequest cancelled) {
       LOG.info(
           "A reset was cancelled, because the key has a newer version: key={}, expected={}, stored={}",
           LifeCycleGuard.escapeKey(Records.copyKey(record, 0)),
@@ -194,7 +208,9 @@ public final class ResetProposer {
         Records.setTombstone(record, 0, Records.ABSENT);
       }
       Records.setGeneration(record, 0, request.getGeneration() + 1);
-      return record;
+      long restoredMillis =
+          cancelled.isRestore() ? Records.getResetMillis(cancelled.marker(), 0) : 0;
+      return copyWithResetTime(record, Math.max(restoredMillis, Records.getResetMillis(record, 0)));
     }
 
     /** Passes on the votes if a quorum grants {@code proposal}; otherwise it ends the attempt. */

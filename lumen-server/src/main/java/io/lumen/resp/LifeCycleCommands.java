@@ -13,9 +13,13 @@ final class LifeCycleCommands {
 
   static CompletableFuture<Consumer<ReplyWriter>> startDelete(
       Arguments arguments, Backend backend) {
-    long sequence = arguments.parseNumber(1, "sequence", Long.MAX_VALUE);
+    String text = arguments.getText(1);
+    KeyVersion deletion =
+        text.contains(":")
+            ? KeyVersion.parseDeletion("sequence", text)
+            : new KeyVersion(0, arguments.parseNumber(1, "sequence", Long.MAX_VALUE), true);
     return backend
-        .deleteKey(arguments.copyBytes(0), sequence)
+        .deleteKey(arguments.copyBytes(0), deletion)
         .thenApply(outcome -> writer -> Run.writeOutcome(outcome, writer));
   }
 

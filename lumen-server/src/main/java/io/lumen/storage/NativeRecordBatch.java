@@ -43,7 +43,7 @@ public final class NativeRecordBatch extends RecordBatch {
     for (int index = 0, count = getCount(); index < count; index++) {
       long record = bufferAddress + getOffset(index);
       long key = record + Records.HEADER_BYTES;
-      int keyLength = UnsafeApi.getInt(record) & Records.KEY_LENGTH_MASK;
+      int keyLength = Records.decodeKeyLength(UnsafeApi.getInt(record));
       partitions[index] = Partitions.compute(buffer, key, keyLength, NATIVE_ACCESS);
       keyHashes[index] = Records.hashKey(buffer, key, keyLength, NATIVE_ACCESS);
     }

@@ -159,14 +159,14 @@ public final class FakeBackend implements Backend {
 
   /** Keeps no tombstone. */
   @Override
-  public CompletableFuture<Outcome> deleteKey(byte[] key, long sequence) {
+  public CompletableFuture<Outcome> deleteKey(byte[] key, KeyVersion deletion) {
     String name = new String(key, ISO_8859_1);
     return defer(
         () -> {
           Reading stored = readingsByKey.get(name);
           if (name.equals(UNAVAILABLE_KEY)) {
             return Outcome.UNAVAILABLE;
-          } else if (stored != null && stored.sequence() > sequence) {
+          } else if (stored != null && stored.sequence() > deletion.sequence()) {
             return Outcome.SUPERSEDED;
           }
           readingsByKey.remove(name);
@@ -176,7 +176,7 @@ public final class FakeBackend implements Backend {
 
   @Override
   public CompletableFuture<Outcome> resetKey(byte[] key, KeyVersion expected) {
-    return deleteKey(key, Long.MAX_VALUE);
+    return deleteKey(key, new KeyVersion(0, Long.MAX_VALUE, true));
   }
 
   /** Every key is silent. */

@@ -3,7 +3,10 @@ package io.lumen.http;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
 
+import io.lumen.backup.BackupRecord;
+import io.lumen.backup.ClusterWriter;
 import io.lumen.cli.CommandResult;
 import io.lumen.client.AdminClient;
 import io.lumen.client.ClientOptions;
@@ -29,6 +32,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.Arrays;
 import java.util.List;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -197,11 +201,11 @@ class LifeCycleIT {
         .contains("deleted up to 9");
 
     runCommand(cluster, Role.WRITE, "reset", "cli").assertFailure("role ADMIN");
-    long startSeconds = Instant.now().getEpochSecond();
+    var replay = new RecordList().add("cli".getBytes(UTF_8), 9000, VALUE);
+    replay.setTimestamp(0, System.currentTimeMillis() - 1);
     assertThat(runCommand(cluster, Role.ADMIN, "reset", "cli").output()).isEqualTo("OK\n");
     assertThat(client.put("cli", 1, VALUE)).isEqualTo(Outcome.SAVED);
-    assertThat(client.get("cli").orElseThrow().receivedAt().getEpochSecond())
-        .isGreaterThan(startSeconds);
+    assertThat(client.putAllAsync(replay).join()).containsExactly(Outcome.SUPERSEDED);
   }
 
   @Test
@@ -233,6 +237,9 @@ class LifeCycleIT {
           .isEqualTo("SUPERSEDED\n");
       assertThat(runCommand(target, Role.READ, "get", "b-reset", "b-renewed").output())
           .isEqualTo("b-reset\t(not found)\nb-renewed\t1\tv\n");
+      Path restored = directory.resolve("restored.jsonl");
+      runCommand(target, Role.READ, "export", restored).assertSuccess();
+      assertThat(readResetTimes(restored)).isNotEmpty().isEqualTo(readResetTimes(after));
     }
   }
 
@@ -246,6 +253,68 @@ class LifeCycleIT {
     runCommand(cluster, Role.ADMIN, "import", file).assertSuccess();
 
     assertThat(client.get("b-twice").orElseThrow().sequence()).isEqualTo(5);
+  }
+
+  private static List<String> readResetTimes(Path export) throws IOException {
+    return Pattern.compile(":[0-9a-f]{16}:([0-9]+)")
+        .matcher(Files.readString(export))
+        .results()
+        .map(match -> match.group(1))
+        .sorted()
+        .toList();
+  }
+
+  /** The two rows of the key are in different batches. */
+  @Test
+  void earlierRowFromBeforeAResetDoesNotReplaceALiveReading() throws IOException {
+    client.put("b-live", 6, VALUE);
+    Path file =
+        Files.writeString(
+            directory.resolve("live.csv"),
+            "key,sequence,value,lumen_received_at,lumen_generation\n"
+                + "b-live,9000,old,1000,\n".repeat(40_000)
+                + "b-live,5,new,2000,1:00000000000000aa:1500000\n");
+
+    runCommand(cluster, Role.ADMIN, "import", file).assertSuccess();
+
+    assertThat(client.get("b-live").orElseThrow().sequence()).isEqualTo(6);
+  }
+
+  @Test
+  void deleteOfAResetKeyNamesItsGeneration() throws Exception {
+    client.reset("named");
+    client.put("named", 1, VALUE);
+    assertThatThrownBy(() -> sendResp(Role.WRITE, "METER.DELETE named 9"))
+        .hasMessageContaining("as 1:9");
+    assertThatThrownBy(() -> sendResp(Role.WRITE, "METER.DELETE named 1:none"))
+        .hasMessageContaining("must have a sequence");
+    String path = "/v1/meters/named";
+    assertThat(sendHttp(Role.WRITE, "DELETE", path, "Lumen-Sequence", "9").status()).isEqualTo(409);
+    assertThat(sendHttp(Role.READ, "GET", path).body()).isEqualTo(VALUE);
+
+    assertThat(sendResp(Role.WRITE, "METER.DELETE named 1:1")).isEqualTo("SAVED");
+    assertThat(sendHttp(Role.WRITE, "DELETE", path, "Lumen-Sequence", "1:9").status())
+        .isEqualTo(200);
+    assertThat(sendResp(Role.READ, "METER.VERSION named")).isEqualTo("1:9:deleted");
+  }
+
+  @Test
+  void retryOfAnImportedRowDoesNotUndoAReset() throws Exception {
+    var row = new BackupRecord(new Reading("retried", 9000, VALUE), false, -1, 0, 0, 0, false);
+    try (LocalCluster target = startCluster("retry");
+        LumenClient targetClient = LumenClient.connect(target.getClientOptions())) {
+      var writer = new ClusterWriter(targetClient, LocalCluster.DEFAULT_TIMEOUT);
+      target.stopNodes("node-1", "node-2");
+      assertThat(writer.writeRecords(List.of(row))).noneMatch(Outcome::isAcknowledged);
+      target.startNodes("node-1", "node-2");
+      target.waitUntilVoting();
+      runCommand(target, Role.ADMIN, "reset", "retried").assertSuccess();
+
+      await()
+          .atMost(LocalCluster.DEFAULT_TIMEOUT)
+          .until(() -> writer.writeRecords(List.of(row)).getFirst().isAcknowledged());
+      assertThat(targetClient.get("retried")).isEmpty();
+    }
   }
 
   @Test

@@ -15,10 +15,12 @@ import io.lumen.protocol.Outcome;
 import io.lumen.protocol.Records;
 import io.lumen.protocol.Role;
 import io.lumen.protocol.Status;
+import io.lumen.routing.RecordLifeCycle;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -60,12 +62,40 @@ class LifeCycleGuardTest {
     assertThat(deleteCurrent(cluster)).isEqualTo(Outcome.SAVED);
   }
 
+  @Test
+  void resetIsRefusedUntilTheClusterHasSeals() {
+    SimulatedCluster cluster;
+    try (var _ =
+        new MethodStub("io.lumen.topology.OperatorHandlers", "findCommonFeatureLevel", 2)) {
+      cluster = new SimulatedCluster(1, 3, ClusterSettings.DEFAULT);
+    }
+    cluster.getNodes().getLast().kill();
+    RecordList row = new RecordList().addTombstone(KEY, 1, 5);
+
+    assertThatThrownBy(() -> callLifeCycle(cluster, it -> it.resetKey(KEY)))
+        .hasMessageContaining("needs feature level 3, but the cluster has level 2");
+    assertThatThrownBy(() -> callLifeCycle(cluster, it -> it.restoreVersions(row)))
+        .hasMessageContaining("needs feature level 3");
+    assertThat(cluster.getRunningNodes())
+        .allMatch(node -> node.getNode().getStore().getRecordCount() == 0);
+
+    cluster.getNodes().getLast().start();
+    cluster.waitUntil(
+        "the level has risen", () -> cluster.getRings().getLatest().getFeatureLevel() > 2);
+    Outcome outcome = callLifeCycle(cluster, it -> it.resetKey(KEY));
+    assertThat(outcome).isEqualTo(Outcome.SAVED);
+  }
+
   private static Outcome deleteCurrent(SimulatedCluster cluster) {
+    return callLifeCycle(cluster, it -> it.deleteCurrent(KEY));
+  }
+
+  private static <T> T callLifeCycle(
+      SimulatedCluster cluster, Function<RecordLifeCycle, CompletableFuture<T>> request) {
     Gateway gateway = cluster.getNodes().getFirst().getGateway();
     return cluster.join(
-        CompletableFuture.completedFuture(KEY)
-            .thenComposeAsync(
-                gateway.router().getLifeCycle()::deleteCurrent, gateway.thread()::execute));
+        CompletableFuture.completedFuture(gateway.router().getLifeCycle())
+            .thenComposeAsync(request, gateway.thread()::execute));
   }
 
   /**

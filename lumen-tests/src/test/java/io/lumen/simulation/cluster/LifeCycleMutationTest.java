@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.lumen.protocol.FrameType;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -33,6 +34,9 @@ class LifeCycleMutationTest {
             Mutation.RESTAMP_EVERY_WRITE,
             () -> new LifeCycleTest().restoreDoesNotUndoALaterResetOfAKeyWithNoReading(0)),
         pairWith(
+            Mutation.RESTAMP_EVERY_WRITE,
+            () -> new LifeCycleTest().repeatedDeleteRemovesNothingAfterAReset()),
+        pairWith(
             Mutation.NO_READ_WRITE_BACK,
             () -> new LifeCycleTest().secondResetOutranksAWriteThatMetTheMarkerOfTheFirst()),
         pairWith(
@@ -44,9 +48,17 @@ class LifeCycleMutationTest {
         pairWith(
             Mutation.SILENT_BEFORE_FSYNC,
             () -> new LifeCycleTest().listingWaitsUntilItsVersionsAreDurable()),
+        pairWith(
+            Mutation.ANY_RECEIVE_TIME,
+            () ->
+                IntStream.rangeClosed(2, 5)
+                    .forEach(
+                        value ->
+                            new LifeCycleTest()
+                                .keyWhoseSequenceGotASecondValueStaysSilent((byte) value))),
         pairWith(Mutation.ANY_RECEIVE_TIME, () -> new LifeCycleTest().earliestReceiveTimeCounts()),
         pairWith(
-            Mutation.UNSEALED_RESET,
+            Mutation.RESET_OF_NEWER_VERSION,
             () -> new ResetSealTest().resetInterruptedAtAnyTimeErasesNoLaterWrite()),
         pairWith(
             Mutation.RESET_OF_NEWER_VERSION,
@@ -64,6 +76,12 @@ class LifeCycleMutationTest {
         pairWith(
             Mutation.RESTAMP_AFTER_PAUSE,
             () -> new LifeCycleTest().writeThatWaitedForAPausedNodeDoesNotUndoAReset()),
+        pairWith(
+            Mutation.RESTAMP_PENDING_WRITE,
+            () -> new LifeCycleTest().writeThatIsRetriedAcrossAResetDoesNotUndoIt("direct")),
+        pairWith(
+            Mutation.RESTORE_RECORDS_NO_RESET,
+            () -> new LifeCycleTest().restoreRecordsTheResetsThatPrecedeALiveReading(true)),
         pairWith(
             Mutation.RESET_WITHOUT_ADMIN_ROLE,
             () -> new LifeCycleGuardTest().writeRoleCannotRaiseAGeneration(FrameType.WRITE)),

@@ -12,6 +12,7 @@ import io.lumen.protocol.KeyVersion;
 import io.lumen.protocol.Outcome;
 import io.lumen.protocol.RecordBatch;
 import io.lumen.protocol.Records;
+import io.lumen.protocol.Role;
 import io.lumen.protocol.SilenceFilter;
 import io.lumen.ring.PartitionRange;
 import io.lumen.routing.LifeCycleException;
@@ -24,6 +25,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.IntToLongFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -51,12 +53,7 @@ class LifeCycleTest {
   @ParameterizedTest
   @ValueSource(strings = {"direct", "forwarded", "node"})
   void resetAcceptsAnySequenceAndDeleteOnlyAHigherOne(String path) {
-    gateway =
-        switch (path) {
-          case "forwarded" -> cluster.addForwardingClient();
-          case "node" -> a.getGateway();
-          default -> gateway;
-        };
+    gateway = selectGateway(path);
     assertThat(deleteCurrent()).isEqualTo(Outcome.SAVED);
     assertThat(a.getNode().getStore().getRecordCount()).isZero();
     assertThat(writeReading(Long.MAX_VALUE)).isEqualTo(Outcome.SAVED);
@@ -119,6 +116,66 @@ class LifeCycleTest {
     writeReading(2);
     assertThatThrownBy(() -> resetVersion(version)).hasCauseInstanceOf(LifeCycleException.class);
     assertThat(readSequence()).isEqualTo(2);
+  }
+
+  @Test
+  void repeatedDeleteRemovesNothingAfterAReset() {
+    for (int generation = 0; generation < 2; generation++) {
+      var deletion = new KeyVersion(generation, 9, true);
+      assertThat(deleteInGeneration(deletion)).isEqualTo(Outcome.SAVED);
+      assertThat(deleteInGeneration(deletion)).isEqualTo(Outcome.SAVED);
+      assertThat(readSequence()).isEqualTo(Records.ABSENT);
+      resetKey();
+
+      for (long sequence : new long[] {1, 9}) {
+        assertThat(writeReading(sequence)).isEqualTo(Outcome.SAVED);
+        assertThatThrownBy(() -> deleteInGeneration(deletion))
+            .hasMessageContaining("send the sequence as %d:9", generation + 1);
+        assertThat(readSequence()).isEqualTo(sequence);
+      }
+      assertThat(deleteInGeneration(new KeyVersion(generation, 8, true)))
+          .isEqualTo(Outcome.SUPERSEDED);
+    }
+  }
+
+  @Test
+  void delayedDeleteOfTheCurrentReadingKeepsANewMetersEqualSequence() {
+    writeReading(1);
+    List<FrameRule> rules =
+        holds.hold(List.of(gateway.getAddress()), cluster.getAddresses(), FrameType.REPLICATE);
+    CompletableFuture<Outcome> delete =
+        startCall(router -> router.getLifeCycle().deleteCurrent(KEY));
+    cluster.getSimulation().runFor(MILLISECONDS.toNanos(20));
+    gateway = a.getGateway();
+    resetKey();
+    writeReading(1);
+    holds.release(rules);
+
+    assertThat(cluster.join(delete)).isEqualTo(Outcome.TIMEOUT);
+    assertThat(readSequence()).isEqualTo(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"direct", "forwarded", "node"})
+  void writeThatIsRetriedAcrossAResetDoesNotUndoIt(String path) {
+    gateway = selectGateway(path);
+    writeReading(9000);
+    List<FrameRule> rules = new ArrayList<>();
+    for (FrameType type : FrameType.values()) {
+      if (type.getRequiredRole() == Role.WRITE) {
+        rules.addAll(holds.hold(List.of(gateway.getAddress()), cluster.getAddresses(), type));
+      }
+    }
+    CompletableFuture<Outcome[]> oldWrite =
+        startCall(router -> router.write(new RecordList().add(KEY, 9001, VALUE)));
+    cluster.getSimulation().runFor(MILLISECONDS.toNanos(600));
+    gateway = b.getGateway();
+    assertThat(resetKey()).isEqualTo(Outcome.SAVED);
+    assertThat(writeReading(1)).isEqualTo(Outcome.SAVED);
+    holds.release(rules);
+
+    assertThat(cluster.join(oldWrite)).containsExactly(Outcome.TIMEOUT);
+    assertThat(readSequence()).isEqualTo(1);
   }
 
   /** Sequence 7 has timed out on one home, which the read of the delete may skip. */
@@ -251,7 +308,43 @@ class LifeCycleTest {
     assertThat(readSequence()).isEqualTo(500);
 
     assertThat(restoreVersion(createReading(1, 600, 1000))).isEqualTo(Outcome.SAVED);
-    assertThat(readKey().getGeneration(0)).isZero();
+    assertThat(readSequence()).isEqualTo(600);
+  }
+
+  /** An export of release 0.2.0 has no reset times. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void restoreRecordsTheResetsThatPrecedeALiveReading(boolean hasResetTimes) {
+    writeReading(6);
+    long receiveTime = readKey().getReceiveTime(0);
+    var rows = new RecordList();
+    for (int generation = 0; generation < 3; generation++) {
+      rows.copyRecord(
+          generation, createReading(generation, generation == 2 ? 5 : 9000, 1000 + generation), 0);
+    }
+    rows.copyRecord(3, createReading(2, 8, 2000), 0);
+    IntToLongFunction resetTimes =
+        index -> hasResetTimes && index > 0 ? 999_500 + 1000L * rows.getGeneration(index) : 0;
+    RecordList batch = rows.copyWithResetTimes(new int[] {0, 1, 2}, resetTimes);
+
+    for (int attempt = 0; attempt < 2; attempt++) {
+      Outcome[] outcomes = callRouter(router -> router.getLifeCycle().restoreVersions(batch));
+      assertThat(outcomes).containsOnly(Outcome.SUPERSEDED);
+      assertThat(readSequence()).isEqualTo(6);
+      assertThat(readKey().getReceiveTime(0)).isEqualTo(receiveTime);
+    }
+    assertThat(restoreVersion(rows.copyWithResetTimes(new int[] {3}, resetTimes)))
+        .isEqualTo(Outcome.SAVED);
+    assertThat(writeReading(9)).isEqualTo(Outcome.SAVED);
+  }
+
+  @Test
+  void restoreKeepsAResetTimeUnlessItIsInTheFuture() {
+    restoreVersion(createReading(1, 5, 1000).copyWithResetTimes(index -> 999_123));
+    assertThat(readKey().getResetMillis(0)).isEqualTo(999_123);
+
+    restoreVersion(createReading(2, 5, 2000).copyWithResetTimes(index -> Long.MAX_VALUE));
+    assertThat(readKey().getResetMillis(0) / 1000).isBetween(2000L, getUnixSeconds());
   }
 
   @Test
@@ -319,6 +412,19 @@ class LifeCycleTest {
       assertThat(readKey().getReceiveTime(0)).isEqualTo(1000);
       assertThat(listSilent((int) getUnixSeconds() - 1500)).containsExactly(sequence);
     }
+  }
+
+  /** C has missed the first value, and has stored the second as new. */
+  @ParameterizedTest
+  @ValueSource(bytes = {2, 3, 4, 5})
+  void keyWhoseSequenceGotASecondValueStaysSilent(byte secondValue) {
+    storeOn(createReading(0, 1, 1000), a, b);
+    RecordList conflicting = new RecordList().add(KEY, 1, new byte[] {secondValue});
+    Records.setRestoredReceiveTime(conflicting.getBuffer(), 0, getUnixSeconds());
+    storeOn(conflicting, c);
+    b.kill();
+
+    assertThat(listSilent(60)).containsExactly(1L);
   }
 
   /** The reading is on A and B, and a delete has timed out on A alone. */
@@ -424,6 +530,18 @@ class LifeCycleTest {
 
   private Outcome deleteCurrent() {
     return callRouter(router -> router.getLifeCycle().deleteCurrent(KEY));
+  }
+
+  private Gateway selectGateway(String path) {
+    return switch (path) {
+      case "forwarded" -> cluster.addForwardingClient();
+      case "node" -> a.getGateway();
+      default -> gateway;
+    };
+  }
+
+  private Outcome deleteInGeneration(KeyVersion deletion) {
+    return callRouter(router -> router.getLifeCycle().deleteInGeneration(KEY, deletion));
   }
 
   private Outcome resetKey() {
