@@ -4,7 +4,7 @@
 
 **A key whose sequence got a second value: fixed.** A home that had missed the first value stored the second with a new receive time, and the higher hash
 won. [Keeping the value that was received first](bug-conflict-replaces-saved-value.md) had already removed the cause, but the checker still exempted such keys.
-That exemption is deleted. `LifeCycleTest.keyWhoseSequenceGotASecondValueStaysSilent` fails with the mutation `ANY_RECEIVE_TIME`. Seeds 1 to 200 pass the stricter checker.
+That exemption is deleted. `LifeCycleTest.keyWhoseSequenceGotASecondValueStaysSilent` fails with the mutation `ANY_RECEIVE_TIME`. Seeds 1 to 500 pass the stricter checker.
 
 **A key with an unacknowledged reading: no wrong answer**, by argument. One listing home has no version of the key, and the other lists nothing.
 

@@ -29,4 +29,4 @@ such an export, and exits on such a directory with `Malformed record`; its segme
 old code. The log line has no test.
 
 **Results.** The tester's script was lost. A new one on Kafka 4.3.1 has both cases, a deleted key, and a rewind. It showed both bugs on 320f73b in one run.
-With the fix it passed 3 of 3 runs, as did its control. The script of [the crash replay](bug-crash-replay-undoes-reset.md) passed once, and so did seeds 1 to 200.
+With the fix it passed 3 of 3 runs, as did its control. The script of [the crash replay](bug-crash-replay-undoes-reset.md) passed once, and so did seeds 1 to 500.

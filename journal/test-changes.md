@@ -440,3 +440,4 @@ It has not seen the responses, nor the two changes above.
 | `LifeCycleMutationTest` | `UNSEALED_RESET` selected [deleted code](bug-unsealed-reset-during-upgrade.md). Its execution now detects `RESET_OF_NEWER_VERSION`. |
 | `OrderChecker`, `HistoryCheckerTest` | Stricter: a key with two values [must be listed](bug-silent-list-omits-keys.md), so two histories are now violations. |
 | The independent check's `delete_key` | It sends the generation over RESP and HTTP. Not run. |
+| `MarkdownLinks` | It failed once, because a concurrent test's `.attach_pid` file was deleted during its walk. It now skips a deleted file that is not Markdown. |

@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.net.URI;
 import java.nio.file.FileVisitResult;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.SimpleFileVisitor;
 import java.nio.file.attribute.BasicFileAttributes;
@@ -68,6 +69,16 @@ final class MarkdownLinks extends AbstractVisitor {
               files.add(file);
             }
             return FileVisitResult.CONTINUE;
+          }
+
+          // A concurrent test's JVM creates and deletes an attach file in its module.
+          @Override
+          public FileVisitResult visitFileFailed(Path file, IOException failure)
+              throws IOException {
+            if (failure instanceof NoSuchFileException && !file.toString().endsWith(".md")) {
+              return FileVisitResult.CONTINUE;
+            }
+            throw failure;
           }
         });
     return files;
