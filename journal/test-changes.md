@@ -441,3 +441,11 @@ It has not seen the responses, nor the two changes above.
 | `OrderChecker`, `HistoryCheckerTest` | Stricter: a key with two values [must be listed](bug-silent-list-omits-keys.md), so two histories are now violations. |
 | The independent check's `delete_key` | It sends the generation over RESP and HTTP. Not run. |
 | `MarkdownLinks` | It failed once, because a concurrent test's `.attach_pid` file was deleted during its walk. It now skips a deleted file that is not Markdown. |
+
+
+## A restart beside a missing home
+
+| Test | Change |
+|---|---|
+| `ResetSealTest.writeAfterAnAcceptedResetSurvives` | After the power cut it waits until both homes vote, instead of 10 s. They now [wait 15 s](bug-rollback-votes-past-paused-witness.md) for the dead third, so its write failed before it met a seal, and `SEAL_IN_MEMORY_ONLY` went undetected. |
+| `ClusterTestBase` | It closes the remaining resources after one has failed. A FUSE process that was left running had blocked Maven. |

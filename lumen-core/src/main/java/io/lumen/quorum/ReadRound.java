@@ -130,6 +130,7 @@ public final class ReadRound extends Round {
     private final int[] keyIndexes = new int[keyCount];
     private final int[] recordOffsets = new int[keyCount];
     private int count;
+    private boolean hasEndedGeneration;
 
     void addRecord(int keyIndex, ByteBuffer buffer, int offset) {
       keyIndexes[count] = keyIndex;
@@ -162,8 +163,14 @@ public final class ReadRound extends Round {
     }
 
     @Override
+    public void onGenerationMismatch(int index) {
+      hasEndedGeneration = true;
+    }
+
+    /** A key that was reset meanwhile is read again. */
+    @Override
     public void onEnd(Result result) {
-      listener.onEnd(result);
+      listener.onEnd(hasEndedGeneration ? Result.INDETERMINATE : result);
     }
 
     @Override

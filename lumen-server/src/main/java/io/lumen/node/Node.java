@@ -16,6 +16,7 @@ import io.lumen.network.Pacer;
 import io.lumen.network.Scheduler;
 import io.lumen.peer.EpochFence;
 import io.lumen.peer.NodeContext;
+import io.lumen.peer.PauseDetector;
 import io.lumen.peer.PeerLinks;
 import io.lumen.peer.PeerListener;
 import io.lumen.peer.StartupCheck;
@@ -66,6 +67,7 @@ import org.slf4j.LoggerFactory;
  */
 public final class Node implements StatusSource {
   private static final Logger LOG = LoggerFactory.getLogger(Node.class);
+  private static final long ACTIVITY_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(2);
   private static final long PERSIST_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(2);
   private static final long PAUSE_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
@@ -78,6 +80,7 @@ public final class Node implements StatusSource {
   private final Events events = new Events();
   private final Set<PeerSession> sessions = new LinkedHashSet<>();
   private final NodeContext context;
+  private final PauseDetector pauseDetector;
   private final VotingState voting;
   private final HealthMonitor health;
   private final Membership membership;
@@ -132,7 +135,8 @@ public final class Node implements StatusSource {
             runId,
             environment.supportedFeatureLevel(),
             membership::getView);
-    voting = new VotingState(context);
+    pauseDetector = new PauseDetector(scheduler.getNanos());
+    voting = new VotingState(context, pauseDetector);
     var epochFence = new EpochFence(context);
     featureSupport = new FeatureSupport(context);
     versionFence = new VersionFence(context);
@@ -208,7 +212,13 @@ public final class Node implements StatusSource {
     context.store.setListener(events);
     membership.addSeeds(KnownAddresses.load(context.store));
     ringLearner.loadRing();
-    healthChecks.start(environment.heartbeatLoop());
+    Scheduler heartbeatLoop = environment.heartbeatLoop();
+    healthChecks.start(heartbeatLoop);
+    heartbeatLoop.execute(
+        () ->
+            heartbeatLoop.repeat(
+                ACTIVITY_INTERVAL_NANOS,
+                () -> pauseDetector.recordProcessActivity(heartbeatLoop.getNanos())));
     clusterMonitor.start();
     scheduler.repeat(config.profile().tickNanos, this::tick);
     scheduler.repeat(PERSIST_INTERVAL_NANOS, this::persistPeerState);
@@ -263,6 +273,9 @@ public final class Node implements StatusSource {
       router.getLifeCycle().recordPause(lagNanos);
       repair.onGap();
     }
+    if (pauseDetector.takePause(nowNanos)) {
+      repeatStartupCheck();
+    }
     links.tick(nowNanos);
     verifyDisk();
     ringChanger.tick(nowNanos);
@@ -271,6 +284,15 @@ public final class Node implements StatusSource {
     if (lifecycle.getPhase() != NodePhase.STOPPING) {
       checkEligibility();
     }
+  }
+
+  /** A recovery may have given up this node and a co-replica, which would still form a quorum. */
+  private void repeatStartupCheck() {
+    voting.setVerified(false);
+    links.closeAll("this node was paused");
+    startupCheck.discardAnswers();
+    catchUp.restart();
+    updatePhase();
   }
 
   private void checkEligibility() {

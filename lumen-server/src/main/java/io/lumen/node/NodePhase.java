@@ -26,7 +26,8 @@ enum NodePhase {
       case OUTSIDE_RING -> EnumSet.of(VERIFYING, STOPPING);
       case VERIFYING -> EnumSet.of(CATCHING_UP, OUTSIDE_RING, STOPPING);
       case CATCHING_UP -> EnumSet.of(AWAITING_FINAL_EPOCH, SERVING, OUTSIDE_RING, STOPPING);
-      // Both return to CATCHING_UP if the node skips the epochs in which it was outside the ring.
+      // Both return to CATCHING_UP after a long pause, or if the node skips the epochs in which it
+      // was outside the ring.
       case AWAITING_FINAL_EPOCH -> EnumSet.of(SERVING, CATCHING_UP, OUTSIDE_RING, STOPPING);
       case SERVING -> EnumSet.of(CATCHING_UP, OUTSIDE_RING, STOPPING);
       case STOPPING -> EnumSet.noneOf(NodePhase.class);

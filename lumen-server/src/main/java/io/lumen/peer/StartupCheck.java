@@ -68,9 +68,15 @@ public final class StartupCheck {
         || (links.isRingOutdated() && nowNanos - ringCurrentNanos < WITNESS_TIMEOUT_NANOS)) {
       return;
     }
+    discardAnswers();
+    voting.setVerified(true);
+  }
+
+  /** Makes the next check ask every witness again. */
+  public void discardAnswers() {
     silentSinceNanos.clear();
     answeredDiskIds.clear();
-    voting.setVerified(true);
+    ringCurrentNanos = context.scheduler.getNanos();
   }
 
   /**

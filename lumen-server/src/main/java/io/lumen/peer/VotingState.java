@@ -14,6 +14,7 @@ import java.util.BitSet;
  */
 public final class VotingState {
   private final NodeContext context;
+  private final PauseDetector pauseDetector;
   private final BitSet caughtUpPartitions = new BitSet(Partitions.COUNT);
 
   /** Indexed by replica set. */
@@ -21,8 +22,9 @@ public final class VotingState {
 
   private boolean isVerified;
 
-  public VotingState(NodeContext context) {
+  public VotingState(NodeContext context, PauseDetector pauseDetector) {
     this.context = context;
+    this.pauseDetector = pauseDetector;
   }
 
   /** Call it before anything else uses the new ring. */
@@ -55,7 +57,9 @@ public final class VotingState {
 
   /** Returns whether this node votes on a replica set of the present ring. */
   public boolean isVoting(ReplicaSet set) {
-    return votingSets.get(set.index());
+    // After a pause, the requests in the sockets can run before the tick that ends the
+    // verification.
+    return !pauseDetector.checkPause(context.scheduler.getNanos()) && votingSets.get(set.index());
   }
 
   /** Returns whether this node is a full member and votes on all its partitions. */

@@ -146,12 +146,17 @@ public final class CatchUp {
   }
 
   /**
-   * A home that is unverified or cannot vote may still hold the only copy of a saved write. One
-   * without an address is a placeholder for a member that gossip has not shown.
+   * A home that is unverified or cannot vote may still hold the only copy of a saved write. So may
+   * one that gossip has not shown yet, because it is paused or starts later.
    */
   private boolean isLiveWitness(Member home) {
     NodeInfo node = context.directory.getView().find(home.diskId());
-    return node != null && node.hasAddress() && node.state() != NodeState.DOWN;
+    return node != null && node.state() != NodeState.DOWN;
+  }
+
+  private boolean isVerifying(Member home) {
+    NodeInfo node = context.directory.getView().find(home.diskId());
+    return node != null && node.state() != NodeState.DOWN && !node.report().isVerified();
   }
 
   /** Continues every task that can; call it when a link has been established. */
@@ -180,6 +185,9 @@ public final class CatchUp {
     /** The last time at which gossip had shown none of the sources. */
     long noGossipNanos = context.scheduler.getNanos();
 
+    /** The last time at which a live source refused pulls because it was not verified yet. */
+    long unverifiedNanos = noGossipNanos;
+
     Task(ReplicaSet replicaSet, List<Member> sources, int requiredCount, boolean isCopy) {
       this.replicaSet = replicaSet;
       this.sources = sources;
@@ -198,6 +206,9 @@ public final class CatchUp {
       }
       if (sources.stream().allMatch(it -> context.directory.findAddress(it.diskId()) == null)) {
         noGossipNanos = context.scheduler.getNanos();
+      }
+      if (sources.stream().anyMatch(CatchUp.this::isVerifying)) {
+        unverifiedNanos = context.scheduler.getNanos();
       }
       if (isComplete()) {
         cancel();
@@ -306,7 +317,8 @@ public final class CatchUp {
 
     boolean hasHadTimeToAnswer(Link link) {
       return link.isEstablished()
-          && context.scheduler.getNanos() - link.getEstablishedNanos() > SKIP_SOURCE_NANOS;
+          && context.scheduler.getNanos() - link.getEstablishedNanos() > SKIP_SOURCE_NANOS
+          && context.scheduler.getNanos() - unverifiedNanos > SKIP_SOURCE_NANOS;
     }
 
     boolean areAllCompleteOrStalled(long stallNanos) {

@@ -13,6 +13,7 @@ import io.lumen.protocol.Outcome;
 import io.lumen.protocol.RecordBatch;
 import io.lumen.protocol.Records;
 import io.lumen.protocol.Status;
+import io.lumen.protocol.Versions;
 import io.lumen.ring.ReplicaSet;
 import io.lumen.storage.Admission;
 import io.lumen.storage.NativeRecordBatch;
@@ -135,9 +136,30 @@ public final class ReplicaWriter {
     int exceptionCount = context.store.writeAdmitted(batch, isClientWrite, results);
     if (isClientWrite && !sealedIndexes.isEmpty()) {
       sealedIndexes.stream().forEach(index -> results[index] = WriteResult.GENERATION_MISMATCH);
+    } else if (!isClientWrite
+        && exceptionCount > 0
+        && context.currentRing.getFeatureLevel() >= Versions.SEAL_LEVEL) {
+      markEndedGenerations();
     }
     context.seals.removeEndedSeals(batch);
     return exceptionCount;
+  }
+
+  /**
+   * A later generation is no vote for a write-back: the reset may have been chosen by homes that
+   * never saw its version, which must then never be read.
+   */
+  private void markEndedGenerations() {
+    context.store.lookUp(
+        batch,
+        (index, buffer, offset, commit) -> {
+          if (buffer != null
+              && results[index] == WriteResult.SUPERSEDED
+              && Records.getGeneration(buffer, offset)
+                  > Records.getGeneration(batch.getBuffer(), batch.getOffset(index))) {
+            results[index] = WriteResult.GENERATION_MISMATCH;
+          }
+        });
   }
 
   private static Admission.Purpose getPurpose(FrameType type) {

@@ -271,6 +271,11 @@ public final class ResetProposer {
             }
 
             @Override
+            public void onGenerationMismatch(int index) {
+              isOnQuorum = true; // A further reset has followed.
+            }
+
+            @Override
             public void onEnd(Round.Result result) {
               finish(isOnQuorum ? record : null);
             }

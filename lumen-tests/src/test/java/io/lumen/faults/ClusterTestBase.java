@@ -44,10 +44,13 @@ abstract class ClusterTestBase {
 
   private final ArrayDeque<AutoCloseable> resources = new ArrayDeque<>();
 
+  /** Continues after a failure, because a process that is left running blocks the build. */
   @AfterEach
   void closeResources() throws Exception {
-    while (!resources.isEmpty()) {
-      resources.pop().close();
+    if (!resources.isEmpty()) {
+      try (AutoCloseable _ = resources.removeLast()) {
+        closeResources();
+      }
     }
   }
 

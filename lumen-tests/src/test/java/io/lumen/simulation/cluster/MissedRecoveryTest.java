@@ -76,6 +76,32 @@ class MissedRecoveryTest extends RingChangeFixture {
     assertThat(readSequences()).containsOnly(NEW_SEQUENCE);
   }
 
+  @Test
+  void resumedHomesAcknowledgeNoWriteInTheRingBeforeTheRecovery() {
+    startCluster(6);
+    addMeters(1);
+    List<SimulatedNode> pausedHomes =
+        cluster.getHomes(meters.getFirst()).stream().limit(2).map(cluster::getNode).toList();
+    Gateway gateway = pausedHomes.getFirst().getGateway();
+    cluster.join(cluster.getRequests().read(gateway, meters));
+    pausedHomes.forEach(node -> node.getProcess().pause());
+    runForSeconds(40);
+    cluster.getOperator().recover();
+    assertWithinSeconds(60, cluster.getOperator()::isIdle);
+    runForSeconds(3);
+    assertAllMetersWritable();
+
+    var read = cluster.getRequests().read(gateway, meters);
+    var write =
+        cluster.getRequests().write(gateway, List.of(meters.getFirst().createNextVersion(1)));
+    pausedHomes.forEach(node -> node.getProcess().resume());
+    runForSeconds(10);
+
+    assertThat(read.getNow(List.of())).doesNotContain(1L);
+    assertThat(write.getNow(List.of())).doesNotContain(Outcome.SAVED);
+    assertThat(pausedHomes).allMatch(SimulatedNode::isRetired);
+  }
+
   private void writeSecondGeneration() {
     writeKeys(900);
     KEYS.forEach(key -> assertSaved(target -> target.resetKey(key)));

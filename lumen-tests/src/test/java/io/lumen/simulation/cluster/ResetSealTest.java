@@ -74,6 +74,31 @@ class ResetSealTest {
     assertThat(timeoutCount).isPositive();
   }
 
+  /** Only C has sequence 101, and its write-back arrives after a reset that never saw it. */
+  @Test
+  void readReturnsNoVersionThatAResetOvertook() {
+    holds.drop(c, FrameType.FETCH_RECORDS);
+    storeReading(c, 0, 101);
+    runForMillis(20);
+    List<FrameRule> writeBacks =
+        holds.hold(
+            List.of(c.getAddress()), List.of(a.getAddress(), b.getAddress()), FrameType.WRITE_BACK);
+    CompletableFuture<ReadResult> read = startRead(c);
+    runForMillis(20);
+    assertThat(writeBacks).anyMatch(FrameRule::hasMatched);
+    for (Address source : List.of(a.getAddress(), b.getAddress())) {
+      cluster
+          .getNetwork()
+          .addRule(FrameRule.dropFrames(source, c.getAddress(), frame -> !frame.type().isReply()));
+    }
+    CompletableFuture<Outcome> reset =
+        startCall(a.getGateway(), router -> router.getLifeCycle().resetKey(key, FIRST_VERSION));
+    assertThat(cluster.join(reset)).isEqualTo(Outcome.SAVED);
+    holds.release(writeBacks);
+
+    assertThat(cluster.join(read).getVersion(0)).hasToString("1:none");
+  }
+
   @Test
   void lateResetErasesNoLaterWrite() {
     Gateway client = cluster.addDirectClient();
@@ -105,7 +130,7 @@ class ResetSealTest {
     if (hasPowerCut) {
       others.forEach(SimulatedNode::powerOff);
       others.forEach(SimulatedNode::start);
-      runForMillis(10_000);
+      cluster.waitUntil("both vote", () -> others.stream().allMatch(SimulatedNode::isVoting));
     }
     Outcome outcome = writeReading(others.getFirst(), 105);
     holds.release(rules);

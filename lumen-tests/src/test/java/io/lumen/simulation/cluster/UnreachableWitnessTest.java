@@ -69,6 +69,34 @@ class UnreachableWitnessTest extends RingChangeFixture {
     assertAllMetersReadable();
   }
 
+  /** Neither of the two restarted homes has heard of the witness. */
+  @Test
+  void rolledBackNodeWaitsForPausedWitnessIfThirdHomeRestartsToo() {
+    long diskId = restartedNode.getDiskId();
+    rollBackWritesThatThirdHomeMissed(true);
+    witness.getProcess().pause();
+    thirdHome.kill();
+    thirdHome.start();
+    restartedNode.start();
+
+    assertThat(cluster.pollUntil(restartedNode::isVoting, SECONDS.toNanos(10))).isFalse();
+
+    witness.getProcess().resume();
+    cluster.waitUntilStable();
+    assertThat(restartedNode.getDiskId()).isNotEqualTo(diskId);
+    assertAllMetersReadable();
+  }
+
+  @Test
+  void twoRestartedHomesVoteOnceTheThirdIsDown() {
+    cluster.getNodes().forEach(SimulatedNode::powerOff);
+    restartedNode.start();
+    thirdHome.start();
+
+    assertWithinSeconds(18, () -> restartedNode.isVoting() && thirdHome.isVoting());
+    assertAllMetersReadable();
+  }
+
   @Test
   void nodesWaitForEachOtherIfBothRestart() {
     restartedNode.kill();
