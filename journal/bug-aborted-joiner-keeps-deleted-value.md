@@ -14,5 +14,6 @@
 
 **Not covered**, by reading. A node that waits to replace the member of its name keeps its records, which may be one of only two copies. A node that was
 restarted outside the ring cannot commit until its disk is verified, so it may not erase its files before it joins.
+Fixed since: `bug-outside-node-keeps-deleted-value.md`.
 
 **On processes.** The tester's script exited with 0, once: the values were gone 344 s after the deletes.

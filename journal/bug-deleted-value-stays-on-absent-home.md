@@ -1,10 +1,23 @@
-# A home that misses a delete keeps the deleted value in its files
+# A home that missed a tombstone kept the deleted value in its files
 
-**Open.** Found by an independent tester of request histories (a model). A home was cut off for 6 s during a delete, and the key's next
-reading reached it before the tombstone did. Its idle log still held the deleted value after 620 s.
+**Found by:** an independent tester of histories (a model). `erasure.md` had listed the case of a stopped home.
 
-**Cause,** from reading. A home requests an erasure only when it stores a tombstone or another generation. This one saw an ordinary overwrite.
+**Symptom.** A home was cut off for 6 s during a delete, and the key was written again before the repair. 620 s later, its log still had the deleted value.
 
-**No fix was tried.** Requesting an erasure after each gap and catch-up would rewrite an idle node's log after every restart, and would miss a gap that
-its sender never reports. An exact fix lets co-replicas exchange a durable count of stored tombstones in each repair round, and erase
-when another's has risen. `history/deleted-value-stays-on-absent-home` shows the bug.
+**Cause.** A home erased only when it stored a tombstone or another generation. This one saw an ordinary overwrite.
+
+**Fix.** Each node knows the last commit that deleted a key of each partition. A repair round first asks each source for that commit (`GET_LAST_DELETE`).
+If it is new, and all pulls from that source complete, the node requests an erasure, and stores the commit with the request. The order matters: an erasure before
+the pull would copy the deleted value as a live record. A node that has completed no round during two ring changes erases too, because both other homes may be new.
+
+| Rejected | Why |
+|---|---|
+| Erase after each catch-up and reported gap | Each restart would rewrite the log, and a coordinator that dies reports no gap. |
+| Erase after every overwrite | A node with few writes would rewrite its log for ever. |
+
+**Cost.** One small request to each co-replica in each round, and feature level 3. A home cannot tell whether it has seen a source's delete, so with few
+writes a lone delete rewrites the log twice instead of once. A co-replica erases only for partitions that it shares, except once after the source's restart.
+
+**Limit.** A full home that refuses the key's newer, larger reading keeps the old one as a live record, and a later overwrite starts no erasure.
+
+**Tests.** `ErasureTest.valueLeavesHomeThatNeverSeesTheTombstone` and `valueLeavesHomeWhoseCoReplicasWereReplacedInItsAbsence` fail without the fix.

@@ -23,7 +23,7 @@ Dropping the records and rejoining was rejected: the directory may hold the only
 **Not covered**, by reading:
 - If a node of 0.2.0 ends the recovery, evicted disks and copied directories are not refused.
 - Dropping a partition is not durable until the log is cleaned. A member that dropped one shortly before a recovery, becomes its home again,
-  and restarts before that cleaning, gets its old records back.
+  and restarts before that cleaning, gets its old records back. Fixed since: `bug-restart-restores-dropped-partition.md`.
 
 **On processes.** Both testers' scripts exited with 0, once each, as did one control. One script's HTTP reset was changed to `lumen reset`,
 because the short form is now refused.

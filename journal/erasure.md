@@ -22,6 +22,7 @@ The options were compared by argument; only the last was built.
   of the generation by repair, because the home may never see the reset marker.
 - **Not covered:** a home that is away while a key is deleted and then written again sees an ordinary
   overwrite. Its log loses the old value only by turning over. The format has no bit left to say otherwise.
+  `bug-deleted-value-stays-on-absent-home.md` closes this gap.
 
 | Run, at cbc836c | Result |
 |---|---|

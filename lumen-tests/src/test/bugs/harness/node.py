@@ -66,15 +66,6 @@ class Node:
     def list_segments(self):
         return sorted(self.data_directory.glob("segment-*"))
 
-    def has_bytes_on_disk(self, content):
-        for path in self.list_segments():
-            try:
-                if content in path.read_bytes():
-                    return True
-            except FileNotFoundError:
-                continue  # The segment was recycled after the listing.
-        return False
-
     def read_log(self):
         return self.log_path.read_text(errors="replace") if self.log_path.exists() else ""
 

@@ -115,7 +115,9 @@ public enum FrameType {
   /** A {@link KeyedHash}, then as {@link #LIST_VERSIONS}, with keyed version entries. */
   LIST_KEYED_VERSIONS(Role.READ),
   /** A {@link KeyedHash}, then as {@link #INSPECT}, with keyed version entries. */
-  INSPECT_KEYED(Role.READ);
+  INSPECT_KEYED(Role.READ),
+  /** The reply is the int64 last commit that deleted a key of which the sender is a home, or 0. */
+  GET_LAST_DELETE(Role.PEER);
 
   private final Role requiredRole;
 

@@ -20,6 +20,9 @@ public record Versions(
   /** The feature level from which a ring lists the disks that became DOWN before they joined. */
   public static final int ABSENT_JOINER_LEVEL = 3;
 
+  /** The feature level from which a home asks its co-replicas for their last delete. */
+  public static final int LAST_DELETE_LEVEL = 3;
+
   /** This release. Raise the feature level with each stored or wire feature that is added. */
   public static final Versions CURRENT = new Versions(3, 3, SEAL_LEVEL, 0);
 

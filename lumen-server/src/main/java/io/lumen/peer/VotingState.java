@@ -9,8 +9,9 @@ import java.util.BitSet;
  * What a node may vote on.
  *
  * <p>Invariant: the node neither commits nor votes until its disk is <em>verified</em>, which means
- * that its witnesses found no rollback. An old home of a partition votes only once it has also
- * caught up in this run. A new home votes at once, because the old quorum is still required.
+ * that its witnesses found no rollback; only {@link #enableCommits} is an exception. An old home of
+ * a partition votes only once it has also caught up in this run. A new home votes at once, because
+ * the old quorum is still required.
  */
 public final class VotingState {
   private final NodeContext context;
@@ -43,6 +44,11 @@ public final class VotingState {
     isVerified = verified;
     context.committer.setEnabled(verified);
     updateVotingSets();
+  }
+
+  /** Lets a disk outside the ring erase its files. It is still verified before it votes. */
+  public void enableCommits() {
+    context.committer.setEnabled(true);
   }
 
   public boolean isCaughtUp(ReplicaSet set) {

@@ -17,6 +17,7 @@ import io.lumen.ring.Ring;
 import io.lumen.storage.RecordStore;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.stream.IntStream;
 
 /**
  * Answers the requests of a {@link Pull}.
@@ -74,6 +75,25 @@ public final class RepairSource {
       Arrays.stream(context.store.computeKeyedDigests(from, end, hash)).forEach(reply::putLong);
       replyWhenFlushed(call, reply);
     }
+  }
+
+  /** See {@link MissedDeletes}. */
+  public void handleGetLastDelete(Call call) {
+    if (!voting.isVerified() || context.committer.isSaturated()) {
+      call.reply(voting.isVerified() ? Status.OVERLOADED : Status.NOT_VOTING);
+      return;
+    }
+    long commit =
+        context.currentRing.getOwnSets().stream()
+            .filter(set -> set.findHome(call.caller().getDiskId()) >= 0)
+            .flatMap(set -> set.ranges().stream())
+            .flatMapToInt(range -> IntStream.rangeClosed(range.first(), range.last()))
+            .mapToLong(context.store::getLastDeleteCommit)
+            .max()
+            .orElse(0);
+    // After a crash, another delete could get the number of a commit that was not durable.
+    context.committer.runWhenDurable(
+        commit, 0, () -> call.reply(new ByteSink(Long.BYTES).putLong(commit).toBuffer()));
   }
 
   /**

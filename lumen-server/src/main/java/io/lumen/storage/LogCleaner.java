@@ -60,7 +60,9 @@ final class LogCleaner {
   /** A checkpoint's position, which the start of the log must reach also without writes. */
   private long timedEnd;
 
-  private boolean isTimedStepDue;
+  /** The steps toward {@link #timedEnd} that have fallen due, and that no commit has made yet. */
+  private long dueStepCount;
+
   private boolean isStepUrgent;
   private long copyBudgetBytes;
   private long copiedBytes;
@@ -119,16 +121,32 @@ final class LogCleaner {
         getLiveBytes() / getTimedStepBytes()
             + passCount * (table.getSlotCount() / MAX_STEP_SLOTS + 2);
     long intervalNanos = Math.min(durationNanos / 2 / stepCount, MAX_TIMED_STEP_INTERVAL_NANOS);
-    eventLoop.schedule(durationNanos / 4, () -> requestTimedSteps(position, intervalNanos));
+    long dueNanos = eventLoop.getNanos() + durationNanos / 4;
+    eventLoop.schedule(
+        durationNanos / 4, () -> requestTimedSteps(position, intervalNanos, dueNanos));
   }
 
-  private void requestTimedSteps(long position, long intervalNanos) {
+  private void requestTimedSteps(long position, long intervalNanos, long dueNanos) {
     if (startPosition < position && !log.isStopped()) {
       timedEnd = Math.max(timedEnd, position);
-      isTimedStepDue = true;
+      long stepCount = 1 + Math.max(0, eventLoop.getNanos() - dueNanos) / intervalNanos;
+      dueStepCount += stepCount;
       log.requireCommit();
-      eventLoop.schedule(intervalNanos, () -> requestTimedSteps(position, intervalNanos));
+      long nextDueNanos = dueNanos + stepCount * intervalNanos;
+      eventLoop.schedule(
+          intervalNanos, () -> requestTimedSteps(position, intervalNanos, nextDueNanos));
+    } else {
+      dueStepCount = 0;
     }
+  }
+
+  /** Returns the size of the due timed steps that fit in one commit. */
+  int getDueTimedBytes() {
+    int bufferBytes = config.commitBufferBytes();
+    int maxBytes = Math.max(bufferBytes / 4, Math.min(MAX_STEP_COPY_BYTES, bufferBytes));
+    return timedEnd > startPosition
+        ? (int) Math.min(dueStepCount * getTimedStepBytes(), maxBytes)
+        : 0;
   }
 
   private int getTimedStepBytes() {
@@ -137,7 +155,7 @@ final class LogCleaner {
 
   /** Returns the position before which the log must be retired without waiting for writes. */
   private long getRequiredStart() {
-    return isTimedStepDue ? Math.max(damageEnd, timedEnd) : damageEnd;
+    return dueStepCount > 0 ? Math.max(damageEnd, timedEnd) : damageEnd;
   }
 
   /** Returns whether commits without new records would free required space, or retire damage. */
@@ -174,7 +192,8 @@ final class LogCleaner {
       }
     }
     TableSweep currentSweep = sweep == null ? startPass(isUrgent) : sweep;
-    isTimedStepDue = false;
+    int timedBytes = getDueTimedBytes();
+    dueStepCount -= timedBytes / getTimedStepBytes();
     if (currentSweep == null) {
       return;
     }
@@ -185,7 +204,7 @@ final class LogCleaner {
         getPassBytes(getLiveBytes(), config),
         log.isDiskSaturated());
     double share = isUrgent ? 1 : pace.getSweepFraction();
-    copyBudgetBytes = Math.min(computeCopyBudgetBytes(), MAX_STEP_COPY_BYTES);
+    copyBudgetBytes = Math.max(timedBytes, Math.min(computeCopyBudgetBytes(), MAX_STEP_COPY_BYTES));
     long slotCount = Math.min((long) (table.getSlotCount() * share) + 1, MAX_STEP_SLOTS);
     long minAge = log.getOpenCommit() - target.commit() + 1;
     if (currentSweep.scanSlots(slotCount, new AgeFilter(log.getOpenCommit(), minAge))) {

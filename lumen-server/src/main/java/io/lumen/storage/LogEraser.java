@@ -61,6 +61,10 @@ final class LogEraser {
     this.eventLoop = eventLoop;
   }
 
+  boolean isRunning() {
+    return isRunning;
+  }
+
   /** Repeats the request that an earlier run left unfinished, if there is one. */
   void resumeErasure() {
     if (Arrays.equals(metadata.get(METADATA_KEY), PENDING)) {

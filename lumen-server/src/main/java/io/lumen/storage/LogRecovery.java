@@ -22,6 +22,7 @@ final class LogRecovery {
   private final StorageConfig config;
   private final RecordTable table;
   private final MetadataTable metadata;
+  private final PartitionReclaimer reclaimer;
   private final Segments segments;
   private final Checkpoints checkpoints;
   private final List<LogRange> damage = new ArrayList<>();
@@ -32,11 +33,17 @@ final class LogRecovery {
   private @Nullable CommitHeader lastCommit;
   private long logId;
 
-  LogRecovery(Disk disk, StorageConfig config, RecordTable table, MetadataTable metadata) {
+  LogRecovery(
+      Disk disk,
+      StorageConfig config,
+      RecordTable table,
+      MetadataTable metadata,
+      PartitionReclaimer reclaimer) {
     this.disk = disk;
     this.config = config;
     this.table = table;
     this.metadata = metadata;
+    this.reclaimer = reclaimer;
     segments = new Segments(disk.listFiles());
     checkpoints = new Checkpoints(config);
   }
@@ -169,14 +176,32 @@ final class LogRecovery {
   }
 
   private void applyCommit(CommitHeader header, ByteBuffer payload, RecordBatch batch) {
-    ByteBuffer records = payload.slice(0, header.recordBytes()).order(payload.order());
+    int offset = 0;
+    if (header.metadataBytes() > 0) {
+      metadata.replay(payload.slice(header.recordBytes(), header.metadataBytes()), header.commit());
+      for (var drop : PartitionDrops.readDrops(metadata, header.commit()).entrySet()) {
+        applyRecordRange(header, payload, offset, drop.getKey(), batch);
+        drop.getValue().stream().forEach(this::dropPartition);
+        offset = drop.getKey();
+      }
+    }
+    applyRecordRange(header, payload, offset, header.recordBytes(), batch);
+  }
+
+  private void dropPartition(int partition) {
+    PartitionIndex index = table.removePartition(partition);
+    if (index != null) {
+      reclaimer.freeIndex(index);
+    }
+  }
+
+  private void applyRecordRange(
+      CommitHeader header, ByteBuffer payload, int from, int to, RecordBatch batch) {
+    ByteBuffer records = payload.slice(from, to - from).order(payload.order());
     if (header.formatVersion() == Format1.VERSION) {
       Format1.convertRecords(records, converted -> applyRecords(converted, header.commit(), batch));
     } else {
       applyRecords(records, header.commit(), batch);
-    }
-    if (header.metadataBytes() > 0) {
-      metadata.replay(payload.slice(header.recordBytes(), header.metadataBytes()), header.commit());
     }
   }
 
@@ -191,7 +216,7 @@ final class LogRecovery {
     }
   }
 
-  /** A later record is lower only if its partition was dropped in between. */
+  /** A later record is lower only if release 0.2.0 or earlier dropped its partition in between. */
   private void applyRecord(RecordBatch batch, int i, long commit) {
     long entry = table.findEntry(batch, i);
     if (entry == Entries.NONE || table.compareIgnoringValues(batch, i, entry) >= 0) {

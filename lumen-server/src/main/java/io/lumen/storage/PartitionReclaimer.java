@@ -33,6 +33,14 @@ final class PartitionReclaimer {
     indexes.addLast(index);
   }
 
+  /** Frees the chunks of {@code index} before it returns. */
+  void freeIndex(PartitionIndex index) {
+    indexes.addLast(index);
+    while (!isIdle()) {
+      freeNextSlot();
+    }
+  }
+
   boolean isIdle() {
     return indexes.isEmpty();
   }

@@ -33,6 +33,8 @@ public final class RecordStore implements AutoCloseable {
   private final PartitionReclaimer reclaimer;
   private final TableCompactor compactor;
   private final MetadataTable metadata = new MetadataTable();
+  private final PartitionDrops drops = new PartitionDrops();
+  private final DeleteCommits deleteCommits;
   private final DataDirectory directory;
   private final Segments segments;
   private final CommitLog log;
@@ -62,9 +64,10 @@ public final class RecordStore implements AutoCloseable {
     intervals = new IntervalQueries(table);
     reclaimer = new PartitionReclaimer(allocator, eventLoop);
     compactor = new TableCompactor(table, allocator, reclaimer);
-    LogRecovery recovery = new LogRecovery(disk, config, table, metadata);
+    LogRecovery recovery = new LogRecovery(disk, config, table, metadata, reclaimer);
     directory = new DataDirectory(disk, config, nodeName, rack, random, recovery);
     segments = recovery.getSegments();
+    deleteCommits = new DeleteCommits(metadata);
     recoveredCommit = recovery.getCommit();
     long logId = directory.getIdentity().logId();
     log = new CommitLog(disk, config, recovery, logId, eventLoop, table::getRecordBytes);
@@ -167,6 +170,11 @@ public final class RecordStore implements AutoCloseable {
     return log.getOpenBuffer().getPayloadBytes();
   }
 
+  /** Returns how many bytes an erasure is due to copy in the next commit. */
+  public int getDueErasureBytes() {
+    return cleaner.getDueTimedBytes();
+  }
+
   public int getCommitBufferBytes() {
     return config.commitBufferBytes();
   }
@@ -188,6 +196,7 @@ public final class RecordStore implements AutoCloseable {
     }
     long startPosition = cleaner.finishCommit();
     int recordBytes = getUncommittedBytes();
+    drops.flushDrops(metadata, log.getOpenCommit());
     metadata.appendDirtyValues(log.getOpenBuffer(), log.getOpenCommit());
     log.startCommit(recordBytes, startPosition);
     compactor.runStep();
@@ -259,6 +268,7 @@ public final class RecordStore implements AutoCloseable {
             && (Records.isTombstone(batch.getBuffer(), batch.getOffset(i))
                 || hasOtherGeneration(batch, i, entry))) {
           eraser.requestErasure();
+          deleteCommits.recordDelete(batch.getPartition(i), commit);
         }
         table.store(batch, i, commit, receiveTime);
       } else {
@@ -344,13 +354,28 @@ public final class RecordStore implements AutoCloseable {
     intervals.visit(from, to, log.getOpenCommit(), visitor);
   }
 
-  /** Forgets a partition. Until the log is cleaned, a restart brings back any of its versions. */
+  /** Forgets a partition. The next commit makes that durable. */
   public void dropPartition(int partition) {
     PartitionIndex index = table.removePartition(partition);
     if (index != null) {
       reclaimer.addIndex(index);
+      drops.addDrop(partition, getUncommittedBytes());
       eraser.requestErasure(); // Later deletes of its keys will not reach this store.
     }
+  }
+
+  /** Returns an upper bound of the last commit that deleted or reset a key of the partition. */
+  public long getLastDeleteCommit(int partition) {
+    return deleteCommits.getCommit(partition);
+  }
+
+  /** Asks for the erasure of every logged version that is no longer in the table. */
+  public void requestErasure() {
+    eraser.requestErasure();
+  }
+
+  public boolean isErasurePending() {
+    return eraser.isRunning();
   }
 
   /** Sets a value that the next commit makes durable. It needs no capacity. */
@@ -452,7 +477,7 @@ public final class RecordStore implements AutoCloseable {
   }
 
   private boolean hasUncommittedChanges() {
-    return getUncommittedBytes() > 0 || metadata.isDirty();
+    return getUncommittedBytes() > 0 || metadata.isDirty() || !drops.isEmpty();
   }
 
   /** Only a reset marker may raise a key's generation; an absent key has generation 0. */

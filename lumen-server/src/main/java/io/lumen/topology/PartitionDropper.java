@@ -3,6 +3,7 @@ package io.lumen.topology;
 import io.lumen.membership.NodeInfo;
 import io.lumen.peer.NodeContext;
 import io.lumen.peer.PeerLinks;
+import io.lumen.peer.VotingState;
 import io.lumen.protocol.Frame;
 import io.lumen.protocol.FrameType;
 import io.lumen.protocol.Status;
@@ -30,6 +31,7 @@ final class PartitionDropper {
   private static final long OUTSIDE_RETENTION_NANOS = TimeUnit.MINUTES.toNanos(3);
 
   private final NodeContext context;
+  private final VotingState voting;
   private final PeerLinks links;
 
   /** The replica sets of other homes in which this node still has records. */
@@ -42,8 +44,9 @@ final class PartitionDropper {
   private long retentionStartNanos;
   private boolean isRetentionExpired;
 
-  PartitionDropper(NodeContext context, PeerLinks links) {
+  PartitionDropper(NodeContext context, VotingState voting, PeerLinks links) {
     this.context = context;
+    this.voting = voting;
     this.links = links;
     retentionStartNanos = context.scheduler.getNanos();
   }
@@ -57,7 +60,7 @@ final class PartitionDropper {
       if (set.findHome(context.getDiskId()) >= 0) {
         continue;
       }
-      if (hasRecords(set)) {
+      if (hasRecords(set) || (retainedSets.isEmpty() && isErasureBlocked())) {
         retainedSets.add(set);
       } else {
         dropPartitions(set);
@@ -70,18 +73,32 @@ final class PartitionDropper {
     return context.currentRing.findSelf() != null || isRetentionExpired;
   }
 
-  /** Returns whether this disk is a member, or may have the records of the member of its name. */
-  private boolean hasMemberName(Ring ring) {
+  /** Returns whether an erasure needs commits, which only the answer of a quorum enables. */
+  private boolean isErasureBlocked() {
+    return isRetentionExpired && !voting.isVerified() && context.store.isErasurePending();
+  }
+
+  /**
+   * Returns whether this disk is a member, or may have one of only two copies of a write that the
+   * member of its name acknowledged. Repair makes a further copy while the other homes vote.
+   */
+  private boolean mustKeepRecords(Ring ring) {
     if (context.currentRing.findSelf() != null) {
       return true;
     }
     NodeInfo node = context.directory.getView().find(context.getDiskId());
-    return node == null || ring.findMember(node.name()) != null;
+    if (node == null) {
+      return true;
+    }
+    Member replaced = ring.findMember(node.name());
+    return replaced != null
+        && ring.findCoReplicas(replaced.diskId()).stream()
+            .anyMatch(it -> context.directory.isSuspected(it.diskId()));
   }
 
   void tick(long nowNanos, boolean isRingAbandoned) {
     Ring ring = context.currentRing.getRing();
-    if (ring == null || isRingAbandoned || hasMemberName(ring)) {
+    if (ring == null || isRingAbandoned || mustKeepRecords(ring)) {
       retentionStartNanos = nowNanos;
       isRetentionExpired = false;
     } else if (!isRetentionExpired && nowNanos - retentionStartNanos >= OUTSIDE_RETENTION_NANOS) {
@@ -125,6 +142,9 @@ final class PartitionDropper {
             List<ReplicaSet> sets = retainedSets.stream().filter(this::hasQuorumAnswered).toList();
             retainedSets.removeAll(sets);
             sets.forEach(this::dropPartitions);
+            if (isRetentionExpired && context.currentRing.findSelf() == null && !sets.isEmpty()) {
+              voting.enableCommits();
+            }
           }
         });
   }

@@ -72,7 +72,7 @@ public final class RingLearner {
     this.context = context;
     fetcher = new RingFetcher(context, network, this::onRingFetched);
     conflicts = new RingConflicts(context, fetcher, problems);
-    dropper = new PartitionDropper(context, links);
+    dropper = new PartitionDropper(context, voting, links);
     this.voting = voting;
     this.links = links;
     this.listener = listener;

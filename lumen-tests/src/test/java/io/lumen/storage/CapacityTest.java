@@ -11,6 +11,7 @@ import io.lumen.protocol.Partitions;
 import io.lumen.protocol.Positions;
 import io.lumen.storage.Admission.Purpose;
 import io.lumen.storage.Admission.Verdict;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class CapacityTest {
@@ -81,6 +82,23 @@ class CapacityTest {
     harness.assertContent();
     harness.crashAndReopen();
     harness.assertContent();
+  }
+
+  @Test
+  void replayDropsOnlyTheRecordsThatPrecedeTheDrop() {
+    StoreHarness harness = new StoreHarness(1);
+    harness.writeDurably(createReadings(0, 20, 8, 200));
+    harness.tryWrite(createReadings(10, 30, 9, 200), false);
+    IntStream.range(0, Partitions.COUNT).forEach(harness.store::dropPartition);
+    harness.expected.clear();
+    harness.writeDurably(createReadings(5, 15, 1, 200));
+
+    // Cleaning logs the metadata of the drop again.
+    for (int sequence = 1; sequence <= 100; sequence++) {
+      harness.crashAndReopen();
+      harness.assertContent();
+      harness.writeDurably(createReadings(100, 300, sequence, 200));
+    }
   }
 
   @Test

@@ -90,6 +90,20 @@ class LogEraserTest {
     assertThat(failure).hasMessageContaining("value on disk");
   }
 
+  /** With one step of 128 KiB in each commit, the copies would take 400 s. */
+  @Test
+  void slowCommitsMakeUpTheStepsThatFellDue() {
+    var harness = new StoreHarness(1, StorageConfig.SMALL);
+    harness.writeDurably(TestRecords.createReadings(0, 13_000, 0, 4000));
+    deleteKey(harness, "meter-0");
+    harness.disk.setFsyncLatency(StoreHarness.SECOND_NANOS, StoreHarness.SECOND_NANOS + 1);
+
+    runForSeconds(harness, 200);
+
+    assertThat(harness.store.getCopiedBytes()).isGreaterThan(harness.store.getRecordBytes() - 4000);
+    harness.store.close();
+  }
+
   @Test
   void zerosNeverOverwriteACommit() {
     assertThat(countLossesWhileZeroing()).isZero();

@@ -7,6 +7,8 @@ import io.lumen.protocol.FrameType;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A running node outside the ring has the records that were written during its aborted join. */
 class AbortedJoinerTest extends RingChangeFixture {
@@ -29,6 +31,20 @@ class AbortedJoinerTest extends RingChangeFixture {
 
   @Test
   void erasesItsRecordsWithinTenMinutes() {
+    runForSeconds(600);
+
+    assertThat(getRing().findMember(joiner.getDiskId())).isNull();
+    assertThat(findMetersOnDisk()).isEmpty();
+  }
+
+  /** After 200 s the partitions are dropped, and the erasure is incomplete. */
+  @ParameterizedTest
+  @ValueSource(ints = {5, 200})
+  void erasesItsRecordsAfterRestartOutsideTheRing(int restartSeconds) {
+    runForSeconds(restartSeconds);
+    assertThat(findMetersOnDisk()).isNotEmpty();
+
+    joiner.restartWithMemoryLimit(1);
     runForSeconds(600);
 
     assertThat(getRing().findMember(joiner.getDiskId())).isNull();

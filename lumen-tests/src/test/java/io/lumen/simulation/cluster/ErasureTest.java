@@ -8,11 +8,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.lumen.client.RecordList;
 import io.lumen.protocol.FrameType;
 import io.lumen.protocol.Outcome;
+import io.lumen.simulation.FrameRule;
+import io.lumen.simulation.SimulatedDisk;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * A deleted value leaves the disks of an idle cluster, also that of a home that missed the delete.
@@ -48,6 +53,64 @@ class ErasureTest {
     }
 
     assertThat(findNodesWithValue()).isEmpty();
+  }
+
+  @ParameterizedTest(name = "isKilled={0}")
+  @ValueSource(booleans = {false, true})
+  void valueLeavesHomeThatNeverSeesTheTombstone(boolean isKilled) {
+    SimulatedNode absentNode = cluster.getNodes().getLast();
+    sendRequest(target -> target.writeRecord(new RecordList().add(KEY, 9, VALUE)));
+    cluster.getSimulation().runFor(SECONDS.toNanos(1));
+    if (isKilled) {
+      absentNode.kill();
+    } else {
+      new FrameHolds(cluster).drop(absentNode, FrameType.REPLICATE);
+    }
+
+    deleteAndRewriteKey();
+    if (isKilled) {
+      cluster.getSimulation().runFor(MINUTES.toNanos(10));
+      cluster.getRunningNodes().forEach(SimulatedNode::powerOff);
+      cluster.getNodes().forEach(SimulatedNode::start);
+    }
+    cluster.getSimulation().runFor(MINUTES.toNanos(10));
+
+    assertThat(findNodesWithValue()).isEmpty();
+    cluster.getNodes().forEach(SimulatedNode::powerOff);
+    cluster.getNodes().forEach(SimulatedNode::start);
+    assertThat(cluster.pollUntil(this::isAnyNodeErasing, MINUTES.toNanos(2)))
+        .as("a further erasure without a delete")
+        .isFalse();
+  }
+
+  @Test
+  void valueLeavesHomeWhoseCoReplicasWereReplacedInItsAbsence() {
+    List<SimulatedNode> homes = List.copyOf(cluster.getNodes());
+    sendRequest(target -> target.writeRecord(new RecordList().add(KEY, 9, VALUE)));
+    cluster.getSimulation().runFor(SECONDS.toNanos(40));
+    var holds = new FrameHolds(cluster);
+    List<FrameRule> rules = new ArrayList<>(holds.drop(homes.getLast(), FrameType.REPLICATE));
+    homes.forEach(home -> rules.addAll(holds.drop(home, FrameType.GET_LAST_DELETE)));
+
+    deleteAndRewriteKey();
+    for (SimulatedNode home : homes.subList(0, 2)) {
+      cluster.getDurability().loseDisk(home, SimulatedDisk::erase);
+      home.start();
+      cluster.waitUntilStable();
+    }
+    holds.release(rules);
+    cluster.getSimulation().runFor(MINUTES.toNanos(10));
+
+    assertThat(findNodesWithValue()).isEmpty();
+  }
+
+  private void deleteAndRewriteKey() {
+    sendRequest(target -> target.deleteCurrent(KEY));
+    sendRequest(target -> target.writeRecord(new RecordList().add(KEY, 10, new byte[1])));
+  }
+
+  private boolean isAnyNodeErasing() {
+    return cluster.getNodes().stream().anyMatch(it -> it.getNode().getStore().isErasurePending());
   }
 
   private void sendRequest(Function<RouterTarget, CompletableFuture<Outcome>> request) {

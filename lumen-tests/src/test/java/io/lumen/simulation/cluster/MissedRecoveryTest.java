@@ -7,6 +7,7 @@ import io.lumen.client.RecordList;
 import io.lumen.protocol.Outcome;
 import io.lumen.ring.Ring;
 import io.lumen.simulation.SimulatedDisk;
+import io.lumen.storage.StorageConfig;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -100,6 +101,32 @@ class MissedRecoveryTest extends RingChangeFixture {
     assertThat(read.getNow(List.of())).doesNotContain(1L);
     assertThat(write.getNow(List.of())).doesNotContain(Outcome.SAVED);
     assertThat(pausedHomes).allMatch(SimulatedNode::isRetired);
+  }
+
+  @Test
+  void restartDoesNotRestorePartitionsThatWereDroppedBeforeRecovery() {
+    startCluster(3);
+    SimulatedNode survivor = getNode(0);
+    survivor.kill();
+    // With larger segments, the few writes do not cause cleaning.
+    survivor.setStorageConfig(
+        new StorageConfig(64 << 20, 4096, false, 64 << 10, 2 << 20, 2 << 20, false));
+    survivor.start();
+    cluster.waitUntilStable();
+    writeSecondGeneration();
+    SimulatedNode joiner = cluster.addNode(survivor.getRack());
+    joiner.start();
+    assertWithinSeconds(30, () -> survivor.getNode().getStore().getRecordCount() < KEYS.size());
+    runForSeconds(2);
+    List.of(getNode(1), getNode(2), joiner).forEach(this::eraseAndRestart);
+    joiner.retire();
+    recoverAndWrite();
+
+    survivor.kill();
+    survivor.start();
+    runForSeconds(60);
+
+    assertThat(readSequences()).containsOnly(NEW_SEQUENCE);
   }
 
   private void writeSecondGeneration() {
