@@ -117,7 +117,9 @@ public enum FrameType {
   /** A {@link KeyedHash}, then as {@link #INSPECT}, with keyed version entries. */
   INSPECT_KEYED(Role.READ),
   /** The reply is the int64 last commit that deleted a key of which the sender is a home, or 0. */
-  GET_LAST_DELETE(Role.PEER);
+  GET_LAST_DELETE(Role.PEER),
+  /** As {@link #OVERWRITE}, but the home also refuses larger values. */
+  OVERWRITE_IN_PLACE(Role.WRITE);
 
   private final Role requiredRole;
 
@@ -168,7 +170,7 @@ public enum FrameType {
 
   public TrafficClass getTrafficClass() {
     return switch (this) {
-      case REPLICATE, OVERWRITE, WRITE_BACK -> TrafficClass.REPLICA_WRITE;
+      case REPLICATE, OVERWRITE, OVERWRITE_IN_PLACE, WRITE_BACK -> TrafficClass.REPLICA_WRITE;
       case READ_RECORDS -> TrafficClass.REPLICA_READ;
       case WRITE -> TrafficClass.FORWARDED_WRITE;
       case READ -> TrafficClass.FORWARDED_READ;

@@ -23,6 +23,9 @@ public record Versions(
   /** The feature level from which a home asks its co-replicas for their last delete. */
   public static final int LAST_DELETE_LEVEL = 3;
 
+  /** The feature level from which every home knows {@link FrameType#OVERWRITE_IN_PLACE}. */
+  public static final int OVERWRITE_IN_PLACE_LEVEL = 3;
+
   /** This release. Raise the feature level with each stored or wire feature that is added. */
   public static final Versions CURRENT = new Versions(3, 3, SEAL_LEVEL, 0);
 

@@ -62,6 +62,9 @@ public final class HomeGroup {
   /** The homes whose last probe reply said that they refuse new keys. */
   private int fullMask;
 
+  /** The homes whose last probe reply said that they may refuse larger values. */
+  private int growthLimitedMask;
+
   /** The homes that have refused a record since their last probe. */
   private int refusingMask;
 
@@ -193,6 +196,16 @@ public final class HomeGroup {
   /** Returns whether a quorum of the connected homes is expected to have room for new keys. */
   public boolean hasRoom(int writableMask, long nowNanos) {
     return fullMask == 0 || isQuorum(writableMask & findCandidateMask(nowNanos) & ~fullMask);
+  }
+
+  /**
+   * Returns the old homes of {@code homeMask} that have room for larger values, if they are no
+   * quorum and another may refuse those. Otherwise returns 0.
+   */
+  int findMinorityWithRoom(int homeMask) {
+    int oldMask = homeMask & ReplicaSet.OLD_HOME_MASK;
+    int roomMask = oldMask & ~(fullMask & growthLimitedMask);
+    return roomMask == oldMask || ReplicaSet.isOldQuorum(roomMask) ? 0 : roomMask;
   }
 
   /** Returns whether the node in this process is full, and a quorum of other homes may not be. */
@@ -421,6 +434,8 @@ public final class HomeGroup {
       ProbeReply state = ProbeReply.decode(reply.body());
       home.senderCount = state.senderCount();
       fullMask = state.refusesNewKeys() ? fullMask | bit : fullMask & ~bit;
+      growthLimitedMask =
+          state.mayRefuseLargerValues() ? growthLimitedMask | bit : growthLimitedMask & ~bit;
       boolean isCongested =
           !state.hasInputBacklog() && scheduler.getNanos() - home.probeNanos > CONGESTED_NANOS;
       congestedMask = isCongested ? congestedMask | bit : congestedMask & ~bit;

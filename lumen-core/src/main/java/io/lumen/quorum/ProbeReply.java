@@ -9,18 +9,28 @@ import java.nio.ByteBuffer;
  *
  * @param hasInputBacklog whether it lags behind the input of this connection
  * @param senderCount the senders that forward to it or relay through it, with the one that asks
+ * @param mayRefuseLargerValues always false at a feature level without OVERWRITE_IN_PLACE
  */
-public record ProbeReply(boolean refusesNewKeys, boolean hasInputBacklog, int senderCount) {
+public record ProbeReply(
+    boolean refusesNewKeys,
+    boolean hasInputBacklog,
+    int senderCount,
+    boolean mayRefuseLargerValues) {
   public ByteBuffer encode() {
     return new ByteSink()
         .putBoolean(refusesNewKeys)
         .putBoolean(hasInputBacklog)
         .putInt(senderCount)
+        .putBoolean(mayRefuseLargerValues)
         .toBuffer();
   }
 
   static ProbeReply decode(ByteBuffer body) {
     var source = new ByteSource(body);
-    return new ProbeReply(source.getBoolean(), source.getBoolean(), Math.max(1, source.getInt()));
+    return new ProbeReply(
+        source.getBoolean(),
+        source.getBoolean(),
+        Math.max(1, source.getInt()),
+        source.hasRemaining() && source.getBoolean());
   }
 }

@@ -83,7 +83,10 @@ final class Pull {
   /** A step waits to be batched for a commit of the source, and for one of this node. */
   private static final int BATCHING_INTERVALS_PER_STEP = 2;
 
-  /** A fetch with fewer new records than this may only have overtaken writes in flight. */
+  /**
+   * A fetch with fewer new records than this may only have overtaken writes in flight, unless they
+   * take half of its byte limit.
+   */
   private static final int MIN_RESTORED_RECORDS = 16;
 
   /** The bounds of one interval in a request, and its digests in the reply. */
@@ -123,6 +126,11 @@ final class Pull {
   private long storeNanos;
   private long costBytesPerListedRecord = BackgroundBudget.SCAN_COST_BYTES;
   private int maxFetchIntervalCount = 4 * MIN_FETCH_INTERVALS;
+
+  /** The positions that were found equal or were fetched. */
+  private long completedPositionCount;
+
+  private long restoredBytes;
 
   /** The commit that holds the records of the previous step. */
   private long previousStepCommit;
@@ -229,6 +237,9 @@ final class Pull {
     isYielding = true;
     BackgroundBudget budget = owner.getBudget();
     Priority priority = owner.getPriority();
+    if (owner.getPurpose() == Purpose.REPAIR) {
+      budget.setMissingBytes(estimateMissingBytes());
+    }
     long commit = budget.mustYield(priority) ? store.getPendingCommit() : previousStepCommit;
     previousStepCommit = store.getPendingCommit();
     context.committer.runWhenDurable(
@@ -241,6 +252,20 @@ final class Pull {
               budget.finishStep(priority, costBytes, latencyNanos, batchingNanos),
               () -> resume(continuation));
         });
+  }
+
+  /** Extrapolates the restored bytes from the completed positions to all of this node's. */
+  private long estimateMissingBytes() {
+    if (restoredBytes == 0 || completedPositionCount == 0) {
+      return 0;
+    }
+    double ownPositionCount =
+        context.currentRing.getOwnSets().stream()
+            .flatMap(set -> set.ranges().stream())
+            .mapToDouble(range -> (double) (range.getEndPosition() - range.getStartPosition()))
+            .sum();
+    long missingBytes = (long) (restoredBytes * ownPositionCount / completedPositionCount);
+    return Math.min(missingBytes, store.getMemoryLimitBytes());
   }
 
   private void resume(Runnable continuation) {
@@ -314,12 +339,11 @@ final class Pull {
     private void queueDifferingChildren(Comparison parent) {
       int leafRecords = parent.areAllDiffering() ? DENSE_LEAF_RECORDS : LEAF_RECORDS;
       for (int childIndex = 0; childIndex < Positions.FANOUT; childIndex++) {
-        if (!parent.isDiffering(childIndex)) {
-          continue;
-        }
         Interval child =
             Interval.getChild(parent.interval.from(), parent.interval.to(), childIndex);
-        if (child.to() - child.from() <= Positions.FANOUT
+        if (!parent.isDiffering(childIndex)) {
+          completedPositionCount += child.to() - child.from();
+        } else if (child.to() - child.from() <= Positions.FANOUT
             || store.countRecords(child.from(), child.to()) <= leafRecords) {
           intervalsToFetch.add(child);
         } else {
@@ -364,6 +388,8 @@ final class Pull {
         Interval child = Interval.getChild(from, end, childIndex);
         if (reply.getLong() != digests[childIndex] && child.from() < child.to()) {
           intervalsToFetch.add(child);
+        } else {
+          completedPositionCount += child.to() - child.from();
         }
       }
       if (end < to) {
@@ -381,11 +407,12 @@ final class Pull {
   private final class RecordExchange implements Exchange {
     private final VersionEncoder encoder = keyedHash == null ? VersionEncoder.PLAIN : keyedHash;
     private final List<Interval> intervals = new ArrayList<>();
+    private int maxBytes;
 
     /** Sizes the request by the previous fetch, so that the reply can cover nearly all of it. */
     @Override
     public long buildRequest(ByteSink request) {
-      int maxBytes =
+      maxBytes =
           Math.min(owner.getBudget().getStepBytes(), RepairSource.computeMaxFetchBytes(store));
       request.putInt(maxBytes);
       int maxListedCount = Math.clamp(maxBytes / costBytesPerListedRecord, 1, MAX_LISTED_RECORDS);
@@ -422,13 +449,14 @@ final class Pull {
       if (completedCount < 0 || completedCount > intervals.size()) {
         throw new ProtocolException("Invalid fetch reply: completedCount=" + completedCount);
       }
-      if (!storeRecords(reply.getRemainder())) {
+      if (!storeRecords(reply.getRemainder(), maxBytes)) {
         return false;
       }
       if (completedCount < intervals.size() || completedCount == maxFetchIntervalCount) {
         maxFetchIntervalCount =
             Math.clamp(2L * completedCount, MIN_FETCH_INTERVALS, RepairSource.MAX_INTERVALS);
       }
+      intervals.forEach(interval -> completedPositionCount += interval.to() - interval.from());
       for (int index = intervals.size() - 1; index >= completedCount; index--) {
         Interval interval = intervals.get(index);
         long from = index == completedCount ? reachedPosition : interval.from();
@@ -440,6 +468,7 @@ final class Pull {
         }
         if (from < interval.to()) {
           intervalsToFetch.addFirst(new Interval(from, interval.to()));
+          completedPositionCount -= interval.to() - from;
         }
       }
       return true;
@@ -452,7 +481,7 @@ final class Pull {
   }
 
   /** Stores the admitted records, and returns false if the request must be repeated. */
-  private boolean storeRecords(ByteBuffer records) {
+  private boolean storeRecords(ByteBuffer records, int maxBytes) {
     isOutOfCapacity = false;
     isRestoring = false;
     hasSkippedRecords = false;
@@ -475,7 +504,10 @@ final class Pull {
       isBusy = verdict == Verdict.BUSY;
       isOutOfCapacity |= verdict == Verdict.FULL && purpose != Purpose.REPAIR;
     }
-    hasSkippedRecords = purpose == Purpose.REPAIR && store.getAppliedBytes() == appliedBytes;
+    long newBytes = store.getAppliedBytes() - appliedBytes;
+    restoredBytes += newBytes;
+    isRestoring |= 2 * newBytes >= maxBytes;
+    hasSkippedRecords = purpose == Purpose.REPAIR && newBytes == 0;
     storeNanos = context.scheduler.getNanos();
     context.committer.requestCommit();
     return !isBusy && !isOutOfCapacity;

@@ -14,6 +14,7 @@ import io.lumen.protocol.RecordBatch;
 import io.lumen.protocol.Records;
 import io.lumen.protocol.Status;
 import io.lumen.protocol.VersionEncoder;
+import io.lumen.protocol.Versions;
 import io.lumen.quorum.ProbeReply;
 import java.nio.ByteBuffer;
 
@@ -114,7 +115,9 @@ public final class ReplicaReader {
         new ProbeReply(
             context.store.refusesNewKeys(),
             call.connection().hasInputBacklog(),
-            call.caller().countSenders());
+            call.caller().countSenders(),
+            context.currentRing.getFeatureLevel() >= Versions.OVERWRITE_IN_PLACE_LEVEL
+                && context.store.mayRefuseLargerValues());
     call.replyPaced(checkVoting(fenceStatus, partition), reply.encode());
   }
 

@@ -55,7 +55,7 @@ public final class ReplicaWriter {
     this.maxWaitingBytes = maxWaitingBytes;
   }
 
-  /** Handles REPLICATE, OVERWRITE and WRITE_BACK. */
+  /** Handles REPLICATE, OVERWRITE, OVERWRITE_IN_PLACE and WRITE_BACK. */
   public void handleWrite(Call call, Frame frame, Acknowledgements acknowledgements) {
     batch.wrapRecords(frame.body());
     if (waitingWrites.isEmpty() && tryApply(call, frame, acknowledgements)) {
@@ -166,6 +166,7 @@ public final class ReplicaWriter {
     return switch (type) {
       case WRITE_BACK -> Admission.Purpose.RECOVERY;
       case OVERWRITE -> Admission.Purpose.OVERWRITE;
+      case OVERWRITE_IN_PLACE -> Admission.Purpose.OVERWRITE_IN_PLACE;
       default -> Admission.Purpose.WRITE;
     };
   }

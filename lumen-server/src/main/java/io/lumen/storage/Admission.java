@@ -1,6 +1,7 @@
 package io.lumen.storage;
 
 import io.lumen.protocol.ByteSink;
+import io.lumen.protocol.Limits;
 import io.lumen.protocol.RecordBatch;
 import io.lumen.protocol.Records;
 import java.util.BitSet;
@@ -19,6 +20,8 @@ public final class Admission {
     WRITE(60, 62, 48),
     /** A client's write whose new keys too few of the other homes have room for. */
     OVERWRITE(0, 62, 48),
+    /** A client's write whose larger values too few of the other homes may have room for. */
+    OVERWRITE_IN_PLACE(0, 0, 48),
     /** Background repair. */
     REPAIR(63, 63, 32),
     /** The copy of a ring change. A replacement must be able to hold what repair has filled. */
@@ -45,7 +48,7 @@ public final class Admission {
     }
 
     private boolean isClientWrite() {
-      return this == WRITE || this == OVERWRITE;
+      return this == WRITE || this == OVERWRITE || this == OVERWRITE_IN_PLACE;
     }
   }
 
@@ -64,6 +67,9 @@ public final class Admission {
 
   /** An upper estimate of the index memory that one more key takes on average. */
   private static final int INDEX_BYTES_PER_KEY = 64;
+
+  /** An upper bound of the growth by one record. */
+  private static final int MAX_GROWTH_BYTES = 2 * Limits.MAX_VALUE_BYTES;
 
   private final RecordTable table;
   private final SlabAllocator allocator;
@@ -156,6 +162,14 @@ public final class Admission {
         || (log.isDiskFull() && getDiskAllowanceBytes(Purpose.WRITE) <= getAverageRecordBytes());
   }
 
+  /**
+   * Returns whether a client's overwrite with a record of the largest size can get {@code FULL}.
+   */
+  boolean mayRefuseLargerValues() {
+    return getTableAllowanceBytes(Purpose.WRITE.storedKeyShares) < MAX_GROWTH_BYTES
+        || (log.isDiskFull() && getDiskAllowanceBytes(Purpose.WRITE) < MAX_GROWTH_BYTES);
+  }
+
   /** Like {@link #refusesNewKeys}, for the table alone. */
   boolean isTableFull() {
     return getNewKeyAllowanceBytes(Purpose.WRITE)
@@ -198,7 +212,8 @@ public final class Admission {
   private int refuseExcessGrowth(RecordBatch batch, Purpose purpose) {
     long newKeyAllowanceBytes = getNewKeyAllowanceBytes(purpose);
     long storedKeyAllowanceBytes = getTableAllowanceBytes(purpose.storedKeyShares);
-    long diskAllowanceBytes = getDiskAllowanceBytes(purpose);
+    long diskAllowanceBytes =
+        purpose == Purpose.OVERWRITE_IN_PLACE ? 0 : getDiskAllowanceBytes(purpose);
     int unloggedBytes = 0;
     for (int index = 0; index < batch.getCount(); index++) {
       int recordBytes = batch.getOffset(index + 1) - batch.getOffset(index);

@@ -41,7 +41,9 @@ public final class BackgroundBudget {
   /** Bounds the delay of the first requests that reach an idle node. */
   private static final long URGENT_TARGET_LATENCY_NANOS = MILLISECONDS.toNanos(200);
 
-  /** At the minimum rate, replacing every stored record takes this long, which keeps P8. */
+  /**
+   * At the minimum rate, replacing every stored or missed record takes this long, which keeps P8.
+   */
   private static final long FULL_REPAIR_NANOS = MINUTES.toNanos(8);
 
   /** The cost of scanning a record twice and listing it once, for each of two sources. */
@@ -80,6 +82,7 @@ public final class BackgroundBudget {
   private int stepBytes = 4 * MIN_STEP_BYTES;
   private long lastFinishNanos;
   private long lastLiveBytes;
+  private long missingBytes;
 
   BackgroundBudget(
       LongSupplier nanoClock,
@@ -97,6 +100,11 @@ public final class BackgroundBudget {
   /** Returns the cost at which the next step should end. */
   public int getStepBytes() {
     return stepBytes;
+  }
+
+  /** Sets an estimate of the record bytes that the node has missed, for the minimum rate. */
+  public void setMissingBytes(long byteCount) {
+    missingBytes = byteCount;
   }
 
   /** Returns whether a step of this priority must yield to live traffic now. */
@@ -155,7 +163,8 @@ public final class BackgroundBudget {
     lastFinishNanos = nowNanos;
     lastLiveBytes = liveTraffic.getWrittenBytes();
     long fullRepairBytes =
-        recordBytes.getAsLong() + COMPARISON_COST_BYTES * recordCount.getAsLong();
+        Math.max(recordBytes.getAsLong(), missingBytes)
+            + COMPARISON_COST_BYTES * recordCount.getAsLong();
     return Math.max(
         Math.max(MIN_BYTES_PER_NANO, liveRate * fractionOfLiveWrites),
         (double) fullRepairBytes / FULL_REPAIR_NANOS);

@@ -23,6 +23,7 @@ final class LogRecovery {
   private final RecordTable table;
   private final MetadataTable metadata;
   private final PartitionReclaimer reclaimer;
+  private final TableCompactor compactor;
   private final Segments segments;
   private final Checkpoints checkpoints;
   private final List<LogRange> damage = new ArrayList<>();
@@ -38,12 +39,14 @@ final class LogRecovery {
       StorageConfig config,
       RecordTable table,
       MetadataTable metadata,
-      PartitionReclaimer reclaimer) {
+      PartitionReclaimer reclaimer,
+      TableCompactor compactor) {
     this.disk = disk;
     this.config = config;
     this.table = table;
     this.metadata = metadata;
     this.reclaimer = reclaimer;
+    this.compactor = compactor;
     segments = new Segments(disk.listFiles());
     checkpoints = new Checkpoints(config);
   }
@@ -95,6 +98,7 @@ final class LogRecovery {
           damage.add(new LogRange(position, header.position()));
         }
         applyCommit(header, reader.getPayload(header), batch);
+        compactor.compactTable();
         checkpoints.add(header);
         position = header.getEndPosition();
       }

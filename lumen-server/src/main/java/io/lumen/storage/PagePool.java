@@ -41,7 +41,12 @@ final class PagePool {
   ByteBuffer acquireSparsePage() {
     ByteBuffer spare = sparePage;
     sparePage = null;
-    return spare != null ? spare : memory.allocate(pageBytes, false);
+    return spare != null ? spare : acquireUntouchedPage();
+  }
+
+  /** Like {@link #acquireSparsePage}, but never the spare page, which may be resident. */
+  ByteBuffer acquireUntouchedPage() {
+    return memory.allocate(pageBytes, false);
   }
 
   /** Returns a page that the caller expects to fill: a huge page, now or after its promotion. */

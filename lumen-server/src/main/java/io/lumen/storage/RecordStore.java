@@ -63,8 +63,8 @@ public final class RecordStore implements AutoCloseable {
     table = new RecordTable(allocator);
     intervals = new IntervalQueries(table);
     reclaimer = new PartitionReclaimer(allocator, eventLoop);
-    compactor = new TableCompactor(table, allocator, reclaimer);
-    LogRecovery recovery = new LogRecovery(disk, config, table, metadata, reclaimer);
+    compactor = new TableCompactor(table, allocator, reclaimer, memoryLimitBytes, eventLoop);
+    LogRecovery recovery = new LogRecovery(disk, config, table, metadata, reclaimer, compactor);
     directory = new DataDirectory(disk, config, nodeName, rack, random, recovery);
     segments = recovery.getSegments();
     deleteCommits = new DeleteCommits(metadata);
@@ -416,6 +416,11 @@ public final class RecordStore implements AutoCloseable {
     return admission.refusesNewKeys();
   }
 
+  /** Returns whether the memory limit or the disk may keep a client from enlarging a value. */
+  public boolean mayRefuseLargerValues() {
+    return admission.mayRefuseLargerValues();
+  }
+
   /** Returns whether the memory limit keeps clients from adding keys. */
   public boolean isTableFull() {
     return admission.isTableFull();
@@ -472,6 +477,7 @@ public final class RecordStore implements AutoCloseable {
     } finally {
       log.close();
       reclaimer.close();
+      compactor.close();
       table.close();
     }
   }

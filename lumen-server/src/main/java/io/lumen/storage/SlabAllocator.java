@@ -46,6 +46,7 @@ final class SlabAllocator {
     final ArrayDeque<Page> availablePages = new ArrayDeque<>();
 
     long usedChunkCount;
+    long touchedBytes;
 
     SizeClass(int chunkBytes, int pageBytes) {
       this.chunkBytes = chunkBytes;
@@ -54,6 +55,27 @@ final class SlabAllocator {
 
     int getRequiredPageCount() {
       return (int) Math.ceilDiv(usedChunkCount, chunksPerPage);
+    }
+
+    /** Returns the size of the chunks in use beyond those that fill whole pages. */
+    long getRemainderBytes() {
+      return usedChunkCount % chunksPerPage * chunkBytes;
+    }
+
+    long getFreeBytes() {
+      return touchedBytes - usedChunkCount * chunkBytes;
+    }
+
+    /** Marks all but the densest pages as evacuating, and returns whether that changed any. */
+    boolean evacuatePages(int keptPageCount) {
+      pages.sort(Comparator.comparingInt(page -> -page.usedChunkCount));
+      boolean hasChanged = false;
+      for (Page page : pages.subList(keptPageCount, pages.size())) {
+        hasChanged |= !page.isEvacuating;
+        page.isEvacuating = true;
+      }
+      availablePages.removeIf(page -> page.isEvacuating);
+      return hasChanged;
     }
   }
 
@@ -144,6 +166,7 @@ final class SlabAllocator {
     if (offset == NO_OFFSET) {
       offset = page.touchedBytes;
       page.touchedBytes += sizeClass.chunkBytes;
+      sizeClass.touchedBytes += sizeClass.chunkBytes;
       touchedBytes += sizeClass.chunkBytes;
     } else {
       page.freeOffset = buffers[page.index].getInt(offset);
@@ -181,15 +204,34 @@ final class SlabAllocator {
     if (excessPageCount * pageBytes <= touchedBytes / 8) {
       return false;
     }
+    boolean hasStarted = false;
     for (SizeClass sizeClass : usedClasses) {
-      sizeClass.pages.sort(Comparator.comparingInt(page -> -page.usedChunkCount));
-      int pageCount = sizeClass.pages.size();
-      for (Page page : sizeClass.pages.subList(sizeClass.getRequiredPageCount(), pageCount)) {
-        page.isEvacuating = true;
-      }
-      sizeClass.availablePages.removeIf(page -> page.isEvacuating);
+      hasStarted |= sizeClass.evacuatePages(sizeClass.getRequiredPageCount());
     }
-    return true;
+    return hasStarted;
+  }
+
+  /**
+   * Like {@link #startEvacuation}, if free chunks take more than {@code maxFreeBytes}. It also
+   * replaces the last page of the classes with the most free chunks by a new page, in which only
+   * the chunks in use count. Those new pages take at most {@code maxFreeBytes / 2}, plus one page.
+   */
+  boolean startFullEvacuation(long maxFreeBytes) {
+    if (touchedBytes - getAllocatedBytes() <= maxFreeBytes) {
+      return false;
+    }
+    usedClasses.sort(Comparator.comparingLong(sizeClass -> -sizeClass.getFreeBytes()));
+    long budgetBytes = maxFreeBytes / 2;
+    boolean hasStarted = false;
+    for (SizeClass sizeClass : usedClasses) {
+      int keptPageCount = sizeClass.getRequiredPageCount();
+      if (budgetBytes > 0 && sizeClass.getFreeBytes() > 0 && sizeClass.getRemainderBytes() > 0) {
+        budgetBytes -= sizeClass.getRemainderBytes();
+        keptPageCount--;
+      }
+      hasStarted |= sizeClass.evacuatePages(keptPageCount);
+    }
+    return hasStarted;
   }
 
   boolean isEvacuating(long address) {
@@ -259,14 +301,18 @@ final class SlabAllocator {
       return memory.allocate(sizeClass.chunkBytes, true);
     }
     // A huge page is resident as a whole, which would waste memory on a rarely used class.
-    return sizeClass.pages.isEmpty()
-        ? pagePool.acquireSparsePage()
+    if (sizeClass.pages.isEmpty()) {
+      return pagePool.acquireSparsePage();
+    }
+    return sizeClass.pages.stream().allMatch(page -> page.isEvacuating)
+        ? pagePool.acquireUntouchedPage()
         : pagePool.acquireDensePage(touchedBytes);
   }
 
   private void releasePage(Page page) {
     page.sizeClass.pages.remove(page);
     page.sizeClass.availablePages.remove(page);
+    page.sizeClass.touchedBytes -= page.touchedBytes;
     touchedBytes -= page.touchedBytes;
     pagePool.releasePage(buffers[page.index]);
     freePageIndexes.addLast(page.index);

@@ -1,36 +1,101 @@
 package io.lumen.storage;
 
+import io.lumen.network.Scheduler;
 import io.lumen.storage.Entries.AgeFilter;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** Releases the sparse pages that changed value sizes and dropped partitions leave behind. */
 final class TableCompactor {
   private static final int STEP_SLOTS = 4096;
+  private static final long STEP_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
+
+  /** Above this fraction of the memory limit, compaction is thorough, and needs no commits. */
+  private static final double NEARLY_FULL_FRACTION = 3.0 / 4;
+
+  /** The fraction of the memory limit that free chunks may take in a nearly full table. */
+  private static final double MAX_FREE_FRACTION = 1.0 / 16;
 
   private final RecordTable table;
   private final SlabAllocator allocator;
   private final PartitionReclaimer reclaimer;
+  private final long memoryLimitBytes;
+  private final Scheduler eventLoop;
   private @Nullable TableSweep sweep;
+  private boolean isStepScheduled;
+  private boolean isClosed;
 
   /** The table's memory at which the current step ends. */
   private long minMemoryBytes;
 
-  TableCompactor(RecordTable table, SlabAllocator allocator, PartitionReclaimer reclaimer) {
+  TableCompactor(
+      RecordTable table,
+      SlabAllocator allocator,
+      PartitionReclaimer reclaimer,
+      long memoryLimitBytes,
+      Scheduler eventLoop) {
     this.table = table;
     this.allocator = allocator;
     this.reclaimer = reclaimer;
+    this.memoryLimitBytes = memoryLimitBytes;
+    this.eventLoop = eventLoop;
   }
 
   /** Does a bounded amount of work, if there is any. */
   void runStep() {
     allocator.promotePages();
+    if (advanceSweep() && isNearlyFull() && !isStepScheduled) {
+      isStepScheduled = true;
+      eventLoop.schedule(STEP_DELAY_NANOS, this::runScheduledStep);
+    }
+  }
+
+  /** Runs whole sweeps for as long as they release memory. */
+  void compactTable() {
+    long previousBytes = Long.MAX_VALUE;
+    while (allocator.getMemoryBytes() < previousBytes) {
+      previousBytes = allocator.getMemoryBytes();
+      do {
+        advanceSweep();
+      } while (sweep != null);
+    }
+  }
+
+  void close() {
+    isClosed = true;
+  }
+
+  private void runScheduledStep() {
+    isStepScheduled = false;
+    if (!isClosed) {
+      runStep();
+    }
+  }
+
+  private boolean isNearlyFull() {
+    return allocator.getMemoryBytes() > memoryLimitBytes * NEARLY_FULL_FRACTION;
+  }
+
+  private boolean startEvacuation() {
+    // A catch-up can take the table beyond its limit.
+    long sizeBytes = Math.max(memoryLimitBytes, allocator.getMemoryBytes());
+    return (isNearlyFull() && allocator.startFullEvacuation((long) (sizeBytes * MAX_FREE_FRACTION)))
+        || allocator.startEvacuation();
+  }
+
+  /** Returns whether there was work. */
+  private boolean advanceSweep() {
     minMemoryBytes = allocator.getMemoryBytes() - SlabAllocator.MAX_STEP_RELEASE_BYTES;
-    if (sweep == null && reclaimer.isIdle() && allocator.startEvacuation()) {
+    if (sweep == null && reclaimer.isIdle() && startEvacuation()) {
       sweep = new TableSweep(table, this::evacuateSlot);
     }
-    if (sweep != null && sweep.scanSlots(STEP_SLOTS, AgeFilter.ALL)) {
+    if (sweep == null) {
+      return false;
+    }
+    if (sweep.scanSlots(STEP_SLOTS, AgeFilter.ALL)) {
       sweep = null;
     }
+    return true;
   }
 
   private boolean evacuateSlot(SubTable subTable, int slot, long entry) {

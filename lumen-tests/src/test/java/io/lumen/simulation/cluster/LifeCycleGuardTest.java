@@ -30,7 +30,7 @@ class LifeCycleGuardTest {
   private static final byte[] KEY = (Meters.UNTRACKED_KEY_PREFIX + "meter").getBytes(UTF_8);
 
   @ParameterizedTest
-  @EnumSource(names = {"WRITE", "REPLICATE", "OVERWRITE"})
+  @EnumSource(names = {"WRITE", "REPLICATE", "OVERWRITE", "OVERWRITE_IN_PLACE"})
   void writeRoleCannotRaiseAGeneration(FrameType type) {
     var cluster = new SimulatedCluster(1, 3, ClusterSettings.DEFAULT);
 

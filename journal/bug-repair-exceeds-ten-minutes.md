@@ -1,0 +1,18 @@
+# Repair of large values stayed at 57 KB/s
+
+**Found by:** an independent storage tester (a model).
+
+**Symptom.** A home missed 30,000 new records of 4 KiB. Beside 5 reads a second, it had a quarter of them 10 minutes after the partition healed.
+
+**Cause.** Repair took spare capacity only after a fetch with 16 new records, which a step of 16 KiB cannot hold. And the minimum rate followed from the bytes that the node had, not those that it lacked.
+
+**Fix.** A fetch also counts as restoring if its new records take half of its byte limit. A pull extrapolates its restored bytes from the positions that it has completed
+to all of the node's, up to the memory limit, and the minimum rate moves that amount in 8 minutes. The second part matters when every step is slow, as with a slow disk.
+
+**Checked.** Catch-up and copies do not depend on the first rule. Their minimum rates are unchanged.
+
+**Cost.** A home that has missed much takes more from live traffic: at most its memory limit in 8 minutes.
+
+**Limit**, by arithmetic. A step has at most an eighth of the commit buffer, and waits for a commit under live traffic. In the small profile that is 128 KiB in 50 ms, or 1.5 GB in 10 minutes.
+
+**Test.** `RepairRateTest`, with fsyncs of 1 ms and of 100 ms. Both cases fail without the fix.
