@@ -414,6 +414,11 @@ that the stricter check rejects a wrong exit.
 | `LifeCycleTest.restoredVersionKeepsItsGenerationAndReceiveTime` | It restored an old row over a later reset, which is [a bug](bug-import-undoes-later-reset.md). It now starts with an absent key, and its first assertions are a case of `restoreDoesNotUndoALaterResetOfAKeyWithNoReading`. |
 | `FileDiskTest.allocationBeyondTheFreeSpaceChangesNothing` | It lists the directory itself, because `listFiles` now omits other files. |
 
+## `ResetSealTest.resetInterruptedAtAnyTimeErasesNoLaterWrite`
+
+With `GET_LAST_DELETE` in each repair round, the simulated network draws other delays, and the test no longer detected `UNSEALED_RESET`: its cuts at
+20 µs times the round's square can miss the time in which only one home has the marker. It now runs those rounds unchanged, and then cuts every 50 µs too.
+
 ## Review of the changes since 0beeb8a
 
 An independent reviewer (a model) read every changed test up to e883e90, and ran nothing. It found these weaker or unrecorded, and the others as strict or stricter.

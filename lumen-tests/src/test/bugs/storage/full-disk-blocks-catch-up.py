@@ -19,6 +19,5 @@ def reproduce_bug(cluster, is_control):
     is_voting = poll_until(node.is_voting, TIMEOUT_SECONDS)
     require_condition(node.is_running(), f"{node.name} has exited")
     log_message(f"Expected: {node.name} votes within {TIMEOUT_SECONDS} s")
-    log_message(f"Got: is_voting={is_voting}, record_count={node.get_metric('lumen_records')}, "
-                f"log lines: {node.find_log_lines('disk space')[-1:]}")
+    log_message(f"Got: is_voting={is_voting}, record_count={node.get_metric('lumen_records')}")
     return not is_voting

@@ -1,5 +1,6 @@
 package io.lumen.simulation.cluster;
 
+import java.util.function.IntToLongFunction;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
@@ -49,13 +50,19 @@ class ResetSealTest {
   /** A is cut off a little later in each round, until its reset completes before that. */
   @Test
   void resetInterruptedAtAnyTimeErasesNoLaterWrite() {
+    interruptResets(0, round -> 20L * round * round);
+    // Late rounds of that series are further apart than one network delay.
+    interruptResets(1000, round -> 50L * round);
+  }
+
+  private void interruptResets(int keyOffset, IntToLongFunction delayMicrosByRound) {
     int timeoutCount = 0;
     for (int round = 1; ; round++) {
-      key = createKey(round);
+      key = createKey(keyOffset + round);
       writeReading(a, 100);
       runForMillis(100);
       CompletableFuture<Outcome> reset = startReset(a);
-      cluster.getSimulation().runFor(MICROSECONDS.toNanos(20L * round * round));
+      cluster.getSimulation().runFor(MICROSECONDS.toNanos(delayMicrosByRound.applyAsLong(round)));
       if (reset.isDone()) {
         break;
       }
