@@ -21,3 +21,5 @@ writes a lone delete rewrites the log twice instead of once. A co-replica erases
 **Limit.** A full home that refuses the key's newer, larger reading keeps the old one as a live record, and a later overwrite starts no erasure.
 
 **Tests.** `ErasureTest.valueLeavesHomeThatNeverSeesTheTombstone` and `valueLeavesHomeWhoseCoReplicasWereReplacedInItsAbsence` fail without the fix.
+
+**On processes.** The script was correct in 3 of 3 runs, and so was its control. The runs took 194 to 198 s.

@@ -12,3 +12,5 @@ the size from which a commit is not paced, so only the disk limits the rate. Zer
 **Cost.** While an erasure is behind, its commits are larger: up to 8 MiB in the default profile.
 
 **Test.** `LogEraserTest.slowCommitsMakeUpTheStepsThatFellDue` fails without the fix.
+
+**On processes.** The script was correct in 3 of 3 runs, and so was its control. The runs took 204 to 273 s, with the loading.

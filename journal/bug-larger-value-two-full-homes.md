@@ -16,3 +16,5 @@ Sending the new frame to all homes was rejected: it would refuse small growth th
 **Limit.** As for new keys, the writes that a coordinator sends before it learns that the homes are full can end as `TIMEOUT`.
 
 **Test.** `LargerValueTest.largerValueIsOverloadedAndStoredNowhere` fails without the fix.
+
+**On processes.** The script was correct in 3 of 3 runs, and so was its control.

@@ -12,3 +12,5 @@ the classes that have the most free chunks. Old pages are released late in a swe
 **Cost.** More sweeps in a nearly full table whose value sizes change. Their CPU time was not measured.
 
 **Test.** `TableCompactorTest.oneSilentMeterDoesNotKeepAWholePageOfItsSizeClass` fails without the fix.
+
+**On processes.** The script was correct in 3 of 3 runs, and so was its control.

@@ -16,3 +16,5 @@ to all of the node's, up to the memory limit, and the minimum rate moves that am
 **Limit**, by arithmetic. A step has at most an eighth of the commit buffer, and waits for a commit under live traffic. In the small profile that is 128 KiB in 50 ms, or 1.5 GB in 10 minutes.
 
 **Test.** `RepairRateTest`, with fsyncs of 1 ms and of 100 ms. Both cases fail without the fix.
+
+**On processes.** The script was correct in 3 of 3 runs, and so was its control.

@@ -13,3 +13,5 @@ A node whose live records fill it is still not ready. The manual's restart proce
 **Cost.** Such a replay takes some sweeps longer.
 
 **Tests.** `TableCompactorTest.replayOfTwoValueSizesStaysWithinTheLimit` and `fullTableIsCompactedWithoutFurtherCommits` fail without the fix.
+
+**On processes.** The script was correct in 3 of 3 runs, and so was its control.
