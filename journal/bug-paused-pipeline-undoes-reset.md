@@ -17,7 +17,7 @@ Counting the bytes in the socket at the resume was rejected: the rest of the pip
 
 **Cost.** The guard lasts up to 0.75 s longer, and on a connection that is always backlogged for up to 32 MiB of its input.
 
-**Not covered.** A backlog with no pause, for example behind a stalled replica set. Those writes are unanswered at the reset, and count as new.
+**Not covered.** A backlog with no pause, for example behind a stalled replica set. [A later fix](bug-closed-connection-undoes-reset.md) covers it.
 
 **Tests.** `ResetInPipelineTest`, `HttpConnectionTest.aPipelinedWriteKeepsItsArrivalTime` and `LifeCycleTest.writeInTheBacklogOfAPausedNodeDoesNotUndoAReset`
 fail without the fix. The tester's script passed 3 of 3 runs, as did its control.

@@ -119,6 +119,11 @@ final class Backpressure {
     }
   }
 
+  /** Returns how many requests without records fit at once. */
+  int getMaxQueryCount() {
+    return (int) (maxPendingBytes / countBytes(0));
+  }
+
   private long countBytes(int byteCount) {
     return Math.min((long) byteCount + Router.REQUEST_OVERHEAD_BYTES, maxRequestBytes);
   }

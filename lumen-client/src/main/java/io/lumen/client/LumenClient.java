@@ -292,6 +292,7 @@ public final class LumenClient implements AutoCloseable {
       Duration duration, String pattern, PartitionRange partitions) {
     var filter = new SilenceFilter(duration.toSeconds(), Limits.encodeText("pattern", pattern));
     int setCount = (int) IntStream.of(getReplicaSetIndexes()).distinct().count();
+    int maxPartCount = Math.min(MAX_SILENT_PARTS, submitter.getMaxQueryCount());
     return new ParallelScan(
             (cursor, part) ->
                 LifeCycleCalls.translateRefusal(
@@ -300,7 +301,7 @@ public final class LumenClient implements AutoCloseable {
                             router
                                 .getLifeCycle()
                                 .scanSilent(cursor, part, SILENT_PAGE_KEYS, filter))))
-        .streamPages(partitions, Math.min(2 * setCount, MAX_SILENT_PARTS))
+        .streamPages(partitions, Math.min(2 * setCount, maxPartCount))
         .flatMap(
             page -> IntStream.range(0, page.size()).mapToObj(index -> new SilentKey(page, index)));
   }

@@ -100,6 +100,10 @@ final class RequestSubmitter {
             });
   }
 
+  int getMaxQueryCount() {
+    return readBackpressure.getMaxQueryCount();
+  }
+
   Ring getRing() {
     return workers.getRing();
   }

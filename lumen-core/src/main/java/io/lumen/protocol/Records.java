@@ -34,7 +34,7 @@ import java.util.Objects;
  */
 public final class Records {
   public static final int HEADER_BYTES = 24;
-  private static final int RESET_TIME_BYTES = Long.BYTES;
+  public static final int RESET_TIME_BYTES = Long.BYTES;
   public static final int MAX_BYTES =
       HEADER_BYTES + Limits.MAX_KEY_BYTES + Limits.MAX_VALUE_BYTES + RESET_TIME_BYTES;
 
@@ -383,6 +383,17 @@ public final class Records {
     if (resetMillis != 0) {
       sink.putLong(resetMillis);
     }
+  }
+
+  /** Copies the record with only the first {@code valueLength} bytes of its longer value. */
+  public static ByteBuffer copyTruncated(ByteBuffer buffer, int offset, int valueLength) {
+    int valueEnd = getValueEnd(buffer, offset);
+    int prefixBytes = HEADER_BYTES + getKeyLength(buffer, offset) + valueLength;
+    var sink = new ByteSink(prefixBytes + RESET_TIME_BYTES);
+    sink.putInt((buffer.getInt(offset) & ~VALUE_LENGTH_MASK) | valueLength << KEY_LENGTH_BITS);
+    sink.put(buffer, offset + SEQUENCE_OFFSET, prefixBytes - SEQUENCE_OFFSET);
+    sink.put(buffer, offset + valueEnd, getSize(buffer, offset) - valueEnd);
+    return sink.toBuffer();
   }
 
   /** Returns the descriptor that the record would have without a reset time. */

@@ -14,6 +14,13 @@ interface PlainOperations {
   /** Reads completely: a returned version, tombstones included, is durable on a quorum. */
   CompletableFuture<ReadResult> read(RecordList keys, long deadlineNanos);
 
+  /**
+   * As {@link #read}, for the keys of {@code records}. Each stored value is truncated to one byte
+   * more than its record's value, so the result is about as large as {@code records}, which a quota
+   * has counted, and still tells a duplicate from a conflict.
+   */
+  CompletableFuture<ReadResult> readForComparison(RecordList records, long deadlineNanos);
+
   /** Starts the listing, and returns its {@link KeyListing.Query#result}. */
   CompletableFuture<KeyUnion> listKeys(KeyListing.Query query);
 }

@@ -227,10 +227,38 @@ abstract sealed class Request {
 
     private int chargedBytes;
 
+    /** The length, by index, to which a value is truncated; null for whole values. */
+    private final int @Nullable [] maxValueLengths;
+
     Read(RecordList keys, Origin origin, long startNanos, long timeoutNanos, int maxResultBytes) {
+      this(keys, origin, startNanos, timeoutNanos, maxResultBytes, null);
+    }
+
+    private Read(
+        RecordList keys,
+        Origin origin,
+        long startNanos,
+        long timeoutNanos,
+        int maxResultBytes,
+        int @Nullable [] maxValueLengths) {
       super(keys, origin, startNanos, timeoutNanos);
       this.maxResultBytes = maxResultBytes;
-      result = RecordList.createPooled(keys.size(), keys.size() * TYPICAL_RECORD_BYTES);
+      this.maxValueLengths = maxValueLengths;
+      int capacity = maxValueLengths == null ? keys.size() * TYPICAL_RECORD_BYTES : maxResultBytes;
+      result = RecordList.createPooled(keys.size(), capacity);
+    }
+
+    /** See {@link PlainOperations#readForComparison}. The result never grows. */
+    static Read createForComparison(RecordList records, long startNanos, long timeoutNanos) {
+      var keys = new RecordList();
+      int[] maxValueLengths = new int[records.size()];
+      for (int index = 0; index < records.size(); index++) {
+        keys.addKey(records.getKey(index));
+        maxValueLengths[index] =
+            Records.getValueLength(records.getBuffer(), records.getOffset(index)) + 1;
+      }
+      int resultBytes = records.getByteCount() + records.size() * (1 + Records.RESET_TIME_BYTES);
+      return new Read(keys, Origin.CALLER, startNanos, timeoutNanos, resultBytes, maxValueLengths);
     }
 
     /** Charges the result to {@code resultQuota} until {@link #releaseRecords}. */
@@ -263,6 +291,11 @@ abstract sealed class Request {
     }
 
     void setResult(int index, ByteBuffer source, int offset) {
+      if (maxValueLengths != null
+          && Records.getValueLength(source, offset) > maxValueLengths[index]) {
+        setResult(index, Records.copyTruncated(source, offset, maxValueLengths[index]), 0);
+        return;
+      }
       if (isTooLarge()) {
         finishRecord(index, Outcome.OVERLOADED);
         return;

@@ -47,7 +47,7 @@ final class Restamper {
   /** Allows for the resolution of receive times, and for a difference between the clocks. */
   private static final long CLOCK_MARGIN_MILLIS = 2000;
 
-  /** A write that began less than this before a reset counts as new. */
+  /** A write that overlaps a reset counts as new only until it has this age. */
   private static final long MAX_OVERLAP_MILLIS = 500;
 
   /** A long pause of this node. */
@@ -105,12 +105,8 @@ final class Restamper {
     if (mismatches == null || isExpired(write)) {
       return CompletableFuture.allOf();
     }
-    var keys = new RecordList();
-    for (int index = 0; index < mismatches.records.size(); index++) {
-      keys.addKey(mismatches.records.getKey(index));
-    }
     return operations
-        .read(keys, write.deadlineNanos)
+        .readForComparison(mismatches.records, write.deadlineNanos)
         .thenCompose(read -> rewriteUndecided(write, mismatches, read, policy));
   }
 
@@ -202,8 +198,8 @@ final class Restamper {
    */
   private boolean wasPendingAtReset(Request.Write write, long resetMillis) {
     long resetAgeMillis = scheduler.getUnixMillis() - resetMillis;
-    long writeAgeMillis = TimeUnit.NANOSECONDS.toMillis(scheduler.getNanos() - write.startNanos);
-    return resetAgeMillis >= 0 && writeAgeMillis - resetAgeMillis >= MAX_OVERLAP_MILLIS;
+    long writeAgeMillis = TimeUnit.NANOSECONDS.toMillis(scheduler.getNanos() - write.arrivalNanos);
+    return resetAgeMillis >= 0 && writeAgeMillis >= Math.max(resetAgeMillis, MAX_OVERLAP_MILLIS);
   }
 
   private boolean isExpired(Request request) {

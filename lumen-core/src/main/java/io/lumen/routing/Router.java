@@ -411,6 +411,14 @@ public final class Router {
     }
 
     @Override
+    public CompletableFuture<ReadResult> readForComparison(RecordList records, long deadlineNanos) {
+      long nowNanos = scheduler.getNanos();
+      return submitUncounted(
+              Request.Read.createForComparison(records, nowNanos, deadlineNanos - nowNanos))
+          .thenApply(Request.Read::getResult);
+    }
+
+    @Override
     public CompletableFuture<KeyUnion> listKeys(KeyListing.Query query) {
       if (!dispatcher.updateRing()) {
         return CompletableFuture.failedFuture(new LumenException(Outcome.UNAVAILABLE));

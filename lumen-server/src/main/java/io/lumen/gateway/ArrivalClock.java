@@ -9,7 +9,8 @@ import java.util.concurrent.TimeUnit;
  * buffers or in those of TCP. See journal/bug-paused-pipeline-undoes-reset.md.
  *
  * <p>The input that was pending at some time has been consumed once the connection has since waited
- * {@link #DRAIN_WAIT_NANOS} for its client, or received more than the socket buffers hold.
+ * {@link #DRAIN_WAIT_NANOS} for its client, or received more than the socket buffers hold. No
+ * request waits while the connection waits for its client, so that time adds to no request's age.
  */
 final class ArrivalClock {
   private static final long DRAIN_WAIT_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
@@ -18,7 +19,7 @@ final class ArrivalClock {
   private final Scheduler scheduler;
   private long arrivalNanos;
 
-  /** The start of the period that {@link #totalWaitNanos} and {@link #receivedBytes} cover. */
+  /** The start of the period that {@link #receivedBytes} covers, plus {@link #totalWaitNanos}. */
   private long markNanos;
 
   private long totalWaitNanos;
@@ -28,9 +29,15 @@ final class ArrivalClock {
 
   ArrivalClock(Scheduler scheduler) {
     this.scheduler = scheduler;
+    restartClock();
+    setAwaitingInput(true);
+  }
+
+  /** Counts the unexecuted requests as having arrived now. */
+  void restartClock() {
     arrivalNanos = scheduler.getNanos();
     markNanos = arrivalNanos;
-    setAwaitingInput(true);
+    waitStartNanos = arrivalNanos;
   }
 
   long getArrivalNanos() {
@@ -48,6 +55,8 @@ final class ArrivalClock {
     long nowNanos = scheduler.getNanos();
     long waitNanos = isAwaitingInput ? nowNanos - waitStartNanos : 0;
     isAwaitingInput = false;
+    arrivalNanos += waitNanos;
+    markNanos += waitNanos;
     totalWaitNanos += waitNanos;
     receivedBytes += byteCount;
     if (totalWaitNanos >= DRAIN_WAIT_NANOS || receivedBytes >= DRAIN_BYTES) {

@@ -2,12 +2,15 @@ package io.lumen.gateway;
 
 import io.lumen.network.ReadSizer;
 import io.lumen.network.Scheduler;
+import io.lumen.protocol.KeyVersion;
+import io.lumen.protocol.Outcome;
 import io.lumen.protocol.Records;
 import io.netty.channel.Channel;
 import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.IntUnaryOperator;
 import java.util.function.Predicate;
@@ -259,6 +262,22 @@ public final class RecordGateway {
     /** Returns the {@code arrivalNanos} of {@link Backend#write} for the current request. */
     public long getArrivalNanos() {
       return arrivalClock.getArrivalNanos();
+    }
+
+    /**
+     * As {@link Backend#resetKey}. The client has ordered its later requests after this reset, so
+     * they count as arriving when it succeeds.
+     */
+    public CompletableFuture<Outcome> resetKey(byte[] key, KeyVersion expected) {
+      return backend
+          .resetKey(key, expected)
+          .thenApply(
+              outcome -> {
+                if (outcome == Outcome.SAVED) {
+                  arrivalClock.restartClock();
+                }
+                return outcome;
+              });
     }
 
     /** Resumes or pauses the reading of the socket. The call may close the channel. */

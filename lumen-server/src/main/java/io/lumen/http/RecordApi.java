@@ -170,7 +170,7 @@ final class RecordApi {
     byte[] keyAndSuffix = decodeKey(request);
     byte[] key = Arrays.copyOf(keyAndSuffix, keyAndSuffix.length - RESET_SUFFIX.length());
     return reserveResult(request, 1, backend.findSetIndex(Partitions.compute(key)))
-        .thenCompose(_ -> backend.resetKey(key, expected))
+        .thenCompose(_ -> request.account().resetKey(key, expected))
         .thenApply(Response::forOutcome);
   }
 

@@ -22,7 +22,7 @@ public record Seal(long promisedBallot, Proposal proposal, KeyVersion sealedVers
     CANCEL
   }
 
-  /** The body of a SEAL frame. */
+  /** The body of a SEAL frame. There, the record that moves follows a {@link Decision#CANCEL}. */
   public record Proposal(long ballot, Decision decision, ResetRequest request) {
     public static Proposal decode(ByteSource source) {
       return new Proposal(

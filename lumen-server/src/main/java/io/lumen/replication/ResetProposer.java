@@ -32,6 +32,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -52,6 +53,7 @@ public final class ResetProposer {
   private static final int MAX_PENDING_COUNT = 256;
 
   private static final long ROUND_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(5);
+  private static final long LINK_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
 
   private final NodeContext context;
   private final LinkPool links;
@@ -172,7 +174,9 @@ public final class ResetProposer {
       activeKeys.add(Seals.sliceKey(request.marker(), 0));
       observeBallot(context.seals.findSeal(request.marker(), 0));
       long ballot = ++highestBallot;
-      collectVotes(new Proposal(ballot, Decision.NONE, request), votes -> propose(ballot, votes));
+      collectVotes(
+          new Proposal(ballot, Decision.NONE, request).encode(new ByteSink()),
+          votes -> propose(ballot, votes));
     }
 
     private void propose(long ballot, List<Vote> promises) {
@@ -189,8 +193,12 @@ public final class ResetProposer {
         finish(highest);
         return;
       }
+      ByteSink body = proposal.encode(new ByteSink());
+      if (proposal.decision() == Decision.CANCEL) {
+        Records.appendCopy(body, highest, 0);
+      }
       collectVotes(
-          proposal,
+          body,
           _ ->
               writeRecord(
                   proposal.decision() == Decision.RESET
@@ -213,19 +221,21 @@ public final class ResetProposer {
       return copyWithResetTime(record, Math.max(restoredMillis, Records.getResetMillis(record, 0)));
     }
 
-    /** Passes on the votes if a quorum grants {@code proposal}; otherwise it ends the attempt. */
-    private void collectVotes(Proposal proposal, Consumer<List<Vote>> onGranted) {
+    /** Passes on the votes if a quorum grants the SEAL frame; otherwise it ends the attempt. */
+    private void collectVotes(ByteSink body, Consumer<List<Vote>> onGranted) {
       int homeMask = coordinator.findWritableMask(homes);
       if (!homes.isQuorum(homeMask)) {
         finish(null);
         return;
       }
       List<Vote> votes = new ArrayList<>();
+      var hasEnded = new AtomicBoolean();
+      watchOmittedHomes(homeMask, hasEnded);
       coordinator.listKeys(
           homes,
           homeMask,
           FrameType.SEAL,
-          proposal.encode(new ByteSink()).toBuffer(),
+          body.toBuffer(),
           context.scheduler.getNanos() + ROUND_TIMEOUT_NANOS,
           new ListRound.ListListener() {
             @Override
@@ -236,6 +246,9 @@ public final class ResetProposer {
 
             @Override
             public void onEnd(Round.Result result) {
+              if (hasEnded.getAndSet(true)) {
+                return;
+              }
               if (votes.stream().anyMatch(vote -> vote.seal() == null)) {
                 writeRecord(findHighestRecord(votes)); // The generation has already ended.
               } else if (result == Round.Result.COMPLETE
@@ -249,6 +262,22 @@ public final class ResetProposer {
             @Override
             public void onForbidden(String reason) {}
           });
+    }
+
+    /**
+     * Fails the attempt once a home outside {@code homeMask} is connected, so that the next one
+     * asks it. The round may otherwise wait for a paused home, although a quorum is up.
+     */
+    private void watchOmittedHomes(int homeMask, AtomicBoolean hasEnded) {
+      if (homeMask == homes.getAllMask() || hasEnded.get()) {
+        return;
+      }
+      if ((coordinator.findWritableMask(homes) & ~homeMask) == 0) {
+        context.scheduler.schedule(LINK_POLL_NANOS, () -> watchOmittedHomes(homeMask, hasEnded));
+      } else {
+        hasEnded.set(true);
+        finish(null);
+      }
     }
 
     private void observeBallot(@Nullable Seal seal) {

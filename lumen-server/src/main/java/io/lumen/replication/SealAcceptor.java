@@ -6,6 +6,7 @@ import io.lumen.peer.Call;
 import io.lumen.peer.EpochFence;
 import io.lumen.peer.NodeContext;
 import io.lumen.peer.Seal;
+import io.lumen.peer.Seal.Decision;
 import io.lumen.peer.Seal.Proposal;
 import io.lumen.peer.Seals;
 import io.lumen.peer.VotingState;
@@ -13,9 +14,13 @@ import io.lumen.protocol.ByteSink;
 import io.lumen.protocol.ByteSource;
 import io.lumen.protocol.Frame;
 import io.lumen.protocol.KeyVersion;
+import io.lumen.protocol.RecordBatch;
+import io.lumen.protocol.Records;
 import io.lumen.protocol.ResetRequest;
 import io.lumen.protocol.Status;
 import io.lumen.quorum.ReadRound;
+import io.lumen.storage.Admission;
+import io.lumen.storage.WriteResult;
 import java.nio.ByteBuffer;
 import java.util.HashMap;
 import java.util.List;
@@ -73,7 +78,8 @@ public final class SealAcceptor {
   }
 
   public void handleSeal(Call call, Frame frame) {
-    Proposal proposal = Proposal.decode(new ByteSource(frame.body()));
+    var source = new ByteSource(frame.body());
+    Proposal proposal = Proposal.decode(source);
     ResetRequest request = proposal.request();
     Status status = checkHome(frame.epoch(), frame.requiredEpoch(), request);
     if (status != Status.OK) {
@@ -83,6 +89,10 @@ public final class SealAcceptor {
     Seal seal = context.seals.findSeal(request.marker(), 0);
     if (seal != null && seal.getRequest().getGeneration() > request.getGeneration()) {
       // A quorum has left the proposal's generation, and reports that.
+      call.replyPaced(Status.OVERLOADED);
+      return;
+    }
+    if (proposal.decision() == Decision.CANCEL && !tryStoreSequence(request, source)) {
       call.replyPaced(Status.OVERLOADED);
       return;
     }
@@ -109,6 +119,26 @@ public final class SealAcceptor {
       return Status.NOT_VOTING;
     }
     return context.committer.isSaturated() ? Status.OVERLOADED : Status.OK;
+  }
+
+  /**
+   * Stores the record in {@code source} unless this home has a sequence of the request's
+   * generation, and returns false if there is no capacity. A proposer that adopts the cancellation
+   * from this home so has a record to move. Otherwise it would write a marker, which callers take
+   * for a completed reset, and which the record that an earlier proposer moved outranks.
+   */
+  private boolean tryStoreSequence(ResetRequest request, ByteSource source) {
+    KeyVersion stored = KeyVersion.fromRecord(context.seals.copyStoredRecord(request.marker()), 0);
+    if (stored.compareTo(new KeyVersion(request.getGeneration(), Records.ABSENT, false)) > 0) {
+      return true;
+    }
+    ByteBuffer record = new ByteSink().put(source.getRecord()).toBuffer();
+    var batch = new RecordBatch();
+    batch.wrapPrefix(record, 0, record.limit(), 0);
+    var results = new WriteResult[1];
+    context.store.admit(batch, Admission.Purpose.RECOVERY);
+    context.store.writeAdmitted(batch, false, results);
+    return results[0] != WriteResult.REFUSED;
   }
 
   private Vote castVote(Proposal proposal, @Nullable Seal seal) {

@@ -2,6 +2,7 @@ package io.lumen.resp;
 
 import io.lumen.client.RecordList;
 import io.lumen.gateway.Backend;
+import io.lumen.gateway.RecordGateway;
 import io.lumen.protocol.KeyVersion;
 import io.lumen.protocol.Outcome;
 import java.util.concurrent.CompletableFuture;
@@ -35,8 +36,9 @@ final class LifeCycleCommands {
             });
   }
 
-  static CompletableFuture<Consumer<ReplyWriter>> startReset(Arguments arguments, Backend backend) {
-    return backend
+  static CompletableFuture<Consumer<ReplyWriter>> startReset(
+      Arguments arguments, RecordGateway.Account account) {
+    return account
         .resetKey(arguments.copyBytes(0), KeyVersion.parseText("version", arguments.getText(1)))
         .thenApply(
             outcome ->

@@ -26,7 +26,7 @@ final class QueryCommands {
   private QueryCommands() {}
 
   static CompletableFuture<Consumer<ReplyWriter>> start(
-      Command command, Arguments arguments, RecordGateway gateway) {
+      Command command, Arguments arguments, RecordGateway gateway, RecordGateway.Account account) {
     Backend backend = gateway.getBackend();
     return switch (command) {
       case METER_LOCATE ->
@@ -35,7 +35,7 @@ final class QueryCommands {
               .thenApply(locations -> writer -> writeLocations(locations, writer));
       case METER_DELETE -> LifeCycleCommands.startDelete(arguments, backend);
       case METER_VERSION -> LifeCycleCommands.startVersionRead(arguments, backend);
-      case METER_RESET -> LifeCycleCommands.startReset(arguments, backend);
+      case METER_RESET -> LifeCycleCommands.startReset(arguments, account);
       case DBSIZE -> backend.countKeys().thenApply(count -> writer -> writer.writeInteger(count));
       default -> startScan(command, arguments, backend, gateway.getLimits().maxResultBytes());
     };

@@ -339,7 +339,7 @@ final class RespConnection extends ChannelInboundHandlerAdapter {
     }
     CompletableFuture<Consumer<ReplyWriter>> query;
     try {
-      query = QueryCommands.start(command, parser.getArguments(), service.gateway);
+      query = QueryCommands.start(command, parser.getArguments(), service.gateway, account);
     } catch (IllegalArgumentException e) {
       account.reads.release(queryReservation);
       if (!queries.isEmpty()) {

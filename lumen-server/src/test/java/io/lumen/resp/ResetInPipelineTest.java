@@ -47,6 +47,25 @@ class ResetInPipelineTest {
   }
 
   @Test
+  void aWriteArrivesAfterTheResetThatPrecedesItInItsPipeline() {
+    client.call("METER.PUT", "meter", "9000", "old");
+    client.send("METER.RESET meter 0:9000\r\nMETER.PUT meter 1 new\r\n");
+    fixture.scheduler.advanceTime(SECONDS.toNanos(1));
+
+    assertThat(client.receiveAll()).isEqualTo("+OK\r\n+SAVED\r\n");
+    assertThat(fixture.backend.lastArrivalNanos).isEqualTo(SECONDS.toNanos(1));
+  }
+
+  @Test
+  void aWriteThatDoesNotWaitHasItsExactArrivalTime() {
+    for (int sequence = 0; sequence < 10; sequence++) {
+      fixture.scheduler.advanceTime(MILLISECONDS.toNanos(240));
+      client.call("METER.PUT", "meter", Integer.toString(sequence), "v");
+      assertThat(fixture.backend.lastArrivalNanos).isEqualTo(fixture.scheduler.getNanos());
+    }
+  }
+
+  @Test
   void theArrivalTimeAdvancesOnAConnectionThatIsNeverIdle() {
     for (int sequence = 0; sequence < 300; sequence++) {
       client.send("METER.PUT meter %d v\r\n".formatted(sequence));

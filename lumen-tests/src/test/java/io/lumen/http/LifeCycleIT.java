@@ -328,10 +328,23 @@ class LifeCycleIT {
         .assertFailure("requires the role WRITE");
   }
 
+  @Test
+  void silentListingFitsTheSmallestBackpressureLimit() {
+    client.put("limited".getBytes(UTF_8), 1, VALUE);
+    try (LumenClient reader =
+        LumenClient.connect(createClientOptions(Role.READ).withBackpressure(1, Duration.ZERO))) {
+      assertThat(reader.scanSilent(Duration.ZERO, "limited", LumenClient.ALL_PARTITIONS))
+          .hasSize(1);
+    }
+  }
+
   private static LumenClient connectClient(Role role) {
-    return LumenClient.connect(
-        ClientOptions.forSeeds(List.of(node.getAddress()))
-            .withCredentials(Credentials.load(files, role, true)));
+    return LumenClient.connect(createClientOptions(role));
+  }
+
+  private static ClientOptions createClientOptions(Role role) {
+    return ClientOptions.forSeeds(List.of(node.getAddress()))
+        .withCredentials(Credentials.load(files, role, true));
   }
 
   private static String readToken(Role role) throws IOException {

@@ -41,6 +41,8 @@ public enum Mutation {
   SEAL_BLOCKS_NO_WRITE("peer.Seals", "markBlockedWrites", null),
   SEAL_BLOCKS_NO_READ("peer.Seals", "blocksRead", 0),
   SEAL_BLOCKS_NO_COPY("peer.Seals", "blocksCopy", 0),
+  CANCEL_WITHOUT_RECORD("replication.SealAcceptor", "tryStoreSequence", 1),
+  SEAL_ROUND_OMITS_HOMES("replication.ResetProposer$Attempt", "watchOmittedHomes", null),
   SEAL_IN_MEMORY_ONLY("peer.Seals", "storeSeals", null),
   RESET_OF_NEWER_VERSION("replication.ResetProposer", "hasNewerVersion", 0),
   RESTAMP_AFTER_PAUSE("routing.Restamper", "mayPrecedeReset", 0),

@@ -72,6 +72,12 @@ class LifeCycleMutationTest {
         pairWith(
             Mutation.SEAL_BLOCKS_NO_READ,
             () -> new ResetSealTest().versionThatReachesSealedHomesIsNotRead()),
+        pairWith(
+            Mutation.CANCEL_WITHOUT_RECORD,
+            () -> new ResetSealTest().cancelledResetOfAKeyWithoutAReadingIsNotSaved()),
+        pairWith(
+            Mutation.SEAL_ROUND_OMITS_HOMES,
+            () -> new ResetSealTest().firstResetOfTwoHomesDoesNotWaitForThePausedThird()),
         pairWith(Mutation.SEAL_BLOCKS_NO_COPY, () -> new ResetSealTest().ringChangeWaitsForSeals()),
         pairWith(
             Mutation.RESTAMP_AFTER_PAUSE,

@@ -178,6 +178,47 @@ class LifeCycleTest {
     assertThat(readSequence()).isEqualTo(1);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {50, 2000})
+  void writeThatWaitedInAGatewayDoesNotUndoAReset(int millisBeforeReset) {
+    gateway = a.getGateway();
+    writeReading(9000);
+    long oldArrivalNanos = gateway.thread().getNanos();
+    cluster.getSimulation().runFor(MILLISECONDS.toNanos(millisBeforeReset));
+    assertThat(resetKey()).isEqualTo(Outcome.SAVED);
+    assertThat(writeReading(1)).isEqualTo(Outcome.SAVED);
+    long newArrivalNanos = gateway.thread().getNanos();
+    cluster.getSimulation().runFor(MILLISECONDS.toNanos(3000));
+
+    var outcomes = new Outcome[1];
+    RecordList oldRecord = new RecordList().add(KEY, 9001, VALUE);
+    callRouter(router -> router.writeAndFindResets(oldRecord, outcomes, oldArrivalNanos));
+    assertThat(outcomes).containsExactly(Outcome.TIMEOUT);
+    RecordList newRecord = new RecordList().add(KEY, 2, VALUE);
+    callRouter(router -> router.writeAndFindResets(newRecord, outcomes, newArrivalNanos));
+    assertThat(outcomes).containsExactly(Outcome.SAVED);
+  }
+
+  /** A copy of the stored value for each record would exceed the limit of a read's result. */
+  @ParameterizedTest
+  @ValueSource(strings = {"direct", "forwarded", "node"})
+  void writeOfAResetKeyRetainsNoStoredValues(String path) {
+    gateway = selectGateway(path);
+    resetKey();
+    writeRecord(new RecordList().add(KEY, 2, new byte[60_000]));
+    var records = new RecordList();
+    for (int index = 0; index < 600; index++) {
+      records.add(KEY, 1, VALUE);
+    }
+    Outcome[] outcomes = callRouter(router -> router.write(records));
+
+    assertThat(outcomes).containsOnly(Outcome.SUPERSEDED);
+    for (int length : new int[] {0, 59_998, 59_999, 60_000, 60_001}) {
+      assertThat(writeRecord(new RecordList().add(KEY, 2, new byte[length])))
+          .isEqualTo(length == 60_000 ? Outcome.SAVED : Outcome.CONFLICT);
+    }
+  }
+
   /** Sequence 7 has timed out on one home, which the read of the delete may skip. */
   @ParameterizedTest
   @ValueSource(ints = {0, 1, 2})

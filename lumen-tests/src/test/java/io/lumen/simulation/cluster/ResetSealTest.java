@@ -207,6 +207,45 @@ class ResetSealTest {
     }
   }
 
+  /** Only A has sequence 9000. It is partitioned before its moved record reaches another home. */
+  @Test
+  void cancelledResetOfAKeyWithoutAReadingIsNotSaved() {
+    key = createKey(1);
+    cluster.getNodes().forEach(node -> holds.drop(node, FrameType.GET_DIGESTS));
+    Gateway client = cluster.addDirectClient();
+    List<FrameRule> resetRules = holdFrames(List.of(client.getAddress()), FrameType.RESET);
+    List<FrameRule> moveRules = holdFrames(List.of(a.getAddress()), FrameType.WRITE_BACK);
+    cluster
+        .getNetwork()
+        .addRule(
+            FrameRule.dropFrames(
+                a.getAddress(), c.getAddress(), frame -> frame.type() == FrameType.SEAL));
+    CompletableFuture<Outcome> reset =
+        startCall(client, router -> router.getLifeCycle().resetKey(key, KeyVersion.NEVER_WRITTEN));
+    cluster.waitUntil("A is asked", resetRules.getFirst()::hasMatched);
+    storeReading(a, 0, 9000);
+    holds.release(resetRules.subList(0, 1));
+    cluster.waitUntil("A has cancelled", () -> moveRules.stream().anyMatch(FrameRule::hasMatched));
+    cluster
+        .getNetwork()
+        .partition(
+            List.of(a.getAddress()), List.of(b.getAddress(), c.getAddress(), client.getAddress()));
+    holds.release(resetRules.subList(1, resetRules.size()));
+    runForMillis(5000);
+
+    assertThat(reset).isCompletedExceptionally();
+    assertThat(readVersion(b)).isEqualTo(new KeyVersion(1, 9000, false));
+  }
+
+  /** B and C have coordinated nothing yet, so neither has a link to itself. */
+  @Test
+  void firstResetOfTwoHomesDoesNotWaitForThePausedThird() {
+    Gateway client = cluster.addDirectClient();
+    a.getProcess().pause();
+
+    assertThat(cluster.join(startReset(client))).isEqualTo(Outcome.SAVED);
+  }
+
   @Test
   void deleteFollowsItsReadingThroughACancelledReset() {
     Gateway client = cluster.addDirectClient();

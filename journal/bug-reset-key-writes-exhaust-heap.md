@@ -1,0 +1,22 @@
+# Small writes of reset keys exhausted the heap
+
+**Found by** an independent tester of the connectors (a model). 16 connections sent pipelines of 10,000 small writes to 200 reset keys with values of
+60,000 bytes, and the node exited with `OutOfMemoryError`. Release 0.2.0 is affected.
+
+**Cause.** `Restamper` read each record's stored value, up to 32 MiB for each request, but the gateway had charged only the write's bytes.
+
+**Fix.** It needs a stored value only to recognize a duplicate. Its read now truncates each value, as it arrives, to one byte more than the written one. The
+result is allocated once, and has the size of the write plus 9 bytes for each record, so the write's quota bounds it. RESP, HTTP and the Java client share that read.
+
+| Rejected, by argument | Why |
+|---|---|
+| Reserving the largest possible result | 32 MiB would allow 512 lookups at a time, whatever their size. |
+| A quota that is charged as results grow | Refused keys must be read again, when the node is busiest. |
+| Comparing only the value hashes | A writer can construct a collision. |
+
+**Remains.** The homes still send whole values. In the tester's script that would be 29 GB from each, so most of its writes get `TIMEOUT`: 91 to 96% in three runs on a loaded machine.
+A read of versions only needs a new frame.
+
+**Test.** `LifeCycleTest.writeOfAResetKeyRetainsNoStoredValues` fails without the fix. The tester's script ended the node in one run before it. With it, no node exited
+in 3 runs of the script and 3 of its control, nor in one run each with the small profile and with 6 nodes. `core/reset-keys-batch-timeout`, in which the same read exceeded
+the limit of a result, passed 3 of 3 runs, so its expected-to-fail test is gone.
