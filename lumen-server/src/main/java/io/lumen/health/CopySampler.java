@@ -14,7 +14,8 @@ final class CopySampler {
   private final Membership membership;
   private final CopyCounts copyCounts;
   private final long windowNanos;
-  private Map<Long, CopyComparison> startComparisons = Map.of();
+  private Map<Long, CopyComparison> startComparisons = new HashMap<>();
+  private Map<Long, CopyComparison> sampledComparisons = Map.of();
   private long startNanos;
 
   CopySampler(Membership membership, CopyCounts copyCounts, long windowNanos, long nowNanos) {
@@ -26,13 +27,31 @@ final class CopySampler {
 
   void startWindow(long nowNanos) {
     startNanos = nowNanos;
-    startComparisons = new HashMap<>();
+    startComparisons = readComparisons();
+  }
+
+  /** If {@code isExcluded}, leaves the interval since the previous call out of the window. */
+  void recordSample(boolean isExcluded) {
+    Map<Long, CopyComparison> previous = sampledComparisons;
+    sampledComparisons = readComparisons();
+    if (isExcluded) {
+      startComparisons.replaceAll(
+          (diskId, start) ->
+              start.addInterval(
+                  previous.getOrDefault(diskId, start),
+                  sampledComparisons.getOrDefault(diskId, start)));
+    }
+  }
+
+  private Map<Long, CopyComparison> readComparisons() {
+    Map<Long, CopyComparison> comparisons = new HashMap<>();
     for (long diskId : copyCounts.getCoReplicaDiskIds()) {
       CopyComparison comparison = membership.findCopyComparison(diskId);
       if (comparison != null) {
-        startComparisons.put(diskId, comparison);
+        comparisons.put(diskId, comparison);
       }
     }
+    return comparisons;
   }
 
   /**

@@ -37,9 +37,10 @@ public final class HealthChecks {
     storeCheck = new StoreCheck(context.store, health, membership.getLocalProblems());
     long nowNanos = context.scheduler.getNanos();
     long windowNanos = HEARTBEATS_PER_WINDOW * heartbeatIntervalNanos;
-    slownessCheck = new SlownessCheck(context, membership, health);
     startupSampler = new CopySampler(membership, context.copyCounts, windowNanos, nowNanos);
     networkCheck = new NetworkCheck(context, membership, links);
+    slownessCheck =
+        new SlownessCheck(context, membership, health, networkCheck, heartbeatIntervalNanos);
     gossipTunnel = new GossipTunnel(context, membership, links);
     probeIntervalNanos = Math.max(MIN_PROBE_INTERVAL_NANOS, windowNanos);
   }

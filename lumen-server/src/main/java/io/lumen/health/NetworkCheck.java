@@ -39,6 +39,7 @@ public final class NetworkCheck {
   private final ProblemSlot udpSlot;
   private final Map<Long, PeerPath> paths = new LinkedHashMap<>();
   private int isolatedRoundCount;
+  private volatile boolean hasWorkingPath;
 
   NetworkCheck(NodeContext context, Membership membership, PeerLinks links) {
     this.context = context;
@@ -60,10 +61,16 @@ public final class NetworkCheck {
         .toList();
   }
 
+  /** Returns whether a peer answered in the last round. Callable from any thread. */
+  boolean hasWorkingPath() {
+    return hasWorkingPath;
+  }
+
   void runRound() {
     paths.values().forEach(path -> path.endRound(context.scheduler.getNanos()));
     List<PeerPath> answered = paths.values().stream().filter(PeerPath::wasAnswered).toList();
-    checkTcp(!answered.isEmpty());
+    hasWorkingPath = !answered.isEmpty();
+    checkTcp(hasWorkingPath);
     checkUdp(answered);
     Set<Long> targets = selectTargets();
     paths.keySet().retainAll(targets);

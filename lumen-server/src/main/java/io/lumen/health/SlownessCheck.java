@@ -9,14 +9,18 @@ import io.lumen.peer.NodeContext;
 
 /**
  * Feeds the {@link SlownessDetector} on the heartbeat thread, because a starved event loop may run
- * its timers only every few seconds.
+ * its timers only every few seconds. The copies that this home misses in a pause are no evidence.
  */
 final class SlownessCheck {
+  private static final long MAX_REPORT_DELAY_NANOS = SlownessDetector.WINDOW_NANOS / 3;
+
   private final NodeContext context;
   private final LocalHealth health;
   private final LocalProblems problems;
   private final SlownessDetector detector;
   private final CopySampler sampler;
+  private final PauseDetector pauses;
+  private final NetworkCheck networkCheck;
   private volatile Tick latestTick = new Tick(false, false, 0, 0, 0);
   private Tick windowStartTick = latestTick;
 
@@ -34,12 +38,19 @@ final class SlownessCheck {
       long droppedCount,
       long receivedCount) {}
 
-  SlownessCheck(NodeContext context, Membership membership, LocalHealth health) {
+  SlownessCheck(
+      NodeContext context,
+      Membership membership,
+      LocalHealth health,
+      NetworkCheck networkCheck,
+      long tickIntervalNanos) {
+    this.networkCheck = networkCheck;
     this.context = context;
     this.health = health;
     problems = membership.getLocalProblems();
     long nowNanos = context.scheduler.getNanos();
     detector = new SlownessDetector(problems, nowNanos);
+    pauses = new PauseDetector(tickIntervalNanos, nowNanos);
     sampler =
         new CopySampler(membership, context.copyCounts, SlownessDetector.WINDOW_NANOS, nowNanos);
   }
@@ -57,8 +68,15 @@ final class SlownessCheck {
 
   /** Called on the heartbeat thread. */
   void checkCopies() {
-    long nowNanos = context.scheduler.getNanos();
     Tick tick = latestTick;
+    boolean isPaused =
+        pauses.recordTick(health.getEventLoopLagNanos(), context.scheduler.getNanos());
+    sampler.recordSample(isPaused);
+    if (isPaused) {
+      windowStartTick = tick;
+      return;
+    }
+    long nowNanos = pauses.getRunningNanos();
     detector.recordDelays(
         Math.max(tick.lagNanos(), health.getEventLoopLagNanos()),
         health.getPendingCommitAgeNanos());
@@ -71,9 +89,17 @@ final class SlownessCheck {
     if (!tick.isVoting()) {
       detector.recordWindowWithoutVote(nowNanos);
     } else if (!isBlocked && !wasBlocked) {
+      detector.setCanReceiveReports(canReceiveReports(tick));
       detector.recordWindow(window, hasReportedDrops(windowStartTick, tick), nowNanos);
     }
     windowStartTick = tick;
+  }
+
+  /** A very slow link, event loop or disk can delay the senders' reports beyond a window. */
+  private boolean canReceiveReports(Tick tick) {
+    return networkCheck.hasWorkingPath()
+        && Math.max(tick.lagNanos(), health.getEventLoopLagNanos()) < MAX_REPORT_DELAY_NANOS
+        && health.getPendingCommitAgeNanos() < MAX_REPORT_DELAY_NANOS;
   }
 
   /** A disk that stalls after a slow commit has not hung: it is slow, and this commit is larger. */

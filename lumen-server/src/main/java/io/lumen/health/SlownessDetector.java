@@ -10,9 +10,11 @@ import io.lumen.membership.Problem;
 /**
  * Decides from successive {@link CopyWindow}s whether this home is SLOW, and why.
  *
- * <p>Invariant: a window without missed copies cancels three with them. One fits between two 2 s
- * pauses that recur every 10 s, so those never add up to SLOW. The windows between two bursts of
- * writes cancel nothing, because even a slow home keeps up with them.
+ * <p>Invariant: a window without missed copies cancels three with them. The windows between two
+ * bursts of writes cancel nothing, because even a slow home keeps up with them.
+ *
+ * <p>A connected sender reports the copies that it drops. A deficit without such reports comes from
+ * a sender's broken link, which is no evidence against this home.
  */
 final class SlownessDetector {
   static final long WINDOW_NANOS = SECONDS.toNanos(3);
@@ -20,8 +22,8 @@ final class SlownessDetector {
   private static final long SLOW_NANOS = SECONDS.toNanos(30);
 
   /**
-   * A window ends late if heartbeats are lost, or the process lacks CPU time. It counts in full
-   * only if the previous one was behind too, so that one long pause or partition is not SLOW.
+   * A window ends late if heartbeats are lost, or the process lacks CPU time. It counts for at most
+   * this long, or twice that if the previous one was behind too, so one long partition is not SLOW.
    */
   private static final long MAX_WINDOW_NANOS = 2 * WINDOW_NANOS;
 
@@ -39,7 +41,11 @@ final class SlownessDetector {
   /** A starved event loop also sees its commits complete late, by up to this many of its lags. */
   private static final int COMMIT_AGE_PER_LAG = 4;
 
+  /** The confirmation by a window with reported drops. One that may have lost reports gives 1. */
+  private static final int REPORT_WEIGHT = 2;
+
   private final ProblemSlot slot;
+  private boolean canReceiveReports;
   private Evidence evidence = new Evidence();
   private int recoveredWindowCount;
   private long windowStartNanos;
@@ -58,11 +64,24 @@ final class SlownessDetector {
     long sampleCount;
     long lagSumNanos;
     long commitAgeSumNanos;
+    int behindWindowCount;
+    int confirmationWeight;
+
+    /** One window with reported drops is not enough: any brief stall causes that. */
+    boolean isConfirmed() {
+      return total.hasMissedCopies()
+          && confirmationWeight > Math.max(REPORT_WEIGHT, behindWindowCount / 2);
+    }
   }
 
   SlownessDetector(LocalProblems problems, long nowNanos) {
     windowStartNanos = nowNanos;
     slot = new ProblemSlot(problems);
+  }
+
+  /** Sets whether the absence of reported drops is evidence in the following windows. */
+  void setCanReceiveReports(boolean canReceiveReports) {
+    this.canReceiveReports = canReceiveReports;
   }
 
   void recordDelays(long eventLoopLagNanos, long pendingCommitAgeNanos) {
@@ -80,7 +99,7 @@ final class SlownessDetector {
   void recordWindow(CopyWindow window, boolean hasReportedDrops, long nowNanos) {
     long elapsedNanos = nowNanos - windowStartNanos;
     long durationNanos =
-        behindCopiesPerNano > 0 ? elapsedNanos : Math.min(elapsedNanos, MAX_WINDOW_NANOS);
+        Math.min(elapsedNanos, behindCopiesPerNano > 0 ? 2 * MAX_WINDOW_NANOS : MAX_WINDOW_NANOS);
     double copiesPerNano = (double) window.expectedCount() / (double) elapsedNanos;
     windowStartNanos = nowNanos;
     boolean hasMissed = window.hasMissedCopies() || hasReportedDrops;
@@ -98,13 +117,19 @@ final class SlownessDetector {
     }
     evidence.total = evidence.total.addWindow(window);
     if (isBehind) {
+      evidence.behindWindowCount++;
+      if (hasReportedDrops || !canReceiveReports) {
+        evidence.confirmationWeight += hasReportedDrops ? REPORT_WEIGHT : 1;
+      }
       evidence.scoreNanos += durationNanos;
     } else {
       evidence.scoreNanos -= hasMissed ? durationNanos : COMPLETE_WINDOW_WEIGHT * WINDOW_NANOS;
     }
     boolean isConclusive =
         isBehind && window.hasMissedCopies() && evidence.scoreNanos >= SLOW_NANOS;
-    if (isConclusive && evidence.total.hasMissedCopies() && slot.getProblem() == null) {
+    if (isConclusive && evidence.confirmationWeight == 0) {
+      slot.clearProblem();
+    } else if (isConclusive && evidence.isConfirmed() && slot.getProblem() == null) {
       reportCause();
     }
     if (evidence.scoreNanos <= 0 || isConclusive) {

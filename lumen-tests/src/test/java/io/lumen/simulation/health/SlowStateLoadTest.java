@@ -1,10 +1,12 @@
 package io.lumen.simulation.health;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lumen.membership.NodeState;
 import io.lumen.simulation.Simulation;
+import io.lumen.simulation.cluster.Gateway;
 import io.lumen.simulation.cluster.SimulatedNode;
 import io.lumen.simulation.health.MonitoredCluster.Senders;
 import io.lumen.simulation.load.Resource;
@@ -13,8 +15,10 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The SLOW state for different senders, shapes of load, and ratios of capacity to load. */
 class SlowStateLoadTest {
@@ -81,6 +85,100 @@ class SlowStateLoadTest {
       monitored.nodes.forEach(it -> limitCapacity(it, resource, it.equals(subject) ? 0.35 : 0.4));
 
       monitored.assertNoProblemsFor(RUN_SECONDS);
+    }
+  }
+
+  @ParameterizedTest(name = "{0}, {1} s in every {2} s")
+  @CsvSource({
+    "DIRECT_CLIENTS, 2, 5",
+    "DIRECT_CLIENTS, 2, 3",
+    "DIRECT_CLIENTS, 12, 15",
+    "FORWARDING_CLIENTS, 2, 5",
+    "NODES, 2, 5"
+  })
+  void frequentPausesAreNotSlow(Senders senders, int pauseSeconds, int periodSeconds) {
+    startCluster(senders);
+
+    schedulePauses(pauseSeconds, periodSeconds);
+
+    monitored.assertNoProblemsFor(RUN_SECONDS);
+  }
+
+  @Test
+  void pauseInEachBurstIsNotSlow() {
+    startCluster(Senders.DIRECT_CLIENTS);
+    scheduleBursts(15_000, 3_000, 5 * WRITES_PER_SECOND, 0);
+
+    schedulePauses(1, 15);
+
+    monitored.assertNoProblemsFor(RUN_SECONDS);
+  }
+
+  @Test
+  void pausesDoNotHideSlowHome() {
+    startCluster(Senders.DIRECT_CLIENTS);
+    schedulePauses(2, 6);
+
+    limitCapacity(subject, Resource.DISK, 0.5);
+
+    monitored.assertWithin(80, "it is SLOW", () -> isImpaired(subject));
+  }
+
+  @ParameterizedTest(name = "isPause={0}")
+  @ValueSource(booleans = {true, false})
+  void longOutageAfterShortPartitionIsNotSlow(boolean isPause) {
+    startCluster(Senders.DIRECT_CLIENTS);
+    isolateSubject(7);
+    monitored.runSeconds(3);
+
+    if (isPause) {
+      subject.getProcess().pause();
+      monitored.runSeconds(30);
+      subject.getProcess().resume();
+    } else {
+      isolateSubject(30);
+    }
+
+    monitored.assertNoProblemsFor(30);
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"NODES", "DIRECT_CLIENTS"})
+  void oneBrokenLinkIsNotSlowAndDoesNotHideSlowHome(Senders senders) {
+    startCluster(senders);
+    Gateway sender =
+        senders == Senders.NODES
+            ? monitored.nodes.get(1).getGateway()
+            : monitored.cluster.getClients().getLast();
+    monitored.cluster.getNetwork().restrictPartitionsToTcp();
+    monitored
+        .cluster
+        .getNetwork()
+        .partition(List.of(subject.getAddress()), List.of(sender.getAddress()));
+
+    for (int second = 0; second < RUN_SECONDS; second++) {
+      monitored.runSeconds(1);
+      assertThat(monitored.nodes).noneMatch(this::isImpaired);
+    }
+
+    limitCapacity(subject, Resource.LINK, 0.2);
+    assertSubjectStaysImpaired();
+  }
+
+  private void isolateSubject(int seconds) {
+    monitored
+        .cluster
+        .getNetwork()
+        .partition(List.of(subject.getAddress()), monitored.cluster.getAddresses());
+    monitored.runSeconds(seconds);
+    monitored.cluster.getNetwork().heal();
+  }
+
+  private void schedulePauses(int pauseSeconds, int periodSeconds) {
+    Simulation simulation = monitored.cluster.getSimulation();
+    for (int second = 1; second < RUN_SECONDS; second += periodSeconds) {
+      simulation.schedule(SECONDS.toNanos(second), subject.getProcess()::pause);
+      simulation.schedule(SECONDS.toNanos(second + pauseSeconds), subject.getProcess()::resume);
     }
   }
 

@@ -79,6 +79,20 @@ class SlowStateTest {
   }
 
   @Test
+  void pauseBeforeFirstWindowDoesNotPreventReadiness() {
+    subject.kill();
+    subject.start();
+    monitored.runSeconds(1);
+
+    subject.getProcess().pause();
+    monitored.runSeconds(1);
+    subject.getProcess().resume();
+
+    monitored.assertWithin(10, "it is ready", subject.getNode()::isReady);
+    monitored.assertNoProblemsFor(2);
+  }
+
+  @Test
   void restartedNodeIsReadyOnlyOnceItKeepsUp() {
     subject.kill();
     subject.start();
