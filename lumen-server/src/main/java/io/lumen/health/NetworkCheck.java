@@ -38,6 +38,7 @@ public final class NetworkCheck {
   private final ProblemSlot tcpSlot;
   private final ProblemSlot udpSlot;
   private final Map<Long, PeerPath> paths = new LinkedHashMap<>();
+  private long receivedByteCount;
   private int isolatedRoundCount;
   private volatile boolean hasWorkingPath;
 
@@ -133,7 +134,10 @@ public final class NetworkCheck {
     boolean hasMetPeer =
         membership.getView().getNodes().stream()
             .anyMatch(node -> node.hasAddress() && node.diskId() != context.getDiskId());
-    isolatedRoundCount = hasMetPeer ? 0 : isolatedRoundCount + 1;
+    long previousByteCount = receivedByteCount;
+    receivedByteCount = membership.getReceivedByteCount();
+    boolean hasReceived = receivedByteCount != previousByteCount || !answered.isEmpty();
+    isolatedRoundCount = hasMetPeer && hasReceived ? 0 : isolatedRoundCount + 1;
     long failedCount =
         answered.stream().filter(it -> it.getUdpFailureCount() >= MIN_FAILURE_ROUND_COUNT).count();
     // A path that was added later has no evidence yet, and must not end the problem.

@@ -342,7 +342,11 @@ public final class Membership {
     NodeRecord record = datagram.sender();
     Peer sender = merger.mergeSender(record);
     sender.witnessCommit(record, datagram.durableCommit());
-    detector.onDatagram(sender, record.address());
+    // A restarted node that receives nothing cannot refute the record of its earlier run, and its
+    // datagrams must not keep that one ALIVE.
+    if (sender.record.runId() == record.runId()) {
+      detector.onDatagram(sender, record.address());
+    }
     switch (datagram.message()) {
       case Heartbeat heartbeat -> {
         sender.copyComparison =

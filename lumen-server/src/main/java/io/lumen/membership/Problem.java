@@ -56,7 +56,7 @@ public enum Problem {
       "renew the certificate, and send the node SIGHUP"),
   NO_GOSSIP(
       Effect.WARNING,
-      "no other node has answered its UDP gossip since it started",
+      "no other node answers its UDP gossip",
       "check --seeds and the cluster secret, and allow UDP on the peer port in both directions"),
   TOKEN_REJECTED(
       Effect.WARNING,

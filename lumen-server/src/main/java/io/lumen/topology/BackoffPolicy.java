@@ -16,8 +16,8 @@ import java.util.concurrent.TimeUnit;
  * Creates the ring's {@link ChangeBackoff} entries, and times them on this node's monotonic clock.
  *
  * <p>Invariant: after a stalled copy, the ring stays stable for as long as the stall kept it joint,
- * however many changes are due. A restart ends that period. Exempt are the replacement of a lost
- * disk, and a joiner whose copy was complete.
+ * however many changes are due. A restart ends that period. Exempt are the first attempt to replace
+ * a lost disk, and a joiner whose copy was complete.
  */
 final class BackoffPolicy {
   private static final int GROWTH_FACTOR = 4;
@@ -25,6 +25,9 @@ final class BackoffPolicy {
   private static final int MAX_ABORT_DELAY_SECONDS = 3600;
   private static final int MIN_REJOIN_DELAY_SECONDS = 1800;
   private static final int MAX_REJOIN_DELAY_SECONDS = 24 * 3600;
+
+  /** Outlasts the stable period, so that the changes which have not stalled begin first. */
+  static final int REPLACEMENT_RETRY_SECONDS = CopyProgress.TIMEOUT_SECONDS + 10;
 
   private final Map<ChangeBackoff, Long> startNanosByBackoff = new LinkedHashMap<>();
 
@@ -85,13 +88,13 @@ final class BackoffPolicy {
   }
 
   /** Returns a blocked plan while the ring must stay stable after a stalled copy. */
-  Plan checkStablePeriod(MembershipView view, long nowNanos) {
+  Plan checkStablePeriod(int periodSeconds, MembershipView view, long nowNanos) {
     for (ChangeBackoff backoff : startNanosByBackoff.keySet()) {
       if (backoff.scope() == Scope.ALL_CHANGES
-          && isRunning(backoff, CopyProgress.TIMEOUT_SECONDS, view, nowNanos)) {
+          && isRunning(backoff, periodSeconds, view, nowNanos)) {
         return Plan.blockOn(
             "the ring stays stable for %d s after epoch %d, because %s"
-                .formatted(CopyProgress.TIMEOUT_SECONDS, backoff.epoch(), backoff.cause()));
+                .formatted(periodSeconds, backoff.epoch(), backoff.cause()));
       }
     }
     return Plan.NONE;

@@ -122,7 +122,15 @@ final class ClusterSnapshot {
   }
 
   Plan checkStablePeriod() {
-    return backoffs.checkStablePeriod(view, nowNanos);
+    return backoffs.checkStablePeriod(CopyProgress.TIMEOUT_SECONDS, view, nowNanos);
+  }
+
+  /** Returns whether this disk's copy has stalled before, and any copy has stalled recently. */
+  boolean isReplacementRetryDelayed(long diskId) {
+    return BackoffPolicy.hasStalled(ring, diskId)
+        && backoffs
+            .checkStablePeriod(BackoffPolicy.REPLACEMENT_RETRY_SECONDS, view, nowNanos)
+            .isBlocked();
   }
 
   /** Returns a blocked plan if too few acceptors can vote to choose an epoch. */
@@ -177,6 +185,10 @@ final class ClusterSnapshot {
 
   boolean isDown(Member member, long minDownNanos) {
     return hasState(member, NodeState.DOWN, minDownNanos);
+  }
+
+  boolean isSlow(Member member) {
+    return hasState(member, NodeState.SLOW, 0);
   }
 
   boolean isSuspect(Member member, long minSuspectNanos) {

@@ -3,6 +3,7 @@ package io.lumen.topology;
 import io.lumen.membership.MembershipView;
 import io.lumen.membership.NodeInfo;
 import io.lumen.membership.NodeState;
+import io.lumen.membership.Problem;
 import io.lumen.ring.Member;
 import io.lumen.ring.Ring;
 import java.util.ArrayList;
@@ -19,7 +20,8 @@ import org.jspecify.annotations.Nullable;
  * requires that the member has been SLOW for half of the delay in total.
  *
  * <p>An impairment ends only when the member has voted for {@link #RECOVERY_NANOS}, so the restarts
- * of a crash loop do not start the delay again. A member is due only while it is DOWN or SLOW.
+ * of a crash loop do not start the delay again. A member is due only while it is DOWN or SLOW. One
+ * that reports NO_GOSSIP can send but not receive, and counts as DOWN.
  *
  * <p>Eviction is suspended while so many members are impaired that the cause is a partition, a
  * power cut or overload. The delay then starts again, or the last node to recover would be evicted.
@@ -63,7 +65,7 @@ final class EvictionPolicy {
         impaired.add(member);
         Impairment impairment = extendImpairment(node, nowNanos);
         if (nowNanos - impairment.startNanos() >= delayNanos
-            && (node.state() == NodeState.DOWN || impairment.slowNanos() >= delayNanos / 2)
+            && (node.state() != NodeState.SLOW || impairment.slowNanos() >= delayNanos / 2)
             && ring.findMaintenance(member.name(), nowUnixMillis) == null) {
           due.add(member);
         }
@@ -103,7 +105,10 @@ final class EvictionPolicy {
   }
 
   private static boolean isImpaired(@Nullable NodeInfo node) {
-    return node != null && (node.state() == NodeState.DOWN || node.state() == NodeState.SLOW);
+    return node != null
+        && (node.state() == NodeState.DOWN
+            || node.state() == NodeState.SLOW
+            || node.problems().contains(Problem.NO_GOSSIP));
   }
 
   private static boolean isSuspended(Ring ring, List<Member> impaired) {

@@ -197,6 +197,7 @@ final class Planner {
       Member lost = ring.findMember(candidate.name());
       if (lost != null
           && !namesToRemove.contains(lost.name())
+          && !snapshot.isReplacementRetryDelayed(candidate.diskId())
           && !isBackingOff(candidate.diskId(), Transition.JOINING)) {
         changes.add(new Change(List.of(candidate), Map.of(lost.diskId(), Transition.LOST)));
       }
@@ -334,7 +335,7 @@ final class Planner {
     return RingChanges.addBackoffs(
         joint,
         joint.getMembers().stream()
-            .filter(it -> it.transition() == Transition.EVICTING && !snapshot.isDown(it, 0))
+            .filter(it -> it.transition() == Transition.EVICTING && snapshot.isSlow(it))
             .map(
                 it ->
                     BackoffPolicy.createBackoff(

@@ -12,6 +12,8 @@ import io.lumen.simulation.FrameRule;
 import io.lumen.storage.StorageConfig;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A failed node is replaced or evicted, so that its partitions have three copies again. */
 class FailedNodeTest extends RingChangeFixture {
@@ -78,6 +80,25 @@ class FailedNodeTest extends RingChangeFixture {
     runForSeconds(295);
 
     assertThat(getRing().getEpoch()).isEqualTo(1);
+  }
+
+  @ParameterizedTest(name = "isRestarted={0}")
+  @ValueSource(booleans = {false, true})
+  void evictsNodeThatReceivesNothing(boolean isRestarted) {
+    startCluster(6);
+    addMeters(20);
+    SimulatedNode node = getNode(5);
+    cluster.getNetwork().partitionOneWay(cluster.getAddresses(), List.of(node.getAddress()));
+    if (isRestarted) {
+      runForSeconds(1);
+      node.kill();
+      node.start();
+    }
+
+    assertWithinSeconds(340, () -> getRing().isEvicted(NAME));
+
+    cluster.getNetwork().heal();
+    assertWithinSeconds(30, cluster::isStable);
   }
 
   @Test

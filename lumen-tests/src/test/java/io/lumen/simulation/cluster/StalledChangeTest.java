@@ -299,6 +299,24 @@ class StalledChangeTest extends RingChangeFixture {
     assertJoinerDoesNotWaitForStalledOne("rack-2", "rack-2");
   }
 
+  /** The backoff of each replacement ends within the stable period after the other. */
+  @Test
+  void replacementsThatStallInTurnDoNotStarveJoiner() {
+    startCluster(6);
+    addMeters(50);
+    List.of(2, 5).forEach(index -> stallCopies(getNode(index)));
+    eraseAndRestart(getNode(2));
+    assertWithinSeconds(70, () -> getRing().getEpoch() == 3);
+    runForSeconds(10);
+    eraseAndRestart(getNode(5));
+    waitUntilJoint();
+
+    SimulatedNode healthy = cluster.addNode("rack-2");
+    healthy.start();
+
+    assertWithinSeconds(135, healthy::isVoting);
+  }
+
   @Test
   void slowCopyRunsUntilLostDiskPreemptsIt() {
     startCluster(3);

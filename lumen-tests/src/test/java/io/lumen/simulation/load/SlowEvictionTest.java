@@ -15,6 +15,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Eviction with the default delay, under load, of nodes that detect their own slowness. */
 class SlowEvictionTest {
@@ -54,6 +55,16 @@ class SlowEvictionTest {
     for (ReplicaSet set : getRing().getReplicaSets()) {
       assertThat(set.homes().stream().map(home -> readDigests(home, set)).distinct()).hasSize(1);
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {500, 2_000, 7_000})
+  void nodeWhoseLinkCannotCarryItsHeartbeatsIsEvicted(int bytesPerSecond) {
+    slowNode.setLinkBandwidth(bytesPerSecond);
+
+    scenario.runUntilSecond(10 + 410);
+
+    assertThat(getRing().isEvicted(slowNode.getName())).isTrue();
   }
 
   @Test
