@@ -20,3 +20,5 @@ instead of a disk would also keep out a new machine of that name.
 **Cost.** One epoch, in which no partition changes, for each such disk. A disk is still forgotten if no epoch can be chosen in those 30 s.
 
 **Tests.** `OperatorReplyTest.joinerThatGossipHasForgottenJoinsUnlessItIsRemoved` and `removesNodeThatDiedWhileItWaitedForAnotherChange`. Both fail without the fix.
+
+**On processes.** A joiner was killed in its joint epoch. 100 s later, after gossip had forgotten it, `remove` exited with 0, and the restarted node exited with 3 (one run).

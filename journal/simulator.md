@@ -200,4 +200,4 @@ f45c653 only adds the exemption for 8715, whose client reaches no address that i
 
 **Seed 5188 was not fixed; later commits reorder it.** All its nodes were at their memory limit, and the copies of two ring changes
 stalled in turn. Each was aborted within 60 s and had a growing backoff, but one often began as the other ended, so the ring was
-joint for four of five minutes. We did not trace why the check also failed during the one stable minute.
+joint for four of five minutes. It was [traced and fixed later](bug-stalled-replacements-keep-ring-joint.md).

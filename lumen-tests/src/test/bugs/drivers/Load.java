@@ -177,14 +177,9 @@ public class Load {
       LumenClient client, int clientIndex, int clientCount, int keysPerClient, long startNanos) {
     int batchSize = getInt("batch", 100), writeRate = getInt("write_rate", 0);
     double intervalNanos = 1e9 * batchSize * clientCount / writeRate;
-    // With burst_ms, the writes of each 15 s period are due in its first burst_ms.
-    long periodNanos = 15_000_000_000L, burstMillis = getInt("burst_ms", 15_000);
     for (long batchIndex = 0; writeRate > 0 && !isStopped; batchIndex++) {
       long evenNanos = (long) ((batchIndex + (double) clientIndex / clientCount) * intervalNanos);
-      sleepUntil(
-          startNanos
-              + evenNanos / periodNanos * periodNanos
-              + evenNanos % periodNanos * burstMillis / 15_000);
+      sleepUntil(startNanos + evenNanos);
       if (isStopped) return;
       long firstRecord = batchIndex * batchSize;
       var records = new RecordList(batchSize, batchSize * (valueBytes + 48));

@@ -139,6 +139,3 @@ class Node:
     def get_states(self):
         """Returns the state of each ring member in this node's view, by name."""
         return {entry["name"]: entry["state"] for entry in self.get_status().get("nodes", []) if entry["in_ring"]}
-
-    def get_evicted_names(self):
-        return [entry["name"] for entry in self.get_status().get("former_nodes", []) if entry["reason"] == "EVICTED"]

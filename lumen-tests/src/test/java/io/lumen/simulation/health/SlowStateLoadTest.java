@@ -139,7 +139,7 @@ class SlowStateLoadTest {
       isolateSubject(30);
     }
 
-    monitored.assertNoProblemsFor(30);
+    assertNoNodeIsImpairedFor(30);
   }
 
   @ParameterizedTest
@@ -156,13 +156,17 @@ class SlowStateLoadTest {
         .getNetwork()
         .partition(List.of(subject.getAddress()), List.of(sender.getAddress()));
 
-    for (int second = 0; second < RUN_SECONDS; second++) {
-      monitored.runSeconds(1);
-      assertThat(monitored.nodes).noneMatch(this::isImpaired);
-    }
+    assertNoNodeIsImpairedFor(RUN_SECONDS);
 
     limitCapacity(subject, Resource.LINK, 0.2);
     assertSubjectStaysImpaired();
+  }
+
+  private void assertNoNodeIsImpairedFor(int seconds) {
+    for (int second = 0; second < seconds; second++) {
+      monitored.runSeconds(1);
+      assertThat(monitored.nodes).noneMatch(this::isImpaired);
+    }
   }
 
   private void isolateSubject(int seconds) {
