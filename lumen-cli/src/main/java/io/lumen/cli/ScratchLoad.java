@@ -64,7 +64,9 @@ final class ScratchLoad implements AutoCloseable {
     scheduler.execute(
         () -> {
           for (RouterConfig config : CLIENT_CONFIGS) {
-            var directory = new RemoteDirectory(scheduler, network, random.split(), seeds);
+            var directory =
+                new RemoteDirectory(
+                    scheduler, network, random.split(), seeds, RouterConfig.DEFAULT.timeoutNanos());
             startCalls(
                 directory, Router.forClient(scheduler, network, directory, config, random.split()));
           }

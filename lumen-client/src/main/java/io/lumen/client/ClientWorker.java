@@ -72,7 +72,11 @@ final class ClientWorker {
     Scheduler scheduler = eventLoop.getScheduler();
     var directory =
         new RemoteDirectory(
-            scheduler, eventLoop.getNetwork(), new SplittableRandom(), options.seeds());
+            scheduler,
+            eventLoop.getNetwork(),
+            new SplittableRandom(),
+            options.seeds(),
+            options.timeout().toNanos());
     if (topology != null) {
       directory.adoptTopology(topology);
     }

@@ -57,7 +57,7 @@ final class LifeCycleCalls {
 
   private static Outcome checkNotRefused(Outcome outcome, Router router) {
     String refusalReason = router.getRefusalReason();
-    if (outcome == Outcome.UNAVAILABLE && refusalReason != null) {
+    if (outcome.isRefusal() && refusalReason != null) {
       throw new AdminClient.RefusedException(refusalReason);
     } else if (outcome.isRefusal()) {
       throw new LumenException(outcome);

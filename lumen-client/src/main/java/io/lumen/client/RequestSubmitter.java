@@ -51,7 +51,7 @@ final class RequestSubmitter {
               writes.recordWrite(startNanos, outcomes);
               if (call != null
                   && recordCount > 0
-                  && Arrays.stream(outcomes).allMatch(Outcome.UNAVAILABLE::equals)) {
+                  && Arrays.stream(outcomes).allMatch(Outcome::isRefusal)) {
                 call.worker.checkConnection();
                 call.worker.checkWritePermission();
               }

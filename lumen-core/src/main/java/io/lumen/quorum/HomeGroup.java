@@ -444,7 +444,7 @@ public final class HomeGroup {
     int previousMask = confirmedMask;
     observe(homeIndex, reply);
     if (confirmedMask > previousMask) {
-      pacer.requestFlush();
+      pacer.expediteFlush();
     }
   }
 

@@ -183,6 +183,24 @@ abstract class Batch extends Operation {
   }
 
   @Override
+  final void markRequestsForbidden() {
+    for (Request request : requests) {
+      if (request != null) {
+        request.isForbidden = true;
+      }
+    }
+  }
+
+  final boolean hasOnlyForbiddenRequests() {
+    for (Request request : requests) {
+      if (request != null && !request.isForbidden) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  @Override
   final void resubmitRemainder(Request.Sink sink) {
     for (int slot = 0; slot < slotCount; slot++) {
       Request request = takeRequest(slot);

@@ -190,7 +190,7 @@ final class Dispatcher {
       paths.addSets(setIndex);
     }
     addRecord(request, index, setIndex, false);
-    environment.pacer().requestFlush();
+    environment.pacer().expediteFlush();
   }
 
   /** A batch that becomes full is sent at once, if there is credit. */

@@ -91,6 +91,9 @@ abstract class Operation {
   /** Fails those records, with an outcome that makes their sender try the homes. */
   void failRelayedRecords() {}
 
+  /** Sets {@link Request#isForbidden} for the remaining records. */
+  void markRequestsForbidden() {}
+
   final void send(int route, int homeMask, long nowNanos) {
     lastAttempt = sendAttempt(route, homeMask, nowNanos);
     retryNanos = nowNanos + retryDelayNanos;
@@ -280,6 +283,7 @@ abstract class Operation {
     @Override
     public final void onForbidden(String reason) {
       transitionTo(OperationState.FORBIDDEN);
+      markRequestsForbidden();
       listener.onForbidden(reason);
     }
   }

@@ -136,6 +136,10 @@ final class OperationQueue implements Operation.Listener, Backlog.Queue {
     long waitingBytes = unsent.getByteCount();
     while (!unsent.isEmpty()) {
       Batch first = unsent.getFirst();
+      if (first.hasOnlyForbiddenRequests()) {
+        unsent.removeFirst(Integer.MAX_VALUE).fail();
+        continue;
+      }
       int route = routes.selectRoute(first, nowNanos);
       if (mustGiveUp(first, route, nowNanos)) {
         giveUp(unsent.removeFirst(Integer.MAX_VALUE), route, nowNanos);
@@ -357,7 +361,10 @@ final class OperationQueue implements Operation.Listener, Backlog.Queue {
     if (!operation.isDone()) {
       tracker.requireAllHomes();
     }
-    if (!operation.isDone() || !unsent.isEmpty()) {
+    if (!operation.isDone()
+        || (!unsent.isEmpty() && credit.hasWaitedSince(unsent.getFirst().startNanos))) {
+      destination.pacer().expediteFlush();
+    } else if (!unsent.isEmpty()) {
       destination.pacer().requestFlush();
     }
   }

@@ -10,17 +10,24 @@ import io.lumen.protocol.FrameType;
 import io.lumen.protocol.Hello;
 import io.lumen.protocol.Status;
 import io.lumen.ring.Ring;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Random;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A client's {@link Directory}: it polls one node, and moves to another when that one is slow.
+ * A client's {@link Directory}: it polls one node. While that one is late, it also asks one further
+ * address after another, and stays with the first that answers. The earlier polls remain open,
+ * because a node that is distant or busy would need as long again for a new connection.
  *
  * <p>It adopts only descendants of its ring while some node confirms that ring. Otherwise the nodes
  * have lost or abandoned it, and the epoch may fall. That is as safe as starting a new client.
@@ -29,29 +36,34 @@ public final class RemoteDirectory implements Directory, LinkOwner {
   private static final long TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
   private static final long REFRESH_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
   private static final long MIN_REFRESH_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
-  private static final long REFRESH_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(1500);
+  private static final long HEDGE_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(1500);
 
   /** A node that answers late is CPU-bound, and a poll costs it as much as many records. */
   private static final int INTERVAL_PER_LATENCY = 4;
 
-  /**
-   * The timeout doubles with each failure. Otherwise many clients that wait for the handshakes of
-   * busy nodes would keep abandoning them, and so keep the nodes busy.
-   */
-  private static final int MAX_TIMEOUT_DOUBLINGS = 2;
-
   /** For how long only nodes with another ring or cluster ID must answer to be believed. */
-  private static final long DISAGREEMENT_TIMEOUT_NANOS = 2 * REFRESH_TIMEOUT_NANOS;
+  private static final long DISAGREEMENT_TIMEOUT_NANOS = 2 * HEDGE_DELAY_NANOS;
+
+  /** A node that is polled, and the connection to it. */
+  private record Source(Address address, Link link) {}
 
   private final Scheduler scheduler;
+  private final Network network;
   private final RandomGenerator random;
   private final List<Address> seeds;
-  private final Link link;
   private final Map<Long, Topology.Endpoint> endpoints = new LinkedHashMap<>();
   private @Nullable Ring ring;
-  private Address source;
-  private int failureCount;
-  private boolean isRefreshing;
+
+  /** The sources whose reply is awaited, in the order of their polls. */
+  private final ArrayDeque<Source> pendingSources = new ArrayDeque<>();
+
+  /** The rest of the present pass over all known addresses. */
+  private final ArrayDeque<Address> untriedAddresses = new ArrayDeque<>();
+
+  /** The source of the last refresh, or null while a refresh runs. */
+  private @Nullable Source idleSource;
+
+  private long hedgeNanos;
   private long refreshStartNanos;
   private long intervalNanos = REFRESH_INTERVAL_NANOS;
 
@@ -70,27 +82,27 @@ public final class RemoteDirectory implements Directory, LinkOwner {
   /** The first reply with another ring or cluster ID since the last refresh that succeeded. */
   private @Nullable Long disagreementStartNanos;
 
-  private volatile String lastFailure = "no reply";
+  private volatile String lastFailure;
   private volatile @Nullable String clusterChange;
   private volatile @Nullable Topology lastTopology;
 
-  /** Starts polling. Call it on the scheduler's thread. */
+  /**
+   * Starts polling. Call it on the scheduler's thread.
+   *
+   * @param connectTimeoutNanos every seed is asked within this time, unless one supplies the ring
+   */
   public RemoteDirectory(
-      Scheduler scheduler, Network network, RandomGenerator random, List<Address> seeds) {
+      Scheduler scheduler,
+      Network network,
+      RandomGenerator random,
+      List<Address> seeds,
+      long connectTimeoutNanos) {
     this.scheduler = scheduler;
+    this.network = network;
     this.random = random;
     this.seeds = List.copyOf(seeds);
-    // Its handshake has no cluster ID, so a node of another cluster answers with its own.
-    var owner =
-        new LinkOwner() {
-          @Override
-          public int getEpoch() {
-            return RemoteDirectory.this.getEpoch();
-          }
-        };
-    link = new Link(scheduler, network, owner, Link.ANY_DISK);
-    source = seeds.get(0);
-    refresh();
+    lastFailure = seeds.get(0) + ": no reply";
+    pollSeeds(connectTimeoutNanos / (seeds.size() + 1), seeds.size());
     scheduler.repeat(TICK_NANOS, this::tick);
   }
 
@@ -140,79 +152,138 @@ public final class RemoteDirectory implements Directory, LinkOwner {
     if (elapsedNanos < (preferredSource == null ? 4 * TICK_NANOS : MIN_REFRESH_INTERVAL_NANOS)) {
       return;
     }
+    Source source = idleSource;
     if (preferredSource != null
-        && !preferredSource.equals(source)
-        && (isRefreshing
-            ? !hasSwitchedSource && elapsedNanos > TICK_NANOS
-            : refreshedEpoch == getEpoch())) {
+        && (source == null
+            ? !hasSwitchedSource && elapsedNanos > TICK_NANOS && !isPending(preferredSource)
+            : refreshedEpoch == getEpoch() && !preferredSource.equals(source.address()))) {
       hasSwitchedSource = true;
-      link.close("a node with a newer ring is known");
-      source = preferredSource;
-      refresh();
-    } else if (!isRefreshing) {
+      closeSources("a node with a newer ring is known");
+      pollSource(createSource(preferredSource));
+    } else if (source != null) {
       refreshedEpoch = preferredSource == null ? refreshedEpoch : getEpoch();
-      refresh();
+      pollSource(source);
     }
   }
 
   private void tick() {
-    long elapsedNanos = scheduler.getNanos() - refreshStartNanos;
-    if (isRefreshing && elapsedNanos > getTimeoutNanos()) {
-      link.close("no reply");
-    } else if (!isRefreshing && (failureCount > 0 || elapsedNanos > intervalNanos)) {
-      refresh();
+    long nowNanos = scheduler.getNanos();
+    pendingSources.forEach(source -> source.link().expire(nowNanos));
+    if (idleSource != null && nowNanos - refreshStartNanos > intervalNanos) {
+      pollSource(idleSource);
+    } else if (idleSource == null && nowNanos - hedgeNanos >= 0) {
+      pollNextAddress();
     }
   }
 
-  /** A new client must try several seeds within its connect timeout. */
-  private long getTimeoutNanos() {
-    return REFRESH_TIMEOUT_NANOS
-        << (ring == null ? 0 : Math.min(failureCount, MAX_TIMEOUT_DOUBLINGS));
+  /** Starts up to {@code pollCount} polls, {@code delayNanos} apart, until there is a ring. */
+  private void pollSeeds(long delayNanos, int pollCount) {
+    if (ring == null && pollCount > 0) {
+      pollNextAddress();
+      scheduler.schedule(delayNanos, () -> pollSeeds(delayNanos, pollCount - 1));
+    }
   }
 
-  private void refresh() {
-    isRefreshing = true;
+  private void pollNextAddress() {
+    if (untriedAddresses.isEmpty()) {
+      untriedAddresses.addAll(listAddresses());
+    }
+    // Without a ring, a seed is asked again, because its name may stand for several nodes.
+    if (ring != null) {
+      untriedAddresses.removeIf(this::isPending);
+    }
+    if (!untriedAddresses.isEmpty()) {
+      hasSwitchedSource = false;
+      pollSource(createSource(untriedAddresses.remove()));
+    }
+  }
+
+  private List<Address> listAddresses() {
+    if (ring == null) {
+      return seeds;
+    }
+    Set<Address> distinctAddresses = new LinkedHashSet<>(seeds);
+    endpoints.values().forEach(endpoint -> distinctAddresses.add(endpoint.address()));
+    List<Address> addresses = new ArrayList<>(distinctAddresses);
+    Collections.shuffle(addresses, new Random(random.nextLong()));
+    return addresses;
+  }
+
+  private boolean isPending(Address address) {
+    return pendingSources.stream().anyMatch(source -> source.address().equals(address));
+  }
+
+  private Source createSource(Address address) {
+    // Its handshake has no cluster ID, so a node of another cluster answers with its own.
+    var owner =
+        new LinkOwner() {
+          @Override
+          public int getEpoch() {
+            return RemoteDirectory.this.getEpoch();
+          }
+        };
+    return new Source(address, new Link(scheduler, network, owner, Link.ANY_DISK));
+  }
+
+  private void pollSource(Source source) {
     long startNanos = scheduler.getNanos();
     refreshStartNanos = startNanos;
-    link.call(
-        source,
-        FrameType.GET_TOPOLOGY,
-        Frame.EMPTY_BODY,
-        (unused, reply) -> {
-          if (startNanos == refreshStartNanos) {
-            completeRefresh(reply);
-          }
-        });
+    hedgeNanos = startNanos + HEDGE_DELAY_NANOS;
+    idleSource = null;
+    pendingSources.add(source);
+    source
+        .link()
+        .call(
+            source.address(),
+            FrameType.GET_TOPOLOGY,
+            Frame.EMPTY_BODY,
+            (unused, reply) -> completePoll(source, reply, startNanos));
   }
 
-  private void completeRefresh(@Nullable Frame reply) {
-    isRefreshing = false;
-    hasSwitchedSource = false;
-    String failure = reply == null ? link.getFailureReason() : applyReply(reply);
-    if (failure == null) {
-      failureCount = 0;
-      long latencyNanos =
-          Math.min(scheduler.getNanos() - refreshStartNanos, REFRESH_INTERVAL_NANOS);
-      intervalNanos = Math.max(REFRESH_INTERVAL_NANOS, INTERVAL_PER_LATENCY * latencyNanos);
-      disagreementStartNanos = null;
-      clusterChange = null;
-    } else {
-      switchSource(failure);
+  private void completePoll(Source source, @Nullable Frame reply, long startNanos) {
+    boolean isLatest = source.equals(pendingSources.peekLast());
+    if (!pendingSources.remove(source)) {
+      return;
     }
+    Link link = source.link();
+    String failure = reply == null ? link.getFailureReason() : applyReply(source, reply);
+    if (failure == null) {
+      completeRefresh(source, scheduler.getNanos() - startNanos);
+      return;
+    }
+    lastFailure = source.address() + ": " + failure;
+    link.close(lastFailure);
+    if (isLatest) {
+      hasSwitchedSource = false;
+      hedgeNanos = scheduler.getNanos();
+    }
+  }
+
+  private void completeRefresh(Source source, long latencyNanos) {
+    closeSources("another node has answered");
+    idleSource = source;
+    hasSwitchedSource = false;
+    untriedAddresses.clear();
+    intervalNanos =
+        Math.max(
+            REFRESH_INTERVAL_NANOS,
+            INTERVAL_PER_LATENCY * Math.min(latencyNanos, REFRESH_INTERVAL_NANOS));
+    disagreementStartNanos = null;
+    clusterChange = null;
   }
 
   /** Adopts the reply's ring and addresses, or returns why it does not. */
-  private @Nullable String applyReply(Frame reply) {
+  private @Nullable String applyReply(Source source, Frame reply) {
     if (reply.status() != Status.OK) {
       return reply.decodeText();
     }
-    long clusterId = Objects.requireNonNull(link.getRemoteHello()).clusterId();
+    long clusterId = Objects.requireNonNull(source.link().getRemoteHello()).clusterId();
     if (ring != null && clusterId != ring.getClusterId()) {
       String failure =
           "the node belongs to another cluster: clusterId=%016x, expectedClusterId=%016x"
               .formatted(clusterId, ring.getClusterId());
       if (recordDisagreement()) {
-        clusterChange = source + ": " + failure;
+        clusterChange = source.address() + ": " + failure;
       }
       return failure;
     }
@@ -245,13 +316,11 @@ public final class RemoteDirectory implements Directory, LinkOwner {
     return scheduler.getNanos() - disagreementStartNanos >= DISAGREEMENT_TIMEOUT_NANOS;
   }
 
-  private void switchSource(String failure) {
-    lastFailure = source + ": " + failure;
-    link.close(lastFailure);
-    failureCount++;
-    List<Address> candidates = new ArrayList<>(seeds);
-    endpoints.values().forEach(endpoint -> candidates.add(endpoint.address()));
-    source =
-        candidates.get((ring == null ? failureCount : random.nextInt(1 << 30)) % candidates.size());
+  private void closeSources(String reason) {
+    if (idleSource != null) {
+      idleSource.link().close(reason);
+    }
+    pendingSources.forEach(source -> source.link().close(reason));
+    pendingSources.clear();
   }
 }

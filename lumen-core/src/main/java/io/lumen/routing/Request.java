@@ -37,6 +37,9 @@ abstract sealed class Request {
   /** Runs when the last record has its result. */
   Runnable completionListener = () -> {};
 
+  /** Whether a node has forbidden a frame with one of its records. The rest is then not sent. */
+  boolean isForbidden;
+
   private final boolean[] finishedFlags;
   private RecordList records;
   private int remainingCount;

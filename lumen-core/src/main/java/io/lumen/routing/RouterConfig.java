@@ -35,11 +35,14 @@ public record RouterConfig(
           32,
           25);
 
+  /** A longer linger would leave a request too little of its timeout. */
+  private static final int MIN_TIMEOUT_PER_LINGER = 10;
+
   /** Returns the settings of a client. */
   public static RouterConfig forClient(long timeoutNanos, long lingerNanos, long maxPendingBytes) {
     return new RouterConfig(
         timeoutNanos,
-        lingerNanos,
+        Math.min(lingerNanos, timeoutNanos / MIN_TIMEOUT_PER_LINGER),
         maxPendingBytes,
         DEFAULT.maxQueuedBytes,
         DEFAULT.maxResultBytes,

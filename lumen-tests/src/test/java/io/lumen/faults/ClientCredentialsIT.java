@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import io.lumen.client.LumenClient;
+import io.lumen.client.Reading;
 import io.lumen.credentials.CredentialsWriter;
 import io.lumen.protocol.Outcome;
 import io.lumen.security.Credentials;
@@ -13,6 +14,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.BeforeEach;
@@ -112,6 +114,25 @@ class ClientCredentialsIT extends SecuredClusterTestBase {
     cluster.stopNodes();
 
     assertThat(client.put("key", 1, new byte[1])).isIn(Outcome.UNAVAILABLE, Outcome.TIMEOUT);
+  }
+
+  @Test
+  void reportsTheMissingRoleForALargeBatch() throws Exception {
+    Files.delete(clientDirectory.resolve("write.token"));
+    copyFiles(nodeDirectory, clientDirectory, "read.token");
+    List<Reading> readings = Collections.nCopies(100_000, new Reading("key", 1, new byte[200]));
+
+    try (LumenClient reader =
+        await().atMost(TIMEOUT).ignoreExceptions().until(this::connectClient, _ -> true)) {
+      assertThatThrownBy(() -> writeUntilNoTimeout(reader, readings))
+          .hasMessageContaining("requires the role WRITE");
+    }
+  }
+
+  /** On a busy machine, the refusal of a frame can arrive after its deadline. */
+  private static void writeUntilNoTimeout(LumenClient writer, List<Reading> readings) {
+    await().atMost(TIMEOUT).ignoreExceptions().until(() -> writer.get("key"), _ -> true);
+    await().atMost(TIMEOUT).until(() -> !writer.putAll(readings).contains(Outcome.TIMEOUT));
   }
 
   private LumenClient connectClient() {

@@ -147,7 +147,9 @@ public final class SimulatedCluster {
     SimulatedProcess process = network.startProcess(createAddress("client-" + clients.size()));
     SimulatedThread thread = process.createThread("event-loop");
     SimulatedEndpoint endpoint = process.createEndpoint(thread);
-    var directory = new RemoteDirectory(thread, endpoint, simulation.createRandom(), getSeeds());
+    var directory =
+        new RemoteDirectory(
+            thread, endpoint, simulation.createRandom(), getSeeds(), config.timeoutNanos());
     var router =
         Router.forClient(
             thread,
