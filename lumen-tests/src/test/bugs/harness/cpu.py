@@ -1,18 +1,11 @@
-"""CPU affinity and CPU limits of processes."""
+"""CPU limits of processes."""
 
-import subprocess
 import uuid
 from pathlib import Path
 
 from harness.checks import UnsupportedError, poll_until
 
 PERIOD_MICROS = 20_000
-
-
-def pin_nodes(nodes, cpus):
-    for node in nodes:
-        # taskset fails for a thread that has just ended.
-        subprocess.run(["taskset", "-acp", ",".join(map(str, cpus)), str(node.process.pid)], capture_output=True)
 
 
 def find_own_cgroup():

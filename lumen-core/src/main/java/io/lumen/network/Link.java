@@ -164,9 +164,11 @@ public final class Link {
     return backoff.hasFailed();
   }
 
-  /** Returns whether it is connecting, and nothing suggests that the node is unreachable. */
+  /** Returns whether it is connecting or about to, and nothing suggests an unreachable node. */
   public boolean isOpening(long nowNanos) {
-    return getConnectingNanos(nowNanos) >= 0 && (!hasFailed() || wasResponsiveAtClose);
+    return session == null
+        ? wasResponsiveAtClose && !backoff.allowsAttempt(nowNanos)
+        : !isEstablished() && (!hasFailed() || wasResponsiveAtClose);
   }
 
   /** Returns whether it is established, and its node does not appear to be stalled. */

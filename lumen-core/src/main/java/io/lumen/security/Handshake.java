@@ -119,8 +119,12 @@ public abstract class Handshake extends ByteToMessageDecoder {
     return mac.doFinal(serverNonce);
   }
 
+  static Frame createFrame(Status status, ByteBuffer body) {
+    return new Frame(FrameType.AUTHENTICATE, status, 0, 0, 0, 0, body);
+  }
+
   private static ByteBuf encodeFrame(Status status, ByteBuffer body) {
-    var frame = new Frame(FrameType.AUTHENTICATE, status, 0, 0, 0, 0, body);
+    Frame frame = createFrame(status, body);
     ByteBuffer bytes = ByteBuffer.allocate(frame.getSize()).order(ByteOrder.LITTLE_ENDIAN);
     frame.encode(bytes, 0);
     return Unpooled.wrappedBuffer(bytes.array());

@@ -2,6 +2,7 @@ package io.lumen.access;
 
 import io.lumen.network.NettyConnection;
 import io.lumen.protocol.Role;
+import io.lumen.security.Reauthentication;
 import io.lumen.security.Secret;
 import io.netty.channel.Channel;
 import io.netty.util.AttributeKey;
@@ -9,7 +10,9 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -17,7 +20,8 @@ import org.slf4j.LoggerFactory;
 /**
  * The secrets that a node accepts, and the connections that have proven one. Thread-safe.
  *
- * <p>Invariant: a watched channel is closed once its secret no longer grants its role.
+ * <p>Invariant: a watched channel is closed once its secret no longer grants its role. A node moves
+ * the connections that it has opened to its first cluster secret, so a rotation closes none.
  */
 final class GrantTable {
   private static final Logger LOG = LoggerFactory.getLogger(GrantTable.class);
@@ -45,6 +49,7 @@ final class GrantTable {
           "Closed the connections of removed tokens and secrets: connectionCount={}",
           revokedChannels.size());
     }
+    watchedChannels.forEach(GrantTable::proveFirstSecret);
   }
 
   List<Secret> getClusterSecrets() {
@@ -79,8 +84,32 @@ final class GrantTable {
   }
 
   void watchOutboundChannel(Channel channel, Secret clusterSecret) {
-    channel.attr(GRANT).set(new Grant(Role.PEER, clusterSecret));
+    Consumer<Secret> grantSetter = secret -> channel.attr(GRANT).set(new Grant(Role.PEER, secret));
+    grantSetter.accept(clusterSecret);
+    Supplier<Secret> firstSecret = () -> clusterSecrets.getFirst();
+    var client = new Reauthentication.Client(channel, clusterSecret, firstSecret, grantSetter);
+    channel.attr(Reauthentication.KEY).set(client);
     watchChannel(channel);
+    // The first secret may have changed during the handshake.
+    proveFirstSecret(channel);
+  }
+
+  private static void proveFirstSecret(Channel channel) {
+    if (channel.attr(Reauthentication.KEY).get() instanceof Reauthentication.Client client) {
+      channel.eventLoop().execute(client::proveCurrentSecret);
+    }
+  }
+
+  /** Lets the node that has opened {@code channel} prove another cluster secret. */
+  void allowReauthentication(Channel channel) {
+    var server = new Reauthentication.Server(channel, it -> authenticatePeer(channel, it));
+    channel.attr(Reauthentication.KEY).set(server);
+  }
+
+  private @Nullable Secret authenticatePeer(Channel channel, Predicate<Secret> isProven) {
+    Grant grant =
+        authenticateChannel(channel, it -> it.role() == Role.PEER && isProven.test(it.secret()));
+    return grant == null ? null : grant.secret();
   }
 
   long getRejectionCount() {

@@ -3,6 +3,7 @@ package io.lumen.access;
 import io.lumen.protocol.Frame;
 import io.lumen.protocol.FrameType;
 import io.lumen.protocol.ProtocolException;
+import io.lumen.protocol.Role;
 import io.lumen.security.Handshake;
 import io.netty.channel.ChannelHandlerContext;
 import java.security.MessageDigest;
@@ -41,6 +42,9 @@ final class ServerHandshake extends Handshake {
       throw sendRefusal(context, "the token or cluster secret is not valid for this cluster");
     }
     sendField(context, computeProof(grant.secret(), SERVER_SIDE, clientNonce, serverNonce));
+    if (grant.role() == Role.PEER) {
+      grants.allowReauthentication(context.channel());
+    }
     complete(context);
   }
 

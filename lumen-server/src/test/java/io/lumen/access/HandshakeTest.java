@@ -22,6 +22,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
@@ -29,6 +30,7 @@ import org.junit.jupiter.api.Test;
 class HandshakeTest {
   private static final String READ_TOKEN = "r".repeat(32);
   private static final String CLUSTER_SECRET = "c".repeat(32);
+  private static final String NEW_SECRET = "n".repeat(32);
 
   private static final class Side implements ConnectionHandler {
     final EmbeddedChannel channel;
@@ -106,6 +108,69 @@ class HandshakeTest {
       client.takeOutput().chars().forEach(each -> server.receiveBytes(Character.toString(each)));
       client.receiveBytes(server.takeOutput());
     }
+  }
+
+  /** An open connection between two nodes, each with its own grants. */
+  private static final class PeerConnection {
+    final GrantTable clientGrants = new GrantTable(createPeerGrants(CLUSTER_SECRET));
+    final GrantTable serverGrants = new GrantTable(createPeerGrants(CLUSTER_SECRET));
+    final Side client = createClient(CLUSTER_SECRET);
+    final Side server =
+        new Side(true, channel -> channel.pipeline().addLast(new ServerHandshake(serverGrants)));
+
+    PeerConnection() {
+      exchangeAll(client, server);
+      clientGrants.watchOutboundChannel(client.channel, new Secret(CLUSTER_SECRET));
+      serverGrants.watchChannel(server.channel);
+    }
+
+    void reloadNodes(String... secrets) {
+      serverGrants.replaceGrants(createPeerGrants(secrets));
+      clientGrants.replaceGrants(createPeerGrants(secrets));
+      exchangeAll(client, server);
+    }
+
+    List<Channel> getChannels() {
+      return List.of(client.channel, server.channel);
+    }
+  }
+
+  private static List<Grant> createPeerGrants(String... secrets) {
+    return Stream.of(secrets).map(it -> new Grant(Role.PEER, new Secret(it))).toList();
+  }
+
+  @Test
+  void rotationKeepsAConnectionUntilItsNewSecretIsDeleted() {
+    var peers = new PeerConnection();
+    peers.reloadNodes(CLUSTER_SECRET, NEW_SECRET);
+    peers.reloadNodes(NEW_SECRET, CLUSTER_SECRET);
+    peers.reloadNodes(NEW_SECRET);
+    assertThat(peers.getChannels()).allMatch(Channel::isOpen);
+    assertThat(List.of(peers.client, peers.server)).allMatch(side -> side.frames.size() == 1);
+
+    peers.reloadNodes(CLUSTER_SECRET);
+    assertThat(peers.getChannels()).noneMatch(Channel::isOpen);
+  }
+
+  @Test
+  void connectionKeepsItsSecretIfTheNewOneIsRefused() {
+    var peers = new PeerConnection();
+    peers.clientGrants.replaceGrants(createPeerGrants(NEW_SECRET, CLUSTER_SECRET));
+    exchangeAll(peers.client, peers.server);
+    assertThat(peers.serverGrants.getRejectionCount()).isOne();
+    assertThat(peers.getChannels()).allMatch(Channel::isOpen);
+
+    peers.reloadNodes(NEW_SECRET);
+    assertThat(peers.getChannels()).noneMatch(Channel::isOpen);
+  }
+
+  @Test
+  void reflectedFramesProveNoNewSecret() {
+    var peers = new PeerConnection();
+    peers.clientGrants.replaceGrants(createPeerGrants(NEW_SECRET, CLUSTER_SECRET));
+    exchangeAll(peers.client, peers.client);
+    peers.clientGrants.replaceGrants(createPeerGrants(NEW_SECRET));
+    assertThat(peers.client.channel.isOpen()).isFalse();
   }
 
   @Test

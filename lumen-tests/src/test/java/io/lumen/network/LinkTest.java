@@ -138,6 +138,17 @@ class LinkTest {
     assertThat(link.getConnectingNanos(passStartNanos)).isZero();
   }
 
+  @Test
+  void countsAsOpeningDuringTheBackoffAfterThePeerClosedAWorkingConnection() {
+    startPeer(DISK_ID);
+    call(FrameType.PROBE);
+    peerConnection.close();
+    simulation.runFor(MILLISECONDS.toNanos(5));
+    link.connect(PEER);
+
+    assertThat(link.isOpening(thread.getNanos())).isTrue();
+  }
+
   private void call(FrameType type) {
     List<String> result = new ArrayList<>();
     results.add(result);
