@@ -10,6 +10,7 @@ import io.lumen.quorum.HomeGroup;
 import io.lumen.quorum.RequestMetrics;
 import io.lumen.quorum.Round;
 import java.util.ArrayDeque;
+import java.util.Objects;
 
 /**
  * The operations of one kind for one replica set, from their submission to their answer. It decides
@@ -255,6 +256,7 @@ final class OperationQueue implements Operation.Listener, Backlog.Queue {
     }
     int homeMask = route == Operation.DIRECT ? selectHomes(operation, nowNanos) : 1 << route;
     operation.send(route, homeMask, nowNanos);
+    routes.recordAttempt(Objects.requireNonNull(operation.getLastAttempt()));
     destination.homes().sendReports(homeMask, nowNanos);
   }
 

@@ -41,6 +41,12 @@ public final class RemoteDirectory implements Directory, LinkOwner {
   /** A node that answers late is CPU-bound, and a poll costs it as much as many records. */
   private static final int INTERVAL_PER_LATENCY = 4;
 
+  /**
+   * The hedge delay follows the latency of recent polls, up to this limit. Otherwise every poll of
+   * a CPU-bound node would cost another such node a TLS handshake.
+   */
+  private static final long MAX_HEDGE_DELAY_NANOS = 4 * HEDGE_DELAY_NANOS;
+
   /** For how long only nodes with another ring or cluster ID must answer to be believed. */
   private static final long DISAGREEMENT_TIMEOUT_NANOS = 2 * HEDGE_DELAY_NANOS;
 
@@ -63,6 +69,7 @@ public final class RemoteDirectory implements Directory, LinkOwner {
   /** The source of the last refresh, or null while a refresh runs. */
   private @Nullable Source idleSource;
 
+  private long firstHedgeDelayNanos = HEDGE_DELAY_NANOS;
   private long hedgeNanos;
   private long refreshStartNanos;
   private long intervalNanos = REFRESH_INTERVAL_NANOS;
@@ -228,7 +235,7 @@ public final class RemoteDirectory implements Directory, LinkOwner {
   private void pollSource(Source source) {
     long startNanos = scheduler.getNanos();
     refreshStartNanos = startNanos;
-    hedgeNanos = startNanos + HEDGE_DELAY_NANOS;
+    hedgeNanos = startNanos + (idleSource == null ? HEDGE_DELAY_NANOS : firstHedgeDelayNanos);
     idleSource = null;
     pendingSources.add(source);
     source
@@ -264,6 +271,8 @@ public final class RemoteDirectory implements Directory, LinkOwner {
     idleSource = source;
     hasSwitchedSource = false;
     untriedAddresses.clear();
+    long delayNanos = Math.max(INTERVAL_PER_LATENCY * latencyNanos, firstHedgeDelayNanos * 3 / 4);
+    firstHedgeDelayNanos = Math.min(Math.max(delayNanos, HEDGE_DELAY_NANOS), MAX_HEDGE_DELAY_NANOS);
     intervalNanos =
         Math.max(
             REFRESH_INTERVAL_NANOS,

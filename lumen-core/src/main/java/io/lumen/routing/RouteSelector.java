@@ -1,6 +1,11 @@
 package io.lumen.routing;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
 import io.lumen.network.Link;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.stream.Stream;
 import io.lumen.protocol.TrafficClass;
 import io.lumen.quorum.HomeGroup;
 import io.lumen.ring.ReplicaSet;
@@ -13,16 +18,51 @@ final class RouteSelector {
   /** No attempt can be made at present. */
   static final int NO_ROUTE = -2;
 
+  /** A younger relayed attempt may only be waiting for one interrupted home. */
+  private static final long MIN_RELAY_LAG_NANOS = MILLISECONDS.toNanos(250);
+
   private final OperationKind kind;
   private final HomeTracker tracker;
   private final HomeGroup homes;
   private final LatencyEstimator latencies;
+
+  /** For each relay, the attempts of this queue from the oldest open one on. */
+  private final List<ArrayDeque<Operation.Attempt>> relayedAttempts;
 
   RouteSelector(OperationKind kind, HomeTracker tracker, LatencyEstimator latencies) {
     this.kind = kind;
     this.tracker = tracker;
     this.latencies = latencies;
     homes = tracker.homes;
+    relayedAttempts =
+        Stream.generate(ArrayDeque<Operation.Attempt>::new)
+            .limit(kind.isRelayed() ? homes.getHomeCount() : 0)
+            .toList();
+  }
+
+  void recordAttempt(Operation.Attempt attempt) {
+    if (kind.isRelayed()) {
+      removeEndedAttempts(attempt.route).add(attempt);
+    }
+  }
+
+  /** Returns the remaining attempts at this relay. */
+  private ArrayDeque<Operation.Attempt> removeEndedAttempts(int homeIndex) {
+    ArrayDeque<Operation.Attempt> attempts = relayedAttempts.get(homeIndex);
+    while (!attempts.isEmpty() && !attempts.element().isOpen()) {
+      attempts.remove();
+    }
+    return attempts;
+  }
+
+  /**
+   * Returns how long a relay has owed its last reply. Partial replies hide that from the link,
+   * although the cause may be the relay's own way to the homes.
+   */
+  private long getRelayLagNanos(int homeIndex, long nowNanos) {
+    Operation.Attempt oldest = kind.isRelayed() ? removeEndedAttempts(homeIndex).peek() : null;
+    long ageNanos = oldest == null ? 0 : nowNanos - oldest.sendNanos;
+    return ageNanos > MIN_RELAY_LAG_NANOS ? ageNanos : 0;
   }
 
   int selectRoute(Operation operation, long nowNanos) {
@@ -67,12 +107,12 @@ final class RouteSelector {
   }
 
   /**
-   * A relay that has answered in part hedges the rest itself, or hands it back. A home cannot: it
-   * may be cut off from the other two, which this sender may reach.
+   * A node that has answered in part is waiting for other nodes. If that lasts, the cause may still
+   * be its own: a slow or broken link to nodes that another route reaches.
    */
   boolean isLate(Operation.Attempt attempt, long nowNanos) {
     return attempt.isPartlyAnswered()
-        ? !kind.isRelayed() && attempt.isStalled(nowNanos)
+        ? attempt.isStalled(nowNanos)
         : getWaitedNanos(attempt, nowNanos) > getHedgeDelayNanos(attempt.route);
   }
 
@@ -173,7 +213,7 @@ final class RouteSelector {
   private long getLagNanos(int homeIndex, int route, long nowNanos) {
     Link link = homes.getLink(homeIndex);
     return Math.max(
-        link.getSilenceNanos(nowNanos),
+        Math.max(link.getSilenceNanos(nowNanos), getRelayLagNanos(homeIndex, nowNanos)),
         Math.max(
             link.getOldestRequestAgeNanos(getTrafficClass(route), nowNanos),
             link.getOldestRequestAgeNanos(TrafficClass.REPLICA_WRITE, nowNanos)));

@@ -241,7 +241,7 @@ final class SimulatedConnection implements Connection {
 
   /** Returns whether the stream up to {@code endOffset} must wait for a limited link. */
   private boolean reserveSlice(long endOffset) {
-    Bandwidth outboundLink = getLocalHost().outboundLink;
+    Bandwidth outboundLink = getLocalHost().getOutboundLink(remoteHost);
     Bandwidth inboundLink = remoteHost.inboundLink;
     if (reservedBytes >= endOffset || !(outboundLink.isLimited() || inboundLink.isLimited())) {
       reservedBytes = endOffset;

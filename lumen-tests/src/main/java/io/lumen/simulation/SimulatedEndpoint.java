@@ -103,7 +103,7 @@ public final class SimulatedEndpoint implements Network, DatagramSender, KernelP
     long nowNanos = simulation.getNanos();
     long queuedNanos =
         Math.max(
-            host.outboundLink.getQueuedNanos(nowNanos),
+            host.getOutboundLink(remoteHost).getQueuedNanos(nowNanos),
             remoteHost.inboundLink.getQueuedNanos(nowNanos));
     if (network.canDatagramReach(host, remoteHost)
         && !network.drawLoss()

@@ -2,6 +2,8 @@ package io.lumen.simulation;
 
 import io.lumen.network.Address;
 import java.util.BitSet;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -15,6 +17,9 @@ final class SimulatedHost {
 
   final Bandwidth outboundLink = new Bandwidth();
   final Bandwidth inboundLink = new Bandwidth();
+
+  /** By destination, the links that it shares with other hosts and uses instead of its own. */
+  final Map<SimulatedHost, Bandwidth> uplinks = new HashMap<>();
 
   boolean isPoweredOn = true;
 
@@ -37,10 +42,14 @@ final class SimulatedHost {
     this.index = index;
   }
 
+  Bandwidth getOutboundLink(SimulatedHost destination) {
+    return uplinks.getOrDefault(destination, outboundLink);
+  }
+
   /** Queues bytes on both machines' links, and returns the nanoseconds until they have passed. */
   long reserveLinks(SimulatedHost destination, long nowNanos, long byteCount) {
     return Math.max(
-        outboundLink.reserveBytes(nowNanos, byteCount),
+        getOutboundLink(destination).reserveBytes(nowNanos, byteCount),
         destination.inboundLink.reserveBytes(nowNanos, byteCount));
   }
 

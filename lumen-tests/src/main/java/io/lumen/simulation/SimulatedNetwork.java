@@ -79,6 +79,16 @@ public final class SimulatedNetwork {
     getHost(address).inboundLink.setBytesPerSecond(bytesPerSecond);
   }
 
+  /** Limits the sum of the traffic from {@code sources} to {@code destinations}. */
+  public void setUplinkBandwidth(
+      Collection<Address> sources, Collection<Address> destinations, long bytesPerSecond) {
+    var uplink = new Bandwidth();
+    uplink.setBytesPerSecond(bytesPerSecond);
+    for (Address source : sources) {
+      destinations.forEach(it -> getHost(source).uplinks.put(getHost(it), uplink));
+    }
+  }
+
   /** Blocks both directions between the two groups, in addition to earlier partitions. */
   public void partition(Collection<Address> firstGroup, Collection<Address> secondGroup) {
     partitionOneWay(firstGroup, secondGroup);

@@ -6,7 +6,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.lumen.simulation.cluster.ClusterSettings;
 import io.lumen.simulation.cluster.SimulatedCluster;
 import io.lumen.simulation.cluster.SimulatedNode;
+import io.lumen.network.Address;
+import io.lumen.simulation.cluster.Gateway;
 import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -39,6 +44,30 @@ class SlowRelayTest {
     scenario.drainStreams();
 
     assertThat(stream.getStatistics(0, END_SECOND).getFailureCount()).isZero();
+  }
+
+  /** The clients' links stay fast, so the relays of that rack promptly send partial replies. */
+  @ParameterizedTest(name = "bytesPerSecond={0}")
+  @ValueSource(ints = {200_000, 250_000})
+  void slowRackUplinkFailsNoRequest(int bytesPerSecond) {
+    var cluster = new SimulatedCluster(1, 27, ClusterSettings.FOR_LOAD.withMinRelaySetCount(2));
+    var grid = new LoadScenario(cluster, 50);
+    List<Gateway> clients = Stream.generate(cluster::addForwardingClient).limit(6).toList();
+    LoadStream stream = grid.addStream("Clients", clients, new LoadKeys(10_000, _ -> true));
+    stream.setWriteRate(4_000);
+    stream.setReadRate(400);
+    grid.runUntilSecond(6);
+    Map<Boolean, List<Address>> addresses =
+        grid.getNodes().stream()
+            .collect(
+                Collectors.partitioningBy(
+                    node -> node.getRack().equals("rack-2"),
+                    Collectors.mapping(SimulatedNode::getAddress, Collectors.toList())));
+    cluster.getNetwork().setUplinkBandwidth(addresses.get(true), addresses.get(false), bytesPerSecond);
+    grid.runUntilSecond(2 * END_SECOND);
+    grid.drainStreams();
+
+    assertThat(stream.getStatistics(0, 2 * END_SECOND).getFailureCount()).isZero();
   }
 
   /** In a grid of nine replica sets. The fsync latency keeps writes in flight at every relay. */
