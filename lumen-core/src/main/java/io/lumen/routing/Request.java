@@ -9,6 +9,7 @@ import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -138,6 +139,9 @@ abstract sealed class Request {
     /** Since when it may have waited in a gateway, before {@link #startNanos}. */
     long arrivalNanos = startNanos;
 
+    /** Told of the first mismatch that the {@link Restamper} has not taken yet. */
+    Consumer<Write> mismatchListener = write -> {};
+
     private final Outcome[] outcomes;
 
     /** Until this is set, every outcome is SAVED, which so costs no reference store per record. */
@@ -167,7 +171,10 @@ abstract sealed class Request {
       if (mismatches == null) {
         mismatches = new Mismatches(recordCount);
       }
-      mismatches.addRecord(getRecords(), index);
+      mismatches.addRecord(getRecords(), index, index);
+      if (mismatches.getNewRecordCount() == 1) {
+        mismatchListener.accept(this);
+      }
       finishRecord(index, Outcome.TIMEOUT);
     }
 

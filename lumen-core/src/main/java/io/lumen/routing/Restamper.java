@@ -34,6 +34,9 @@ final class Restamper {
     }
   }
 
+  /** Most writes finish within this time, and then need only one read. */
+  private static final long MAX_RESTAMP_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+
   /** A shorter pause is unlikely to cover a client's timeout and the reset that follows it. */
   private static final long MIN_PAUSE_NANOS = TimeUnit.SECONDS.toNanos(2);
 
@@ -87,6 +90,12 @@ final class Restamper {
     return resolveMismatches(write, Policy.CURRENT_GENERATION);
   }
 
+  /** Starts on the new mismatches soon, even if another record then still waits for its homes. */
+  @SuppressWarnings("FutureReturnValueIgnored") // The call for the finished write awaits it.
+  void scheduleRestamping(Request.Write write) {
+    scheduler.schedule(MAX_RESTAMP_DELAY_NANOS, () -> restampRecords(write));
+  }
+
   /** Writes records that keep their generation. One that a reset has passed is SUPERSEDED. */
   CompletableFuture<Outcome[]> writeUnchanged(RecordList records, long deadlineNanos) {
     return writeRecords(records, deadlineNanos, Policy.OWN_GENERATION);
@@ -102,7 +111,19 @@ final class Restamper {
 
   private CompletableFuture<Void> resolveMismatches(Request.Write write, Policy policy) {
     Mismatches mismatches = write.getMismatches();
-    if (mismatches == null || isExpired(write)) {
+    if (mismatches == null) {
+      return CompletableFuture.allOf();
+    }
+    // One part at a time, so that the records of one key stay in order.
+    mismatches.resolution =
+        mismatches.resolution.thenCompose(
+            unused -> resolvePart(write, mismatches.takeNewRecords(), policy));
+    return mismatches.resolution;
+  }
+
+  private CompletableFuture<Void> resolvePart(
+      Request.Write write, Mismatches mismatches, Policy policy) {
+    if (mismatches.records.size() == 0 || isExpired(write)) {
       return CompletableFuture.allOf();
     }
     return operations

@@ -3,12 +3,12 @@ package io.lumen.routing;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.lumen.network.Link;
-import java.util.ArrayDeque;
-import java.util.List;
-import java.util.stream.Stream;
 import io.lumen.protocol.TrafficClass;
 import io.lumen.quorum.HomeGroup;
 import io.lumen.ring.ReplicaSet;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * Chooses where the attempts of one queue go: directly to the homes, or to one of them that then

@@ -308,6 +308,9 @@ public final class Router {
   @SuppressWarnings("FutureReturnValueIgnored") // The last stage only schedules a task.
   private <T> CompletableFuture<T> submitOwn(
       Request request, @Nullable IntConsumer shrinkListener, Supplier<T> result) {
+    if (request instanceof Request.Write write) {
+      write.mismatchListener = lifeCycle.getRestamper()::scheduleRestamping;
+    }
     var future = new CompletableFuture<T>();
     Runnable answer =
         () -> {

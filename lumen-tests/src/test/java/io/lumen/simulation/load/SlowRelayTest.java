@@ -3,11 +3,11 @@ package io.lumen.simulation.load;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.lumen.network.Address;
 import io.lumen.simulation.cluster.ClusterSettings;
+import io.lumen.simulation.cluster.Gateway;
 import io.lumen.simulation.cluster.SimulatedCluster;
 import io.lumen.simulation.cluster.SimulatedNode;
-import io.lumen.network.Address;
-import io.lumen.simulation.cluster.Gateway;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
@@ -63,7 +63,9 @@ class SlowRelayTest {
                 Collectors.partitioningBy(
                     node -> node.getRack().equals("rack-2"),
                     Collectors.mapping(SimulatedNode::getAddress, Collectors.toList())));
-    cluster.getNetwork().setUplinkBandwidth(addresses.get(true), addresses.get(false), bytesPerSecond);
+    cluster
+        .getNetwork()
+        .setUplinkBandwidth(addresses.get(true), addresses.get(false), bytesPerSecond);
     grid.runUntilSecond(2 * END_SECOND);
     grid.drainStreams();
 
