@@ -19,5 +19,5 @@ reloaded together and four clients at 6,000 writes/s, had no failure. Hundreds o
 **Cost.** Four small frames for each connection and rotation. By its code, a 0.2.0 node closes the connection on the first one, so in a mixed
 cluster the handshakes come at the swap.
 
-**Test.** Three new cases of `HandshakeTest`, and one of `LinkTest`. The process test passed 3 of 3 runs, with two rotations each, and no
-pipeline took over 1.3 s. `docs/security.md` again promises that no request fails.
+**Test.** Two new cases of `HandshakeTest`, and one of `LinkTest`, failed without the fix. The process test and its control passed 3 of 3 runs, with two rotations each, and no
+pipeline took over 1.5 s. `docs/security.md` again promises that no request fails.

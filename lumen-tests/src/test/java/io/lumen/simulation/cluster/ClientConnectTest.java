@@ -9,6 +9,7 @@ import io.lumen.protocol.FrameType;
 import io.lumen.routing.RouterConfig;
 import io.lumen.simulation.FrameRule;
 import io.lumen.simulation.NetworkConditions;
+import io.lumen.simulation.SimulatedProcess;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -32,10 +33,7 @@ class ClientConnectTest {
 
   @Test
   void connectsAtHighLatencyAndKeepsOneConnection() {
-    long delayNanos = MILLISECONDS.toNanos(400);
-    cluster
-        .getNetwork()
-        .setConditions(NetworkConditions.HEALTHY.withDelay(delayNanos, delayNanos + 1));
+    setDelay(MILLISECONDS.toNanos(400));
 
     Gateway client = assertConnectsWithin(SECONDS.toNanos(5));
 
@@ -54,6 +52,26 @@ class ClientConnectTest {
     cluster.getSimulation().runFor(NODE_COUNT * MILLISECONDS.toNanos(1500));
 
     assertThat(polls).allMatch(FrameRule::hasMatched);
+  }
+
+  @Test
+  void slowPollsOpenNoFurtherConnection() {
+    SimulatedProcess client = cluster.addDirectClient().thread().getProcess();
+    setDelay(MILLISECONDS.toNanos(400));
+    cluster.getSimulation().runFor(SECONDS.toNanos(5));
+    SimulatedProcess source = cluster.getNodes().getFirst().getProcess();
+    long sentBytes = client.getSentFrames().getByteCount();
+    cluster.waitUntil("the next poll", () -> client.getSentFrames().getByteCount() > sentBytes);
+    source.pause();
+
+    assertThat(cluster.pollUntil(() -> client.getConnectionCount() > 1, MILLISECONDS.toNanos(3000)))
+        .isFalse();
+  }
+
+  private void setDelay(long delayNanos) {
+    cluster
+        .getNetwork()
+        .setConditions(NetworkConditions.HEALTHY.withDelay(delayNanos, delayNanos + 1));
   }
 
   private Gateway assertConnectsWithin(long timeoutNanos) {
