@@ -2,6 +2,7 @@ package io.lumen.quorum;
 
 import io.lumen.protocol.ByteSink;
 import io.lumen.protocol.ByteSource;
+import io.lumen.protocol.ConflictRule;
 import io.lumen.protocol.Frame;
 import io.lumen.protocol.Outcome;
 import io.lumen.protocol.Records;
@@ -27,6 +28,7 @@ public final class ReadRound extends Round {
   }
 
   private final Coordinator coordinator;
+  private final ConflictRule conflictRule;
   private final RecordListener listener;
   private final int keyCount;
   private final long deadlineNanos;
@@ -45,6 +47,7 @@ public final class ReadRound extends Round {
       RecordListener listener) {
     super(homes, homes.getReplicaSet().fence(), listener);
     this.coordinator = coordinator;
+    conflictRule = coordinator.getConflictRule();
     this.keyCount = keyCount;
     this.deadlineNanos = deadlineNanos;
     this.listener = listener;
@@ -112,12 +115,20 @@ public final class ReadRound extends Round {
     ByteBuffer buffer = votes.getBuffer();
     int newestOffset = offsets[Integer.numberOfTrailingZeros(mask)];
     for (int remaining = mask & (mask - 1); remaining != 0; remaining &= remaining - 1) {
-      int offset = offsets[Integer.numberOfTrailingZeros(remaining)];
-      if (Records.compareCopiesWithValues(buffer, offset, buffer, newestOffset) > 0) {
+      int homeIndex = Integer.numberOfTrailingZeros(remaining);
+      int offset = offsets[homeIndex];
+      if (selectConflictRule(homeIndex).replacesRecord(buffer, offset, buffer, newestOffset)) {
         newestOffset = offset;
       }
     }
     return newestOffset;
+  }
+
+  /** Old homes come first. A new home may have a value from before the ring change. */
+  private ConflictRule selectConflictRule(int homeIndex) {
+    return ReplicaSet.isOldHome(homeIndex) || conflictRule == ConflictRule.HIGHER_VALUE_HASH
+        ? conflictRule
+        : ConflictRule.PREFER_STORED;
   }
 
   private boolean needsWriteBack(int newestMask) {

@@ -78,7 +78,8 @@ final class Dispatcher {
             environment.pacer(),
             environment.metrics(),
             config.maxQueuedBytes(),
-            environment.isNode());
+            environment.isNode(),
+            environment.directory()::getConflictRule);
     queueEnvironment =
         new QueueEnvironment(
             scheduler,

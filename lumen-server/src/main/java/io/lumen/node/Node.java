@@ -334,6 +334,7 @@ public final class Node implements StatusSource {
 
   private void onRingChanged(Ring ring) {
     voting.onRingChanged();
+    context.store.setConflictRule(context.directory.getConflictRule());
     context.seals.onRingChanged(ring);
     context.copyCounts.onRingChanged(ring, context.getDiskId());
     featureSupport.onRingChanged(ring);

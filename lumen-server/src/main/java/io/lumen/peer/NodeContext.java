@@ -5,6 +5,7 @@ import io.lumen.metrics.NodeStatistics;
 import io.lumen.network.Pacer;
 import io.lumen.network.Scheduler;
 import io.lumen.protocol.Versions;
+import io.lumen.ring.ReplicaSet;
 import io.lumen.storage.RecordStore;
 import java.util.function.Supplier;
 
@@ -44,6 +45,11 @@ public final class NodeContext {
             scheduler, store, pacer, minCommitIntervalNanos, statistics.commitLatencyMicros);
     copyCounts = new CopyCounts(committer);
     credits = new Credits(scheduler, committer.queueTime, store.getCommitBufferBytes());
+  }
+
+  public boolean hasRecords(ReplicaSet set) {
+    return set.ranges().stream()
+        .anyMatch(it -> store.countRecords(it.getStartPosition(), it.getEndPosition()) > 0);
   }
 
   public long getDiskId() {

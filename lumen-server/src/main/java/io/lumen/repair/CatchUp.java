@@ -6,6 +6,8 @@ import io.lumen.network.Link;
 import io.lumen.peer.NodeContext;
 import io.lumen.peer.PeerLinks;
 import io.lumen.peer.VotingState;
+import io.lumen.protocol.ConflictRule;
+import io.lumen.protocol.KeyedHash;
 import io.lumen.ring.Member;
 import io.lumen.ring.PartitionRange;
 import io.lumen.ring.ReplicaSet;
@@ -17,9 +19,12 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.SplittableRandom;
 import java.util.concurrent.TimeUnit;
+import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Fetches what a node must hold before it votes as an old home, or reports ready as a new one. It
@@ -31,6 +36,9 @@ import java.util.stream.Stream;
  *   <li>A new home pulls from two of the three old homes.
  *   <li>In a recovery, each remaining home pulls from all other members ({@link RecoverySources}).
  * </ul>
+ *
+ * <p>Invariant: while two old homes remain, no other node's value replaces one that they hold for
+ * the same sequence. A new home that may have such a value first adopts those of one old home.
  *
  * <p>No progress is stored: the ring says which copies are due, and after a restart only the
  * version entries are sent again.
@@ -51,6 +59,7 @@ public final class CatchUp {
   private final PeerLinks links;
   private final Runnable progressListener;
   private final BackgroundBudget budget;
+  private final RandomGenerator hashKeySource;
   private final List<Task> tasks = new ArrayList<>();
   private int copiedEpoch;
   private int copyStepCount;
@@ -58,6 +67,7 @@ public final class CatchUp {
 
   public CatchUp(
       NodeContext context, VotingState voting, PeerLinks links, Runnable progressListener) {
+    hashKeySource = new SplittableRandom(context.runId);
     this.context = context;
     this.voting = voting;
     this.links = links;
@@ -118,13 +128,28 @@ public final class CatchUp {
         boolean isRecovery = ring.getKind() == Ring.Kind.RECOVERY;
         List<Member> sources =
             isRecovery ? RecoverySources.findSources(context, ring, set) : findSources(set);
-        tasks.add(new Task(set, sources, countRequiredCopySources(sources, isRecovery), true));
+        var copy =
+            new Task(set, sources, countRequiredCopySources(sources, isRecovery), true, null);
+        boolean mustAdoptValues =
+            !ReplicaSet.isOldHome(homeIndex)
+                && prefersOldHomes(set)
+                && (isRecovery || context.hasRecords(set));
+        tasks.add(mustAdoptValues ? new Task(set, findSources(set), 1, true, copy) : copy);
       }
       if (ReplicaSet.isOldHome(homeIndex) && !voting.isCaughtUp(set)) {
-        tasks.add(new Task(set, findSources(set), 1, false));
+        tasks.add(new Task(set, findSources(set), 1, false, null));
       }
     }
     resumeTasks();
+  }
+
+  private boolean prefersOldHomes(ReplicaSet set) {
+    return context.directory.getConflictRule() == ConflictRule.EARLIER_RECEIVE_TIME
+        && set.homes().stream()
+                .limit(Ring.RACK_COUNT)
+                .filter(it -> it.transition() != Member.Transition.LOST)
+                .count()
+            >= ReplicaSet.QUORUM_SIZE;
   }
 
   private static int countRequiredCopySources(List<Member> sources, boolean isRecovery) {
@@ -179,6 +204,10 @@ public final class CatchUp {
     final List<Member> sources;
     final int requiredCount;
     final boolean isCopy;
+
+    /** Non-null if this task only adopts the values of one source; that copy then follows it. */
+    final @Nullable Task nextCopy;
+
     final List<Pull> pulls = new ArrayList<>();
     boolean isPulling = true;
 
@@ -188,11 +217,17 @@ public final class CatchUp {
     /** The last time at which a live source refused pulls because it was not verified yet. */
     long unverifiedNanos = noGossipNanos;
 
-    Task(ReplicaSet replicaSet, List<Member> sources, int requiredCount, boolean isCopy) {
+    Task(
+        ReplicaSet replicaSet,
+        List<Member> sources,
+        int requiredCount,
+        boolean isCopy,
+        @Nullable Task nextCopy) {
       this.replicaSet = replicaSet;
       this.sources = sources;
       this.requiredCount = requiredCount;
       this.isCopy = isCopy;
+      this.nextCopy = nextCopy;
     }
 
     void cancel() {
@@ -246,7 +281,23 @@ public final class CatchUp {
 
     @Override
     public boolean usesDigests() {
-      return !isCopy;
+      return !isCopy || nextCopy != null;
+    }
+
+    /** A keyed pull fetches every differing value, whatever its receive time. */
+    @Override
+    public @Nullable KeyedHash createKeyedHash() {
+      return nextCopy == null ? null : KeyedHash.create(hashKeySource);
+    }
+
+    @Override
+    public @Nullable ConflictRule findConflictRule(long sourceDiskId) {
+      if (nextCopy != null) {
+        return ConflictRule.PREFER_INCOMING;
+      }
+      return !ReplicaSet.isOldHome(replicaSet.findHome(sourceDiskId)) && prefersOldHomes(replicaSet)
+          ? ConflictRule.PREFER_STORED
+          : null;
     }
 
     @Override
@@ -329,6 +380,11 @@ public final class CatchUp {
     void finish() {
       // A task that a restart has replaced belongs to another epoch or disk.
       if (!tasks.remove(this)) {
+        return;
+      }
+      if (nextCopy != null) {
+        tasks.add(nextCopy);
+        nextCopy.resumePulls();
         return;
       }
       voting.markCaughtUp(replicaSet);

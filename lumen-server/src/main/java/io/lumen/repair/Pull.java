@@ -4,6 +4,7 @@ import io.lumen.network.Link;
 import io.lumen.peer.NodeContext;
 import io.lumen.protocol.ByteSink;
 import io.lumen.protocol.ByteSource;
+import io.lumen.protocol.ConflictRule;
 import io.lumen.protocol.Fence;
 import io.lumen.protocol.Frame;
 import io.lumen.protocol.FrameType;
@@ -11,6 +12,7 @@ import io.lumen.protocol.KeyedHash;
 import io.lumen.protocol.Positions;
 import io.lumen.protocol.ProtocolException;
 import io.lumen.protocol.RecordBatch;
+import io.lumen.protocol.Records;
 import io.lumen.protocol.Status;
 import io.lumen.protocol.VersionEncoder;
 import io.lumen.ring.PartitionRange;
@@ -27,6 +29,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -58,6 +61,11 @@ final class Pull {
      */
     default boolean usesDigests() {
       return true;
+    }
+
+    /** Returns the rule that replaces the ring's for the records of a source, if any. */
+    default @Nullable ConflictRule findConflictRule(long sourceDiskId) {
+      return null;
     }
 
     /** Returns the hash that replaces the stored digests and value hashes in a pull, if any. */
@@ -108,6 +116,7 @@ final class Pull {
   private final boolean isSourceHome;
 
   private final @Nullable KeyedHash keyedHash;
+  private final ConflictRule conflictRule;
   private final ArrayDeque<Comparison> comparisons = new ArrayDeque<>();
   private final ArrayDeque<Interval> intervalsToFetch = new ArrayDeque<>();
   private boolean isWaiting;
@@ -141,6 +150,9 @@ final class Pull {
     this.store = context.store;
     this.link = link;
     keyedHash = owner.createKeyedHash();
+    conflictRule =
+        Objects.requireNonNullElse(
+            owner.findConflictRule(link.getDiskId()), context.directory.getConflictRule());
     fence = replicaSet.fence();
     isSourceHome = replicaSet.findHome(link.getDiskId()) >= 0;
     progressNanos = context.scheduler.getNanos();
@@ -434,12 +446,20 @@ final class Pull {
         }
         intervals.add(new Interval(from, end));
         int start = request.putLong(from).putLong(end).putInt(0).getSize();
-        store.visit(
-            from, end, (buffer, offset, commit) -> encoder.appendVersion(request, buffer, offset));
+        store.visit(from, end, (buffer, offset, commit) -> appendVersion(request, buffer, offset));
         request.getBuffer().putInt(start - Integer.BYTES, request.getSize() - start);
         listedCount += store.countRecords(from, end);
       }
       return listedCount;
+    }
+
+    /** A source would send a value that {@code PREFER_STORED} rejects again in every reply. */
+    private void appendVersion(ByteSink request, ByteBuffer buffer, int offset) {
+      int entryOffset = request.getSize();
+      encoder.appendVersion(request, buffer, offset);
+      if (conflictRule == ConflictRule.PREFER_STORED) {
+        Records.setHighestCopyRank(request.getBuffer(), entryOffset);
+      }
     }
 
     @Override
@@ -495,7 +515,7 @@ final class Pull {
     long appliedBytes = store.getAppliedBytes();
     for (int offset = 0; offset < records.limit() && !isBusy; ) {
       offset = batch.wrapPrefix(records, offset, records.limit(), 0);
-      Verdict verdict = store.admit(batch, purpose);
+      Verdict verdict = store.admit(batch, purpose, conflictRule);
       store.writeAdmitted(batch, false, results);
       isRestoring |=
           Collections.frequency(

@@ -6,6 +6,7 @@ import io.lumen.peer.NodeContext;
 import io.lumen.peer.VotingState;
 import io.lumen.protocol.ByteSink;
 import io.lumen.protocol.ByteSource;
+import io.lumen.protocol.ConflictRule;
 import io.lumen.protocol.Frame;
 import io.lumen.protocol.KeyedHash;
 import io.lumen.protocol.Positions;
@@ -152,11 +153,12 @@ public final class RepairSource {
       ByteSink reply, long from, long to, ListedVersions listed, int maxBytes) {
     int maxReplyBytes = reply.getSize() + maxBytes;
     long[] reachedPosition = {to};
+    ConflictRule rule = context.directory.getConflictRule();
     context.store.visit(
         from,
         to,
         (buffer, offset, commit) -> {
-          if (!listed.lacksCopy(buffer, offset)) {
+          if (!listed.lacksCopy(buffer, offset, rule)) {
             return;
           }
           if (reply.getSize() < maxReplyBytes) {

@@ -70,7 +70,13 @@ public final class ResetProposer {
     this.links = links;
     this.acceptor = acceptor;
     coordinator =
-        new Coordinator(context.scheduler, context.pacer, context.statistics, maxQueuedBytes, true);
+        new Coordinator(
+            context.scheduler,
+            context.pacer,
+            context.statistics,
+            maxQueuedBytes,
+            true,
+            context.directory::getConflictRule);
   }
 
   /** Makes one attempt. UNAVAILABLE means that it has failed; other errors, that none began. */

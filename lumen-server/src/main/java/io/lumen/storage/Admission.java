@@ -2,6 +2,7 @@ package io.lumen.storage;
 
 import io.lumen.protocol.ByteSink;
 import io.lumen.protocol.Limits;
+import io.lumen.protocol.ConflictRule;
 import io.lumen.protocol.RecordBatch;
 import io.lumen.protocol.Records;
 import java.util.BitSet;
@@ -100,14 +101,14 @@ public final class Admission {
   }
 
   /** Judges a batch. It looks up keys only if the batch might not fit as all new keys. */
-  Verdict admit(RecordBatch batch, Purpose purpose) {
+  Verdict admit(RecordBatch batch, Purpose purpose, ConflictRule rule) {
     refusedIndexes.clear();
     int admittedBytes = batch.getByteCount();
     // A chunk is less than twice as large as its record.
     long maxTableGrowthBytes = 2L * admittedBytes + (long) batch.getCount() * INDEX_BYTES_PER_KEY;
     if (maxTableGrowthBytes > getNewKeyAllowanceBytes(purpose)
         || admittedBytes > getDiskAllowanceBytes(purpose)) {
-      admittedBytes -= refuseExcessGrowth(batch, purpose);
+      admittedBytes -= refuseExcessGrowth(batch, purpose, rule);
     }
     boolean isAllocating =
         !refusedIndexes.isEmpty() && !log.isDiskFull() && getDiskAllowanceBytes(purpose) <= 0;
@@ -209,7 +210,7 @@ public final class Admission {
    * @return the size of the records that take no log space: the refused ones, and those that are no
    *     newer than the stored version
    */
-  private int refuseExcessGrowth(RecordBatch batch, Purpose purpose) {
+  private int refuseExcessGrowth(RecordBatch batch, Purpose purpose, ConflictRule rule) {
     long newKeyAllowanceBytes = getNewKeyAllowanceBytes(purpose);
     long storedKeyAllowanceBytes = getTableAllowanceBytes(purpose.storedKeyShares);
     long diskAllowanceBytes =
@@ -222,7 +223,7 @@ public final class Admission {
       long entry = table.findEntry(batch, index);
       if (entry == Entries.NONE) {
         tableGrowthBytes += INDEX_BYTES_PER_KEY;
-      } else if (table.outranksEntry(batch, index, entry, purpose.isClientWrite())) {
+      } else if (table.outranksEntry(batch, index, entry, purpose.isClientWrite() ? null : rule)) {
         tableGrowthBytes -= allocator.getChunkBytesAt(Entries.getAddress(entry));
         diskGrowthBytes -= Records.getSize(table.getBuffer(entry), RecordTable.getOffset(entry));
       } else {

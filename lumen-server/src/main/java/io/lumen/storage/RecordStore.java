@@ -1,6 +1,7 @@
 package io.lumen.storage;
 
 import io.lumen.network.Scheduler;
+import io.lumen.protocol.ConflictRule;
 import io.lumen.protocol.KeyedHash;
 import io.lumen.protocol.Positions;
 import io.lumen.protocol.RecordBatch;
@@ -41,6 +42,8 @@ public final class RecordStore implements AutoCloseable {
   private final LogCleaner cleaner;
   private final LogEraser eraser;
   private final Admission admission;
+  private ConflictRule conflictRule = ConflictRule.EARLIER_RECEIVE_TIME;
+  private ConflictRule admittedBatchRule = conflictRule;
   private final LiveTraffic liveTraffic;
   private final LogScrubber scrubber;
   private final long recoveredCommit;
@@ -204,7 +207,18 @@ public final class RecordStore implements AutoCloseable {
 
   /** Decides which records of the batch there is capacity for; see {@link #writeAdmitted}. */
   public Admission.Verdict admit(RecordBatch batch, Admission.Purpose purpose) {
-    return admission.admit(batch, purpose);
+    return admit(batch, purpose, conflictRule);
+  }
+
+  /** The same, for a batch of copies that is judged and written by {@code rule}. */
+  public Admission.Verdict admit(RecordBatch batch, Admission.Purpose purpose, ConflictRule rule) {
+    admittedBatchRule = rule;
+    return admission.admit(batch, purpose, rule);
+  }
+
+  /** Sets the default rule for other homes' copies. */
+  public void setConflictRule(ConflictRule rule) {
+    conflictRule = rule;
   }
 
   /** Like {@link #admit}, for {@code bytes} of records that make nothing grow, or for a probe. */
@@ -223,12 +237,12 @@ public final class RecordStore implements AutoCloseable {
    */
   public int writeAdmitted(RecordBatch batch, boolean isClientWrite, WriteResult[] results) {
     return admission.writeAdmitted(
-        batch, results, admitted -> write(admitted, isClientWrite, results));
+        batch, results, admitted -> write(admitted, isClientWrite, admittedBatchRule, results));
   }
 
   /**
-   * Keeps the higher of the stored and the given copy of each key; see {@link
-   * Records#compareCopies}. The caller has checked the capacity.
+   * Keeps the higher of the stored and the given copy of each key; see {@link #setConflictRule}.
+   * The caller has checked the capacity.
    *
    * @param isClientWrite whether a stored version that conflicts or has another generation stays,
    *     and the stored copies get the current time as their receive time. The batch itself never
@@ -237,6 +251,11 @@ public final class RecordStore implements AutoCloseable {
    * @return the number of results other than {@code APPLIED} and {@code DUPLICATE}
    */
   public int write(RecordBatch batch, boolean isClientWrite, WriteResult[] results) {
+    return write(batch, isClientWrite, conflictRule, results);
+  }
+
+  private int write(
+      RecordBatch batch, boolean isClientWrite, ConflictRule rule, WriteResult[] results) {
     long commit = log.getOpenCommit();
     int receiveTime =
         isClientWrite
@@ -263,7 +282,7 @@ public final class RecordStore implements AutoCloseable {
       }
       results[i] = result;
       if (result == WriteResult.APPLIED
-          || (!isClientWrite && table.outranksEntry(batch, i, entry, false))) {
+          || (!isClientWrite && table.outranksEntry(batch, i, entry, rule))) {
         if (result == WriteResult.APPLIED
             && (Records.isTombstone(batch.getBuffer(), batch.getOffset(i))
                 || hasOtherGeneration(batch, i, entry))) {

@@ -1,5 +1,6 @@
 package io.lumen.storage;
 
+import io.lumen.protocol.ConflictRule;
 import io.lumen.protocol.Partitions;
 import io.lumen.protocol.Positions;
 import io.lumen.protocol.RecordBatch;
@@ -186,15 +187,14 @@ final class RecordTable {
   }
 
   /**
-   * Returns whether record {@code i} outranks the stored version of its key. Only another home's
-   * copy can do so with an equal sequence.
+   * Returns whether record {@code i} outranks the stored version of its key. A client's write has a
+   * null {@code rule}, and never does so with an equal sequence.
    */
-  boolean outranksEntry(RecordBatch batch, int i, long entry, boolean isClientWrite) {
-    return isClientWrite
+  boolean outranksEntry(RecordBatch batch, int i, long entry, @Nullable ConflictRule rule) {
+    return rule == null
         ? compareIgnoringValues(batch, i, entry) > 0
-        : Records.compareCopiesWithValues(
-                batch.getBuffer(), batch.getOffset(i), getBuffer(entry), getOffset(entry))
-            > 0;
+        : rule.replacesRecord(
+            batch.getBuffer(), batch.getOffset(i), getBuffer(entry), getOffset(entry));
   }
 
   private PartitionIndex getOrCreateIndex(int partition) {

@@ -60,7 +60,7 @@ final class PartitionDropper {
       if (set.findHome(context.getDiskId()) >= 0) {
         continue;
       }
-      if (hasRecords(set) || (retainedSets.isEmpty() && isErasureBlocked())) {
+      if (context.hasRecords(set) || (retainedSets.isEmpty() && isErasureBlocked())) {
         retainedSets.add(set);
       } else {
         dropPartitions(set);
@@ -108,11 +108,6 @@ final class PartitionDropper {
     if (!retainedSets.isEmpty() && nowNanos - pollNanos >= POLL_INTERVAL_NANOS) {
       pollHomes();
     }
-  }
-
-  private boolean hasRecords(ReplicaSet set) {
-    return set.ranges().stream()
-        .anyMatch(it -> context.store.countRecords(it.getStartPosition(), it.getEndPosition()) > 0);
   }
 
   private void pollHomes() {

@@ -8,6 +8,7 @@ import io.lumen.allocation.RingChanges;
 import io.lumen.allocation.TokenAllocator;
 import io.lumen.network.Address;
 import io.lumen.protocol.Frame;
+import io.lumen.protocol.Versions;
 import io.lumen.ring.Member;
 import io.lumen.ring.Ring;
 import io.lumen.routing.RemoteDirectory;
@@ -65,6 +66,11 @@ public final class SimulatedCluster {
 
   /** The same, with {@code tokensPerNode} replica sets for each node of the first ring. */
   public SimulatedCluster(long seed, int nodeCount, ClusterSettings settings, int tokensPerNode) {
+    this(seed, nodeCount, settings, tokensPerNode, Versions.CURRENT.supportedFeatureLevel());
+  }
+
+  private SimulatedCluster(
+      long seed, int nodeCount, ClusterSettings settings, int tokensPerNode, int featureLevel) {
     this.settings = settings;
     simulation = new Simulation(seed);
     network = new SimulatedNetwork(simulation);
@@ -80,7 +86,7 @@ public final class SimulatedCluster {
       listeners.add(new RequestTracer());
     }
     for (int index = 0; index < nodeCount; index++) {
-      addNode("rack-" + index % Ring.RACK_COUNT);
+      addNode("rack-" + index % Ring.RACK_COUNT).setSupportedFeatureLevel(featureLevel);
     }
     nodes.forEach(SimulatedNode::start);
     if (tokensPerNode == TokenAllocator.TOKENS_PER_NODE) {
@@ -91,6 +97,12 @@ public final class SimulatedCluster {
       operator.announceFirstRing(RingChanges.create(members, tokensPerNode));
     }
     waitUntilStable();
+  }
+
+  /** Starts a cluster whose first nodes support at most {@code featureLevel}. */
+  static SimulatedCluster startAtFeatureLevel(int nodeCount, int featureLevel) {
+    return new SimulatedCluster(
+        1, nodeCount, ClusterSettings.DEFAULT, TokenAllocator.TOKENS_PER_NODE, featureLevel);
   }
 
   /** Adds a node with an empty disk, and does not start it. */
