@@ -21,6 +21,11 @@ public record TopologyReport(
   /** The report of a node that was not heard of. */
   public static final TopologyReport NONE = new TopologyReport(false, 0, 0, 0, 0);
 
+  /** Returns the report with which a run begins to gossip. */
+  public static TopologyReport createInitial(int supportedFeatureLevel) {
+    return new TopologyReport(false, 0, supportedFeatureLevel, 0, 0);
+  }
+
   static TopologyReport decode(ByteSource source) {
     return new TopologyReport(
         source.getBoolean(),

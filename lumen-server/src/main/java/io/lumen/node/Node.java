@@ -7,6 +7,7 @@ import io.lumen.membership.LocalState;
 import io.lumen.membership.Membership;
 import io.lumen.membership.MembershipListener;
 import io.lumen.membership.NodeReport;
+import io.lumen.membership.TopologyReport;
 import io.lumen.metrics.NodeStatistics;
 import io.lumen.network.Address;
 import io.lumen.network.ConnectionHandler;
@@ -47,6 +48,7 @@ import io.lumen.topology.CopyChecker;
 import io.lumen.topology.CopyProgress;
 import io.lumen.topology.Eligibility;
 import io.lumen.topology.FeatureSupport;
+import io.lumen.topology.LinkCheckRequest;
 import io.lumen.topology.RecordCountRequest;
 import io.lumen.topology.RingChanger;
 import io.lumen.topology.RingLearner;
@@ -119,7 +121,13 @@ public final class Node implements StatusSource {
             config.rack(),
             config.address(),
             config.seeds(),
-            new LocalState(store.getDiskId(), runId, null, false, 0),
+            new LocalState(
+                store.getDiskId(),
+                runId,
+                null,
+                false,
+                0,
+                TopologyReport.createInitial(environment.supportedFeatureLevel())),
             environment.heartbeatLoop(),
             this::sendDatagram,
             environment.kernelProbe(),
@@ -419,6 +427,11 @@ public final class Node implements StatusSource {
   @Override
   public DataPathReport createDataPathReport() {
     return healthChecks.createDataPathReport();
+  }
+
+  @Override
+  public void checkLink(long diskId, long peerDiskId, Consumer<Boolean> callback) {
+    LinkCheckRequest.sendRequest(scheduler, links, diskId, peerDiskId, callback);
   }
 
   @Override

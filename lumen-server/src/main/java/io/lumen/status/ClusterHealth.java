@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.BiPredicate;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -166,13 +167,13 @@ public final class ClusterHealth {
   }
 
   boolean isAvailable(ReplicaSet set) {
-    return isConnectedQuorum(set, findHomeMask(set, this::canVote));
+    return isConnectedQuorum(set, findHomeMask(set, this::canVote), this::isLinkBroken);
   }
 
   /** Returns whether a home in {@code mask} reaches a quorum of the homes in {@code mask}. */
-  boolean isConnectedQuorum(ReplicaSet set, int mask) {
+  boolean isConnectedQuorum(ReplicaSet set, int mask, BiPredicate<NodeInfo, NodeInfo> isBroken) {
     for (NodeInfo home : listHomes(set, mask)) {
-      if (set.isQuorum(mask & findHomeMask(set, other -> !isLinkBroken(home, other)))) {
+      if (set.isQuorum(mask & findHomeMask(set, other -> !isBroken.test(home, other)))) {
         return true;
       }
     }
@@ -182,6 +183,13 @@ public final class ClusterHealth {
   boolean isLinkBroken(NodeInfo first, NodeInfo second) {
     return first.diskId() != second.diskId()
         && (reportsBrokenLink(first, second) || reportsBrokenLink(second, first));
+  }
+
+  /** Returns whether neither end would report a link that drops all packets. */
+  boolean isLinkUnreported(NodeInfo first, NodeInfo second) {
+    return first.diskId() != second.diskId()
+        && findDataPath(first) == null
+        && findDataPath(second) == null;
   }
 
   /** Gossip names no peer, but both ends of a broken link have the problem. */

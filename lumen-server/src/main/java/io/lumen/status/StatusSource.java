@@ -35,6 +35,9 @@ public interface StatusSource {
   /** Asks a home for its record count in {@code set}, and calls back once on the event loop. */
   void fetchRecordCount(long diskId, ReplicaSet set, Consumer<OptionalLong> callback);
 
+  /** Asks a node whether a peer answers it over TCP, and calls back once on the event loop. */
+  void checkLink(long diskId, long peerDiskId, Consumer<Boolean> callback);
+
   /** Returns whether this node has started, reaches a quorum, and has no problem but warnings. */
   default boolean isReady() {
     return hasStarted()

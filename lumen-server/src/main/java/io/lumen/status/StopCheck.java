@@ -10,6 +10,8 @@ import io.lumen.ring.ReplicaSet;
 import io.lumen.ring.Ring;
 import java.io.IOException;
 import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -17,6 +19,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,9 +29,12 @@ import org.jspecify.annotations.Nullable;
 public final class StopCheck implements JsonWriter {
   private record Replica(int setIndex, long diskId) {}
 
+  private record HomePair(long diskId, long peerDiskId) {}
+
   private final ClusterHealth health;
   private final Set<String> names;
   private final Map<Replica, Long> recordCounts = new HashMap<>();
+  private final Set<HomePair> confirmedLinks = new HashSet<>();
   private final Map<Long, String> obstaclesByDiskId = new HashMap<>();
   private int affectedPartitionCount;
 
@@ -56,16 +62,60 @@ public final class StopCheck implements JsonWriter {
           "the cluster has no node named '%s'".formatted(String.join("', '", unknownNames)));
     }
     var check = new StopCheck(health, names);
-    check.fetchRecordCounts(
-        source,
+    Runnable evaluation =
         () -> {
           ring.getReplicaSets().forEach(check::evaluateSet);
           callback.accept(check);
-        });
+        };
+    check.checkLinks(source, () -> check.fetchRecordCounts(source, evaluation));
   }
 
   public boolean isSafe() {
     return affectedPartitionCount == 0;
+  }
+
+  /** Checks the links between remaining homes that both run release 0.2.0; normally none. */
+  private void checkLinks(StatusSource source, Runnable completion) {
+    Set<HomePair> pendingPairs = new LinkedHashSet<>();
+    health.listReplicaSets().stream()
+        .filter(this::losesVoter)
+        .flatMap(this::findUnreportedLinks)
+        .forEach(pendingPairs::add);
+    if (pendingPairs.isEmpty()) {
+      completion.run();
+    }
+    for (HomePair pair : List.copyOf(pendingPairs)) {
+      source.checkLink(
+          pair.diskId(),
+          pair.peerDiskId(),
+          isConfirmed -> {
+            if (isConfirmed) {
+              confirmedLinks.add(pair);
+              confirmedLinks.add(new HomePair(pair.peerDiskId(), pair.diskId()));
+            }
+            pendingPairs.remove(pair);
+            if (pendingPairs.isEmpty()) {
+              completion.run();
+            }
+          });
+    }
+  }
+
+  private Stream<HomePair> findUnreportedLinks(ReplicaSet set) {
+    List<NodeInfo> homes =
+        health.listHomes(set, health.findHomeMask(set, it -> !isStopped(it) && health.canVote(it)));
+    return homes.stream()
+        .flatMap(
+            home ->
+                homes.stream()
+                    .filter(other -> health.isLinkUnreported(home, other))
+                    .map(other -> new HomePair(home.diskId(), other.diskId())));
+  }
+
+  private boolean isLinkUnusable(NodeInfo home, NodeInfo other) {
+    return health.isLinkBroken(home, other)
+        || (health.isLinkUnreported(home, other)
+            && !confirmedLinks.contains(new HomePair(home.diskId(), other.diskId())));
   }
 
   /** Fetches the counts of the sets that refuse new keys and lose a voter; normally of none. */
@@ -99,14 +149,16 @@ public final class StopCheck implements JsonWriter {
   private void evaluateSet(ReplicaSet set) {
     int remainingMask =
         health.findHomeMask(set, home -> !isStopped(home) && findObstacle(set, home) == null);
-    if (losesVoter(set) ? health.isConnectedQuorum(set, remainingMask) : health.isAvailable(set)) {
+    if (losesVoter(set)
+        ? health.isConnectedQuorum(set, remainingMask, this::isLinkUnusable)
+        : health.isAvailable(set)) {
       return;
     }
     affectedPartitionCount += ClusterHealth.countPartitions(set);
     List<NodeInfo> homes = health.listHomes(set, health.findHomeMask(set, it -> !isStopped(it)));
     for (NodeInfo home : homes) {
       Optional.ofNullable(findObstacle(set, home))
-          .or(() -> describeBrokenLink(home, homes))
+          .or(() -> describeBrokenLink(set, home, homes))
           .ifPresent(obstacle -> obstaclesByDiskId.putIfAbsent(home.diskId(), obstacle));
     }
   }
@@ -182,9 +234,12 @@ public final class StopCheck implements JsonWriter {
             : "restart it first");
   }
 
-  private Optional<String> describeBrokenLink(NodeInfo home, List<NodeInfo> homes) {
+  private Optional<String> describeBrokenLink(ReplicaSet set, NodeInfo home, List<NodeInfo> homes) {
     return homes.stream()
-        .filter(other -> health.canVote(other) && health.isLinkBroken(home, other))
+        .filter(health::canVote)
+        .filter(
+            other ->
+                losesVoter(set) ? isLinkUnusable(home, other) : health.isLinkBroken(home, other))
         .findFirst()
         .map(other -> "it does not reach %s over TCP".formatted(other.name()));
   }

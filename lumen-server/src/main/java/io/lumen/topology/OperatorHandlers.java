@@ -2,6 +2,7 @@ package io.lumen.topology;
 
 import io.lumen.allocation.RingChanges;
 import io.lumen.allocation.TokenAllocator;
+import io.lumen.membership.NodeInfo;
 import io.lumen.membership.NodeState;
 import io.lumen.peer.Call;
 import io.lumen.peer.NodeContext;
@@ -60,9 +61,13 @@ public final class OperatorHandlers {
    */
   public void handleInitialize(Call call, Frame frame) {
     int nodeCount = new ByteSource(frame.body()).getInt();
-    List<Member> nodes =
+    List<NodeInfo> liveNodes =
         context.directory.getView().getNodes().stream()
             .filter(node -> node.state() != NodeState.DOWN)
+            .toList();
+    int featureLevel = findCommonFeatureLevel(liveNodes);
+    List<Member> nodes =
+        liveNodes.stream()
             .map(node -> new Member(node.name(), node.rack(), node.diskId()))
             .toList();
     // Read after the view: the ID is recorded before any node of its cluster enters the view.
@@ -78,10 +83,12 @@ public final class OperatorHandlers {
       call.refuse(
           "%d nodes were expected, but %d have met; nodes meet through their --seeds, over UDP on the peer port"
               .formatted(nodeCount, nodes.size()));
+    } else if (featureLevel < Ring.INITIAL_FEATURE_LEVEL) {
+      call.refuse("a node has not reported its feature level yet; release 0.2.0 does so after 5 s");
     } else {
       Ring ring;
       try {
-        ring = RingChanges.create(nodes, TokenAllocator.TOKENS_PER_NODE, findCommonFeatureLevel());
+        ring = RingChanges.create(nodes, TokenAllocator.TOKENS_PER_NODE, featureLevel);
       } catch (IllegalArgumentException e) {
         call.refuse(String.valueOf(e.getMessage()));
         return;
@@ -91,12 +98,10 @@ public final class OperatorHandlers {
     }
   }
 
-  /** A node that has reported no level yet is taken to run this release. */
-  private int findCommonFeatureLevel() {
-    return context.directory.getView().getNodes().stream()
-        .filter(node -> node.state() != NodeState.DOWN)
+  /** Returns 0 while one of {@code nodes} has reported no level. */
+  private int findCommonFeatureLevel(List<NodeInfo> nodes) {
+    return nodes.stream()
         .mapToInt(node -> node.report().supportedFeatureLevel())
-        .filter(level -> level >= Ring.INITIAL_FEATURE_LEVEL)
         .reduce(context.getVersions().supportedFeatureLevel(), Math::min);
   }
 

@@ -4,7 +4,9 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.lumen.membership.LocalState;
 import io.lumen.network.Link;
+import io.lumen.protocol.ByteSink;
 import io.lumen.protocol.Frame;
 import io.lumen.protocol.FrameType;
 import io.lumen.protocol.Outcome;
@@ -78,6 +80,29 @@ class FeatureLevelTest extends RingChangeFixture {
     getNode(2).start();
 
     assertWithinSeconds(20, () -> getRing().getFeatureLevel() == LEVEL + 1);
+  }
+
+  @Test
+  void initializationIsRefusedWhileANodeHasReportedNoLevel() {
+    startCluster(3);
+    cluster.getNodes().forEach(SimulatedNode::kill);
+    runForSeconds(1);
+    cluster.getNodes().forEach(this::eraseAndRestart);
+    // Release 0.2.0 gossips this state for its first 5 s.
+    var state =
+        new LocalState(getNode(2).getDiskId(), getNode(2).getContext().runId, null, false, 0);
+    getNode(2).getNode().getMembership().updateLocalState(state);
+    runForSeconds(4);
+
+    Frame reply =
+        sendRequest(
+            createClientLink(),
+            getNode(0),
+            FrameType.INITIALIZE,
+            new ByteSink().putInt(3).toBuffer());
+
+    assertThat(reply.decodeText()).contains("has not reported its feature level");
+    assertThat(getNode(0).getRing()).isNull();
   }
 
   @Test
