@@ -18,6 +18,14 @@ public enum ConflictRule {
         : HIGHER_VALUE_HASH;
   }
 
+  /**
+   * Returns the rule for the next vote of a quorum, whose old homes come first. A new home may have
+   * a value from before the ring change.
+   */
+  public ConflictRule selectForVote(boolean isOldHome) {
+    return isOldHome || this == HIGHER_VALUE_HASH ? this : PREFER_STORED;
+  }
+
   /** Returns whether a whole incoming record replaces the stored one of its key. */
   public boolean replacesRecord(
       ByteBuffer incoming, int incomingOffset, ByteBuffer stored, int storedOffset) {

@@ -7,7 +7,7 @@ public final class ListRound extends Round {
   /** Receives each voter's list. */
   public interface ListListener extends Listener {
     /** {@code reply} is a reply to LIST_VERSIONS, and is valid only during the call. */
-    void onList(ByteBuffer reply);
+    void onList(int homeIndex, ByteBuffer reply);
   }
 
   private final ListListener listener;
@@ -19,7 +19,7 @@ public final class ListRound extends Round {
 
   @Override
   void acceptVote(int homeIndex, ByteBuffer body) {
-    listener.onList(body);
+    listener.onList(homeIndex, body);
   }
 
   @Override

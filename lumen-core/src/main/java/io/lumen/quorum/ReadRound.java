@@ -117,18 +117,12 @@ public final class ReadRound extends Round {
     for (int remaining = mask & (mask - 1); remaining != 0; remaining &= remaining - 1) {
       int homeIndex = Integer.numberOfTrailingZeros(remaining);
       int offset = offsets[homeIndex];
-      if (selectConflictRule(homeIndex).replacesRecord(buffer, offset, buffer, newestOffset)) {
+      ConflictRule rule = conflictRule.selectForVote(ReplicaSet.isOldHome(homeIndex));
+      if (rule.replacesRecord(buffer, offset, buffer, newestOffset)) {
         newestOffset = offset;
       }
     }
     return newestOffset;
-  }
-
-  /** Old homes come first. A new home may have a value from before the ring change. */
-  private ConflictRule selectConflictRule(int homeIndex) {
-    return ReplicaSet.isOldHome(homeIndex) || conflictRule == ConflictRule.HIGHER_VALUE_HASH
-        ? conflictRule
-        : ConflictRule.PREFER_STORED;
   }
 
   private boolean needsWriteBack(int newestMask) {

@@ -122,7 +122,7 @@ final class KeyListing extends Operation {
     }
 
     @Override
-    public void onList(ByteBuffer reply) {
+    public void onList(int homeIndex, ByteBuffer reply) {
       var source = new ByteSource(reply);
       long listEnd = source.getLong();
       Positions.checkInterval(query.from(), listEnd);

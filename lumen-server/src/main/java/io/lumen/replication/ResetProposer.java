@@ -9,6 +9,7 @@ import io.lumen.peer.Seal.Proposal;
 import io.lumen.peer.Seals;
 import io.lumen.protocol.ByteSink;
 import io.lumen.protocol.ByteSource;
+import io.lumen.protocol.ConflictRule;
 import io.lumen.protocol.Frame;
 import io.lumen.protocol.FrameType;
 import io.lumen.protocol.KeyVersion;
@@ -25,12 +26,13 @@ import io.lumen.quorum.WriteRound;
 import io.lumen.replication.SealAcceptor.Vote;
 import io.lumen.ring.ReplicaSet;
 import java.nio.ByteBuffer;
-import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
-import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
@@ -141,8 +143,8 @@ public final class ResetProposer {
             && !(isNewKey && context.store.refusesNewKeys()));
   }
 
-  private static @Nullable Proposal findAcceptedProposal(List<Vote> votes) {
-    return votes.stream()
+  private static @Nullable Proposal findAcceptedProposal(SortedMap<Integer, Vote> votes) {
+    return votes.values().stream()
         .map(vote -> Objects.requireNonNull(vote.seal()).proposal())
         .filter(Proposal::hasDecision)
         .max(Comparator.comparingLong(Proposal::ballot))
@@ -153,11 +155,15 @@ public final class ResetProposer {
     return KeyVersion.fromRecord(highest, 0).compareTo(request.expected()) > 0;
   }
 
-  private static ByteBuffer findHighestRecord(List<Vote> votes) {
-    return votes.stream()
-        .map(Vote::record)
-        .max((left, right) -> Records.compareCopiesWithValues(left, 0, right, 0))
-        .orElseThrow();
+  private static ByteBuffer findHighestRecord(SortedMap<Integer, Vote> votes) {
+    ByteBuffer highest = votes.firstEntry().getValue().record();
+    for (Map.Entry<Integer, Vote> entry : votes.entrySet()) {
+      ConflictRule rule =
+          ConflictRule.EARLIER_RECEIVE_TIME.selectForVote(ReplicaSet.isOldHome(entry.getKey()));
+      ByteBuffer record = entry.getValue().record();
+      highest = rule.replacesRecord(record, 0, highest, 0) ? record : highest;
+    }
+    return highest;
   }
 
   /** One ballot. All its rounds have the homes and the fence of one ring. */
@@ -185,7 +191,7 @@ public final class ResetProposer {
           votes -> propose(ballot, votes));
     }
 
-    private void propose(long ballot, List<Vote> promises) {
+    private void propose(long ballot, SortedMap<Integer, Vote> promises) {
       ByteBuffer highest = findHighestRecord(promises);
       Proposal accepted = findAcceptedProposal(promises);
       Proposal proposal;
@@ -228,13 +234,13 @@ public final class ResetProposer {
     }
 
     /** Passes on the votes if a quorum grants the SEAL frame; otherwise it ends the attempt. */
-    private void collectVotes(ByteSink body, Consumer<List<Vote>> onGranted) {
+    private void collectVotes(ByteSink body, Consumer<SortedMap<Integer, Vote>> onGranted) {
       int homeMask = coordinator.findWritableMask(homes);
       if (!homes.isQuorum(homeMask)) {
         finish(null);
         return;
       }
-      List<Vote> votes = new ArrayList<>();
+      SortedMap<Integer, Vote> votes = new TreeMap<>();
       var hasEnded = new AtomicBoolean();
       watchOmittedHomes(homeMask, hasEnded);
       coordinator.listKeys(
@@ -245,9 +251,10 @@ public final class ResetProposer {
           context.scheduler.getNanos() + ROUND_TIMEOUT_NANOS,
           new ListRound.ListListener() {
             @Override
-            public void onList(ByteBuffer reply) {
-              votes.add(Vote.decode(new ByteSource(reply)));
-              observeBallot(votes.getLast().seal());
+            public void onList(int homeIndex, ByteBuffer reply) {
+              Vote vote = Vote.decode(new ByteSource(reply));
+              votes.put(homeIndex, vote);
+              observeBallot(vote.seal());
             }
 
             @Override
@@ -255,10 +262,10 @@ public final class ResetProposer {
               if (hasEnded.getAndSet(true)) {
                 return;
               }
-              if (votes.stream().anyMatch(vote -> vote.seal() == null)) {
+              if (votes.values().stream().anyMatch(vote -> vote.seal() == null)) {
                 writeRecord(findHighestRecord(votes)); // The generation has already ended.
               } else if (result == Round.Result.COMPLETE
-                  && votes.stream().allMatch(Vote::isGranted)) {
+                  && votes.values().stream().allMatch(Vote::isGranted)) {
                 onGranted.accept(votes);
               } else {
                 finish(null);

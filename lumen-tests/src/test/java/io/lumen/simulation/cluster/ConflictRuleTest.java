@@ -5,11 +5,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lumen.client.RecordList;
 import io.lumen.protocol.FrameType;
+import io.lumen.protocol.KeyVersion;
 import io.lumen.protocol.Outcome;
 import io.lumen.protocol.Records;
 import io.lumen.protocol.Versions;
+import io.lumen.simulation.FrameRule;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -38,19 +41,40 @@ class ConflictRuleTest extends RawRecordFixture {
 
   @Test
   void readBeforeTheCopyReturnsTheValueOfTheOldHomes() {
-    SimulatedNode evicted = evictNodeWithRejectedValues(4);
-    new FrameHolds(cluster)
-        .drop(evicted, FrameType.FETCH_RECORDS, FrameType.FETCH_RECORDS.getKeyedType());
-    evicted.start();
-    waitUntilJoint();
-    runForSeconds(1);
-
-    // Every quorum now includes the new home.
-    getNode(1).kill();
+    beginRejoinWithoutCopy();
 
     RecordList expected = createRecords(keys, SEQUENCE, "saved");
     assertThat(listValues(readRecords(keys))).isEqualTo(listValues(expected));
     assertThat(getRing().isStable()).isFalse();
+    assertNodeHolds(getNode(2), expected);
+  }
+
+  @Test
+  void cancelledResetKeepsTheValueOfTheOldHomes() {
+    beginRejoinWithoutCopy();
+    keys = keys.subList(0, 1);
+    var holds = new FrameHolds(cluster);
+    List<FrameRule> rules =
+        holds.hold(cluster.getAddresses(), cluster.getAddresses(), FrameType.REPLICATE);
+    var version = new KeyVersion(0, SEQUENCE, false);
+    var reset = new CompletableFuture<CompletableFuture<Outcome>>();
+    client
+        .thread()
+        .execute(
+            () ->
+                reset.complete(client.router().getLifeCycle().resetKey(keys.getFirst(), version)));
+    cluster.waitUntil("a seal is sent", () -> rules.stream().anyMatch(FrameRule::hasMatched));
+    RecordList rejected = createRecords(keys, SEQUENCE + 1, "rejected");
+    Records.setRestoredReceiveTime(rejected.getBuffer(), 0, 1);
+    storeRecords(getNode(3), rejected);
+    RecordList expected = createRecords(keys, SEQUENCE + 1, "saved");
+    List.of(getNode(0), getNode(2)).forEach(node -> storeRecords(node, expected));
+
+    holds.release(rules);
+    runForSeconds(2);
+
+    RecordList stored = inspectRecord(getNode(2), keys.getFirst());
+    assertThat(Records.getGeneration(stored.getBuffer(), stored.getOffset(0))).isEqualTo(1);
     assertNodeHolds(getNode(2), expected);
   }
 
@@ -119,6 +143,18 @@ class ConflictRuleTest extends RawRecordFixture {
     runForSeconds(60);
 
     assertHomesHold(expected);
+  }
+
+  private void beginRejoinWithoutCopy() {
+    SimulatedNode evicted = evictNodeWithRejectedValues(4);
+    new FrameHolds(cluster)
+        .drop(evicted, FrameType.FETCH_RECORDS, FrameType.FETCH_RECORDS.getKeyedType());
+    evicted.start();
+    waitUntilJoint();
+    runForSeconds(1);
+
+    // Every quorum now includes the new home.
+    getNode(1).kill();
   }
 
   /** The node has the only copy of a timed-out write, with the earliest receive time. */
