@@ -14,7 +14,7 @@ can favour the second value. A value that timed out beats a later saved one of i
 if A is lost, and B holds x and C holds y, "x was saved on A and B" and "y was saved on A and C" look the same. The manual says so.
 Ring changes have [an exact fix](bug-conflict-applied-during-join.md).
 
-**Cost.** No format changes. A 0.2.0 node and a newer one may keep different values of a conflict until both are upgraded.
+**Cost.** No format changes. The order needs [feature level 3](bug-mixed-conflict-never-converges.md).
 
 **Tests.** `RepeatedSequenceTest.earlierValueWinsInRepairAndReadsAndAfterARestart`, which fails on the old code, and the model of
 `StoredLifeCycleTest`, with crashes and cleaning. The reviewer's script and its control each passed three times.

@@ -11,4 +11,5 @@ but the script still failed in 3 of 3 runs.
 **Test.** `EnvironmentIT.fullXfsVolumeTakesTheFileOfACleanStop`. The script was seen to fail without the fix. The tester's script
 and its control each exited 0 in 3 of 3 runs.
 
-**Remains.** If a rename has used the reserve and another program has taken that space too, the stop fails as before.
+**Remains.** If a rename has used the reserve and another program has taken that space too, the stop fails as before. A tester of upgrades (a model)
+saw that once on a volume that was already full under 0.2.0, which has no reserve. The node restarted with its disk ID.

@@ -1,5 +1,6 @@
 package io.lumen.status;
 
+import io.lumen.membership.NodeInfo;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -25,6 +26,9 @@ class MixedReleaseStopCheckTest {
 
   @Test
   void stopIsRefusedOnlyWhileTheRemainingHomesCannotReachEachOther() {
+    cluster.waitUntil(
+        "gossip shows all nodes as voting",
+        () -> seed.getContext().directory.getView().getNodes().stream().allMatch(NodeInfo::voting));
     assertThat(checkStop(seed)).isTrue();
 
     breakLink(firstHome, secondHome);
