@@ -454,3 +454,10 @@ It has not seen the responses, nor the two changes above.
 |---|---|
 | `ResetSealTest.writeAfterAnAcceptedResetSurvives` | After the power cut it waits until both homes vote, instead of 10 s. They now [wait 15 s](bug-rollback-votes-past-paused-witness.md) for the dead third, so its write failed before it met a seal, and `SEAL_IN_MEMORY_ONLY` went undetected. |
 | `ClusterTestBase` | It closes the remaining resources after one has failed. A FUSE process that was left running had blocked Maven. |
+
+## A conflict during a join
+
+| Test | Change |
+|---|---|
+| `RepeatedSequenceTest.conflictDuringAJoinNeverReplacesTheSavedValue` | It has two more cases, without a restart of the joiners. |
+| `MutationTest.scriptDetectsConflictThatReachesANewHome` | It runs one of those. A restarted joiner now [adopts an old home's values](bug-rejoin-replaces-saved-value.md), which undid the mutation's effect. |

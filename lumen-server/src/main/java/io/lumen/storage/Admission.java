@@ -1,8 +1,8 @@
 package io.lumen.storage;
 
 import io.lumen.protocol.ByteSink;
-import io.lumen.protocol.Limits;
 import io.lumen.protocol.ConflictRule;
+import io.lumen.protocol.Limits;
 import io.lumen.protocol.RecordBatch;
 import io.lumen.protocol.Records;
 import java.util.BitSet;

@@ -1,10 +1,10 @@
 package io.lumen.status;
 
-import io.lumen.membership.NodeInfo;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lumen.membership.ClusterTotals;
+import io.lumen.membership.NodeInfo;
 import io.lumen.membership.NodeReport;
 import io.lumen.membership.Survey;
 import io.lumen.simulation.cluster.ClusterSettings;

@@ -61,7 +61,7 @@ class MutationTest {
   @Test
   void scriptDetectsConflictThatReachesANewHome() {
     ThrowingCallable execution =
-        () -> new RepeatedSequenceTest().conflictDuringAJoinNeverReplacesTheSavedValue(1);
+        () -> new RepeatedSequenceTest().conflictDuringAJoinNeverReplacesTheSavedValue(1, false);
 
     Throwable failure =
         Mutation.CONFLICTS_REACH_NEW_HOMES.applyDuring(() -> catchThrowable(execution));

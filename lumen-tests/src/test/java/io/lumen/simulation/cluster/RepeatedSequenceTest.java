@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A sequence is written again while a home lacks its first value. */
@@ -26,8 +27,8 @@ class RepeatedSequenceTest extends RawRecordFixture {
 
   /** The second write restores an earlier receive time, as a home with a slow clock would stamp. */
   @ParameterizedTest
-  @ValueSource(ints = {1, 3})
-  void conflictDuringAJoinNeverReplacesTheSavedValue(int joinerCount) {
+  @CsvSource({"1, true", "3, true", "1, false", "3, false"})
+  void conflictDuringAJoinNeverReplacesTheSavedValue(int joinerCount, boolean restartsJoiners) {
     startCluster(3);
     saveRecords(createRecords(keys, SEQUENCE, "first"));
     List<FrameRule> rules = beginJoinWithoutCopy(joinerCount);
@@ -38,7 +39,7 @@ class RepeatedSequenceTest extends RawRecordFixture {
 
     assertThat(writeRecords(conflicts)).containsOnly(Outcome.CONFLICT);
 
-    finishJoin(rules);
+    finishJoin(rules, restartsJoiners);
     assertHomesHold(createRecords(keys, SEQUENCE, "first"));
   }
 
@@ -55,7 +56,7 @@ class RepeatedSequenceTest extends RawRecordFixture {
     assertThat(outcomes.subList(KEY_COUNT / 2, KEY_COUNT)).containsOnly(Outcome.SAVED);
     runForSeconds(1);
     assertHomesHold(createRecords(keys.subList(KEY_COUNT / 2, KEY_COUNT), SEQUENCE, "second"));
-    finishJoin(rules);
+    finishJoin(rules, true);
     assertHomesHold(createRecords(storedKeys, SEQUENCE, "first"));
   }
 
@@ -69,7 +70,7 @@ class RepeatedSequenceTest extends RawRecordFixture {
 
     saveRecords(createRecords(keys, SEQUENCE, "first"));
 
-    finishJoin(rules);
+    finishJoin(rules, true);
     restartAllNodes();
     assertThat(listReceiveTimes()).hasSize(3 * KEY_COUNT).allMatch(time -> time <= savedSeconds);
   }
@@ -147,13 +148,15 @@ class RepeatedSequenceTest extends RawRecordFixture {
     return rules;
   }
 
-  /** The restart of the joiners ends the fetches whose frames were dropped. */
-  private void finishJoin(List<FrameRule> rules) {
+  /** A restart of the joiners, or else a timeout, ends the fetches whose frames were dropped. */
+  private void finishJoin(List<FrameRule> rules, boolean restartsJoiners) {
     runForSeconds(1);
     new FrameHolds(cluster).release(rules);
-    for (SimulatedNode joiner : cluster.getNodes().subList(3, cluster.getNodes().size())) {
-      joiner.kill();
-      joiner.start();
+    if (restartsJoiners) {
+      for (SimulatedNode joiner : cluster.getNodes().subList(3, cluster.getNodes().size())) {
+        joiner.kill();
+        joiner.start();
+      }
     }
     cluster.waitUntilStable();
     runForSeconds(60);
