@@ -15,4 +15,4 @@ ID. It failed before the change, and passes now.
 
 **Remains.** **The bug is narrowed, not closed.** The resumed process has passed its start-up check, so it votes until the first
 handshake from a co-replica, and the evidence ends once it has made as many commits as it lost. Closing that needs a lease on
-every vote, or a signal from the hypervisor. The simulator cannot resume a process's memory, so no test shows the window.
+every vote, or a signal from the hypervisor. `OpenBugsTest.memorySnapshotVotesWithOldRecords` shows a stale read in that window.

@@ -14,6 +14,7 @@ to all of the node's, up to the memory limit, and the minimum rate moves that am
 **Cost.** A home that has missed much takes more from live traffic: at most its memory limit in 8 minutes.
 
 **Limit**, by arithmetic. A step has at most an eighth of the commit buffer, and waits for a commit under live traffic. In the small profile that is 128 KiB in 50 ms, or 1.5 GB in 10 minutes.
+That is a known issue, [since measured](expected-failures.md#in-the-simulator): `OpenBugsTest.smallProfileRepairExceedsTenMinutes`.
 
 **Test.** `RepairRateTest`, with fsyncs of 1 ms and of 100 ms. Both cases fail without the fix.
 

@@ -1,0 +1,500 @@
+package io.lumen.simulation.cluster;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.MINUTES;
+import static java.util.concurrent.TimeUnit.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.lumen.client.RecordList;
+import io.lumen.network.Address;
+import io.lumen.network.Link;
+import io.lumen.protocol.ByteSink;
+import io.lumen.protocol.Fence;
+import io.lumen.protocol.Frame;
+import io.lumen.protocol.FrameType;
+import io.lumen.protocol.Outcome;
+import io.lumen.protocol.Records;
+import io.lumen.simulation.FrameRule;
+import io.lumen.simulation.NetworkConditions;
+import io.lumen.simulation.SimulatedDisk;
+import io.lumen.simulation.load.LoadKeys;
+import io.lumen.simulation.load.LoadScenario;
+import io.lumen.simulation.load.LoadStream;
+import io.lumen.simulation.load.Resource;
+import io.lumen.storage.StorageConfig;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/**
+ * The expected-to-fail tests of the README's known issues that the simulator can show. Each passes
+ * while its bug exists. docs/testing.md describes the convention.
+ */
+class OpenBugsTest extends RawRecordFixture {
+  private static final int MAX_SEED = 10;
+  private static final byte[] KEY = createKey(0);
+  private static final byte[] DELETED_VALUE = "a reading that must be erased".getBytes(UTF_8);
+
+  private long seed;
+
+  /** One execution on a new cluster with the current {@code seed}. */
+  private interface Scenario {
+    /** Returns whether the bug shows. With {@code isControl}, the trigger is omitted. */
+    boolean reproduceBug(boolean isControl);
+  }
+
+  /** A 0.2.0 client replicates a marker without a seal. In the control, all homes receive it. */
+  @Test
+  void unsealedResetErasesLaterWrite() {
+    assertBugShows(
+        isControl -> {
+          startClusterAtFeatureLevelTwo();
+          saveRecords(createRecord(100, 1));
+          cluster.getNodes().subList(0, isControl ? 3 : 1).forEach(this::replicateResetMarker);
+          getNode(0).kill();
+          client = getNode(1).getGateway();
+          saveRecords(createRecord(105, 1));
+
+          getNode(0).start();
+          runForSeconds(120);
+          client = getNode(0).getGateway();
+          return readsSequenceBelow(105);
+        });
+  }
+
+  /**
+   * A paused process stands for the snapshot, and a second process with its disk for the execution
+   * that the restore discards. The control restores only the disk.
+   */
+  @Test
+  void memorySnapshotVotesWithOldRecords() {
+    assertBugShows(
+        isControl -> {
+          startSeededCluster(3);
+          SimulatedNode restoredNode = getNode(0);
+          SimulatedNode witness = getNode(1);
+          saveRecords(createRecord(1, 1));
+          runForSeconds(1);
+          restoredNode.getProcess().pause();
+          isolateNodes(List.of(restoredNode, getNode(2)));
+          SimulatedNode discardedNode = startSecondProcess(restoredNode);
+          client = witness.getGateway();
+          saveRecords(createRecord(2, 1));
+          discardedNode.retire();
+
+          witness.getProcess().pause();
+          witness.getProcess().resetConnections();
+          cluster.getNetwork().heal();
+          cluster.getSimulation().schedule(SECONDS.toNanos(1), witness.getProcess()::resume);
+          if (isControl) {
+            restoredNode.kill();
+            restoredNode.start();
+          } else {
+            restoredNode.getProcess().resume();
+          }
+          client = restoredNode.getGateway();
+          return readsSequenceBelow(2);
+        });
+  }
+
+  /** In the control, the two machines reach the recovered cluster. */
+  @Test
+  void isolatedMachinesServeOldRing() {
+    assertBugShows(
+        isControl -> {
+          startSeededCluster(6);
+          saveRecords(createRecord(1, 1));
+          List<SimulatedNode> lostHomes = listHomes(KEY).subList(0, 2);
+          lostHomes.forEach(SimulatedNode::powerOff);
+          runForSeconds(40);
+          cluster.getOperator().recover();
+          assertWithinSeconds(60, cluster.getOperator()::isIdle);
+          runForSeconds(3);
+          client = cluster.getRunningNodes().getFirst().getGateway();
+          saveRecords(createRecord(2, 1));
+
+          if (!isControl) {
+            isolateNodes(lostHomes);
+          }
+          lostHomes.forEach(SimulatedNode::start);
+          runForSeconds(30);
+          client = lostHomes.getFirst().getGateway();
+          return lostHomes.getFirst().isRunning() && readsSequenceBelow(2);
+        });
+  }
+
+  /** The control blocks both directions. */
+  @Test
+  void restartBesideOneWayPartitionBlocksWrites() {
+    assertBugShows(
+        isControl -> {
+          startSeededCluster(3);
+          List<Address> blockedAddresses = List.of(getNode(2).getAddress());
+          cluster.getNetwork().partitionOneWay(cluster.getAddresses(), blockedAddresses);
+          if (isControl) {
+            cluster.getNetwork().partitionOneWay(blockedAddresses, cluster.getAddresses());
+          }
+          runForSeconds(12);
+          saveRecords(createRecord(1, 1));
+
+          getNode(0).kill();
+          getNode(0).start();
+          runForSeconds(70);
+          return !writeRecords(createRecord(2, 1)).contains(Outcome.SAVED);
+        });
+  }
+
+  /** A co-replica stops after the delete. In the control, it keeps running. */
+  @Test
+  void waitingReplacementKeepsDeletedValue() {
+    assertBugShows(
+        isControl -> {
+          startSeededCluster(3);
+          saveRecords(new RecordList().add(KEY, 1, DELETED_VALUE));
+          runForSeconds(1);
+          SimulatedNode replacement = getNode(0);
+          SimulatedDisk.Snapshot snapshot = replacement.getDisk().takeSnapshot();
+          cluster.getDurability().loseDisk(replacement, disk -> disk.restoreAsCopy(snapshot));
+          replacement.restartWithMemoryLimit(1);
+          saveRecords(new RecordList().addDeletion(KEY, 1));
+
+          if (!isControl) {
+            getNode(1).powerOff();
+          }
+          return keepsDeletedValue(replacement);
+        });
+  }
+
+  /** In the control, the home has memory for the larger reading. */
+  @Test
+  void fullHomeKeepsDeletedValue() {
+    assertBugShows(
+        isControl -> {
+          startSeededCluster(3);
+          saveRecords(new RecordList().add(KEY, 1, DELETED_VALUE));
+          runForSeconds(1);
+          SimulatedNode home = getNode(0);
+          home.restartWithMemoryLimit(isControl ? StorageConfig.TINY.memoryLimitBytes() : 1);
+          cluster.waitUntilStable();
+          isolateNodes(List.of(home));
+          runForSeconds(10);
+          saveRecords(new RecordList().addDeletion(KEY, 1));
+          saveRecords(createRecord(2, 16_000));
+
+          home.getProcess().resetConnections();
+          cluster.getNetwork().heal();
+          return keepsDeletedValue(home);
+        });
+  }
+
+  /**
+   * The commit buffer and 2 GB of missed records are both divided by {@code scaleDivisor}. The
+   * control has the default profile's commit buffer.
+   */
+  @Test
+  void smallProfileRepairExceedsTenMinutes() {
+    int scaleDivisor = 128;
+    int valueBytes = 960;
+    int recordCount = 2_048_000 / scaleDivisor;
+    assertBugShows(
+        isControl -> {
+          startCluster(seed, 3, ClusterSettings.FOR_LOAD);
+          SimulatedNode home = getNode(2);
+          StorageConfig profile = isControl ? StorageConfig.DEFAULT : StorageConfig.SMALL;
+          int bufferBytes = profile.commitBufferBytes() / scaleDivisor;
+          home.kill();
+          home.setStorageConfig(cluster.getSettings().storage().withCommitBufferBytes(bufferBytes));
+          home.start();
+          cluster.waitUntilStable();
+          isolateNodes(List.of(home));
+          runForSeconds(10);
+          client = getNode(0).getGateway();
+          for (int startIndex = 0; startIndex < recordCount; startIndex += 1000) {
+            var records = new RecordList();
+            IntStream.range(startIndex, startIndex + 1000)
+                .forEach(index -> records.add(createKey(index), 1, new byte[valueBytes]));
+            saveRecords(records);
+          }
+
+          // The simulator has only the default commit interval, so the fsync takes the small one's.
+          home.getDisk().setFsyncLatency(MILLISECONDS.toNanos(49), MILLISECONDS.toNanos(50));
+          home.getProcess().resetConnections();
+          cluster.getNetwork().heal();
+          client = home.getGateway();
+          long deadlineNanos = cluster.getSimulation().getNanos() + MINUTES.toNanos(10);
+          while (home.getNode().getStore().getRecordCount() < recordCount) {
+            if (cluster.getSimulation().getNanos() > deadlineNanos) {
+              return true;
+            }
+            callRouter(() -> client.router().readEach(new RecordList().addKey(KEY)));
+            runForMillis(200);
+          }
+          return false;
+        });
+  }
+
+  /** Two homes are CPU-limited. Eight nodes send the load, and in the control one. */
+  @Test
+  void manySendersReduceGoodputOfSlowHome() {
+    double capacity = 2000;
+    assertBugShows(
+        isControl -> {
+          var load = new LoadScenario(seed, 12, 100);
+          List<SimulatedNode> nodes = load.getNodes();
+          List<Gateway> gateways =
+              nodes.stream()
+                  .skip(3)
+                  .limit(isControl ? 1 : 8)
+                  .map(SimulatedNode::getGateway)
+                  .toList();
+          var keys = new LoadKeys(1000, load.selectPartitions(nodes.getFirst()));
+          LoadStream stream = load.addStream("Writers", gateways, keys);
+          stream.setWriteRate(4 * capacity);
+          stream.setReadRate(0.08 * capacity);
+          load.runUntilSecond(1);
+          nodes.subList(0, 2).forEach(home -> load.limitCapacity(home, Resource.CPU, capacity));
+          load.runUntilSecond(12);
+          return stream.getStatistics(4, 12).getGoodput() < 0.4 * capacity;
+        });
+  }
+
+  /**
+   * A producer sends 120 MB/s to a slow replica set, and in the control 12 MB/s. It blocks while
+   * the router has no memory left, as with the Java client.
+   */
+  @Test
+  void slowReplicaSetBlocksProducer() {
+    assertBugShows(
+        isControl -> {
+          startCluster(seed, 6, ClusterSettings.FOR_LOAD);
+          List<SimulatedNode> slowHomes = listHomes(KEY);
+          byte[] healthyKey =
+              IntStream.range(1, 1000)
+                  .mapToObj(OpenBugsTest::createKey)
+                  .filter(key -> listHomes(key).stream().noneMatch(slowHomes::contains))
+                  .findFirst()
+                  .orElseThrow();
+          slowHomes.forEach(home -> home.setDiskBandwidth(1 << 20));
+          long startNanos = cluster.getSimulation().getNanos();
+          for (int sequence = 1; sequence <= 600; sequence++) {
+            for (int index = 0; index < (isControl ? 1 : 10); index++) {
+              RecordList records = createRecord(10L * sequence + index, 60_000);
+              cluster
+                  .getSimulation()
+                  .runUntil(
+                      () -> client.router().hasRoom(true, records.getByteCount()),
+                      SECONDS.toNanos(5));
+              var _ = startWrite(records);
+            }
+            var _ = startWrite(new RecordList().add(healthyKey, sequence, new byte[1]));
+            long dueNanos = startNanos + MILLISECONDS.toNanos(5L * sequence);
+            long delayNanos = cluster.getSimulation().getNanos() - dueNanos;
+            if (delayNanos > SECONDS.toNanos(1)) {
+              return true;
+            }
+            cluster.getSimulation().runFor(Math.max(1, -delayNanos));
+          }
+          return false;
+        });
+  }
+
+  /**
+   * A member and a joiner are killed as the joint epoch is chosen, and in the control 3 s later.
+   */
+  @Test
+  void crashesAtStartOfJoinFailWrites() {
+    assertBugShows(
+        isControl -> {
+          startSeededCluster(3);
+          List<byte[]> keys = IntStream.range(0, 40).mapToObj(OpenBugsTest::createKey).toList();
+          saveRecords(createRecords(keys, 1, "value"));
+          var holds = new FrameHolds(cluster);
+          List<FrameRule> paxosRules =
+              holds.hold(cluster.getAddresses(), cluster.getAddresses(), FrameType.PREPARE);
+          List<SimulatedNode> joiners =
+              getRing().getRacks().stream().map(cluster::addNode).toList();
+          joiners.forEach(this::stallCopies);
+          joiners.forEach(SimulatedNode::start);
+          runForSeconds(3);
+          holds.release(paxosRules);
+          waitUntilJoint();
+          assertThat(getRing().getMembers()).hasSize(6);
+
+          runForSeconds(isControl ? 3 : 0);
+          getNode(0).kill();
+          joiners.getLast().kill();
+          boolean hasFailed = false;
+          for (int sequence = 2; sequence < 40; sequence++) {
+            List<Outcome> outcomes = writeRecords(createRecords(keys, sequence, "value"));
+            hasFailed |= !outcomes.stream().allMatch(Outcome::isAcknowledged);
+            runForMillis(50);
+          }
+          return hasFailed;
+        });
+  }
+
+  /** The one-way delay is 400 ms, and in the control 150 ms. */
+  @Test
+  void highLatencyFailsForwardedWrites() {
+    assertBugShows(
+        isControl -> {
+          startSeededCluster(3);
+          long delayNanos = MILLISECONDS.toNanos(isControl ? 150 : 400);
+          client = cluster.addForwardingClient();
+          cluster
+              .getNetwork()
+              .setConditions(NetworkConditions.HEALTHY.withDelay(delayNanos, delayNanos));
+          List<CompletableFuture<Outcome[]>> writes = new ArrayList<>();
+          for (int sequence = 1; sequence <= 4500; sequence++) {
+            writes.add(startWrite(createRecord(sequence, 8)));
+            runForMillis(2);
+          }
+          return !writes.stream().allMatch(write -> cluster.join(write)[0].isAcknowledged());
+        });
+  }
+
+  /** The open connections deliver nothing, but new ones work. The control also resets them. */
+  @Test
+  void deadProxyConnectionsFailWrites() {
+    assertBugShows(
+        isControl -> {
+          startSeededCluster(3);
+          saveRecords(createRecord(1, 1));
+          cluster.getNodes().forEach(this::stallOpenConnection);
+          CompletableFuture<Outcome[]> firstWrite = startWrite(createRecord(2, 1));
+          runForSeconds(2);
+          if (isControl) {
+            client.thread().getProcess().resetConnections();
+          }
+          return !cluster.join(firstWrite)[0].isAcknowledged();
+        });
+  }
+
+  /** Requires a seed that shows the bug with the trigger, and not without it. */
+  private void assertBugShows(Scenario scenario) {
+    List<Long> failedControlSeeds = new ArrayList<>();
+    for (seed = 1; seed <= MAX_SEED; seed++) {
+      if (scenario.reproduceBug(false)) {
+        if (!scenario.reproduceBug(true)) {
+          return;
+        }
+        failedControlSeeds.add(seed);
+      }
+    }
+    assertThat(failedControlSeeds).as("seeds that show the bug without its trigger").isEmpty();
+    throw new AssertionError(
+        """
+        The bug no longer shows with seeds 1 to %d. If it is fixed, turn this case into a \
+        regression test, and remove its entry from "Known issues" in README.md. Otherwise adapt \
+        the trigger.\
+        """
+            .formatted(MAX_SEED));
+  }
+
+  private void startSeededCluster(int nodeCount) {
+    startCluster(seed, nodeCount, ClusterSettings.DEFAULT);
+  }
+
+  private void startClusterAtFeatureLevelTwo() {
+    try (var _ =
+        new MethodStub("io.lumen.topology.OperatorHandlers", "findCommonFeatureLevel", 2)) {
+      startSeededCluster(3);
+      getNode(2).kill();
+      getNode(2).setSupportedFeatureLevel(2);
+      getNode(2).start();
+      runForSeconds(5);
+    }
+    assertThat(getRing().getFeatureLevel()).isEqualTo(2);
+  }
+
+  private void replicateResetMarker(SimulatedNode home) {
+    RecordList marker = new RecordList().addTombstone(KEY, 1, Records.ABSENT);
+    ByteBuffer body = new ByteSink().put(marker.getBuffer(), 0, marker.getByteCount()).toBuffer();
+    Fence fence = getRing().getReplicaSets().getFirst().fence();
+    Link link = createClientLink();
+    client.thread().execute(() -> link.connect(home.getAddress()));
+    assertWithinSeconds(1, link::isEstablished);
+    client.thread().execute(() -> link.send(FrameType.REPLICATE, fence, body, (_, _) -> {}));
+    runForMillis(20);
+  }
+
+  /** Starts a process with the present disk of {@code node}, and returns once it votes. */
+  private SimulatedNode startSecondProcess(SimulatedNode node) {
+    // The checkers assume one process for each name.
+    cluster.getListeners().clear();
+    var copy =
+        new SimulatedNode(cluster, node.getName(), node.getRack(), cluster.createAddress("copy"));
+    copy.getDisk().restore(node.getDisk().takeSnapshot());
+    cluster
+        .getNetwork()
+        .partition(List.of(copy.getAddress()), List.of(node.getAddress(), getNode(2).getAddress()));
+    copy.start();
+    runForMillis(500);
+    // The process stands for one that never restarted, so it has passed its start-up check.
+    copy.getGateway()
+        .thread()
+        .execute(
+            () -> {
+              copy.getNode().getVotingState().setVerified(true);
+              copy.getContext()
+                  .currentRing
+                  .getOwnSets()
+                  .forEach(copy.getNode().getVotingState()::markCaughtUp);
+            });
+    runForMillis(1000);
+    return copy;
+  }
+
+  private void isolateNodes(List<SimulatedNode> nodes) {
+    List<Address> addresses = nodes.stream().map(SimulatedNode::getAddress).toList();
+    List<Address> otherAddresses = new ArrayList<>(cluster.getAddresses());
+    otherAddresses.removeAll(addresses);
+    cluster.getNetwork().partition(addresses, otherAddresses);
+  }
+
+  /** Holds the client's next frame to {@code node}, and so all later frames of that connection. */
+  private void stallOpenConnection(SimulatedNode node) {
+    var heldFrame = new AtomicReference<Frame>();
+    Predicate<Frame> filter =
+        frame -> {
+          heldFrame.compareAndSet(null, frame.copy());
+          return frame.type() != FrameType.HELLO && frame.equals(heldFrame.get());
+        };
+    cluster
+        .getNetwork()
+        .addRule(FrameRule.holdFrames(client.getAddress(), node.getAddress(), filter));
+  }
+
+  private boolean readsSequenceBelow(long minSequence) {
+    var result = callRouter(() -> client.router().readEach(new RecordList().addKey(KEY)));
+    return result.failures().isEmpty() && result.records().getSequence(0) < minSequence;
+  }
+
+  private boolean keepsDeletedValue(SimulatedNode node) {
+    runForSeconds(620);
+    return node.getDisk().containsBytes(DELETED_VALUE);
+  }
+
+  private CompletableFuture<Outcome[]> startWrite(RecordList records) {
+    return CompletableFuture.completedFuture(records)
+        .thenComposeAsync(client.router()::write, client.thread()::execute);
+  }
+
+  private void runForMillis(long millis) {
+    cluster.getSimulation().runFor(MILLISECONDS.toNanos(millis));
+  }
+
+  private static RecordList createRecord(long sequence, int valueBytes) {
+    return new RecordList().add(KEY, sequence, new byte[valueBytes]);
+  }
+
+  private static byte[] createKey(int index) {
+    return (Meters.UNTRACKED_KEY_PREFIX + index).getBytes(UTF_8);
+  }
+}
