@@ -46,7 +46,35 @@ requests failed without the trigger at a load average above 100. The results of 
 
 `pause()` waits until the process has stopped. Before that, an import once completed at a load average above 100 although all its nodes had been sent SIGSTOP.
 
+## In the simulator
+
+The other known issues had been read from the code, or seen only once. `OpenBugsTest` reproduces them. Earlier failing seeds passed again as soon as a commit
+changed the order of events, so each case applies its trigger directly, and accepts the first of ten seeds that shows the bug while its control does not.
+The class took 13 s on three shared cores.
+
+| Case | Such seeds, of 10 | What it models or measured |
+|---|---|---|
+| `unsealedResetErasesLaterWrite` | 10 | The test sends the frame of a 0.2.0 client to one home, at feature level 2. |
+| `memorySnapshotVotesWithOldRecords` | 10 | A paused process is the snapshot. A second one with its disk, marked as verified, acknowledges the write. The witness then pauses for 1 s. |
+| `isolatedMachinesServeOldRing` | 10 | |
+| `restartBesideOneWayPartitionBlocksWrites` | 10 | |
+| `waitingReplacementKeepsDeletedValue` | 10 | |
+| `fullHomeKeepsDeletedValue` | 10 | It needs a partition. A home that was stopped instead erased the value. |
+| `smallProfileRepairExceedsTenMinutes` | 10 | At 1/128 of the size, with fsyncs of 50 ms. Scaled up, 1.46 GB arrived in 10 minutes. |
+| `manySendersReduceGoodputOfSlowHome` | 8 | Two slow homes delivered 19 to 41% of their nominal capacity to eight senders, and 38 to 73% to one, in 16 seeds. The threshold is the 40% of the goodput invariant. The 13% of seed 1155 did not recur. |
+| `slowReplicaSetBlocksProducer` | 10 | The simulator has no blocking client, so the producer waits for `Router.hasRoom`. |
+| `crashesAtStartOfJoinFailWrites` | 8 | Kills 1 ms later failed nothing. |
+| `highLatencyFailsForwardedWrites` | 10 | 235 of 4,500 writes failed in each of two seeds. |
+| `deadProxyConnectionsFailWrites` | 10 | All three connections of a client stall. |
+
+## An inherent limit
+
+Records that the Kafka sink leaves in their topic are lost when its retention ends. Lumen never acknowledged them, and the broker deletes them, as for any consumer.
+That is no bug, so it moved from the known issues to [the sink's page](../docs/kafka.md).
+
 ## Not covered
 
-The known issues without a name in brackets have no test: they were read from the code, or seen only in the simulator, on many machines or with
-a virtual machine's snapshot.
+| Part of a known issue | Why it has no test |
+|---|---|
+| A `recover` that a 0.2.0 node ends lets an evicted disk return | The cause is in the code of 0.2.0, which the simulator cannot run. Not attempted. |
+| Rare bursts of errors with no known cause | They were seen on many machines or on a busy host, and no trigger is known. Not attempted. |
