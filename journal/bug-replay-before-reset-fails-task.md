@@ -10,3 +10,5 @@ records from after the reset is still one.
 
 **Test.** `WriteTimestampTest.equalSequenceIsAConflictOnlyIfTheRecordFollowsTheReset`. The runs of that entry had this case, with a dead letter topic:
 it received a `CONFLICT` on 320f73b, and none in 3 of 3 runs with the fix.
+
+An independent connectors tester (a model) found it too, with a killed worker and no dead letter topic. Its script `replay-after-reset-fails-task` passed one run on 7e6fdf7, and another, with one of the control, after [the fixes of imports](bug-import-drops-higher-row.md).

@@ -9,7 +9,7 @@ new meter's 1, and blocks it.
 |---|---|
 | The queue, retries and hedges of the Java client, or of a node's router for RESP and HTTP | Fixed here. `Restamper` ends a write as `TIMEOUT` if the reset time is between 0.5 s after the call began and now. |
 | An import's retry of a plain row | Fixed here. The retry has the time of its first attempt as its timestamp, and is superseded by a later reset. |
-| An export, also of 0.1.0 | Its rows never enter a later generation. |
+| An export, also of 0.1.0 | Its rows enter no generation that began after them. |
 | A Kafka replay | [Fixed](bug-sink-drops-newer-reading-of-reset-key.md) by its timestamp. |
 | A RESP or HTTP delete | [Fixed](bug-resent-delete-blocks-new-meter.md): it names its generation. |
 | A paused node's socket | See [its entry](bug-paused-write-undoes-reset.md). |

@@ -30,3 +30,6 @@ old code. The log line has no test.
 
 **Results.** The tester's script was lost. A new one on Kafka 4.3.1 has both cases, a deleted key, and a rewind. It showed both bugs on 320f73b in one run.
 With the fix it passed 3 of 3 runs, as did its control. The script of [the crash replay](bug-crash-replay-undoes-reset.md) passed once, and so did seeds 1 to 500.
+
+An independent connectors tester (a model) found it too, with a delete, and with batches that an outage reordered. Its scripts `delete-drops-later-reading` and
+`reset-key-loses-highest-sequence` each passed one run on 7e6fdf7, and another, with one of the control, after [the fixes of imports](bug-import-drops-higher-row.md).

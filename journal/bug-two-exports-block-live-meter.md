@@ -10,7 +10,7 @@ A row from before the reset is then superseded, and one with the same reset time
 so the order within a file does not matter. A row of 0.2.0 has no reset time, so its receive time stands in.
 
 **Cost.** One of the key's 31 generations, and one more pass over a file that has reset keys. With a row of 0.2.0, the sink reports a higher
-sequence that was produced before that row was received, instead of storing it.
+sequence that was produced before that row was received, instead of storing it. [An identifier](bug-import-drops-higher-row.md) has since replaced that receive time.
 
 **Remains.** If the older export is imported first and by itself, nothing in it or in the cluster shows the reset, and its higher sequence wins. The newer export then
 unblocks the meter, with its own reading. Refusing every row that is older than a stored lower sequence was rejected: it would lose higher sequences to readings that a

@@ -442,6 +442,7 @@ It has not seen the responses, nor the two changes above.
 | `WriteTimestampTest` | Stricter: its records are 1 ms before the reset instead of 5 s. |
 | `LifeCycleIT`, the command line | It asserted that `lumen reset` waits for the next second. It now asserts the purpose of that wait: a record from just before the command is superseded. |
 | `LifeCycleTest.restoreDoesNotRepeatAResetOverALaterReading` | It asserted generation 0 at the end, which is [a bug](bug-two-exports-block-live-meter.md). It asserts the sequence instead; all outcomes are unchanged. |
+| `LifeCycleTest.restoreRecordsTheResetsThatPrecedeALiveReading` | Its rows of 0.2.0 have very early reset times instead of none, [as the import now passes them](bug-import-drops-higher-row.md). The assertions are unchanged. |
 | `LifeCycleMutationTest` | `UNSEALED_RESET` selected [deleted code](bug-unsealed-reset-during-upgrade.md). Its execution now detects `RESET_OF_NEWER_VERSION`. |
 | `OrderChecker`, `HistoryCheckerTest` | Stricter: a key with two values [must be listed](bug-silent-list-omits-keys.md), so two histories are now violations. |
 | The independent check's `delete_key` | It sends the generation over RESP and HTTP. Not run. |

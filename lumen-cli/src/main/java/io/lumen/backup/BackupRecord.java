@@ -13,7 +13,7 @@ import java.util.HexFormat;
  * @param receiveTime in Unix seconds, or {@link #NO_RECEIVE_TIME}
  * @param clusterId the cluster that counted {@code generation}; 0 for generation 0
  * @param resetMillis the Unix milliseconds of the key's latest reset, or 0 if unknown
- * @param isExported whether it is a row of an export, which never enters a later generation
+ * @param isExported whether it is a row of an export, which does not count as a new write
  */
 public record BackupRecord(
     Reading reading,
@@ -29,6 +29,8 @@ public record BackupRecord(
   static final String DELETED_LABEL = "deleted";
 
   static final String RESET_LABEL = "reset";
+
+  private static final long CLUSTER_HASH_RANGE = 1 << 20;
 
   static BackupRecord fromVersion(RecordList versions, int index, long clusterId) {
     ByteBuffer buffer = versions.getBuffer();
@@ -68,6 +70,17 @@ public record BackupRecord(
   String formatGeneration() {
     String suffix = resetMillis == 0 ? "" : ":" + resetMillis;
     return generation == 0 ? "" : generation + ":" + HexFormat.of().toHexDigits(clusterId) + suffix;
+  }
+
+  /**
+   * Returns the reset time by which an import recognizes the row's reset. Release 0.2.0 stored
+   * none, so a time on 1970-01-01, which precedes every reading, identifies its generation and
+   * cluster.
+   */
+  long resolveResetMillis() {
+    return resetMillis != 0
+        ? resetMillis
+        : generation * CLUSTER_HASH_RANGE + Math.floorMod(clusterId, CLUSTER_HASH_RANGE);
   }
 
   /** Adds the version to write, in {@code targetGeneration}. */

@@ -20,8 +20,8 @@ import java.util.concurrent.ThreadLocalRandom;
 /**
  * Writes the rows of an import to a cluster. Thread-safe.
  *
- * <p>Invariant: an exported row is never restamped, so no backup revives a reading that was reset.
- * It keeps its generation only with the admin role; otherwise that is 0.
+ * <p>Invariant: an exported row enters no generation that began after it, so no backup revives a
+ * reading that was reset. It keeps its generation only with the admin role; otherwise that is 0.
  */
 public final class ClusterWriter {
   private final LumenClient client;
@@ -81,7 +81,7 @@ public final class ClusterWriter {
     long[] resetTimes =
         records.stream()
             .filter(BackupRecord::isExported)
-            .mapToLong(record -> chooseGeneration(record) == 0 ? 0 : record.resetMillis())
+            .mapToLong(record -> chooseGeneration(record) == 0 ? 0 : record.resolveResetMillis())
             .toArray();
     Iterator<Outcome> exportedOutcomes =
         restoreVersions(exported.copyWithResetTimes(index -> resetTimes[index])).iterator();

@@ -9,6 +9,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.TreeSet;
+import java.util.concurrent.Semaphore;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -41,6 +42,10 @@ public final class Importer {
   private final Predicate<BackupRecord> isApplicable;
   private final Duration retryTimeout;
   private final KeyLocks keyLocks = new KeyLocks();
+
+  /** One for each row in flight that may need a reset, of which the client runs few at once. */
+  private final Semaphore resetPermits = new Semaphore(MAX_BATCH_RECORDS);
+
   private final TreeSet<Long> firstConflictLines = new TreeSet<>();
   private final long[] countsByOutcome = new long[Outcome.values().length];
   private List<Entry> batch = new ArrayList<>();
@@ -132,9 +137,21 @@ public final class Importer {
         entries.stream().map(entry -> ByteBuffer.wrap(entry.record().reading().key())).toList();
     keyLocks.lockKeys(keys);
     try {
-      writeBatch(entries);
+      writeWithResetPermits(entries);
     } finally {
       keyLocks.unlockKeys(keys);
+    }
+  }
+
+  /** The wait for the resets of other batches does not count toward {@code retryTimeout}. */
+  private void writeWithResetPermits(List<Entry> entries) throws InterruptedException {
+    int permitCount =
+        (int) entries.stream().filter(entry -> entry.record().generation() > 0).count();
+    resetPermits.acquire(permitCount);
+    try {
+      writeBatch(entries);
+    } finally {
+      resetPermits.release(permitCount);
     }
   }
 

@@ -74,6 +74,33 @@ class ImporterTest {
     assertThat(maxWriterCount).hasValue(1);
   }
 
+  /** The resets of further batches would expire in the client's queue. */
+  @Test
+  void writesOneFullBatchOfResetKeysAtATime() throws IOException {
+    var rowCount = new AtomicInteger();
+    var importer =
+        new Importer(
+            records -> {
+              boolean isOverloaded = rowCount.addAndGet(records.size()) > 2000;
+              LockSupport.parkNanos(Duration.ofMillis(200).toNanos());
+              rowCount.addAndGet(-records.size());
+              return Collections.nCopies(
+                  records.size(), isOverloaded ? Outcome.OVERLOADED : Outcome.SAVED);
+            },
+            _ -> true,
+            Duration.ZERO);
+    var text = new StringBuilder("key,sequence,value,lumen_received_at,lumen_generation\n");
+    for (int index = 0; index < 10_000; index++) {
+      text.append(index).append(",5,v,1000,1:00000000000000aa\n");
+    }
+
+    importer.importResetKeys(
+        new ByteArrayInputStream(text.toString().getBytes(UTF_8)),
+        new ReadingParser("input", FileFormat.CSV, UTF_8, null));
+
+    assertThat(importer.getSummary().savedCount()).isEqualTo(10_000);
+  }
+
   @Test
   void namesTheLineThatCannotBeWritten() {
     var importer =

@@ -336,7 +336,7 @@ public final class RecordLifeCycle {
     RecordList keys = RestorePlan.listKeys(versions);
     long deadlineNanos = scheduler.getNanos() + timeoutNanos;
     if (keys.size() == 0 && !versions.hasDeletion()) {
-      return restamper.writeUnchanged(versions, deadlineNanos);
+      return restamper.writeRestored(versions, deadlineNanos);
     }
     return runIfSupported(() -> planRestore(versions, keys, deadlineNanos));
   }
@@ -389,7 +389,32 @@ public final class RecordLifeCycle {
       }
     }
     return CompletableFuture.allOf(resets.toArray(CompletableFuture<?>[]::new))
+        .thenCompose(unused -> verifyResets(versions, outcomes, deadlineNanos))
         .thenCompose(unused -> writeUnlessResetFailed(versions, outcomes, deadlineNanos));
+  }
+
+  /**
+   * A reset is also SAVED if a concurrent one came first. The key then has another reset time, and
+   * the entry of {@code outcomes} becomes TIMEOUT, so that the caller repeats that version.
+   */
+  private CompletableFuture<Void> verifyResets(
+      RecordList versions, Outcome[] outcomes, long deadlineNanos) {
+    int[] indexes =
+        IntStream.range(0, outcomes.length)
+            .filter(index -> outcomes[index] == Outcome.SAVED)
+            .toArray();
+    return operations
+        .readForComparison(versions.copyRecords(indexes), deadlineNanos)
+        .thenAccept(
+            read -> {
+              for (int index = 0; index < indexes.length; index++) {
+                long expectedMillis = versions.getResetMillis(indexes[index]);
+                if (read.failures().containsKey(index)
+                    || read.records().getResetMillis(index) != expectedMillis) {
+                  outcomes[indexes[index]] = Outcome.TIMEOUT;
+                }
+              }
+            });
   }
 
   private static RecordList createTombstone(
@@ -407,7 +432,7 @@ public final class RecordLifeCycle {
             .filter(index -> outcomes[index] == null || outcomes[index].isAcknowledged())
             .toArray();
     return restamper
-        .writeUnchanged(versions.copyRecords(indexes), deadlineNanos)
+        .writeRestored(versions.copyRecords(indexes), deadlineNanos)
         .thenApply(
             results -> {
               for (int index = 0; index < indexes.length; index++) {

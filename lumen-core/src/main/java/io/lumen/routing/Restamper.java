@@ -27,6 +27,8 @@ final class Restamper {
   /** The generation in which a record is written. */
   private enum Policy {
     CURRENT_GENERATION,
+    /** Its own, or a later one if {@link RestorePlan#followsStoredVersion}. */
+    RESTORED_GENERATION,
     OWN_GENERATION;
 
     boolean mayRestamp() {
@@ -101,6 +103,11 @@ final class Restamper {
     return writeRecords(records, deadlineNanos, Policy.OWN_GENERATION);
   }
 
+  /** As {@link #writeUnchanged}, for versions of a cluster that may have counted fewer resets. */
+  CompletableFuture<Outcome[]> writeRestored(RecordList versions, long deadlineNanos) {
+    return writeRecords(versions, deadlineNanos, Policy.RESTORED_GENERATION);
+  }
+
   private CompletableFuture<Outcome[]> writeRecords(
       RecordList records, long deadlineNanos, Policy policy) {
     return operations
@@ -139,7 +146,7 @@ final class Restamper {
     for (int index = 0; index < records.size(); index++) {
       if (read.failures().containsKey(index)) {
         continue;
-      } else if (policy.mayRestamp()) {
+      } else if (takesStoredGeneration(policy, records, read.records(), index)) {
         Records.setGeneration(
             records.getBuffer(), records.getOffset(index), read.records().getGeneration(index));
       }
@@ -169,6 +176,15 @@ final class Restamper {
                 }
               }
             });
+  }
+
+  private boolean takesStoredGeneration(
+      Policy policy, RecordList records, RecordList stored, int index) {
+    return policy.mayRestamp()
+        || (policy == Policy.RESTORED_GENERATION
+            && records.getGeneration(index) < stored.getGeneration(index)
+            && RestorePlan.followsStoredVersion(
+                records, index, stored, index, scheduler.getUnixMillis()));
   }
 
   /** Returns the outcome that the version on a quorum implies, or null if that version is lower. */

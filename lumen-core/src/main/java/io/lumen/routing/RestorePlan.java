@@ -63,19 +63,22 @@ final class RestorePlan {
     int storedGeneration = stored.getGeneration(keyIndex);
     if (followsSameReset(index, stored, keyIndex)) {
       generations[index] = storedGeneration;
+    } else if (hasUncountedReset(index, stored, keyIndex)) {
+      generations[index] = storedGeneration + 1;
     } else if (keepsGeneration(versions, index, stored, keyIndex)) {
       generations[index] = versions.getGeneration(index);
     } else if (isResetMissing(index, stored, keyIndex)) {
       // The stored version is above the named one, so it cancels this reset and takes its time.
       var lowestVersion = new KeyVersion(storedGeneration, Records.ABSENT, false);
-      missingResets.add(new Reset(lowestVersion, createMarker(index, estimateResetMillis(index))));
+      missingResets.add(
+          new Reset(lowestVersion, createMarker(index, versions.getGeneration(index))));
     } else if (getSequence(versions, index) == Records.ABSENT) {
       outcomes[index] = Outcome.SUPERSEDED;
     }
     if (generations[index] > storedGeneration) {
       resetTimes[index] = getResetMillis(index);
       resets[index] =
-          new Reset(current.getVersion(keyIndex), createMarker(index, resetTimes[index]));
+          new Reset(current.getVersion(keyIndex), createMarker(index, generations[index]));
     } else if (generations[index] == storedGeneration) {
       resetTimes[index] = stored.getResetMillis(keyIndex);
     }
@@ -125,16 +128,34 @@ final class RestorePlan {
     return outcomes;
   }
 
+  /**
+   * Returns whether the version was received after the stored one, and so after every reset that
+   * precedes that. A receive time after {@code nowMillis} shows only a wrong clock.
+   */
+  static boolean followsStoredVersion(
+      RecordList versions, int index, RecordList stored, int storedIndex, long nowMillis) {
+    long receiveMillis = SECONDS.toMillis(getReceiveTime(versions, index));
+    return isAfterStoredVersion(receiveMillis, stored, storedIndex) && receiveMillis <= nowMillis;
+  }
+
+  private static boolean isAfterStoredVersion(long unixMillis, RecordList stored, int storedIndex) {
+    return unixMillis >= SECONDS.toMillis(stored.getReceiveTime(storedIndex) + 1)
+        && unixMillis > stored.getResetMillis(storedIndex);
+  }
+
   private boolean followsSameReset(int index, RecordList stored, int storedIndex) {
-    long storedMillis = stored.getResetMillis(storedIndex);
-    if (versions.getResetMillis(index) != 0) {
-      return versions.getResetMillis(index) == storedMillis;
-    }
-    // Each was received after the other's reset.
-    return storedMillis != 0
-        && versions.getGeneration(index) >= stored.getGeneration(storedIndex)
-        && estimateResetMillis(index) >= storedMillis
-        && getReceiveTime(versions, index) <= stored.getReceiveTime(storedIndex);
+    return versions.getResetMillis(index) != 0
+        && versions.getResetMillis(index) == stored.getResetMillis(storedIndex);
+  }
+
+  /** Returns whether a cluster that had counted fewer resets made one after the stored version. */
+  private boolean hasUncountedReset(int index, RecordList stored, int storedIndex) {
+    int storedGeneration = stored.getGeneration(storedIndex);
+    return versions.getGeneration(index) <= storedGeneration
+        && storedGeneration < Records.MAX_GENERATION
+        && followsStoredVersion(versions, index, stored, storedIndex, nowMillis)
+        && versions.getResetMillis(index) <= nowMillis
+        && isAfterStoredVersion(versions.getResetMillis(index), stored, storedIndex);
   }
 
   /** For a stored version that was received after the one at {@code index}. */
@@ -143,7 +164,7 @@ final class RestorePlan {
     return getSequence(stored, storedIndex) != Records.ABSENT
         && versions.getGeneration(index) > stored.getGeneration(storedIndex)
         && (storedMillis != 0 || stored.getGeneration(storedIndex) == 0)
-        && estimateResetMillis(index) > storedMillis;
+        && getResetMillis(index) > storedMillis;
   }
 
   /** A reset time in the future would supersede every timestamped write until then. */
@@ -151,18 +172,11 @@ final class RestorePlan {
     return Math.min(versions.getResetMillis(index), nowMillis);
   }
 
-  /** Returns the reset time, or else the receive time, which is no earlier. */
-  private long estimateResetMillis(int index) {
-    return versions.getResetMillis(index) != 0
-        ? getResetMillis(index)
-        : Math.min(SECONDS.toMillis(getReceiveTime(versions, index)), nowMillis);
-  }
-
-  private RecordList createMarker(int index, long resetMillis) {
+  private RecordList createMarker(int index, int generation) {
     RecordList marker =
         new RecordList()
-            .addTombstone(versions.getKey(index), versions.getGeneration(index), Records.ABSENT)
-            .copyWithResetTimes(unused -> resetMillis);
+            .addTombstone(versions.getKey(index), generation, Records.ABSENT)
+            .copyWithResetTimes(unused -> getResetMillis(index));
     // The reset was no later than the version.
     Records.setRestoredReceiveTime(marker.getBuffer(), 0, versions.getReceiveTime(index));
     return marker;

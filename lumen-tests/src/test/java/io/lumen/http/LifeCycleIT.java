@@ -280,6 +280,39 @@ class LifeCycleIT {
     assertThat(client.get("b-live").orElseThrow().sequence()).isEqualTo(6);
   }
 
+  /** Release 0.2.0 stored no reset time. The key b-early has a reading before the first import. */
+  @Test
+  void rowsWithoutAResetTimeReplaceALateReadingAndAdmitABacklog() throws IOException {
+    client.put("b-early", 5, VALUE);
+    importEarlyAndLateKeys(10, "1700000000,1:00000000000000aa");
+    var backlog =
+        new RecordList()
+            .add("b-early".getBytes(UTF_8), 20, VALUE)
+            .add("b-late".getBytes(UTF_8), 20, VALUE);
+    backlog.setTimestamp(0, 1_600_000_000_000L);
+    backlog.setTimestamp(1, 1_600_000_000_000L);
+    assertThat(client.putAllAsync(backlog).join()).containsOnly(Outcome.SAVED);
+
+    importEarlyAndLateKeys(100, "1700000000,1:00000000000000aa");
+    importEarlyAndLateKeys(9000, "1500000000,1:00000000000000bb");
+
+    assertThat(client.get("b-early").orElseThrow().sequence()).isEqualTo(100);
+    assertThat(client.get("b-late").orElseThrow().sequence()).isEqualTo(100);
+  }
+
+  private static void importEarlyAndLateKeys(long sequence, String versionCells)
+      throws IOException {
+    String cells = ",%d,v,%s\n".formatted(sequence, versionCells);
+    Path file =
+        Files.writeString(
+            directory.resolve("untimed.csv"),
+            "key,sequence,value,lumen_received_at,lumen_generation\nb-early"
+                + cells
+                + "b-late"
+                + cells);
+    runCommand(cluster, Role.ADMIN, "import", file).assertSuccess();
+  }
+
   @Test
   void deleteOfAResetKeyNamesItsGeneration() throws Exception {
     client.reset("named");

@@ -352,7 +352,7 @@ class LifeCycleTest {
     assertThat(readSequence()).isEqualTo(600);
   }
 
-  /** An export of release 0.2.0 has no reset times. */
+  /** An export of release 0.2.0 has no reset times, so the import substitutes very early ones. */
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void restoreRecordsTheResetsThatPrecedeALiveReading(boolean hasResetTimes) {
@@ -365,7 +365,7 @@ class LifeCycleTest {
     }
     rows.copyRecord(3, createReading(2, 8, 2000), 0);
     IntToLongFunction resetTimes =
-        index -> hasResetTimes && index > 0 ? 999_500 + 1000L * rows.getGeneration(index) : 0;
+        index -> (hasResetTimes && index > 0 ? 999_500 : 0) + 1000L * rows.getGeneration(index);
     RecordList batch = rows.copyWithResetTimes(new int[] {0, 1, 2}, resetTimes);
 
     for (int attempt = 0; attempt < 2; attempt++) {
@@ -403,6 +403,39 @@ class LifeCycleTest {
 
     assertThat(restoreVersion(createReading(1, 9000, 1000))).isEqualTo(Outcome.SUPERSEDED);
     assertThat(readSequence()).isEqualTo(3);
+  }
+
+  /** The row comes from a cluster that has counted fewer resets. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void restoredVersionEntersALaterGenerationOnlyIfReceivedAfterTheStoredOne(int generation) {
+    restoreVersion(createReading(2, 100, 1000).copyWithResetTimes(index -> 900_000));
+
+    for (long receiveTime : new long[] {0, 899, 1000, getUnixSeconds() + 1000}) {
+      assertThat(restoreVersion(createReading(generation, 9000, receiveTime)))
+          .isEqualTo(Outcome.SUPERSEDED);
+    }
+    assertThat(restoreVersion(createReading(generation, 99, 1001))).isEqualTo(Outcome.SUPERSEDED);
+    assertThat(restoreVersion(createReading(generation, 500, 1001))).isEqualTo(Outcome.SAVED);
+    assertThat(readSequence()).isEqualTo(500);
+    assertThat(readKey().getReceiveTime(0)).isEqualTo(1001);
+    assertThat(readKey().getResetMillis(0)).isEqualTo(900_000);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void restoreRepeatsALaterResetOfAClusterThatCountedFewer(int generation) {
+    restoreVersion(createReading(2, 100, 1000).copyWithResetTimes(index -> 900_000));
+    RecordList row = createReading(generation, 5, 2000);
+
+    assertThat(restoreVersion(row.copyWithResetTimes(index -> 901_000)))
+        .isEqualTo(Outcome.SUPERSEDED);
+    for (int attempt = 0; attempt < 2; attempt++) {
+      assertThat(restoreVersion(row.copyWithResetTimes(index -> 1_500_000)))
+          .isEqualTo(Outcome.SAVED);
+      assertThat(readSequence()).isEqualTo(5);
+      assertThat(readKey().getGeneration(0)).isEqualTo(3);
+    }
   }
 
   /** A and B store the marker, and only B is left for the reading. */

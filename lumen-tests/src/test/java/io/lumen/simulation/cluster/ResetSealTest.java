@@ -279,6 +279,52 @@ class ResetSealTest {
   }
 
   @Test
+  void cancelledRestoreDropsNeitherItsRowNorABacklog() {
+    Gateway client = cluster.addDirectClient();
+
+    Outcome outcome =
+        restoreConcurrently(client, () -> assertThat(writeReading(b, 50)).isEqualTo(Outcome.SAVED));
+
+    assertThat(outcome).isEqualTo(Outcome.SAVED);
+    RecordList backlog = new RecordList().add(key, 101, VALUE);
+    backlog.setTimestamp(0, 950_000);
+    Outcome[] outcomes = cluster.join(startCall(client, router -> router.write(backlog)));
+    assertThat(outcomes).containsExactly(Outcome.SAVED);
+  }
+
+  @Test
+  void restoreDoesNotUndoAConcurrentReset() {
+    Gateway admin = b.getGateway();
+
+    Outcome outcome =
+        restoreConcurrently(
+            cluster.addDirectClient(),
+            () -> cluster.join(startCall(admin, router -> router.getLifeCycle().resetKey(key))));
+
+    assertThat(outcome).isEqualTo(Outcome.SUPERSEDED);
+    assertThat(readVersion(a).sequence()).isEqualTo(Records.ABSENT);
+  }
+
+  /**
+   * Runs {@code action} before the reset of a restore of 1:100, and returns its retry's outcome.
+   */
+  private Outcome restoreConcurrently(Gateway client, Runnable action) {
+    key = createKey(1);
+    RecordList reading = new RecordList().add(key, 100, VALUE);
+    Records.setGeneration(reading.getBuffer(), 0, 1);
+    Records.setRestoredReceiveTime(reading.getBuffer(), 0, 1000);
+    RecordList row = reading.copyWithResetTimes(index -> 900_000);
+    List<FrameRule> rules = holdFrames(List.of(client.getAddress()), FrameType.RESET);
+    CompletableFuture<Outcome[]> restore =
+        startCall(client, router -> router.getLifeCycle().restoreVersions(row));
+    cluster.waitUntil("a reset is sent", () -> rules.stream().anyMatch(FrameRule::hasMatched));
+    action.run();
+    holds.release(rules);
+    assertThat(cluster.join(restore)).containsExactly(Outcome.TIMEOUT);
+    return cluster.join(startCall(client, router -> router.getLifeCycle().restoreVersions(row)))[0];
+  }
+
+  @Test
   void concurrentResetsWritesAndReadsOfOneKeyAllSucceed() {
     for (int round = 1; round <= 30; round++) {
       key = createKey(round);
