@@ -50,11 +50,12 @@ requests failed without the trigger at a load average above 100. The results of 
 
 The other known issues had been read from the code, or seen only once. `OpenBugsTest` reproduces them. Earlier failing seeds passed again as soon as a commit
 changed the order of events, so each case applies its trigger directly, and accepts the first of ten seeds that shows the bug while its control does not.
-The class took 13 s on three shared cores.
+The class took 8 to 13 s on three shared cores.
 
 | Case | Such seeds, of 10 | What it models or measured |
 |---|---|---|
 | `unsealedResetErasesLaterWrite` | 10 | The test sends the frame of a 0.2.0 client to one home, at feature level 2. |
+| `conflictReplacesSavedValueDuringUpgrade` | 10 | |
 | `memorySnapshotVotesWithOldRecords` | 10 | A paused process is the snapshot. A second one with its disk, marked as verified, acknowledges the write. The witness then pauses for 1 s. |
 | `isolatedMachinesServeOldRing` | 10 | |
 | `restartBesideOneWayPartitionBlocksWrites` | 10 | |
@@ -66,6 +67,10 @@ The class took 13 s on three shared cores.
 | `crashesAtStartOfJoinFailWrites` | 8 | Kills 1 ms later failed nothing. |
 | `highLatencyFailsForwardedWrites` | 10 | 235 of 4,500 writes failed in each of two seeds. |
 | `deadProxyConnectionsFailWrites` | 10 | All three connections of a client stall. |
+| `stalledResetKeyFailsOtherResetKeys` | 10 | |
+
+The repair rate was also measured once on processes, with the small profile, a limit of 3 GiB and five reads a second. A home had missed 500,000 records of 4 KiB.
+It had 3,165 after 61 s, and 21,331 after 91 s, when the run ended. The rate of those last 30 s is 1.5 GB in 10 minutes. The slower first minute was not traced.
 
 ## An inherent limit
 

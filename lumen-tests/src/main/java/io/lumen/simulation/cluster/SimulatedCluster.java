@@ -100,9 +100,9 @@ public final class SimulatedCluster {
   }
 
   /** Starts a cluster whose first nodes support at most {@code featureLevel}. */
-  static SimulatedCluster startAtFeatureLevel(int nodeCount, int featureLevel) {
+  static SimulatedCluster startAtFeatureLevel(long seed, int nodeCount, int featureLevel) {
     return new SimulatedCluster(
-        1, nodeCount, ClusterSettings.DEFAULT, TokenAllocator.TOKENS_PER_NODE, featureLevel);
+        seed, nodeCount, ClusterSettings.DEFAULT, TokenAllocator.TOKENS_PER_NODE, featureLevel);
   }
 
   /** Adds a node with an empty disk, and does not start it. */

@@ -108,7 +108,7 @@ class ConflictRuleTest extends RawRecordFixture {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void higherValueHashWinsUntilTheFeatureLevelRises(boolean isRead) {
-    cluster = SimulatedCluster.startAtFeatureLevel(3, Versions.LIFE_CYCLE_LEVEL);
+    cluster = SimulatedCluster.startAtFeatureLevel(1, 3, Versions.LIFE_CYCLE_LEVEL);
     client = cluster.addClient();
     RecordList earlier = createRecords(keys, SEQUENCE, "earlier");
     RecordList later = createRecords(keys, SEQUENCE, "later");

@@ -68,6 +68,30 @@ class OpenBugsTest extends RawRecordFixture {
         });
   }
 
+  /** A home misses a value, and stores a second one. The control has the latest feature level. */
+  @Test
+  void conflictReplacesSavedValueDuringUpgrade() {
+    assertBugShows(
+        isControl -> {
+          if (isControl) {
+            startSeededCluster(3);
+          } else {
+            startClusterAtFeatureLevelTwo();
+          }
+          List<byte[]> keys = IntStream.range(0, 10).mapToObj(OpenBugsTest::createKey).toList();
+          RecordList savedRecords = createRecords(keys, 1, "saved");
+          var holds = new FrameHolds(cluster);
+          List<FrameRule> repairRules = holds.drop(getNode(0), FrameType.FETCH_RECORDS);
+          List.of(getNode(1), getNode(2)).forEach(home -> storeRecords(home, savedRecords));
+          runForSeconds(2);
+          assertThat(writeRecords(createRecords(keys, 1, "second"))).containsOnly(Outcome.CONFLICT);
+
+          holds.release(repairRules);
+          runForSeconds(120);
+          return !listValues(readRecords(keys)).equals(listValues(savedRecords));
+        });
+  }
+
   /**
    * A paused process stands for the snapshot, and a second process with its disk for the execution
    * that the restore discards. The control restores only the disk.
@@ -274,12 +298,7 @@ class OpenBugsTest extends RawRecordFixture {
         isControl -> {
           startCluster(seed, 6, ClusterSettings.FOR_LOAD);
           List<SimulatedNode> slowHomes = listHomes(KEY);
-          byte[] healthyKey =
-              IntStream.range(1, 1000)
-                  .mapToObj(OpenBugsTest::createKey)
-                  .filter(key -> listHomes(key).stream().noneMatch(slowHomes::contains))
-                  .findFirst()
-                  .orElseThrow();
+          byte[] healthyKey = findKeyWithOtherHomes(slowHomes);
           slowHomes.forEach(home -> home.setDiskBandwidth(1 << 20));
           long startNanos = cluster.getSimulation().getNanos();
           for (int sequence = 1; sequence <= 600; sequence++) {
@@ -376,6 +395,28 @@ class OpenBugsTest extends RawRecordFixture {
         });
   }
 
+  /** The homes of one reset key stall after they report its reset, and in the control before. */
+  @Test
+  void stalledResetKeyFailsOtherResetKeys() {
+    assertBugShows(
+        isControl -> {
+          startSeededCluster(6);
+          List<byte[]> keys = List.of(KEY, findKeyWithOtherHomes(listHomes(KEY)));
+          for (byte[] key : keys) {
+            assertThat(callRouter(() -> client.router().getLifeCycle().resetKey(key)))
+                .isEqualTo(Outcome.SAVED);
+          }
+          runForSeconds(1);
+          saveRecords(createRecords(keys, 1, "value"));
+
+          Predicate<Frame> filter =
+              frame ->
+                  isControl || (!frame.type().isReplication() && frame.type() != FrameType.WRITE);
+          listHomes(KEY).forEach(home -> holdClientFrames(home, filter));
+          return writeRecords(createRecords(keys, 2, "value")).getLast() != Outcome.SAVED;
+        });
+  }
+
   /** Requires a seed that shows the bug with the trigger, and not without it. */
   private void assertBugShows(Scenario scenario) {
     List<Long> failedControlSeeds = new ArrayList<>();
@@ -402,15 +443,8 @@ class OpenBugsTest extends RawRecordFixture {
   }
 
   private void startClusterAtFeatureLevelTwo() {
-    try (var _ =
-        new MethodStub("io.lumen.topology.OperatorHandlers", "findCommonFeatureLevel", 2)) {
-      startSeededCluster(3);
-      getNode(2).kill();
-      getNode(2).setSupportedFeatureLevel(2);
-      getNode(2).start();
-      runForSeconds(5);
-    }
-    assertThat(getRing().getFeatureLevel()).isEqualTo(2);
+    cluster = SimulatedCluster.startAtFeatureLevel(seed, 3, 2);
+    client = cluster.addClient();
   }
 
   private void replicateResetMarker(SimulatedNode home) {
@@ -466,9 +500,21 @@ class OpenBugsTest extends RawRecordFixture {
           heldFrame.compareAndSet(null, frame.copy());
           return frame.type() != FrameType.HELLO && frame.equals(heldFrame.get());
         };
+    holdClientFrames(node, filter);
+  }
+
+  private void holdClientFrames(SimulatedNode node, Predicate<Frame> filter) {
     cluster
         .getNetwork()
         .addRule(FrameRule.holdFrames(client.getAddress(), node.getAddress(), filter));
+  }
+
+  private byte[] findKeyWithOtherHomes(List<SimulatedNode> homes) {
+    return IntStream.range(1, 1000)
+        .mapToObj(OpenBugsTest::createKey)
+        .filter(key -> listHomes(key).stream().noneMatch(homes::contains))
+        .findFirst()
+        .orElseThrow();
   }
 
   private boolean readsSequenceBelow(long minSequence) {
