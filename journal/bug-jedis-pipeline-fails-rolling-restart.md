@@ -8,4 +8,4 @@
 **Correction.** The server is unchanged. The manual limits the claim to the libraries that resend, and gives the retry for the other two.
 The line that redis-py 4.3.4 needs stays for the same reason: its deep copy fails inside the library, whatever a server replies.
 
-**Test.** `RollingRestartIT` now also runs a Jedis pipeline and node-redis with those retries. Its other callers still have none.
+**Test.** `RollingRestartIT` now also runs a Jedis pipeline and node-redis with those retries. Its other callers still have none. It passed 2 of 2 runs.

@@ -17,5 +17,4 @@ showed the bug before the fix, and passed three times after it, as did its contr
 
 **Cost.** One object for each write request; not measured.
 
-`history/false-superseded-in-pipeline` is still open, and so is the `SUPERSEDED` of a write whose key's next read fails. Both need the router to keep the
-writes of one key in order, which was not attempted.
+The router has since been made to [keep the order](bug-false-superseded-in-pipeline.md), and the gateway changes no outcome.

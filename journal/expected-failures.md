@@ -67,7 +67,6 @@ The class took 8 to 13 s on three shared cores.
 | `crashesAtStartOfJoinFailWrites` | 8 | Kills 1 ms later failed nothing. |
 | `highLatencyFailsForwardedWrites` | 10 | 235 of 4,500 writes failed in each of two seeds. |
 | `deadProxyConnectionsFailWrites` | 10 | All three connections of a client stall. |
-| `stalledResetKeyFailsOtherResetKeys` | 10 | |
 
 The repair rate was also measured once on processes, with the small profile, a limit of 3 GiB and five reads a second. A home had missed 500,000 records of 4 KiB.
 It had 3,165 after 61 s, and 21,331 after 91 s, when the run ended. The rate of those last 30 s is 1.5 GB in 10 minutes. The slower first minute was not traced.

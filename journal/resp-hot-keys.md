@@ -40,6 +40,8 @@ reset, and is both read and written faster than once per round trip on one conne
 
 ## Outcomes of writes with a read between them
 
+[The router's order](bug-false-superseded-in-pipeline.md) has since replaced this design.
+
 B broke a released promise: that a read between two writes orders their outcomes. The independent check saw it
 in 1 of 142,719 pipelines: `PUT 810` got `SUPERSEDED`, the next `GET` 810, and `PUT 812` `SAVED`. The second write
 waits for the read, but the read does not wait for the first write, so 812 can overtake 810 or its retry.

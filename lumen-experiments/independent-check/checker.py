@@ -30,8 +30,6 @@ from life_cycle_checker import check_life_cycle
 ACKNOWLEDGED = ("SAVED", "SUPERSEDED")
 WRITE_OUTCOMES = (*ACKNOWLEDGED, *READ_FAILURES, "CONFLICT")
 MIN_SUCCESS_FRACTION = 0.5
-MIN_HEDGE_DELAY_SECONDS = 0.006
-MAX_REORDERED_FRACTION = 0.1  # docs/resp.md: writes "normally take effect in order".
 # The faults during which all nodes run and reach each other.
 HEALTHY_CLUSTER_FAULTS = (
     "no-fault",
@@ -138,8 +136,6 @@ class Checker:
         self.faults = [entry for entry in entries if entry["type"] == "fault"]
         self.has_full_nodes = any(f["name"] in FILLING_FAULTS for f in self.faults)
         self.java_failures: dict[str, Counter[str]] = defaultdict(Counter)
-        self.reordered_counts: dict[str, Counter[str]] = defaultdict(Counter)
-        self.no_fault_reorderings: list[bool] = []
         writes, reads = defaultdict(list), defaultdict(list)
         for entry in entries:
             start, end = entry["start"], entry["end"]
@@ -174,7 +170,7 @@ class Checker:
             self.check_quorum(entry, outcome in ACKNOWLEDGED)
             self.check_availability(entry, outcome)
             if key.startswith(ORDERED):
-                self.check_write_order(entry, outcome)
+                self.check_rule("reordered write", outcome != "SUPERSEDED", *details)
             if history.acknowledged.get_before(entry["start"]) > sequence:
                 self.check_rule("P5 stale write SAVED", outcome != "SAVED", *details)
             if outcome == "SUPERSEDED":
@@ -356,16 +352,6 @@ class Checker:
         if self.is_during(entry, MASKED_FAULTS) and not self.may_need_space(entry):
             self.check_rule("error despite a quorum", not is_failure, entry, outcome)
 
-    def check_write_order(self, entry: Entry, outcome: str) -> None:
-        """`entry` has increasing sequences of one key. They may race if it was slow."""
-        is_reordered = outcome == "SUPERSEDED"
-        if is_reordered:
-            self.reordered_counts[self.find_fault_name(entry)][entry["client"]] += 1
-        if self.is_during(entry, ("no-fault",)):
-            self.no_fault_reorderings.append(is_reordered)
-            if entry["end"] - entry["start"] < MIN_HEDGE_DELAY_SECONDS:
-                self.check_rule("reordered without a hedge", not is_reordered, entry)
-
     def check_history(self) -> dict[str, Any]:
         checks = {
             "write": self.check_write,
@@ -384,10 +370,6 @@ class Checker:
                 checks[entry["type"]](entry)
             elif entry["type"] == "driver_failure":
                 self.check_rule("driver failure", False, entry, entry["message"])
-        if reorderings := self.no_fault_reorderings:
-            fraction = sum(reorderings) / len(reorderings)
-            is_met = fraction <= MAX_REORDERED_FRACTION
-            self.check_rule("reordered without a fault", is_met, self.faults[0], fraction)
         counts = self.outcome_counts
         write_count = sum(n for name, n in counts.items() if name.startswith("write"))
         success_count = counts["write SAVED"] + counts["write SUPERSEDED"]
@@ -399,8 +381,6 @@ class Checker:
             "key_count": len(self.partitions),
             "outcomes": dict(sorted(counts.items())),
             "java_failures": self.java_failures,
-            "reordered_writes": self.reordered_counts,
-            "no_fault_reorderings": Counter(self.no_fault_reorderings),
             "checks": dict(sorted(self.check_counts.items())),
             "violation_counts": {r: len(v) for r, v in self.violations.items()},
             "violation_examples": {r: v[:5] for r, v in self.violations.items()},

@@ -1,15 +1,14 @@
 #!/usr/bin/env python3
 """Counts the replies of a deep pipeline that differ from those of a sequential model.
 
-It needs an otherwise idle cluster without credentials. It fails if a reply differs in a
-round without a hedge or retry, or in a way that docs/resp.md does not allow.
+It needs an otherwise idle cluster without credentials. It fails if a reply differs.
 """
 
 import argparse
 import json
 import random
 import sys
-from collections import Counter, defaultdict
+from collections import Counter
 from contextlib import closing
 from typing import Any
 
@@ -55,24 +54,6 @@ def create_model_pipeline(key_prefix: str) -> tuple[list[Command], list[Any]]:
     return commands, expected
 
 
-def find_racing_indexes(commands: list[Command], expected: list[Any]) -> set[int]:
-    """Returns the writes whose outcome depends on their order between two reads."""
-    stored: dict[bytes, int] = defaultdict(lambda: -1)
-    unread_indexes: dict[bytes, list[int]] = defaultdict(list)
-    racing_indexes = set()
-    for index, (name, key, *_) in enumerate(commands):
-        if name.upper() != "METER.PUT":
-            sequences = {i: commands[i][2] for i in unread_indexes.pop(key, [])}
-            highest = max([stored[key], *sequences.values()])
-            racing_indexes |= {
-                i for i, s in sequences.items() if stored[key] < s < highest
-            }
-            stored[key] = highest
-        elif expected[index] != "ERR":
-            unread_indexes[key].append(index)
-    return racing_indexes
-
-
 def read_resent_count(endpoints: list[Endpoint]) -> int:
     resent_count = 0
     for endpoint in endpoints:
@@ -87,7 +68,6 @@ def read_resent_count(endpoints: list[Endpoint]) -> int:
 
 def run_round(endpoints: list[Endpoint]) -> Counter[str]:
     commands, expected = create_model_pipeline(f"{random.getrandbits(32):08x}")
-    racing_indexes = find_racing_indexes(commands, expected)
     previous_resent_count = read_resent_count(endpoints)
     with closing(RespClient(endpoints[0])) as client:
         replies = client.call_pipeline(commands)
@@ -99,10 +79,6 @@ def run_round(endpoints: list[Endpoint]) -> Counter[str]:
         actual = reply.outcome if isinstance(reply, ServerError) else reply
         if actual == expected[index]:
             counts["equal"] += 1
-        elif (
-            is_hedged and index in racing_indexes and actual in ("SAVED", "SUPERSEDED")
-        ):
-            counts[f"{actual} instead of {expected[index]}"] += 1
         else:
             counts["violations"] += 1
     return counts

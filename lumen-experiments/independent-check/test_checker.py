@@ -149,7 +149,7 @@ PLANTED_VIOLATIONS = [
     ),
     ("error despite a quorum", create_write(71, 7, "UNAVAILABLE") | {"client": "java"}),
     (
-        "reordered without a fault",
+        "reordered write",
         create_entry(
             "write",
             71,
@@ -178,14 +178,15 @@ class CheckerTest(unittest.TestCase):
             with self.subTest(entry=entry):
                 self.assertEqual(find_violated_rules([*CORRECT_HISTORY, entry]), [rule])
 
-    def test_allows_rare_reordering_only_in_slow_call(self) -> None:
+    def test_reports_rare_reordering_in_any_call(self) -> None:
         fields = {
             "versions": [("ordered", sequence, 0) for sequence in range(20)],
             "outcomes": ["SUPERSEDED"] + 19 * ["SAVED"],
         }
-        for end, expected in ((71.007, []), (71.005, ["reordered without a hedge"])):
+        for end in (71.007, 71.005):
             entry = create_entry("write", 71, end=end, client="java", **fields)
-            self.assertEqual(find_violated_rules([*CORRECT_HISTORY, entry]), expected)
+            rules = find_violated_rules([*CORRECT_HISTORY, entry])
+            self.assertEqual(rules, ["reordered write"])
 
     def test_allows_late_write_only_after_delete_of_no_reading(self) -> None:
         earlier_read, violation = create_life_cycle_read(150, 2, 1), ["life cycle read"]

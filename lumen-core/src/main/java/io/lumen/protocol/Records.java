@@ -325,9 +325,13 @@ public final class Records {
   public static int compareIgnoringValues(
       ByteBuffer left, int leftOffset, ByteBuffer right, int rightOffset) {
     int order = getGeneration(left, leftOffset) - getGeneration(right, rightOffset);
-    if (order == 0) {
-      order = Long.compare(getSequence(left, leftOffset), getSequence(right, rightOffset));
-    }
+    return order != 0 ? order : compareWithinGeneration(left, leftOffset, right, rightOffset);
+  }
+
+  /** Orders by sequence and tombstone. */
+  public static int compareWithinGeneration(
+      ByteBuffer left, int leftOffset, ByteBuffer right, int rightOffset) {
+    int order = Long.compare(getSequence(left, leftOffset), getSequence(right, rightOffset));
     return order != 0
         ? order
         : Boolean.compare(isTombstone(left, leftOffset), isTombstone(right, rightOffset));

@@ -148,25 +148,37 @@ final class Dispatcher {
     return Arrays.stream(sets).filter(Objects::nonNull).toList();
   }
 
-  /** Another router's request is never relayed, which limits a record to three hops. */
   void addRequest(Request request) {
-    boolean mayRelay = request.origin == Request.Origin.CALLER;
     for (int index = 0; index < request.recordCount; index++) {
-      int setIndex = getSetIndex(request, index);
-      PathPolicy.Path path = mayRelay ? paths.countRecord(setIndex) : PathPolicy.Path.FORWARDED;
-      if (path == null) {
-        paths.addSets(
-            IntStream.range(index, request.recordCount)
-                .map(it -> getSetIndex(request, it))
-                .toArray());
-        path = paths.countRecord(setIndex);
+      if (!request.isHeld(index)) {
+        routeRecord(request, index);
       }
-      boolean usesRelay =
-          path == PathPolicy.Path.RELAYED
-              || (mayRelay && tryKeepRelay(setIndex, request.isWrite()));
-      int nextIndex = usesRelay ? relaySets[setIndex] : setIndex;
-      addRecord(request, index, nextIndex, nextIndex != setIndex);
     }
+  }
+
+  /** Adds a record that {@link #addRequest} has skipped. */
+  void addHeldRecord(Request request, int index) {
+    environment.pacer().requestFlush();
+    routeRecord(request, index);
+  }
+
+  /** Another router's request is never relayed, which limits a record to three hops. */
+  private void routeRecord(Request request, int index) {
+    boolean mayRelay = request.origin == Request.Origin.CALLER;
+    int setIndex = getSetIndex(request, index);
+    PathPolicy.Path path = mayRelay ? paths.countRecord(setIndex) : PathPolicy.Path.FORWARDED;
+    if (path == null) {
+      paths.addSets(
+          IntStream.range(index, request.recordCount)
+              .filter(it -> !request.isFinished(it))
+              .map(it -> getSetIndex(request, it))
+              .toArray());
+      path = paths.countRecord(setIndex);
+    }
+    boolean usesRelay =
+        path == PathPolicy.Path.RELAYED || (mayRelay && tryKeepRelay(setIndex, request.isWrite()));
+    int nextIndex = usesRelay ? relaySets[setIndex] : setIndex;
+    addRecord(request, index, nextIndex, nextIndex != setIndex);
   }
 
   /**
@@ -205,6 +217,13 @@ final class Dispatcher {
     }
   }
 
+  /** Returns whether writes for a replica set wait for credit. */
+  boolean isCongested(int setIndex) {
+    ReplicaSetQueues set = sets[setIndex];
+    OperationKind kind = OperationKind.forRecords(true, false);
+    return set != null && set.hasQueue(kind) && set.getQueue(kind).isWaiting(scheduler.getNanos());
+  }
+
   void addListing(KeyListing.Query query) {
     ReplicaSetQueues set = activateSet(getSetIndex(Positions.getPartition(query.from())));
     OperationQueue queue = set.getQueue(OperationKind.LISTING);
@@ -212,7 +231,10 @@ final class Dispatcher {
   }
 
   private int getSetIndex(Request request, int index) {
-    RecordList records = request.getRecords();
+    return getSetIndex(request.getRecords(), index);
+  }
+
+  int getSetIndex(RecordList records, int index) {
     return getSetIndex(Records.computePartition(records.getBuffer(), records.getOffset(index)));
   }
 

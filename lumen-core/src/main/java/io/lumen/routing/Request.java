@@ -9,7 +9,7 @@ import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
-import java.util.function.Consumer;
+import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -25,6 +25,14 @@ abstract sealed class Request {
   /** Takes single records of requests. */
   interface Sink {
     void addRecord(Request request, int index);
+  }
+
+  /** The order of one write's records among the other writes of their keys. */
+  interface Order {
+    boolean isHeld(int index);
+
+    /** Ends the record at {@code index}, and returns its outcome in the order of the calls. */
+    Outcome finishRecord(int index, Outcome outcome);
   }
 
   /** The offset and the outcome of a record. */
@@ -75,6 +83,11 @@ abstract sealed class Request {
 
   /** Returns whether the record has ended with a generation mismatch. */
   boolean isMismatch(int index) {
+    return false;
+  }
+
+  /** Returns whether the record waits for an earlier write of its key. */
+  boolean isHeld(int index) {
     return false;
   }
 
@@ -139,10 +152,16 @@ abstract sealed class Request {
     /** Since when it may have waited in a gateway, before {@link #startNanos}. */
     long arrivalNanos = startNanos;
 
-    /** Told of the first mismatch that the {@link Restamper} has not taken yet. */
-    Consumer<Write> mismatchListener = write -> {};
+    /** Null unless the {@link WriteSequencer} orders it. */
+    @Nullable Order order;
+
+    /** If set, it takes the index of each mismatched record, and must finish that record. */
+    @Nullable IntConsumer mismatchListener;
 
     private final Outcome[] outcomes;
+
+    /** By index, or null while all are 0. */
+    private byte @Nullable [] generations;
 
     /** Until this is set, every outcome is SAVED, which so costs no reference store per record. */
     private boolean hasOtherOutcomes;
@@ -157,7 +176,30 @@ abstract sealed class Request {
     }
 
     @Override
-    void finishRecord(int index, Outcome outcome) {
+    boolean isHeld(int index) {
+      return order != null && order.isHeld(index);
+    }
+
+    /** Returns false for another router's request, and for a step of a restamp or a reset. */
+    boolean isCallerWrite() {
+      return mismatchListener != null;
+    }
+
+    /** Returns the generation in which an acknowledged record got its outcome. */
+    int getGeneration(int index) {
+      return generations == null ? 0 : generations[index];
+    }
+
+    void setGeneration(int index, int generation) {
+      if (generations == null) {
+        generations = new byte[recordCount];
+      }
+      generations[index] = (byte) generation;
+    }
+
+    @Override
+    void finishRecord(int index, Outcome verdict) {
+      Outcome outcome = order == null ? verdict : order.finishRecord(index, verdict);
       if (hasOtherOutcomes || outcome != Outcome.SAVED) {
         hasOtherOutcomes = true;
         outcomes[index] =
@@ -168,13 +210,14 @@ abstract sealed class Request {
 
     /** Ends a record for the caller's {@link Restamper}, with TIMEOUT unless that decides it. */
     void finishMismatch(int index) {
+      if (mismatchListener != null) {
+        mismatchListener.accept(index);
+        return;
+      }
       if (mismatches == null) {
         mismatches = new Mismatches(recordCount);
       }
-      mismatches.addRecord(getRecords(), index, index);
-      if (mismatches.getNewRecordCount() == 1) {
-        mismatchListener.accept(this);
-      }
+      mismatches.addRecord(getRecords(), index);
       finishRecord(index, Outcome.TIMEOUT);
     }
 

@@ -36,9 +36,6 @@ final class Restamper {
     }
   }
 
-  /** Most writes finish within this time, and then need only one read. */
-  private static final long MAX_RESTAMP_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
-
   /** A shorter pause is unlikely to cover a client's timeout and the reset that follows it. */
   private static final long MIN_PAUSE_NANOS = TimeUnit.SECONDS.toNanos(2);
 
@@ -92,45 +89,28 @@ final class Restamper {
     return resolveMismatches(write, Policy.CURRENT_GENERATION);
   }
 
-  /** Starts on the new mismatches soon, even if another record then still waits for its homes. */
-  @SuppressWarnings("FutureReturnValueIgnored") // The call for the finished write awaits it.
-  void scheduleRestamping(Request.Write write) {
-    scheduler.schedule(MAX_RESTAMP_DELAY_NANOS, () -> restampRecords(write));
-  }
-
   /** Writes records that keep their generation. One that a reset has passed is SUPERSEDED. */
   CompletableFuture<Outcome[]> writeUnchanged(RecordList records, long deadlineNanos) {
-    return writeRecords(records, deadlineNanos, Policy.OWN_GENERATION);
+    return writeRecords(records, deadlineNanos, Policy.OWN_GENERATION)
+        .thenApply(Request.Write::getOutcomes);
   }
 
   /** As {@link #writeUnchanged}, for versions of a cluster that may have counted fewer resets. */
   CompletableFuture<Outcome[]> writeRestored(RecordList versions, long deadlineNanos) {
-    return writeRecords(versions, deadlineNanos, Policy.RESTORED_GENERATION);
+    return writeRecords(versions, deadlineNanos, Policy.RESTORED_GENERATION)
+        .thenApply(Request.Write::getOutcomes);
   }
 
-  private CompletableFuture<Outcome[]> writeRecords(
+  private CompletableFuture<Request.Write> writeRecords(
       RecordList records, long deadlineNanos, Policy policy) {
     return operations
         .write(records, deadlineNanos)
-        .thenCompose(
-            write -> resolveMismatches(write, policy).thenApply(unused -> write.getOutcomes()));
+        .thenCompose(write -> resolveMismatches(write, policy).thenApply(unused -> write));
   }
 
   private CompletableFuture<Void> resolveMismatches(Request.Write write, Policy policy) {
     Mismatches mismatches = write.getMismatches();
-    if (mismatches == null) {
-      return CompletableFuture.allOf();
-    }
-    // One part at a time, so that the records of one key stay in order.
-    mismatches.resolution =
-        mismatches.resolution.thenCompose(
-            unused -> resolvePart(write, mismatches.takeNewRecords(), policy));
-    return mismatches.resolution;
-  }
-
-  private CompletableFuture<Void> resolvePart(
-      Request.Write write, Mismatches mismatches, Policy policy) {
-    if (mismatches.records.size() == 0 || isExpired(write)) {
+    if (mismatches == null || isExpired(write)) {
       return CompletableFuture.allOf();
     }
     return operations
@@ -149,6 +129,7 @@ final class Restamper {
       } else if (takesStoredGeneration(policy, records, read.records(), index)) {
         Records.setGeneration(
             records.getBuffer(), records.getOffset(index), read.records().getGeneration(index));
+        write.setGeneration(mismatches.getRequestIndex(index), records.getGeneration(index));
       }
       Outcome outcome = compareWithStored(records, read.records(), index);
       if ((outcome == null || outcome == Outcome.CONFLICT)
@@ -169,8 +150,13 @@ final class Restamper {
     read.records().release();
     return writeRecords(rewritten, write.deadlineNanos, policy)
         .thenAccept(
-            results -> {
+            rewrite -> {
+              Outcome[] results = rewrite.getOutcomes();
               for (int index = 0; index < indexes.length; index++) {
+                if (rewrite.isMismatch(index)) {
+                  write.setGeneration(
+                      mismatches.getRequestIndex(indexes[index]), rewrite.getGeneration(index));
+                }
                 if (!results[index].isRefusal()) {
                   outcomes[mismatches.getRequestIndex(indexes[index])] = results[index];
                 }

@@ -22,7 +22,7 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
-import java.util.function.IntPredicate;
+import java.util.function.IntUnaryOperator;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
@@ -34,8 +34,8 @@ import org.jspecify.annotations.Nullable;
  * reaches at once (the forwarded path) or through another node (the relayed path).
  *
  * <p>Not thread-safe: call it on its scheduler's thread, which also completes the futures, in a
- * later task. Writes of one key take effect in the order of the calls unless one is hedged, retried
- * or relayed; a read may pass an unanswered write. A failed future holds a {@link LumenException},
+ * later task. Writes of one key get their outcomes in the order that {@link WriteSequencer}
+ * describes; a read may pass an unanswered write. A failed future holds a {@link LumenException},
  * which {@link LumenException#unwrap} extracts.
  */
 public final class Router {
@@ -54,6 +54,7 @@ public final class Router {
   private final RequestShrinker shrinker;
   private final PlainOperations plainOperations = new UncountedOperations();
   private final RecordLifeCycle lifeCycle;
+  private final WriteSequencer sequencer;
   private final ResultQuota relayedResultQuota;
   private int pendingCount;
 
@@ -70,6 +71,7 @@ public final class Router {
     dispatcher = new Dispatcher(environment, config);
     shrinker = new RequestShrinker(scheduler, dispatcher.getBacklog(true));
     lifeCycle = new RecordLifeCycle(environment, config.timeoutNanos(), plainOperations);
+    sequencer = new WriteSequencer(environment, plainOperations, dispatcher);
     environment.pacer().setSource(new BatchSource());
   }
 
@@ -116,16 +118,16 @@ public final class Router {
   }
 
   /**
-   * As {@link #write(RecordList, Outcome[])}, but the future tells, by index, whether a record met
-   * a reset of its key.
+   * As {@link #write(RecordList, Outcome[])}, but the future tells, by index, the generation in
+   * which an acknowledged record got its outcome.
    *
    * @param arrivalNanos since when the request may have waited in a gateway
    */
-  public CompletableFuture<IntPredicate> writeAndFindResets(
+  public CompletableFuture<IntUnaryOperator> writeAndFindResets(
       RecordList records, Outcome[] outcomes, long arrivalNanos) {
     Request.Write request = createWrite(records, outcomes, scheduler.getNanos());
     request.arrivalNanos = arrivalNanos;
-    return submitWrite(request, null, () -> request::isMismatch);
+    return submitWrite(request, null, () -> request::getGeneration);
   }
 
   private Request.Write createWrite(RecordList records, Outcome[] outcomes, long startNanos) {
@@ -135,6 +137,8 @@ public final class Router {
 
   private <T> CompletableFuture<T> submitWrite(
       Request.Write request, @Nullable IntConsumer shrinkListener, Supplier<T> result) {
+    request.mismatchListener =
+        new RestampQueue(scheduler, lifeCycle.getRestamper(), dispatcher, request);
     return request.getRecords().hasDeletion()
         ? lifeCycle.runIfSupported(() -> submitOwn(request, shrinkListener, result))
         : submitOwn(request, shrinkListener, result);
@@ -308,9 +312,6 @@ public final class Router {
   @SuppressWarnings("FutureReturnValueIgnored") // The last stage only schedules a task.
   private <T> CompletableFuture<T> submitOwn(
       Request request, @Nullable IntConsumer shrinkListener, Supplier<T> result) {
-    if (request instanceof Request.Write write) {
-      write.mismatchListener = lifeCycle.getRestamper()::scheduleRestamping;
-    }
     var future = new CompletableFuture<T>();
     Runnable answer =
         () -> {
@@ -319,20 +320,7 @@ public final class Router {
               environment.metrics(), (int) Math.min(latencyMicros, Integer.MAX_VALUE));
           future.complete(result.get());
         };
-    submit(
-        request,
-        environment.isNode() ? 0 : REQUEST_OVERHEAD_BYTES,
-        shrinkListener,
-        () -> {
-          if (request instanceof Request.Write write && write.getMismatches() != null) {
-            lifeCycle
-                .getRestamper()
-                .restampRecords(write)
-                .whenComplete((unused, failure) -> scheduler.execute(answer));
-          } else {
-            answer.run();
-          }
-        });
+    submit(request, environment.isNode() ? 0 : REQUEST_OVERHEAD_BYTES, shrinkListener, answer);
     return future;
   }
 
@@ -368,6 +356,9 @@ public final class Router {
     } else {
       unflushedCount++;
       environment.pacer().requestFlush();
+      if (request instanceof Request.Write write && write.isCallerWrite()) {
+        sequencer.addRequest(write);
+      }
       dispatcher.addRequest(request);
     }
   }

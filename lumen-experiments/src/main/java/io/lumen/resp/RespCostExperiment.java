@@ -28,7 +28,7 @@ import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.IntPredicate;
+import java.util.function.IntUnaryOperator;
 
 /**
  * Measures the thread CPU time and allocation of the RESP layer alone, for each pipelined METER.PUT
@@ -125,11 +125,11 @@ public final class RespCostExperiment implements Backend {
   }
 
   @Override
-  public CompletableFuture<IntPredicate> write(
+  public CompletableFuture<IntUnaryOperator> write(
       RecordList records, Outcome[] outcomes, long arrivalNanos) {
     Arrays.fill(outcomes, 0, records.size(), Outcome.SAVED);
-    var future = new CompletableFuture<IntPredicate>();
-    completions.add(() -> future.complete(_ -> false));
+    var future = new CompletableFuture<IntUnaryOperator>();
+    completions.add(() -> future.complete(_ -> 0));
     return future;
   }
 

@@ -13,18 +13,20 @@ import io.lumen.routing.ReadResult;
 import io.lumen.routing.Router;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.IntPredicate;
+import java.util.function.IntUnaryOperator;
 import java.util.function.Supplier;
 
 /** The {@link Router} operations that the ports use; tests complete them in any order. */
 public interface Backend {
   /**
-   * Puts the records' outcomes at the start of {@code outcomes}. The future tells, by index,
-   * whether a record met a reset of its key.
+   * Puts the records' outcomes at the start of {@code outcomes}. The future tells, by index, the
+   * generation in which an acknowledged record got its outcome. The writes of one key get their
+   * outcomes in the order of the calls.
    *
    * @param arrivalNanos since when the request may have waited behind others of its connection
    */
-  CompletableFuture<IntPredicate> write(RecordList records, Outcome[] outcomes, long arrivalNanos);
+  CompletableFuture<IntUnaryOperator> write(
+      RecordList records, Outcome[] outcomes, long arrivalNanos);
 
   CompletableFuture<ReadResult> readEach(RecordList keys);
 
@@ -64,7 +66,7 @@ public interface Backend {
     }
 
     @Override
-    public CompletableFuture<IntPredicate> write(
+    public CompletableFuture<IntUnaryOperator> write(
         RecordList records, Outcome[] outcomes, long arrivalNanos) {
       return router.writeAndFindResets(records, outcomes, arrivalNanos);
     }

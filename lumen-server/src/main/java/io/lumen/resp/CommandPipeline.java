@@ -17,11 +17,10 @@ import org.jspecify.annotations.Nullable;
  * and writes the replies in the order of the commands. It creates no object per command.
  *
  * <p>Commands that arrive together form a <em>group</em>. A write waits for the earlier reads of
- * its key, which must not see it, and for nothing else: of two writes, the higher sequence wins in
- * either order. A read does not wait, because {@link OverlappedWrites} adds the earlier writes to
- * its result. So waits form no chain, however hot a key is. Only a read whose result cannot be
- * merged is repeated after the earlier writes. Order does matter to two values of one sequence:
- * with a read between them, the second is not added until the first is answered.
+ * its key, which must not see it, and for nothing else: the router keeps the writes of a key in
+ * order. A read does not wait, because {@link OverlappedWrites} adds the earlier writes to its
+ * result. So waits form no chain, however hot a key is. Only a read whose result cannot be merged
+ * is repeated after the earlier writes.
  *
  * <p>Invariant: a run depends only on runs before it in {@link #sealedRuns}.
  */
@@ -117,9 +116,7 @@ final class CommandPipeline {
     int encodedByteCount = payloadByteCount + recordCount * Records.HEADER_BYTES;
     sealGroupIfFull(isWrite, recordCount, encodedByteCount);
     hashKeys(arguments, isWrite);
-    if (isWrite && mayConflictAcrossRead(arguments)) {
-      return false;
-    } else if (!isWrite && followsDeferredWrite()) {
+    if (!isWrite && followsDeferredWrite()) {
       sealGroup();
     }
     long reservedBytes =
@@ -169,9 +166,8 @@ final class CommandPipeline {
     }
     int previousByteCount = run.records.getByteCount();
     puts.consume(input, count, run.records);
-    int firstIndex = run.records.size() - count;
     for (int index = 0; index < count; index++) {
-      recordWrite(keyHashes[index], run, firstIndex + index);
+      keyOrder.recordWrite(keyHashes[index], run.readGroup);
     }
     enqueue(run, Command.METER_PUT, count, run.records.getByteCount() - previousByteCount);
     return count;
@@ -244,36 +240,7 @@ final class CommandPipeline {
   }
 
   private boolean followsRead(int keyHash) {
-    return keyOrder.findReadGroup(keyHash) >= firstUnfinishedReadGroup
-        || overlappedWrites.hasRead(keyHash);
-  }
-
-  private boolean mayConflictAcrossRead(Arguments arguments) {
-    for (int index = 0; index < scratch.keyHashes.size(); index++) {
-      int keyHash = scratch.keyHashes.getInt(index);
-      if (overlappedWrites.hasRead(keyHash)) {
-        int valueIndex = 3 * index + 2;
-        long valueHash =
-            Records.hashValue(
-                arguments.getBuffer(),
-                arguments.getOffset(valueIndex),
-                arguments.getLength(valueIndex));
-        if (keyOrder.mayConflict(keyHash, scratch.sequences.getLong(index), valueHash)) {
-          return true;
-        }
-      }
-    }
-    return false;
-  }
-
-  private void recordWrite(int keyHash, Run run, int index) {
-    ByteBuffer buffer = run.records.getBuffer();
-    int offset = run.records.getOffset(index);
-    keyOrder.recordWrite(
-        keyHash,
-        run.readGroup,
-        Records.getSequence(buffer, offset),
-        Records.getValueHash(buffer, offset));
+    return keyOrder.findReadGroup(keyHash) >= firstUnfinishedReadGroup;
   }
 
   /** Returns the newest group with an unfinished read of one of the hashed keys, or none. */
@@ -303,10 +270,6 @@ final class CommandPipeline {
     ByteBuffer input = arguments.getBuffer();
     int keyHash = scratch.keyHashes.getInt(recordIndex);
     if (run.isWrite) {
-      if (overlappedWrites.hasRead(keyHash)) {
-        run.overlapIndexes.addInt(run.records.size());
-        overlappedWrites.addWrite(keyHash);
-      }
       int keyIndex = 3 * recordIndex;
       run.records.add(
           input,
@@ -316,11 +279,11 @@ final class CommandPipeline {
           input,
           arguments.getOffset(keyIndex + 2),
           arguments.getLength(keyIndex + 2));
-      recordWrite(keyHash, run, run.records.size() - 1);
+      keyOrder.recordWrite(keyHash, run.readGroup);
     } else {
       if (keyOrder.recordRead(keyHash, group)) {
         run.overlapIndexes.addInt(run.records.size());
-        overlappedWrites.addRead(keyHash, run, run.records.size());
+        overlappedWrites.addRead(keyHash);
       }
       run.records.addKey(input, arguments.getOffset(recordIndex), arguments.getLength(recordIndex));
     }

@@ -21,16 +21,6 @@ final class KeyOrder {
   /** Most buckets are then empty, which makes the search's one branch predictable. */
   private static final int BUCKETS_PER_ACCESS = 4;
 
-  /** Bounds the cost of {@link #mayConflict}. */
-  private static final int MAX_COMPARED_WRITES = 1024;
-
-  // The fields of a write in writeFields. MAX_SEQUENCE covers it and the writes that it links to.
-  private static final int SEQUENCE = 0;
-  private static final int VALUE_HASH = 1;
-  private static final int MAX_SEQUENCE = 2;
-  private static final int PREVIOUS_WRITE_SERIAL = 3;
-  private static final int FIELD_COUNT = 4;
-
   // Indexed by the serial modulo the capacity.
   private int[] keyHashes = new int[INITIAL_CAPACITY];
 
@@ -42,8 +32,6 @@ final class KeyOrder {
 
   /** How much lower the serial of the bucket's previous access is, or 0 if there is none. */
   private int[] linkDistances = new int[INITIAL_CAPACITY];
-
-  private long[] writeFields = new long[INITIAL_CAPACITY * FIELD_COUNT];
 
   private int[] buckets = new int[INITIAL_CAPACITY * BUCKETS_PER_ACCESS];
   private int oldestSerial;
@@ -93,41 +81,8 @@ final class KeyOrder {
   }
 
   /** Records a write that waits for the reads up to {@code readGroup}. */
-  void recordWrite(int keyHash, long readGroup, long sequence, long valueHash) {
-    int previousSerial = findWriteSerial(keyHash);
-    long maxSequence =
-        isQueued(previousSerial)
-            ? Math.max(sequence, writeFields[getFieldOffset(previousSerial) + MAX_SEQUENCE])
-            : sequence;
-    int serial = oldestSerial + accessCount;
-    recordAccess(keyHash, readGroup, serial);
-    int offset = getFieldOffset(serial);
-    writeFields[offset + SEQUENCE] = sequence;
-    writeFields[offset + VALUE_HASH] = valueHash;
-    writeFields[offset + MAX_SEQUENCE] = maxSequence;
-    writeFields[offset + PREVIOUS_WRITE_SERIAL] = previousSerial;
-  }
-
-  /**
-   * Returns whether the key's newest unanswered write of {@code sequence} has another value hash,
-   * or that is still unknown after {@link #MAX_COMPARED_WRITES} writes.
-   */
-  boolean mayConflict(int keyHash, long sequence, long valueHash) {
-    int serial = findWriteSerial(keyHash);
-    for (int count = 0; count < MAX_COMPARED_WRITES; count++) {
-      int offset = getFieldOffset(serial);
-      if (!isQueued(serial) || writeFields[offset + MAX_SEQUENCE] < sequence) {
-        return false;
-      } else if (writeFields[offset + SEQUENCE] == sequence) {
-        return writeFields[offset + VALUE_HASH] != valueHash;
-      }
-      serial = (int) writeFields[offset + PREVIOUS_WRITE_SERIAL];
-    }
-    return true;
-  }
-
-  private int getFieldOffset(int serial) {
-    return (serial & (keyHashes.length - 1)) * FIELD_COUNT;
+  void recordWrite(int keyHash, long readGroup) {
+    recordAccess(keyHash, readGroup, oldestSerial + accessCount);
   }
 
   /** Returns the serial of the key's newest write, or one that has left the queue. */
@@ -205,20 +160,16 @@ final class KeyOrder {
     int[] oldKeyHashes = keyHashes;
     long[] oldReadGroups = readGroups;
     int[] oldWriteSerials = writeSerials;
-    long[] oldWriteFields = writeFields;
     int oldAccessCount = accessCount;
     keyHashes = new int[capacity];
     readGroups = new long[capacity];
     writeSerials = new int[capacity];
     linkDistances = new int[capacity];
     buckets = new int[capacity * BUCKETS_PER_ACCESS];
-    writeFields = new long[capacity * FIELD_COUNT];
     accessCount = 0;
     while (accessCount < oldAccessCount) {
       int serial = oldestSerial + accessCount;
       int index = serial & (oldKeyHashes.length - 1);
-      System.arraycopy(
-          oldWriteFields, index * FIELD_COUNT, writeFields, getFieldOffset(serial), FIELD_COUNT);
       recordAccess(oldKeyHashes[index], oldReadGroups[index], oldWriteSerials[index]);
     }
   }

@@ -8,7 +8,7 @@ import io.lumen.protocol.Outcome;
 import io.lumen.protocol.Records;
 import io.lumen.routing.ReadResult;
 import java.util.Objects;
-import java.util.function.IntPredicate;
+import java.util.function.IntUnaryOperator;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.agrona.collections.IntArrayList;
 import org.jspecify.annotations.Nullable;
@@ -24,7 +24,7 @@ final class Run {
 
   final RecordList records = RecordList.createPooled(1, 0);
 
-  /** The indexes of the records registered in {@link OverlappedWrites}, in ascending order. */
+  /** The indexes of the reads registered in {@link OverlappedWrites}, in ascending order. */
   final IntArrayList overlapIndexes = new IntArrayList();
 
   boolean isWrite;
@@ -46,8 +46,8 @@ final class Run {
 
   private Outcome[] outcomes = {};
 
-  /** Whether the record at an index of this finished write met a reset of its key. */
-  private IntPredicate hasMetReset = _ -> false;
+  /** The generation of each acknowledged record of this finished write, by index. */
+  private IntUnaryOperator generationByIndex = _ -> 0;
 
   private @Nullable ReadResult result;
   private int repliedCount;
@@ -69,15 +69,15 @@ final class Run {
       Failures.requireSuccess(
           backend
               .write(records, outcomes, arrivalNanos)
-              .thenAccept(resets -> finishWrite(resets, onEnd)));
+              .thenAccept(generations -> finishWrite(generations, onEnd)));
     } else {
       Failures.requireSuccess(
           backend.readEach(records).thenAccept(read -> finishRead(read, onEnd)));
     }
   }
 
-  private void finishWrite(IntPredicate resets, Runnable onEnd) {
-    hasMetReset = resets;
+  private void finishWrite(IntUnaryOperator generations, Runnable onEnd) {
+    generationByIndex = generations;
     state = State.DONE;
     onEnd.run();
   }
@@ -121,18 +121,9 @@ final class Run {
       int keyHash = keyOrder.getKeyHash(offset);
       if (mergedCount < overlapIndexes.size() && overlapIndexes.getInt(mergedCount) == index) {
         mergedCount++;
-        if (isWrite) {
-          outcomes[index] =
-              writes.finishWrite(keyHash, records, index, outcomes[index], hasMetReset.test(index));
-        } else {
-          mergeRead(keyHash, index, writes);
-        }
-      }
-      if (isWrite && outcomes[index] == Outcome.SUPERSEDED) {
-        outcomes[index] = writes.resolveSuperseded(keyHash, records, index);
-      }
-      if (isWrite && outcomes[index].isAcknowledged()) {
-        writes.recordWrite(keyHash, records, index);
+        mergeRead(keyHash, index, writes);
+      } else if (isWrite && outcomes[index].isAcknowledged()) {
+        writes.recordWrite(keyHash, records, index, generationByIndex.applyAsInt(index));
       }
     }
   }
@@ -162,17 +153,6 @@ final class Run {
               : newer.getByteCount();
     }
     return byteCount;
-  }
-
-  /**
-   * Returns the records read, or null if that at {@code index} is pending, failed or incomparable.
-   */
-  @Nullable RecordList findComparableResult(int index) {
-    return result != null
-            && result.findFailure(index, index + 1) == null
-            && OverlappedWrites.isComparable(result.records(), index)
-        ? result.records()
-        : null;
   }
 
   /** Writes the reply of the run's next command; returns whether it was the last one. */
@@ -261,7 +241,7 @@ final class Run {
     isRepeated = false;
     overlapIndexes.clear();
     mergedCount = 0;
-    hasMetReset = _ -> false;
+    generationByIndex = _ -> 0;
     result = null;
     repliedCount = 0;
   }

@@ -20,7 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.IntPredicate;
+import java.util.function.IntUnaryOperator;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -58,17 +58,17 @@ public final class FakeBackend implements Backend {
   }
 
   @Override
-  public CompletableFuture<IntPredicate> write(
+  public CompletableFuture<IntUnaryOperator> write(
       RecordList records, Outcome[] outcomes, long arrivalNanos) {
     lastArrivalNanos = arrivalNanos;
-    CompletableFuture<IntPredicate> written =
+    CompletableFuture<IntUnaryOperator> written =
         defer(
             () -> {
               for (int index = 0; index < records.size(); index++) {
                 outcomes[index] = apply(records, index);
               }
-              boolean hasMetReset = generation > 0;
-              return _ -> hasMetReset;
+              int metGeneration = generation;
+              return _ -> metGeneration;
             });
     Runnable request = pendingRequests.getLast();
     pendingWrites.add(request);

@@ -9,8 +9,7 @@ import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 
 class KeyOrderTest {
-  private record Access(
-      int keyHash, long readGroup, boolean isWrite, int sequence, int valueHash) {}
+  private record Access(int keyHash, long readGroup, boolean isWrite) {}
 
   @Property(tries = 200, seed = "1")
   void findsTheLastUnansweredAccessAcrossCollisionsAndWraparound(@ForAll long seed) {
@@ -30,22 +29,13 @@ class KeyOrderTest {
           .isEqualTo(earlier.isEmpty() ? KeyOrder.NO_GROUP : earlier.getLast().readGroup());
       assertThat(order.hasWrite(keyHash)).isEqualTo(expectsWrite);
 
-      int sequence = step / 50 + random.nextInt(3);
-      int valueHash = random.nextInt(2);
-      List<Access> sameSequence =
-          earlier.stream()
-              .filter(access -> access.isWrite() && access.sequence() == sequence)
-              .toList();
-      assertThat(order.mayConflict(keyHash, sequence, valueHash))
-          .isEqualTo(!sameSequence.isEmpty() && sameSequence.getLast().valueHash() != valueHash);
-
       boolean isWrite = random.nextBoolean();
       if (isWrite) {
-        order.recordWrite(keyHash, step, sequence, valueHash);
+        order.recordWrite(keyHash, step);
       } else {
         assertThat(order.recordRead(keyHash, step)).isEqualTo(expectsWrite);
       }
-      queue.add(new Access(keyHash, step, isWrite, sequence, valueHash));
+      queue.add(new Access(keyHash, step, isWrite));
       if (random.nextInt(20) == 0) {
         int answeredCount = random.nextInt(queue.size() + 1);
         order.forgetOldest(answeredCount);

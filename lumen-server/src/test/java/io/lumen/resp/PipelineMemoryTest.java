@@ -68,7 +68,7 @@ class PipelineMemoryTest {
   void keepsTheRemainingWritesWhenTheKeyOrderShrinks() {
     var order = new KeyOrder();
     for (int keyHash = 0; keyHash < 10_000; keyHash++) {
-      order.recordWrite(keyHash, keyHash, 5, keyHash);
+      order.recordWrite(keyHash, keyHash);
     }
     assertThat(order.tryShrink()).isFalse();
     order.forgetOldest(9_900);
@@ -79,8 +79,7 @@ class PipelineMemoryTest {
     assertThat(order.hasWrite(9_899)).isFalse();
     for (int keyHash = 9_900; keyHash < 10_000; keyHash++) {
       assertThat(order.findReadGroup(keyHash)).isEqualTo(keyHash);
-      assertThat(order.mayConflict(keyHash, 5, keyHash)).isFalse();
-      assertThat(order.mayConflict(keyHash, 5, -1)).isTrue();
+      assertThat(order.hasWrite(keyHash)).isTrue();
     }
   }
 }

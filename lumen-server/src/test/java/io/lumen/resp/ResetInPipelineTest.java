@@ -74,4 +74,30 @@ class ResetInPipelineTest {
 
     assertThat(fixture.backend.lastArrivalNanos).isGreaterThan(SECONDS.toNanos(2));
   }
+
+  @Test
+  void aReadDoesNotReturnAnOverlappedWriteOfAnEarlierGeneration() {
+    client.send("METER.PUT meter 9000 old\r\nGET meter\r\n");
+    Runnable delayedRead = fixture.backend.pendingRequests.removeLast();
+    fixture.backend.pendingRequests.removeFirst().run();
+    fixture.backend.readingsByKey.remove("meter");
+    fixture.backend.generation++;
+    fixture.connect().call("METER.PUT", "meter", "1", "new");
+
+    delayedRead.run();
+
+    assertThat(client.receiveAll()).isEqualTo("+SAVED\r\n$3\r\nnew\r\n");
+  }
+
+  @Test
+  void aReadReturnsAnOverlappedWriteOfALaterGeneration() {
+    client.call("METER.PUT", "meter", "9000", "old");
+    client.send("METER.PUT meter 1 new\r\nGET meter\r\n");
+    fixture.backend.pendingRequests.removeLast().run();
+
+    fixture.backend.readingsByKey.remove("meter");
+    fixture.backend.generation++;
+
+    assertThat(client.receiveAll()).isEqualTo("+SAVED\r\n$3\r\nnew\r\n");
+  }
 }

@@ -155,6 +155,17 @@ class MutationTest {
     assertThat(failure).hasMessageContaining("SUPERSEDED");
   }
 
+  @ParameterizedTest
+  @EnumSource
+  void scriptDetectsUnorderedWrites(WriteOrderTest.Trigger trigger) {
+    ThrowingCallable execution =
+        () -> new WriteOrderTest().outcomesEqualSequentialExecution(trigger);
+
+    Throwable failure = Mutation.UNORDERED_WRITES.applyDuring(() -> catchThrowable(execution));
+
+    assertThat(failure).hasMessageContaining("[outcome ");
+  }
+
   @Test
   void scriptDetectsFrameThatIsAnsweredOnlyAsAWhole() {
     ThrowingCallable execution =

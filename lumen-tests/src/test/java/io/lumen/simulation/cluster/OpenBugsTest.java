@@ -395,10 +395,13 @@ class OpenBugsTest extends RawRecordFixture {
         });
   }
 
-  /** The homes of one reset key stall after they report its reset, and in the control before. */
+  /**
+   * A regression test. The homes of one reset key stall after they report its reset, and in the
+   * control before.
+   */
   @Test
-  void stalledResetKeyFailsOtherResetKeys() {
-    assertBugShows(
+  void stalledResetKeyFailsNoOtherResetKey() {
+    Scenario scenario =
         isControl -> {
           startSeededCluster(6);
           List<byte[]> keys = List.of(KEY, findKeyWithOtherHomes(listHomes(KEY)));
@@ -414,7 +417,11 @@ class OpenBugsTest extends RawRecordFixture {
                   isControl || (!frame.type().isReplication() && frame.type() != FrameType.WRITE);
           listHomes(KEY).forEach(home -> holdClientFrames(home, filter));
           return writeRecords(createRecords(keys, 2, "value")).getLast() != Outcome.SAVED;
-        });
+        };
+    for (seed = 1; seed <= MAX_SEED; seed++) {
+      assertThat(scenario.reproduceBug(false)).isFalse();
+      assertThat(scenario.reproduceBug(true)).isFalse();
+    }
   }
 
   /** Requires a seed that shows the bug with the trigger, and not without it. */

@@ -1,0 +1,230 @@
+package io.lumen.simulation.cluster;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.lumen.client.RecordList;
+import io.lumen.protocol.Outcome;
+import io.lumen.simulation.NetworkConditions;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/**
+ * A node's overlapping writes of a key, and those of one client request, get the outcomes of
+ * sequential execution.
+ */
+class WriteOrderTest extends RawRecordFixture {
+  private static final int KEY_COUNT = 8;
+  private static final byte[] KEY = createKey(0);
+  private static final byte[] VALUE = {0};
+
+  enum Trigger {
+    RESET_KEYS,
+    PAUSES,
+    CONNECTION_RESETS
+  }
+
+  private record Version(long sequence, byte value) {}
+
+  private final Map<Integer, Version> versionsByKeyIndex = new HashMap<>();
+
+  private static byte[] createKey(int keyIndex) {
+    return ("ordered-" + keyIndex).getBytes(UTF_8);
+  }
+
+  private CompletableFuture<Outcome[]> startWrite(Gateway gateway, RecordList records) {
+    var started = new CompletableFuture<CompletableFuture<Outcome[]>>();
+    gateway.thread().execute(() -> started.complete(gateway.router().write(records)));
+    return started.thenCompose(future -> future);
+  }
+
+  private Outcome applyToModel(int keyIndex, Version version) {
+    Version stored = versionsByKeyIndex.get(keyIndex);
+    if (stored == null || stored.sequence() < version.sequence()) {
+      versionsByKeyIndex.put(keyIndex, version);
+      return Outcome.SAVED;
+    } else if (stored.sequence() > version.sequence()) {
+      return Outcome.SUPERSEDED;
+    }
+    return stored.equals(version) ? Outcome.SAVED : Outcome.CONFLICT;
+  }
+
+  private void resetKey(byte[] key) {
+    saveRecords(new RecordList().add(key, 9000, VALUE));
+    assertThat(callRouter(() -> client.router().getLifeCycle().resetKey(key)))
+        .isEqualTo(Outcome.SAVED);
+    runForSeconds(1);
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void outcomesEqualSequentialExecution(Trigger trigger) {
+    startCluster(6);
+    client = getNode(0).getGateway();
+    compareWithSequentialExecution(trigger);
+  }
+
+  /**
+   * An expected failure: if the outcomes are now equal, require that, and remove the known issue.
+   */
+  @Test
+  void concurrentRequestsOfAJavaClientAreNotOrdered() {
+    startCluster(6);
+
+    assertThatThrownBy(() -> compareWithSequentialExecution(Trigger.RESET_KEYS))
+        .hasMessageContaining("[outcome ");
+  }
+
+  private void compareWithSequentialExecution(Trigger trigger) {
+    if (trigger == Trigger.RESET_KEYS) {
+      IntStream.range(0, KEY_COUNT).forEach(keyIndex -> resetKey(createKey(keyIndex)));
+    }
+    cluster
+        .getNetwork()
+        .setConditions(
+            NetworkConditions.HEALTHY
+                .withDelay(50_000, 3_000_000)
+                .withResets(trigger == Trigger.CONNECTION_RESETS ? 0.002 : 0));
+    var random = new Random(1);
+    Map<String, Integer> lastValues = new HashMap<>();
+    List<Outcome> expected = new ArrayList<>();
+    List<CompletableFuture<Outcome[]>> writes = new ArrayList<>();
+
+    for (int step = 0; step < 2000; step++) {
+      if (trigger == Trigger.PAUSES && step % 200 == 50) {
+        getNode(1 + step / 200 % 5).getProcess().pause();
+      } else if (trigger == Trigger.PAUSES && step % 200 == 150) {
+        getNode(1 + step / 200 % 5).getProcess().resume();
+      }
+      var records = new RecordList();
+      for (int count = random.nextInt(12); count >= 0; count--) {
+        int keyIndex = random.nextInt(KEY_COUNT);
+        long sequence = step + random.nextLong(4);
+        // A home that missed the saved value keeps a conflicting one, so no value follows its
+        // conflict.
+        int value = lastValues.merge(keyIndex + ":" + sequence, random.nextInt(2), Integer::sum);
+        var version = new Version(sequence, (byte) value);
+        records.add(createKey(keyIndex), version.sequence(), new byte[] {version.value()});
+        expected.add(applyToModel(keyIndex, version));
+      }
+      writes.add(startWrite(client, records));
+      cluster.getSimulation().runFor(MILLISECONDS.toNanos(1));
+    }
+
+    List<Outcome> actual = new ArrayList<>();
+    writes.forEach(write -> actual.addAll(List.of(cluster.join(write))));
+    for (int index = 0; index < expected.size(); index++) {
+      assertThat(actual.get(index)).as("outcome %d", index).isEqualTo(expected.get(index));
+    }
+    versionsByKeyIndex.forEach(
+        (keyIndex, version) -> {
+          RecordList stored = readRecords(List.of(createKey(keyIndex)));
+          assertThat(stored.getSequence(0)).isEqualTo(version.sequence());
+        });
+  }
+
+  private static RecordList createRisingWrites(int writeCount) {
+    var records = new RecordList();
+    IntStream.range(0, writeCount).forEach(sequence -> records.add(KEY, sequence, VALUE));
+    return records;
+  }
+
+  @Test
+  void versionOfAnotherWriterIsStillDetected() {
+    startCluster(3);
+    cluster.join(startWrite(getNode(0).getGateway(), new RecordList().add(KEY, 1, new byte[] {1})));
+    runForSeconds(1);
+
+    assertThat(writeRecords(createRisingWrites(4)))
+        .containsExactly(Outcome.SUPERSEDED, Outcome.CONFLICT, Outcome.SAVED, Outcome.SAVED);
+  }
+
+  /** One write for each round trip would take 400 s. */
+  @Test
+  void writesOfAHotKeyShareTheirRoundTrips() {
+    startCluster(3);
+    long delayNanos = MILLISECONDS.toNanos(20);
+    cluster.getNetwork().setConditions(NetworkConditions.HEALTHY.withDelay(delayNanos, delayNanos));
+
+    assertThat(writeRecords(createRisingWrites(10_000))).containsOnly(Outcome.SAVED);
+    assertThat(writeRecords(createRisingWrites(9_000))).containsOnly(Outcome.SUPERSEDED);
+  }
+
+  @Test
+  void heldWritesEndAtTheirDeadline() {
+    startCluster(3);
+    saveRecords(createRisingWrites(1));
+    cluster.getNodes().forEach(node -> node.getProcess().pause());
+
+    CompletableFuture<Outcome[]> write = startWrite(client, createRisingWrites(10_000));
+    cluster.getSimulation().runFor(MILLISECONDS.toNanos(5100));
+
+    assertThat(write).isCompleted();
+    assertThat(write.join()).noneMatch(Outcome::isAcknowledged);
+    assertThat(client.router().isIdle()).isTrue();
+  }
+
+  @Test
+  void reportsTheGenerationOfEachWrite() {
+    startCluster(3);
+    client = getNode(0).getGateway();
+    resetKey(KEY);
+    resetKey(KEY);
+    RecordList records = createRisingWrites(2).add(createKey(1), 1, VALUE);
+
+    var generations =
+        callRouter(
+            () ->
+                client
+                    .router()
+                    .writeAndFindResets(records, new Outcome[3], client.thread().getNanos()));
+
+    assertThat(IntStream.range(0, 3).map(generations)).containsExactly(2, 2, 0);
+  }
+
+  /** A forwarded write then takes so long that it counts as stalled, and is hedged. */
+  @ParameterizedTest
+  @ValueSource(ints = {150, 300})
+  void risingWritesAreSavedOnSlowLinks(int delayMillis) {
+    assertThat(writeOverSlowLinks(delayMillis)).containsExactly(Outcome.SAVED);
+  }
+
+  /** A known issue: a held write takes about as long as its timeout, so some may fail. */
+  @Test
+  void risingWritesAreNotSupersededAtADelayOf400Millis() {
+    assertThat(writeOverSlowLinks(400)).contains(Outcome.SAVED).doesNotContain(Outcome.SUPERSEDED);
+  }
+
+  /** Returns the distinct outcomes. */
+  private List<Outcome> writeOverSlowLinks(int delayMillis) {
+    startCluster(6);
+    Gateway gateway =
+        cluster.getNodes().stream()
+            .filter(node -> !listHomes(KEY).contains(node))
+            .findFirst()
+            .orElseThrow()
+            .getGateway();
+    cluster.join(startWrite(gateway, createRisingWrites(1)));
+    long delayNanos = MILLISECONDS.toNanos(delayMillis);
+    cluster.getNetwork().setConditions(NetworkConditions.HEALTHY.withDelay(delayNanos, delayNanos));
+
+    List<CompletableFuture<Outcome[]>> writes = new ArrayList<>();
+    for (int sequence = 1; sequence <= 4500; sequence++) {
+      writes.add(startWrite(gateway, new RecordList().add(KEY, sequence, VALUE)));
+      cluster.getSimulation().runFor(MILLISECONDS.toNanos(2));
+    }
+
+    return writes.stream().map(write -> cluster.join(write)[0]).distinct().toList();
+  }
+}
