@@ -11,9 +11,6 @@ public record Versions(
   /** The feature level from which there are tombstones, generations and silent listings. */
   public static final int LIFE_CYCLE_LEVEL = 2;
 
-  /** The feature level from which the earlier receive time decides a conflict between homes. */
-  public static final int RECEIVE_TIME_ORDER_LEVEL = 3;
-
   /** The feature level from which a reset seals its key first, and records keep its time. */
   public static final int SEAL_LEVEL = 3;
 

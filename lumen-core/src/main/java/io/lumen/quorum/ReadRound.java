@@ -28,7 +28,6 @@ public final class ReadRound extends Round {
   }
 
   private final Coordinator coordinator;
-  private final ConflictRule conflictRule;
   private final RecordListener listener;
   private final int keyCount;
   private final long deadlineNanos;
@@ -47,7 +46,6 @@ public final class ReadRound extends Round {
       RecordListener listener) {
     super(homes, homes.getReplicaSet().fence(), listener);
     this.coordinator = coordinator;
-    conflictRule = coordinator.getConflictRule();
     this.keyCount = keyCount;
     this.deadlineNanos = deadlineNanos;
     this.listener = listener;
@@ -117,7 +115,7 @@ public final class ReadRound extends Round {
     for (int remaining = mask & (mask - 1); remaining != 0; remaining &= remaining - 1) {
       int homeIndex = Integer.numberOfTrailingZeros(remaining);
       int offset = offsets[homeIndex];
-      ConflictRule rule = conflictRule.selectForVote(ReplicaSet.isOldHome(homeIndex));
+      ConflictRule rule = ConflictRule.selectForVote(ReplicaSet.isOldHome(homeIndex));
       if (rule.replacesRecord(buffer, offset, buffer, newestOffset)) {
         newestOffset = offset;
       }

@@ -1,7 +1,6 @@
 package io.lumen.routing;
 
 import io.lumen.network.Address;
-import io.lumen.protocol.ConflictRule;
 import io.lumen.ring.Ring;
 import org.jspecify.annotations.Nullable;
 
@@ -9,12 +8,6 @@ import org.jspecify.annotations.Nullable;
 public interface Directory {
   /** Returns the newest known ring, or null before there is one. */
   @Nullable Ring getRing();
-
-  /** Returns the order by which the homes of the ring converge. */
-  default ConflictRule getConflictRule() {
-    Ring ring = getRing();
-    return ConflictRule.forFeatureLevel(ring == null ? 0 : ring.getFeatureLevel());
-  }
 
   @Nullable Address findAddress(long diskId);
 

@@ -78,8 +78,7 @@ final class Dispatcher {
             environment.pacer(),
             environment.metrics(),
             config.maxQueuedBytes(),
-            environment.isNode(),
-            environment.directory()::getConflictRule);
+            environment.isNode());
     queueEnvironment =
         new QueueEnvironment(
             scheduler,

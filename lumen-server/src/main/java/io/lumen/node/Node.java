@@ -342,7 +342,6 @@ public final class Node implements StatusSource {
 
   private void onRingChanged(Ring ring) {
     voting.onRingChanged();
-    context.store.setConflictRule(context.directory.getConflictRule());
     context.seals.onRingChanged(ring);
     context.copyCounts.onRingChanged(ring, context.getDiskId());
     featureSupport.onRingChanged(ring);

@@ -8,6 +8,7 @@ import io.lumen.peer.PeerLinks;
 import io.lumen.peer.VotingState;
 import io.lumen.protocol.ConflictRule;
 import io.lumen.protocol.KeyedHash;
+import io.lumen.protocol.Versions;
 import io.lumen.ring.Member;
 import io.lumen.ring.PartitionRange;
 import io.lumen.ring.ReplicaSet;
@@ -144,7 +145,7 @@ public final class CatchUp {
   }
 
   private boolean prefersOldHomes(ReplicaSet set) {
-    return context.directory.getConflictRule() == ConflictRule.EARLIER_RECEIVE_TIME
+    return context.currentRing.getFeatureLevel() >= Versions.KEYED_HASH_LEVEL
         && set.homes().stream()
                 .limit(Ring.RACK_COUNT)
                 .filter(it -> it.transition() != Member.Transition.LOST)

@@ -1,6 +1,5 @@
 package io.lumen.repair;
 
-import io.lumen.protocol.ConflictRule;
 import io.lumen.protocol.KeyedHash;
 import io.lumen.protocol.Records;
 import java.nio.ByteBuffer;
@@ -34,12 +33,12 @@ final class ListedVersions {
    * Returns whether the record's key is not listed, or is listed with a lower copy. Keyed entries
    * do not order the values of one sequence, so any other value counts, and the puller decides.
    */
-  boolean lacksCopy(ByteBuffer buffer, int offset, ConflictRule rule) {
+  boolean lacksCopy(ByteBuffer buffer, int offset) {
     int listedOffset = (int) offsetsByKeyHash.get(findMapKey(buffer, offset));
     if (listedOffset == NOT_LISTED) {
       return true;
     } else if (hash == null) {
-      return rule.replacesVersion(buffer, offset, versions, listedOffset);
+      return Records.compareCopies(buffer, offset, versions, listedOffset) > 0;
     }
     int order = Records.compareIgnoringValues(buffer, offset, versions, listedOffset);
     return order == 0

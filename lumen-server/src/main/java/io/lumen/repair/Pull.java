@@ -63,7 +63,7 @@ final class Pull {
       return true;
     }
 
-    /** Returns the rule that replaces the ring's for the records of a source, if any. */
+    /** Returns the rule that replaces the default for the records of a source, if any. */
     default @Nullable ConflictRule findConflictRule(long sourceDiskId) {
       return null;
     }
@@ -152,7 +152,7 @@ final class Pull {
     keyedHash = owner.createKeyedHash();
     conflictRule =
         Objects.requireNonNullElse(
-            owner.findConflictRule(link.getDiskId()), context.directory.getConflictRule());
+            owner.findConflictRule(link.getDiskId()), ConflictRule.EARLIER_RECEIVE_TIME);
     fence = replicaSet.fence();
     isSourceHome = replicaSet.findHome(link.getDiskId()) >= 0;
     progressNanos = context.scheduler.getNanos();

@@ -6,7 +6,6 @@ import io.lumen.peer.NodeContext;
 import io.lumen.peer.VotingState;
 import io.lumen.protocol.ByteSink;
 import io.lumen.protocol.ByteSource;
-import io.lumen.protocol.ConflictRule;
 import io.lumen.protocol.Frame;
 import io.lumen.protocol.KeyedHash;
 import io.lumen.protocol.Positions;
@@ -153,12 +152,11 @@ public final class RepairSource {
       ByteSink reply, long from, long to, ListedVersions listed, int maxBytes) {
     int maxReplyBytes = reply.getSize() + maxBytes;
     long[] reachedPosition = {to};
-    ConflictRule rule = context.directory.getConflictRule();
     context.store.visit(
         from,
         to,
         (buffer, offset, commit) -> {
-          if (!listed.lacksCopy(buffer, offset, rule)) {
+          if (!listed.lacksCopy(buffer, offset)) {
             return;
           }
           if (reply.getSize() < maxReplyBytes) {

@@ -72,13 +72,7 @@ public final class ResetProposer {
     this.links = links;
     this.acceptor = acceptor;
     coordinator =
-        new Coordinator(
-            context.scheduler,
-            context.pacer,
-            context.statistics,
-            maxQueuedBytes,
-            true,
-            context.directory::getConflictRule);
+        new Coordinator(context.scheduler, context.pacer, context.statistics, maxQueuedBytes, true);
   }
 
   /** Makes one attempt. UNAVAILABLE means that it has failed; other errors, that none began. */
@@ -158,8 +152,7 @@ public final class ResetProposer {
   private static ByteBuffer findHighestRecord(SortedMap<Integer, Vote> votes) {
     ByteBuffer highest = votes.firstEntry().getValue().record();
     for (Map.Entry<Integer, Vote> entry : votes.entrySet()) {
-      ConflictRule rule =
-          ConflictRule.EARLIER_RECEIVE_TIME.selectForVote(ReplicaSet.isOldHome(entry.getKey()));
+      ConflictRule rule = ConflictRule.selectForVote(ReplicaSet.isOldHome(entry.getKey()));
       ByteBuffer record = entry.getValue().record();
       highest = rule.replacesRecord(record, 0, highest, 0) ? record : highest;
     }

@@ -42,8 +42,7 @@ public final class RecordStore implements AutoCloseable {
   private final LogCleaner cleaner;
   private final LogEraser eraser;
   private final Admission admission;
-  private ConflictRule conflictRule = ConflictRule.EARLIER_RECEIVE_TIME;
-  private ConflictRule admittedBatchRule = conflictRule;
+  private ConflictRule admittedBatchRule = ConflictRule.EARLIER_RECEIVE_TIME;
   private final LiveTraffic liveTraffic;
   private final LogScrubber scrubber;
   private final long recoveredCommit;
@@ -207,18 +206,13 @@ public final class RecordStore implements AutoCloseable {
 
   /** Decides which records of the batch there is capacity for; see {@link #writeAdmitted}. */
   public Admission.Verdict admit(RecordBatch batch, Admission.Purpose purpose) {
-    return admit(batch, purpose, conflictRule);
+    return admit(batch, purpose, ConflictRule.EARLIER_RECEIVE_TIME);
   }
 
   /** The same, for a batch of copies that is judged and written by {@code rule}. */
   public Admission.Verdict admit(RecordBatch batch, Admission.Purpose purpose, ConflictRule rule) {
     admittedBatchRule = rule;
     return admission.admit(batch, purpose, rule);
-  }
-
-  /** Sets the default rule for other homes' copies. */
-  public void setConflictRule(ConflictRule rule) {
-    conflictRule = rule;
   }
 
   /** Like {@link #admit}, for {@code bytes} of records that make nothing grow, or for a probe. */
@@ -241,8 +235,8 @@ public final class RecordStore implements AutoCloseable {
   }
 
   /**
-   * Keeps the higher of the stored and the given copy of each key; see {@link #setConflictRule}.
-   * The caller has checked the capacity.
+   * Keeps the higher of the stored and the given copy of each key; see {@link
+   * Records#compareCopies}. The caller has checked the capacity.
    *
    * @param isClientWrite whether a stored version that conflicts or has another generation stays,
    *     and the stored copies get the current time as their receive time. The batch itself never
@@ -251,7 +245,7 @@ public final class RecordStore implements AutoCloseable {
    * @return the number of results other than {@code APPLIED} and {@code DUPLICATE}
    */
   public int write(RecordBatch batch, boolean isClientWrite, WriteResult[] results) {
-    return write(batch, isClientWrite, conflictRule, results);
+    return write(batch, isClientWrite, ConflictRule.EARLIER_RECEIVE_TIME, results);
   }
 
   private int write(

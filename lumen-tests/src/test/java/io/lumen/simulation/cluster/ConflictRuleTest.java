@@ -104,26 +104,13 @@ class ConflictRuleTest extends RawRecordFixture {
     assertHomesHold(createRecords(keys, SEQUENCE, "saved"));
   }
 
-  /** A home of release 0.2.0 accepts no value with a lower hash. */
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void higherValueHashWinsUntilTheFeatureLevelRises(boolean isRead) {
+  void earlierValueWinsAlsoBeforeTheFeatureLevelRises(boolean isRead) {
     cluster = SimulatedCluster.startAtFeatureLevel(1, 3, Versions.LIFE_CYCLE_LEVEL);
     client = cluster.addClient();
     RecordList earlier = createRecords(keys, SEQUENCE, "earlier");
     RecordList later = createRecords(keys, SEQUENCE, "later");
-    RecordList expected = createRecords(keys, SEQUENCE, "earlier");
-    for (int index = 0; index < keys.size(); index++) {
-      int offset = later.getOffset(index);
-      if (Records.compareVersions(
-              later.getBuffer(), offset, earlier.getBuffer(), earlier.getOffset(index))
-          > 0) {
-        expected.set(index, later.getBuffer(), offset);
-      }
-    }
-    assertThat(listValues(expected))
-        .isNotEqualTo(listValues(earlier))
-        .isNotEqualTo(listValues(later));
     cluster
         .getNetwork()
         .partition(
@@ -137,12 +124,12 @@ class ConflictRuleTest extends RawRecordFixture {
 
     if (isRead) {
       getNode(0).kill();
-      assertThat(listValues(readRecords(keys))).isEqualTo(listValues(expected));
+      assertThat(listValues(readRecords(keys))).isEqualTo(listValues(earlier));
       getNode(0).start();
     }
     runForSeconds(60);
 
-    assertHomesHold(expected);
+    assertHomesHold(earlier);
   }
 
   private void beginRejoinWithoutCopy() {

@@ -30,6 +30,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /**
@@ -68,27 +69,32 @@ class OpenBugsTest extends RawRecordFixture {
         });
   }
 
-  /** A home misses a value, and stores a second one. The control has the latest feature level. */
+  /**
+   * A home misses a value, and stores a second one. A home of release 0.2.0 keeps the higher hash,
+   * so it differs from homes that converge on the lower. In the control, the first has the higher.
+   */
   @Test
-  void conflictReplacesSavedValueDuringUpgrade() {
+  void homesRejectTheValueThatAnOldHomeKeeps() {
     assertBugShows(
         isControl -> {
-          if (isControl) {
-            startSeededCluster(3);
-          } else {
-            startClusterAtFeatureLevelTwo();
-          }
-          List<byte[]> keys = IntStream.range(0, 10).mapToObj(OpenBugsTest::createKey).toList();
-          RecordList savedRecords = createRecords(keys, 1, "saved");
+          startClusterAtFeatureLevelTwo();
+          List<RecordList> byHash =
+              Stream.of("x", "y")
+                  .map(value -> createRecords(List.of(KEY), 1, value))
+                  .sorted(
+                      (left, right) ->
+                          Records.compareVersions(left.getBuffer(), 0, right.getBuffer(), 0))
+                  .toList();
+          List<RecordList> byTime = isControl ? byHash.reversed() : byHash;
           var holds = new FrameHolds(cluster);
           List<FrameRule> repairRules = holds.drop(getNode(0), FrameType.FETCH_RECORDS);
-          List.of(getNode(1), getNode(2)).forEach(home -> storeRecords(home, savedRecords));
+          List.of(getNode(1), getNode(2)).forEach(home -> storeRecords(home, byTime.getFirst()));
           runForSeconds(2);
-          assertThat(writeRecords(createRecords(keys, 1, "second"))).containsOnly(Outcome.CONFLICT);
+          assertThat(writeRecords(byTime.getLast())).containsOnly(Outcome.CONFLICT);
 
           holds.release(repairRules);
           runForSeconds(120);
-          return !listValues(readRecords(keys)).equals(listValues(savedRecords));
+          return !listValues(readRecords(List.of(KEY))).equals(listValues(byHash.getLast()));
         });
   }
 
