@@ -55,7 +55,6 @@ The class took 8 to 13 s on three shared cores.
 | Case | Such seeds, of 10 | What it models or measured |
 |---|---|---|
 | `unsealedResetErasesLaterWrite` | 10 | The test sends the frame of a 0.2.0 client to one home, at feature level 2. |
-| `conflictReplacesSavedValueDuringUpgrade` | 10 | |
 | `memorySnapshotVotesWithOldRecords` | 10 | A paused process is the snapshot. A second one with its disk, marked as verified, acknowledges the write. The witness then pauses for 1 s. |
 | `isolatedMachinesServeOldRing` | 10 | |
 | `restartBesideOneWayPartitionBlocksWrites` | 10 | |
