@@ -17,16 +17,10 @@ def find_jdk():
     return run_program(HOME_DIRECTORY / "bin/find-jdk").strip()
 
 
-def find_client_jar():
-    return next(path for path in (HOME_DIRECTORY / "client").glob("lumen-client-*.jar")
-                if not path.stem.endswith(("-sources", "-javadoc")))
-
-
 class JavaProgram:
-    """Runs a class of drivers/, by default with only the release's client jar. It prints lines "NAME text"."""
+    """Runs a class of drivers/. It prints lines "NAME text"."""
 
-    def __init__(self, class_name, *arguments, jvm_options=("-Xmx1g", "-XX:ActiveProcessorCount=2"), class_path=None):
-        class_path = class_path or find_client_jar()
+    def __init__(self, class_name, *arguments, jvm_options, class_path):
         if not Path(f"classes/{class_name}.class").exists():
             run_program(f"{find_jdk()}/bin/javac", "-J-XX:-UsePerfData", "-proc:none", "-cp", class_path,
                         "-d", "classes", DRIVER_DIRECTORY / f"{class_name}.java")

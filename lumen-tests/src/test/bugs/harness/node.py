@@ -2,11 +2,10 @@
 
 import http.client
 import json
-import os
 import shutil
 import signal
 
-from harness.checks import log_message, wait_until
+from harness.checks import log_message
 from harness.release import HTTP_PORT, PEER_PORT, start_lumen
 from harness.resp import RespClient
 
@@ -34,13 +33,13 @@ class Node:
     def address(self):
         return f"{self.host}:{PEER_PORT}"
 
-    def start(self, *options):
+    def start(self):
         credentials_options = ["--credentials", self.credentials] if self.credentials else []
         with open(self.log_path, "ab") as log_file:
             self.process = start_lumen(
                 "node", "--name", self.name, "--rack", self.rack, "--host", self.host,
                 "--data-directory", self.data_directory, "--seeds", ",".join(self.seeds), "--warm-up", "0",
-                "--memory-limit", self.memory_limit, *credentials_options, *self.options, *options,
+                "--memory-limit", self.memory_limit, *credentials_options, *self.options,
                 environment=self.environment, stdout=log_file, stderr=log_file)
         return self
 
@@ -52,19 +51,8 @@ class Node:
     def kill(self):
         self.stop(signal.SIGKILL)
 
-    def pause(self):
-        """Returns once all threads have stopped, which takes a while on a busy machine."""
-        self.process.send_signal(signal.SIGSTOP)
-        os.waitid(os.P_PID, self.process.pid, os.WSTOPPED | os.WEXITED | os.WNOWAIT)
-
-    def resume(self):
-        self.process.send_signal(signal.SIGCONT)
-
     def is_running(self):
         return self.process is not None and self.process.poll() is None
-
-    def list_segments(self):
-        return sorted(self.data_directory.glob("segment-*"))
 
     def read_log(self):
         return self.log_path.read_text(errors="replace") if self.log_path.exists() else ""
@@ -88,21 +76,17 @@ class Node:
         with self.open_client() as client:
             return client.execute_with_retry(*arguments)
 
-    def get_home_names(self, key):
-        with self.open_client() as client:
-            return sorted(client.locate_key(key))
-
-    def send_request(self, method, path, body=None, headers=None, token=None):
+    def send_request(self, method, path):
         """Returns the HTTP status and body. The status is 0 after a connection error."""
-        headers = dict(headers or {})
+        headers = {}
         options = {"timeout": 15, "source_address": ("127.0.0.1", 0)}
         if self.cluster.tls_context:
-            headers["Authorization"] = "Bearer " + (token or self.cluster.token)
+            headers["Authorization"] = "Bearer " + self.cluster.token
             connection = http.client.HTTPSConnection(self.host, HTTP_PORT, context=self.cluster.tls_context, **options)
         else:
             connection = http.client.HTTPConnection(self.host, HTTP_PORT, **options)
         try:
-            connection.request(method, path, body, headers)
+            connection.request(method, path, headers=headers)
             response = connection.getresponse()
             return response.status, response.read().decode(errors="replace")
         except (OSError, http.client.HTTPException) as error:
@@ -128,13 +112,6 @@ class Node:
 
     def is_voting(self):
         return self.get_metric("lumen_voting") == 1
-
-    def wait_until_ready(self):
-        wait_until(self.is_ready, f"{self.name} is ready")
-
-    def get_disk_id(self):
-        return next((entry["disk_id"] for entry in self.get_status().get("nodes", [])
-                     if entry["name"] == self.name and entry["responsive"]), None)
 
     def get_states(self):
         """Returns the state of each ring member in this node's view, by name."""

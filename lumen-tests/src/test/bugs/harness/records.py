@@ -4,7 +4,6 @@ import collections
 
 from harness.resp import split_batches
 
-KIB = 1 << 10
 MIB = 1 << 20
 
 

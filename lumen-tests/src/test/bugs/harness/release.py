@@ -14,10 +14,9 @@ def create_environment(**variables):
     return {name: value for name, value in os.environ.items() if not name.startswith("LUMEN_")} | variables
 
 
-def start_lumen(*arguments, environment=None, stdin=subprocess.DEVNULL, stdout=subprocess.PIPE,
-                stderr=subprocess.PIPE, directory=None):
-    command = [argument if isinstance(argument, bytes) else str(argument) for argument in (LAUNCHER, *arguments)]
-    return subprocess.Popen(command, stdin=stdin, stdout=stdout, stderr=stderr, cwd=directory, encoding="utf-8",
+def start_lumen(*arguments, environment=None, stdout=subprocess.PIPE, stderr=subprocess.PIPE):
+    command = [str(argument) for argument in (LAUNCHER, *arguments)]
+    return subprocess.Popen(command, stdin=subprocess.DEVNULL, stdout=stdout, stderr=stderr, encoding="utf-8",
                             errors="backslashreplace", env=create_environment(**(environment or {})))
 
 

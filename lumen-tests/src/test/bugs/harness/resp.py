@@ -78,10 +78,6 @@ class RespClient:
             time.sleep(0.1)
         return reply
 
-    def put_record(self, key, sequence, value):
-        """Returns the name of the outcome."""
-        return self.execute_command("METER.PUT", key, sequence, value).split()[0]
-
     def put_records(self, records):
         """Writes (key, sequence, value) tuples in one METER.MPUT, and returns the name of each outcome."""
         reply = self.execute_command("METER.MPUT", *(field for record in records for field in record))
@@ -95,10 +91,6 @@ class RespClient:
                 require_condition(time.monotonic() < deadline, f"METER.MPUT failed: outcomes={set(outcomes)}")
                 batch = [record for record, outcome in zip(batch, outcomes) if outcome != "SAVED"]
                 time.sleep(0.1)
-
-    def locate_key(self, key):
-        """Returns the sequence at each home as text, by node name."""
-        return dict(self.execute_with_retry("METER.LOCATE", key))
 
 
 def split_batches(records):
