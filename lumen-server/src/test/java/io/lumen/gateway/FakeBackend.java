@@ -1,6 +1,7 @@
 package io.lumen.gateway;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.util.Objects.requireNonNull;
 
 import io.lumen.client.Location;
 import io.lumen.client.LumenException;
@@ -16,8 +17,12 @@ import io.lumen.ring.PartitionRange;
 import io.lumen.routing.ReadResult;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntUnaryOperator;
@@ -31,8 +36,8 @@ public final class FakeBackend implements Backend {
 
   public final List<Runnable> pendingRequests = new ArrayList<>();
 
-  /** The elements of {@link #pendingRequests} that are writes. */
-  private final List<Runnable> pendingWrites = new ArrayList<>();
+  /** The elements of {@link #pendingRequests} that are writes, oldest first, with their keys. */
+  private final Map<Runnable, Set<String>> pendingWrites = new LinkedHashMap<>();
 
   /** The generation of every record that a read returns or a write meets. */
   public int generation;
@@ -71,16 +76,32 @@ public final class FakeBackend implements Backend {
               return _ -> metGeneration;
             });
     Runnable request = pendingRequests.getLast();
-    pendingWrites.add(request);
+    Set<String> keys = new HashSet<>();
+    for (int index = 0; index < records.size(); index++) {
+      keys.add(new String(records.getKey(index), ISO_8859_1));
+    }
+    pendingWrites.put(request, keys);
     return written.whenComplete((_, _) -> pendingWrites.remove(request));
   }
 
-  /** Completes the request at {@code index}, or the oldest write if that request is a write. */
+  /** Completes the request at {@code index}, or a write that must precede it, as in the router. */
   public void completeInWriteOrder(int index) {
     Runnable chosen = pendingRequests.get(index);
-    Runnable request = pendingWrites.contains(chosen) ? pendingWrites.getFirst() : chosen;
+    Runnable request = pendingWrites.containsKey(chosen) ? findUnblockedWrite(chosen) : chosen;
     pendingRequests.remove(request);
     request.run();
+  }
+
+  /** Follows shared keys from {@code write} to a write that shares none with an earlier one. */
+  private Runnable findUnblockedWrite(Runnable write) {
+    Set<String> keys = requireNonNull(pendingWrites.get(write));
+    Runnable oldest =
+        pendingWrites.entrySet().stream()
+            .filter(entry -> !Collections.disjoint(entry.getValue(), keys))
+            .map(Map.Entry::getKey)
+            .findFirst()
+            .orElse(write);
+    return oldest.equals(write) ? write : findUnblockedWrite(oldest);
   }
 
   @Override

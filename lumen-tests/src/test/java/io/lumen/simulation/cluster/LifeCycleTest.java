@@ -350,6 +350,7 @@ class LifeCycleTest {
 
     assertThat(restoreVersion(createReading(1, 600, 1000))).isEqualTo(Outcome.SAVED);
     assertThat(readSequence()).isEqualTo(600);
+    assertThat(readKey().getGeneration(0)).isZero();
   }
 
   /** An export of release 0.2.0 has no reset times, so the import substitutes very early ones. */

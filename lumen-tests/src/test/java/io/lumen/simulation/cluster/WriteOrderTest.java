@@ -9,6 +9,7 @@ import io.lumen.client.RecordList;
 import io.lumen.protocol.Outcome;
 import io.lumen.simulation.NetworkConditions;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -197,16 +198,21 @@ class WriteOrderTest extends RawRecordFixture {
   @ParameterizedTest
   @ValueSource(ints = {150, 300})
   void risingWritesAreSavedOnSlowLinks(int delayMillis) {
-    assertThat(writeOverSlowLinks(delayMillis)).containsExactly(Outcome.SAVED);
+    assertThat(writeOverSlowLinks(delayMillis)).containsOnly(Outcome.SAVED);
   }
 
   /** A known issue: a held write takes about as long as its timeout, so some may fail. */
   @Test
   void risingWritesAreNotSupersededAtADelayOf400Millis() {
-    assertThat(writeOverSlowLinks(400)).contains(Outcome.SAVED).doesNotContain(Outcome.SUPERSEDED);
+    List<Outcome> outcomes = writeOverSlowLinks(400);
+
+    assertThat(outcomes).doesNotContain(Outcome.SUPERSEDED, Outcome.CONFLICT);
+    assertThat(Collections.frequency(outcomes, Outcome.SAVED))
+        .isGreaterThan(outcomes.size() * 3 / 4)
+        .as("expected failure: if every write is now SAVED, require that")
+        .isLessThan(outcomes.size());
   }
 
-  /** Returns the distinct outcomes. */
   private List<Outcome> writeOverSlowLinks(int delayMillis) {
     startCluster(6);
     Gateway gateway =
@@ -225,6 +231,6 @@ class WriteOrderTest extends RawRecordFixture {
       cluster.getSimulation().runFor(MILLISECONDS.toNanos(2));
     }
 
-    return writes.stream().map(write -> cluster.join(write)[0]).distinct().toList();
+    return writes.stream().map(write -> cluster.join(write)[0]).toList();
   }
 }
