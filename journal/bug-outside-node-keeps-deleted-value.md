@@ -12,6 +12,6 @@ The disk stays unverified, so it asks its witnesses before it votes.
 
 **Cost.** A replacement that joins later copies everything. After that first commit, a copied directory can no longer be declared as moved.
 
-**Limit.** While one of those co-replicas is down, the replacement keeps all its records, because a recovery may need them. That is a known issue: `OpenBugsTest.waitingReplacementKeepsDeletedValue`.
+**Undone for replacements,** because that part [lost data](bug-waiting-replacement-drops-second-copy.md). A replacement keeps all its records until it joins. That is a known issue: `OpenBugsTest.waitingReplacementKeepsDeletedValue`.
 
-**Tests.** `WaitingReplacementTest` and `AbortedJoinerTest.erasesItsRecordsAfterRestartOutsideTheRing`. Both fail if commits stay disabled. Not run on processes.
+**Test.** `AbortedJoinerTest.erasesItsRecordsAfterRestartOutsideTheRing`. It fails if commits stay disabled. Not run on processes.

@@ -8,7 +8,7 @@ node their home again. Sequence 500 was saved in generation 0. After a restart o
 **Cause.** A drop changed only the table. Until cleaning had retired the records, a replay loaded them again, and the higher generation won.
 
 **Fix.** A commit's metadata names the partitions that it drops, with the offset in its records, and the replay drops them there.
-The log is retired in order, so the drop outlives the records. Release 0.2.0 ignores the key.
+The log is retired in order, so the drop outlives the records. Release 0.2.0 ignores the key, so it is [written only from feature level 3 on](bug-reupgrade-replays-old-drop.md).
 
 Letting the later log record always win was rejected: a key whose new write this node had missed would still come back.
 

@@ -58,7 +58,8 @@ The class took 8 to 13 s on three shared cores.
 | `memorySnapshotVotesWithOldRecords` | 10 | A paused process is the snapshot. A second one with its disk, marked as verified, acknowledges the write. The witness then pauses for 1 s. |
 | `isolatedMachinesServeOldRing` | 10 | |
 | `restartBesideOneWayPartitionBlocksWrites` | 10 | |
-| `waitingReplacementKeepsDeletedValue` | 10 | |
+| `waitingReplacementKeepsDeletedValue` | 10 | Counted when the bug still needed a stopped co-replica. |
+| `unloggedDropErasesLaterWrite` | Not counted | A drop, a recovery and a restart at feature level 2. |
 | `fullHomeKeepsDeletedValue` | 10 | It needs a partition. A home that was stopped instead erased the value. |
 | `smallProfileRepairExceedsTenMinutes` | 10 | At 1/128 of the size, with fsyncs of 50 ms. Scaled up, 1.46 GB arrived in 10 minutes. |
 | `manySendersReduceGoodputOfSlowHome` | 8 | Two slow homes delivered 19 to 41% of their nominal capacity to eight senders, and 38 to 73% to one, in 16 seeds. The threshold is the 40% of the goodput invariant. The 13% of seed 1155 did not recur. |

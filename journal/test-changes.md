@@ -455,6 +455,16 @@ An independent reviewer (a model) read every changed test up to e883e90, and ran
 | `ResetSealTest.writeAfterAnAcceptedResetSurvives` | After the power cut it waits until both homes vote, instead of 10 s. They now [wait 15 s](bug-rollback-votes-past-paused-witness.md) for the dead third, so its write failed before it met a seal, and `SEAL_IN_MEMORY_ONLY` went undetected. |
 | `ClusterTestBase` | It closes the remaining resources after one has failed. A FUSE process that was left running had blocked Maven. |
 
+## Drops that lost data
+
+See the fixes for [replacements](bug-waiting-replacement-drops-second-copy.md) and [rollbacks](bug-reupgrade-replays-old-drop.md). These changes have not been reviewed yet.
+
+| Test | Change |
+|---|---|
+| `WaitingReplacementTest` | Its first case required the drop that lost data. It now requires all records after 600 s. Both cases are renamed. |
+| `OpenBugsTest.waitingReplacementKeepsDeletedValue` | It takes over the erasure: the bug shows with all co-replicas running. In the control, the replacement joins. |
+| `CapacityTest.replayDropsOnlyTheRecordsThatPrecedeTheDrop` | It also calls `logDrop`, which was split from `dropPartition`. |
+
 ## A conflict during a join
 
 | Test | Change |

@@ -26,6 +26,9 @@ public record Versions(
   /** The feature level from which every home knows {@link FrameType#OVERWRITE_IN_PLACE}. */
   public static final int OVERWRITE_IN_PLACE_LEVEL = 3;
 
+  /** The feature level from which the log records the drop of a partition. */
+  public static final int LOGGED_DROP_LEVEL = 3;
+
   /** This release. Raise the feature level with each stored or wire feature that is added. */
   public static final Versions CURRENT = new Versions(3, 3, SEAL_LEVEL, 0);
 

@@ -17,6 +17,9 @@ final class PartitionDrops {
 
   private final SortedMap<Integer, BitSet> partitionsByOffset = new TreeMap<>();
 
+  /** The partitions that were dropped from the table, and that a replay would load again. */
+  private final BitSet unloggedPartitions = new BitSet();
+
   /** Returns the partitions that {@code commit} drops, by offset. Its metadata must be replayed. */
   static SortedMap<Integer, BitSet> readDrops(MetadataTable metadata, long commit) {
     SortedMap<Integer, BitSet> drops = new TreeMap<>();
@@ -32,9 +35,16 @@ final class PartitionDrops {
     return drops;
   }
 
-  /** Adds a drop that follows the first {@code offset} record bytes of the open commit. */
+  void markUnlogged(int partition) {
+    unloggedPartitions.set(partition);
+  }
+
+  /** Adds an unlogged drop, if any, after {@code offset} record bytes of the open commit. */
   void addDrop(int partition, int offset) {
-    partitionsByOffset.computeIfAbsent(offset, _ -> new BitSet()).set(partition);
+    if (unloggedPartitions.get(partition)) {
+      unloggedPartitions.clear(partition);
+      partitionsByOffset.computeIfAbsent(offset, _ -> new BitSet()).set(partition);
+    }
   }
 
   boolean isEmpty() {

@@ -367,14 +367,22 @@ public final class RecordStore implements AutoCloseable {
     intervals.visit(from, to, log.getOpenCommit(), visitor);
   }
 
-  /** Forgets a partition. The next commit makes that durable. */
+  /** Forgets a partition. Without {@link #logDrop}, a restart may load its records again. */
   public void dropPartition(int partition) {
     PartitionIndex index = table.removePartition(partition);
     if (index != null) {
       reclaimer.addIndex(index);
-      drops.addDrop(partition, getUncommittedBytes());
+      drops.markUnlogged(partition);
       eraser.requestErasure(); // Later deletes of its keys will not reach this store.
     }
+  }
+
+  /**
+   * Lets the next commit make this run's drops of {@code partition} durable. Call it directly after
+   * {@link #dropPartition}.
+   */
+  public void logDrop(int partition) {
+    drops.addDrop(partition, getUncommittedBytes());
   }
 
   /** Returns an upper bound of the last commit that deleted or reset a key of the partition. */

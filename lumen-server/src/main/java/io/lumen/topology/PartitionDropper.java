@@ -7,6 +7,7 @@ import io.lumen.peer.VotingState;
 import io.lumen.protocol.Frame;
 import io.lumen.protocol.FrameType;
 import io.lumen.protocol.Status;
+import io.lumen.protocol.Versions;
 import io.lumen.ring.Member;
 import io.lumen.ring.PartitionRange;
 import io.lumen.ring.ReplicaSet;
@@ -80,20 +81,14 @@ final class PartitionDropper {
 
   /**
    * Returns whether this disk is a member, or may have one of only two copies of a write that the
-   * member of its name acknowledged. Repair makes a further copy while the other homes vote.
+   * member of its name acknowledged. Another home may lack that write although it votes.
    */
   private boolean mustKeepRecords(Ring ring) {
     if (context.currentRing.findSelf() != null) {
       return true;
     }
     NodeInfo node = context.directory.getView().find(context.getDiskId());
-    if (node == null) {
-      return true;
-    }
-    Member replaced = ring.findMember(node.name());
-    return replaced != null
-        && ring.findCoReplicas(replaced.diskId()).stream()
-            .anyMatch(it -> context.directory.isSuspected(it.diskId()));
+    return node == null || ring.findMember(node.name()) != null;
   }
 
   void tick(long nowNanos, boolean isRingAbandoned) {
@@ -153,9 +148,16 @@ final class PartitionDropper {
   }
 
   private void dropPartitions(ReplicaSet set) {
+    // Release 0.2.0 ignores a logged drop. It can regain the partition without logging its records
+    // again, and the replay after the next upgrade would drop them.
+    boolean isRollbackExcluded =
+        context.currentRing.getFeatureLevel() >= Versions.LOGGED_DROP_LEVEL;
     for (PartitionRange range : set.ranges()) {
       for (int partition = range.first(); partition <= range.last(); partition++) {
         context.store.dropPartition(partition);
+        if (isRollbackExcluded) {
+          context.store.logDrop(partition);
+        }
       }
     }
   }

@@ -57,7 +57,10 @@ class OpenBugsTest extends RawRecordFixture {
         isControl -> {
           startClusterAtFeatureLevelTwo();
           saveRecords(createRecord(100, 1));
-          cluster.getNodes().subList(0, isControl ? 3 : 1).forEach(this::replicateResetMarker);
+          cluster
+              .getNodes()
+              .subList(0, isControl ? 3 : 1)
+              .forEach(home -> replicateResetMarker(home, KEY));
           getNode(0).kill();
           client = getNode(1).getGateway();
           saveRecords(createRecord(105, 1));
@@ -66,6 +69,46 @@ class OpenBugsTest extends RawRecordFixture {
           runForSeconds(120);
           client = getNode(0).getGateway();
           return readsSequenceBelow(105);
+        });
+  }
+
+  /**
+   * A recovery loses resets that a node had dropped. In the control, that node does not restart.
+   */
+  @Test
+  void unloggedDropErasesLaterWrite() {
+    List<byte[]> keys = IntStream.range(0, 20).mapToObj(OpenBugsTest::createKey).toList();
+    assertBugShows(
+        isControl -> {
+          startClusterAtFeatureLevelTwo();
+          SimulatedNode survivor = getNode(0);
+          survivor.kill();
+          // With larger segments, the few writes do not cause cleaning.
+          survivor.setStorageConfig(
+              new StorageConfig(64 << 20, 4096, false, 64 << 10, 2 << 20, 2 << 20, false));
+          survivor.start();
+          cluster.waitUntilStable();
+          keys.forEach(key -> cluster.getNodes().forEach(home -> replicateResetMarker(home, key)));
+          cluster.addNode(survivor.getRack()).start();
+          assertWithinSeconds(
+              30, () -> survivor.getNode().getStore().getRecordCount() < keys.size());
+          cluster.getNodes().subList(1, 4).forEach(this::eraseAndRestart);
+          getNode(3).retire();
+          runForSeconds(20);
+          cluster.getOperator().recover();
+          assertWithinSeconds(60, cluster.getOperator()::isIdle);
+          runForSeconds(3);
+          client = getNode(1).getGateway();
+          saveRecords(createRecords(keys, 500, "later"));
+
+          if (!isControl) {
+            survivor.kill();
+            survivor.start();
+          }
+          runForSeconds(60);
+          RecordList actual = readRecords(keys);
+          return IntStream.range(0, keys.size())
+              .anyMatch(index -> actual.getSequence(index) != 500);
         });
   }
 
@@ -180,7 +223,7 @@ class OpenBugsTest extends RawRecordFixture {
         });
   }
 
-  /** A co-replica stops after the delete. In the control, it keeps running. */
+  /** The replacement lacks the memory to join. In the control, it gets it after the delete. */
   @Test
   void waitingReplacementKeepsDeletedValue() {
     assertBugShows(
@@ -194,8 +237,8 @@ class OpenBugsTest extends RawRecordFixture {
           replacement.restartWithMemoryLimit(1);
           saveRecords(new RecordList().addDeletion(KEY, 1));
 
-          if (!isControl) {
-            getNode(1).powerOff();
+          if (isControl) {
+            replacement.restartWithMemoryLimit(StorageConfig.TINY.memoryLimitBytes());
           }
           return keepsDeletedValue(replacement);
         });
@@ -460,8 +503,8 @@ class OpenBugsTest extends RawRecordFixture {
     client = cluster.addClient();
   }
 
-  private void replicateResetMarker(SimulatedNode home) {
-    RecordList marker = new RecordList().addTombstone(KEY, 1, Records.ABSENT);
+  private void replicateResetMarker(SimulatedNode home, byte[] key) {
+    RecordList marker = new RecordList().addTombstone(key, 1, Records.ABSENT);
     ByteBuffer body = new ByteSink().put(marker.getBuffer(), 0, marker.getByteCount()).toBuffer();
     Fence fence = getRing().getReplicaSets().getFirst().fence();
     Link link = createClientLink();
