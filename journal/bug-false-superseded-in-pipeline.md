@@ -37,7 +37,7 @@ One simulated run each, with open-loop writes of 12,000 keys straight into the r
 | CPU, 6 times; disk, 6 times | 9,941; 7,893, with no `TIMEOUT` | 12,341; 9,757, with 6,460 and 8,438 |
 
 On an intermediate commit with this fix, simulator seed 6 violated `GOODPUT`: three gateway nodes got 2,542 of 7,298 possible writes from CPU-bound homes. It passed
-without the fix, so the holds and reads are the likely cause. Later commits changed that seed's order of events, and it passes again; **the cause is not fixed**.
+without the fix. [The cause was found and fixed later](bug-held-writes-reduce-goodput.md); the table precedes that.
 
 **Tests.** `WriteOrderTest` compares a node's outcomes with sequential execution, for reset keys, pauses and connection resets. All three fail with the mutation `UNORDERED_WRITES`.
 It also requires `SAVED` from the first write at one-way delays of 150 and 300 ms, and has the Java client's case as an expected failure.

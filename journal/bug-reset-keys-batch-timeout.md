@@ -11,7 +11,7 @@ the omitted keys again also passed the tests, and was deleted as redundant. Rest
 sooner. RESP, HTTP and the Kafka sink share this code.
 
 **What remains.** The stored values are still transferred, so hundreds of megabytes of them can use up the deadline. If a reset key's own homes stall
-after they have reported the mismatch, the batch's other reset keys wait with it: `OpenBugsTest.stalledResetKeyFailsNoOtherResetKey`. That is now fixed too: each replica set is restamped by itself.
+after they have reported the mismatch, the batch's other reset keys wait with it: `StalledResetKeyTest.stalledResetKeyFailsNoOtherResetKey`. That is now fixed too: each replica set is restamped by itself.
 
 **Cost.** One timer for each write that meets a reset key.
 

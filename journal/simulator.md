@@ -201,3 +201,7 @@ f45c653 only adds the exemption for 8715, whose client reaches no address that i
 **Seed 5188 was not fixed; later commits reorder it.** All its nodes were at their memory limit, and the copies of two ring changes
 stalled in turn. Each was aborted within 60 s and had a growing backoff, but one often began as the other ended, so the ring was
 joint for four of five minutes. It was [traced and fixed later](bug-stalled-replacements-keep-ring-joint.md).
+
+## Seeds at ab46889
+
+Seeds 20,001 to 20,800 passed, in 168 s on six threads.

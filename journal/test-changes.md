@@ -505,3 +505,11 @@ An independent reviewer (a model) read every change to an existing test, checker
 | `OverloadTest` | Stricter than at e883e90. The lowest run must be between 65 and 70%, so a change of event order can fail it in either direction. | Open |
 | `RollingRestartIT`, `UnreachableWitnessTest`, `LifeCycleGuardTest`, `CredentialsWriterTest`, `VersionCellsTest`, `FileFormatsTest`, `WireCodesTest` | Added cases or assertions, extracted methods and new signatures. Only the new callers of `RollingRestartIT` retry. | Recorded here |
 | `SimulatedNetwork`, `SimulatedCluster` | Shared uplinks and the first feature level are off by default. | Recorded here |
+
+## Held writes and stalled replica sets
+
+| Test | Change | Why |
+|---|---|---|
+| `OpenBugsTest.stalledResetKeyFailsNoOtherResetKey` | Moved to `StalledResetKeyTest`, with the same seeds, triggers and assertion. Two helpers moved to `RawRecordFixture`. | It is a regression test. |
+| `IsolationTest.requestsForAStalledSetBlockALargeBatch` (new) | An expected failure, with a control. | [That part of the known issue](bug-slow-uploads-block-batch.md) had no test. |
+| `HeldWriteLoadTest` (new) | It requires 40% of the capacity, as `GOODPUT` does. | Its draft guessed 60%, which one gateway reaches neither with [the fix](bug-held-writes-reduce-goodput.md) nor without the order of writes. |

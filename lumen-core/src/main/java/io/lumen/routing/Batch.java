@@ -59,6 +59,11 @@ abstract class Batch extends Operation {
     return Math.abs(request.deadlineNanos - firstDeadlineNanos) <= deadlineToleranceNanos;
   }
 
+  /** Returns whether the request's deadline is too early for its records to join. */
+  final boolean expiresAfter(Request request) {
+    return firstDeadlineNanos - request.deadlineNanos > deadlineToleranceNanos;
+  }
+
   /** Adds a record, and returns its size. */
   final int addRecord(Request request, int index) {
     extendDeadline(request.deadlineNanos);

@@ -31,6 +31,8 @@ abstract sealed class Request {
   interface Order {
     boolean isHeld(int index);
 
+    boolean isChained(int index);
+
     /** Ends the record at {@code index}, and returns its outcome in the order of the calls. */
     Outcome finishRecord(int index, Outcome outcome);
   }
@@ -88,6 +90,11 @@ abstract sealed class Request {
 
   /** Returns whether the record waits for an earlier write of its key. */
   boolean isHeld(int index) {
+    return false;
+  }
+
+  /** Returns whether the record is in a {@link WriteChain}, which may have held it. */
+  boolean isChained(int index) {
     return false;
   }
 
@@ -178,6 +185,11 @@ abstract sealed class Request {
     @Override
     boolean isHeld(int index) {
       return order != null && order.isHeld(index);
+    }
+
+    @Override
+    boolean isChained(int index) {
+      return order != null && order.isChained(index);
     }
 
     /** Returns false for another router's request, and for a step of a restamp or a reset. */

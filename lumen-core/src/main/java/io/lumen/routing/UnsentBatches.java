@@ -1,7 +1,8 @@
 package io.lumen.routing;
 
 import io.lumen.network.SendWindow;
-import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -13,7 +14,7 @@ final class UnsentBatches {
   private final OperationKind kind;
   private final Destination destination;
   private final Operation.Listener listener;
-  private final ArrayDeque<Batch> batches = new ArrayDeque<>();
+  private final List<Batch> batches = new ArrayList<>();
 
   /** The last batch, while it takes further records. */
   private @Nullable Batch openBatch;
@@ -27,17 +28,26 @@ final class UnsentBatches {
     this.listener = listener;
   }
 
-  /** Adds a record, and returns whether that has filled a batch. */
+  /**
+   * Adds a record, and returns whether that has filled a batch. A write that was held is inserted
+   * by its deadline. At the tail, such writes would split the queue into tiny batches, and expire.
+   */
   boolean addRecord(Request request, int index) {
-    Batch batch = openBatch;
-    if (batch == null || !batch.acceptsRequest(request)) {
+    int position = batches.size();
+    while (position > 0
+        && batches.get(position - 1).expiresAfter(request)
+        && request.isChained(index)) {
+      position--;
+    }
+    boolean isTail = position == batches.size();
+    Batch batch = isTail ? openBatch : position == 0 ? null : batches.get(position - 1);
+    if (batch == null || batch.isFull() || !batch.acceptsRequest(request)) {
       batch = createBatch(request);
-      openBatch = batch;
-      batches.add(batch);
+      batches.add(position, batch);
     }
     byteCount += batch.addRecord(request, index);
-    if (batch.isFull()) {
-      openBatch = null;
+    if (isTail) {
+      openBatch = batch.isFull() ? null : batch;
     }
     return batch.isFull();
   }
@@ -57,19 +67,19 @@ final class UnsentBatches {
   }
 
   Batch getFirst() {
-    return batches.element();
+    return batches.get(0);
   }
 
   /** Removes the first batch, or about {@code maxBytes} of its first records. */
   Batch removeFirst(int maxBytes) {
-    Batch first = batches.element();
+    Batch first = batches.get(0);
     Batch removed = first;
     int recordCount = first.countFirstRecords(maxBytes, Math.min(maxBytes, CUT_TOLERANCE_BYTES));
     if (recordCount < first.getSlotCount()) {
       removed = createBatch(Objects.requireNonNull(first.getRequest(0)));
       first.moveFirstRecords(removed, recordCount);
     } else {
-      batches.remove();
+      batches.remove(0);
       openBatch = batches.isEmpty() ? null : openBatch;
     }
     byteCount -= removed.getByteCount();

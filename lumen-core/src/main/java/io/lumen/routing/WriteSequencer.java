@@ -184,6 +184,11 @@ final class WriteSequencer {
     }
 
     @Override
+    public boolean isChained(int index) {
+      return entries != null && entries[index] != null;
+    }
+
+    @Override
     public Outcome finishRecord(int index, Outcome outcome) {
       if (outcome.isAcknowledged()
           && readBudget < MAX_READS_PER_SET * MIN_CONGESTED_WRITES_PER_READ) {

@@ -30,6 +30,9 @@ import org.slf4j.LoggerFactory;
  * <p>Not thread-safe: the node's event loop owns it.
  */
 public final class RecordGateway {
+  /** What tracking costs for each record, besides its encoding. */
+  private static final int RECORD_OVERHEAD_BYTES = 64;
+
   /** A connection may hold back this many bytes of replies; more fill packets anyway. */
   public static final int MAX_DEFERRED_REPLY_BYTES = 16 << 10;
 
@@ -87,6 +90,11 @@ public final class RecordGateway {
 
   public GatewayLimits getLimits() {
     return limits;
+  }
+
+  /** Returns the charge of records to {@link Account#writes}. */
+  public static long computeWriteBytes(int recordCount, int encodedByteCount) {
+    return encodedByteCount + (long) recordCount * RECORD_OVERHEAD_BYTES;
   }
 
   /** Returns the largest possible result of reading {@code keyCount} keys. */

@@ -181,7 +181,8 @@ final class RecordApi {
         .admission()
         .acquire(
             request.account().writes,
-            records.getByteCount() + REQUEST_OVERHEAD_BYTES,
+            RecordGateway.computeWriteBytes(records.size(), records.getByteCount())
+                + REQUEST_OVERHEAD_BYTES,
             findSetIndex(records))
         .thenCompose(_ -> backend.write(records, outcomes, arrivalNanos))
         .thenApply(_ -> outcomes)

@@ -31,9 +31,6 @@ final class CommandPipeline {
   private static final int MAX_COMMANDS = 32 << 10;
   private static final int MAX_RUNS = 512;
 
-  /** What tracking costs for each record, besides its encoding. */
-  private static final int RECORD_OVERHEAD_BYTES = 64;
-
   /** The smallest pooled buffer, which even a run of one short record takes. */
   private static final int RUN_OVERHEAD_BYTES = 1 << 10;
 
@@ -121,7 +118,7 @@ final class CommandPipeline {
     }
     long reservedBytes =
         isWrite
-            ? computeWriteBytes(recordCount, encodedByteCount)
+            ? RecordGateway.computeWriteBytes(recordCount, encodedByteCount)
             : gateway.computeResultBytes(recordCount);
     int stride = isWrite ? 3 : 1;
     int setIndex =
@@ -153,7 +150,8 @@ final class CommandPipeline {
     if (followsRead(keyHashes[0])) {
       return 0;
     }
-    long reservedBytes = computeWriteBytes(puts.getCount(), puts.getEncodedByteCount());
+    long reservedBytes =
+        RecordGateway.computeWriteBytes(puts.getCount(), puts.getEncodedByteCount());
     // The first key suffices: a pipeline counts as mixed once two of its requests differ.
     int setIndex = gateway.getBackend().findSetIndex(puts.computePartition(input, 0));
     Run run = tryReserve(true, KeyOrder.NO_GROUP, reservedBytes, setIndex);
@@ -191,10 +189,6 @@ final class CommandPipeline {
 
   private boolean isFull() {
     return commandRuns.size() >= MAX_COMMANDS || openRuns.size() + sealedRuns.size() >= MAX_RUNS;
-  }
-
-  private static long computeWriteBytes(int recordCount, int encodedByteCount) {
-    return encodedByteCount + (long) recordCount * RECORD_OVERHEAD_BYTES;
   }
 
   private Quota.Share getShare(boolean isWrite) {

@@ -3,6 +3,8 @@ package io.lumen.http;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lumen.http.HttpFixture.Client;
+import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -56,6 +58,22 @@ class RequestMemoryTest {
     assertThat(fixture.backend.pendingRequests).hasSize(1);
     assertThat(fixture.gateway.getBufferedByteCount()).isGreaterThan(PADDING_BYTES);
     assertReleased(client);
+  }
+
+  /** The router's objects for a short record are several times as large as its encoding. */
+  @Test
+  void chargesTheOverheadOfEachWrittenRecord() {
+    String record = "{\"key\":\"k\",\"sequence\":1,\"value\":\"\"}";
+    String body = "{\"records\":[" + (record + ",").repeat(9_999) + record + "]}";
+    List<Client> clients = Stream.generate(fixture::connect).limit(4).toList();
+
+    for (Client client : clients) {
+      client.send(HttpFixture.encodePost("batchPut", body));
+      fixture.scheduler.runTasks();
+    }
+
+    assertThat(fixture.backend.pendingRequests).hasSize(2);
+    assertThat(clients).allMatch(client -> client.receiveAll().startsWith("HTTP/1.1 200"));
   }
 
   @Test

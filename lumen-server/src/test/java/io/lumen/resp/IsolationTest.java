@@ -121,6 +121,40 @@ class IsolationTest {
     assertThat(blocked.receiveAll()).isEqualTo("*250\r\n" + "+SAVED\r\n".repeat(250));
   }
 
+  /**
+   * An expected failure: if the batch is now always read, require that, and update the known issue.
+   * In the control, the replica set answers.
+   */
+  @ParameterizedTest(name = "isControl={0}")
+  @ValueSource(booleans = {false, true})
+  void requestsForAStalledSetBlockALargeBatch(boolean isControl) {
+    String record = encode("stalled", "1", LARGE_VALUE).substring("*3\r\n".length());
+    String request = "*601\r\n$10\r\nMETER.MPUT\r\n" + record.repeat(200);
+    for (int index = 0; index < 4; index++) {
+      Client sender = fixture.connect();
+      sendWhileReadable(sender, request);
+      if (isControl) {
+        sender.receiveAll();
+      }
+    }
+    Client client = startUpload(10);
+
+    advanceSeconds(4);
+
+    assertThat(client.isOpen()).isTrue();
+    assertThat(client.config().isAutoRead()).as("the batch is read").isEqualTo(isControl);
+  }
+
+  private void sendWhileReadable(Client client, String request) {
+    int chunkBytes = 64 << 10;
+    for (int offset = 0;
+        offset < request.length() && client.config().isAutoRead();
+        offset += chunkBytes) {
+      client.send(request.substring(offset, Math.min(request.length(), offset + chunkBytes)));
+      fixture.scheduler.runTasks();
+    }
+  }
+
   @Test
   void uploadsThatProgressOrWaitForTheNodeAreNotEvicted() {
     List<Client> progressing = fillInputPool();

@@ -444,35 +444,6 @@ class OpenBugsTest extends RawRecordFixture {
         });
   }
 
-  /**
-   * A regression test. The homes of one reset key stall after they report its reset, and in the
-   * control before.
-   */
-  @Test
-  void stalledResetKeyFailsNoOtherResetKey() {
-    Scenario scenario =
-        isControl -> {
-          startSeededCluster(6);
-          List<byte[]> keys = List.of(KEY, findKeyWithOtherHomes(listHomes(KEY)));
-          for (byte[] key : keys) {
-            assertThat(callRouter(() -> client.router().getLifeCycle().resetKey(key)))
-                .isEqualTo(Outcome.SAVED);
-          }
-          runForSeconds(1);
-          saveRecords(createRecords(keys, 1, "value"));
-
-          Predicate<Frame> filter =
-              frame ->
-                  isControl || (!frame.type().isReplication() && frame.type() != FrameType.WRITE);
-          listHomes(KEY).forEach(home -> holdClientFrames(home, filter));
-          return writeRecords(createRecords(keys, 2, "value")).getLast() != Outcome.SAVED;
-        };
-    for (seed = 1; seed <= MAX_SEED; seed++) {
-      assertThat(scenario.reproduceBug(false)).isFalse();
-      assertThat(scenario.reproduceBug(true)).isFalse();
-    }
-  }
-
   /** Requires a seed that shows the bug with the trigger, and not without it. */
   private void assertBugShows(Scenario scenario) {
     List<Long> failedControlSeeds = new ArrayList<>();
@@ -557,20 +528,6 @@ class OpenBugsTest extends RawRecordFixture {
           return frame.type() != FrameType.HELLO && frame.equals(heldFrame.get());
         };
     holdClientFrames(node, filter);
-  }
-
-  private void holdClientFrames(SimulatedNode node, Predicate<Frame> filter) {
-    cluster
-        .getNetwork()
-        .addRule(FrameRule.holdFrames(client.getAddress(), node.getAddress(), filter));
-  }
-
-  private byte[] findKeyWithOtherHomes(List<SimulatedNode> homes) {
-    return IntStream.range(1, 1000)
-        .mapToObj(OpenBugsTest::createKey)
-        .filter(key -> listHomes(key).stream().noneMatch(homes::contains))
-        .findFirst()
-        .orElseThrow();
   }
 
   private boolean readsSequenceBelow(long minSequence) {

@@ -5,15 +5,18 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lumen.client.RecordList;
+import io.lumen.protocol.Frame;
 import io.lumen.protocol.Outcome;
 import io.lumen.protocol.Partitions;
 import io.lumen.protocol.RecordBatch;
 import io.lumen.protocol.Records;
+import io.lumen.simulation.FrameRule;
 import io.lumen.storage.WriteResult;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
@@ -88,6 +91,20 @@ abstract class RawRecordFixture extends RingChangeFixture {
   List<SimulatedNode> listHomes(byte[] key) {
     var set = getRing().getReplicaSet(Partitions.compute(key));
     return set.homes().stream().map(cluster::getNode).toList();
+  }
+
+  void holdClientFrames(SimulatedNode node, Predicate<Frame> filter) {
+    cluster
+        .getNetwork()
+        .addRule(FrameRule.holdFrames(client.getAddress(), node.getAddress(), filter));
+  }
+
+  byte[] findKeyWithOtherHomes(List<SimulatedNode> homes) {
+    return IntStream.range(1, 1000)
+        .mapToObj(index -> (Meters.UNTRACKED_KEY_PREFIX + index).getBytes(UTF_8))
+        .filter(key -> listHomes(key).stream().noneMatch(homes::contains))
+        .findFirst()
+        .orElseThrow();
   }
 
   void assertHomesHold(RecordList expected) {
