@@ -13,3 +13,4 @@ and its control each exited 0 in 3 of 3 runs.
 
 **Remains.** If a rename has used the reserve and another program has taken that space too, the stop fails as before. A tester of upgrades (a model)
 saw that once on a volume that was already full under 0.2.0, which has no reserve. The node restarted with its disk ID.
+That is a known issue: `EnvironmentIT.fullXfsVolumeWithoutReserveFailsACleanStop`.

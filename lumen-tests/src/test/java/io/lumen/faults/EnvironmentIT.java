@@ -142,6 +142,20 @@ class EnvironmentIT extends ClusterTestBase {
     assertThat(disk.readFile("clean-stop")).hasSize(Long.BYTES);
   }
 
+  /** Expected to fail: it passes while the README's known issue exists. The control is above. */
+  @Test
+  void fullXfsVolumeWithoutReserveFailsACleanStop() throws Exception {
+    Path mountPoint = mountImage("mkfs.xfs -q", "320m");
+    FileDisk disk = closeAfterTest(FileDisk.open(mountPoint.resolve("data"), scheduler));
+    fillVolume(mountPoint);
+    disk.writeFile("identity", new byte[Long.BYTES]); // Uses the reserve.
+    runProcess(createProcess("sync", "-f", mountPoint));
+    fillVolume(mountPoint);
+
+    assertThatThrownBy(() -> disk.writeFile("clean-stop", new byte[Long.BYTES]))
+        .isInstanceOf(DiskFullException.class);
+  }
+
   private static void fillVolume(Path mountPoint) throws Exception {
     runProcess(
             createProcess(
