@@ -17,7 +17,9 @@ restarts at the connection's own successful reset, because a pipeline of resets 
 **Remains.** These count as new, like [a write that is sent again](bug-resent-reading-undoes-reset.md):
 - A write that overlaps the reset and is less than 0.5 s old. `ResetSealTest.concurrentResetsWritesAndReadsOfOneKeyAllSucceed` requires that.
 - A write behind a successful reset of another key in its pipeline. The records of a run share one arrival time.
-- A write that waits in the network, or in an idle connection's socket during a pause of less than 2 s.
+- A write that waits in the network, or in an idle connection's socket during a pause that [the node does not detect](bug-short-pause-undoes-reset.md).
+
+`OpenBugsTest.brieflyDelayedWriteUndoesReset` and `ResetInPipelineTest.aResetOfAnotherKeyClearsTheAgeOfAWrite` are their expected-to-fail tests.
 
 **Tests.** `LifeCycleTest.writeThatWaitedInAGatewayDoesNotUndoAReset`, and two in `ResetInPipelineTest`; they fail without the fix. The script with the delete showed
 the bug in one run before it. With it, both scripts and their controls passed 3 of 3 runs each.

@@ -448,6 +448,12 @@ An independent reviewer (a model) read every changed test up to e883e90, and ran
 | `MarkdownLinks` | It failed once, because a concurrent test's `.attach_pid` file was deleted during its walk. It now skips a deleted file that is not Markdown. |
 
 
+## A connection's backlog
+
+`ResetInPipelineTest.aWriteKeepsItsArrivalTimeBehindSlowCommands` sends 200 `PING`s after each delete instead of one, and asserts that the node has stopped reading.
+Its expected times are unchanged. With one `PING`, the node read the socket all the time, so TCP could hold no backlog: the test modelled
+[a synchronous client](bug-synchronous-client-times-out-after-reset.md), and required that bug.
+
 ## A restart beside a missing home
 
 | Test | Change |

@@ -25,31 +25,38 @@ final class BatchSplitter {
   static final int MAX_PARTS_IN_FLIGHT = 4;
   static final int MAX_PART_BYTES = Limits.MAX_REQUEST_BYTES / MAX_PARTS_IN_FLIGHT;
 
+  /** Writes one part of a batch that the caller submitted at {@code arrivalNanos}. */
+  interface PartWriter {
+    CompletableFuture<Outcome[]> writePart(RecordList part, long arrivalNanos);
+  }
+
   private final Executor executor;
-  private final Function<RecordList, CompletableFuture<Outcome[]>> writer;
+  private final PartWriter writer;
   private final Function<RecordList, CompletableFuture<ReadResult>> reader;
 
   BatchSplitter(
       Executor executor,
-      Function<RecordList, CompletableFuture<Outcome[]>> writer,
+      PartWriter writer,
       Function<RecordList, CompletableFuture<ReadResult>> reader) {
     this.executor = executor;
     this.writer = writer;
     this.reader = reader;
   }
 
-  CompletableFuture<Outcome[]> writeRecords(RecordList records) {
+  CompletableFuture<Outcome[]> writeRecords(RecordList records, long arrivalNanos) {
     if (fitsOnePart(records)) {
-      return writer.apply(records);
+      return writer.writePart(records, arrivalNanos);
     }
     var outcomes = new Outcome[records.size()];
-    return runParts(splitAll(records), indexes -> writePart(records, indexes, outcomes))
+    return runParts(
+            splitAll(records), indexes -> writePart(records, indexes, outcomes, arrivalNanos))
         .thenApply(unused -> outcomes);
   }
 
-  private CompletableFuture<Void> writePart(RecordList records, int[] indexes, Outcome[] outcomes) {
+  private CompletableFuture<Void> writePart(
+      RecordList records, int[] indexes, Outcome[] outcomes, long arrivalNanos) {
     return writer
-        .apply(records.copyRecords(indexes))
+        .writePart(records.copyRecords(indexes), arrivalNanos)
         .thenAccept(part -> System.arraycopy(part, 0, outcomes, indexes[0], indexes.length));
   }
 

@@ -86,8 +86,11 @@ final class ClientWorker {
     var router =
         Router.forClient(
             scheduler, eventLoop.getNetwork(), directory, config, new SplittableRandom());
+    BatchSplitter.PartWriter writer =
+        (part, arrivalNanos) ->
+            router.write(part, new Outcome[part.size()], arrivalNanos, scheduler.getNanos(), null);
     return new State(
-        directory, router, new BatchSplitter(scheduler::execute, router::write, router::readEach));
+        directory, router, new BatchSplitter(scheduler::execute, writer, router::readEach));
   }
 
   /** Returns null until the thread has started. */

@@ -44,7 +44,9 @@ final class RequestSubmitter {
     CompletableFuture<Outcome[]> result =
         call == null
             ? CompletableFuture.completedFuture(repeatOutcome(recordCount, Outcome.OVERLOADED))
-            : call.start(call::writeRecords, cause -> repeatOutcome(recordCount, Outcome.TIMEOUT));
+            : call.start(
+                state -> call.writeRecords(state, startNanos),
+                cause -> repeatOutcome(recordCount, Outcome.TIMEOUT));
     return result
         .thenApply(
             outcomes -> {
@@ -176,11 +178,13 @@ final class RequestSubmitter {
               });
     }
 
-    CompletableFuture<Outcome[]> writeRecords(ClientWorker.State state) {
+    CompletableFuture<Outcome[]> writeRecords(ClientWorker.State state, long arrivalNanos) {
       RecordList records = Objects.requireNonNull(snapshot);
       return BatchSplitter.fitsOnePart(records)
-          ? state.router().write(records, new Outcome[records.size()], startNanos, this::onShrunk)
-          : state.splitter().writeRecords(records);
+          ? state
+              .router()
+              .write(records, new Outcome[records.size()], arrivalNanos, startNanos, this::onShrunk)
+          : state.splitter().writeRecords(records, arrivalNanos);
     }
 
     CompletableFuture<ReadResult> readKeys(ClientWorker.State state) {

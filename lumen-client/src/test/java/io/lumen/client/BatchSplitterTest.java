@@ -21,6 +21,7 @@ import org.junit.jupiter.api.Test;
 class BatchSplitterTest {
   private static final Outcome[] OUTCOMES = Outcome.values();
   private static final int FAILURE_INTERVAL = 7;
+  private static final long ARRIVAL_NANOS = 123;
 
   /** Answers the parts in a random order. A key encodes its index in the batch. */
   private static final class FakeRouter {
@@ -29,7 +30,10 @@ class BatchSplitterTest {
     final BatchSplitter splitter =
         new BatchSplitter(
             tasks::add,
-            records -> startPart(records, this::writePart),
+            (records, arrivalNanos) -> {
+              assertThat(arrivalNanos).isEqualTo(ARRIVAL_NANOS);
+              return startPart(records, this::writePart);
+            },
             keys -> startPart(keys, this::readPart));
     byte[] value = new byte[1];
     int inFlightCount;
@@ -90,7 +94,8 @@ class BatchSplitterTest {
     }
     var router = new FakeRouter();
 
-    Outcome[] outcomes = router.runTasks(router.splitter.writeRecords(records), seed);
+    Outcome[] outcomes =
+        router.runTasks(router.splitter.writeRecords(records, ARRIVAL_NANOS), seed);
 
     assertThat(List.of(outcomes))
         .isEqualTo(IntStream.range(0, count).mapToObj(BatchSplitterTest::selectOutcome).toList());

@@ -69,9 +69,9 @@ public final class RecordLifeCycle {
     return restamper;
   }
 
-  /** Reports that this node has just resumed, so its next requests may be that old. */
-  public void recordPause(long durationNanos) {
-    restamper.recordPause(durationNanos);
+  /** Reports a tick of this node. Its next requests may be as old as the previous tick. */
+  public void recordTick(long intervalNanos, long lagNanos) {
+    restamper.recordTick(intervalNanos, lagNanos);
   }
 
   /** Returns whether the newest known ring permits the operations of this class. */

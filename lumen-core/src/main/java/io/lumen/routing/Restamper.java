@@ -52,8 +52,16 @@ final class Restamper {
   /** A write that overlaps a reset counts as new only until it has this age. */
   private static final long MAX_OVERLAP_MILLIS = 500;
 
+  /** A pause of {@link #MAX_OVERLAP_MILLIS} delays a tick of the default profile by this much. */
+  private static final long MIN_STALL_LAG_NANOS = TimeUnit.MILLISECONDS.toNanos(400);
+
   /** A long pause of this node. */
   private record Pause(long startUnixSeconds, long endNanos) {}
+
+  /**
+   * An interval without a tick, too short for a {@link Pause}, but long enough to delay a write.
+   */
+  private record Stall(long startNanos, long endNanos) {}
 
   private final Scheduler scheduler;
   private final PlainOperations operations;
@@ -61,12 +69,26 @@ final class Restamper {
   /** The latest pauses, oldest first. A connection's backlog can outlast several. */
   private final ArrayDeque<Pause> pauses = new ArrayDeque<>();
 
+  /** The latest stalls, oldest first. They are more frequent, and must not displace a pause. */
+  private final ArrayDeque<Stall> stalls = new ArrayDeque<>();
+
   Restamper(Scheduler scheduler, PlainOperations operations) {
     this.scheduler = scheduler;
     this.operations = operations;
   }
 
-  void recordPause(long durationNanos) {
+  void recordTick(long intervalNanos, long lagNanos) {
+    if (lagNanos >= MIN_STALL_LAG_NANOS && lagNanos < MIN_PAUSE_NANOS) {
+      long nowNanos = scheduler.getNanos();
+      stalls.addLast(new Stall(nowNanos - lagNanos - intervalNanos, nowNanos));
+      if (stalls.size() > MAX_PAUSE_COUNT) {
+        stalls.removeFirst();
+      }
+    }
+    recordPause(lagNanos);
+  }
+
+  private void recordPause(long durationNanos) {
     if (durationNanos >= MIN_PAUSE_NANOS) {
       long nowNanos = scheduler.getNanos();
       long startMillis = scheduler.getUnixMillis() - TimeUnit.NANOSECONDS.toMillis(durationNanos);
@@ -222,7 +244,20 @@ final class Restamper {
   private boolean wasPendingAtReset(Request.Write write, long resetMillis) {
     long resetAgeMillis = scheduler.getUnixMillis() - resetMillis;
     long writeAgeMillis = TimeUnit.NANOSECONDS.toMillis(scheduler.getNanos() - write.arrivalNanos);
-    return resetAgeMillis >= 0 && writeAgeMillis >= Math.max(resetAgeMillis, MAX_OVERLAP_MILLIS);
+    return resetAgeMillis >= 0
+        && (writeAgeMillis >= Math.max(resetAgeMillis, MAX_OVERLAP_MILLIS)
+            || mayHaveBeenUnreadAtReset(write, resetAgeMillis));
+  }
+
+  /** {@code write.arrivalNanos} omits the time in a socket while the event loop was stalled. */
+  private boolean mayHaveBeenUnreadAtReset(Request.Write write, long resetAgeMillis) {
+    long resetNanos = scheduler.getNanos() - TimeUnit.MILLISECONDS.toNanos(resetAgeMillis);
+    for (Stall stall : stalls) {
+      if (resetNanos - stall.startNanos() >= 0 && resetNanos - stall.endNanos() <= 0) {
+        return write.arrivalNanos - stall.endNanos() < BACKLOG_NANOS;
+      }
+    }
+    return false;
   }
 
   private boolean isExpired(Request request) {

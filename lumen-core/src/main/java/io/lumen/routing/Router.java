@@ -100,21 +100,26 @@ public final class Router {
 
   /** As {@link #write(RecordList)}, into the first elements of the caller's {@code outcomes}. */
   public CompletableFuture<Outcome[]> write(RecordList records, Outcome[] outcomes) {
-    return write(records, outcomes, scheduler.getNanos(), null);
+    long nowNanos = scheduler.getNanos();
+    return write(records, outcomes, nowNanos, nowNanos, null);
   }
 
   /**
    * The same, with a deadline that runs from {@code startNanos}.
    *
+   * @param arrivalNanos since when the records have waited in the client
    * @param shrinkListener if it is called, {@code records} is no longer read, and the request has
    *     only this many bytes
    */
   public CompletableFuture<Outcome[]> write(
       RecordList records,
       Outcome[] outcomes,
+      long arrivalNanos,
       long startNanos,
       @Nullable IntConsumer shrinkListener) {
-    return submitWrite(createWrite(records, outcomes, startNanos), shrinkListener, () -> outcomes);
+    Request.Write request = createWrite(records, outcomes, startNanos);
+    request.arrivalNanos = arrivalNanos;
+    return submitWrite(request, shrinkListener, () -> outcomes);
   }
 
   /**

@@ -11,6 +11,7 @@ import java.util.concurrent.TimeUnit;
  * <p>The input that was pending at some time has been consumed once the connection has since waited
  * {@link #DRAIN_WAIT_NANOS} for its client, or received more than the socket buffers hold. No
  * request waits while the connection waits for its client, so that time adds to no request's age.
+ * TCP holds no backlog unless the reading of the socket was suspended within that same duration.
  */
 final class ArrivalClock {
   private static final long DRAIN_WAIT_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
@@ -26,10 +27,15 @@ final class ArrivalClock {
   private long receivedBytes;
   private long waitStartNanos;
   private boolean isAwaitingInput;
+  private boolean isReading = true;
+
+  /** Since when the socket has been read without interruption, if {@link #isReading}. */
+  private long readingStartNanos;
 
   ArrivalClock(Scheduler scheduler) {
     this.scheduler = scheduler;
     restartClock();
+    readingStartNanos = arrivalNanos - DRAIN_WAIT_NANOS;
     setAwaitingInput(true);
   }
 
@@ -51,16 +57,25 @@ final class ArrivalClock {
     isAwaitingInput = isAwaiting;
   }
 
+  void setReading(boolean isNowReading) {
+    if (isNowReading && !isReading) {
+      readingStartNanos = scheduler.getNanos();
+    }
+    isReading = isNowReading;
+  }
+
   void recordInput(int byteCount) {
     long nowNanos = scheduler.getNanos();
+    boolean isDrained =
+        isAwaitingInput && isReading && nowNanos - readingStartNanos >= DRAIN_WAIT_NANOS;
     long waitNanos = isAwaitingInput ? nowNanos - waitStartNanos : 0;
     isAwaitingInput = false;
     arrivalNanos += waitNanos;
     markNanos += waitNanos;
     totalWaitNanos += waitNanos;
     receivedBytes += byteCount;
-    if (totalWaitNanos >= DRAIN_WAIT_NANOS || receivedBytes >= DRAIN_BYTES) {
-      arrivalNanos = waitNanos >= DRAIN_WAIT_NANOS ? nowNanos : markNanos;
+    if (isDrained || totalWaitNanos >= DRAIN_WAIT_NANOS || receivedBytes >= DRAIN_BYTES) {
+      arrivalNanos = isDrained ? nowNanos : markNanos;
       markNanos = nowNanos;
       totalWaitNanos = 0;
       receivedBytes = 0;

@@ -290,6 +290,7 @@ public final class RecordGateway {
 
     /** Resumes or pauses the reading of the socket. The call may close the channel. */
     public void setReading(boolean isReading) {
+      arrivalClock.setReading(isReading);
       channel.config().setAutoRead(isReading);
       chargeSocket();
     }

@@ -277,8 +277,8 @@ public final class Node implements StatusSource {
     long nowNanos = scheduler.getNanos();
     long lagNanos = health.recordTick();
     healthChecks.onTick(isVoting(), lagNanos);
+    router.getLifeCycle().recordTick(config.profile().tickNanos, lagNanos);
     if (lagNanos > PAUSE_NANOS) {
-      router.getLifeCycle().recordPause(lagNanos);
       repair.onGap();
     }
     if (pauseDetector.takePause(nowNanos)) {

@@ -33,7 +33,8 @@ class ResetInPipelineTest {
     fixture.scheduler.advanceTime(SECONDS.toNanos(6));
     String commandPair = "METER.PUT live 1 v\r\nMETER.DELETE retired 1\r\n";
     for (int readIndex = 0; readIndex < 5; readIndex++) {
-      client.send(commandPair + "PING\r\n");
+      client.send(commandPair + "PING\r\n".repeat(200));
+      assertThat(client.config().isAutoRead()).isFalse();
       fixture.scheduler.advanceTime(SECONDS.toNanos(1));
       client.receiveAll();
     }
@@ -47,9 +48,41 @@ class ResetInPipelineTest {
   }
 
   @Test
+  void aPipelineDoesNotInheritTheAgeOfAnAnsweredPipeline() {
+    for (int sequence = 0; sequence < 100; sequence++) {
+      client.send("METER.PUT meter %d v\r\nPING\r\n".formatted(sequence));
+      assertThat(fixture.backend.lastArrivalNanos).isEqualTo(fixture.scheduler.getNanos());
+      fixture.scheduler.advanceTime(MILLISECONDS.toNanos(10));
+      assertThat(client.receiveAll()).isEqualTo("+SAVED\r\n+PONG\r\n");
+    }
+  }
+
+  @Test
   void aWriteArrivesAfterTheResetThatPrecedesItInItsPipeline() {
     client.call("METER.PUT", "meter", "9000", "old");
     client.send("METER.RESET meter 0:9000\r\nMETER.PUT meter 1 new\r\n");
+    fixture.scheduler.advanceTime(SECONDS.toNanos(1));
+
+    assertThat(client.receiveAll()).isEqualTo("+OK\r\n+SAVED\r\n");
+    assertThat(fixture.backend.lastArrivalNanos).isEqualTo(SECONDS.toNanos(1));
+  }
+
+  /** Expected to fail: a known issue in README.md. The correct arrival time is 1 s. */
+  @Test
+  void aPipelineInheritsTheAgeOfALargeAnsweredPipeline() {
+    client.send("METER.PUT other 1 v\r\n" + "PING\r\n".repeat(200));
+    fixture.scheduler.advanceTime(SECONDS.toNanos(1));
+    client.receiveAll();
+
+    client.call("METER.PUT", "meter", "1", "new");
+    assertThat(fixture.backend.lastArrivalNanos).isZero();
+  }
+
+  /** Expected to fail: a known issue in README.md. The correct arrival time is 0. */
+  @Test
+  void aResetOfAnotherKeyClearsTheAgeOfAWrite() {
+    client.call("METER.PUT", "other", "9000", "old");
+    client.send("METER.RESET other 0:9000\r\nMETER.PUT meter 9001 old\r\n");
     fixture.scheduler.advanceTime(SECONDS.toNanos(1));
 
     assertThat(client.receiveAll()).isEqualTo("+OK\r\n+SAVED\r\n");

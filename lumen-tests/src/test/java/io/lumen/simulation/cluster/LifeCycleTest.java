@@ -262,6 +262,55 @@ class LifeCycleTest {
     assertThat(writeReading(6)).isEqualTo(Outcome.SAVED);
   }
 
+  @Test
+  void writeThatWaitedDuringAShortPauseDoesNotUndoAReset() {
+    writeReading(9000);
+    a.getProcess().pause();
+    gateway = a.getGateway();
+    CompletableFuture<Outcome[]> oldWrite =
+        startCall(router -> router.write(new RecordList().add(KEY, 9001, VALUE)));
+    cluster.getSimulation().runFor(MILLISECONDS.toNanos(500));
+    gateway = b.getGateway();
+    assertThat(resetKey()).isEqualTo(Outcome.SAVED);
+    assertThat(writeReading(5)).isEqualTo(Outcome.SAVED);
+    a.getProcess().resume();
+
+    assertThat(cluster.join(oldWrite)).containsExactly(Outcome.TIMEOUT);
+    assertThat(readSequence()).isEqualTo(5);
+    cluster.getSimulation().runFor(MILLISECONDS.toNanos(3000));
+    gateway = a.getGateway();
+    assertThat(writeReading(6)).isEqualTo(Outcome.SAVED);
+  }
+
+  @Test
+  void shortPauseAfterAResetFailsNoWrite() {
+    gateway = a.getGateway();
+    writeReading(9000);
+    assertThat(resetKey()).isEqualTo(Outcome.SAVED);
+    cluster.getSimulation().runFor(MILLISECONDS.toNanos(500));
+    assertThat(writeReading(1)).isEqualTo(Outcome.SAVED);
+    a.getProcess().pause();
+    cluster.getSimulation().runFor(MILLISECONDS.toNanos(1400));
+    a.getProcess().resume();
+
+    assertThat(writeReading(2)).isEqualTo(Outcome.SAVED);
+  }
+
+  @Test
+  void writeThatWaitedInAClientDoesNotUndoAReset() {
+    writeReading(9000);
+    long arrivalNanos = gateway.thread().getNanos();
+    cluster.getSimulation().runFor(MILLISECONDS.toNanos(2000));
+    assertThat(resetKey()).isEqualTo(Outcome.SAVED);
+    long startNanos = gateway.thread().getNanos();
+
+    var outcomes = new Outcome[1];
+    RecordList record = new RecordList().add(KEY, 9001, VALUE);
+    callRouter(router -> router.write(record, outcomes, arrivalNanos, startNanos, null));
+
+    assertThat(outcomes).containsExactly(Outcome.TIMEOUT);
+  }
+
   /** The write starts 7 s after the first pause, and after a second one. */
   @Test
   void writeInTheBacklogOfAPausedNodeDoesNotUndoAReset() {
