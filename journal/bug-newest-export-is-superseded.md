@@ -20,3 +20,5 @@ rejected, by argument. A cluster that has replayed the topic without the reset e
 
 **Tests.** `LifeCycleTest.restoredVersionEntersALaterGenerationOnlyIfReceivedAfterTheStoredOne` and `restoreRepeatsALaterResetOfAClusterThatCountedFewer` failed on 840b102.
 The script, its control, and its variant without the first import passed 3 of 3 runs each.
+
+**Later.** The first rule [lost data and was deleted](bug-imported-tombstone-undoes-reset.md). `RestoreOrderTest` has replaced both tests.

@@ -519,3 +519,13 @@ An independent reviewer (a model) read every change to an existing test, checker
 | `OpenBugsTest.stalledResetKeyFailsNoOtherResetKey` | Moved to `StalledResetKeyTest`, with the same seeds, triggers and assertion. Two helpers moved to `RawRecordFixture`. | It is a regression test. |
 | `IsolationTest.requestsForAStalledSetBlockALargeBatch` (new) | An expected failure, with a control. | [That part of the known issue](bug-slow-uploads-block-batch.md) had no test. |
 | `HeldWriteLoadTest` (new) | It requires 40% of the capacity, as `GOODPUT` does. | Its draft guessed 60%, which one gateway reaches neither with [the fix](bug-held-writes-reduce-goodput.md) nor without the order of writes. |
+
+## The order of imported rows
+
+| Test | Change | Why |
+|---|---|---|
+| `LifeCycleTest.restoredVersionEntersALaterGenerationOnlyIfReceivedAfterTheStoredOne` | Replaced by the "row lacks reset" cases of `RestoreOrderTest`, which expect `CONFLICT` instead of `SAVED`. | It required [a rule that lost data](bug-imported-tombstone-undoes-reset.md). |
+| `LifeCycleTest.restoreRepeatsAResetOverAnEarlierReading` | Replaced by "stored before reset" and "0.2.0, later lower row". Without a reset time, it expects `CONFLICT`. | It required [another such rule](bug-import-repeats-earlier-reset.md). |
+| `LifeCycleTest.restoreRepeatsALaterResetOfAClusterThatCountedFewer` | Replaced by the "lower count" and "equal count" cases, with the same outcomes. | Its reset times were in the range of the identifiers on 1970-01-01. |
+| `ResetSealTest.writeSavedAfterTheReadOfARestoreSurvives` | Its row has a reset time after the stored reading. The assertions are unchanged. | Otherwise the restore sends no reset. |
+| `backup/late-reading-supersedes-row` | It accepts an import that reports a conflict. Its control copies the reset, instead of omitting the late reading. | The former control now ends in a conflict too. |

@@ -1,4 +1,4 @@
-"""A late reading of a reset key supersedes a higher row of a cluster without that reset. The control omits it."""
+"""An import does not store a higher row of a cluster without the key's reset. In the control, it has that reset."""
 
 import time
 
@@ -20,12 +20,15 @@ def reproduce_bug(cluster, is_control):
     second_seed = cluster.start_nodes()[0]
     run_command(cluster, first_seed, "reset", "meter")
     save_reading(first_seed, 100)
+    if is_control:
+        run_command(cluster, first_seed, "export", "first.csv")
+        run_command(cluster, second_seed, "import", "first.csv")
     time.sleep(2)
     save_reading(second_seed, 500)
     run_command(cluster, second_seed, "export", "second.csv")
-    if not is_control:
-        save_reading(first_seed, 101)
-    run_command(cluster, first_seed, "import", "second.csv")
+    save_reading(first_seed, 101)
+    result = cluster.run_command("import", "second.csv", seed=first_seed)
+    require_condition(result.returncode == 0 or "CONFLICT" in result.stderr, result.stderr)
     sequence = int(first_seed.execute_with_retry("METER.GET", "meter")[0])
     log_message(f"Expected: sequence 500. Got: {sequence}")
     return sequence != 500

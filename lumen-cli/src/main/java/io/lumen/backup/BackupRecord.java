@@ -3,6 +3,7 @@ package io.lumen.backup;
 import io.lumen.client.Reading;
 import io.lumen.client.RecordList;
 import io.lumen.protocol.Records;
+import io.lumen.protocol.ResetTimes;
 import java.nio.ByteBuffer;
 import java.util.HexFormat;
 
@@ -29,8 +30,6 @@ public record BackupRecord(
   static final String DELETED_LABEL = "deleted";
 
   static final String RESET_LABEL = "reset";
-
-  private static final long CLUSTER_HASH_RANGE = 1 << 20;
 
   static BackupRecord fromVersion(RecordList versions, int index, long clusterId) {
     ByteBuffer buffer = versions.getBuffer();
@@ -72,15 +71,14 @@ public record BackupRecord(
     return generation == 0 ? "" : generation + ":" + HexFormat.of().toHexDigits(clusterId) + suffix;
   }
 
-  /**
-   * Returns the reset time by which an import recognizes the row's reset. Release 0.2.0 stored
-   * none, so a time on 1970-01-01, which precedes every reading, identifies its generation and
-   * cluster.
-   */
+  /** Returns the reset time by which an import recognizes the row's reset. */
   long resolveResetMillis() {
-    return resetMillis != 0
-        ? resetMillis
-        : generation * CLUSTER_HASH_RANGE + Math.floorMod(clusterId, CLUSTER_HASH_RANGE);
+    return ResetTimes.resolveResetMillis(resetMillis, generation, clusterId);
+  }
+
+  /** Returns a number that is higher for a later reset of the key. */
+  long getResetRank() {
+    return ResetTimes.isClockTime(resetMillis) ? resetMillis : generation;
   }
 
   /** Adds the version to write, in {@code targetGeneration}. */

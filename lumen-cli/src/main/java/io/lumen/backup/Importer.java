@@ -7,7 +7,9 @@ import java.io.InputStream;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.TreeSet;
 import java.util.concurrent.Semaphore;
 import java.util.function.Consumer;
@@ -48,6 +50,7 @@ public final class Importer {
 
   private final TreeSet<Long> firstConflictLines = new TreeSet<>();
   private final long[] countsByOutcome = new long[Outcome.values().length];
+  private final Map<ByteBuffer, Long> latestResetRankByKey = new HashMap<>();
   private List<Entry> batch = new ArrayList<>();
   private int batchByteCount;
   private long skippedCount;
@@ -75,20 +78,34 @@ public final class Importer {
   /** Returns once every record has a final outcome, or throws {@link BackupException}. */
   public void importFrom(InputStream input, ReadingParser parser, Consumer<String> notices)
       throws IOException {
-    writeRows(input, parser, notices, record -> !hasImportedResetKeys || record.generation() == 0);
+    writeRows(input, parser, notices, record -> !hasImportedResetKeys || !showsLatestReset(record));
     if (skippedCount > 0) {
       notices.accept(
           "Skipped %,d reset rows, which apply only with the admin role.".formatted(skippedCount));
     }
   }
 
+  /** To be called with every row of the file before {@link #importResetKeys}. */
+  public void registerReset(BackupRecord record) {
+    if (record.generation() > 0) {
+      latestResetRankByKey.merge(
+          ByteBuffer.wrap(record.reading().key()), record.getResetRank(), Math::max);
+    }
+  }
+
   /**
-   * Writes only the rows above generation 0, which {@link #importFrom} then skips. A row from
-   * before their resets is thus superseded wherever it is in the file.
+   * Writes only the rows that show the latest reset of their key, which {@link #importFrom} then
+   * skips. A row from before that reset is thus superseded wherever it is in the file.
    */
   public void importResetKeys(InputStream input, ReadingParser parser) throws IOException {
-    writeRows(input, parser, notice -> {}, record -> record.generation() > 0);
+    writeRows(input, parser, notice -> {}, this::showsLatestReset);
     hasImportedResetKeys = true;
+  }
+
+  private boolean showsLatestReset(BackupRecord record) {
+    return record.generation() > 0
+        && record.getResetRank()
+            >= latestResetRankByKey.getOrDefault(ByteBuffer.wrap(record.reading().key()), 0L);
   }
 
   private void writeRows(

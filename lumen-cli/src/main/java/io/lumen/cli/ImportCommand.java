@@ -60,10 +60,11 @@ final class ImportCommand implements Callable<Integer> {
         new ReadingParser(sourceName, transfer.chooseFormat(file), charset, columns.toMapping());
     try (InputStream input = isStandardInput ? System.in : Files.newInputStream(file);
         LumenClient client = connection.connectClient()) {
-      String total = TransferOptions.isStream(file) ? "" : " of %,d".formatted(checkFile(parser));
       var writer = new ClusterWriter(client, transfer.retryTimeout);
       var importer =
           new Importer(writer::writeRecords, writer::isApplicable, transfer.retryTimeout);
+      String total =
+          TransferOptions.isStream(file) ? "" : " of %,d".formatted(checkFile(parser, importer));
 
       try {
         TransferOptions.runWithProgress(
@@ -88,7 +89,7 @@ final class ImportCommand implements Callable<Integer> {
   }
 
   /** Parses the whole file, so that a malformed one imports nothing; returns its record count. */
-  private long checkFile(ReadingParser parser) throws IOException {
+  private long checkFile(ReadingParser parser, Importer importer) throws IOException {
     var recordCount = new AtomicLong();
     try (InputStream input = Files.newInputStream(file)) {
       TransferOptions.runWithProgress(
@@ -101,6 +102,7 @@ final class ImportCommand implements Callable<Integer> {
                   (record, _) -> {
                     recordCount.incrementAndGet();
                     hasResetKeys |= record.generation() > 0;
+                    importer.registerReset(record);
                   }));
     } catch (BackupException e) {
       throw new CommandException(e.getMessage() + ". Nothing was imported.");
@@ -127,7 +129,8 @@ final class ImportCommand implements Callable<Integer> {
     if (summary.conflictCount() > 0) {
       throw new CommandException(
           "CONFLICT: the sequence is already stored with a different value; first on lines "
-              + summary.firstConflictLines());
+              + summary.firstConflictLines()
+              + ". For a reset key, it can also mean that the times do not show which reading is the new meter's. The stored one was kept; see docs/backup.md.");
     }
   }
 }

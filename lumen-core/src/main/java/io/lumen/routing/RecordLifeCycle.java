@@ -348,7 +348,8 @@ public final class RecordLifeCycle {
         .read(keys, deadlineNanos)
         .thenCompose(
             current -> {
-              var plan = new RestorePlan(versions, current, scheduler.getUnixMillis());
+              var plan =
+                  new RestorePlan(versions, current, scheduler.getUnixMillis(), getClusterId());
               if (plan.getMissingResets().isEmpty()) {
                 return writeAfterMarkers(plan, deadlineNanos).thenApply(plan::mergeOutcomes);
               }

@@ -27,7 +27,7 @@ final class Restamper {
   /** The generation in which a record is written. */
   private enum Policy {
     CURRENT_GENERATION,
-    /** Its own, or a later one if {@link RestorePlan#followsStoredVersion}. */
+    /** Its own. It is a CONFLICT if {@link RestorePlan#isRestoredVersionUnordered}. */
     RESTORED_GENERATION,
     OWN_GENERATION;
 
@@ -148,7 +148,11 @@ final class Restamper {
     for (int index = 0; index < records.size(); index++) {
       if (read.failures().containsKey(index)) {
         continue;
-      } else if (takesStoredGeneration(policy, records, read.records(), index)) {
+      } else if (policy == Policy.RESTORED_GENERATION
+          && RestorePlan.isRestoredVersionUnordered(records, read.records(), index)) {
+        outcomes[mismatches.getRequestIndex(index)] = Outcome.CONFLICT;
+        continue;
+      } else if (policy.mayRestamp()) {
         Records.setGeneration(
             records.getBuffer(), records.getOffset(index), read.records().getGeneration(index));
         write.setGeneration(mismatches.getRequestIndex(index), records.getGeneration(index));
@@ -184,15 +188,6 @@ final class Restamper {
                 }
               }
             });
-  }
-
-  private boolean takesStoredGeneration(
-      Policy policy, RecordList records, RecordList stored, int index) {
-    return policy.mayRestamp()
-        || (policy == Policy.RESTORED_GENERATION
-            && records.getGeneration(index) < stored.getGeneration(index)
-            && RestorePlan.followsStoredVersion(
-                records, index, stored, index, scheduler.getUnixMillis()));
   }
 
   /** Returns the outcome that the version on a quorum implies, or null if that version is lower. */

@@ -7,6 +7,7 @@ import io.lumen.client.RecordList;
 import io.lumen.protocol.KeyVersion;
 import io.lumen.protocol.Outcome;
 import io.lumen.protocol.Records;
+import io.lumen.protocol.ResetTimes;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -17,9 +18,10 @@ import org.jspecify.annotations.Nullable;
  * resets, which a recovery can lower and another cluster need not share, so it cannot show by
  * itself that the version is the newer one.
  *
- * <p>Invariants: a version above generation 0 never replaces a reading or a deletion that was
- * received after it by its generation. Its sequence counts only if both follow the same reset. A
- * version that starts no generation takes the stored reset time.
+ * <p>Invariants: a reset is repeated only over a version that was received before it. A version
+ * does not cross a stored reset that it does not show. If the times prove no order, the stored
+ * version stays unchanged, and the outcome is CONFLICT. A version that starts no generation takes
+ * the stored reset time.
  */
 final class RestorePlan {
   /** The arguments of {@link GenerationChanger#replaceWithMarker}. */
@@ -27,6 +29,7 @@ final class RestorePlan {
 
   private final RecordList versions;
   private final long nowMillis;
+  private final long clusterId;
   private final Outcome[] outcomes;
   private final int[] generations;
   private final long[] resetTimes;
@@ -35,7 +38,8 @@ final class RestorePlan {
   private final int[] writtenIndexes;
 
   /** {@code current} is the result of reading {@link #listKeys}. */
-  RestorePlan(RecordList versions, ReadResult current, long nowMillis) {
+  RestorePlan(RecordList versions, ReadResult current, long nowMillis, long clusterId) {
+    this.clusterId = clusterId;
     this.versions = versions;
     this.nowMillis = nowMillis;
     outcomes = new Outcome[versions.size()];
@@ -61,17 +65,17 @@ final class RestorePlan {
   private void planVersion(int index, ReadResult current, int keyIndex) {
     RecordList stored = current.records();
     int storedGeneration = stored.getGeneration(keyIndex);
+    int nextGeneration = Math.max(versions.getGeneration(index), storedGeneration + 1);
     if (followsSameReset(index, stored, keyIndex)) {
       generations[index] = storedGeneration;
-    } else if (hasUncountedReset(index, stored, keyIndex)) {
-      generations[index] = storedGeneration + 1;
-    } else if (keepsGeneration(versions, index, stored, keyIndex)) {
-      generations[index] = versions.getGeneration(index);
+    } else if (repeatsReset(index, stored, keyIndex)) {
+      generations[index] = nextGeneration;
+    } else if (isStoredVersionUnordered(index, stored, keyIndex)) {
+      outcomes[index] = Outcome.CONFLICT;
     } else if (isResetMissing(index, stored, keyIndex)) {
       // The stored version is above the named one, so it cancels this reset and takes its time.
       var lowestVersion = new KeyVersion(storedGeneration, Records.ABSENT, false);
-      missingResets.add(
-          new Reset(lowestVersion, createMarker(index, versions.getGeneration(index))));
+      missingResets.add(new Reset(lowestVersion, createMarker(index, nextGeneration)));
     } else if (getSequence(versions, index) == Records.ABSENT) {
       outcomes[index] = Outcome.SUPERSEDED;
     }
@@ -129,41 +133,84 @@ final class RestorePlan {
   }
 
   /**
-   * Returns whether the version was received after the stored one, and so after every reset that
-   * precedes that. A receive time after {@code nowMillis} shows only a wrong clock.
+   * Returns whether the version at {@code index} is a higher reading that does not show the stored
+   * reset, but may have been received after it. It can then be the old meter's or the new one's.
    */
-  static boolean followsStoredVersion(
-      RecordList versions, int index, RecordList stored, int storedIndex, long nowMillis) {
-    long receiveMillis = SECONDS.toMillis(getReceiveTime(versions, index));
-    return isAfterStoredVersion(receiveMillis, stored, storedIndex) && receiveMillis <= nowMillis;
-  }
-
-  private static boolean isAfterStoredVersion(long unixMillis, RecordList stored, int storedIndex) {
-    return unixMillis >= SECONDS.toMillis(stored.getReceiveTime(storedIndex) + 1)
-        && unixMillis > stored.getResetMillis(storedIndex);
+  static boolean isRestoredVersionUnordered(RecordList versions, RecordList stored, int index) {
+    long resetMillis = stored.getResetMillis(index);
+    long receiveTime = getReceiveTime(versions, index);
+    return versions.getGeneration(index) < stored.getGeneration(index)
+        && !isTombstone(versions, index)
+        && getSequence(versions, index) > getSequence(stored, index)
+        && (ResetTimes.isClockTime(resetMillis)
+            ? SECONDS.toMillis(receiveTime + 1) > resetMillis
+            : receiveTime > stored.getReceiveTime(index));
   }
 
   private boolean followsSameReset(int index, RecordList stored, int storedIndex) {
-    return versions.getResetMillis(index) != 0
-        && versions.getResetMillis(index) == stored.getResetMillis(storedIndex);
-  }
-
-  /** Returns whether a cluster that had counted fewer resets made one after the stored version. */
-  private boolean hasUncountedReset(int index, RecordList stored, int storedIndex) {
     int storedGeneration = stored.getGeneration(storedIndex);
-    return versions.getGeneration(index) <= storedGeneration
-        && storedGeneration < Records.MAX_GENERATION
-        && followsStoredVersion(versions, index, stored, storedIndex, nowMillis)
-        && versions.getResetMillis(index) <= nowMillis
-        && isAfterStoredVersion(versions.getResetMillis(index), stored, storedIndex);
+    long storedMillis =
+        ResetTimes.resolveResetMillis(
+            stored.getResetMillis(storedIndex), storedGeneration, clusterId);
+    return (storedGeneration > 0 && versions.getResetMillis(index) == storedMillis)
+        || (!hasResetTime(index)
+            && versions.getGeneration(index) == storedGeneration
+            && getReceiveTime(versions, index) >= stored.getReceiveTime(storedIndex));
   }
 
-  /** For a stored version that was received after the one at {@code index}. */
+  /** A reset time after {@code nowMillis} shows only a wrong clock. */
+  private boolean hasResetTime(int index) {
+    long resetMillis = versions.getResetMillis(index);
+    return ResetTimes.isClockTime(resetMillis) && resetMillis <= nowMillis;
+  }
+
+  private boolean showsLaterReset(int index, RecordList stored, int storedIndex) {
+    return versions.getResetMillis(index) >= stored.getResetMillis(storedIndex)
+        && (hasResetTime(index)
+            || versions.getGeneration(index) > stored.getGeneration(storedIndex));
+  }
+
+  private boolean repeatsReset(int index, RecordList stored, int storedIndex) {
+    if (!showsLaterReset(index, stored, storedIndex)
+        || stored.getGeneration(storedIndex) == Records.MAX_GENERATION) {
+      return false;
+    }
+    long storedTime = stored.getReceiveTime(storedIndex);
+    long receiveTime = getReceiveTime(versions, index);
+    if (getSequence(stored, storedIndex) == Records.ABSENT) {
+      return receiveTime >= storedTime; // A key with no version has the time 0.
+    }
+    // The receive time of a marker is that of its reset.
+    return hasResetTime(index)
+        ? versions.getResetMillis(index) >= SECONDS.toMillis(storedTime + 1)
+        : getSequence(versions, index) == Records.ABSENT
+            && receiveTime > storedTime
+            && SECONDS.toMillis(receiveTime) <= nowMillis;
+  }
+
+  /** Returns whether the stored version has a higher sequence, and may precede the reset. */
+  private boolean isStoredVersionUnordered(int index, RecordList stored, int storedIndex) {
+    long latestResetMillis =
+        hasResetTime(index)
+            ? versions.getResetMillis(index)
+            : SECONDS.toMillis(getReceiveTime(versions, index));
+    // A deletion after the reset can have the sequence of a reading from before it.
+    return showsLaterReset(index, stored, storedIndex)
+        && getSequence(stored, storedIndex) > getSequence(versions, index)
+        && (isTombstone(stored, storedIndex)
+            || SECONDS.toMillis(stored.getReceiveTime(storedIndex)) <= latestResetMillis);
+  }
+
+  /** For a stored version that was received after the reset, or has no higher sequence. */
   private boolean isResetMissing(int index, RecordList stored, int storedIndex) {
     long storedMillis = stored.getResetMillis(storedIndex);
+    int storedGeneration = stored.getGeneration(storedIndex);
     return getSequence(stored, storedIndex) != Records.ABSENT
-        && versions.getGeneration(index) > stored.getGeneration(storedIndex)
-        && (storedMillis != 0 || stored.getGeneration(storedIndex) == 0)
+        && showsLaterReset(index, stored, storedIndex)
+        && storedGeneration < Records.MAX_GENERATION
+        && (storedMillis != 0
+            || storedGeneration == 0
+            || getReceiveTime(versions, index) > stored.getReceiveTime(storedIndex))
         && getResetMillis(index) > storedMillis;
   }
 
@@ -182,18 +229,8 @@ final class RestorePlan {
     return marker;
   }
 
-  private static boolean keepsGeneration(
-      RecordList versions, int index, RecordList stored, int storedIndex) {
-    long storedSequence = getSequence(stored, storedIndex);
-    int timeOrder =
-        Long.compare(getReceiveTime(versions, index), stored.getReceiveTime(storedIndex));
-    if (storedSequence == Records.ABSENT) {
-      // Nothing has the time 0, and the marker of an interrupted restore has that of its version.
-      return timeOrder >= 0;
-    }
-    return versions.getGeneration(index) > stored.getGeneration(storedIndex)
-        ? timeOrder > 0
-        : timeOrder >= 0 || getSequence(versions, index) <= storedSequence;
+  private static boolean isTombstone(RecordList records, int index) {
+    return Records.isTombstone(records.getBuffer(), records.getOffset(index));
   }
 
   /** Returns the time that a home would store, or 0 if the version has none. */

@@ -280,6 +280,22 @@ class LifeCycleIT {
     assertThat(client.get("b-live").orElseThrow().sequence()).isEqualTo(6);
   }
 
+  /** The rows from before and after the second reset are in different batches. */
+  @Test
+  void rowFromBetweenTwoResetsDoesNotReplaceALiveReading() throws IOException {
+    client.put("b-between", 7, VALUE);
+    Path file =
+        Files.writeString(
+            directory.resolve("between.csv"),
+            "key,sequence,value,lumen_received_at,lumen_generation\n"
+                + "b-between,9000,old,1700001000,1:00000000000000aa:1700000500000\n".repeat(40_000)
+                + "b-between,5,new,1700002000,2:00000000000000aa:1700001500000\n");
+
+    runCommand(cluster, Role.ADMIN, "import", file).assertSuccess();
+
+    assertThat(client.get("b-between").orElseThrow().sequence()).isEqualTo(7);
+  }
+
   /** Release 0.2.0 stored no reset time. The key b-early has a reading before the first import. */
   @Test
   void rowsWithoutAResetTimeReplaceALateReadingAndAdmitABacklog() throws IOException {

@@ -439,53 +439,12 @@ class LifeCycleTest {
   }
 
   @Test
-  void restoreRepeatsAResetOverAnEarlierReading() {
-    restoreVersion(createReading(0, 9000, 1000));
-
-    assertThat(restoreVersion(createReading(1, 5, 2000))).isEqualTo(Outcome.SAVED);
-    assertThat(readSequence()).isEqualTo(5);
-  }
-
-  @Test
   void restoreDoesNotUndoALaterResetWithTheSameGeneration() {
     resetKey();
     writeReading(3);
 
     assertThat(restoreVersion(createReading(1, 9000, 1000))).isEqualTo(Outcome.SUPERSEDED);
     assertThat(readSequence()).isEqualTo(3);
-  }
-
-  /** The row comes from a cluster that has counted fewer resets. */
-  @ParameterizedTest
-  @ValueSource(ints = {0, 1})
-  void restoredVersionEntersALaterGenerationOnlyIfReceivedAfterTheStoredOne(int generation) {
-    restoreVersion(createReading(2, 100, 1000).copyWithResetTimes(index -> 900_000));
-
-    for (long receiveTime : new long[] {0, 899, 1000, getUnixSeconds() + 1000}) {
-      assertThat(restoreVersion(createReading(generation, 9000, receiveTime)))
-          .isEqualTo(Outcome.SUPERSEDED);
-    }
-    assertThat(restoreVersion(createReading(generation, 99, 1001))).isEqualTo(Outcome.SUPERSEDED);
-    assertThat(restoreVersion(createReading(generation, 500, 1001))).isEqualTo(Outcome.SAVED);
-    assertThat(readSequence()).isEqualTo(500);
-    assertThat(readKey().getReceiveTime(0)).isEqualTo(1001);
-    assertThat(readKey().getResetMillis(0)).isEqualTo(900_000);
-  }
-
-  @ParameterizedTest
-  @ValueSource(ints = {1, 2})
-  void restoreRepeatsALaterResetOfAClusterThatCountedFewer(int generation) {
-    restoreVersion(createReading(2, 100, 1000).copyWithResetTimes(index -> 900_000));
-    RecordList row = createReading(generation, 5, 2000);
-
-    assertThat(restoreVersion(row.copyWithResetTimes(index -> 901_000)))
-        .isEqualTo(Outcome.SUPERSEDED);
-    for (int attempt = 0; attempt < 2; attempt++) {
-      assertThat(restoreVersion(row.copyWithResetTimes(index -> 1_500_000)))
-          .isEqualTo(Outcome.SAVED);
-      assertThat(readSequence()).isEqualTo(5);
-      assertThat(readKey().getGeneration(0)).isEqualTo(3);
-    }
   }
 
   /** A and B store the marker, and only B is left for the reading. */

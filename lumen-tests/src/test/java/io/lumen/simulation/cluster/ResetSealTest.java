@@ -263,10 +263,12 @@ class ResetSealTest {
   @Test
   void writeSavedAfterTheReadOfARestoreSurvives() {
     Gateway client = cluster.addDirectClient();
-    RecordList row = new RecordList().add(key, 7, VALUE);
-    Records.setGeneration(row.getBuffer(), 0, 3);
-    Records.setRestoredReceiveTime(
-        row.getBuffer(), 0, cluster.getSimulation().getUnixMillis() / 1000 + 1);
+    cluster.getSimulation().runFor(MILLISECONDS.toNanos(1000));
+    long resetMillis = cluster.getSimulation().getUnixMillis();
+    RecordList reading = new RecordList().add(key, 7, VALUE);
+    Records.setGeneration(reading.getBuffer(), 0, 3);
+    Records.setRestoredReceiveTime(reading.getBuffer(), 0, resetMillis / 1000 + 1);
+    RecordList row = reading.copyWithResetTimes(index -> resetMillis);
     List<FrameRule> rules = holdFrames(List.of(client.getAddress()), FrameType.RESET);
     CompletableFuture<Outcome[]> restore =
         startCall(client, router -> router.getLifeCycle().restoreVersions(row));

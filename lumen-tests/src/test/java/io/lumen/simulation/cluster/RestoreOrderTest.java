@@ -1,0 +1,112 @@
+package io.lumen.simulation.cluster;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.lumen.client.RecordList;
+import io.lumen.protocol.KeyVersion;
+import io.lumen.protocol.Outcome;
+import io.lumen.protocol.Records;
+import io.lumen.protocol.ResetTimes;
+import io.lumen.routing.Router;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** The result of restoring one row over one stored version. */
+class RestoreOrderTest {
+  private static final byte[] KEY = (Meters.UNTRACKED_KEY_PREFIX + "meter").getBytes(UTF_8);
+  private static final long BASE_SECONDS = 1_000_000;
+
+  private final SimulatedCluster cluster = new SimulatedCluster(1, 3, ClusterSettings.DEFAULT);
+  private final Gateway gateway = cluster.addDirectClient();
+
+  /**
+   * A version is {@code GENERATION:SEQUENCE[:deleted] RECEIVE_SECONDS RESET_MILLIS}. A reset time
+   * of "none" is 0; "own" and "other" identify a reset by release 0.2.0 in this or another cluster.
+   */
+  @ParameterizedTest(name = "{0}")
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          # case                      | stored                 | row                    | outcome    | version        | reset time
+          same reset, higher row      | 1:101 30 10500         | 1:500 20 10500         | SAVED      | 1:500          | 10500
+          same reset, lower row       | 1:500 20 10500         | 2:101 30 10500         | SUPERSEDED | 1:500          | 10500
+          stored before reset         | 0:9000 9 none          | 1:5 20 10500           | SAVED      | 1:5            | 10500
+          lower count, later reset    | 2:100 9 1500           | 1:5 20 10500           | SAVED      | 3:5            | 10500
+          equal count, later reset    | 2:100 9 1500           | 2:5 20 10500           | SAVED      | 3:5            | 10500
+          lower count, earlier reset  | 2:100 9 1500           | 1:5 20 2500            | SUPERSEDED | 3:100          | 2500
+          equal count, earlier reset  | 2:100 9 1500           | 2:5 20 2500            | SUPERSEDED | 3:100          | 2500
+          same second, marker         | 0:9000 10 none         | 1:-1:deleted 10 10500  | CONFLICT   | 0:9000         | none
+          same second, lower row      | 0:9000 10 none         | 1:5 20 10500           | CONFLICT   | 0:9000         | none
+          same second, higher row     | 0:1 10 none            | 1:5 20 10500           | SAVED      | 1:5            | 10500
+          same second, failback       | 1:5 20 10500           | 0:9000 10 none         | CONFLICT   | 1:5            | 10500
+          stored between reset, row   | 0:500 15 none          | 1:101 20 10500         | SUPERSEDED | 1:500          | 10500
+          stored after lower row      | 0:500 30 none          | 1:100 20 10500         | SUPERSEDED | 1:500          | 10500
+          stored after higher row     | 0:50 30 none           | 1:100 20 10500         | SAVED      | 1:100          | 10500
+          stored late tombstone       | 0:9000:deleted 30 none | 1:1 20 10500           | CONFLICT   | 0:9000:deleted | none
+          imported late tombstone     | 1:1 20 10500           | 0:9000:deleted 30 none | SUPERSEDED | 1:1            | 10500
+          row before reset            | 2:5 20 10500           | 0:9000 9 none          | SUPERSEDED | 2:5            | 10500
+          row between resets          | 1:5 20 10500           | 2:9000 9 1500          | SUPERSEDED | 1:5            | 10500
+          row lacks reset, later      | 2:100 20 10500         | 0:500 30 none          | CONFLICT   | 2:100          | 10500
+          row lacks reset, earlier    | 2:101 30 10500         | 1:500 20 none          | CONFLICT   | 2:101          | 10500
+          row lacks reset, lower      | 2:100 20 10500         | 0:99 30 none           | SUPERSEDED | 2:100          | 10500
+          row lacks reset, same count | 1:5 20 10500           | 1:9000 30 1500         | CONFLICT   | 1:5            | 10500
+          0.2.0, failback             | 1:101 30 none          | 1:500 20 own           | SAVED      | 1:500          | none
+          0.2.0, other reset          | 1:3 30 none            | 1:9000 20 other        | SUPERSEDED | 1:3            | none
+          0.2.0, later marker         | 0:9000 9 none          | 1:-1:deleted 10 other  | SAVED      | 1:-1:deleted   | other
+          0.2.0, later lower row      | 0:500 15 none          | 1:101 20 other         | CONFLICT   | 0:500          | none
+          0.2.0, later higher row     | 0:50 15 none           | 1:101 20 other         | SAVED      | 1:101          | other
+          0.2.0, earlier lower row    | 0:500 30 none          | 1:101 20 other         | SUPERSEDED | 1:500          | other
+          """)
+  void restoreKeepsTheStoredVersionUnlessTheTimesProveTheOrder(
+      String name, String stored, String row, Outcome outcome, String version, String resetTime) {
+    assertThat(restoreVersion(stored)).isEqualTo(Outcome.SAVED);
+    RecordList expected = parseVersion(version + " 0 " + resetTime);
+
+    for (int attempt = 0; attempt < 2; attempt++) {
+      assertThat(restoreVersion(row)).as(name).isEqualTo(outcome);
+      RecordList actual = callRouter(router -> router.read(new RecordList().addKey(KEY)));
+      assertThat(KeyVersion.fromRecord(actual.getBuffer(), actual.getOffset(0)))
+          .isEqualTo(KeyVersion.fromRecord(expected.getBuffer(), 0));
+      assertThat(actual.getResetMillis(0)).isEqualTo(expected.getResetMillis(0));
+    }
+  }
+
+  private RecordList parseVersion(String text) {
+    String[] fields = text.replace(":deleted", "").split("[: ]", -1);
+    int generation = Integer.parseInt(fields[0]);
+    long sequence = Long.parseLong(fields[1]);
+    RecordList version =
+        text.contains(":deleted")
+            ? new RecordList().addTombstone(KEY, generation, sequence)
+            : new RecordList().add(KEY, sequence, new byte[1]);
+    Records.setGeneration(version.getBuffer(), 0, generation);
+    Records.setRestoredReceiveTime(
+        version.getBuffer(), 0, BASE_SECONDS + Long.parseLong(fields[2]));
+    long clusterId =
+        callRouter(
+            router -> CompletableFuture.completedFuture(router.getLifeCycle().getClusterId()));
+    long resetMillis =
+        switch (fields[3]) {
+          case "none" -> 0;
+          case "own" -> ResetTimes.resolveResetMillis(0, generation, clusterId);
+          case "other" -> ResetTimes.resolveResetMillis(0, generation, clusterId + 1);
+          default -> BASE_SECONDS * 1000 + Long.parseLong(fields[3]);
+        };
+    return version.copyWithResetTimes(index -> resetMillis);
+  }
+
+  private Outcome restoreVersion(String text) {
+    RecordList version = parseVersion(text);
+    return callRouter(router -> router.getLifeCycle().restoreVersions(version))[0];
+  }
+
+  private <T> T callRouter(Function<Router, CompletableFuture<T>> request) {
+    return cluster.join(
+        CompletableFuture.completedFuture(gateway.router())
+            .thenComposeAsync(request, gateway.thread()::execute));
+  }
+}
