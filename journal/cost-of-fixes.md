@@ -17,3 +17,20 @@ each. No request failed. The cases are short (5 and 12 s after the warm-up), and
 
 At the low rate, each pair of runs needed 12 to 33% more server CPU. The stat after each commit is a suspect, but no fix was measured by itself. At the
 high rate the difference is within the spread. The runs ended before the first keyed repair round.
+
+## With the order of one key's writes
+
+The same method, with the cases `heavy:1000000 resp:300000`, on 0beeb8a and d7254e3b. In the first pair of runs, the host withheld much of the CPU time: 0beeb8a
+failed 8.6 M requests, and d7254e3b 243,000 in a warm-up. The other runs had no error.
+
+| Case | Figure | 0beeb8a | d7254e3b |
+|---|---|---|---|
+| Java, 1 M writes/s | Writes per server CPU-second, thousands | 196, 531, 562 | 429, 573, 510 |
+| | Write p50, ms | 5,014, 6.6, 7.0 | 60, 12.2, 12.7 |
+| | Write p99, ms | 10,350, 11.1, 12.8 | 766, 18.8, 22.7 |
+| RESP, 300,000 writes/s | Writes per server CPU-second, thousands | 124, 180, 174 | 125, 154, 180 |
+| | Write p50, ms | 1,319, 5.8, 5.9 | 16.8, 9.2, 8.8 |
+| | Write p99, ms | 5,014, 10.7, 10.8 | 67, 17.2, 17.9 |
+
+The median write takes about 80% longer in Java, and 55% longer over RESP. The likely cause is the second round trip of a batch that repeats a hot key, but that fix was not
+measured by itself.

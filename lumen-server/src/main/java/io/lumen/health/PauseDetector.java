@@ -9,6 +9,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
  */
 final class PauseDetector {
   private static final long MIN_LAG_NANOS = MILLISECONDS.toNanos(125);
+  private static final long MAX_SHORT_LAG_NANOS = MILLISECONDS.toNanos(500);
   private static final long MIN_PUNCTUAL_NANOS = MILLISECONDS.toNanos(500);
 
   /** After a pause, the senders need this long to send every copy again. */
@@ -32,8 +33,12 @@ final class PauseDetector {
     long elapsedNanos = nowNanos - lastTickNanos;
     boolean isLate = elapsedNanos - tickIntervalNanos >= MIN_LAG_NANOS;
     if (isLate) {
-      boolean wasPunctual = lastTickNanos - lastLagNanos >= MIN_PUNCTUAL_NANOS;
-      resumptionEndNanos = nowNanos + (wasPunctual ? RESUMPTION_NANOS : 0);
+      long punctualNanos = lastTickNanos - lastLagNanos;
+      // Half of the time between recurring pauses always counts, or they would hide slowness.
+      long resumptionNanos = Math.min(RESUMPTION_NANOS, punctualNanos / 2);
+      boolean isShort = elapsedNanos - tickIntervalNanos < MAX_SHORT_LAG_NANOS;
+      boolean isPause = punctualNanos >= (isShort ? 2 * RESUMPTION_NANOS : MIN_PUNCTUAL_NANOS);
+      resumptionEndNanos = nowNanos + (isPause ? resumptionNanos : 0);
     }
     if (isLate || eventLoopLagNanos >= MIN_LAG_NANOS) {
       lastLagNanos = nowNanos;

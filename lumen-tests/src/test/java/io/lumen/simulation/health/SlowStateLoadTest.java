@@ -124,6 +124,21 @@ class SlowStateLoadTest {
     monitored.assertWithin(80, "it is SLOW", () -> isImpaired(subject));
   }
 
+  @ParameterizedTest(name = "{0} ms in every {1} ms")
+  @CsvSource({"250, 1000", "400, 1300", "1000, 2000"})
+  void pausesWithShortIntervalsDoNotHideSlowHome(long pauseMillis, long periodMillis) {
+    startCluster(Senders.DIRECT_CLIENTS);
+    Simulation simulation = monitored.cluster.getSimulation();
+    for (long millis = 1000; millis < 240_000; millis += periodMillis) {
+      simulation.schedule(MILLISECONDS.toNanos(millis), subject.getProcess()::pause);
+      simulation.schedule(MILLISECONDS.toNanos(millis + pauseMillis), subject.getProcess()::resume);
+    }
+
+    limitCapacity(subject, Resource.LINK, 0.2);
+
+    monitored.assertWithin(240, "it is SLOW", () -> isImpaired(subject));
+  }
+
   @ParameterizedTest(name = "isPause={0}")
   @ValueSource(booleans = {true, false})
   void longOutageAfterShortPartitionIsNotSlow(boolean isPause) {
