@@ -529,3 +529,27 @@ An independent reviewer (a model) read every change to an existing test, checker
 | `LifeCycleTest.restoreRepeatsALaterResetOfAClusterThatCountedFewer` | Replaced by the "lower count" and "equal count" cases, with the same outcomes. | Its reset times were in the range of the identifiers on 1970-01-01. |
 | `ResetSealTest.writeSavedAfterTheReadOfARestoreSurvives` | Its row has a reset time after the stored reading. The assertions are unchanged. | Otherwise the restore sends no reset. |
 | `backup/late-reading-supersedes-row` | It accepts an import that reports a conflict. Its control copies the reset, instead of omitting the late reading. | The former control now ends in a conflict too. |
+
+## Review of the changes since 77fa32f4
+
+An independent reviewer (a model) read every change to an existing test from 77fa32f4 to 9c2ed910, and the variant of the failback script, and ran nothing.
+
+| Test | Verdict |
+|---|---|
+| The variant of `failback-undoes-reset` | **Weaker.** A conflict is a valid result in the reset's second. But the variant also accepts one in the control, and never checks the standby, so it passes if the standby keeps 9000 with exit code 0. The control must keep its original assertions. Otherwise, the standby must have 5, or 9000 after its import reported `CONFLICT` with exit code 1. |
+| `LifeCycleTest.restoredVersionEntersALaterGenerationOnlyIfReceivedAfterTheStoredOne` | **Weaker in part.** `CONFLICT` instead of `SAVED` is justified. But `RestoreOrderTest` omits the higher rows with a receive time of 0, in the stored version's second, or in the future. That they do not replace the stored version is still correct. |
+| `LifeCycleTest.restoreRepeatsAResetOverAnEarlierReading` | Approved. The outcome follows a documented change of the rule, and the assertions are exact. |
+| `LifeCycleTest.restoreRepeatsALaterResetOfAClusterThatCountedFewer` | Approved, stricter. Every case also checks the version and the reset time. |
+| `PipelineOrderTest`, through `FakeBackend` | Approved, stricter. Writes of different keys can be reordered again. |
+| `WriteOrderTest` | Approved. It is equivalent at 150 and 300 ms, and stricter at 400 ms. |
+| `StalledResetKeyTest`, `RawRecordFixture` | Approved. The seeds, triggers and assertion are the same. |
+| `WaitingReplacementTest`, `OpenBugsTest` | Approved. The old assertion required a drop that lost data. The new one is exact, and the erasure remains an expected failure with a control. |
+| `CapacityTest`, `ResetSealTest` | Approved. Only the setup changed. |
+| `backup/late-reading-supersedes-row` | Approved. It still requires 500, also in the control. `RestoreOrderTest` requires the conflict. The late reading in its name is no longer the trigger. |
+| `ResetInPipelineTest` | Approved. The expected times are unchanged, it asserts the backlog, and a new case covers one `PING`. |
+| `BatchSplitterTest`, `LifeCycleTest.restoreDoesNotRepeatAResetOverALaterReading` | Approved, stricter. Each has one more assertion. |
+| `RequestMemoryTest`, `IsolationTest`, `EnvironmentIT`, `LifeCycleIT`, `SlowStateLoadTest` | Approved. They only add cases. |
+| The Python harness | Approved. It restores one module, and deletes unused code. |
+
+Both findings are corrected. `RestoreOrderTest` has the three omitted cases for generations 0 and 1: "no receive time", "stored second" and "future time".
+The variant of the script has the required assertions, and [was run again](bug-failback-undoes-reset.md).

@@ -168,18 +168,34 @@ public final class RecordLifeCycle {
 
   private CompletableFuture<Outcome> writeNamedDeletion(
       byte[] key, KeyVersion deletion, long resetMillis, long deadlineNanos) {
+    return writeTombstone(
+        key,
+        deletion,
+        resetMillis,
+        deadlineNanos,
+        (current, unused) -> judgeUnappliedDeletion(deletion, current));
+  }
+
+  /**
+   * If the tombstone is superseded, {@code onSuperseded} gets the stored version and reset time.
+   */
+  private CompletableFuture<Outcome> writeTombstone(
+      byte[] key,
+      KeyVersion deletion,
+      long resetMillis,
+      long deadlineNanos,
+      BiFunction<KeyVersion, Long, CompletableFuture<Outcome>> onSuperseded) {
     RecordList tombstone =
-        createTombstone(key, deletion.generation(), deletion.sequence(), resetMillis);
+        new RecordList()
+            .addTombstone(key, deletion.generation(), deletion.sequence())
+            .copyWithResetTimes(index -> resetMillis);
     return restamper
         .writeUnchanged(tombstone, deadlineNanos)
         .thenCompose(
             outcomes ->
                 outcomes[0] != Outcome.SUPERSEDED
                     ? CompletableFuture.completedFuture(outcomes[0])
-                    : replaceCurrent(
-                            key,
-                            deadlineNanos,
-                            (current, unused) -> judgeUnappliedDeletion(deletion, current))
+                    : replaceCurrent(key, deadlineNanos, onSuperseded)
                         .thenApply(RecordLifeCycle::convertRefusalToTimeout));
   }
 
@@ -289,25 +305,17 @@ public final class RecordLifeCycle {
    */
   private CompletableFuture<Outcome> writeDeletion(
       byte[] key, KeyVersion current, long resetMillis, long sequence, long deadlineNanos) {
-    RecordList tombstone = createTombstone(key, current.generation(), sequence, resetMillis);
-    return restamper
-        .writeUnchanged(tombstone, deadlineNanos)
-        .thenCompose(
-            outcomes ->
-                outcomes[0] != Outcome.SUPERSEDED
-                    ? CompletableFuture.completedFuture(outcomes[0])
-                    : replaceCurrent(
-                            key,
-                            deadlineNanos,
-                            (next, nextResetMillis) ->
-                                next.generation() == current.generation()
-                                        || next.isResetSince(current)
-                                    ? CompletableFuture.completedFuture(Outcome.SUPERSEDED)
-                                    : nextResetMillis != resetMillis
-                                        ? CompletableFuture.completedFuture(Outcome.TIMEOUT)
-                                        : writeDeletion(
-                                            key, next, resetMillis, sequence, deadlineNanos))
-                        .thenApply(RecordLifeCycle::convertRefusalToTimeout));
+    return writeTombstone(
+        key,
+        new KeyVersion(current.generation(), sequence, true),
+        resetMillis,
+        deadlineNanos,
+        (next, nextResetMillis) ->
+            next.generation() == current.generation() || next.isResetSince(current)
+                ? CompletableFuture.completedFuture(Outcome.SUPERSEDED)
+                : nextResetMillis != resetMillis
+                    ? CompletableFuture.completedFuture(Outcome.TIMEOUT)
+                    : writeDeletion(key, next, resetMillis, sequence, deadlineNanos));
   }
 
   /** Reads {@code key} once, and passes its version and reset time to {@code replacement}. */
@@ -416,13 +424,6 @@ public final class RecordLifeCycle {
                 }
               }
             });
-  }
-
-  private static RecordList createTombstone(
-      byte[] key, int generation, long sequence, long resetMillis) {
-    return new RecordList()
-        .addTombstone(key, generation, sequence)
-        .copyWithResetTimes(index -> resetMillis);
   }
 
   /** {@code outcomes} has that of each version's reset, or null if it needed none. */

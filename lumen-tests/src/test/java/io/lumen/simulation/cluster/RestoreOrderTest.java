@@ -23,8 +23,8 @@ class RestoreOrderTest {
   private final Gateway gateway = cluster.addDirectClient();
 
   /**
-   * A version is {@code GENERATION:SEQUENCE[:deleted] RECEIVE_SECONDS RESET_MILLIS}. A reset time
-   * of "none" is 0; "own" and "other" identify a reset by release 0.2.0 in this or another cluster.
+   * A version is {@code GENERATION:SEQUENCE[:deleted] RECEIVE_SECONDS RESET_MILLIS}. A time of
+   * "none" is 0; "own" and "other" identify a reset by release 0.2.0 in this or another cluster.
    */
   @ParameterizedTest(name = "{0}")
   @CsvSource(
@@ -54,6 +54,12 @@ class RestoreOrderTest {
           row lacks reset, earlier    | 2:101 30 10500         | 1:500 20 none          | CONFLICT   | 2:101          | 10500
           row lacks reset, lower      | 2:100 20 10500         | 0:99 30 none           | SUPERSEDED | 2:100          | 10500
           row lacks reset, same count | 1:5 20 10500           | 1:9000 30 1500         | CONFLICT   | 1:5            | 10500
+          no receive time, count 0    | 2:100 20 10500         | 0:500 none none        | SUPERSEDED | 2:100          | 10500
+          stored second, count 0      | 2:100 20 10500         | 0:500 20 none          | CONFLICT   | 2:100          | 10500
+          future time, count 0        | 2:100 20 10500         | 0:500 3000000000 none  | CONFLICT   | 2:100          | 10500
+          no receive time, count 1    | 2:100 20 10500         | 1:500 none none        | SUPERSEDED | 2:100          | 10500
+          stored second, count 1      | 2:100 20 10500         | 1:500 20 none          | CONFLICT   | 2:100          | 10500
+          future time, count 1        | 2:100 20 10500         | 1:500 3000000000 none  | CONFLICT   | 2:100          | 10500
           0.2.0, failback             | 1:101 30 none          | 1:500 20 own           | SAVED      | 1:500          | none
           0.2.0, other reset          | 1:3 30 none            | 1:9000 20 other        | SUPERSEDED | 1:3            | none
           0.2.0, later marker         | 0:9000 9 none          | 1:-1:deleted 10 other  | SAVED      | 1:-1:deleted   | other
@@ -85,7 +91,9 @@ class RestoreOrderTest {
             : new RecordList().add(KEY, sequence, new byte[1]);
     Records.setGeneration(version.getBuffer(), 0, generation);
     Records.setRestoredReceiveTime(
-        version.getBuffer(), 0, BASE_SECONDS + Long.parseLong(fields[2]));
+        version.getBuffer(),
+        0,
+        fields[2].equals("none") ? 0 : BASE_SECONDS + Long.parseLong(fields[2]));
     long clusterId =
         callRouter(
             router -> CompletableFuture.completedFuture(router.getLifeCycle().getClusterId()));
