@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
  */
 @SuppressWarnings("InvalidBlockTag") // Error Prone does not know the standard hidden tag.
 public final class AdminClient implements AutoCloseable {
-  /** A request was refused for a reason that a retry does not remove; the message names it. */
+  /** A request was refused for a reason that only an operator can remove; the message names it. */
   public static class RefusedException extends RuntimeException {
     private static final long serialVersionUID = 1;
 

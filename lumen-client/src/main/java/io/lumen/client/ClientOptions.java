@@ -14,9 +14,10 @@ import org.jspecify.annotations.Nullable;
  * @param seeds the peer ports of one or more nodes; the client learns the others from them
  * @param timeout the deadline of each request, and of connecting; 5 s by default
  * @param linger while requests are in flight, batches leave at most this often; 1 ms by default
- * @param maxPendingBytes the limit on the bytes of unanswered requests; 32 MiB by default
- * @param maxBlock how long a caller waits at that limit before OVERLOADED; null, the default, means
- *     {@code timeout}
+ * @param maxPendingBytes the limit on the bytes of unanswered writes, and separately of unanswered
+ *     reads; 32 MiB by default
+ * @param maxBlock how long a caller waits at that limit, or below it while the whole cluster is
+ *     saturated, before OVERLOADED; null, the default, means {@code timeout}
  * @param credentials null by default, which suits only nodes on loopback that have none
  */
 public record ClientOptions(

@@ -32,7 +32,7 @@ public final class KeyResult {
   }
 
   /**
-   * Returns the latest reading, if the key was ever written.
+   * Returns the latest reading, unless the key was never written, or is deleted or reset.
    *
    * @throws LumenException if the read failed, so that a failure never looks like an unknown key
    */

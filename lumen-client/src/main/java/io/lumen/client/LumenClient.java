@@ -32,10 +32,11 @@ import java.util.stream.Stream;
  *
  * <p>A write reports every result, failures included, as an {@link Outcome}. A read or scan that
  * fails throws {@link LumenException}. Input beyond a limit throws {@link
- * IllegalArgumentException}, and nothing is sent. Credentials that do not permit a request throw
- * {@link AdminClient.RefusedException}. Futures complete on an I/O thread of the client, so their
- * callbacks must not block. Asynchronous methods block only under backpressure, for at most {@link
- * ClientOptions#maxBlock}.
+ * IllegalArgumentException}, and nothing is sent. Credentials that do not permit a request, or a
+ * replaced cluster, throw {@link AdminClient.RefusedException}, but only if no record of the call
+ * was written. Futures complete on the I/O threads of the client, so their callbacks must be
+ * thread-safe and must not block. Asynchronous methods block only under backpressure, for at most
+ * {@link ClientOptions#maxBlock}.
  */
 public final class LumenClient implements AutoCloseable {
   /** The number of partitions, which is the same in every cluster. */
@@ -219,7 +220,7 @@ public final class LumenClient implements AutoCloseable {
                     .toList());
   }
 
-  /** Reads encoded keys; the result has sequence -1 for a key that was never written. */
+  /** Reads encoded keys; the result has sequence -1 for a key with no reading. */
   public CompletableFuture<RecordList> getAllAsync(RecordList keys) {
     return submitter.submitRead(keys).thenApply(LumenClient::requireEveryKey);
   }
