@@ -57,7 +57,7 @@ The class took 8 to 13 s on three shared cores.
 | `unsealedResetErasesLaterWrite` | 10 | The test sends the frame of a 0.2.0 client to one home, at feature level 2. |
 | `memorySnapshotVotesWithOldRecords` | 10 | A paused process is the snapshot. A second one with its disk, marked as verified, acknowledges the write. The witness then pauses for 1 s. |
 | `isolatedMachinesServeOldRing` | 10 | |
-| `restartBesideOneWayPartitionBlocksWrites` | 10 | |
+| `restartJustAfterOneWayPartitionBlocksWrites` | Not counted | |
 | `waitingReplacementKeepsDeletedValue` | 10 | Counted when the bug still needed a stopped co-replica. |
 | `unloggedDropErasesLaterWrite` | Not counted | A drop, a recovery and a restart at feature level 2. |
 | `fullHomeKeepsDeletedValue` | 10 | It needs a partition. A home that was stopped instead erased the value. |

@@ -29,7 +29,7 @@ public final class Link {
   public static final long ANY_DISK = 0;
 
   /** A connection whose oldest request is this old is closed. Longer than any request deadline. */
-  private static final long REQUEST_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(10);
+  public static final long REQUEST_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(10);
 
   /**
    * An older handshake yields to a connection that the node opens. The node is running and has not

@@ -56,7 +56,7 @@ public final class NetworkCheck {
     call.reply(new ByteSink(Long.BYTES).putLong(datagramCount).toBuffer());
   }
 
-  List<Long> findUnreachableCoReplicas() {
+  public List<Long> findUnreachableCoReplicas() {
     return links.getCoReplicaDiskIds().stream()
         .filter(diskId -> paths.containsKey(diskId) && paths.get(diskId).isUnreachable())
         .toList();

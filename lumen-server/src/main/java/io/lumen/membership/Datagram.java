@@ -16,6 +16,7 @@ import io.lumen.protocol.Versions;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.stream.Stream;
 
 /**
@@ -43,6 +44,7 @@ record Datagram(long clusterId, int epoch, long durableCommit, NodeRecord sender
   private static final int REPORT_REQUEST = 6;
   private static final int REPORT_ANSWER = 7;
   private static final int REPORT_ANSWER_WITH_DATA_PATH = 8;
+  private static final int HEARTBEAT_WITH_VOTE_COUNT = 9;
 
   static Versions decodeVersions(ByteSource source) {
     int highest = source.getUnsignedByte();
@@ -96,14 +98,15 @@ record Datagram(long clusterId, int epoch, long durableCommit, NodeRecord sender
   private static Message decodeMessage(ByteSource source) {
     int type = source.getUnsignedByte();
     return switch (type) {
-      case HEARTBEAT ->
+      case HEARTBEAT, HEARTBEAT_WITH_VOTE_COUNT ->
           new Heartbeat(
               source.getBoolean(),
               source.getBoolean(),
               new LoadReport(source.getLong(), source.getLong(), source.getLong()),
               new CopyReport(source.getLong(), source.getLong()),
               VersionedTotals.decode(source),
-              source.getLong());
+              source.getLong(),
+              type == HEARTBEAT ? OptionalLong.empty() : OptionalLong.of(source.getLong()));
       case UPDATE -> {
         Origin origin = source.getEnum(Origin.values());
         List<NodeRecord> records = new ArrayList<>();
@@ -130,12 +133,14 @@ record Datagram(long clusterId, int epoch, long durableCommit, NodeRecord sender
     switch (message) {
       case Heartbeat heartbeat -> {
         LoadReport load = heartbeat.load();
-        sink.putByte(HEARTBEAT).putBoolean(heartbeat.isPeriodic());
+        sink.putByte(heartbeat.voteCount().isPresent() ? HEARTBEAT_WITH_VOTE_COUNT : HEARTBEAT);
+        sink.putBoolean(heartbeat.isPeriodic());
         sink.putBoolean(heartbeat.isSubscribing()).putLong(load.eventLoopLagNanos());
         sink.putLong(load.pendingCommitAgeNanos()).putLong(load.queuedBytes());
         sink.putLong(heartbeat.copies().copyCount()).putLong(heartbeat.copies().saturatedNanos());
         heartbeat.totals().encode(sink);
         sink.putLong(heartbeat.viewDigest());
+        heartbeat.voteCount().ifPresent(sink::putLong);
       }
       case Update update -> {
         sink.putByte(UPDATE).putByte(update.origin().ordinal()).putByte(update.records().size());

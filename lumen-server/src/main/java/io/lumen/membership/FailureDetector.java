@@ -287,7 +287,8 @@ final class FailureDetector {
             load,
             localNode.readCopies(peer),
             surveyor.getLatestTotals(),
-            table.getViewDigest()));
+            table.getViewDigest(),
+            localNode.readVoteCount()));
   }
 
   private static List<Address> getAddresses(Collection<Peer> peers) {

@@ -15,6 +15,11 @@ public interface LocalHealth {
     return CopyReport.NONE;
   }
 
+  /** Returns how many requests this run has answered as a voting home. */
+  default long getVoteCount() {
+    return 0;
+  }
+
   /** Returns the last fsynced value of the commit counter. */
   long getDurableCommit();
 }

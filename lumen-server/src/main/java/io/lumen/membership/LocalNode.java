@@ -4,7 +4,9 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.lumen.membership.NodeRecord.Status;
 import io.lumen.network.Address;
+import io.lumen.protocol.Versions;
 import io.lumen.ring.Ring;
+import java.util.OptionalLong;
 
 /** This node's own record: its incarnation, its cluster, and what it concludes from its health. */
 final class LocalNode {
@@ -89,6 +91,13 @@ final class LocalNode {
   LoadReport readLoad() {
     return new LoadReport(
         health.getEventLoopLagNanos(), health.getPendingCommitAgeNanos(), health.getQueuedBytes());
+  }
+
+  OptionalLong readVoteCount() {
+    Ring ring = state.ring();
+    return ring != null && ring.getFeatureLevel() >= Versions.VOTE_COUNT_LEVEL
+        ? OptionalLong.of(health.getVoteCount())
+        : OptionalLong.empty();
   }
 
   CopyReport readCopies(Peer peer) {

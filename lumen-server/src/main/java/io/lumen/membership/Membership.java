@@ -219,6 +219,12 @@ public final class Membership {
     return peer == null ? null : peer.copyComparison;
   }
 
+  /** Returns the vote count in that peer's heartbeats, or null if it has sent none. */
+  public @Nullable VoteReport findVoteReport(long diskId) {
+    Peer peer = table.find(diskId);
+    return peer == null ? null : peer.voteReport;
+  }
+
   /** Returns how many datagrams have arrived from that peer by UDP. */
   public long getUdpDatagramCount(long diskId) {
     Peer peer = table.find(diskId);
@@ -355,6 +361,10 @@ public final class Membership {
                 heartbeat.copies(),
                 localNode.readCopies(sender).copyCount(),
                 scheduler.getNanos());
+        heartbeat
+            .voteCount()
+            .ifPresent(
+                count -> sender.recordVoteCount(record.runId(), count, scheduler.getNanos()));
         detector.onHeartbeat(sender, heartbeat);
         surveyor.mergeTotals(heartbeat.totals());
         antiEntropy.onViewDigest(record.address(), heartbeat.viewDigest());

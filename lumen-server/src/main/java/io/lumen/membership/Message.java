@@ -1,6 +1,7 @@
 package io.lumen.membership;
 
 import java.util.List;
+import java.util.OptionalLong;
 
 /** The body of a {@link Datagram}. */
 sealed interface Message {
@@ -10,6 +11,7 @@ sealed interface Message {
    * @param isPeriodic false for the immediate answer to a new subscriber, which is not a sample
    * @param isSubscribing the sender observes the receiver, and asks for its heartbeats
    * @param viewDigest differs between two nodes if one knows something that the other does not
+   * @param voteCount see {@link VoteReport.Count}; empty below feature level 3
    */
   record Heartbeat(
       boolean isPeriodic,
@@ -17,7 +19,8 @@ sealed interface Message {
       LoadReport load,
       CopyReport copies,
       VersionedTotals totals,
-      long viewDigest)
+      long viewDigest,
+      OptionalLong voteCount)
       implements Message {}
 
   /** Node records to merge. */

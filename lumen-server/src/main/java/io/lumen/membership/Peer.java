@@ -36,6 +36,7 @@ final class Peer {
   boolean hasDeferredVerdict;
   volatile double phi = Double.NaN;
   volatile @Nullable CopyComparison copyComparison;
+  volatile @Nullable VoteReport voteReport;
 
   /** The datagrams that have arrived from this peer by UDP, not through a TCP connection. */
   final AtomicLong udpDatagramCount = new AtomicLong();
@@ -50,6 +51,14 @@ final class Peer {
 
   Peer(NodeRecord record) {
     this.record = record;
+  }
+
+  /** Ignores the lower {@code voteCount} of a delayed heartbeat. */
+  void recordVoteCount(long runId, long voteCount, long nowNanos) {
+    VoteReport known = voteReport;
+    if (known == null || known.count().runId() != runId || known.count().value() < voteCount) {
+      voteReport = new VoteReport(new VoteReport.Count(runId, voteCount), nowNanos);
+    }
   }
 
   synchronized void witnessVote(NodeRecord reported) {

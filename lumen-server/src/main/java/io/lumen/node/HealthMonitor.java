@@ -5,6 +5,7 @@ import io.lumen.membership.LocalHealth;
 import io.lumen.network.Scheduler;
 import io.lumen.storage.RecordStore;
 import java.util.function.LongFunction;
+import java.util.function.LongSupplier;
 
 /**
  * Shows the heartbeat thread how far behind the event loop and the disk are, and the copy counts.
@@ -14,6 +15,7 @@ final class HealthMonitor implements LocalHealth {
   private final RecordStore store;
   private final long tickNanos;
   private final LongFunction<CopyReport> copyReports;
+  private final LongSupplier voteCount;
   private volatile long lastTickNanos;
   private volatile long queuedBytes;
 
@@ -21,11 +23,13 @@ final class HealthMonitor implements LocalHealth {
       Scheduler eventLoop,
       RecordStore store,
       long tickNanos,
-      LongFunction<CopyReport> copyReports) {
+      LongFunction<CopyReport> copyReports,
+      LongSupplier voteCount) {
     this.eventLoop = eventLoop;
     this.store = store;
     this.tickNanos = tickNanos;
     this.copyReports = copyReports;
+    this.voteCount = voteCount;
     lastTickNanos = eventLoop.getNanos();
   }
 
@@ -55,6 +59,11 @@ final class HealthMonitor implements LocalHealth {
   @Override
   public CopyReport getCopyReport(long peerDiskId) {
     return copyReports.apply(peerDiskId);
+  }
+
+  @Override
+  public long getVoteCount() {
+    return voteCount.getAsLong();
   }
 
   @Override

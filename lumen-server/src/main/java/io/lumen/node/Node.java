@@ -16,6 +16,7 @@ import io.lumen.network.Network;
 import io.lumen.network.Pacer;
 import io.lumen.network.Scheduler;
 import io.lumen.peer.EpochFence;
+import io.lumen.peer.InactiveHomes;
 import io.lumen.peer.NodeContext;
 import io.lumen.peer.PauseDetector;
 import io.lumen.peer.PeerLinks;
@@ -91,6 +92,7 @@ public final class Node implements StatusSource {
   private final FeatureSupport featureSupport;
   private final VersionFence versionFence;
   private final Witnesses witnesses;
+  private final InactiveHomes inactiveHomes;
   private final PeerLinks links;
   private final StartupCheck startupCheck;
   private final ForwardedRequests forwarded;
@@ -113,7 +115,9 @@ public final class Node implements StatusSource {
     scheduler = environment.eventLoop();
     Profile profile = config.profile();
     long runId = environment.random().nextLong() | 1;
-    health = new HealthMonitor(scheduler, store, profile.tickNanos, this::createCopyReport);
+    health =
+        new HealthMonitor(
+            scheduler, store, profile.tickNanos, this::createCopyReport, this::getVoteCount);
     membership =
         new Membership(
             profile.membership,
@@ -161,7 +165,8 @@ public final class Node implements StatusSource {
     startupCheck = new StartupCheck(context, voting, links);
     router = createRouter(context, links, routerConfig, environment.random().split());
     forwarded = new ForwardedRequests(context, epochFence, router, routerConfig.maxQueuedBytes());
-    catchUp = new CatchUp(context, voting, links, this::updatePhase);
+    inactiveHomes = new InactiveHomes(context, membership);
+    catchUp = new CatchUp(context, voting, links, inactiveHomes, this::updatePhase);
     lifecycle =
         new NodeLifecycle(config.name(), context, voting, catchUp, featureSupport, membership);
     repair =
@@ -263,7 +268,7 @@ public final class Node implements StatusSource {
     return router.isIdle();
   }
 
-  /** Called on the heartbeat thread, as is the next method. */
+  /** Called on the heartbeat thread, as are the next two methods. */
   private void sendDatagram(Address destination, ByteBuffer datagram) {
     healthChecks.getGossipTunnel().forwardDatagram(destination, datagram);
     environment.datagramSender().send(destination, datagram);
@@ -271,6 +276,10 @@ public final class Node implements StatusSource {
 
   private CopyReport createCopyReport(long peerDiskId) {
     return context.copyCounts.createReport(peerDiskId);
+  }
+
+  private long getVoteCount() {
+    return voting.getVoteCount();
   }
 
   private void tick() {
@@ -321,6 +330,9 @@ public final class Node implements StatusSource {
     if (ring != null && voting.isVerified()) {
       KnownAddresses.storeIfChanged(context, ring);
       witnesses.persist(ring);
+      if (voting.isVotingEverywhere()) {
+        inactiveHomes.storeVoteCounts(healthChecks.getNetworkCheck().findUnreachableCoReplicas());
+      }
       featureSupport.recordCommonLevel(ring);
       context.committer.requestCommit();
     }

@@ -4,6 +4,7 @@ import io.lumen.protocol.Partitions;
 import io.lumen.ring.Member;
 import io.lumen.ring.ReplicaSet;
 import java.util.BitSet;
+import java.util.concurrent.atomic.AtomicLong;
 
 /**
  * What a node may vote on.
@@ -21,6 +22,7 @@ public final class VotingState {
   /** Indexed by replica set. */
   private final BitSet votingSets = new BitSet();
 
+  private final AtomicLong voteCount = new AtomicLong();
   private boolean isVerified;
 
   public VotingState(NodeContext context, PauseDetector pauseDetector) {
@@ -66,6 +68,20 @@ public final class VotingState {
     // After a pause, the requests in the sockets can run before the tick that ends the
     // verification.
     return !pauseDetector.checkPause(context.scheduler.getNanos()) && votingSets.get(set.index());
+  }
+
+  /** As {@link #isVoting}, and counts the vote. Call it before each reply that a quorum may use. */
+  public boolean tryVote(ReplicaSet set) {
+    if (!isVoting(set)) {
+      return false;
+    }
+    voteCount.incrementAndGet();
+    return true;
+  }
+
+  /** Returns the votes of this run, for {@link InactiveHomes}. Callable from any thread. */
+  public long getVoteCount() {
+    return voteCount.get();
   }
 
   /** Returns whether this node is a full member and votes on all its partitions. */

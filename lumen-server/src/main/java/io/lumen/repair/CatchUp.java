@@ -3,6 +3,7 @@ package io.lumen.repair;
 import io.lumen.membership.NodeInfo;
 import io.lumen.membership.NodeState;
 import io.lumen.network.Link;
+import io.lumen.peer.InactiveHomes;
 import io.lumen.peer.NodeContext;
 import io.lumen.peer.PeerLinks;
 import io.lumen.peer.VotingState;
@@ -58,6 +59,7 @@ public final class CatchUp {
   private final NodeContext context;
   private final VotingState voting;
   private final PeerLinks links;
+  private final InactiveHomes inactiveHomes;
   private final Runnable progressListener;
   private final BackgroundBudget budget;
   private final RandomGenerator hashKeySource;
@@ -67,11 +69,16 @@ public final class CatchUp {
   private boolean isRetryScheduled;
 
   public CatchUp(
-      NodeContext context, VotingState voting, PeerLinks links, Runnable progressListener) {
+      NodeContext context,
+      VotingState voting,
+      PeerLinks links,
+      InactiveHomes inactiveHomes,
+      Runnable progressListener) {
     hashKeySource = new SplittableRandom(context.runId);
     this.context = context;
     this.voting = voting;
     this.links = links;
+    this.inactiveHomes = inactiveHomes;
     this.progressListener = progressListener;
     budget = context.store.createBackgroundBudget();
   }
@@ -173,11 +180,14 @@ public final class CatchUp {
 
   /**
    * A home that is unverified or cannot vote may still hold the only copy of a saved write. So may
-   * one that gossip has not shown yet, because it is paused or starts later.
+   * one that gossip has not shown yet, because it is paused or starts later. Only one of the {@link
+   * InactiveHomes} cannot.
    */
   private boolean isLiveWitness(Member home) {
     NodeInfo node = context.directory.getView().find(home.diskId());
-    return node != null && node.state() != NodeState.DOWN;
+    return node != null
+        && node.state() != NodeState.DOWN
+        && !inactiveHomes.isInactive(home.diskId());
   }
 
   private boolean isVerifying(Member home) {

@@ -166,8 +166,7 @@ public final class ReplicaReader {
   }
 
   private Status checkVoting(Status fenceStatus, int partition) {
-    return fenceStatus == Status.OK
-            && !voting.isVoting(context.currentRing.getReplicaSet(partition))
+    return fenceStatus == Status.OK && !voting.tryVote(context.currentRing.getReplicaSet(partition))
         ? Status.NOT_VOTING
         : fenceStatus;
   }

@@ -113,7 +113,7 @@ public final class ReplicaWriter {
     context.statistics.replicaWriteCount += batch.getCount();
     ReplicaSet set = context.currentRing.getReplicaSet(batch.getPartition(0));
     context.copyCounts.recordCopies(set, batch.getCount());
-    if (voting.isVoting(set)) {
+    if (voting.tryVote(set)) {
       // A duplicate or superseded record waits too: the stored version may not be durable yet.
       ByteBuffer exceptions = hasExceptions ? encodeExceptions() : Frame.EMPTY_BODY;
       acknowledgements.add(context.committer, call, context.store.getPendingCommit(), exceptions);

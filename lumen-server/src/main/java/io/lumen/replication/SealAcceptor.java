@@ -115,7 +115,7 @@ public final class SealAcceptor {
     Status status = epochFence.checkPartition(senderEpoch, requiredEpoch, partition);
     if (status != Status.OK) {
       return status;
-    } else if (!voting.isVoting(context.currentRing.getReplicaSet(partition))) {
+    } else if (!voting.tryVote(context.currentRing.getReplicaSet(partition))) {
       return Status.NOT_VOTING;
     }
     return context.committer.isSaturated() ? Status.OVERLOADED : Status.OK;

@@ -159,8 +159,7 @@ public final class SilentLister {
       Status status = epochFence.checkInterval(request, from, to);
       if (status != Status.OK) {
         return status;
-      } else if (!voting.isVoting(
-          context.currentRing.getReplicaSet(Positions.getPartition(from)))) {
+      } else if (!voting.tryVote(context.currentRing.getReplicaSet(Positions.getPartition(from)))) {
         return Status.NOT_VOTING;
       }
       boolean isOverloaded =

@@ -20,6 +20,7 @@ import io.lumen.protocol.ProtocolException;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
@@ -111,7 +112,8 @@ class DatagramTest {
                 load,
                 new CopyReport(random.nextLong(), random.nextLong()),
                 new VersionedTotals(random.nextLong(), createTotals(random)),
-                random.nextLong()),
+                random.nextLong(),
+                random.nextBoolean() ? OptionalLong.of(random.nextLong()) : OptionalLong.empty()),
             new Update(
                 selectConstant(Origin.values(), random),
                 Stream.generate(() -> createRecord(random)).limit(random.nextInt(8)).toList()),

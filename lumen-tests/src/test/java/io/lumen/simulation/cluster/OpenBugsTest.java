@@ -220,19 +220,16 @@ class OpenBugsTest extends RawRecordFixture {
         });
   }
 
-  /** The control blocks both directions. */
+  /** In the control, the node restarts 13 s after the partition. */
   @Test
-  void restartBesideOneWayPartitionBlocksWrites() {
+  void restartJustAfterOneWayPartitionBlocksWrites() {
     assertBugShows(
         isControl -> {
           startSeededCluster(3);
+          saveRecords(createRecord(1, 1));
           List<Address> blockedAddresses = List.of(getNode(2).getAddress());
           cluster.getNetwork().partitionOneWay(cluster.getAddresses(), blockedAddresses);
-          if (isControl) {
-            cluster.getNetwork().partitionOneWay(blockedAddresses, cluster.getAddresses());
-          }
-          runForSeconds(12);
-          saveRecords(createRecord(1, 1));
+          runForSeconds(isControl ? 13 : 0);
 
           getNode(0).kill();
           getNode(0).start();

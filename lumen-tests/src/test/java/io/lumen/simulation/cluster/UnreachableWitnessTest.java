@@ -124,6 +124,55 @@ class UnreachableWitnessTest extends RingChangeFixture {
     assertAllMetersWritable();
   }
 
+  @ParameterizedTest(name = "isOneWay={0}")
+  @ValueSource(booleans = {true, false})
+  void nodeVotesBesideBlockedHomeThatHasNotVotedSince(boolean isOneWay) {
+    blockWitness(isOneWay);
+    runForSeconds(13);
+
+    for (int restartIndex = 0; restartIndex < 2; restartIndex++) {
+      assertAllMetersWritable();
+      restartedNode.powerOff();
+      restartedNode.start();
+      assertWithinSeconds(10, restartedNode::isVoting);
+      assertAllMetersReadable();
+    }
+  }
+
+  /** The witness has no evidence of the rollback, but its vote count has risen. */
+  @ParameterizedTest(name = "isOneWay={0}")
+  @ValueSource(booleans = {true, false})
+  void rolledBackNodeWaitsForBlockedHomeThatHasVotedSince(boolean isOneWay) {
+    blockWitness(isOneWay);
+    runForSeconds(13);
+    cluster.getNetwork().heal();
+    runForSeconds(20);
+    rollBackWritesThatThirdHomeMissed(false);
+    blockWitness(isOneWay);
+
+    // The first run must not store the new count for the second.
+    for (int restartIndex = 0; restartIndex < 2; restartIndex++) {
+      restartedNode.start();
+      assertThat(cluster.pollUntil(restartedNode::isVoting, SECONDS.toNanos(40))).isFalse();
+      restartedNode.kill();
+    }
+
+    cluster.getNetwork().heal();
+    restartedNode.start();
+    cluster.waitUntilStable();
+    assertAllMetersReadable();
+  }
+
+  /** Drops all packets to the witness, or else its TCP in both directions. */
+  private void blockWitness(boolean isOneWay) {
+    if (isOneWay) {
+      cluster.getNetwork().partitionOneWay(cluster.getAddresses(), List.of(witness.getAddress()));
+    } else {
+      cluster.getNetwork().restrictPartitionsToTcp();
+      cluster.getNetwork().partition(cluster.getAddresses(), List.of(witness.getAddress()));
+    }
+  }
+
   private void rollBackWritesThatThirdHomeMissed(boolean isCommitWitnessed) {
     cluster.getNetwork().partition(List.of(thirdHome.getAddress()), cluster.getAddresses());
     SimulatedDisk.Snapshot snapshot = restartedNode.getDisk().takeSnapshot();

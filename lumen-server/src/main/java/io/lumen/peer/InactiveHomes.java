@@ -1,0 +1,75 @@
+package io.lumen.peer;
+
+import io.lumen.membership.Membership;
+import io.lumen.membership.NodeInfo;
+import io.lumen.membership.VoteReport;
+import io.lumen.network.Link;
+import io.lumen.protocol.ByteSink;
+import io.lumen.protocol.ByteSource;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Proves that an unreachable co-replica holds no saved write that a rollback of this disk has lost.
+ *
+ * <p>Invariant: a co-replica's vote count is stored only by a node that has caught up, and only
+ * after every round with one of those votes has timed out. If that run still reports the same
+ * count, each later quorum with this disk also had the third home, which the catch-up pulls from.
+ */
+public final class InactiveHomes {
+  private static final String METADATA_KEY = "inactive-homes";
+
+  private final NodeContext context;
+  private final Membership membership;
+  private final Map<Long, VoteReport.Count> storedCountsByDiskId = new LinkedHashMap<>();
+
+  public InactiveHomes(NodeContext context, Membership membership) {
+    this.context = context;
+    this.membership = membership;
+    byte[] stored = context.store.getMetadata(METADATA_KEY);
+    for (var source = new ByteSource(stored == null ? new byte[0] : stored);
+        source.hasRemaining(); ) {
+      storedCountsByDiskId.put(
+          source.getLong(), new VoteReport.Count(source.getLong(), source.getLong()));
+    }
+  }
+
+  /** Stores the vote counts of these co-replicas. Call it only while this node votes everywhere. */
+  public void storeVoteCounts(Iterable<Long> unreachableDiskIds) {
+    boolean hasChanged = false;
+    for (long diskId : unreachableDiskIds) {
+      VoteReport report = findCurrentReport(diskId);
+      if (report != null
+          && context.scheduler.getNanos() - report.firstArrivalNanos()
+              > Link.REQUEST_TIMEOUT_NANOS) {
+        hasChanged |= !report.count().equals(storedCountsByDiskId.put(diskId, report.count()));
+      }
+    }
+    if (hasChanged) {
+      storedCountsByDiskId.keySet().retainAll(context.copyCounts.getCoReplicaDiskIds());
+      var sink = new ByteSink();
+      storedCountsByDiskId.forEach(
+          (diskId, count) -> sink.putLong(diskId).putLong(count.runId()).putLong(count.value()));
+      context.store.putMetadata(METADATA_KEY, sink.toArray());
+    }
+  }
+
+  /** Returns whether the heartbeats of {@code diskId} still report the stored vote count. */
+  public boolean isInactive(long diskId) {
+    VoteReport report = findCurrentReport(diskId);
+    return report != null && report.count().equals(storedCountsByDiskId.get(diskId));
+  }
+
+  /** Returns null for a silent node, which may have voted since its last heartbeat. */
+  private @Nullable VoteReport findCurrentReport(long diskId) {
+    NodeInfo node = membership.getView().find(diskId);
+    VoteReport report = membership.findVoteReport(diskId);
+    return node == null
+            || report == null
+            || node.isSilent()
+            || node.runId() != report.count().runId()
+        ? null
+        : report;
+  }
+}
