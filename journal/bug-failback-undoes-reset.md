@@ -15,3 +15,5 @@ in each direction, 9000 had replaced the new meter's 5 on the primary. The cause
 **Tests.** The "same second" cases of `RestoreOrderTest`; 13 of its 28 cases failed before the change. The tester's script requires exit code 0 and sequence 5 on the standby, so it stops at the conflict.
 Its first variant was [too weak](test-changes.md#review-of-the-changes-since-77fa32f4): it accepted a conflict in the control, and never checked the standby.
 The corrected variant requires 5 on the primary, and on the standby 5, or 9000 after its import reported `CONFLICT` with exit code 1. Its control has the original assertions. Both passed 3 of 3 runs.
+
+**Later.** The remaining case [is fixed](bug-lagging-standby-undoes-reset.md).

@@ -554,3 +554,11 @@ An independent reviewer (a model) read every change to an existing test from 77f
 
 Both findings are corrected. `RestoreOrderTest` has the three omitted cases for generations 0 and 1: "no receive time", "stored second" and "future time".
 The variant of the script has the required assertions, and [was run again](bug-failback-undoes-reset.md).
+
+## Provisional reset times
+
+| Test | Change | Why |
+|---|---|---|
+| `RestoreOrderTest`: "stored between reset, row", "stored after lower row" and both "earlier reset" cases | They expect `CONFLICT` and the provisional time, instead of `SUPERSEDED`. The stored version is the same. Cases beyond 7 days keep the old expectations. | They required [a rule that lost data](bug-lagging-standby-undoes-reset.md). |
+| `RestoreOrderTest`: both "later reset" cases, and "row between resets" | They expect `CONFLICT`. Cases beyond 7 days keep the old expectations. | They required [another such rule](bug-duplicate-reset-erases-reading.md). |
+| `backup/lagging-standby-undoes-reset`, `backup/late-reading-supersedes-row` | Deleted. They passed only as variants that accept a reported conflict and apply the manual's remedy. | They required opposite results for rows that no import can distinguish. |

@@ -20,8 +20,9 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Invariants: a reset is repeated only over a version that was received before it. A version
  * does not cross a stored reset that it does not show. If the times prove no order, the stored
- * version stays unchanged, and the outcome is CONFLICT. A version that starts no generation takes
- * the stored reset time.
+ * reading stays, and the outcome is CONFLICT. A stored version that may be the old meter's takes
+ * only a {@linkplain ResetTimes#computeProvisionalMillis provisional} reset time. RestoreModelTest
+ * checks these rules on all short histories of two clusters.
  */
 final class RestorePlan {
   /** The arguments of {@link GenerationChanger#replaceWithMarker}. */
@@ -68,23 +69,31 @@ final class RestorePlan {
     int nextGeneration = Math.max(versions.getGeneration(index), storedGeneration + 1);
     if (followsSameReset(index, stored, keyIndex)) {
       generations[index] = storedGeneration;
+      resetTimes[index] = stored.getResetMillis(keyIndex);
     } else if (repeatsReset(index, stored, keyIndex)) {
+      if (mayFollowDuplicateReset(stored, keyIndex, versions, index)) {
+        outcomes[index] = Outcome.CONFLICT;
+        return;
+      }
       generations[index] = nextGeneration;
-    } else if (isStoredVersionUnordered(index, stored, keyIndex)) {
+      resetTimes[index] = getResetMillis(index);
+      resets[index] = new Reset(current.getVersion(keyIndex), createMarker(index, nextGeneration));
+    } else if (isStoredVersionUnordered(index, stored, keyIndex)
+        || mayFollowDuplicateReset(versions, index, stored, keyIndex)) {
       outcomes[index] = Outcome.CONFLICT;
     } else if (isResetMissing(index, stored, keyIndex)) {
-      // The stored version is above the named one, so it cancels this reset and takes its time.
+      // The stored version is above the named one, so it cancels this reset and inherits its time.
       var lowestVersion = new KeyVersion(storedGeneration, Records.ABSENT, false);
       missingResets.add(new Reset(lowestVersion, createMarker(index, nextGeneration)));
+    } else if (isResetProvisional(index, stored, keyIndex)) {
+      outcomes[index] = isHigher(stored, keyIndex, versions, index) ? Outcome.CONFLICT : null;
+      generations[index] = storedGeneration;
+      resetTimes[index] = getResetMillis(index);
+    } else if (versions.getResetMillis(index) > nowMillis
+        && isHigher(versions, index, stored, keyIndex)) {
+      outcomes[index] = Outcome.CONFLICT; // The stored reset may be this one, with a clamped time.
     } else if (getSequence(versions, index) == Records.ABSENT) {
       outcomes[index] = Outcome.SUPERSEDED;
-    }
-    if (generations[index] > storedGeneration) {
-      resetTimes[index] = getResetMillis(index);
-      resets[index] =
-          new Reset(current.getVersion(keyIndex), createMarker(index, generations[index]));
-    } else if (generations[index] == storedGeneration) {
-      resetTimes[index] = stored.getResetMillis(keyIndex);
     }
   }
 
@@ -145,6 +154,26 @@ final class RestorePlan {
         && (ResetTimes.isClockTime(resetMillis)
             ? SECONDS.toMillis(receiveTime + 1) > resetMillis
             : receiveTime > stored.getReceiveTime(index));
+  }
+
+  /**
+   * Returns whether a version is above one with a later reset, although both resets may be for the
+   * same meter. A cluster that had imported the earlier reset would have a higher generation.
+   */
+  private static boolean mayFollowDuplicateReset(
+      RecordList earlier, int earlierIndex, RecordList later, int laterIndex) {
+    long earlierMillis = earlier.getResetMillis(earlierIndex);
+    long laterMillis = later.getResetMillis(laterIndex);
+    return earlierMillis < laterMillis
+        && ResetTimes.isWithinLag(earlierMillis, laterMillis)
+        && earlier.getGeneration(earlierIndex) >= later.getGeneration(laterIndex)
+        && isHigher(earlier, earlierIndex, later, laterIndex);
+  }
+
+  private boolean isResetProvisional(int index, RecordList stored, int storedIndex) {
+    return hasResetTime(index)
+        && stored.getResetMillis(storedIndex)
+            == ResetTimes.computeProvisionalMillis(versions.getResetMillis(index));
   }
 
   private boolean followsSameReset(int index, RecordList stored, int storedIndex) {
@@ -211,7 +240,9 @@ final class RestorePlan {
         && (storedMillis != 0
             || storedGeneration == 0
             || getReceiveTime(versions, index) > stored.getReceiveTime(storedIndex))
-        && getResetMillis(index) > storedMillis;
+        && ResetTimes.computeInheritedMillis(
+                getResetMillis(index), stored.getReceiveTime(storedIndex))
+            > storedMillis;
   }
 
   /** A reset time in the future would supersede every timestamped write until then. */
@@ -227,6 +258,16 @@ final class RestorePlan {
     // The reset was no later than the version.
     Records.setRestoredReceiveTime(marker.getBuffer(), 0, versions.getReceiveTime(index));
     return marker;
+  }
+
+  private static boolean isHigher(
+      RecordList left, int leftIndex, RecordList right, int rightIndex) {
+    return Records.compareWithinGeneration(
+            left.getBuffer(),
+            left.getOffset(leftIndex),
+            right.getBuffer(),
+            right.getOffset(rightIndex))
+        > 0;
   }
 
   private static boolean isTombstone(RecordList records, int index) {

@@ -16,6 +16,7 @@ import io.lumen.protocol.KeyVersion;
 import io.lumen.protocol.Outcome;
 import io.lumen.protocol.Records;
 import io.lumen.protocol.ResetRequest;
+import io.lumen.protocol.ResetTimes;
 import io.lumen.protocol.Status;
 import io.lumen.protocol.Versions;
 import io.lumen.quorum.Coordinator;
@@ -220,10 +221,13 @@ public final class ResetProposer {
       if (Records.getSequence(record, 0) == Records.ABSENT) {
         Records.setTombstone(record, 0, Records.ABSENT);
       }
-      Records.setGeneration(record, 0, request.getGeneration() + 1);
+      Records.setGeneration(record, 0, Records.getGeneration(cancelled.marker(), 0));
       long restoredMillis =
           cancelled.isRestore() ? Records.getResetMillis(cancelled.marker(), 0) : 0;
-      return copyWithResetTime(record, Math.max(restoredMillis, Records.getResetMillis(record, 0)));
+      long inheritedMillis =
+          ResetTimes.computeInheritedMillis(restoredMillis, Records.getReceiveTime(record, 0));
+      return copyWithResetTime(
+          record, Math.max(inheritedMillis, Records.getResetMillis(record, 0)));
     }
 
     /** Passes on the votes if a quorum grants the SEAL frame; otherwise it ends the attempt. */

@@ -1,6 +1,7 @@
 package io.lumen.simulation.cluster;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lumen.client.RecordList;
@@ -11,6 +12,7 @@ import io.lumen.protocol.ResetTimes;
 import io.lumen.routing.Router;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -35,21 +37,33 @@ class RestoreOrderTest {
           same reset, higher row      | 1:101 30 10500         | 1:500 20 10500         | SAVED      | 1:500          | 10500
           same reset, lower row       | 1:500 20 10500         | 2:101 30 10500         | SUPERSEDED | 1:500          | 10500
           stored before reset         | 0:9000 9 none          | 1:5 20 10500           | SAVED      | 1:5            | 10500
-          lower count, later reset    | 2:100 9 1500           | 1:5 20 10500           | SAVED      | 3:5            | 10500
-          equal count, later reset    | 2:100 9 1500           | 2:5 20 10500           | SAVED      | 3:5            | 10500
-          lower count, earlier reset  | 2:100 9 1500           | 1:5 20 2500            | SUPERSEDED | 3:100          | 2500
-          equal count, earlier reset  | 2:100 9 1500           | 2:5 20 2500            | SUPERSEDED | 3:100          | 2500
+          lower count, later reset    | 2:100 9 1500           | 1:5 20 10500           | CONFLICT   | 2:100          | 1500
+          lower count, 7 days later   | 2:100 9 1500           | 1:5 604820 604801500   | SAVED      | 3:5            | 604801500
+          equal count, later reset    | 2:100 9 1500           | 2:5 20 10500           | CONFLICT   | 2:100          | 1500
+          equal count, 7 days later   | 2:100 9 1500           | 2:5 604820 604801500   | SAVED      | 3:5            | 604801500
+          lower count, earlier reset  | 2:100 9 1500           | 1:5 20 2500            | CONFLICT   | 3:100          | 2499
+          lower count, 7 days earlier | 2:100 604803 1500      | 1:5 20 2500            | SUPERSEDED | 3:100          | 2500
+          equal count, earlier reset  | 2:100 9 1500           | 2:5 20 2500            | CONFLICT   | 3:100          | 2499
+          equal count, 7 days earlier | 2:100 604803 1500      | 2:5 20 2500            | SUPERSEDED | 3:100          | 2500
           same second, marker         | 0:9000 10 none         | 1:-1:deleted 10 10500  | CONFLICT   | 0:9000         | none
           same second, lower row      | 0:9000 10 none         | 1:5 20 10500           | CONFLICT   | 0:9000         | none
           same second, higher row     | 0:1 10 none            | 1:5 20 10500           | SAVED      | 1:5            | 10500
           same second, failback       | 1:5 20 10500           | 0:9000 10 none         | CONFLICT   | 1:5            | 10500
-          stored between reset, row   | 0:500 15 none          | 1:101 20 10500         | SUPERSEDED | 1:500          | 10500
-          stored after lower row      | 0:500 30 none          | 1:100 20 10500         | SUPERSEDED | 1:500          | 10500
+          stored between reset, row   | 0:500 15 none          | 1:101 20 10500         | CONFLICT   | 1:500          | 10499
+          stored after lower row      | 0:500 30 none          | 1:100 20 10500         | CONFLICT   | 1:500          | 10499
+          stored within 7 days        | 0:500 604810 none      | 1:100 20 10500         | CONFLICT   | 1:500          | 10499
+          stored after 7 days         | 0:500 604811 none      | 1:100 20 10500         | SUPERSEDED | 1:500          | 10500
+          provisional after 7 days    | 1:500 604811 10499     | 1:100 20 10500         | SUPERSEDED | 2:500          | 10500
+          provisional, failback       | 1:5 20 10500           | 1:9000 15 10499        | CONFLICT   | 1:5            | 10500
+          provisional, old row        | 1:6 30 10499           | 0:9000 9 none          | SUPERSEDED | 1:6            | 10499
+          provisional, next reset     | 1:9000 15 10499        | 2:5 30 20500           | SAVED      | 2:5            | 20500
           stored after higher row     | 0:50 30 none           | 1:100 20 10500         | SAVED      | 1:100          | 10500
           stored late tombstone       | 0:9000:deleted 30 none | 1:1 20 10500           | CONFLICT   | 0:9000:deleted | none
           imported late tombstone     | 1:1 20 10500           | 0:9000:deleted 30 none | SUPERSEDED | 1:1            | 10500
           row before reset            | 2:5 20 10500           | 0:9000 9 none          | SUPERSEDED | 2:5            | 10500
-          row between resets          | 1:5 20 10500           | 2:9000 9 1500          | SUPERSEDED | 1:5            | 10500
+          row between resets          | 1:5 20 10500           | 2:9000 9 1500          | CONFLICT   | 1:5            | 10500
+          row between own resets      | 2:5 20 10500           | 1:9000 9 1500          | SUPERSEDED | 2:5            | 10500
+          row between distant resets  | 1:5 604820 604801500   | 2:9000 9 1500          | SUPERSEDED | 1:5            | 604801500
           row lacks reset, later      | 2:100 20 10500         | 0:500 30 none          | CONFLICT   | 2:100          | 10500
           row lacks reset, earlier    | 2:101 30 10500         | 1:500 20 none          | CONFLICT   | 2:101          | 10500
           row lacks reset, lower      | 2:100 20 10500         | 0:99 30 none           | SUPERSEDED | 2:100          | 10500
@@ -79,6 +93,34 @@ class RestoreOrderTest {
           .isEqualTo(KeyVersion.fromRecord(expected.getBuffer(), 0));
       assertThat(actual.getResetMillis(0)).isEqualTo(expected.getResetMillis(0));
     }
+  }
+
+  /** Expected to fail: a known issue in README.md. Each row is the new meter's reading. */
+  @ParameterizedTest(name = "{0}")
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          lag of over 7 days     | 0:9000 604811 none | 1:5 20 10500
+          0.2.0, lagging standby | 0:9000 30 none     | 1:5 20 other
+          0.2.0, late reading    | 1:101 30 none      | 0:500 20 none
+          """)
+  void rowIsSupersededIfItsResetIsOldOrHasNoTime(String name, String stored, String row) {
+    assertThat(restoreVersion(stored)).isEqualTo(Outcome.SAVED);
+
+    assertThat(restoreVersion(row)).as(name).isEqualTo(Outcome.SUPERSEDED);
+  }
+
+  /** The import limits the reset time to its own clock, so later rows no longer match it. */
+  @Test
+  void higherRowWithAFutureResetTimeIsNeverSuperseded() {
+    assertThat(restoreVersion("1:5 20 3000000000000")).isEqualTo(Outcome.SAVED);
+    cluster.getSimulation().runFor(SECONDS.toNanos(2));
+
+    assertThat(restoreVersion("1:7 30 3000000000000")).isEqualTo(Outcome.SAVED);
+    assertThat(restoreVersion("1:6 40 3000000000000")).isEqualTo(Outcome.SUPERSEDED);
+    assertThat(restoreVersion("1:5 20 3000000000000")).isEqualTo(Outcome.SUPERSEDED);
+    assertThat(restoreVersion("1:8 25 3000000000000")).isEqualTo(Outcome.CONFLICT);
   }
 
   private RecordList parseVersion(String text) {
