@@ -6,6 +6,7 @@ import io.lumen.network.Pacer;
 import io.lumen.network.Scheduler;
 import io.lumen.protocol.Versions;
 import io.lumen.ring.ReplicaSet;
+import io.lumen.ring.Ring;
 import io.lumen.storage.RecordStore;
 import java.util.function.Supplier;
 
@@ -50,6 +51,15 @@ public final class NodeContext {
   public boolean hasRecords(ReplicaSet set) {
     return set.ranges().stream()
         .anyMatch(it -> store.countRecords(it.getStartPosition(), it.getEndPosition()) > 0);
+  }
+
+  /**
+   * Returns false while a recovery must wait for this node's log. The recovery may lose a key's
+   * generation, so a dropped record that a restart loads again could outrank later writes.
+   */
+  public boolean tryPrepareForRecovery() {
+    Ring ring = currentRing.getRing();
+    return ring == null || ring.getKind() != Ring.Kind.RECOVERY || store.tryRetireUnloggedDrops();
   }
 
   public long getDiskId() {

@@ -256,7 +256,7 @@ public final class CatchUp {
       if (sources.stream().anyMatch(CatchUp.this::isVerifying)) {
         unverifiedNanos = context.scheduler.getNanos();
       }
-      if (isComplete()) {
+      if (context.tryPrepareForRecovery() && isComplete()) {
         cancel();
         context.committer.runWhenFlushed(0, this::finish);
         return;

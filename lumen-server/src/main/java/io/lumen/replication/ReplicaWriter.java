@@ -136,10 +136,12 @@ public final class ReplicaWriter {
     int exceptionCount = context.store.writeAdmitted(batch, isClientWrite, results);
     if (isClientWrite && !sealedIndexes.isEmpty()) {
       sealedIndexes.stream().forEach(index -> results[index] = WriteResult.GENERATION_MISMATCH);
-    } else if (!isClientWrite
-        && exceptionCount > 0
-        && context.currentRing.getFeatureLevel() >= Versions.SEAL_LEVEL) {
-      markEndedGenerations();
+    } else if (!isClientWrite && exceptionCount > 0) {
+      if (context.currentRing.getFeatureLevel() >= Versions.SEAL_LEVEL) {
+        markEndedGenerations();
+      } else {
+        markRejectedValues();
+      }
     }
     context.seals.removeEndedSeals(batch);
     return exceptionCount;
@@ -158,6 +160,26 @@ public final class ReplicaWriter {
               && Records.getGeneration(buffer, offset)
                   > Records.getGeneration(batch.getBuffer(), batch.getOffset(index))) {
             results[index] = WriteResult.GENERATION_MISMATCH;
+          }
+        });
+  }
+
+  /**
+   * An old home that keeps another value is no vote for a write-back. A coordinator of release
+   * 0.2.0 selects by value hash, and would return a value that got CONFLICT.
+   */
+  private void markRejectedValues() {
+    ReplicaSet set = context.currentRing.getReplicaSet(batch.getPartition(0));
+    if (!ReplicaSet.isOldHome(set.findHome(context.getDiskId()))) {
+      return;
+    }
+    context.store.lookUp(
+        batch,
+        (index, buffer, offset, commit) -> {
+          if (buffer != null
+              && results[index] == WriteResult.CONFLICT
+              && !Records.isDuplicate(buffer, offset, batch.getBuffer(), batch.getOffset(index))) {
+            results[index] = WriteResult.REFUSED;
           }
         });
   }

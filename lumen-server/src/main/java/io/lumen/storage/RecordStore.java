@@ -372,7 +372,7 @@ public final class RecordStore implements AutoCloseable {
     PartitionIndex index = table.removePartition(partition);
     if (index != null) {
       reclaimer.addIndex(index);
-      drops.markUnlogged(partition);
+      drops.markUnlogged(partition, log.getEndPosition() + (getUncommittedBytes() > 0 ? 1 : 0));
       eraser.requestErasure(); // Later deletes of its keys will not reach this store.
     }
   }
@@ -383,6 +383,22 @@ public final class RecordStore implements AutoCloseable {
    */
   public void logDrop(int partition) {
     drops.addDrop(partition, getUncommittedBytes());
+  }
+
+  /**
+   * Returns whether the log has no records of an unlogged drop. If it has, makes their retirement
+   * urgent; the caller polls.
+   */
+  public boolean tryRetireUnloggedDrops() {
+    long endPosition = drops.getUnloggedEnd();
+    if (log.getStartPosition() >= endPosition) {
+      return true;
+    }
+    if (log.getDurableEnd() >= endPosition) {
+      cleaner.retireDroppedRecords(log.findCheckpointAfter(endPosition - 1).position());
+    }
+    log.requireCommit();
+    return false;
   }
 
   /** Returns an upper bound of the last commit that deleted or reset a key of the partition. */

@@ -4,18 +4,22 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lumen.client.RecordList;
+import io.lumen.protocol.ByteSink;
+import io.lumen.protocol.ByteSource;
 import io.lumen.protocol.FrameType;
 import io.lumen.protocol.KeyVersion;
 import io.lumen.protocol.Outcome;
 import io.lumen.protocol.Records;
 import io.lumen.protocol.Versions;
 import io.lumen.simulation.FrameRule;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Which of two values of one sequence stays when a node returns, and during an upgrade. */
@@ -130,6 +134,26 @@ class ConflictRuleTest extends RawRecordFixture {
     runForSeconds(60);
 
     assertHomesHold(earlier);
+  }
+
+  /** The client's link stands for a coordinator of release 0.2.0, which selects by value hash. */
+  @ParameterizedTest
+  @CsvSource({"-10,CONFLICT", "10,OVERLOADED"})
+  void homeVotesOnlyForAWriteBackThatItStores(int receiveDelaySeconds, Outcome expectedOutcome) {
+    cluster = SimulatedCluster.startAtFeatureLevel(1, 3, Versions.LIFE_CYCLE_LEVEL);
+    client = cluster.addClient();
+    keys = keys.subList(0, 1);
+    storeRecords(getNode(0), createRecords(keys, SEQUENCE, "saved"));
+    RecordList stored = inspectRecord(getNode(0), keys.getFirst());
+    long receiveTime = Records.getReceiveTime(stored.getBuffer(), stored.getOffset(0));
+    RecordList other = createRecords(keys, SEQUENCE, "other");
+    ByteBuffer body = new ByteSink().put(other.getBuffer(), 0, other.getByteCount()).toBuffer();
+    body.putInt(Records.RECEIVE_TIME_OFFSET, (int) (receiveTime + receiveDelaySeconds));
+
+    var exceptions = new ByteSource(sendToHome(getNode(0), FrameType.WRITE_BACK, body).body());
+
+    assertThat(exceptions.getUnsignedShort()).isZero();
+    assertThat(exceptions.getUnsignedByte()).isEqualTo(expectedOutcome.ordinal());
   }
 
   private void beginRejoinWithoutCopy() {

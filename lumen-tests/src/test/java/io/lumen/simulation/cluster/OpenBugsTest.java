@@ -8,9 +8,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lumen.client.RecordList;
 import io.lumen.network.Address;
-import io.lumen.network.Link;
-import io.lumen.protocol.ByteSink;
-import io.lumen.protocol.Fence;
 import io.lumen.protocol.Frame;
 import io.lumen.protocol.FrameType;
 import io.lumen.protocol.Outcome;
@@ -23,7 +20,6 @@ import io.lumen.simulation.load.LoadScenario;
 import io.lumen.simulation.load.LoadStream;
 import io.lumen.simulation.load.Resource;
 import io.lumen.storage.StorageConfig;
-import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -87,46 +83,6 @@ class OpenBugsTest extends RawRecordFixture {
           runForSeconds(120);
           client = getNode(0).getGateway();
           return readsSequenceBelow(105);
-        });
-  }
-
-  /**
-   * A recovery loses resets that a node had dropped. In the control, that node does not restart.
-   */
-  @Test
-  void unloggedDropErasesLaterWrite() {
-    List<byte[]> keys = IntStream.range(0, 20).mapToObj(OpenBugsTest::createKey).toList();
-    assertBugShows(
-        isControl -> {
-          startClusterAtFeatureLevelTwo();
-          SimulatedNode survivor = getNode(0);
-          survivor.kill();
-          // With larger segments, the few writes do not cause cleaning.
-          survivor.setStorageConfig(
-              new StorageConfig(64 << 20, 4096, false, 64 << 10, 2 << 20, 2 << 20, false));
-          survivor.start();
-          cluster.waitUntilStable();
-          keys.forEach(key -> cluster.getNodes().forEach(home -> replicateResetMarker(home, key)));
-          cluster.addNode(survivor.getRack()).start();
-          assertWithinSeconds(
-              30, () -> survivor.getNode().getStore().getRecordCount() < keys.size());
-          cluster.getNodes().subList(1, 4).forEach(this::eraseAndRestart);
-          getNode(3).retire();
-          runForSeconds(20);
-          cluster.getOperator().recover();
-          assertWithinSeconds(60, cluster.getOperator()::isIdle);
-          runForSeconds(3);
-          client = getNode(1).getGateway();
-          saveRecords(createRecords(keys, 500, "later"));
-
-          if (!isControl) {
-            survivor.kill();
-            survivor.start();
-          }
-          runForSeconds(60);
-          RecordList actual = readRecords(keys);
-          return IntStream.range(0, keys.size())
-              .anyMatch(index -> actual.getSequence(index) != 500);
         });
   }
 
@@ -487,17 +443,6 @@ class OpenBugsTest extends RawRecordFixture {
   private void startClusterAtFeatureLevelTwo() {
     cluster = SimulatedCluster.startAtFeatureLevel(seed, 3, 2);
     client = cluster.addClient();
-  }
-
-  private void replicateResetMarker(SimulatedNode home, byte[] key) {
-    RecordList marker = new RecordList().addTombstone(key, 1, Records.ABSENT);
-    ByteBuffer body = new ByteSink().put(marker.getBuffer(), 0, marker.getByteCount()).toBuffer();
-    Fence fence = getRing().getReplicaSets().getFirst().fence();
-    Link link = createClientLink();
-    client.thread().execute(() -> link.connect(home.getAddress()));
-    assertWithinSeconds(1, link::isEstablished);
-    client.thread().execute(() -> link.send(FrameType.REPLICATE, fence, body, (_, _) -> {}));
-    runForMillis(20);
   }
 
   /** Starts a process with the present disk of {@code node}, and returns once it votes. */

@@ -5,7 +5,11 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lumen.client.RecordList;
+import io.lumen.network.Link;
+import io.lumen.protocol.ByteSink;
+import io.lumen.protocol.Fence;
 import io.lumen.protocol.Frame;
+import io.lumen.protocol.FrameType;
 import io.lumen.protocol.Outcome;
 import io.lumen.protocol.Partitions;
 import io.lumen.protocol.RecordBatch;
@@ -71,6 +75,26 @@ abstract class RawRecordFixture extends RingChangeFixture {
               node.getContext().committer.requestCommit();
             });
     cluster.getSimulation().runFor(MILLISECONDS.toNanos(100));
+  }
+
+  /** Sends a reset marker without a seal, as release 0.2.0 does. */
+  void replicateResetMarker(SimulatedNode home, byte[] key) {
+    RecordList marker = new RecordList().addTombstone(key, 1, Records.ABSENT);
+    ByteBuffer body = new ByteSink().put(marker.getBuffer(), 0, marker.getByteCount()).toBuffer();
+    sendToHome(home, FrameType.REPLICATE, body);
+  }
+
+  /** Sends a frame with the fence of the first replica set, and returns the reply. */
+  Frame sendToHome(SimulatedNode home, FrameType type, ByteBuffer body) {
+    Fence fence = getRing().getReplicaSets().getFirst().fence();
+    Link link = createClientLink();
+    client.thread().execute(() -> link.connect(home.getAddress()));
+    assertWithinSeconds(1, link::isEstablished);
+    var future = new CompletableFuture<Frame>();
+    client
+        .thread()
+        .execute(() -> link.send(type, fence, body, (_, reply) -> future.complete(reply.copy())));
+    return cluster.join(future);
   }
 
   /** Returns a list with the node's record, or with an absent one. */
