@@ -311,6 +311,19 @@ public final class CatchUp {
           : null;
     }
 
+    /** A copy must create a third replica, and a catch-up first uses the recovery reserve. */
+    @Override
+    public @Nullable Link findThirdHome(long sourceDiskId) {
+      if (isCopy || pulls.size() < sources.size() || !context.store.isDiskFull()) {
+        return null;
+      }
+      return pulls.stream()
+          .map(Pull::getLink)
+          .filter(link -> link.getDiskId() != sourceDiskId)
+          .findFirst()
+          .orElse(null);
+    }
+
     @Override
     public BackgroundBudget getBudget() {
       return budget;

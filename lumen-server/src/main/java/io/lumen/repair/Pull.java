@@ -5,7 +5,6 @@ import io.lumen.peer.NodeContext;
 import io.lumen.protocol.ByteSink;
 import io.lumen.protocol.ByteSource;
 import io.lumen.protocol.ConflictRule;
-import io.lumen.protocol.Fence;
 import io.lumen.protocol.Frame;
 import io.lumen.protocol.FrameType;
 import io.lumen.protocol.KeyedHash;
@@ -43,8 +42,9 @@ import org.jspecify.annotations.Nullable;
  * writes in flight vanish on the way down. The copy of a ring change exchanges all versions.
  *
  * <p>Invariant: an interval is dropped only when, at some time after the pull began, this node held
- * every version that the source held in it, or a higher one. Background repair alone skips the
- * records for which there is no capacity, so that they do not block the overwrites after them.
+ * every version that the source held in it, or a higher one. Background repair skips the records
+ * for which there is no capacity, so that they do not block the overwrites after them. A catch-up
+ * skips only confirmed {@link RefusedRecords}.
  */
 final class Pull {
   /** The activity that a pull belongs to. */
@@ -70,6 +70,11 @@ final class Pull {
 
     /** Returns the hash that replaces the stored digests and value hashes in a pull, if any. */
     default @Nullable KeyedHash createKeyedHash() {
+      return null;
+    }
+
+    /** Returns the link to the third home, if it may confirm the refused records of a source. */
+    default @Nullable Link findThirdHome(long sourceDiskId) {
       return null;
     }
   }
@@ -109,7 +114,7 @@ final class Pull {
   private final NodeContext context;
   private final RecordStore store;
   private final Link link;
-  private final Fence fence;
+  private final ReplicaSet replicaSet;
   private final Owner owner;
 
   /** A source that is no home usually has no records, so listing versions to it would not pay. */
@@ -153,7 +158,7 @@ final class Pull {
     conflictRule =
         Objects.requireNonNullElse(
             owner.findConflictRule(link.getDiskId()), ConflictRule.EARLIER_RECEIVE_TIME);
-    fence = replicaSet.fence();
+    this.replicaSet = replicaSet;
     isSourceHome = replicaSet.findHome(link.getDiskId()) >= 0;
     progressNanos = context.scheduler.getNanos();
     for (PartitionRange range : replicaSet.ranges()) {
@@ -216,7 +221,7 @@ final class Pull {
     FrameType type = isFetch ? FrameType.FETCH_RECORDS : FrameType.GET_DIGESTS;
     link.send(
         keyedHash == null ? type : type.getKeyedType(),
-        fence,
+        replicaSet.fence(),
         request.toBuffer(),
         (unused, reply) -> {
           if (isCancelled) {
@@ -228,12 +233,17 @@ final class Pull {
           if (isFetch && scannedCount > 0) {
             costBytesPerListedRecord = costBytes / scannedCount;
           }
-          var step = new Step(handleReply(reply, exchange), isFetch, scannedCount);
-          if (step.hasSucceeded() && !isComplete()) {
-            yieldToLiveTraffic(startNanos, costBytes, () -> callback.accept(step));
-          } else {
-            callback.accept(step);
-          }
+          handleReply(
+              reply,
+              exchange,
+              hasSucceeded -> {
+                var step = new Step(hasSucceeded, isFetch, scannedCount);
+                if (hasSucceeded && !isComplete()) {
+                  yieldToLiveTraffic(startNanos, costBytes, () -> callback.accept(step));
+                } else {
+                  callback.accept(step);
+                }
+              });
         });
   }
 
@@ -288,17 +298,24 @@ final class Pull {
     }
   }
 
-  private boolean handleReply(@Nullable Frame reply, Exchange exchange) {
-    boolean hasSucceeded =
-        reply != null
-            && reply.status() == Status.OK
-            && exchange.applyReply(new ByteSource(reply.body()));
-    if (!hasSucceeded) {
-      exchange.requeueIntervals();
+  private void handleReply(@Nullable Frame reply, Exchange exchange, Consumer<Boolean> callback) {
+    Consumer<Boolean> completion =
+        hasSucceeded -> {
+          if (isCancelled) {
+            return;
+          }
+          if (!hasSucceeded) {
+            exchange.requeueIntervals();
+          }
+          isWaiting = false;
+          progressNanos = hasSucceeded ? context.scheduler.getNanos() : progressNanos;
+          callback.accept(hasSucceeded);
+        };
+    if (reply != null && reply.status() == Status.OK) {
+      exchange.applyReply(new ByteSource(reply.body()), completion);
+    } else {
+      completion.accept(false);
     }
-    isWaiting = false;
-    progressNanos = hasSucceeded ? context.scheduler.getNanos() : progressNanos;
-    return hasSucceeded;
   }
 
   /** One request and its reply. */
@@ -306,8 +323,8 @@ final class Pull {
     /** Takes intervals from their queue, and returns the number of records that it scans. */
     long buildRequest(ByteSink request);
 
-    /** Returns false if the request must be repeated. */
-    boolean applyReply(ByteSource reply);
+    /** Passes false to {@code completion} if the request must be repeated. */
+    void applyReply(ByteSource reply, Consumer<Boolean> completion);
 
     void requeueIntervals();
   }
@@ -333,7 +350,7 @@ final class Pull {
     }
 
     @Override
-    public boolean applyReply(ByteSource reply) {
+    public void applyReply(ByteSource reply, Consumer<Boolean> completion) {
       boolean mayRepeat = owner.getPurpose() == Purpose.REPAIR && !store.getLiveTraffic().isIdle();
       long[] sourceDigests = new long[Positions.FANOUT];
       for (Comparison comparison : attempts) {
@@ -345,7 +362,7 @@ final class Pull {
           queueDifferingChildren(comparison);
         }
       }
-      return true;
+      completion.accept(true);
     }
 
     private void queueDifferingChildren(Comparison parent) {
@@ -390,7 +407,7 @@ final class Pull {
     }
 
     @Override
-    public boolean applyReply(ByteSource reply) {
+    public void applyReply(ByteSource reply, Consumer<Boolean> completion) {
       long end = reply.getLong();
       if (end <= from || end > requestedEnd) {
         throw new ProtocolException("Invalid keyed digests: from=%d, end=%d".formatted(from, end));
@@ -407,7 +424,7 @@ final class Pull {
       if (end < to) {
         comparisons.addFirst(new Comparison(new Interval(end, to)));
       }
-      return true;
+      completion.accept(true);
     }
 
     @Override
@@ -463,15 +480,38 @@ final class Pull {
     }
 
     @Override
-    public boolean applyReply(ByteSource reply) {
+    public void applyReply(ByteSource reply, Consumer<Boolean> completion) {
       int completedCount = reply.getInt();
       long reachedPosition = reply.getLong();
       if (completedCount < 0 || completedCount > intervals.size()) {
         throw new ProtocolException("Invalid fetch reply: completedCount=" + completedCount);
       }
-      if (!storeRecords(reply.getRemainder(), maxBytes)) {
-        return false;
+      Link thirdHome = owner.findThirdHome(link.getDiskId());
+      RefusedRecords refused = thirdHome == null ? null : new RefusedRecords(replicaSet, thirdHome);
+      boolean isBusy = !storeRecords(reply.getRemainder(), maxBytes, refused);
+      Consumer<Boolean> continuation =
+          hasSucceeded -> {
+            if (hasSucceeded) {
+              isOutOfCapacity = false;
+              completeIntervals(completedCount, reachedPosition);
+            }
+            completion.accept(hasSucceeded);
+          };
+      if (!isBusy && isOutOfCapacity && refused != null) {
+        refused.confirmVersions(
+            isConfirmed ->
+                continuation.accept(isConfirmed && hasAdvanced(completedCount, reachedPosition)));
+      } else {
+        continuation.accept(!isBusy && !isOutOfCapacity);
       }
+    }
+
+    /** Within one position, the source would send the same refused records again. */
+    private boolean hasAdvanced(int completedCount, long reachedPosition) {
+      return completedCount > 0 || reachedPosition != intervals.getFirst().from();
+    }
+
+    private void completeIntervals(int completedCount, long reachedPosition) {
       if (completedCount < intervals.size() || completedCount == maxFetchIntervalCount) {
         maxFetchIntervalCount =
             Math.clamp(2L * completedCount, MIN_FETCH_INTERVALS, RepairSource.MAX_INTERVALS);
@@ -491,7 +531,6 @@ final class Pull {
           completedPositionCount -= interval.to() - from;
         }
       }
-      return true;
     }
 
     @Override
@@ -500,8 +539,8 @@ final class Pull {
     }
   }
 
-  /** Stores the admitted records, and returns false if the request must be repeated. */
-  private boolean storeRecords(ByteBuffer records, int maxBytes) {
+  /** Stores the admitted records, adds the others to {@code refused}, and returns false on BUSY. */
+  private boolean storeRecords(ByteBuffer records, int maxBytes, @Nullable RefusedRecords refused) {
     isOutOfCapacity = false;
     isRestoring = false;
     hasSkippedRecords = false;
@@ -517,6 +556,9 @@ final class Pull {
       offset = batch.wrapPrefix(records, offset, records.limit(), 0);
       Verdict verdict = store.admit(batch, purpose, conflictRule);
       store.writeAdmitted(batch, false, results);
+      if (refused != null) {
+        refused.addRecords(batch, results);
+      }
       isRestoring |=
           Collections.frequency(
                   Arrays.asList(results).subList(0, batch.getCount()), WriteResult.APPLIED)
@@ -530,6 +572,6 @@ final class Pull {
     hasSkippedRecords = purpose == Purpose.REPAIR && newBytes == 0;
     storeNanos = context.scheduler.getNanos();
     context.committer.requestCommit();
-    return !isBusy && !isOutOfCapacity;
+    return !isBusy;
   }
 }

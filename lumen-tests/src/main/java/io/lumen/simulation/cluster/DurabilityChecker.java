@@ -112,6 +112,22 @@ public final class DurabilityChecker {
         lacking);
   }
 
+  /** Checks P9 for a node that lacks {@code sequence}: both other homes must durably hold it. */
+  void checkOtherHomes(SimulatedNode node, Meter meter, long sequence) {
+    for (Member home : cluster.getHomes(meter)) {
+      if (home.diskId() != node.getDiskId() && getDurableSequence(home, meter) < sequence) {
+        recover(cluster.getNode(home));
+        Invariant.P9.check(
+            getDurableSequence(home, meter) >= sequence,
+            "%s votes without %s#%d, which is not durable on %s",
+            node,
+            meter,
+            sequence,
+            home);
+      }
+    }
+  }
+
   /** Recovers the disks anew, and checks every sequence that was acknowledged or read. */
   public void checkAll(Invariant invariant, String occasion) {
     recoveries.clear();

@@ -71,6 +71,11 @@ public final class ReplicaChecker implements NodeListener {
               .getLatest()
               .hasChanged(new PartitionRange(meter.partition, meter.partition), ring.getEpoch())) {
         long required = meter.getAcknowledgedSequenceBefore(node.getRun().startNanos);
+        if (content.getSequence(meter) < required && node.getNode().getStore().isDiskFull()) {
+          // Every quorum with this node includes one of the two other homes.
+          cluster.getDurability().checkOtherHomes(node, meter, required);
+          continue;
+        }
         Invariant.P9.check(
             content.getSequence(meter) >= required,
             "%s votes with %s#%d, but %d was acknowledged before it started",

@@ -1,0 +1,105 @@
+package io.lumen.simulation.cluster;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.concurrent.TimeUnit.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.lumen.client.RecordList;
+import io.lumen.simulation.SimulatedDisk;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** A stopped node misses more records than its full disk holds, and starts again. */
+class FullDiskCatchUpTest extends RawRecordFixture {
+  @Test
+  void fullNodeVotesWithoutTheRecordsThatBothOtherHomesHold() {
+    SimulatedNode node = saveRecordsWithoutFullNode();
+
+    node.start();
+
+    assertThat(cluster.pollUntil(node::isVoting, SECONDS.toNanos(30))).isTrue();
+    assertThat(node.getNode().getStore().getRecordCount()).isLessThan(meters.size());
+    assertThat(cluster.join(cluster.getRequests().read(node.getGateway(), meters)))
+        .doesNotContain(CheckedRequests.FAILED);
+
+    // The replacement of another home needs the full node as a source.
+    SimulatedNode replacement = cluster.getNodes().getLast();
+    cluster.getDurability().loseDisk(replacement, SimulatedDisk::erase);
+    replacement.start();
+    cluster.waitUntilStable();
+    assertThat(replacement.getNode().getStore().getRecordCount()).isEqualTo(meters.size());
+
+    node.getDisk().setFull(false);
+    cluster.waitUntil(
+        "the node is repaired", () -> node.getNode().getStore().getRecordCount() == meters.size());
+  }
+
+  @Test
+  void fullNodeBesideAStoppedHomeNamesTheCauseAndVotesWhenSpaceReturns() {
+    SimulatedNode node = saveRecordsWithoutFullNode();
+    SimulatedNode stoppedNode = cluster.getNodes().getLast();
+    stoppedNode.kill();
+
+    node.start();
+    runForSeconds(30);
+    assertThat(node.getNode().getActivity()).startsWith("waiting for disk space");
+
+    node.getDisk().setFull(false);
+    cluster.waitUntil("the node votes", node::isVoting);
+    stoppedNode.start();
+    cluster.waitUntilStable();
+  }
+
+  @Test
+  void fullNodeWaitsWhileEachOtherHomeHasARecordThatTheThirdLacks() {
+    SimulatedNode node = saveRecordsWithoutFullNode();
+    for (int index = 1; index <= 2; index++) {
+      cluster.getNetwork().heal();
+      cluster
+          .getNetwork()
+          .partition(
+              List.of(cluster.getNodes().get(index).getAddress()),
+              List.of(cluster.getNodes().get(3 - index).getAddress()));
+      storeLargeRecord(cluster.getNodes().get(index), "only-" + index);
+    }
+
+    node.start();
+    assertThat(cluster.pollUntil(node::isVoting, SECONDS.toNanos(20))).isFalse();
+
+    cluster.getNetwork().heal();
+    cluster.waitUntil("the node votes", node::isVoting);
+  }
+
+  @Test
+  void fullNodeWaitsUntilTheThirdHomeHasFlushedItsRecords() {
+    SimulatedNode node = saveRecordsWithoutFullNode();
+    SimulatedDisk thirdDisk = cluster.getNodes().getLast().getDisk();
+    thirdDisk.setHung(true);
+    cluster.getRunningNodes().forEach(home -> storeLargeRecord(home, "unflushed"));
+
+    node.start();
+    assertThat(cluster.pollUntil(node::isVoting, SECONDS.toNanos(20))).isFalse();
+
+    thirdDisk.setHung(false);
+    cluster.waitUntil("the node votes", node::isVoting);
+  }
+
+  private SimulatedNode saveRecordsWithoutFullNode() {
+    startCluster(3);
+    SimulatedNode node = getNode(0);
+    node.getDisk().setFull(true);
+    node.kill();
+    runForSeconds(2);
+    for (int index = 0; index < 100; index++) {
+      meters.add(cluster.getMeters().add("meter-" + index));
+      cluster.join(
+          cluster.getRequests().write(client, List.of(meters.getLast().createNextVersion(8000))));
+    }
+    return node;
+  }
+
+  private void storeLargeRecord(SimulatedNode home, String name) {
+    byte[] key = (Meters.UNTRACKED_KEY_PREFIX + name).getBytes(UTF_8);
+    storeRecords(home, new RecordList().add(key, 1, new byte[16_000]));
+  }
+}
