@@ -44,6 +44,8 @@ admission then refused, one stalled minute after another. It now asks the log.
 
 ## The remaining limit
 
+This section describes 0.2.0; the limit was [narrowed later](bug-full-disk-blocks-catch-up.md).
+
 A restarted node that has missed more growth than its full disk can hold does not vote. The design asks both
 that a catch-up always proceeds and that a node catches up before it votes, and here only one is possible.
 

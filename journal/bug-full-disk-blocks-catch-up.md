@@ -1,16 +1,24 @@
-# A node that has missed more than its disk holds never votes (open)
+# A node that had missed more than its disk holds never voted
 
 **Found by:** the developer of admission (a model); see `admission.md`, "The remaining limit".
 
-**Symptom.** A stopped node with a volume of 32 MiB misses 32 MB of records. After its start it does not vote until it gets space.
+**Symptom.** A stopped node with a volume of 32 MiB missed 32 MB of records. After its start it did not vote, and was no source for a ring change, until it got space.
 
-**Cause.** A restarted node must catch up before it votes, and a catch-up must store each record.
+**Cause.** A restarted node must catch up before it votes, and a catch-up had to store each record.
 
-**Why it is open.** The options were compared by argument, and none was built.
+**Fix.** Once the recovery reserve is used up, a catch-up skips a refused record if the third home durably holds it or a higher one (`RefusedRecords`). Its source does too,
+so every quorum has the record, whatever this disk once acknowledged. The node is then in the state of a home that filled up while it ran.
+The evidence is an `INSPECT`, and then a `GET_DIGESTS`, which only a verified home answers, after flushing. Release 0.2.0 has both. The copy of a ring change skips nothing.
 
-| Option | Problem |
+| Rejected | Why |
 |---|---|
 | Skip what does not fit, as background repair does | The node cannot tell a record that it missed from one that it acknowledged and lost in an unwitnessed rollback. With the third home it would answer a read wrongly. |
-| Remember the skipped keys, and abstain on those only | Safe, and the fix to try. Reads, writes, scans, silent listings, seals, copies and `check-stop` all need a vote for each key, where they now have one for each replica set. |
+| Remember the skipped keys, and abstain on those only | That set has no bound, and reads, writes, scans, seals and copies would each need a vote for each key. |
 
-**Test.** `storage/full-disk-blocks-catch-up`, which is expected to fail. It showed the bug in 3 of 3 runs, and its control was correct in 3 of 3.
+**What remains.** While the third home is down there is no evidence, and P9 requires the wait. That is a known issue. By reading, the node also waits if constructed keys
+of one position exceed a fetch reply, and none of them fits.
+
+**Cost.** Two more round trips for each fetch with refused records. The skipped records have two copies until the node gets space.
+
+**Tests.** `FullDiskCatchUpTest`: the vote and a replacement that copies from the full node, and the wait beside a stopped home, a lacking one and an unflushed one.
+The simulator's check of P9 [changed](test-changes.md#full-disks-drops-and-erasure). The process test and its control were each correct in 3 of 3 runs.

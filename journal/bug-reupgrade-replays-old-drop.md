@@ -12,7 +12,7 @@ The earlier drops of the run are logged when the level rises, unless the node ha
 
 Skipping a drop that a commit of 0.2.0 follows was not tried: commits do not name their release, and the replay would have to read ahead.
 
-**Cost.** A partition that is dropped and regained in a recovery, both before the level rises, can come back at a restart, as in 0.2.0: `OpenBugsTest.unloggedDropErasesLaterWrite`.
+**Cost.** A partition that was dropped and regained in a recovery, both before the level rises, could come back at a restart. That was [fixed separately](bug-unlogged-drop-erases-later-write.md).
 
 **Checked.** The other new keys of that fix, `last-delete` and `covered-deletes`, only start erasures, and remove no live record.
 

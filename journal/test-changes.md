@@ -520,6 +520,14 @@ An independent reviewer (a model) read every change to an existing test, checker
 | `IsolationTest.requestsForAStalledSetBlockALargeBatch` (new) | An expected failure, with a control. | [That part of the known issue](bug-slow-uploads-block-batch.md) had no test. |
 | `HeldWriteLoadTest` (new) | It requires 40% of the capacity, as `GOODPUT` does. | Its draft guessed 60%, which one gateway reaches neither with [the fix](bug-held-writes-reduce-goodput.md) nor without the order of writes. |
 
+## Full disks, drops and erasure
+
+| Test | Change | Why |
+|---|---|---|
+| `OpenBugsTest.unloggedDropErasesLaterWrite` | Now `DropLoggingTest.restartAfterARecoveryDoesNotUndoAnUnloggedDrop`. | [Fixed](bug-unlogged-drop-erases-later-write.md). |
+| `ReplicaChecker`, P9 | A node with a full disk may lack an acknowledged sequence if a recovery of both other homes' disks finds it. Other nodes are checked as before. | It required [the bug](bug-full-disk-blocks-catch-up.md). |
+| `CapacityLivenessTest.nodeWhoseDiskCannotHoldItsPartitionsNamesTheCauseAndVotesWhenSpaceReturns` | Moved to `FullDiskCatchUpTest`, with the third home stopped. | The same. |
+
 ## The order of imported rows
 
 | Test | Change | Why |

@@ -57,13 +57,11 @@ class Cluster:
         self.wait_until_healthy(nodes)
         return nodes
 
-    def start_nodes(self, node_count=3, *, options=(), memory_limit=None, directories=None):
-        """Creates nodes and their ring. directories has the data directories that are not the default, by index."""
+    def start_nodes(self, node_count=3, *, options=(), memory_limit=None):
+        """Creates nodes and their ring."""
         self.node_options += options
         self.memory_limit = memory_limit or self.memory_limit
         nodes = self.create_nodes(node_count)
-        for index, directory in (directories or {}).items():
-            nodes[index].data_directory = directory
         return self.start_ring(nodes)
 
     def wait_until_healthy(self, nodes=None):

@@ -4,7 +4,6 @@ import collections
 
 from harness.resp import split_batches
 
-MIB = 1 << 20
 
 
 def create_keys(start, end, prefix="meter"):

@@ -34,6 +34,7 @@ class FullDiskCatchUpTest extends RawRecordFixture {
         "the node is repaired", () -> node.getNode().getStore().getRecordCount() == meters.size());
   }
 
+  /** The wait is a known issue of the README. */
   @Test
   void fullNodeBesideAStoppedHomeNamesTheCauseAndVotesWhenSpaceReturns() {
     SimulatedNode node = saveRecordsWithoutFullNode();
