@@ -5,7 +5,6 @@ import collections
 from harness.resp import split_batches
 
 
-
 def create_keys(start, end, prefix="meter"):
     return [f"{prefix}-{index:08}" for index in range(start, end)]
 
