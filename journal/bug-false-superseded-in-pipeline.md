@@ -1,6 +1,7 @@
 # A writer's own increasing sequences got `SUPERSEDED`
 
-**Fixed** for RESP and HTTP, and within one Java request. **Open** for Java requests that are in flight together.
+**Fixed** for RESP and HTTP, and within one Java request. [Java's concurrent calls](bug-java-calls-overtake-each-other.md) followed later. That fix also
+removed the read budget and the errors at 400 ms which this file describes.
 
 **Found by** an independent history tester (a model): on one connection, 24 of 63,424 increasing writes of reset keys, with no fault. The independent check had seen
 it after hedges and ring changes, and the promise and its tests were then weakened.

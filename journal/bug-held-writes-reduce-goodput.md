@@ -22,4 +22,4 @@ some get `TIMEOUT` instead of `OVERLOADED`: about 600 in the test, where none di
 The rest of the capacity is a known issue, `OpenBugsTest.manySendersReduceGoodputOfSlowHome`. The fix reorders seed 6, so it was also enabled only for that seed's load phase
 on the intermediate commit. The phase then had the same conditions, and passed. Seeds 1 to 300 passed with the fix.
 
-**Not changed.** By reading, `Dispatcher.isCongested` ignores the queues of relayed writes, so the chains' read budget does not apply on that path.
+**Not changed.** By reading, `Dispatcher.isCongested` ignores the queues of relayed writes, so the chains' read budget does not apply on that path. [Both are now deleted](bug-repeated-keys-overload-burst.md).

@@ -14,4 +14,4 @@ by that estimate they take up to about twice the charged bytes, and the resource
 
 **Test.** `RequestMemoryTest.chargesTheOverheadOfEachWrittenRecord` fails without the fix.
 
-**Not changed.** The Java client's `maxPendingBytes` also counts no chain of a request that repeats a key. That was not measured.
+The Java client's `maxPendingBytes` counted no chain either, and [now does](bug-java-calls-overtake-each-other.md).

@@ -447,7 +447,6 @@ An independent reviewer (a model) read every changed test up to e883e90, and ran
 | The independent check's `delete_key` | It sends the generation over RESP and HTTP. Not run. |
 | `MarkdownLinks` | It failed once, because a concurrent test's `.attach_pid` file was deleted during its walk. It now skips a deleted file that is not Markdown. |
 
-
 ## A connection's backlog
 
 `ResetInPipelineTest.aWriteKeepsItsArrivalTimeBehindSlowCommands` sends 200 `PING`s after each delete instead of one, and asserts that the node has stopped reading.
@@ -570,3 +569,14 @@ The variant of the script has the required assertions, and [was run again](bug-f
 | `RestoreOrderTest`: "stored between reset, row", "stored after lower row" and both "earlier reset" cases | They expect `CONFLICT` and the provisional time, instead of `SUPERSEDED`. The stored version is the same. Cases beyond 7 days keep the old expectations. | They required [a rule that lost data](bug-lagging-standby-undoes-reset.md). |
 | `RestoreOrderTest`: both "later reset" cases, and "row between resets" | They expect `CONFLICT`. Cases beyond 7 days keep the old expectations. | They required [another such rule](bug-duplicate-reset-erases-reading.md). |
 | `backup/lagging-standby-undoes-reset`, `backup/late-reading-supersedes-row` | Deleted. They passed only as variants that accept a reported conflict and apply the manual's remedy. | They required opposite results for rows that no import can distinguish. |
+
+## The order of a Java client's writes
+
+| Test | Change |
+|---|---|
+| `WriteOrderTest` | Stricter. Its two expected failures now require the outcomes of sequential execution, and `SAVED` at 400 ms. |
+| `BatchSplitterTest` | The fixture passes a second executor. It only adds cases. |
+| `gateway/repeated-keys-overload-burst`, `gateway/refused-duplicates-wait-for-deadline` | Deleted with their bugs. |
+| `WriteOrderTest.congestedBurstOfRepeatedKeysIsAcknowledged` (new) | Its draft had 200,000 writes, which exceed the credit of the links: 149,530 got `OVERLOADED` with distinct keys too. It has 20,000, of which 4,144 get `TIMEOUT` without the fix. Its replay case passes either way. |
+| `PathChangeOrderTest` | Its recorder of write frames also recorded `READ`, which the client's chains now send. It ignores reads; the assertions are the same. |
+| `MutationTest.scriptDetectsUnorderedPathChange` | A client's sequencer now hides that mutation. The test disables the sequencer, and requires success without the mutation and `SUPERSEDED` with it. |

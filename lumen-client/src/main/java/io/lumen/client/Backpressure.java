@@ -93,6 +93,18 @@ final class Backpressure {
     notifyAll();
   }
 
+  /** Replaces an admitted request by several, even if they exceed {@code maxPendingBytes}. */
+  synchronized void replaceRequest(int oldByteCount, int[] newByteCounts) {
+    pendingBytes -= countBytes(oldByteCount);
+    for (int byteCount : newByteCounts) {
+      pendingBytes += countBytes(byteCount);
+    }
+  }
+
+  int getMaxRequestBytes() {
+    return maxRequestBytes;
+  }
+
   synchronized void finishRequest(int byteCount) {
     pendingBytes -= countBytes(byteCount);
     notifyAll();

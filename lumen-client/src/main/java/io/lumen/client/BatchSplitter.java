@@ -31,33 +31,82 @@ final class BatchSplitter {
   }
 
   private final Executor executor;
+
+  /** Runs a task on the same thread, after the client's timeout. */
+  private final Executor timeoutExecutor;
+
+  private final UnstartedParts unstartedParts = new UnstartedParts();
   private final PartWriter writer;
   private final Function<RecordList, CompletableFuture<ReadResult>> reader;
 
   BatchSplitter(
       Executor executor,
+      Executor timeoutExecutor,
       PartWriter writer,
       Function<RecordList, CompletableFuture<ReadResult>> reader) {
     this.executor = executor;
+    this.timeoutExecutor = timeoutExecutor;
     this.writer = writer;
     this.reader = reader;
   }
 
+  /** Returns whether a write may go to the router as it is, and without waiting. */
+  boolean canWriteDirectly(RecordList records) {
+    return fitsOnePart(records) && !unstartedParts.containsAnyKey(records);
+  }
+
   CompletableFuture<Outcome[]> writeRecords(RecordList records, long arrivalNanos) {
-    if (fitsOnePart(records)) {
-      return writer.writePart(records, arrivalNanos);
-    }
-    var outcomes = new Outcome[records.size()];
-    return runParts(
-            splitAll(records), indexes -> writePart(records, indexes, outcomes, arrivalNanos))
+    return writeRecords(records, IntStream.range(0, records.size()).toArray(), arrivalNanos);
+  }
+
+  /**
+   * Writes the records at the ascending {@code indexes}; the future has an outcome for each of
+   * them.
+   */
+  CompletableFuture<Outcome[]> writeRecords(RecordList records, int[] indexes, long arrivalNanos) {
+    var outcomes = new Outcome[indexes.length];
+    Arrays.fill(outcomes, Outcome.OVERLOADED);
+    List<UnstartedParts.Part> parts =
+        unstartedParts.addParts(
+            records, splitIndexes(records, indexes, Limits.MAX_REQUEST_RECORDS));
+    Function<UnstartedParts.Part, CompletableFuture<Void>> operation =
+        part -> {
+          int offset = Arrays.binarySearch(indexes, part.indexes[0]);
+          return writeWhenReady(records, part, arrivalNanos)
+              .thenAccept(result -> System.arraycopy(result, 0, outcomes, offset, result.length));
+        };
+    return runParts(parts, operation)
+        .whenComplete((unused, failure) -> parts.forEach(this::removeWhenReady))
         .thenApply(unused -> outcomes);
   }
 
-  private CompletableFuture<Void> writePart(
-      RecordList records, int[] indexes, Outcome[] outcomes, long arrivalNanos) {
-    return writer
-        .writePart(records.copyRecords(indexes), arrivalNanos)
-        .thenAccept(part -> System.arraycopy(part, 0, outcomes, indexes[0], indexes.length));
+  /** A call that needs no splitting waits for one timeout at most, and then has no outcomes. */
+  private CompletableFuture<Outcome[]> writeWhenReady(
+      RecordList records, UnstartedParts.Part part, long arrivalNanos) {
+    CompletableFuture<Boolean> readiness = part.createReadyFuture().thenApply(unused -> true);
+    if (readiness.isDone()) {
+      return writePart(records, part, arrivalNanos);
+    } else if (fitsOnePart(records)) {
+      timeoutExecutor.execute(() -> readiness.complete(false));
+    }
+    return readiness.thenComposeAsync(
+        isReady ->
+            isReady
+                ? writePart(records, part, arrivalNanos)
+                : CompletableFuture.completedFuture(new Outcome[0]),
+        executor);
+  }
+
+  private CompletableFuture<Outcome[]> writePart(
+      RecordList records, UnstartedParts.Part part, long arrivalNanos) {
+    unstartedParts.removePart(part);
+    return writer.writePart(records.copyRecords(part.indexes), arrivalNanos);
+  }
+
+  /** The successors of a part that was not written must still wait for its predecessors. */
+  @SuppressWarnings("FutureReturnValueIgnored") // A ready future never fails.
+  private void removeWhenReady(UnstartedParts.Part part) {
+    part.createReadyFuture().thenRunAsync(() -> unstartedParts.removePart(part), executor);
   }
 
   CompletableFuture<ReadResult> readKeys(RecordList keys) {
@@ -102,17 +151,17 @@ final class BatchSplitter {
     records.release();
   }
 
-  private CompletableFuture<Void> runParts(
-      List<int[]> parts, Function<int[], CompletableFuture<Void>> operation) {
-    Iterator<int[]> unsentParts = parts.iterator();
+  private <P> CompletableFuture<Void> runParts(
+      List<P> parts, Function<P, CompletableFuture<Void>> operation) {
+    Iterator<P> unsentParts = parts.iterator();
     var workers = new CompletableFuture<?>[MAX_PARTS_IN_FLIGHT];
     Arrays.setAll(workers, index -> runRemainingParts(unsentParts, operation));
     return CompletableFuture.allOf(workers);
   }
 
   /** Each part starts in a task of its own, which keeps the stack shallow and the tasks short. */
-  private CompletableFuture<Void> runRemainingParts(
-      Iterator<int[]> unsentParts, Function<int[], CompletableFuture<Void>> operation) {
+  private <P> CompletableFuture<Void> runRemainingParts(
+      Iterator<P> unsentParts, Function<P, CompletableFuture<Void>> operation) {
     if (!unsentParts.hasNext()) {
       return CompletableFuture.allOf();
     }

@@ -13,6 +13,7 @@ import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Function;
@@ -89,8 +90,11 @@ final class ClientWorker {
     BatchSplitter.PartWriter writer =
         (part, arrivalNanos) ->
             router.write(part, new Outcome[part.size()], arrivalNanos, scheduler.getNanos(), null);
+    Executor timeoutExecutor = task -> scheduler.schedule(config.timeoutNanos(), task);
     return new State(
-        directory, router, new BatchSplitter(scheduler::execute, writer, router::readEach));
+        directory,
+        router,
+        new BatchSplitter(scheduler::execute, timeoutExecutor, writer, router::readEach));
   }
 
   /** Returns null until the thread has started. */

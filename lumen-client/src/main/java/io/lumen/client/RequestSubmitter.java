@@ -5,6 +5,7 @@ import io.lumen.ring.Ring;
 import io.lumen.routing.ReadResult;
 import io.lumen.routing.Router;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.HashMap;
@@ -22,6 +23,10 @@ import org.jspecify.annotations.Nullable;
  * none of the bookkeeping.
  */
 final class RequestSubmitter {
+  /** The charge for the objects with which a router orders a write after an earlier one. */
+  private static final int OVERLAPPING_WRITE_BYTES = 128;
+
+  private final KeyAffinity affinity = new KeyAffinity();
   private final Backpressure writeBackpressure;
   private final Backpressure readBackpressure;
   private final WorkerPool workers;
@@ -39,27 +44,66 @@ final class RequestSubmitter {
 
   CompletableFuture<List<Outcome>> submitWrite(RecordList records) {
     long startNanos = System.nanoTime();
-    int recordCount = records.size();
-    AdmittedCall call = admitCall(writeBackpressure, records);
-    CompletableFuture<Outcome[]> result =
-        call == null
-            ? CompletableFuture.completedFuture(repeatOutcome(recordCount, Outcome.OVERLOADED))
-            : call.start(
-                state -> call.writeRecords(state, startNanos),
-                cause -> repeatOutcome(recordCount, Outcome.TIMEOUT));
-    return result
+    if (!admitRequest(writeBackpressure, records)) {
+      Outcome[] outcomes = repeatOutcome(records.size(), Outcome.OVERLOADED);
+      writes.recordWrite(startNanos, outcomes);
+      return CompletableFuture.completedFuture(Arrays.asList(outcomes));
+    }
+    AssignedWrite write = assignWorkers(records);
+    return write
+        .startCalls(records.size(), startNanos)
+        .whenComplete((outcomes, failure) -> affinity.releaseKeys(write.assignment()))
         .thenApply(
             outcomes -> {
               writes.recordWrite(startNanos, outcomes);
-              if (call != null
-                  && recordCount > 0
-                  && Arrays.stream(outcomes).allMatch(Outcome::isRefusal)) {
-                call.worker.checkConnection();
-                call.worker.checkWritePermission();
+              if (outcomes.length > 0 && Arrays.stream(outcomes).allMatch(Outcome::isRefusal)) {
+                write.calls().forEach(call -> call.worker.checkConnection());
+                write.calls().forEach(call -> call.worker.checkWritePermission());
               }
               return Arrays.asList(outcomes);
             })
         .copy();
+  }
+
+  /** Divides an admitted write, and its part of the backpressure, among the workers of its keys. */
+  private AssignedWrite assignWorkers(RecordList records) {
+    KeyAffinity.Assignment assignment = null;
+    try {
+      assignment = affinity.acquireKeys(records, workers.selectWorkerIndex());
+      int[] byteCounts = new int[Integer.bitCount(assignment.getWorkerMask())];
+      var write = new AssignedWrite(assignment, new ArrayList<>(byteCounts.length));
+      for (int mask = assignment.getWorkerMask(); mask != 0; mask &= mask - 1) {
+        AdmittedCall call =
+            createWriteCall(records, assignment, Integer.numberOfTrailingZeros(mask));
+        byteCounts[write.calls().size()] = call.byteCount;
+        write.calls().add(call);
+      }
+      writeBackpressure.replaceRequest(records.getByteCount(), byteCounts);
+      return write;
+    } catch (RuntimeException | Error e) {
+      if (assignment != null) {
+        affinity.releaseKeys(assignment);
+      }
+      writeBackpressure.finishRequest(records.getByteCount());
+      throw e;
+    }
+  }
+
+  private AdmittedCall createWriteCall(
+      RecordList records, KeyAffinity.Assignment assignment, int workerIndex) {
+    int callCount = Integer.bitCount(assignment.getWorkerMask());
+    int[] indexes = callCount == 1 ? null : assignment.listRecordIndexes(workerIndex);
+    // The splitter copies a larger batch part by part.
+    boolean isCopied = indexes != null && BatchSplitter.fitsOnePart(records);
+    RecordList source = isCopied ? records.copyRecords(Objects.requireNonNull(indexes)) : records;
+    var call =
+        new AdmittedCall(workers.getWorker(workerIndex), writeBackpressure, source.openSnapshot());
+    long overlapBytes = (long) assignment.getOverlapCount() * OVERLAPPING_WRITE_BYTES / callCount;
+    long byteCount =
+        Math.min(source.getByteCount() + overlapBytes, writeBackpressure.getMaxRequestBytes());
+    call.byteCount = (int) (isCopied ? byteCount : byteCount / callCount);
+    call.indexes = indexes;
+    return call;
   }
 
   CompletableFuture<ReadResult> submitRead(RecordList keys) {
@@ -121,10 +165,14 @@ final class RequestSubmitter {
     workers.close();
   }
 
+  private boolean admitRequest(Backpressure backpressure, RecordList records) {
+    return backpressure.admitRequest(
+        records.getByteCount(), ClientEventLoop.isIoThread() ? Duration.ZERO : maxBlock);
+  }
+
   private @Nullable AdmittedCall admitCall(Backpressure backpressure, RecordList records) {
     int byteCount = records.getByteCount();
-    if (!backpressure.admitRequest(
-        byteCount, ClientEventLoop.isIoThread() ? Duration.ZERO : maxBlock)) {
+    if (!admitRequest(backpressure, records)) {
       return null;
     }
     try {
@@ -132,6 +180,31 @@ final class RequestSubmitter {
     } catch (RuntimeException | Error e) {
       backpressure.finishRequest(byteCount);
       throw e;
+    }
+  }
+
+  /** A write as one call for each worker that has some of its keys. */
+  private record AssignedWrite(KeyAffinity.Assignment assignment, List<AdmittedCall> calls) {
+    CompletableFuture<Outcome[]> startCalls(int recordCount, long arrivalNanos) {
+      if (calls.size() == 1) {
+        return calls.get(0).startWrite(recordCount, arrivalNanos);
+      }
+      var outcomes = new Outcome[recordCount];
+      var futures = new CompletableFuture<?>[calls.size()];
+      for (int callIndex = 0; callIndex < futures.length; callIndex++) {
+        AdmittedCall call = calls.get(callIndex);
+        int[] indexes = Objects.requireNonNull(call.indexes);
+        futures[callIndex] =
+            call.startWrite(indexes.length, arrivalNanos)
+                .thenAccept(result -> scatterOutcomes(result, indexes, outcomes));
+      }
+      return CompletableFuture.allOf(futures).thenApply(unused -> outcomes);
+    }
+
+    private static void scatterOutcomes(Outcome[] source, int[] indexes, Outcome[] target) {
+      for (int index = 0; index < indexes.length; index++) {
+        target[indexes[index]] = source[index];
+      }
     }
   }
 
@@ -146,13 +219,19 @@ final class RequestSubmitter {
     /** Null once the router has copied the records that have no answer yet. */
     @Nullable RecordList snapshot;
 
+    /** The indexes of its records in a write that has several calls, and otherwise null. */
+    int @Nullable [] indexes;
+
     int byteCount;
+
+    private int recordBytes;
 
     AdmittedCall(ClientWorker worker, Backpressure backpressure, RecordList snapshot) {
       this.worker = worker;
       this.backpressure = backpressure;
       this.snapshot = snapshot;
-      byteCount = snapshot.getByteCount();
+      recordBytes = snapshot.getByteCount();
+      byteCount = recordBytes;
     }
 
     /** {@code fallback} gives the result if the worker fails. */
@@ -178,9 +257,18 @@ final class RequestSubmitter {
               });
     }
 
-    CompletableFuture<Outcome[]> writeRecords(ClientWorker.State state, long arrivalNanos) {
+    CompletableFuture<Outcome[]> startWrite(int recordCount, long arrivalNanos) {
+      return start(
+          state -> writeRecords(state, arrivalNanos),
+          cause -> repeatOutcome(recordCount, Outcome.TIMEOUT));
+    }
+
+    private CompletableFuture<Outcome[]> writeRecords(ClientWorker.State state, long arrivalNanos) {
       RecordList records = Objects.requireNonNull(snapshot);
-      return BatchSplitter.fitsOnePart(records)
+      if (indexes != null && indexes.length < records.size()) {
+        return state.splitter().writeRecords(records, indexes, arrivalNanos);
+      }
+      return state.splitter().canWriteDirectly(records)
           ? state
               .router()
               .write(records, new Outcome[records.size()], arrivalNanos, startNanos, this::onShrunk)
@@ -197,7 +285,11 @@ final class RequestSubmitter {
           : state.splitter().readKeys(keys);
     }
 
-    private void onShrunk(int newByteCount) {
+    /** The charge for overlapping writes shrinks in proportion to the records. */
+    private void onShrunk(int newRecordBytes) {
+      int newByteCount =
+          (int) Math.max(newRecordBytes, (long) byteCount * newRecordBytes / recordBytes);
+      recordBytes = newRecordBytes;
       closeSnapshot();
       backpressure.shrinkRequest(byteCount, newByteCount);
       byteCount = newByteCount;

@@ -58,17 +58,27 @@ final class WorkerPool {
 
   /** Returns the worker for the next call. */
   synchronized ClientWorker selectWorker() {
+    return getWorker(selectWorkerIndex());
+  }
+
+  synchronized int selectWorkerIndex() {
+    nextIndex = nextIndex + 1 < activeCount ? nextIndex + 1 : 0;
+    return nextIndex;
+  }
+
+  /** Returns the worker at {@code workerIndex}, after starting or replacing it if necessary. */
+  synchronized ClientWorker getWorker(int workerIndex) {
     for (int index = 0; index < workers.size(); index++) {
       workers.get(index).checkThreads(); // A failed call's callback may add a worker.
     }
-    nextIndex = nextIndex + 1 < activeCount ? nextIndex + 1 : 0;
-    if (nextIndex == workers.size()) {
-      workers.add(startWorker(nextIndex));
-    } else if (workers.get(nextIndex).hasFailed() && System.nanoTime() - replacementNanos >= 0) {
-      replacementNanos = System.nanoTime() + MIN_REPLACEMENT_INTERVAL_NANOS;
-      workers.set(nextIndex, startWorker(nextIndex));
+    while (workerIndex >= workers.size()) {
+      workers.add(startWorker(workers.size()));
     }
-    return workers.get(nextIndex);
+    if (workers.get(workerIndex).hasFailed() && System.nanoTime() - replacementNanos >= 0) {
+      replacementNanos = System.nanoTime() + MIN_REPLACEMENT_INTERVAL_NANOS;
+      workers.set(workerIndex, startWorker(workerIndex));
+    }
+    return workers.get(workerIndex);
   }
 
   Ring getRing() {

@@ -26,10 +26,12 @@ class BatchSplitterTest {
   /** Answers the parts in a random order. A key encodes its index in the batch. */
   private static final class FakeRouter {
     final List<Runnable> tasks = new ArrayList<>();
+    final List<Runnable> timeoutTasks = new ArrayList<>();
     final List<Integer> firstIndexes = new ArrayList<>();
     final BatchSplitter splitter =
         new BatchSplitter(
             tasks::add,
+            timeoutTasks::add,
             (records, arrivalNanos) -> {
               assertThat(arrivalNanos).isEqualTo(ARRIVAL_NANOS);
               return startPart(records, this::writePart);
@@ -106,6 +108,48 @@ class BatchSplitterTest {
   void keepsEachReadingAndFailureAtItsIndex(
       @ForAll @IntRange(max = 70_000) int count, @ForAll long seed) {
     assertReadsEveryKey(new FakeRouter(), count, seed);
+  }
+
+  private static RecordList createWrites(IntStream keyIndexes) {
+    var records = new RecordList();
+    keyIndexes.forEach(index -> records.add(encodeKey(index), 1, new byte[1]));
+    return records;
+  }
+
+  /** The third write shares a key only with the second, which shares one with the batch. */
+  @Property(seed = "1", tries = 10)
+  void aWriteStartsAfterTheUnstartedPartsWithItsKeys(@ForAll boolean isExpired, @ForAll long seed) {
+    var router = new FakeRouter();
+    BatchSplitter splitter = router.splitter;
+    var batch = splitter.writeRecords(createWrites(IntStream.range(0, 70_000)), ARRIVAL_NANOS);
+    RecordList secondRecords = createWrites(IntStream.of(66_000, 90_000));
+    RecordList thirdRecords = createWrites(IntStream.of(90_000));
+    assertThat(splitter.canWriteDirectly(createWrites(IntStream.of(0, 90_000)))).isTrue();
+    assertThat(splitter.canWriteDirectly(secondRecords)).isFalse();
+    var second = splitter.writeRecords(secondRecords, ARRIVAL_NANOS);
+    if (isExpired) {
+      router.timeoutTasks.forEach(Runnable::run);
+    }
+    assertThat(splitter.canWriteDirectly(thirdRecords)).isFalse();
+    var third = splitter.writeRecords(thirdRecords, ARRIVAL_NANOS);
+
+    router.runTasks(CompletableFuture.allOf(batch, second, third), seed);
+
+    assertThat(router.firstIndexes).isSorted().hasSize(isExpired ? 8 : 9);
+    assertThat(second.join()).containsOnly(isExpired ? Outcome.OVERLOADED : Outcome.SAVED);
+    assertThat(splitter.canWriteDirectly(secondRecords)).isTrue();
+  }
+
+  @Test
+  void writesOnlyTheSelectedIndexes() {
+    var router = new FakeRouter();
+    RecordList records = createWrites(IntStream.range(0, 70_000));
+    int[] indexes = IntStream.range(0, 14_000).map(index -> 5 * index).toArray();
+
+    var future = router.splitter.writeRecords(records, indexes, ARRIVAL_NANOS);
+
+    assertThat(List.of(router.runTasks(future, 1)))
+        .isEqualTo(IntStream.of(indexes).mapToObj(BatchSplitterTest::selectOutcome).toList());
   }
 
   @Test

@@ -256,7 +256,9 @@ abstract class Batch extends Operation {
       int frameBytes = 0;
       for (int frameIndex = 0; frameIndex < count; frameIndex++) {
         int slot = getSlot(frameIndex);
-        RecordList records = Objects.requireNonNull(requests[slot]).getRecords();
+        Request request = Objects.requireNonNull(requests[slot]);
+        request.markSent(indexes[slot]);
+        RecordList records = request.getRecords();
         int offset = records.getOffset(indexes[slot]);
         int size = Records.getSize(records.getBuffer(), offset);
         body.put(frameBytes, records.getBuffer(), offset, size);

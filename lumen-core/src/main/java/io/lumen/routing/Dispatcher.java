@@ -216,13 +216,6 @@ final class Dispatcher {
     }
   }
 
-  /** Returns whether writes for a replica set wait for credit. */
-  boolean isCongested(int setIndex) {
-    ReplicaSetQueues set = sets[setIndex];
-    OperationKind kind = OperationKind.forRecords(true, false);
-    return set != null && set.hasQueue(kind) && set.getQueue(kind).isWaiting(scheduler.getNanos());
-  }
-
   void addListing(KeyListing.Query query) {
     ReplicaSetQueues set = activateSet(getSetIndex(Positions.getPartition(query.from())));
     OperationQueue queue = set.getQueue(OperationKind.LISTING);

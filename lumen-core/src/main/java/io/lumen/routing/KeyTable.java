@@ -14,21 +14,16 @@ final class KeyTable {
     RecordList getRecords();
   }
 
+  private static final int INITIAL_CAPACITY = 4;
   private static final int MIN_SHRUNK_CAPACITY = 32 << 10;
   private static final int SHRINK_FACTOR = 16;
 
-  private @Nullable Owner[] owners;
+  private @Nullable Owner[] owners = new Owner[INITIAL_CAPACITY];
 
   /** The key hash in the upper half, and the index in the owner's list in the lower. */
-  private long[] elements;
+  private long[] elements = new long[INITIAL_CAPACITY];
 
   private int size;
-
-  KeyTable(int expectedSize) {
-    int capacity = 4 * Integer.highestOneBit(Math.max(1, expectedSize));
-    owners = new Owner[capacity];
-    elements = new long[capacity];
-  }
 
   /** Adds a record and returns -1, or returns the slot of the record that has its key. */
   int addIfAbsent(Owner owner, int index) {

@@ -33,6 +33,8 @@ abstract sealed class Request {
 
     boolean isChained(int index);
 
+    void markSent(int index);
+
     /** Ends the record at {@code index}, and returns its outcome in the order of the calls. */
     Outcome finishRecord(int index, Outcome outcome);
   }
@@ -82,6 +84,9 @@ abstract sealed class Request {
 
   /** An abandoned attempt may have applied the record, so it can only fail as TIMEOUT. */
   void markIndeterminate(int index) {}
+
+  /** An attempt with the record is about to be sent. */
+  void markSent(int index) {}
 
   /** Returns whether the record has ended with a generation mismatch. */
   boolean isMismatch(int index) {
@@ -190,6 +195,13 @@ abstract sealed class Request {
     @Override
     boolean isChained(int index) {
       return order != null && order.isChained(index);
+    }
+
+    @Override
+    void markSent(int index) {
+      if (order != null) {
+        order.markSent(index);
+      }
     }
 
     /** Returns false for another router's request, and for a step of a restamp or a reset. */

@@ -6,6 +6,7 @@ import io.lumen.protocol.Records;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -13,9 +14,10 @@ import org.jspecify.annotations.Nullable;
  * gives each the outcome of that order. See journal/bug-false-superseded-in-pipeline.md.
  *
  * <p>Invariant: a write is sent only when each earlier one is finished, or can be <em>judged</em>
- * without its homes' verdict. That takes a read which began after that write's call, and so has
- * every version acknowledged before it, and no later write. A write also waits for the earlier ones
- * that are not below it. So the first unfinished write never waits.
+ * without its homes' verdict. That takes a <em>cover</em>: a read, or an earlier write that ends as
+ * SAVED, which was sent after that write's call. Either bounds every version acknowledged before
+ * the call. A write also waits for the earlier ones that are not below it. So the first unfinished
+ * write never waits.
  */
 final class WriteChain implements KeyTable.Owner {
   /** A read covers at least this part of the held writes, so a hot key has few reads in flight. */
@@ -32,14 +34,23 @@ final class WriteChain implements KeyTable.Owner {
     private boolean isHeld;
     private boolean isFinished;
 
-    /** Whether it was compared with the result of a read that began after its call. */
-    private boolean isRead;
+    /** Whether it was compared with the version that a cover has found or saved. */
+    private boolean isCovered;
+
+    /** The entries below this serial were added before its first attempt; 0 if that is unknown. */
+    private long sentEndSerial;
+
+    /** The outcome that its homes or its queue gave it; null if it ended while it was held. */
+    private @Nullable Outcome verdict;
 
     /** The outcome that a durable version implies, or null if none is known to be as high. */
     private @Nullable Outcome impliedOutcome;
 
-    /** Its record if it ended as SAVED, because the request then no longer keeps it. */
-    private @Nullable RecordList savedCopy;
+    /** What the caller got for {@link #verdict}. */
+    private @Nullable Outcome finalOutcome;
+
+    /** Its record after a verdict, if held writes need it, because the request may not keep it. */
+    private @Nullable RecordList copy;
 
     private Entry(Request.Write request, int index) {
       this.request = request;
@@ -54,25 +65,79 @@ final class WriteChain implements KeyTable.Owner {
       return isHeld;
     }
 
-    /** Returns the outcome that it would have had if no later write had been sent. */
+    void markSent() {
+      if (sentEndSerial == 0) {
+        sentEndSerial = nextSerial;
+      }
+    }
+
+    /**
+     * Returns the outcome that it would have had if no later write had been sent. A record with a
+     * timestamp keeps its homes' verdict, because it may precede a reset, and then was never stored.
+     */
     Outcome finishWrite(Outcome outcome) {
       RecordList records = request.getRecords();
       Outcome result = outcome;
       if (outcome == Outcome.SUPERSEDED
           && serial < maxSentSerial
-          && !records.isBeforeReset(index)) {
+          && records.getTimestamp(index) == null) {
         result = impliedOutcome == null ? Outcome.SAVED : impliedOutcome;
       }
       isFinished = true;
-      setHeld(false);
-      if (result == Outcome.SAVED && heldCount > 0) {
-        savedCopy = new RecordList(1, request.getRecordSize(index));
-        savedCopy.copyRecord(0, records, index);
+      if (!isHeld) {
+        verdict = outcome;
+        finalOutcome = result;
+        if (heldCount > 0 && !records.isBeforeReset(index)) {
+          copy = new RecordList(1, request.getRecordSize(index));
+          copy.copyRecord(0, records, index);
+        }
+        isLastWriteRejected = result == Outcome.SUPERSEDED || result == Outcome.CONFLICT;
       }
+      setHeld(false);
       expiryOutcome =
           result == Outcome.UNAVAILABLE || result == Outcome.TIMEOUT ? result : Outcome.OVERLOADED;
       hasChanged = true;
       return result;
+    }
+
+    private RecordList getCopy() {
+      return Objects.requireNonNull(copy);
+    }
+
+    /** Takes account of an earlier write that ended as SUPERSEDED or CONFLICT. */
+    private void recordRejected(Entry earlier) {
+      int order = compareWith(earlier.getCopy(), 0);
+      if (order < 0 || (order == 0 && earlier.finalOutcome == Outcome.SUPERSEDED)) {
+        impliedOutcome = Outcome.SUPERSEDED;
+      } else if (order == 0 && impliedOutcome == null && hasValueOf(earlier.getCopy())) {
+        impliedOutcome = Outcome.CONFLICT;
+      }
+    }
+
+    private boolean hasValueOf(RecordList other) {
+      return Arrays.equals(request.getRecords().getValue(index), other.getValue(0));
+    }
+
+    /**
+     * Gives its refusal to the held write {@code later} if that was pending at its attempt, is not
+     * above it, and needs as much space. Such writes would otherwise take one round trip each.
+     */
+    private void propagateRefusal(Entry later) {
+      if (verdict != null
+          && wasAttemptedWith(later)
+          && later.impliedOutcome == null
+          && later.compareWith(getCopy(), 0) <= 0
+          && later.request.getRecordSize(later.index) >= getCopy().getByteCount()) {
+        later.request.finishRecord(later.index, verdict);
+      }
+    }
+
+    private boolean wasAttemptedWith(Entry later) {
+      return later.serial < sentEndSerial || later.request.equals(request);
+    }
+
+    private boolean isExpired(long nowNanos) {
+      return nowNanos - request.deadlineNanos >= 0;
     }
 
     private void setHeld(boolean isNowHeld) {
@@ -81,17 +146,11 @@ final class WriteChain implements KeyTable.Owner {
     }
 
     private boolean blocksLaterWrites() {
-      return !isFinished && !isRead && impliedOutcome != Outcome.SUPERSEDED;
+      return !isFinished && !isCovered && impliedOutcome != Outcome.SUPERSEDED;
     }
 
-    /** Ignores generations, because a write takes the current one. */
     private int compareWith(RecordList other, int otherIndex) {
-      RecordList records = request.getRecords();
-      return Records.compareWithinGeneration(
-          records.getBuffer(),
-          records.getOffset(index),
-          other.getBuffer(),
-          other.getOffset(otherIndex));
+      return compareRecords(request.getRecords(), index, other, otherIndex);
     }
 
     /** Takes account of the one durable version in {@code stored}. */
@@ -100,9 +159,7 @@ final class WriteChain implements KeyTable.Owner {
       if (order < 0) {
         impliedOutcome = Outcome.SUPERSEDED;
       } else if (order == 0 && impliedOutcome == null) {
-        boolean isDuplicate =
-            Arrays.equals(request.getRecords().getValue(index), stored.getValue(0));
-        impliedOutcome = isDuplicate ? Outcome.SAVED : Outcome.CONFLICT;
+        impliedOutcome = hasValueOf(stored) ? Outcome.SAVED : Outcome.CONFLICT;
       }
     }
 
@@ -114,9 +171,6 @@ final class WriteChain implements KeyTable.Owner {
           || (order == 0 && impliedOutcome != null);
     }
   }
-
-  /** Whether later requests can join it. */
-  final boolean isShared;
 
   private final RecordList key;
   private final List<Entry> entries = new ArrayList<>(2);
@@ -134,8 +188,9 @@ final class WriteChain implements KeyTable.Owner {
   /** Whether {@link #releaseWrites} may find work. */
   private boolean hasChanged;
 
-  WriteChain(byte[] keyBytes, boolean isShared) {
-    this.isShared = isShared;
+  private boolean isLastWriteRejected;
+
+  WriteChain(byte[] keyBytes) {
     key = new RecordList(1, Records.HEADER_BYTES + keyBytes.length).addKey(keyBytes);
   }
 
@@ -158,43 +213,114 @@ final class WriteChain implements KeyTable.Owner {
     return entries.isEmpty();
   }
 
+  /** Returns whether the last verdict was SUPERSEDED or CONFLICT, which covers no other write. */
+  boolean isLastWriteRejected() {
+    return isLastWriteRejected;
+  }
+
   /** Passes the held writes that may be sent to {@code sink}, and fails the expired ones. */
   void releaseWrites(Request.Sink sink, long nowNanos) {
     if (!hasChanged) {
       return;
     }
     hasChanged = false;
-    RecordList lastSaved = null;
-    Entry highest = null;
-    boolean isBlocked = false;
-    int keptCount = 0;
-    for (int position = 0; position < entries.size(); position++) {
-      Entry entry = entries.get(position);
+    var pass = new ReleasePass();
+    int position = 0;
+    while (position < entries.size() && !pass.canEndAt(entries.get(position), nowNanos)) {
+      pass.visitEntry(entries.get(position++), sink, nowNanos);
+    }
+    entries.subList(pass.keptCount, position).clear();
+  }
+
+  /** One scan of the entries, which moves the unfinished ones to the front. */
+  private final class ReleasePass {
+    private @Nullable RecordList lastSaved;
+    private @Nullable Entry lastRefused;
+    private @Nullable Entry highestRejected;
+    private long coveredEndSerial;
+    private boolean isBlocked;
+    private int keptCount;
+
+    /** The highest of the first {@link #comparedCount} entries. */
+    private @Nullable Entry highest;
+
+    private int comparedCount;
+
+    /** Returns whether {@code entry} and all later ones stay held and unchanged. */
+    boolean canEndAt(Entry entry, long nowNanos) {
+      return isBlocked
+          && entry.isHeld
+          && lastSaved == null
+          && highestRejected == null
+          && (lastRefused == null || !lastRefused.wasAttemptedWith(entry))
+          && !entry.isExpired(nowNanos);
+    }
+
+    void visitEntry(Entry entry, Request.Sink sink, long nowNanos) {
+      entry.isCovered |= entry.serial < coveredEndSerial;
       if (entry.isHeld && lastSaved != null) {
         entry.recordStored(lastSaved);
       }
-      if (entry.isHeld && nowNanos - entry.request.deadlineNanos >= 0) {
+      if (entry.isHeld && highestRejected != null) {
+        entry.recordRejected(highestRejected);
+      }
+      if (entry.isHeld && lastRefused != null) {
+        lastRefused.propagateRefusal(entry);
+      }
+      if (entry.isHeld && entry.isExpired(nowNanos)) {
         entry.request.finishRecord(entry.index, expiryOutcome);
       } else if (entry.isHeld && !isBlocked) {
-        sendIfIndependent(entry, highest, sink);
+        sendIfIndependent(entry, sink);
       }
-      if (entry.savedCopy != null) {
-        lastSaved = entry.savedCopy;
+      recordState(entry);
+    }
+
+    private void recordState(Entry entry) {
+      if (entry.verdict == Outcome.SAVED) {
+        coveredEndSerial = Math.max(coveredEndSerial, entry.sentEndSerial);
+      }
+      if (entry.copy != null) {
+        recordFinished(entry);
       } else if (!entry.isFinished) {
         entries.set(keptCount++, entry);
         isBlocked |= entry.blocksLaterWrites();
-        highest = selectHigher(highest, entry);
       }
     }
-    entries.subList(keptCount, entries.size()).clear();
+
+    private void recordFinished(Entry entry) {
+      switch (Objects.requireNonNull(entry.finalOutcome)) {
+        case SAVED -> lastSaved = entry.copy;
+        case UNAVAILABLE, OVERLOADED -> lastRefused = entry;
+        case SUPERSEDED, CONFLICT -> {
+          if (highestRejected == null
+              || compareRecords(entry.getCopy(), 0, highestRejected.getCopy(), 0) >= 0) {
+            highestRejected = entry;
+          }
+        }
+        case TIMEOUT -> {}
+      }
+    }
+
+    private void sendIfIndependent(Entry entry, Request.Sink sink) {
+      while (comparedCount < keptCount) {
+        highest = selectHigher(highest, entries.get(comparedCount++));
+      }
+      if (highest == null || entry.isIndependentOf(highest)) {
+        entry.setHeld(false);
+        maxSentSerial = Math.max(maxSentSerial, entry.serial);
+        sink.addRecord(entry.request, entry.index);
+      }
+    }
   }
 
-  private void sendIfIndependent(Entry entry, @Nullable Entry highest, Request.Sink sink) {
-    if (highest == null || entry.isIndependentOf(highest)) {
-      entry.setHeld(false);
-      maxSentSerial = Math.max(maxSentSerial, entry.serial);
-      sink.addRecord(entry.request, entry.index);
-    }
+  /** Ignores generations, because a write takes the current one. */
+  private static int compareRecords(
+      RecordList left, int leftIndex, RecordList right, int rightIndex) {
+    return Records.compareWithinGeneration(
+        left.getBuffer(),
+        left.getOffset(leftIndex),
+        right.getBuffer(),
+        right.getOffset(rightIndex));
   }
 
   private static Entry selectHigher(@Nullable Entry earlier, Entry later) {
@@ -227,7 +353,7 @@ final class WriteChain implements KeyTable.Owner {
     activeReadCount--;
     for (Entry entry : entries) {
       if (entry.serial < endSerial && entry.blocksLaterWrites()) {
-        entry.isRead = true;
+        entry.isCovered = true;
         entry.recordStored(stored);
         hasChanged = true;
       }

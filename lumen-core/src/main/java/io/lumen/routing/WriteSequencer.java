@@ -3,8 +3,10 @@ package io.lumen.routing;
 import io.lumen.client.LumenException;
 import io.lumen.client.RecordList;
 import io.lumen.protocol.Outcome;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
@@ -13,17 +15,14 @@ import org.jspecify.annotations.Nullable;
 /**
  * Keeps a router's own writes of each key in the order of their calls, through hedges, retries and
  * restamping. A key's only unanswered write is sent at once; several form a {@link WriteChain}.
- *
- * <p>A node orders all its requests, because a RESP pipeline spans several. A client orders only
- * the records of each request: its calls go to several routers anyway.
  */
 final class WriteSequencer {
   /** Bounds the memory of the reads, and keeps a stalled replica set from delaying the others. */
   private static final int MAX_READS_PER_SET = 256;
 
   /**
-   * While writes wait for credit, a read takes their capacity. It must then release this many, or
-   * be paid for by as many acknowledged ones.
+   * While writes wait for credit, a read takes their capacity. A chain of this length still needs
+   * one, because its first write may always be too close to its deadline to be sent.
    */
   private static final int MIN_CONGESTED_WRITES_PER_READ = 64;
 
@@ -36,18 +35,17 @@ final class WriteSequencer {
     int activeCount;
   }
 
+  private record ReleasedWrite(Request request, int index) {}
+
   private final RouterEnvironment environment;
   private final PlainOperations operations;
   private final Dispatcher dispatcher;
 
-  /** For each key with an unanswered write in a node, its chain, or else that write. */
-  private final KeyTable sharedKeys = new KeyTable(0);
+  /** For each key with an unanswered write, its chain, or else that write. */
+  private final KeyTable keys = new KeyTable();
 
   private final Set<WriteChain> changedChains = new LinkedHashSet<>();
   private final Map<Integer, ReadQueue> readQueuesBySetIndex = new HashMap<>();
-
-  /** The acknowledged writes that have not yet paid for a read. */
-  private int readBudget;
 
   WriteSequencer(RouterEnvironment environment, PlainOperations operations, Dispatcher dispatcher) {
     this.environment = environment;
@@ -57,22 +55,21 @@ final class WriteSequencer {
 
   /** Registers a request before any of its records is sent. */
   void addRequest(Request.Write request) {
-    KeyTable keys = environment.isNode() ? sharedKeys : new KeyTable(request.recordCount);
-    var registration = new Registration(request, keys == sharedKeys);
+    var registration = new Registration(request);
     request.order = registration;
     for (int index = 0; index < request.recordCount; index++) {
       int slot = keys.addIfAbsent(registration, index);
       if (slot >= 0) {
-        WriteChain chain = getOrCreateChain(keys, slot);
+        WriteChain chain = getOrCreateChain(slot);
         registration.joinChain(index, chain);
         markChanged(chain);
       }
     }
   }
 
-  private WriteChain getOrCreateChain(KeyTable keys, int slot) {
+  private WriteChain getOrCreateChain(int slot) {
     if (keys.getOwner(slot) instanceof Registration first) {
-      var chain = new WriteChain(first.getRecords().getKey(keys.getIndex(slot)), first.isShared);
+      var chain = new WriteChain(first.getRecords().getKey(keys.getIndex(slot)));
       first.joinChain(keys.getIndex(slot), chain);
       keys.replaceOwner(slot, chain);
     }
@@ -87,15 +84,22 @@ final class WriteSequencer {
     changedChains.add(chain);
   }
 
+  /** Released writes are queued request by request, so that a frame completes whole requests. */
   private void advanceChains() {
+    List<ReleasedWrite> released = new ArrayList<>();
+    releaseWrites((request, index) -> released.add(new ReleasedWrite(request, index)));
+    released.sort(
+        (left, right) -> Long.signum(left.request().startNanos - right.request().startNanos));
+    released.forEach(write -> dispatcher.addHeldRecord(write.request(), write.index()));
+  }
+
+  private void releaseWrites(Request.Sink sink) {
     while (!changedChains.isEmpty()) {
       WriteChain chain = removeFirst(changedChains);
-      chain.releaseWrites(dispatcher::addHeldRecord, environment.scheduler().getNanos());
+      chain.releaseWrites(sink, environment.scheduler().getNanos());
       if (chain.isEmpty()) {
         changedChains.remove(chain);
-        if (chain.isShared) {
-          sharedKeys.removeRecord(chain, 0);
-        }
+        keys.removeRecord(chain, 0);
       } else if (needsRead(chain)) {
         ReadQueue queue =
             readQueuesBySetIndex.computeIfAbsent(
@@ -114,9 +118,9 @@ final class WriteSequencer {
 
   private boolean needsRead(WriteChain chain) {
     return chain.needsRead(MIN_WRITES_PER_READ)
-        && (readBudget >= MIN_CONGESTED_WRITES_PER_READ
+        && (chain.isLastWriteRejected()
             || chain.needsRead(MIN_CONGESTED_WRITES_PER_READ)
-            || !dispatcher.isCongested(dispatcher.getSetIndex(chain.getRecords(), 0)));
+            || !dispatcher.getBacklog(true).isCongested(environment.scheduler().getNanos()));
   }
 
   /** Each key has its own request, so that it waits for no other replica set. */
@@ -126,7 +130,6 @@ final class WriteSequencer {
       WriteChain chain = removeFirst(queue.waitingChains);
       if (needsRead(chain)) {
         queue.activeCount++;
-        readBudget = Math.max(0, readBudget - MIN_CONGESTED_WRITES_PER_READ);
         long endSerial = chain.startRead();
         operations
             .read(chain.getRecords(), chain.getDeadlineNanos())
@@ -155,13 +158,11 @@ final class WriteSequencer {
   /** The state of one request. */
   private final class Registration implements KeyTable.Owner, Request.Order {
     private final Request.Write request;
-    private final boolean isShared;
 
     /** By index, or null while no record is in a chain. */
     private WriteChain.@Nullable Entry @Nullable [] entries;
 
-    private Registration(Request.Write request, boolean isShared) {
-      this.isShared = isShared;
+    private Registration(Request.Write request) {
       this.request = request;
     }
 
@@ -189,16 +190,18 @@ final class WriteSequencer {
     }
 
     @Override
-    public Outcome finishRecord(int index, Outcome outcome) {
-      if (outcome.isAcknowledged()
-          && readBudget < MAX_READS_PER_SET * MIN_CONGESTED_WRITES_PER_READ) {
-        readBudget++;
+    public void markSent(int index) {
+      WriteChain.Entry entry = entries == null ? null : entries[index];
+      if (entry != null) {
+        entry.markSent();
       }
+    }
+
+    @Override
+    public Outcome finishRecord(int index, Outcome outcome) {
       WriteChain.Entry entry = entries == null ? null : entries[index];
       if (entries == null || entry == null) {
-        if (isShared) {
-          sharedKeys.removeRecord(this, index);
-        }
+        keys.removeRecord(this, index);
         return outcome;
       }
       entries[index] = null;

@@ -1,5 +1,6 @@
 package io.lumen.faults;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.MINUTES;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -25,6 +26,8 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.FutureTask;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
@@ -62,6 +65,46 @@ class JavaClientIT extends ClusterTestBase {
     }
 
     assertKeysHave(2);
+  }
+
+  /**
+   * Busy callbacks make the client add I/O threads, given three cores. Some calls are split, and
+   * the last record of each repeats an old sequence.
+   */
+  @Test
+  void overlappingCallsGetTheirOutcomesInOrder() {
+    startCluster(3);
+    writeKeys(1);
+    try (var writer = LumenClient.connect(cluster.getClientOptions().withTimeout(TIMEOUT))) {
+      List<CompletableFuture<List<Outcome>>> calls = new ArrayList<>();
+      for (int sequence = 1; sequence <= 300; sequence++) {
+        var records = new RecordList();
+        int otherKeyCount = sequence % 100 == 90 ? 60_000 : 20;
+        for (int index = -otherKeyCount; index < 50; index++) {
+          String key = index < 0 ? sequence + ":" + index : "shared-" + (sequence + index);
+          records.add(key.getBytes(UTF_8), sequence, new byte[1]);
+        }
+        records.add(records.getKey(otherKeyCount), 0, new byte[1]);
+        calls.add(writer.putAllAsync(records).whenComplete((_, _) -> spinForMillis(10)));
+        if (sequence > 20) {
+          calls.get(sequence - 20).join();
+        }
+      }
+
+      for (CompletableFuture<List<Outcome>> call : calls) {
+        List<Outcome> outcomes = call.join();
+        assertThat(Set.copyOf(outcomes.subList(0, outcomes.size() - 1)))
+            .containsOnly(Outcome.SAVED);
+        assertThat(outcomes.getLast()).isEqualTo(Outcome.SUPERSEDED);
+      }
+    }
+  }
+
+  private static void spinForMillis(int durationMillis) {
+    long endNanos = System.nanoTime() + MILLISECONDS.toNanos(durationMillis);
+    while (System.nanoTime() - endNanos < 0) {
+      Thread.onSpinWait();
+    }
   }
 
   /** One reading is sent by a scheduled flush, and 50 fill a batch within the call. */

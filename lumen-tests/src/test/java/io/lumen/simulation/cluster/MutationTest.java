@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 import java.util.Optional;
 import java.util.stream.Gatherers;
 import java.util.stream.LongStream;
+import java.util.function.Supplier;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -150,8 +151,13 @@ class MutationTest {
     ThrowingCallable execution =
         new PathChangeOrderTest()::writesKeepTheirOrderWhenTheClientReturnsToTheDirectPath;
 
-    Throwable failure = Mutation.UNORDERED_PATH_CHANGE.applyDuring(() -> catchThrowable(execution));
+    // The sequencer would correct the outcomes of the overtaken writes.
+    Supplier<Throwable> unsequencedRun =
+        () -> Mutation.UNORDERED_WRITES.applyDuring(() -> catchThrowable(execution));
 
+    Throwable failure = Mutation.UNORDERED_PATH_CHANGE.applyDuring(unsequencedRun);
+
+    assertThat(unsequencedRun.get()).isNull();
     assertThat(failure).hasMessageContaining("SUPERSEDED");
   }
 

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.lumen.protocol.Frame;
 import io.lumen.protocol.FrameType;
 import io.lumen.protocol.Outcome;
+import io.lumen.protocol.Role;
 import io.lumen.simulation.NetworkConditions;
 import java.util.ArrayList;
 import java.util.List;
@@ -66,7 +67,7 @@ class PathChangeOrderTest {
   private final class WriteTypeRecorder implements NodeListener {
     @Override
     public void onRequest(SimulatedNode node, long senderDiskId, Frame request) {
-      if (senderDiskId == 0 && (request.type().isReplication() || request.type().isForwarded())) {
+      if (senderDiskId == 0 && request.type().getRequiredRole() == Role.WRITE && (request.type().isReplication() || request.type().isForwarded())) {
         lastWriteType = request.type();
       }
     }

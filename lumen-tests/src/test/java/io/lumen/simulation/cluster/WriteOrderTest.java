@@ -3,17 +3,16 @@ package io.lumen.simulation.cluster;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.lumen.client.RecordList;
 import io.lumen.protocol.Outcome;
 import io.lumen.simulation.NetworkConditions;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -21,10 +20,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/**
- * A node's overlapping writes of a key, and those of one client request, get the outcomes of
- * sequential execution.
- */
+/** The overlapping writes of a key in one router get the outcomes of sequential execution. */
 class WriteOrderTest extends RawRecordFixture {
   private static final int KEY_COUNT = 8;
   private static final byte[] KEY = createKey(0);
@@ -76,15 +72,11 @@ class WriteOrderTest extends RawRecordFixture {
     compareWithSequentialExecution(trigger);
   }
 
-  /**
-   * An expected failure: if the outcomes are now equal, require that, and remove the known issue.
-   */
-  @Test
-  void concurrentRequestsOfAJavaClientAreNotOrdered() {
+  @ParameterizedTest
+  @EnumSource
+  void concurrentRequestsOfAJavaClientAreOrdered(Trigger trigger) {
     startCluster(6);
-
-    assertThatThrownBy(() -> compareWithSequentialExecution(Trigger.RESET_KEYS))
-        .hasMessageContaining("[outcome ");
+    compareWithSequentialExecution(trigger);
   }
 
   private void compareWithSequentialExecution(Trigger trigger) {
@@ -155,11 +147,35 @@ class WriteOrderTest extends RawRecordFixture {
   @Test
   void writesOfAHotKeyShareTheirRoundTrips() {
     startCluster(3);
-    long delayNanos = MILLISECONDS.toNanos(20);
-    cluster.getNetwork().setConditions(NetworkConditions.HEALTHY.withDelay(delayNanos, delayNanos));
+    setOneWayDelay(20);
 
     assertThat(writeRecords(createRisingWrites(10_000))).containsOnly(Outcome.SAVED);
     assertThat(writeRecords(createRisingWrites(9_000))).containsOnly(Outcome.SUPERSEDED);
+  }
+
+  private void setOneWayDelay(int delayMillis) {
+    long delayNanos = MILLISECONDS.toNanos(delayMillis);
+    cluster.getNetwork().setConditions(NetworkConditions.HEALTHY.withDelay(delayNanos, delayNanos));
+  }
+
+  /** The burst waits for credit, and one write of a key for each round trip would take 8 s. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void congestedBurstOfRepeatedKeysIsAcknowledged(boolean isReplay) {
+    startCluster(3);
+    var records = new RecordList();
+    var newest = new RecordList();
+    for (int keyIndex = 0; keyIndex < 500; keyIndex++) {
+      newest.add(createKey(keyIndex), isReplay ? 100 : 0, VALUE);
+      for (int sequence = 1; sequence <= 40; sequence++) {
+        records.add(createKey(keyIndex), sequence, VALUE);
+      }
+    }
+    saveRecords(newest);
+    setOneWayDelay(100);
+
+    assertThat(Set.copyOf(writeRecords(records)))
+        .containsOnly(isReplay ? Outcome.SUPERSEDED : Outcome.SAVED);
   }
 
   @Test
@@ -196,21 +212,9 @@ class WriteOrderTest extends RawRecordFixture {
 
   /** A forwarded write then takes so long that it counts as stalled, and is hedged. */
   @ParameterizedTest
-  @ValueSource(ints = {150, 300})
+  @ValueSource(ints = {150, 300, 400})
   void risingWritesAreSavedOnSlowLinks(int delayMillis) {
     assertThat(writeOverSlowLinks(delayMillis)).containsOnly(Outcome.SAVED);
-  }
-
-  /** A known issue: a held write takes about as long as its timeout, so some may fail. */
-  @Test
-  void risingWritesAreNotSupersededAtADelayOf400Millis() {
-    List<Outcome> outcomes = writeOverSlowLinks(400);
-
-    assertThat(outcomes).doesNotContain(Outcome.SUPERSEDED, Outcome.CONFLICT);
-    assertThat(Collections.frequency(outcomes, Outcome.SAVED))
-        .isGreaterThan(outcomes.size() * 3 / 4)
-        .as("expected failure: if every write is now SAVED, require that")
-        .isLessThan(outcomes.size());
   }
 
   private List<Outcome> writeOverSlowLinks(int delayMillis) {
@@ -222,8 +226,7 @@ class WriteOrderTest extends RawRecordFixture {
             .orElseThrow()
             .getGateway();
     cluster.join(startWrite(gateway, createRisingWrites(1)));
-    long delayNanos = MILLISECONDS.toNanos(delayMillis);
-    cluster.getNetwork().setConditions(NetworkConditions.HEALTHY.withDelay(delayNanos, delayNanos));
+    setOneWayDelay(delayMillis);
 
     List<CompletableFuture<Outcome[]>> writes = new ArrayList<>();
     for (int sequence = 1; sequence <= 4500; sequence++) {
