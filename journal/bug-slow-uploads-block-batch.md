@@ -10,11 +10,18 @@ That is about the rate that RESP always required. Ticks measure the time, so a p
 
 **Cost.** While the pool is full, a client that sends nothing for 2 s in the middle of a request has to reconnect and repeat it.
 
-**Still open.** Uploads that are slow but not stalled block others until they end. So do complete requests that wait for a stalled replica set.
-The memory is bounded, so each remedy refuses a valid request. A higher minimum rate was rejected by reasoning: collectors on slow links that fill
-the pool among themselves now take turns, and would then all fail. Spilling input to disk would refuse nothing, but was not built.
+**Second fix.** Uploads that are slow but not stalled still blocked others until they ended. A higher minimum rate was rejected by reasoning: collectors on slow links that fill
+the pool among themselves take turns, and would then all fail. Only reading a socket tells whether its client is fast. So once one connection has held the exemption for two ticks,
+each waiter gets one trial, the smallest first: it is read into a reserve while its input arrives fast. A slow one takes little of it, and waits again. Nothing is refused.
 
-**Tests.** `IsolationTest` and `HttpConnectionTest` each have a case that fails without the fix. `gateway/slow-uploads-block-batch` is expected to fail,
-and did in 3 of 3 runs. In its control, with eight stalled uploads, the batch was answered after 2.3, 2.3 and 9.3 s.
+That costs up to half the input quota more, within the twice the quota that the resource plan already allows. A failed trial takes up to 0.5 s from the next waiter, and moves its request to the end of the queue.
+
+**Still open.** Complete requests that wait for a stalled replica set can fill the reserve too, and so can uploads that are fast at first. A request that needs over half of the free
+reserve waits as before. The memory is bounded and the keys are unknown until a request is read, so a complete remedy refuses valid requests or spills them to disk.
+Spilling was rejected by reasoning: it would block the event loop on a hung disk, and put values in files that erasure does not cover.
+
+**Tests.** `IsolationTest` and `HttpConnectionTest` each have a case for stalled uploads. `IsolationTest.slowUploadsDelayNoFastBatch` covers the second fix, and
+`requestsForAStalledSetBlockALargeBatch` is the expected failure. The process test, with eight uploads at 64 KiB/s, failed 3 of 3 runs before the second fix. After it, that test and its control passed three times each.
 
 **What failed.** The first version closed the connection without a reply, and `BadInputIT` missed its status 408.
+The first trials left an idle connection readable after they ended, so no waiter remained to evict the stalled uploads. Three existing tests failed.

@@ -580,3 +580,10 @@ The variant of the script has the required assertions, and [was run again](bug-f
 | `WriteOrderTest.congestedBurstOfRepeatedKeysIsAcknowledged` (new) | Its draft had 200,000 writes, which exceed the credit of the links: 149,530 got `OVERLOADED` with distinct keys too. It has 20,000, of which 4,144 get `TIMEOUT` without the fix. Its replay case passes either way. |
 | `PathChangeOrderTest` | Its recorder of write frames also recorded `READ`, which the client's chains now send. It ignores reads; the assertions are the same. |
 | `MutationTest.scriptDetectsUnorderedPathChange` | A client's sequencer now hides that mutation. The test disables the sequencer, and requires success without the mutation and `SUPERSEDED` with it. |
+
+## Slow uploads
+
+| Test | Change |
+|---|---|
+| `IsolationTest.requestsForAStalledSetBlockALargeBatch` | Its four senders no longer block the batch, which must now be read completely. The expected failure needs 100 senders. The first case replaces the control. |
+| `gateway/slow-uploads-block-batch` | Deleted with its bug. |

@@ -2,6 +2,7 @@ package io.lumen.gateway;
 
 import static io.lumen.gateway.Quota.SMALL_REQUEST_BYTES;
 
+import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.SequencedSet;
@@ -14,10 +15,20 @@ import org.jspecify.annotations.Nullable;
  * <p>A quarter of the limit is a pool for connections that hold little, and the rest a pool for the
  * others. Input is charged as it arrives, not as it is announced. Incomplete requests can so fill a
  * pool, and to prevent a deadlock one connection of each is exempt until its request is consumed.
+ *
+ * <p>The exempt connection may be slow. The waiters for large input then get one <em>trial</em> for
+ * each request, one at a time: they are read into a reserve for as long as their input arrives fast.
+ * A fast request completes there, and a slow one takes little of it and waits again.
  */
 final class InputQuota {
   /** The end of a read usually splits a command, and leaves a remainder of about this size. */
   private static final int MAX_REMAINDER_BYTES = 4 << 10;
+
+  /** Trials start when one connection has had the large pool's exemption for this many ticks. */
+  private static final int SLOW_EXEMPTION_TICKS = 2;
+
+  private static final int MAX_TRIAL_TICKS = 8;
+  private static final int MIN_TRIAL_BYTES_PER_TICK = 128 << 10;
 
   /** The connections of one size class. */
   private static final class Pool {
@@ -25,6 +36,7 @@ final class InputQuota {
     final SequencedSet<Share> waiters = new LinkedHashSet<>();
     long usedBytes;
     @Nullable Share exemptShare;
+    long exemptTickCount;
 
     Pool(long limitBytes) {
       this.limitBytes = limitBytes;
@@ -38,16 +50,41 @@ final class InputQuota {
   private final Pool smallPool;
   private final Pool largePool;
   private final Runnable resumeScheduler;
+  private final long reserveLimitBytes;
+  private long usedReserveBytes;
+  private @Nullable Share trialShare;
+  private int trialTickCount;
+  private long trialInputBytes;
 
   /** {@code resumeScheduler} schedules a call of {@link #resumeWaiters} in a task of its own. */
   InputQuota(long limitBytes, Runnable resumeScheduler) {
     smallPool = new Pool(limitBytes / 4);
     largePool = new Pool(limitBytes - smallPool.limitBytes);
+    reserveLimitBytes = limitBytes / 2;
     this.resumeScheduler = resumeScheduler;
   }
 
   long getUsedBytes() {
-    return smallPool.usedBytes + largePool.usedBytes;
+    return smallPool.usedBytes + largePool.usedBytes + usedReserveBytes;
+  }
+
+  boolean needsTicks() {
+    return hasWaiters() || trialShare != null;
+  }
+
+  /** {@link #resumeWaiters} must follow. The first tick of a trial may end a partial interval. */
+  void recordTick() {
+    largePool.exemptTickCount++;
+    Share share = trialShare;
+    if (share == null) {
+      return;
+    }
+    if (trialTickCount == MAX_TRIAL_TICKS
+        || trialInputBytes < (long) trialTickCount * MIN_TRIAL_BYTES_PER_TICK) {
+      trialShare = null;
+      share.resume(); // It stops reading, and waits again.
+    }
+    trialTickCount++;
   }
 
   boolean hasWaiters() {
@@ -62,6 +99,7 @@ final class InputQuota {
     for (Pool pool : List.of(smallPool, largePool)) {
       if (pool.exemptShare == null && !pool.waiters.isEmpty()) {
         pool.exemptShare = pool.waiters.getFirst();
+        pool.exemptTickCount = 0;
         pool.exemptShare.resume();
       }
       for (long expectedBytes = pool.usedBytes;
@@ -71,6 +109,20 @@ final class InputQuota {
         waiter.resume();
       }
     }
+    if (trialShare == null && largePool.exemptTickCount >= SLOW_EXEMPTION_TICKS) {
+      largePool.waiters.stream()
+          .filter(waiter -> !waiter.hasHadTrial && waiter.canGrowInReserve())
+          .min(Comparator.comparingLong(Share::getHeldBytes))
+          .ifPresent(this::startTrial);
+    }
+  }
+
+  private void startTrial(Share share) {
+    trialShare = share;
+    trialTickCount = 0;
+    trialInputBytes = 0;
+    share.hasHadTrial = true;
+    share.resume();
   }
 
   private Pool selectPool(long heldBytes) {
@@ -82,7 +134,12 @@ final class InputQuota {
     private final Runnable onResume;
     private Pool chargedPool = smallPool;
     private long heldBytes;
+
+    /** The part of {@link #heldBytes} that is charged to the reserve, and not to a pool. */
+    private long reserveBytes;
+
     private boolean isWaiting;
+    private boolean hasHadTrial;
 
     Share(Runnable onResume) {
       this.onResume = onResume;
@@ -90,6 +147,10 @@ final class InputQuota {
 
     long getHeldBytes() {
       return heldBytes;
+    }
+
+    void recordInput(int byteCount) {
+      trialInputBytes += trialShare == this ? byteCount : 0;
     }
 
     void setHeldBytes(long byteCount) {
@@ -100,15 +161,43 @@ final class InputQuota {
       if (isExempt() && (byteCount < heldBytes || selectPool(byteCount) != getPool())) {
         getPool().exemptShare = null;
       }
-      chargedPool.usedBytes -= heldBytes;
+      chargedPool.usedBytes -= heldBytes - reserveBytes;
+      if (trialShare == this || byteCount < heldBytes) {
+        setReserveBytes(Math.max(0, reserveBytes + byteCount - heldBytes));
+      }
+      if (byteCount < heldBytes) {
+        hasHadTrial = false;
+        endTrial();
+      }
       heldBytes = byteCount;
       // Otherwise any number of connections could grow through the small pool into the full one.
       if (getPool() == smallPool || largePool.hasRoom() || isExempt()) {
         chargedPool = getPool();
+        setReserveBytes(0);
       }
-      chargedPool.usedBytes += heldBytes;
+      chargedPool.usedBytes += heldBytes - reserveBytes;
       if (hasWaiters()) {
         resumeScheduler.run();
+      }
+    }
+
+    private void setReserveBytes(long byteCount) {
+      usedReserveBytes += byteCount - reserveBytes;
+      reserveBytes = byteCount;
+    }
+
+    /** A full buffer doubles at most. */
+    private boolean canGrowInReserve() {
+      return usedReserveBytes + heldBytes <= reserveLimitBytes;
+    }
+
+    private boolean mayContinueTrial() {
+      return trialShare == this && canGrowInReserve();
+    }
+
+    private void endTrial() {
+      if (trialShare == this) {
+        trialShare = null;
       }
     }
 
@@ -116,11 +205,13 @@ final class InputQuota {
     boolean requestRead() {
       if (heldBytes == 0
           || isExempt()
+          || mayContinueTrial()
           || mayCompleteRemainder()
           || (!isWaiting && getPool().hasRoom())) {
         return true;
       }
       if (!isWaiting) {
+        endTrial();
         isWaiting = true;
         getPool().waiters.add(this);
         resumeScheduler.run();
@@ -164,7 +255,7 @@ final class InputQuota {
 
     /** A connection that holds no input is always read, so the size of that read is the bound. */
     boolean hasRoomForLargeRead() {
-      return isExempt() || getPool().hasRoom();
+      return isExempt() || mayContinueTrial() || getPool().hasRoom();
     }
   }
 }

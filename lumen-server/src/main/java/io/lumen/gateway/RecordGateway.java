@@ -163,7 +163,7 @@ public final class RecordGateway {
   }
 
   private void scheduleTick() {
-    if (!isTickScheduled && (!accountsWithUnsentBytes.isEmpty() || inputQuota.hasWaiters())) {
+    if (!isTickScheduled && (!accountsWithUnsentBytes.isEmpty() || inputQuota.needsTicks())) {
       isTickScheduled = true;
       scheduler.schedule(TICK_NANOS, this::runTick);
     }
@@ -172,6 +172,7 @@ public final class RecordGateway {
   private void runTick() {
     isTickScheduled = false;
     tickCount++;
+    inputQuota.recordTick();
     uploadingAccounts.stream()
         .filter(Account::isBlockingUpload)
         .toList()
@@ -237,6 +238,7 @@ public final class RecordGateway {
     /** Records a read from the socket, before its requests are executed. */
     public void recordInput(int byteCount) {
       arrivalClock.recordInput(byteCount);
+      input.recordInput(byteCount);
       progressBytes += byteCount;
     }
 

@@ -9,6 +9,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Requests that do not end leave memory for others. A hash tag selects the replica set. */
@@ -121,38 +122,82 @@ class IsolationTest {
     assertThat(blocked.receiveAll()).isEqualTo("*250\r\n" + "+SAVED\r\n".repeat(250));
   }
 
-  /**
-   * An expected failure: if the batch is now always read, require that, and update the known issue.
-   * In the control, the replica set answers.
-   */
-  @ParameterizedTest(name = "isControl={0}")
-  @ValueSource(booleans = {false, true})
-  void requestsForAStalledSetBlockALargeBatch(boolean isControl) {
-    String record = encode("stalled", "1", LARGE_VALUE).substring("*3\r\n".length());
-    String request = "*601\r\n$10\r\nMETER.MPUT\r\n" + record.repeat(200);
-    for (int index = 0; index < 4; index++) {
-      Client sender = fixture.connect();
-      sendWhileReadable(sender, request);
-      if (isControl) {
-        sender.receiveAll();
+  /** A METER.MPUT whose client sends only while the node reads. */
+  private final class Upload {
+    private static final int CHUNK_BYTES = 16 << 10;
+
+    final Client client = fixture.connect();
+    private final String request;
+    private int sentBytes;
+
+    Upload(String key, int recordCount) {
+      String record = encode(key, "1", LARGE_VALUE).substring("*3\r\n".length());
+      request =
+          "*%d\r\n$10\r\nMETER.MPUT\r\n".formatted(1 + 3 * recordCount)
+              + record.repeat(recordCount);
+    }
+
+    void sendBytes(int maxBytes) {
+      int endOffset = (int) Math.min(request.length(), (long) sentBytes + maxBytes);
+      while (sentBytes < endOffset && client.config().isAutoRead()) {
+        int startOffset = sentBytes;
+        sentBytes = Math.min(endOffset, startOffset + CHUNK_BYTES);
+        client.send(request.substring(startOffset, sentBytes));
+        fixture.scheduler.runTasks();
       }
     }
-    Client client = startUpload(10);
 
-    advanceSeconds(4);
-
-    assertThat(client.isOpen()).isTrue();
-    assertThat(client.config().isAutoRead()).as("the batch is read").isEqualTo(isControl);
+    boolean isSent() {
+      return sentBytes == request.length();
+    }
   }
 
-  private void sendWhileReadable(Client client, String request) {
-    int chunkBytes = 64 << 10;
-    for (int offset = 0;
-        offset < request.length() && client.config().isAutoRead();
-        offset += chunkBytes) {
-      client.send(request.substring(offset, Math.min(request.length(), offset + chunkBytes)));
-      fixture.scheduler.runTasks();
+  private void runUploads(List<Upload> uploads, int bytesPerTick, int tickCount) {
+    for (int tick = 0; tick < tickCount; tick++) {
+      uploads.forEach(upload -> upload.sendBytes(bytesPerTick));
+      fixture.scheduler.advanceTime(TimeUnit.MILLISECONDS.toNanos(250));
+      assertThat(fixture.service.gateway.getBufferedByteCount())
+          .isLessThan(fixture.service.gateway.getLimits().getMaxInputBytes());
     }
+  }
+
+  @ParameterizedTest(name = "uploadCount={0}")
+  @ValueSource(ints = {8, 40})
+  void slowUploadsDelayNoFastBatch(int uploadCount) {
+    int slowBytesPerTick = 16 << 10;
+    int initialBytes = (32 << 20) / uploadCount;
+    int recordCount = (initialBytes + (3 << 20)) / LARGE_VALUE.length();
+    List<Upload> uploads =
+        Stream.generate(() -> new Upload("k", recordCount)).limit(uploadCount).toList();
+    runUploads(uploads, initialBytes, 1);
+    runUploads(uploads, slowBytesPerTick, 2 * uploadCount);
+
+    for (int batchIndex = 0; batchIndex < 5; batchIndex++) {
+      var batch = new Upload("k", 70);
+      batch.sendBytes(Integer.MAX_VALUE);
+
+      assertThat(batch.client.receiveAll()).isEqualTo("*70\r\n" + "+SAVED\r\n".repeat(70));
+      runUploads(uploads, slowBytesPerTick, 1);
+    }
+    assertThat(uploads).allMatch(it -> it.client.isOpen() && it.client.receive().isEmpty());
+  }
+
+  /**
+   * An expected failure with 100 senders: if their batch is now read, require that, and update the
+   * known issue.
+   */
+  @ParameterizedTest(name = "senderCount={0}, recordCount={1}")
+  @CsvSource({"4, 200, true", "100, 12, false"})
+  void requestsForAStalledSetBlockALargeBatch(int senderCount, int recordCount, boolean isRead) {
+    List<Upload> uploads =
+        Stream.generate(() -> new Upload("stalled", recordCount)).limit(senderCount).toList();
+    runUploads(uploads, Integer.MAX_VALUE, 2 * senderCount);
+    var batch = new Upload("healthy", 20);
+
+    runUploads(List.of(batch), Integer.MAX_VALUE, 16);
+
+    assertThat(batch.client.isOpen()).isTrue();
+    assertThat(batch.isSent()).as("the batch is read").isEqualTo(isRead);
   }
 
   @Test
