@@ -1,7 +1,10 @@
 package io.lumen.kafka;
 
-import io.lumen.protocol.Limits;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.nio.ByteBuffer;
+import java.nio.CharBuffer;
+import java.nio.charset.CharacterCodingException;
 import org.apache.kafka.connect.errors.DataException;
 import org.jspecify.annotations.Nullable;
 
@@ -15,9 +18,9 @@ final class ConnectValues {
       return bytes;
     } else if (value instanceof String text) {
       try {
-        return Limits.encodeText("a string", text);
-      } catch (IllegalArgumentException e) {
-        throw new DataException(e.getMessage(), e);
+        return toBytesOrNull(UTF_8.newEncoder().encode(CharBuffer.wrap(text)));
+      } catch (CharacterCodingException e) {
+        throw new DataException("a string has an unpaired surrogate, which UTF-8 cannot encode", e);
       }
     } else if (value instanceof ByteBuffer buffer) {
       var bytes = new byte[buffer.remaining()];

@@ -78,6 +78,19 @@ class ClientJarIT {
     }
   }
 
+  /** The sink compiles against the classes before their relocation, but runs with this jar. */
+  @Test
+  void hasEveryClassThatTheKafkaSinkUses() {
+    JavaClasses sinkClasses =
+        new ClassFileImporter().importPath(CHECKOUT.resolve("lumen-kafka/target/classes"));
+
+    assertThat(sinkClasses.stream().flatMap(type -> type.getDirectDependenciesFromSelf().stream()))
+        .map(dependency -> dependency.getTargetClass().getName())
+        .filteredOn(name -> name.startsWith("io.lumen.") && !sinkClasses.contain(name))
+        .isNotEmpty()
+        .allMatch(classes::contain);
+  }
+
   private static boolean isInOtherPackage(JavaClass target, JavaClass origin) {
     return classes.contain(target.getName())
         && !target.getPackageName().equals(origin.getPackageName());
