@@ -194,7 +194,8 @@ final class BatchWriter {
             record.source(), "outcome=" + outcome + " (" + outcome.getDescription() + ")");
       }
       failedRecords.add(record);
-      isRefusedForRoom &= outcome == Outcome.OVERLOADED;
+      // Full homes cause TIMEOUT for a reset key, and for a key that only one of them stores.
+      isRefusedForRoom &= outcome != Outcome.UNAVAILABLE;
     }
     batch.retainRecords(failedRecords);
     if (!batch.isFinished() && isRefusedForRoom) {

@@ -83,7 +83,7 @@ final class PendingBatch {
   }
 
   /**
-   * Call it when every record was refused for lack of room. Full nodes refuse new keys for hours
+   * Call it when every record may have been refused for lack of room. Full nodes refuse new keys for hours
    * but take overwrites, so such records must not fill their replica set. Once the backoff is at
    * its maximum, those beyond a limit are left in Kafka. At least one record of the set stays, and
    * its success starts the replay.

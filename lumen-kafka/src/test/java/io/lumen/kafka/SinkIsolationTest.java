@@ -52,6 +52,7 @@ class SinkIsolationTest {
   private FakeSinkClient client;
   private SinkPipeline pipeline;
   private Health[] healthBySet;
+  private Outcome refusalOutcome = Outcome.OVERLOADED;
 
   /** The offsets that are acknowledged or in the dead letter queue. */
   private BitSet finishedOffsets;
@@ -122,8 +123,11 @@ class SinkIsolationTest {
     assertCatchesUp();
   }
 
-  @Test
-  void refusedNewKeysStopNoOverwriteAndAreStoredOnceThereIsRoom() {
+  /** With TIMEOUT, the refused keys have been reset. */
+  @ParameterizedTest
+  @EnumSource(names = {"OVERLOADED", "TIMEOUT"})
+  void refusedNewKeysStopNoOverwriteAndAreStoredOnceThereIsRoom(Outcome outcome) {
+    refusalOutcome = outcome;
     Arrays.fill(healthBySet, Health.FULL);
     for (int poll = 0; poll < 3_000; poll++) {
       endOffset += POLL_RECORDS / 10;
@@ -214,7 +218,7 @@ class SinkIsolationTest {
           }
         }
         case UNRESPONSIVE -> {}
-        case FULL -> completeWrite(write, it -> isNewKey(it) ? Outcome.OVERLOADED : Outcome.SAVED);
+        case FULL -> completeWrite(write, it -> isNewKey(it) ? refusalOutcome : Outcome.SAVED);
       }
     }
     client.writes.removeIf(write -> write.outcomes().isDone());
