@@ -160,6 +160,7 @@ final class RequestSubmitter {
 
   void close() {
     readBackpressure.refuseRequests();
+    workers.checkThreads();
     writeBackpressure.close();
     readBackpressure.close();
     workers.close();

@@ -68,9 +68,7 @@ final class WorkerPool {
 
   /** Returns the worker at {@code workerIndex}, after starting or replacing it if necessary. */
   synchronized ClientWorker getWorker(int workerIndex) {
-    for (int index = 0; index < workers.size(); index++) {
-      workers.get(index).checkThreads(); // A failed call's callback may add a worker.
-    }
+    checkThreads();
     while (workerIndex >= workers.size()) {
       workers.add(startWorker(workers.size()));
     }
@@ -79,6 +77,13 @@ final class WorkerPool {
       workers.set(workerIndex, startWorker(workerIndex));
     }
     return workers.get(workerIndex);
+  }
+
+  /** Ends the calls of each worker whose thread has ended. */
+  synchronized void checkThreads() {
+    for (int index = 0; index < workers.size(); index++) {
+      workers.get(index).checkThreads(); // A failed call's callback may add a worker.
+    }
   }
 
   Ring getRing() {

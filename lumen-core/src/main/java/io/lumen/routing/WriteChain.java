@@ -73,7 +73,8 @@ final class WriteChain implements KeyTable.Owner {
 
     /**
      * Returns the outcome that it would have had if no later write had been sent. A record with a
-     * timestamp keeps its homes' verdict, because it may precede a reset, and then was never stored.
+     * timestamp keeps its homes' verdict, because it may precede a reset, and then was never
+     * stored.
      */
     Outcome finishWrite(Outcome outcome) {
       RecordList records = request.getRecords();

@@ -83,10 +83,10 @@ final class PendingBatch {
   }
 
   /**
-   * Call it when every record may have been refused for lack of room. Full nodes refuse new keys for hours
-   * but take overwrites, so such records must not fill their replica set. Once the backoff is at
-   * its maximum, those beyond a limit are left in Kafka. At least one record of the set stays, and
-   * its success starts the replay.
+   * Call it when every record may have been refused for lack of room. Full nodes refuse new keys
+   * for hours but take overwrites, so such records must not fill their replica set. Once the
+   * backoff is at its maximum, those beyond a limit are left in Kafka. At least one record of the
+   * set stays, and its success starts the replay.
    *
    * @return the number of evicted records
    */

@@ -3,6 +3,7 @@ package io.lumen.kafka;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.core.JsonFactory;
+import com.fasterxml.jackson.core.JsonParseException;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
 import java.io.IOException;
@@ -186,9 +187,21 @@ final class SequenceExtractor {
           return null;
         }
       }
-      return parser.getText();
+      String text = parser.getText();
+      if (parser.currentToken().isNumeric()) {
+        checkNumberEnd(parser, json);
+      }
+      return text;
     } catch (IOException e) {
       throw new DataException("The value must be JSON with the " + describeSource(), e);
+    }
+  }
+
+  /** The parser ends a number at any other character, and at the end of a truncated document. */
+  private static void checkNumberEnd(JsonParser parser, byte[] json) throws JsonParseException {
+    int endOffset = (int) parser.currentLocation().getByteOffset(); // -1 unless it is UTF-8.
+    if (endOffset >= json.length || (endOffset >= 0 && ",} \t\r\n".indexOf(json[endOffset]) < 0)) {
+      throw new JsonParseException(parser, "A number has no delimiter: endOffset=" + endOffset);
     }
   }
 

@@ -62,6 +62,13 @@ class ReadingConverterTest {
         .isEqualTo(new Reading("a", 9_007_199_254_740_993L, json.getBytes(UTF_8)));
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"{\"n\":0}", "\uFEFF{\"n\":0}", "{\"é\":1,\"n\":0\n}", "{\"n\":0,\"x\":NaN}"})
+  void readsANumberBeforeAnyDelimiter(String json) {
+    assertThat(convertRecord(Source.FIELD, "n", createRecord("a", json)).sequence()).isZero();
+  }
+
   @Test
   void storesAStructOrMapAsJson() {
     Schema schema = SchemaBuilder.struct().field("time", Timestamp.SCHEMA).build();
@@ -83,6 +90,8 @@ class ReadingConverterTest {
         "{\"n\": null}",
         "{\"n\": {}}",
         "{\"n\": 1.5}",
+        "{\"n\": 12x3}",
+        "{\"n\": 123",
         "{\"n\": \"2023-02-30T00:00:00Z\"}",
         "{\"n\": \"+999999999-01-01T00:00:00Z\"}",
         "{\"n\": \"22:13:20\"}",

@@ -17,8 +17,8 @@ import org.jspecify.annotations.Nullable;
  * pool, and to prevent a deadlock one connection of each is exempt until its request is consumed.
  *
  * <p>The exempt connection may be slow. The waiters for large input then get one <em>trial</em> for
- * each request, one at a time: they are read into a reserve for as long as their input arrives fast.
- * A fast request completes there, and a slow one takes little of it and waits again.
+ * each request, one at a time: they are read into a reserve for as long as their input arrives
+ * fast. A fast request completes there, and a slow one takes little of it and waits again.
  */
 final class InputQuota {
   /** The end of a read usually splits a command, and leaves a remainder of about this size. */

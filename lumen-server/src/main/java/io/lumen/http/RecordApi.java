@@ -115,6 +115,7 @@ final class RecordApi {
   }
 
   private CompletableFuture<Response> putRecord(Request request) {
+    new Query(request.head()).checkAllTaken();
     long sequence = parseSequence(request);
     byte[] key = decodeKey(request);
     ByteSink value = request.body();
@@ -164,6 +165,7 @@ final class RecordApi {
   }
 
   private CompletableFuture<Response> resetRecord(Request request) {
+    new Query(request.head()).checkAllTaken();
     KeyVersion expected =
         KeyVersion.parseText(
             "header " + VERSION_HEADER, getRequiredHeader(request, VERSION_HEADER));

@@ -35,6 +35,8 @@ class RequestHeadsTest {
     "POST /v1/meters/k:reset#2, Accept: */*, %23",
     "GET /v1/meters/k#2, Accept: */*, %23",
     "GET /v1/meters:locate?key=k#2, Accept: */*, %23",
+    "PUT /v1/meters/k?2, Accept: */*, unknown query parameters",
+    "POST /v1/meters/k:reset?dry_run=true, Lumen-Version: 0:5, unknown query parameters",
     "PUT /v1/meters/k, If-None-Match: *, if-none-match",
     "PUT /v1/meters/k, If-Match: \"4\", if-match",
     "PUT /v1/meters/k, 'If-Unmodified-Since: Thu, 01 Jan 1970 00:00:00 GMT', if-unmodified-since",

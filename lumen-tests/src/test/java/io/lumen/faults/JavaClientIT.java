@@ -21,6 +21,8 @@ import io.lumen.protocol.Limits;
 import io.lumen.protocol.Outcome;
 import io.lumen.ring.Member;
 import io.lumen.ring.Ring;
+import io.netty.util.concurrent.EventExecutor;
+import io.netty.util.internal.ThreadExecutorMap;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -141,6 +143,28 @@ class JavaClientIT extends ClusterTestBase {
     assertThatNullPointerException().isThrownBy(() -> client.scan(0, null, 10));
 
     writeKeys(1);
+  }
+
+  /** Netty stops an event loop by itself after a failure outside of a task. */
+  @Test
+  void closeEndsTheCallsOfAnIoThreadThatHasEnded() throws Exception {
+    startCluster(3);
+    var writer = LumenClient.connect(cluster.getClientOptions().withTimeout(TIMEOUT));
+    cluster.pauseNodes("node-1", "node-2");
+    var ioThread =
+        writer
+            .putAsync(new byte[1], 1, new byte[0])
+            .thenApply(_ -> ThreadExecutorMap.currentExecutor());
+    cluster.resumeNodes("node-1", "node-2");
+    EventExecutor eventLoop = ioThread.join();
+    cluster.pauseNodes("node-1", "node-2");
+    var write = writer.putAsync(new byte[1], 2, new byte[0]);
+    eventLoop.shutdownGracefully(0, 0, MILLISECONDS).get();
+
+    writer.close();
+
+    assertThat(write).isDone();
+    cluster.resumeNodes("node-1", "node-2");
   }
 
   @Test

@@ -67,7 +67,9 @@ class PathChangeOrderTest {
   private final class WriteTypeRecorder implements NodeListener {
     @Override
     public void onRequest(SimulatedNode node, long senderDiskId, Frame request) {
-      if (senderDiskId == 0 && request.type().getRequiredRole() == Role.WRITE && (request.type().isReplication() || request.type().isForwarded())) {
+      if (senderDiskId == 0
+          && request.type().getRequiredRole() == Role.WRITE
+          && (request.type().isReplication() || request.type().isForwarded())) {
         lastWriteType = request.type();
       }
     }
