@@ -60,7 +60,7 @@ record RequestHandlers(
       case GET_DIGESTS -> repairSource.handleGetDigests(call, frame);
       case GET_KEYED_DIGESTS -> repairSource.handleGetKeyedDigests(call, frame);
       case FETCH_RECORDS, FETCH_KEYED_RECORDS -> repairSource.handleFetchRecords(call, frame);
-      case GET_LAST_DELETE -> repairSource.handleGetLastDelete(call);
+      case GET_LAST_DELETE -> repairSource.handleGetLastDelete(call, frame);
       case GET_TOPOLOGY -> ringLearner.handleGetTopology(call, frame);
       case ANNOUNCE_RING -> ringLearner.handleAnnouncement(call, frame);
       case PREPARE, ACCEPT -> acceptor.handle(call, frame);

@@ -1,6 +1,7 @@
 package io.lumen.peer;
 
 import io.lumen.membership.MembershipView;
+import io.lumen.membership.NodeInfo;
 import io.lumen.metrics.NodeStatistics;
 import io.lumen.network.Pacer;
 import io.lumen.network.Scheduler;
@@ -60,6 +61,13 @@ public final class NodeContext {
   public boolean tryPrepareForRecovery() {
     Ring ring = currentRing.getRing();
     return ring == null || ring.getKind() != Ring.Kind.RECOVERY || store.tryRetireUnloggedDrops();
+  }
+
+  /** Returns whether the ring may have a member with this node's name, on any disk. */
+  public boolean hasMemberWithOwnName() {
+    Ring ring = currentRing.getRing();
+    NodeInfo node = directory.getView().find(getDiskId());
+    return ring != null && (node == null || ring.findMember(node.name()) != null);
   }
 
   public long getDiskId() {

@@ -1,18 +1,23 @@
 package io.lumen.repair;
 
-import io.lumen.network.Link;
 import io.lumen.peer.NodeContext;
+import io.lumen.peer.PeerLinks;
 import io.lumen.protocol.ByteSink;
 import io.lumen.protocol.ByteSource;
-import io.lumen.protocol.Frame;
 import io.lumen.protocol.FrameType;
 import io.lumen.protocol.Status;
 import io.lumen.protocol.Versions;
+import io.lumen.ring.PartitionRange;
+import io.lumen.ring.ReplicaSet;
 import io.lumen.ring.Ring;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.stream.IntStream;
 
 /**
  * Requests an erasure after each delete of a co-replica. If this node has missed the tombstone and
@@ -24,24 +29,35 @@ import java.util.TreeMap;
  */
 final class MissedDeletes {
   private static final String METADATA_KEY = "covered-deletes";
-  private static final long NO_REPLY = -1;
+  private static final Report NO_REPLY = new Report(-1, new BitSet());
 
   /** Two ring changes, of two epochs each, can replace both homes that have stored a delete. */
   private static final int REPLACEMENT_EPOCH_COUNT = 4;
 
+  /** A source's last delete, and the partitions in which it has uncovered ones. */
+  private record Report(long commit, BitSet partitions) {}
+
   private final NodeContext context;
+  private final PeerLinks links;
 
   /** The commit of each source through which its deletes are covered, by disk ID. */
   private final Map<Long, Long> coveredCommits = new TreeMap<>();
 
   /** The last delete of each source with no failed pull in this round, by disk ID. */
-  private Map<Long, Long> reportedCommits = new TreeMap<>();
+  private Map<Long, Report> reports = new TreeMap<>();
+
+  /** The sources of this round with a record that did not fit even for an erasure. */
+  private final Set<Long> refusedSourceIds = new TreeSet<>();
+
+  /** The last delete of each such source for which the other values' erasure was requested. */
+  private final Map<Long, Long> postponedCommits = new TreeMap<>();
 
   /** The epoch of the last round that covered a source, or 0. */
   private int coveredEpoch;
 
-  MissedDeletes(NodeContext context) {
+  MissedDeletes(NodeContext context, PeerLinks links) {
     this.context = context;
+    this.links = links;
     byte[] stored = context.store.getMetadata(METADATA_KEY);
     if (stored != null) {
       var source = new ByteSource(stored);
@@ -53,56 +69,98 @@ final class MissedDeletes {
   }
 
   /** Call it before the round's first pull, whose requests then follow these on each link. */
-  void startRound(List<Link> sourceLinks) {
-    Map<Long, Long> commits = new TreeMap<>();
-    reportedCommits = commits;
+  void startRound(List<Long> sourceDiskIds) {
+    Map<Long, Report> roundReports = new TreeMap<>();
+    reports = roundReports;
+    refusedSourceIds.clear();
     if (context.currentRing.getFeatureLevel() < Versions.LAST_DELETE_LEVEL) {
       return;
     }
-    for (Link link : sourceLinks.stream().filter(Link::isEstablished).toList()) {
-      commits.put(link.getDiskId(), NO_REPLY);
-      link.send(
+    for (long diskId : sourceDiskIds) {
+      roundReports.put(diskId, NO_REPLY);
+      links.call(
+          diskId,
           FrameType.GET_LAST_DELETE,
-          Frame.EMPTY_BODY,
+          new ByteSink().putLong(coveredCommits.getOrDefault(diskId, 0L)).toBuffer(),
           (_, reply) -> {
-            if (reply != null && reply.status() == Status.OK) {
-              commits.replace(link.getDiskId(), new ByteSource(reply.body()).getLong());
+            if (reply != null
+                && reply.status() == Status.OK
+                && reply.epoch() <= context.currentRing.getEpoch()) {
+              var source = new ByteSource(reply.body());
+              roundReports.replace(
+                  diskId, new Report(source.getLong(), BitSet.valueOf(source.getBytes())));
+            } else {
+              roundReports.remove(diskId);
             }
           });
     }
   }
 
+  boolean isAwaitingReports() {
+    return reports.containsValue(NO_REPLY);
+  }
+
+  /** Returns whether the source has answered in this round, and had no newer ring. */
+  boolean hasReported(long diskId) {
+    return !reports.getOrDefault(diskId, NO_REPLY).equals(NO_REPLY);
+  }
+
+  /** Returns the partitions of {@code set} that have records, and perhaps an uncovered delete. */
+  List<PartitionRange> findUncoveredRanges(ReplicaSet set, long diskId) {
+    BitSet partitions = reports.getOrDefault(diskId, NO_REPLY).partitions();
+    return set.ranges().stream()
+        .flatMapToInt(range -> IntStream.rangeClosed(range.first(), range.last()))
+        .filter(partition -> partitions.get(partition) || mayHaveLostSources())
+        .mapToObj(partition -> new PartitionRange(partition, partition))
+        .filter(it -> context.store.countRecords(it.getStartPosition(), it.getEndPosition()) > 0)
+        .toList();
+  }
+
   /** Reports that a pull of this round was skipped or cancelled. */
   void excludeSource(long diskId) {
-    reportedCommits.remove(diskId);
+    reports.remove(diskId);
+  }
+
+  /** Reports that a value which the source may have deleted has stayed in the table. */
+  void postponeCoverage(long diskId) {
+    refusedSourceIds.add(diskId);
   }
 
   void cancelRound() {
-    reportedCommits.clear();
+    reports.clear();
   }
 
   void finishRound() {
-    reportedCommits.values().removeIf(commit -> commit == NO_REPLY);
-    if (reportedCommits.isEmpty()) {
+    reports.values().removeIf(NO_REPLY::equals);
+    if (reports.isEmpty()) {
       return;
     }
     Ring ring = Objects.requireNonNull(context.currentRing.getRing());
-    reportedCommits
-        .entrySet()
-        .removeIf(it -> it.getValue() <= coveredCommits.getOrDefault(it.getKey(), 0L));
-    boolean mayHaveLostSources =
-        coveredEpoch > 0 && ring.getEpoch() - coveredEpoch >= REPLACEMENT_EPOCH_COUNT;
-    if (!reportedCommits.isEmpty() || mayHaveLostSources) {
+    reports.values().removeIf(report -> report.partitions().isEmpty());
+    boolean mustErase = mayHaveLostSources();
+    for (long diskId : refusedSourceIds) {
+      Report report = reports.remove(diskId);
+      mustErase |=
+          report != null
+              && !Objects.equals(postponedCommits.put(diskId, report.commit()), report.commit());
+    }
+    if (!reports.isEmpty() || mustErase) {
       context.store.requestErasure();
     }
-    if (!reportedCommits.isEmpty() || coveredEpoch != ring.getEpoch()) {
+    if (!reports.isEmpty() || coveredEpoch != ring.getEpoch()) {
       storeCoverage(ring);
     }
   }
 
+  private boolean mayHaveLostSources() {
+    return coveredEpoch > 0
+        && context.currentRing.getEpoch() - coveredEpoch >= REPLACEMENT_EPOCH_COUNT;
+  }
+
   private void storeCoverage(Ring ring) {
     coveredEpoch = ring.getEpoch();
-    coveredCommits.putAll(reportedCommits);
+    reports.forEach((diskId, report) -> coveredCommits.put(diskId, report.commit()));
+    postponedCommits.keySet().removeIf(diskId -> ring.findMember(diskId) == null);
     coveredCommits.keySet().removeIf(diskId -> ring.findMember(diskId) == null);
     var sink = new ByteSink().putInt(coveredEpoch);
     coveredCommits.forEach((diskId, commit) -> sink.putLong(diskId).putLong(commit));

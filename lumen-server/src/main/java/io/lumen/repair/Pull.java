@@ -129,6 +129,7 @@ final class Pull {
   private boolean isRestoring;
   private boolean isCancelled;
   private boolean isOutOfCapacity;
+  private boolean hasRefusedStoredKey;
 
   /** Background repair stored none of the latest records: they were lower, or did not fit. */
   private boolean hasSkippedRecords;
@@ -182,6 +183,11 @@ final class Pull {
   /** Returns whether the table or the disk was too full for the latest records. */
   boolean isOutOfCapacity() {
     return isOutOfCapacity;
+  }
+
+  /** Returns whether a stored version may have stayed because its successor did not fit. */
+  boolean hasRefusedStoredKey() {
+    return hasRefusedStoredKey;
   }
 
   /** Returns whether the latest fetch showed that this node has missed writes. */
@@ -564,12 +570,13 @@ final class Pull {
                   Arrays.asList(results).subList(0, batch.getCount()), WriteResult.APPLIED)
               >= MIN_RESTORED_RECORDS;
       isBusy = verdict == Verdict.BUSY;
-      isOutOfCapacity |= verdict == Verdict.FULL && purpose != Purpose.REPAIR;
+      isOutOfCapacity |= verdict == Verdict.FULL && !purpose.isRepair();
+      hasRefusedStoredKey |= verdict == Verdict.FULL && store.hasRefusedStoredKey(batch);
     }
     long newBytes = store.getAppliedBytes() - appliedBytes;
     restoredBytes += newBytes;
     isRestoring |= 2 * newBytes >= maxBytes;
-    hasSkippedRecords = purpose == Purpose.REPAIR && newBytes == 0;
+    hasSkippedRecords = purpose.isRepair() && newBytes == 0;
     storeNanos = context.scheduler.getNanos();
     context.committer.requestCommit();
     return !isBusy;

@@ -17,6 +17,7 @@ import io.lumen.ring.Ring;
 import io.lumen.storage.RecordStore;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.stream.IntStream;
 
 /**
@@ -78,22 +79,26 @@ public final class RepairSource {
   }
 
   /** See {@link MissedDeletes}. */
-  public void handleGetLastDelete(Call call) {
+  public void handleGetLastDelete(Call call, Frame frame) {
+    long coveredCommit = new ByteSource(frame.body()).getLong();
     if (!voting.isVerified() || context.committer.isSaturated()) {
       call.reply(voting.isVerified() ? Status.OVERLOADED : Status.NOT_VOTING);
       return;
     }
-    long commit =
-        context.currentRing.getOwnSets().stream()
-            .filter(set -> set.findHome(call.caller().getDiskId()) >= 0)
-            .flatMap(set -> set.ranges().stream())
-            .flatMapToInt(range -> IntStream.rangeClosed(range.first(), range.last()))
-            .mapToLong(context.store::getLastDeleteCommit)
-            .max()
-            .orElse(0);
+    long callerDiskId = call.caller().getDiskId();
+    Ring ring = context.currentRing.getRing();
+    boolean isMember = ring != null && ring.findMember(callerDiskId) != null;
+    var partitions = new BitSet();
+    context.currentRing.getOwnSets().stream()
+        .filter(set -> !isMember || set.findHome(callerDiskId) >= 0)
+        .flatMap(set -> set.ranges().stream())
+        .flatMapToInt(range -> IntStream.rangeClosed(range.first(), range.last()))
+        .filter(partition -> context.store.getLastDeleteCommit(partition) > coveredCommit)
+        .forEach(partitions::set);
+    long commit = partitions.stream().mapToLong(context.store::getLastDeleteCommit).max().orElse(0);
+    var reply = new ByteSink().putLong(commit).putBytes(partitions.toByteArray());
     // After a crash, another delete could get the number of a commit that was not durable.
-    context.committer.runWhenDurable(
-        commit, 0, () -> call.reply(new ByteSink(Long.BYTES).putLong(commit).toBuffer()));
+    context.committer.runWhenDurable(commit, reply.getSize(), () -> call.reply(reply.toBuffer()));
   }
 
   /**

@@ -25,6 +25,10 @@ public final class Admission {
     OVERWRITE_IN_PLACE(0, 0, 48),
     /** Background repair. */
     REPAIR(63, 63, 32),
+    /**
+     * The repair of stored keys whose values may be deleted. They may grow as in {@link #RECOVERY}.
+     */
+    ERASURE(0, UNLIMITED_SHARES, 32),
     /** The copy of a ring change. A replacement must be able to hold what repair has filled. */
     COPY(64, 64, 32),
     /**
@@ -46,6 +50,11 @@ public final class Admission {
       this.newKeyShares = newKeyShares;
       this.storedKeyShares = storedKeyShares;
       this.bufferShares = bufferShares;
+    }
+
+    /** Returns whether a later round of repair fetches the refused records again. */
+    public boolean isRepair() {
+      return this == REPAIR || this == ERASURE;
     }
 
     private boolean isClientWrite() {
@@ -137,6 +146,10 @@ public final class Admission {
         refusedIndexes.clear(index);
       }
     }
+  }
+
+  boolean hasRefusedStoredKey(RecordBatch batch) {
+    return refusedIndexes.stream().anyMatch(index -> table.findEntry(batch, index) != Entries.NONE);
   }
 
   void refuseRecords(BitSet indexes) {
@@ -261,6 +274,6 @@ public final class Admission {
   }
 
   private long getDiskAllowanceBytes(Purpose purpose) {
-    return log.getGrowthAllowanceBytes(purpose == Purpose.RECOVERY);
+    return log.getGrowthAllowanceBytes(purpose == Purpose.RECOVERY || purpose == Purpose.ERASURE);
   }
 }

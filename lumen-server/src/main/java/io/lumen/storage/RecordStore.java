@@ -220,6 +220,11 @@ public final class RecordStore implements AutoCloseable {
     return admission.admitOverwrites(bytes, purpose);
   }
 
+  /** Returns whether the latest call of {@link #admit} refused a record of a stored key. */
+  public boolean hasRefusedStoredKey(RecordBatch batch) {
+    return admission.hasRefusedStoredKey(batch);
+  }
+
   /** Refuses further records of the batch of the latest call of {@link #admit}. */
   public void refuseAdmitted(BitSet indexes) {
     admission.refuseRecords(indexes);

@@ -1,6 +1,5 @@
 package io.lumen.topology;
 
-import io.lumen.membership.NodeInfo;
 import io.lumen.peer.NodeContext;
 import io.lumen.peer.PeerLinks;
 import io.lumen.peer.VotingState;
@@ -83,17 +82,13 @@ final class PartitionDropper {
    * Returns whether this disk is a member, or may have one of only two copies of a write that the
    * member of its name acknowledged. Another home may lack that write although it votes.
    */
-  private boolean mustKeepRecords(Ring ring) {
-    if (context.currentRing.findSelf() != null) {
-      return true;
-    }
-    NodeInfo node = context.directory.getView().find(context.getDiskId());
-    return node == null || ring.findMember(node.name()) != null;
+  private boolean mustKeepRecords() {
+    return context.currentRing.findSelf() != null || context.hasMemberWithOwnName();
   }
 
   void tick(long nowNanos, boolean isRingAbandoned) {
     Ring ring = context.currentRing.getRing();
-    if (ring == null || isRingAbandoned || mustKeepRecords(ring)) {
+    if (ring == null || isRingAbandoned || mustKeepRecords()) {
       retentionStartNanos = nowNanos;
       isRetentionExpired = false;
     } else if (!isRetentionExpired && nowNanos - retentionStartNanos >= OUTSIDE_RETENTION_NANOS) {

@@ -14,7 +14,6 @@ import io.lumen.protocol.Outcome;
 import io.lumen.protocol.Records;
 import io.lumen.simulation.FrameRule;
 import io.lumen.simulation.NetworkConditions;
-import io.lumen.simulation.SimulatedDisk;
 import io.lumen.simulation.load.LoadKeys;
 import io.lumen.simulation.load.LoadScenario;
 import io.lumen.simulation.load.LoadStream;
@@ -36,7 +35,6 @@ import org.junit.jupiter.api.Test;
 class OpenBugsTest extends RawRecordFixture {
   private static final int MAX_SEED = 10;
   private static final byte[] KEY = createKey(0);
-  private static final byte[] DELETED_VALUE = "a reading that must be erased".getBytes(UTF_8);
 
   private long seed;
 
@@ -191,49 +189,6 @@ class OpenBugsTest extends RawRecordFixture {
           getNode(0).start();
           runForSeconds(70);
           return !writeRecords(createRecord(2, 1)).contains(Outcome.SAVED);
-        });
-  }
-
-  /** The replacement lacks the memory to join. In the control, it gets it after the delete. */
-  @Test
-  void waitingReplacementKeepsDeletedValue() {
-    assertBugShows(
-        isControl -> {
-          startSeededCluster(3);
-          saveRecords(new RecordList().add(KEY, 1, DELETED_VALUE));
-          runForSeconds(1);
-          SimulatedNode replacement = getNode(0);
-          SimulatedDisk.Snapshot snapshot = replacement.getDisk().takeSnapshot();
-          cluster.getDurability().loseDisk(replacement, disk -> disk.restoreAsCopy(snapshot));
-          replacement.restartWithMemoryLimit(1);
-          saveRecords(new RecordList().addDeletion(KEY, 1));
-
-          if (isControl) {
-            replacement.restartWithMemoryLimit(StorageConfig.TINY.memoryLimitBytes());
-          }
-          return keepsDeletedValue(replacement);
-        });
-  }
-
-  /** In the control, the home has memory for the larger reading. */
-  @Test
-  void fullHomeKeepsDeletedValue() {
-    assertBugShows(
-        isControl -> {
-          startSeededCluster(3);
-          saveRecords(new RecordList().add(KEY, 1, DELETED_VALUE));
-          runForSeconds(1);
-          SimulatedNode home = getNode(0);
-          home.restartWithMemoryLimit(isControl ? StorageConfig.TINY.memoryLimitBytes() : 1);
-          cluster.waitUntilStable();
-          isolateNodes(List.of(home));
-          runForSeconds(10);
-          saveRecords(new RecordList().addDeletion(KEY, 1));
-          saveRecords(createRecord(2, 16_000));
-
-          home.getProcess().resetConnections();
-          cluster.getNetwork().heal();
-          return keepsDeletedValue(home);
         });
   }
 
@@ -472,13 +427,6 @@ class OpenBugsTest extends RawRecordFixture {
     return copy;
   }
 
-  private void isolateNodes(List<SimulatedNode> nodes) {
-    List<Address> addresses = nodes.stream().map(SimulatedNode::getAddress).toList();
-    List<Address> otherAddresses = new ArrayList<>(cluster.getAddresses());
-    otherAddresses.removeAll(addresses);
-    cluster.getNetwork().partition(addresses, otherAddresses);
-  }
-
   /** Holds the client's next frame to {@code node}, and so all later frames of that connection. */
   private void stallOpenConnection(SimulatedNode node) {
     var heldFrame = new AtomicReference<Frame>();
@@ -493,11 +441,6 @@ class OpenBugsTest extends RawRecordFixture {
   private boolean readsSequenceBelow(long minSequence) {
     var result = callRouter(() -> client.router().readEach(new RecordList().addKey(KEY)));
     return result.failures().isEmpty() && result.records().getSequence(0) < minSequence;
-  }
-
-  private boolean keepsDeletedValue(SimulatedNode node) {
-    runForSeconds(620);
-    return node.getDisk().containsBytes(DELETED_VALUE);
   }
 
   private CompletableFuture<Outcome[]> startWrite(RecordList records) {

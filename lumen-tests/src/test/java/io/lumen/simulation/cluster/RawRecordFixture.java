@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lumen.client.RecordList;
+import io.lumen.network.Address;
 import io.lumen.network.Link;
 import io.lumen.protocol.ByteSink;
 import io.lumen.protocol.Fence;
@@ -18,6 +19,7 @@ import io.lumen.simulation.FrameRule;
 import io.lumen.storage.WriteResult;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
@@ -115,6 +117,13 @@ abstract class RawRecordFixture extends RingChangeFixture {
   List<SimulatedNode> listHomes(byte[] key) {
     var set = getRing().getReplicaSet(Partitions.compute(key));
     return set.homes().stream().map(cluster::getNode).toList();
+  }
+
+  void isolateNodes(List<SimulatedNode> nodes) {
+    List<Address> addresses = nodes.stream().map(SimulatedNode::getAddress).toList();
+    List<Address> otherAddresses = new ArrayList<>(cluster.getAddresses());
+    otherAddresses.removeAll(addresses);
+    cluster.getNetwork().partition(addresses, otherAddresses);
   }
 
   void holdClientFrames(SimulatedNode node, Predicate<Frame> filter) {
