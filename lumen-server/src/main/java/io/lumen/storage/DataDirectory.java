@@ -1,7 +1,5 @@
 package io.lumen.storage;
 
-import io.lumen.protocol.ByteSink;
-import io.lumen.protocol.ByteSource;
 import io.lumen.storage.Identity.CleanStop;
 import io.lumen.storage.Identity.LogRange;
 import java.util.List;
@@ -18,9 +16,6 @@ import org.jspecify.annotations.Nullable;
  * same content as at the clean stop, so the declaration restores the disk ID of that stop.
  */
 final class DataDirectory {
-  /** Exists only between a clean stop and the next start. It may hold the last commit's number. */
-  private static final String CLEAN_STOP_FILE_NAME = "clean-stop";
-
   private final Disk disk;
   private final RandomGenerator random;
   private final @Nullable String lossReason;
@@ -39,9 +34,15 @@ final class DataDirectory {
     this.random = random;
     Map<String, Long> files = disk.listFiles();
     boolean hasIdentityFile = files.containsKey(Identity.FILE_NAME);
-    boolean isCleanlyStopped = files.containsKey(CLEAN_STOP_FILE_NAME);
     wasEmpty = !hasIdentityFile && recovery.getSegments().isEmpty();
     Identity stored = hasIdentityFile ? Identity.read(disk) : null;
+    if (stored != null) {
+      checkOwner("name", stored.nodeName(), nodeName);
+      checkOwner("rack", stored.rack(), rack);
+    }
+    recovery.replay(stored == null ? LogReader.ANY_LOG_ID : stored.logId());
+    CleanStopMarker marker = CleanStopMarker.findMarker(disk, files.keySet(), recovery);
+    boolean isCleanlyStopped = marker != null;
     long diskId;
     List<LogRange> damage = recovery.getDamage();
     CleanStop original = null;
@@ -49,23 +50,18 @@ final class DataDirectory {
       lossReason =
           (wasEmpty ? "The data directory is empty: path=" : "Missing or damaged file: path=")
               + disk.getPath(wasEmpty ? "" : Identity.FILE_NAME);
-      recovery.replay(LogReader.ANY_LOG_ID);
       diskId = createId();
     } else {
-      checkOwner("name", stored.nodeName(), nodeName);
-      checkOwner("rack", stored.rack(), rack);
-      recovery.replay(stored.logId());
       boolean isCopy = !disk.hasFingerprint(stored.fingerprint());
       CleanStop move = findMove(stored, isCopy, isCleanlyStopped, recovery.getCommit());
       if (config.isMovedDirectory() && isCopy && !isCleanlyStopped) {
         throw new StorageException(
             "The data directory is declared as moved, but its node was not stopped cleanly; start"
                 + " without the declaration to take a new disk ID: missingPath="
-                + disk.getPath(CLEAN_STOP_FILE_NAME));
+                + disk.getPath(CleanStopMarker.FILE_NAME));
       }
       String damageReason =
-          recovery.findNewDamage(
-              stored.knownDamage(), isCleanlyStopped ? readCleanStopCommit() : 0);
+          recovery.findNewDamage(stored.knownDamage(), marker == null ? 0 : marker.commit());
       if (damageReason != null) {
         lossReason = damageReason;
         diskId = createId();
@@ -85,8 +81,8 @@ final class DataDirectory {
     if (!identity.equals(stored)) {
       identity.write(disk);
     }
-    if (isCleanlyStopped) {
-      disk.deleteFile(CLEAN_STOP_FILE_NAME);
+    if (marker != null) {
+      marker.removeMarker(disk);
     }
     recovery.prepareForAppending();
   }
@@ -109,19 +105,8 @@ final class DataDirectory {
     identity = replacement;
   }
 
-  void markCleanStop(long durableCommit) {
-    try {
-      disk.writeFile(CLEAN_STOP_FILE_NAME, new ByteSink().putLong(durableCommit).toArray());
-    } catch (DiskFullException e) {
-      // A full disk is a reason to move the directory, which needs the file. An empty one takes no
-      // block.
-      disk.writeFile(CLEAN_STOP_FILE_NAME, new byte[0]);
-    }
-  }
-
-  private long readCleanStopCommit() {
-    byte[] content = disk.readFile(CLEAN_STOP_FILE_NAME);
-    return content.length == Long.BYTES ? new ByteSource(content).getLong() : 0;
+  void markCleanStop(Segments segments, long durableCommit) {
+    CleanStopMarker.writeMarker(disk, segments, identity.logId(), durableCommit);
   }
 
   private void checkOwner(String setting, String storedValue, String configuredValue) {

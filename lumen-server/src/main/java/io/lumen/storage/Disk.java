@@ -56,6 +56,9 @@ public interface Disk extends AutoCloseable {
    */
   void allocateFile(String fileName, long sizeBytes);
 
+  /** Allocates the blocks that a sparse copy of the file lacks, as far as the space allows. */
+  default void allocateHoles(String fileName) {}
+
   /**
    * Renames a file.
    *
@@ -67,6 +70,9 @@ public interface Disk extends AutoCloseable {
 
   /** Overwrites whole blocks, which no commit is writing, with zeros. It is not atomic. */
   void zeroRange(String fileName, long offset, long lengthBytes);
+
+  /** Like {@link #zeroRange}, with the data of {@code write}. */
+  void overwriteBlocks(Write write);
 
   /** Fills the remaining bytes of {@code target} from the device. */
   void read(String fileName, long offset, ByteBuffer target);

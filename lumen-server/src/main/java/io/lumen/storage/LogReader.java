@@ -46,6 +46,9 @@ final class LogReader implements AutoCloseable {
         CommitHeader header = readHeader(position);
         if (header != null) {
           if (hasValidPayload(header)) {
+            if (logId == ANY_LOG_ID) {
+              checkSingleLog(header);
+            }
             logId = header.logId();
             return header;
           }
@@ -54,6 +57,19 @@ final class LogReader implements AutoCloseable {
       }
     }
     return null;
+  }
+
+  /** Without a known log ID, a client's value can imitate a commit, and even carry a ring. */
+  private void checkSingleLog(CommitHeader last) {
+    for (CommitHeader header = findNextCommit(0, last.position());
+        header != null && header.position() < last.position();
+        header = findNextCommit(header.getEndPosition(), last.position())) {
+      if (header.logId() != last.logId()) {
+        throw new StorageException(
+            "The identity file is missing or damaged, and the segments have commits of two logs; restore that file, or start with an empty data directory: path=%s, positions=%d and %d"
+                .formatted(disk.getPath(Identity.FILE_NAME), header.position(), last.position()));
+      }
+    }
   }
 
   /** Returns the first valid commit in {@code [from, to)}, or null. */

@@ -161,6 +161,8 @@ final class LogRecovery {
         segments.remove(segment);
       }
     }
+    // A full disk takes overwrites only into allocated blocks.
+    segments.getOverlapping(0, Long.MAX_VALUE).forEach(it -> disk.allocateHoles(it.getFileName()));
     if (lastCommit != null) {
       for (Segment segment : segments.getOverlapping(lastCommit.position(), getEndPosition())) {
         disk.syncFile(segment.getFileName());

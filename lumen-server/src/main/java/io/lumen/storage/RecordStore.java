@@ -514,7 +514,7 @@ public final class RecordStore implements AutoCloseable {
         isCommitInFlight() && eventLoop.getNanos() - getCommitStartNanos() > HUNG_COMMIT_NANOS;
     try (disk) {
       if (!log.isStopped() && !isHung) {
-        directory.markCleanStop(log.getDurableCommit());
+        directory.markCleanStop(segments, log.getDurableCommit());
       }
     } finally {
       log.close();

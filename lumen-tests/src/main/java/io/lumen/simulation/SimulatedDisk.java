@@ -348,6 +348,12 @@ public final class SimulatedDisk {
     }
 
     @Override
+    public void overwriteBlocks(Write write) {
+      change(write.fileName(), () -> getFile(write.fileName()).write(write.offset(), write.data()));
+      syncFile(write.fileName());
+    }
+
+    @Override
     public void read(String fileName, long offset, ByteBuffer target) {
       readBytes += target.remaining();
       if (offset + target.remaining() > getFile(fileName).getSizeBytes()) {

@@ -13,12 +13,15 @@ import io.lumen.simulation.BlockingScheduler;
 import io.lumen.storage.Disk;
 import io.lumen.storage.DiskFullException;
 import io.lumen.storage.FileDisk;
+import io.lumen.storage.RecordStore;
+import io.lumen.storage.StorageConfig;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
@@ -142,18 +145,44 @@ class EnvironmentIT extends ClusterTestBase {
     assertThat(disk.readFile("clean-stop")).hasSize(Long.BYTES);
   }
 
-  /** Expected to fail: it passes while the README's known issue exists. The control is above. */
   @Test
-  void fullXfsVolumeWithoutReserveFailsACleanStop() throws Exception {
+  void directoryMovesFromAFullXfsVolumeWithoutAReserve() throws Exception {
     Path mountPoint = mountImage("mkfs.xfs -q", "320m");
-    FileDisk disk = closeAfterTest(FileDisk.open(mountPoint.resolve("data"), scheduler));
-    fillVolume(mountPoint);
-    disk.writeFile("identity", new byte[Long.BYTES]); // Uses the reserve.
-    runProcess(createProcess("sync", "-f", mountPoint));
-    fillVolume(mountPoint);
+    Path data = mountPoint.resolve("data");
+    long diskId;
+    try (RecordStore store = openStore(data, false)) {
+      diskId = store.getDiskId();
+      Files.move(data.resolve("reserved-space-and-inode.tmp"), mountPoint.resolve("filler"));
+      fillVolume(mountPoint);
+    }
+    assertThat(data.resolve("clean-stop")).doesNotExist();
 
-    assertThatThrownBy(() -> disk.writeFile("clean-stop", new byte[Long.BYTES]))
-        .isInstanceOf(DiskFullException.class);
+    try (RecordStore moved = openStore(copyDirectory(data, "moved"), true)) {
+      assertThat(moved.getDiskId()).isEqualTo(diskId);
+      CommandResult usage =
+          runProcess(createProcess("du", "-s", "-B1", directory.resolve("moved")));
+      assertThat(Long.parseLong(usage.output().replaceFirst("(?s)\\s.*", "")))
+          .as("allocated bytes of the sparse copy")
+          .isGreaterThanOrEqualTo(moved.getDiskBytes());
+    }
+    try (RecordStore restarted = openStore(data, false)) {
+      assertThat(restarted.getDiskId()).isEqualTo(diskId);
+      Path runningCopy = copyDirectory(data, "running");
+      assertThatThrownBy(() -> openStore(runningCopy, true))
+          .hasMessageContaining("not stopped cleanly");
+    }
+  }
+
+  private RecordStore openStore(Path data, boolean isMoved) {
+    StorageConfig config = StorageConfig.SMALL.withMovedDirectory(isMoved);
+    return RecordStore.open(
+        FileDisk.open(data, scheduler), config, "a", "a", new SplittableRandom(), scheduler);
+  }
+
+  private Path copyDirectory(Path source, String name) throws Exception {
+    runProcess(createProcess("cp", "-r", "--sparse=always", source, directory.resolve(name)))
+        .assertSuccess();
+    return directory.resolve(name);
   }
 
   private static void fillVolume(Path mountPoint) throws Exception {

@@ -5,6 +5,9 @@ import static io.lumen.storage.TestRecords.createVersion;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.lumen.client.RecordList;
+import io.lumen.protocol.RecordBatch;
+import io.lumen.protocol.Records;
 import io.lumen.storage.TestRecords.Version;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
@@ -145,6 +148,27 @@ class DamagedDirectoryTest {
     harness.disk.restore(snapshot);
     harness.disk.deleteFile(Identity.FILE_NAME);
     assertLostOnce(Identity.FILE_NAME, COMMIT_COUNT * RECORDS_PER_COMMIT);
+  }
+
+  @Test
+  void valueThatImitatesACommitIsNotReplayedWithoutTheIdentity() {
+    byte[] key = {1};
+    int valueOffset = CommitHeader.BYTES + Records.HEADER_BYTES + key.length;
+    long position = COMMIT_COUNT * COMMIT_BYTES + Disk.BLOCK_BYTES;
+    byte[] value = new byte[2 * Disk.BLOCK_BYTES];
+    new CommitHeader(Identity.FORMAT_VERSION, 1, position, 1, position, 0, 0, 0)
+        .encode(
+            ByteBuffer.wrap(value)
+                .slice(Disk.BLOCK_BYTES - valueOffset, CommitHeader.BYTES)
+                .order(ByteOrder.LITTLE_ENDIAN));
+    RecordList records = new RecordList().add(key, 1, value);
+    var batch = new RecordBatch();
+    batch.wrapPrefix(records.getBuffer(), 0, records.getByteCount(), 0);
+    harness.store.write(batch, true, new WriteResult[1]);
+    harness.commit();
+    harness.disk.deleteFile(Identity.FILE_NAME);
+
+    assertThatThrownBy(harness::reopen).hasMessageContaining("commits of two logs");
   }
 
   @Test

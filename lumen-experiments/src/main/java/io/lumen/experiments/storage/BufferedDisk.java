@@ -97,6 +97,11 @@ record BufferedDisk(Disk disk) implements Disk {
   }
 
   @Override
+  public void overwriteBlocks(Write write) {
+    disk.overwriteBlocks(write);
+  }
+
+  @Override
   public void zeroRange(String fileName, long offset, long lengthBytes) {
     throw new UnsupportedOperationException("The experiment deletes no record");
   }
