@@ -116,7 +116,9 @@ public enum FrameType {
   LIST_KEYED_VERSIONS(Role.READ),
   /** A {@link KeyedHash}, then as {@link #INSPECT}, with keyed version entries. */
   INSPECT_KEYED(Role.READ),
-  /** The reply is the int64 last commit that deleted a key of which the sender is a home, or 0. */
+  /**
+   * An int64 commit. The reply has the last later commit with a delete, and all their partitions.
+   */
   GET_LAST_DELETE(Role.PEER),
   /** As {@link #OVERWRITE}, but the home also refuses larger values. */
   OVERWRITE_IN_PLACE(Role.WRITE);

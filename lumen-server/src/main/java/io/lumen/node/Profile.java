@@ -32,6 +32,9 @@ public enum Profile {
       MILLISECONDS.toNanos(500),
       SECONDS.toNanos(60));
 
+  /** The smallest commit buffer that takes the largest step of repair. */
+  private static final int FULL_STEP_BUFFER_BYTES = 8 << 20;
+
   final StorageConfig storage;
   final MembershipConfig membership;
   final long minSendIntervalNanos;
@@ -55,6 +58,13 @@ public enum Profile {
     this.maxQueuedBytes = maxQueuedBytes;
     this.tickNanos = tickNanos;
     this.repairIntervalNanos = repairIntervalNanos;
+  }
+
+  /** A step of repair fills an eighth of the buffer, and must keep P8 for {@code tableBytes}. */
+  public int getMaxCommitBufferBytes(long tableBytes) {
+    return tableBytes > storage.memoryLimitBytes()
+        ? Math.max(storage.commitBufferBytes(), FULL_STEP_BUFFER_BYTES)
+        : storage.commitBufferBytes();
   }
 
   public long getMaxMemoryLimitBytes() {

@@ -91,7 +91,8 @@ public final class ResourcePlan {
             .limitClients(Math.clamp(connectionCount, MIN_CONNECTION_COUNT, Integer.MAX_VALUE));
     connectionBytes = (long) descriptors.maxClientCount() * CONNECTION_BYTES;
 
-    int commitBufferBytes = computeShare(memoryBytes, 128, profile.storage.commitBufferBytes());
+    int commitBufferBytes =
+        computeShare(memoryBytes, 128, profile.getMaxCommitBufferBytes(requestedTableBytes));
     long remainingBytes = memoryBytes - sumBytesBesidesStorage() - 2L * commitBufferBytes;
     // On a large machine, half is left for the operating system and other programs.
     long maxTableBytes = Math.min(memoryBytes / 2, profile.storage.memoryLimitBytes());

@@ -2,7 +2,6 @@ package io.lumen.simulation.cluster;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
-import static java.util.concurrent.TimeUnit.MINUTES;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -18,7 +17,6 @@ import io.lumen.simulation.load.LoadKeys;
 import io.lumen.simulation.load.LoadScenario;
 import io.lumen.simulation.load.LoadStream;
 import io.lumen.simulation.load.Resource;
-import io.lumen.storage.StorageConfig;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -189,52 +187,6 @@ class OpenBugsTest extends RawRecordFixture {
           getNode(0).start();
           runForSeconds(70);
           return !writeRecords(createRecord(2, 1)).contains(Outcome.SAVED);
-        });
-  }
-
-  /**
-   * The commit buffer and 2 GB of missed records are both divided by {@code scaleDivisor}. The
-   * control has the default profile's commit buffer.
-   */
-  @Test
-  void smallProfileRepairExceedsTenMinutes() {
-    int scaleDivisor = 128;
-    int valueBytes = 960;
-    int recordCount = 2_048_000 / scaleDivisor;
-    assertBugShows(
-        isControl -> {
-          startCluster(seed, 3, ClusterSettings.FOR_LOAD);
-          SimulatedNode home = getNode(2);
-          StorageConfig profile = isControl ? StorageConfig.DEFAULT : StorageConfig.SMALL;
-          int bufferBytes = profile.commitBufferBytes() / scaleDivisor;
-          home.kill();
-          home.setStorageConfig(cluster.getSettings().storage().withCommitBufferBytes(bufferBytes));
-          home.start();
-          cluster.waitUntilStable();
-          isolateNodes(List.of(home));
-          runForSeconds(10);
-          client = getNode(0).getGateway();
-          for (int startIndex = 0; startIndex < recordCount; startIndex += 1000) {
-            var records = new RecordList();
-            IntStream.range(startIndex, startIndex + 1000)
-                .forEach(index -> records.add(createKey(index), 1, new byte[valueBytes]));
-            saveRecords(records);
-          }
-
-          // The simulator has only the default commit interval, so the fsync takes the small one's.
-          home.getDisk().setFsyncLatency(MILLISECONDS.toNanos(49), MILLISECONDS.toNanos(50));
-          home.getProcess().resetConnections();
-          cluster.getNetwork().heal();
-          client = home.getGateway();
-          long deadlineNanos = cluster.getSimulation().getNanos() + MINUTES.toNanos(10);
-          while (home.getNode().getStore().getRecordCount() < recordCount) {
-            if (cluster.getSimulation().getNanos() > deadlineNanos) {
-              return true;
-            }
-            callRouter(() -> client.router().readEach(new RecordList().addKey(KEY)));
-            runForMillis(200);
-          }
-          return false;
         });
   }
 

@@ -6,9 +6,12 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lumen.client.RecordList;
+import io.lumen.node.Profile;
 import io.lumen.storage.RecordStore;
 import io.lumen.storage.StorageConfig;
 import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -48,6 +51,47 @@ class RepairRateTest extends RawRecordFixture {
     assertThat(store.getRecordCount()).isEqualTo(RECORD_COUNT + 1);
   }
 
+  /** The commit buffer and 2 GB of missed records are both divided by {@code scaleDivisor}. */
+  @Test
+  void smallProfileWithARaisedMemoryLimitConvergesInTenMinutes() {
+    int scaleDivisor = 128;
+    int recordCount = 2_048_000 / scaleDivisor;
+    startCluster(1, 3, ClusterSettings.FOR_LOAD);
+    SimulatedNode home = getNode(2);
+    int bufferBytes = Profile.SMALL.getMaxCommitBufferBytes(3L << 30) / scaleDivisor;
+    home.kill();
+    home.setStorageConfig(cluster.getSettings().storage().withCommitBufferBytes(bufferBytes));
+    home.start();
+    cluster.waitUntilStable();
+    isolateNodes(List.of(home));
+    runForSeconds(10);
+    client = getNode(0).getGateway();
+    for (int startIndex = 0; startIndex < recordCount; startIndex += 1000) {
+      var records = new RecordList();
+      IntStream.range(startIndex, startIndex + 1000)
+          .forEach(index -> records.add(createKey(index), 1, new byte[960]));
+      saveRecords(records);
+    }
+
+    // The simulator has only the default commit interval, so the fsync takes the small one's.
+    home.getDisk().setFsyncLatency(MILLISECONDS.toNanos(49), MILLISECONDS.toNanos(50));
+    home.getProcess().resetConnections();
+    cluster.getNetwork().heal();
+    client = home.getGateway();
+    RecordStore store = home.getNode().getStore();
+    long deadlineNanos = cluster.getSimulation().getNanos() + SECONDS.toNanos(600);
+    while (store.getRecordCount() < recordCount
+        && cluster.getSimulation().getNanos() < deadlineNanos) {
+      callRouter(() -> client.router().readEach(new RecordList().addKey(createKey(0))));
+      cluster.getSimulation().runFor(MILLISECONDS.toNanos(200));
+    }
+    assertThat(store.getRecordCount()).isEqualTo(recordCount);
+  }
+
+  private static byte[] createKey(int index) {
+    return (Meters.UNTRACKED_KEY_PREFIX + index).getBytes(UTF_8);
+  }
+
   private void saveRecordsWithout(SimulatedNode node) {
     cluster
         .getNetwork()
@@ -59,7 +103,7 @@ class RepairRateTest extends RawRecordFixture {
     for (int start = 0; start < RECORD_COUNT; start += BATCH_SIZE) {
       var records = new RecordList();
       for (int index = start; index < start + BATCH_SIZE; index++) {
-        records.add((Meters.UNTRACKED_KEY_PREFIX + index).getBytes(UTF_8), 1, new byte[4096]);
+        records.add(createKey(index), 1, new byte[4096]);
       }
       saveRecords(records);
     }
