@@ -18,7 +18,7 @@ the pull would copy the deleted value as a live record. A node that has complete
 **Cost.** One small request to each co-replica in each round, and feature level 3. A home cannot tell whether it has seen a source's delete, so with few
 writes a lone delete rewrites the log twice instead of once. A co-replica erases only for partitions that it shares, except once after the source's restart.
 
-**Limit.** A full home that refuses the key's newer, larger reading keeps the old one as a live record, and a later overwrite starts no erasure. That is a known issue: `OpenBugsTest.fullHomeKeepsDeletedValue`.
+**Limit.** A full home that refused the key's newer, larger reading kept the old one as a live record. That was [fixed later](bug-full-node-keeps-deleted-value.md).
 
 **Tests.** `ErasureTest.valueLeavesHomeThatNeverSeesTheTombstone` and `valueLeavesHomeWhoseCoReplicasWereReplacedInItsAbsence` fail without the fix.
 

@@ -12,6 +12,6 @@ The disk stays unverified, so it asks its witnesses before it votes.
 
 **Cost.** A replacement that joins later copies everything. After that first commit, a copied directory can no longer be declared as moved.
 
-**Undone for replacements,** because that part [lost data](bug-waiting-replacement-drops-second-copy.md). A replacement keeps all its records until it joins. That is a known issue: `OpenBugsTest.waitingReplacementKeepsDeletedValue`.
+**Undone for replacements,** because that part [lost data](bug-waiting-replacement-drops-second-copy.md). A replacement keeps all its records until it joins. It now [fetches their deletes](bug-full-node-keeps-deleted-value.md).
 
 **Test.** `AbortedJoinerTest.erasesItsRecordsAfterRestartOutsideTheRing`. It fails if commits stay disabled. Not run on processes.

@@ -13,8 +13,16 @@ to all of the node's, up to the memory limit, and the minimum rate moves that am
 
 **Cost.** A home that has missed much takes more from live traffic: at most its memory limit in 8 minutes.
 
-**Limit**, by arithmetic. A step has at most an eighth of the commit buffer, and waits for a commit under live traffic. In the small profile that is 128 KiB in 50 ms, or 1.5 GB in 10 minutes.
-That is a known issue, [since measured](expected-failures.md#in-the-simulator): `OpenBugsTest.smallProfileRepairExceedsTenMinutes`.
+**The small profile.** A step has at most an eighth of the commit buffer, and waits for a commit under live traffic. In the small profile that is 128 KiB in 50 ms, or 1.5 GB in 10 minutes.
+That covers its default table of 1 GiB. With a higher memory limit, the buffer now has 8 MiB, which takes the largest step. That costs up to 14 MiB of memory, and more preallocation.
+`RepairRateTest.smallProfileWithARaisedMemoryLimitConvergesInTenMinutes` has the steps of the former expected failure. On three processes under live writes, on a busy machine, one run each:
+
+| Buffer | Missed | Rate |
+|---|---|---|
+| 1 MiB | 0.4 GB | 2.5 MB/s, the limit above |
+| 8 MiB | 0.8 GB | 7 MB/s |
+| 8 MiB | 3 GB | 8.7 MB/s; stopped after 2 GB |
+| 8 MiB | 1.2 GB, in a build with the minimum rate of 16.8 GB | 37 MB/s. The largest table, 16 GiB, needs 29 MB/s; that size was not run. |
 
 **Test.** `RepairRateTest`, with fsyncs of 1 ms and of 100 ms. Both cases fail without the fix.
 

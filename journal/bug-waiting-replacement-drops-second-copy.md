@@ -10,7 +10,7 @@ and dropped its records after 3 minutes. After the loss of the other disk and `r
 **Fix.** That part is undone: a node keeps its records while the ring has a member of its name. A safe drop needs evidence that both other homes have
 each record or a later version. Digests do not give it under live writes, and a comparison of all versions was not tried.
 
-**Cost.** A waiting replacement again keeps deleted values until it joins: `OpenBugsTest.waitingReplacementKeepsDeletedValue`.
+**Cost.** A waiting replacement again kept deleted values, until [a fix that drops nothing](bug-full-node-keeps-deleted-value.md).
 
 **Checked,** by reading. The other drops do not rely on repair. A write during an aborted join also had a quorum of the old homes. An evicted node or an old home
 drops only after a completed ring change, in which the new home has pulled from two old homes.

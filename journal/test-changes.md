@@ -526,6 +526,9 @@ An independent reviewer (a model) read every change to an existing test, checker
 | `OpenBugsTest.unloggedDropErasesLaterWrite` | Now `DropLoggingTest.restartAfterARecoveryDoesNotUndoAnUnloggedDrop`. | [Fixed](bug-unlogged-drop-erases-later-write.md). |
 | `ReplicaChecker`, P9 | A node with a full disk may lack an acknowledged sequence if a recovery of both other homes' disks finds it. Other nodes are checked as before. | It required [the bug](bug-full-disk-blocks-catch-up.md). |
 | `CapacityLivenessTest.nodeWhoseDiskCannotHoldItsPartitionsNamesTheCauseAndVotesWhenSpaceReturns` | Moved to `FullDiskCatchUpTest`, with the third home stopped. | The same. |
+| `OpenBugsTest.waitingReplacementKeepsDeletedValue`, `fullHomeKeepsDeletedValue` | Now in `ErasurePullTest`, with 600 s instead of 620 s. | [Fixed](bug-full-node-keeps-deleted-value.md). |
+| `OpenBugsTest.smallProfileRepairExceedsTenMinutes` | Now in `RepairRateTest`, with the buffer that the profile gives such a table. | [Fixed](bug-repair-exceeds-ten-minutes.md). |
+| `EnvironmentIT.fullXfsVolumeWithoutReserveFailsACleanStop` | Now `directoryMovesFromAFullXfsVolumeWithoutAReserve`, which stops and moves a store. | [Fixed](bug-full-xfs-blocks-move.md). |
 
 ## The order of imported rows
 

@@ -1,0 +1,25 @@
+# A full home and a waiting replacement kept deleted values
+
+**Found by:** developers (models), as the limits of [two](bug-deleted-value-stays-on-absent-home.md) [earlier](bug-waiting-replacement-drops-second-copy.md) fixes.
+
+**Symptom.** A deleted value stayed in the files of a home that had no memory for the key's newer, larger reading, and of a replacement that could not join.
+
+**Cause.** An erasure removes only what has left the table. The full home counted a pull with refused records as complete, and no delete reached the replacement.
+
+**Fix.** `GET_LAST_DELETE` now names the partitions with uncovered deletes. An *erasure pull* updates only the stored keys of those partitions, beyond the memory limit and
+into the recovery reserve, as a read's write-back would. A home runs one after a pull that refused a stored key. A waiting replacement runs only these, and drops nothing.
+If even that pull refuses a stored key, the delete stays uncovered: the other values are erased once, and this one after the first round without a refusal.
+
+| Rejected | Why |
+|---|---|
+| Remove a record that both other homes have superseded | A home's version would go back. A read with an early vote from a home that lacked the record, and a late one from this home, would miss a saved write. |
+| Replace it with a tombstone | After the loss of both other disks, a key that nobody deleted would be deleted. |
+| Let all repair exceed the limit | One delete would lift the limit for the whole table. |
+
+**Cost.** The table can exceed its limit by the growth of the stored keys in those partitions. A source that restarts with an uncovered delete names all its partitions.
+Once a waiting replacement has pulled or erased, its directory can no longer be declared as moved.
+
+**What remains.** A disk whose recovery reserve is used up keeps the value until it gets space, or a smaller reading. That is a known issue.
+
+**Tests.** `ErasurePullTest`, whose cases fail without the fix. On processes, in one run each, the value left the full home after 171 s and the replacement after 201 s.
+Without the fix, both still had it after 310 s.
