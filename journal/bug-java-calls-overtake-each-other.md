@@ -19,7 +19,8 @@
 | Send rising writes at once, and correct `SUPERSEDED` afterwards | By reasoning: that misses another writer's acknowledged version. |
 | Block the caller behind a split batch | By reasoning: a callback cannot block, and would get `OVERLOADED`. |
 
-**Cost.** None of this was measured on processes. The simulation of 200 overloaded clients takes about 1.7 times as long.
+**Cost.** In two alternating runs of `lumen demo` at a load average of 70 to 93 on 32 cores, the median write took 17.4 and 18.6 ms, against 14.3 and 12.0 ms
+on an earlier commit, which also lacks other fixes. Peak throughput was not measured. The simulation of 200 overloaded clients takes about 1.7 times as long.
 
 - An overlapping write takes up to two more round trips, as in RESP. A client has 320 KiB more, and hashes each key twice more.
 - With several I/O threads, most batches are divided and copied. A huge batch holds nearly all 65,536 hash slots, so later writes share its thread.
@@ -31,3 +32,6 @@
 
 **Tests.** `WriteOrderTest.concurrentRequestsOfAJavaClientAreOrdered` replaces the expected failure, with two more triggers. `KeyAffinityTest` and `BatchSplitterTest` cover
 the two new classes, and `JavaClientIT.overlappingCallsGetTheirOutcomesInOrder` both together.
+
+Three testers' checks passed once each: the sequential model of RESP pipelines, the Kafka model with 182,700 records and 294 resets, and the forbidden batches.
+`LoadCommandsIT`'s demo got `OVERLOADED` once, at a load average near 150. It passed later on the same commit, as did both runs above.
