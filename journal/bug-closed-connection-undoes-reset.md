@@ -19,7 +19,7 @@ restarts at the connection's own successful reset, because a pipeline of resets 
 - A write behind a successful reset of another key in its pipeline. The records of a run share one arrival time.
 - A write that waits in the network, or in an idle connection's socket during a pause that [the node does not detect](bug-short-pause-undoes-reset.md).
 
-`OpenBugsTest.brieflyDelayedWriteUndoesReset` and `ResetInPipelineTest.aResetOfAnotherKeyClearsTheAgeOfAWrite` are their expected-to-fail tests.
+`OpenBugsTest.brieflyDelayedWriteUndoesReset` and `ResetInPipelineTest.aResetOfAnotherKeyClearsTheAgeOfAWrite` were their expected-to-fail tests. [The first two cases are fixed](bug-pending-write-undoes-reset.md).
 
 **Tests.** `LifeCycleTest.writeThatWaitedInAGatewayDoesNotUndoAReset`, and two in `ResetInPipelineTest`; they fail without the fix. The script with the delete showed
 the bug in one run before it. With it, both scripts and their controls passed 3 of 3 runs each.

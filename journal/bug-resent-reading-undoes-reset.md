@@ -20,9 +20,18 @@ arrives again. In the other, the new meter sends 9000 with the same value, which
 bytes at the same times. Remembering the erased version would refuse the second history, would miss the old meter's 8999, and would break a reset
 that is followed by a corrected replay. Only a generation in every write separates them, and meters do not know it.
 
+The argument holds for each narrower rule, because each has a legitimate history with the same bytes:
+
+| Rule | Legitimate history that it breaks |
+|---|---|
+| Refuse an exact repeat of the replaced version | An operator resets the wrong key, and writes its reading back. So does [the remedy for a conflict](../docs/backup.md#conflicts-of-reset-keys). The rule would also keep a hash of a value whose erasure is promised. |
+| Refuse sequences near the replaced one | A meter at 100 sends a wrong 110, and is reset. It continues with 101. |
+| Let a lower sequence replace a suspected repeat | The new meter jumps to 9000, and its 2 arrives late. A confirmed reading would be lost, against P3. |
+| Refuse only for a time after the reset | The first two histories happen within that time, and a resend can come after it. |
+
 **Rejected.** `SUPERSEDED` for a pending write: it is an acknowledgement, so a wrong clock would lose a new meter's reading. With `TIMEOUT`, and a window
 that ends now, a wrong clock fails only the slow writes of one instant. A threshold of 0.1 s failed
-`ResetSealTest.concurrentResetsWritesAndReadsOfOneKeyAllSucceed`, whose writes wait up to 260 ms among concurrent resets.
+`ResetSealTest.concurrentResetsWritesAndReadsOfOneKeyAllSucceed`, whose writes wait up to 260 ms among concurrent resets. The threshold has since been [deleted](bug-pending-write-undoes-reset.md).
 
 **Cost.** A new meter's write that has stalled since before the reset gets `TIMEOUT` too. If the importing machine's clock is behind, a retried row
 of a key that was reset within that difference is superseded.

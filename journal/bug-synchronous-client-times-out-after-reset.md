@@ -14,3 +14,6 @@ the rest of an old pipeline may then be unread, or in the client's send buffer, 
 
 **Test.** `ResetInPipelineTest.aPipelineDoesNotInheritTheAgeOfAnAnsweredPipeline` fails without the fix. [One test changed](test-changes.md#a-connections-backlog).
 The tester's script and its control passed 3 of 3 runs each.
+
+**A second look**, by argument. An empty socket just after the node resumes reading would show that no backlog is left. But Netty reports no empty poll, and a client's next request can arrive before
+that poll. A timer in its place would take a pause of the node for an empty socket, and turn a needless `TIMEOUT` into an undone reset.

@@ -590,3 +590,11 @@ The variant of the script has the required assertions, and [was run again](bug-f
 |---|---|
 | `IsolationTest.requestsForAStalledSetBlockALargeBatch` | Its four senders no longer block the batch, which must now be read completely. The expected failure needs 100 senders. The first case replaces the control. |
 | `gateway/slow-uploads-block-batch` | Deleted with its bug. |
+
+## Writes that overlap a reset
+
+| Test | Change | Why |
+|---|---|---|
+| `ResetSealTest.concurrentResetsWritesAndReadsOfOneKeyAllSucceed` | A write is repeated after `TIMEOUT`, at most three times, which is the number of resets. Every request must now succeed within 0.5 s of simulated time, so a retry hides no expired deadline. | It required that a write from before a reset enter the new generation, which [undid the reset](bug-pending-write-undoes-reset.md). |
+| `OpenBugsTest.brieflyDelayedWriteUndoesReset`, `ResetInPipelineTest.aResetOfAnotherKeyClearsTheAgeOfAWrite` | Replaced by regression tests with the same triggers. | The bugs are fixed. |
+| `FakeBackend` | It records the arrival time of a write's first key. | That time now depends on the key. |

@@ -173,7 +173,9 @@ final class GenerationChanger {
       if (!isFinished) {
         isFinished = true;
         activeCount -= waitingChanges.remove(this) ? 0 : 1;
-        scheduler.execute(
+        // The delay keeps the caller's next write from counting as one from before the reset.
+        scheduler.schedule(
+            Restamper.MAX_ROUNDING_NANOS,
             () -> {
               startWaitingChanges();
               result.complete(outcome);

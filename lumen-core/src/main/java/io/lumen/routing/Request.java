@@ -164,6 +164,9 @@ abstract sealed class Request {
     /** Since when it may have waited in a gateway, before {@link #startNanos}. */
     long arrivalNanos = startNanos;
 
+    /** Overrides {@link #arrivalNanos} for some keys. It is null outside a gateway. */
+    @Nullable PrecedingResets precedingResets;
+
     /** Null unless the {@link WriteSequencer} orders it. */
     @Nullable Order order;
 
@@ -202,6 +205,18 @@ abstract sealed class Request {
       if (order != null) {
         order.markSent(index);
       }
+    }
+
+    void copyArrival(Write origin) {
+      arrivalNanos = origin.arrivalNanos;
+      precedingResets = origin.precedingResets;
+    }
+
+    /** Returns the arrival time for the key at {@code index} of {@code keys}. */
+    long resolveArrivalNanos(RecordList keys, int index) {
+      return precedingResets == null
+          ? arrivalNanos
+          : precedingResets.resolveArrivalNanos(keys, index, arrivalNanos);
     }
 
     /** Returns false for another router's request, and for a step of a restamp or a reset. */

@@ -58,7 +58,7 @@ final class RestampQueue implements IntConsumer {
             request.origin,
             request.startNanos,
             request.deadlineNanos - request.startNanos);
-    part.arrivalNanos = request.arrivalNanos;
+    part.copyArrival(request);
     for (int index = 0; index < indexes.length; index++) {
       part.finishMismatch(index);
     }

@@ -36,6 +36,9 @@ final class Restamper {
     }
   }
 
+  /** A write that arrives less than this after a reset time may be taken for an earlier one. */
+  static final long MAX_ROUNDING_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
+
   /** A shorter pause is unlikely to cover a client's timeout and the reset that follows it. */
   private static final long MIN_PAUSE_NANOS = TimeUnit.SECONDS.toNanos(2);
 
@@ -49,10 +52,7 @@ final class Restamper {
   /** Allows for the resolution of receive times, and for a difference between the clocks. */
   private static final long CLOCK_MARGIN_MILLIS = 2000;
 
-  /** A write that overlaps a reset counts as new only until it has this age. */
-  private static final long MAX_OVERLAP_MILLIS = 500;
-
-  /** A pause of {@link #MAX_OVERLAP_MILLIS} delays a tick of the default profile by this much. */
+  /** A pause of 0.5 s delays a tick of the default profile by this much. */
   private static final long MIN_STALL_LAG_NANOS = TimeUnit.MILLISECONDS.toNanos(400);
 
   /** A long pause of this node. */
@@ -113,21 +113,24 @@ final class Restamper {
 
   /** Writes records that keep their generation. One that a reset has passed is SUPERSEDED. */
   CompletableFuture<Outcome[]> writeUnchanged(RecordList records, long deadlineNanos) {
-    return writeRecords(records, deadlineNanos, Policy.OWN_GENERATION)
+    return writeRecords(records, null, deadlineNanos, Policy.OWN_GENERATION)
         .thenApply(Request.Write::getOutcomes);
   }
 
   /** As {@link #writeUnchanged}, for versions of a cluster that may have counted fewer resets. */
   CompletableFuture<Outcome[]> writeRestored(RecordList versions, long deadlineNanos) {
-    return writeRecords(versions, deadlineNanos, Policy.RESTORED_GENERATION)
+    return writeRecords(versions, null, deadlineNanos, Policy.RESTORED_GENERATION)
         .thenApply(Request.Write::getOutcomes);
   }
 
+  /** A rewrite has the arrival time of {@code previous}. */
   private CompletableFuture<Request.Write> writeRecords(
-      RecordList records, long deadlineNanos, Policy policy) {
+      RecordList records, Request.@Nullable Write previous, long deadlineNanos, Policy policy) {
     return operations
         .write(records, deadlineNanos)
-        .thenCompose(write -> resolveMismatches(write, policy).thenApply(unused -> write));
+        .thenCompose(write -> {
+ if (previous != null) { write.copyArrival(previous); }
+ return resolveMismatches(write, policy).thenApply(unused -> write); });
   }
 
   private CompletableFuture<Void> resolveMismatches(Request.Write write, Policy policy) {
@@ -166,7 +169,7 @@ final class Restamper {
         outcomes[mismatches.getRequestIndex(index)] = outcome;
       } else if (!isExpired(write)
           && !(policy.mayRestamp() && mayPrecedeReset(write, read.records(), index))
-          && !wasPendingAtReset(write, read.records().getResetMillis(index))
+          && !wasPendingAtReset(write.resolveArrivalNanos(records, index), read.records().getResetMillis(index))
           && records.getGeneration(index) == read.records().getGeneration(index)) {
         undecided.add(index);
       }
@@ -174,7 +177,7 @@ final class Restamper {
     int[] indexes = undecided.build().toArray();
     RecordList rewritten = records.copyWithResetTimes(indexes, read.records()::getResetMillis);
     read.records().release();
-    return writeRecords(rewritten, write.deadlineNanos, policy)
+    return writeRecords(rewritten, write, write.deadlineNanos, policy)
         .thenAccept(
             rewrite -> {
               Outcome[] results = rewrite.getOutcomes();
@@ -236,20 +239,21 @@ final class Restamper {
    * Returns whether the key was reset while the write was queued or being retried. It then stays
    * TIMEOUT. Clocks that differ by any amount affect only the writes pending at one instant.
    */
-  private boolean wasPendingAtReset(Request.Write write, long resetMillis) {
+  private boolean wasPendingAtReset(long arrivalNanos, long resetMillis) {
     long resetAgeMillis = scheduler.getUnixMillis() - resetMillis;
-    long writeAgeMillis = TimeUnit.NANOSECONDS.toMillis(scheduler.getNanos() - write.arrivalNanos);
+    long writeAgeMillis = TimeUnit.NANOSECONDS.toMillis(scheduler.getNanos() - arrivalNanos);
+    // The rounding may include a write just after the reset, but omits none from before it.
     return resetAgeMillis >= 0
-        && (writeAgeMillis >= Math.max(resetAgeMillis, MAX_OVERLAP_MILLIS)
-            || mayHaveBeenUnreadAtReset(write, resetAgeMillis));
+        && (writeAgeMillis + 1 >= resetAgeMillis
+            || mayHaveBeenUnreadAtReset(arrivalNanos, resetAgeMillis));
   }
 
-  /** {@code write.arrivalNanos} omits the time in a socket while the event loop was stalled. */
-  private boolean mayHaveBeenUnreadAtReset(Request.Write write, long resetAgeMillis) {
+  /** {@code arrivalNanos} omits the time in a socket while the event loop was stalled. */
+  private boolean mayHaveBeenUnreadAtReset(long arrivalNanos, long resetAgeMillis) {
     long resetNanos = scheduler.getNanos() - TimeUnit.MILLISECONDS.toNanos(resetAgeMillis);
     for (Stall stall : stalls) {
       if (resetNanos - stall.startNanos() >= 0 && resetNanos - stall.endNanos() <= 0) {
-        return write.arrivalNanos - stall.endNanos() < BACKLOG_NANOS;
+        return arrivalNanos - stall.endNanos() < BACKLOG_NANOS;
       }
     }
     return false;

@@ -129,8 +129,9 @@ public final class Router {
    * @param arrivalNanos since when the request may have waited in a gateway
    */
   public CompletableFuture<IntUnaryOperator> writeAndFindResets(
-      RecordList records, Outcome[] outcomes, long arrivalNanos) {
+      RecordList records, Outcome[] outcomes, long arrivalNanos, @Nullable PrecedingResets resets) {
     Request.Write request = createWrite(records, outcomes, scheduler.getNanos());
+ request.precedingResets = resets;
     request.arrivalNanos = arrivalNanos;
     return submitWrite(request, null, () -> request::getGeneration);
   }

@@ -3,6 +3,7 @@ package io.lumen.resp;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import com.sun.management.ThreadMXBean;
+import io.lumen.routing.PrecedingResets;
 import io.lumen.client.Location;
 import io.lumen.client.RecordList;
 import io.lumen.client.ScanPage;
@@ -126,7 +127,7 @@ public final class RespCostExperiment implements Backend {
 
   @Override
   public CompletableFuture<IntUnaryOperator> write(
-      RecordList records, Outcome[] outcomes, long arrivalNanos) {
+      RecordList records, Outcome[] outcomes, long arrivalNanos, PrecedingResets resets) {
     Arrays.fill(outcomes, 0, records.size(), Outcome.SAVED);
     var future = new CompletableFuture<IntUnaryOperator>();
     completions.add(() -> future.complete(_ -> 0));

@@ -34,16 +34,10 @@ final class ArrivalClock {
 
   ArrivalClock(Scheduler scheduler) {
     this.scheduler = scheduler;
-    restartClock();
-    readingStartNanos = arrivalNanos - DRAIN_WAIT_NANOS;
-    setAwaitingInput(true);
-  }
-
-  /** Counts the unexecuted requests as having arrived now. */
-  void restartClock() {
     arrivalNanos = scheduler.getNanos();
     markNanos = arrivalNanos;
-    waitStartNanos = arrivalNanos;
+    readingStartNanos = arrivalNanos - DRAIN_WAIT_NANOS;
+    setAwaitingInput(true);
   }
 
   long getArrivalNanos() {

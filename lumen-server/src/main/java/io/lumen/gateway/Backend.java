@@ -1,5 +1,6 @@
 package io.lumen.gateway;
 
+import io.lumen.routing.PrecedingResets;
 import io.lumen.client.Location;
 import io.lumen.client.RecordList;
 import io.lumen.client.ScanPage;
@@ -26,7 +27,7 @@ public interface Backend {
    * @param arrivalNanos since when the request may have waited behind others of its connection
    */
   CompletableFuture<IntUnaryOperator> write(
-      RecordList records, Outcome[] outcomes, long arrivalNanos);
+      RecordList records, Outcome[] outcomes, long arrivalNanos, PrecedingResets resets);
 
   CompletableFuture<ReadResult> readEach(RecordList keys);
 
@@ -67,8 +68,8 @@ public interface Backend {
 
     @Override
     public CompletableFuture<IntUnaryOperator> write(
-        RecordList records, Outcome[] outcomes, long arrivalNanos) {
-      return router.writeAndFindResets(records, outcomes, arrivalNanos);
+        RecordList records, Outcome[] outcomes, long arrivalNanos, PrecedingResets resets) {
+      return router.writeAndFindResets(records, outcomes, arrivalNanos, resets);
     }
 
     @Override

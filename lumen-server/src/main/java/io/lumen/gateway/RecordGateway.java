@@ -1,5 +1,6 @@
 package io.lumen.gateway;
 
+import io.lumen.routing.PrecedingResets;
 import io.lumen.network.ReadSizer;
 import io.lumen.network.Scheduler;
 import io.lumen.protocol.KeyVersion;
@@ -196,6 +197,8 @@ public final class RecordGateway {
     /** For the results of reads: see {@link #computeResultBytes}. */
     public final Quota.Share reads;
 
+    public final PrecedingResets precedingResets = new PrecedingResets();
+
     private final InputQuota.Share input;
     private final SocketQuota.Share socket;
     private final Channel channel;
@@ -274,17 +277,14 @@ public final class RecordGateway {
       return arrivalClock.getArrivalNanos();
     }
 
-    /**
-     * As {@link Backend#resetKey}. The client has ordered its later requests after this reset, so
-     * they count as arriving when it succeeds.
-     */
+    /** As {@link Backend#resetKey}. It records a success in {@link #precedingResets}. */
     public CompletableFuture<Outcome> resetKey(byte[] key, KeyVersion expected) {
       return backend
           .resetKey(key, expected)
           .thenApply(
               outcome -> {
                 if (outcome == Outcome.SAVED) {
-                  arrivalClock.restartClock();
+                  precedingResets.recordReset(key, getArrivalNanos(), scheduler.getNanos());
                 }
                 return outcome;
               });

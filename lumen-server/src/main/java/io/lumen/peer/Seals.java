@@ -33,6 +33,7 @@ public final class Seals {
   private final RecordStore store;
   private final Map<ByteBuffer, Seal> sealsByKey = new LinkedHashMap<>();
   private final RecordBatch lookupBatch = new RecordBatch();
+  private @Nullable Ring ring;
 
   Seals(RecordStore store) {
     this.store = store;
@@ -128,27 +129,38 @@ public final class Seals {
 
   /** Returns whether a new home must wait before it copies an interval from this one. */
   public boolean blocksCopy(long from, long to) {
-    return streamSeals(from, to).anyMatch(seal -> !hasEnded(seal));
+    return streamSeals(from, to).anyMatch(seal -> !hasEnded(seal) && (ring == null || !isQuorumLost(seal, ring)));
   }
 
   /**
-   * Removes the seals of partitions that this node has left, and of those whose quorum a recovery
-   * gives up: they could never be resolved, and would block its copy.
+   * Removes the seals of partitions that this node has left, and of those whose quorum a completed
+   * recovery has given up. During that recovery they block no copy, but must stay: after an abort,
+   * the other homes can return with their votes.
    */
-  public void onRingChanged(Ring ring) {
-    if (sealsByKey.values().removeIf(seal -> !isResolvable(seal, ring))) {
+  public void onRingChanged(Ring nextRing) {
+    Ring previousRing = ring;
+    ring = nextRing;
+    int previousCount = sealsByKey.size();
+    sealsByKey.values().removeIf(seal -> getReplicaSet(seal, nextRing).findHome(store.getDiskId()) < 0);
+    if (previousRing != null && nextRing.hasRecoveredSince(previousRing.getEpoch())) {
+      sealsByKey.values().removeIf(seal -> isQuorumLost(seal, previousRing));
+    }
+    if (sealsByKey.size() < previousCount) {
       storeSeals();
     }
   }
 
-  private boolean isResolvable(Seal seal, Ring ring) {
-    ReplicaSet set = ring.getReplicaSet(seal.getRequest().computePartition());
+  private static ReplicaSet getReplicaSet(Seal seal, Ring ring) {
+    return ring.getReplicaSet(seal.getRequest().computePartition());
+  }
+
+  private static boolean isQuorumLost(Seal seal, Ring ring) {
     long remainingCount =
-        set.homes().stream()
+        getReplicaSet(seal, ring).homes().stream()
             .limit(Ring.RACK_COUNT)
             .filter(home -> home.transition() != Member.Transition.LOST)
             .count();
-    return set.findHome(store.getDiskId()) >= 0 && remainingCount >= ReplicaSet.QUORUM_SIZE;
+    return remainingCount < ReplicaSet.QUORUM_SIZE;
   }
 
   private Stream<Seal> streamSeals(long from, long to) {

@@ -330,7 +330,7 @@ final class CommandPipeline {
               ? run.readGroup >= firstUnfinishedReadGroup
               : run.isRepeated && hasEarlierWrite;
       if (run.state == Run.State.WAITING && !isBlocked) {
-        run.start(gateway.getBackend(), onProgress);
+        run.start(gateway.getBackend(), account.precedingResets, onProgress);
       }
       if (run.isWrite) {
         hasEarlierWrite = true;

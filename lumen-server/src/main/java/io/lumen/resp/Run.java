@@ -1,5 +1,6 @@
 package io.lumen.resp;
 
+import io.lumen.routing.PrecedingResets;
 import io.lumen.client.LumenException;
 import io.lumen.client.RecordList;
 import io.lumen.gateway.Backend;
@@ -60,7 +61,7 @@ final class Run {
   private @Nullable Int2ObjectHashMap<RecordList> newerWritesByIndex;
 
   /** Sends the request. {@code onEnd} may run before this returns. */
-  void start(Backend backend, Runnable onEnd) {
+  void start(Backend backend, PrecedingResets resets, Runnable onEnd) {
     state = State.RUNNING;
     if (isWrite) {
       if (outcomes.length < records.size()) {
@@ -68,7 +69,7 @@ final class Run {
       }
       Failures.requireSuccess(
           backend
-              .write(records, outcomes, arrivalNanos)
+              .write(records, outcomes, arrivalNanos, resets)
               .thenAccept(generations -> finishWrite(generations, onEnd)));
     } else {
       Failures.requireSuccess(

@@ -3,6 +3,7 @@ package io.lumen.gateway;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.util.Objects.requireNonNull;
 
+import io.lumen.routing.PrecedingResets;
 import io.lumen.client.Location;
 import io.lumen.client.LumenException;
 import io.lumen.client.Reading;
@@ -64,8 +65,8 @@ public final class FakeBackend implements Backend {
 
   @Override
   public CompletableFuture<IntUnaryOperator> write(
-      RecordList records, Outcome[] outcomes, long arrivalNanos) {
-    lastArrivalNanos = arrivalNanos;
+      RecordList records, Outcome[] outcomes, long arrivalNanos, PrecedingResets resets) {
+    if (records.size() > 0) { lastArrivalNanos = resets.resolveArrivalNanos(records, 0, arrivalNanos); }
     CompletableFuture<IntUnaryOperator> written =
         defer(
             () -> {

@@ -78,14 +78,22 @@ class ResetInPipelineTest {
     assertThat(fixture.backend.lastArrivalNanos).isZero();
   }
 
-  /** Expected to fail: a known issue in README.md. The correct arrival time is 0. */
   @Test
-  void aResetOfAnotherKeyClearsTheAgeOfAWrite() {
+  void aWriteKeepsItsArrivalTimeBehindAResetOfAnotherKey() {
     client.call("METER.PUT", "other", "9000", "old");
     client.send("METER.RESET other 0:9000\r\nMETER.PUT meter 9001 old\r\n");
     fixture.scheduler.advanceTime(SECONDS.toNanos(1));
 
     assertThat(client.receiveAll()).isEqualTo("+OK\r\n+SAVED\r\n");
+    assertThat(fixture.backend.lastArrivalNanos).isZero();
+  }
+
+  @Test
+  void aWriteArrivesAfterItsResetDespiteALaterResetOfAnotherKey() {
+    client.send("METER.RESET meter 0:none\r\nMETER.RESET other 0:none\r\nMETER.PUT meter 1 new\r\n");
+    fixture.scheduler.advanceTime(SECONDS.toNanos(1));
+
+    assertThat(client.receiveAll()).isEqualTo("+OK\r\n+OK\r\n+SAVED\r\n");
     assertThat(fixture.backend.lastArrivalNanos).isEqualTo(SECONDS.toNanos(1));
   }
 

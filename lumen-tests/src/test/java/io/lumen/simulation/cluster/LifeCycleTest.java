@@ -16,6 +16,7 @@ import io.lumen.protocol.Role;
 import io.lumen.protocol.SilenceFilter;
 import io.lumen.ring.PartitionRange;
 import io.lumen.routing.LifeCycleException;
+import io.lumen.routing.PrecedingResets;
 import io.lumen.routing.Router;
 import io.lumen.simulation.FrameRule;
 import io.lumen.storage.WriteResult;
@@ -192,11 +193,39 @@ class LifeCycleTest {
 
     var outcomes = new Outcome[1];
     RecordList oldRecord = new RecordList().add(KEY, 9001, VALUE);
-    callRouter(router -> router.writeAndFindResets(oldRecord, outcomes, oldArrivalNanos));
+    callRouter(router -> router.writeAndFindResets(oldRecord, outcomes, oldArrivalNanos, null));
     assertThat(outcomes).containsExactly(Outcome.TIMEOUT);
     RecordList newRecord = new RecordList().add(KEY, 2, VALUE);
-    callRouter(router -> router.writeAndFindResets(newRecord, outcomes, newArrivalNanos));
+    callRouter(router -> router.writeAndFindResets(newRecord, outcomes, newArrivalNanos, null));
     assertThat(outcomes).containsExactly(Outcome.SAVED);
+  }
+
+  /** The rounds vary the position of both events within a millisecond. */
+  @ParameterizedTest
+  @ValueSource(strings = {"direct", "forwarded", "node"})
+  void resetFailsTheWriteJustBeforeItButNotTheWriteJustAfterIt(String path) {
+    gateway = selectGateway(path);
+    for (int round = 0; round < 20; round++) {
+      assertThat(writeAfterReset(new byte[1])).isEqualTo(Outcome.TIMEOUT);
+      assertThat(writeReading(1)).isEqualTo(Outcome.SAVED);
+    }
+    for (int round = 0; round < 10; round++) {
+      assertThat(resetKey()).isEqualTo(Outcome.SAVED);
+      assertThat(writeReading(1)).isEqualTo(Outcome.SAVED);
+    }
+    assertThat(writeAfterReset(KEY)).isEqualTo(Outcome.SAVED);
+  }
+
+  /** The write arrives before the reset, behind its connection's reset of {@code precedingKey}. */
+  private Outcome writeAfterReset(byte[] precedingKey) {
+    long arrivalNanos = gateway.thread().getNanos();
+    assertThat(resetKey()).isEqualTo(Outcome.SAVED);
+    var resets = new PrecedingResets();
+    resets.recordReset(precedingKey, arrivalNanos, gateway.thread().getNanos());
+    var outcomes = new Outcome[1];
+    RecordList record = new RecordList().add(KEY, 9001, VALUE);
+    callRouter(router -> router.writeAndFindResets(record, outcomes, arrivalNanos, resets));
+    return outcomes[0];
   }
 
   /** A copy of the stored value for each record would exceed the limit of a read's result. */
@@ -330,7 +359,7 @@ class LifeCycleTest {
 
     var outcomes = new Outcome[1];
     RecordList record = new RecordList().add(KEY, 9001, VALUE);
-    callRouter(router -> router.writeAndFindResets(record, outcomes, arrivalNanos));
+    callRouter(router -> router.writeAndFindResets(record, outcomes, arrivalNanos, null));
 
     assertThat(outcomes).containsExactly(Outcome.TIMEOUT);
     assertThat(readSequence()).isEqualTo(5);

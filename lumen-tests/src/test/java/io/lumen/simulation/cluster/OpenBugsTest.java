@@ -42,24 +42,6 @@ class OpenBugsTest extends RawRecordFixture {
     boolean reproduceBug(boolean isControl);
   }
 
-  /** A write waits in a gateway during a reset. In the control, it waits 1 s longer. */
-  @Test
-  void brieflyDelayedWriteUndoesReset() {
-    assertBugShows(
-        isControl -> {
-          startSeededCluster(3);
-          saveRecords(createRecord(9000, 1));
-          long arrivalNanos = client.thread().getNanos();
-          runForSeconds(isControl ? 1 : 0);
-          assertThat(callRouter(() -> client.router().getLifeCycle().resetKey(KEY)))
-              .isEqualTo(Outcome.SAVED);
-          RecordList record = createRecord(9001, 1);
-          callRouter(
-              () -> client.router().writeAndFindResets(record, new Outcome[1], arrivalNanos));
-          return writeRecords(createRecord(1, 1)).contains(Outcome.SUPERSEDED);
-        });
-  }
-
   /** A 0.2.0 client replicates a marker without a seal. In the control, all homes receive it. */
   @Test
   void unsealedResetErasesLaterWrite() {

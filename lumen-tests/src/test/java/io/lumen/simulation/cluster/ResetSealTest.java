@@ -18,6 +18,7 @@ import io.lumen.protocol.Records;
 import io.lumen.routing.ReadResult;
 import io.lumen.routing.Router;
 import io.lumen.simulation.FrameRule;
+import io.lumen.simulation.SimulatedDisk;
 import io.lumen.storage.WriteResult;
 import java.util.ArrayList;
 import java.util.List;
@@ -151,6 +152,28 @@ class ResetSealTest {
         .isEqualTo(outcome == Outcome.SAVED ? 105 : Records.ABSENT);
   }
 
+  /** Each rewrite meets the seals again, until the reset completes. */
+  @Test
+  void writeThatMeetsASealKeepsItsArrivalTime() {
+    Gateway client = cluster.addDirectClient();
+    long arrivalNanos = client.thread().getNanos();
+    runForMillis(1000);
+    List<FrameRule> rules = holdFrames(cluster.getAddresses(), ResetSealTest::isDecision);
+    CompletableFuture<Outcome> reset = startReset(a);
+    runForMillis(100);
+    var outcomes = new Outcome[1];
+    RecordList record = new RecordList().add(key, 9001, VALUE);
+    CompletableFuture<?> write =
+        startCall(client, it -> it.writeAndFindResets(record, outcomes, arrivalNanos, null));
+    runForMillis(100);
+    holds.release(rules);
+    cluster.join(write);
+
+    assertThat(cluster.join(reset)).isEqualTo(Outcome.SAVED);
+    assertThat(outcomes).containsExactly(Outcome.TIMEOUT);
+    assertThat(readVersion(b)).hasToString("1:none");
+  }
+
   /** Repair brings a write that timed out, which the accepted reset is going to erase. */
   @Test
   void versionThatReachesSealedHomesIsNotRead() {
@@ -178,6 +201,45 @@ class ResetSealTest {
     assertThat(joiner.isVoting()).isTrue();
     assertThat(readVersion(joiner)).isEqualTo(new KeyVersion(1, Records.ABSENT, false));
     assertThat(countSeals()).isZero();
+  }
+
+  /** After an abort, the homes that were given up can return with an accepted reset. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void recoveryRemovesASealOnlyWhenItCompletes(boolean isAborted) {
+    sealAllHomes(1);
+    List<FrameRule> copyRules = holds.drop(a, FrameType.FETCH_RECORDS);
+    for (SimulatedNode node : List.of(b, c)) {
+      cluster.getDurability().loseDisk(node, SimulatedDisk::erase);
+      node.start();
+    }
+    runForMillis(10_000);
+    cluster.getOperator().recover();
+    cluster.waitUntil("the recovery has begun", () -> !cluster.getRings().getLatest().isStable());
+    runForMillis(1000);
+    if (isAborted) {
+      cluster.waitUntil("the recovery is aborted", () -> cluster.getRings().getLatest().isStable());
+    } else {
+      a.kill();
+      a.start();
+      holds.release(copyRules);
+      cluster.waitUntil("it has completed", () -> cluster.getRings().getLatest().hasRecoveredSince(0));
+    }
+    runForMillis(1000);
+
+    assertThat(countSeals(a)).isEqualTo(isAborted ? 1 : 0);
+  }
+
+  /** Expected to fail: a known issue in README.md. The key at index 1 should not fail. */
+  @Test
+  void blockedKeyFailsTheReadOfAnotherKey() {
+    List<FrameRule> rules = sealAllHomes(1);
+    cluster.getNodes().forEach(node -> storeReading(node, 0, 105));
+    holds.release(rules);
+    RecordList keys = new RecordList().addKey(key).addKey(createKey(1));
+
+    assertThat(cluster.join(startCall(b.getGateway(), router -> router.readEach(keys))).failures())
+        .containsKey(1);
   }
 
   /** Sequence 105 has timed out on B, and C is down, so the sealed quorum includes it. */
@@ -333,15 +395,26 @@ class ResetSealTest {
       List<CompletableFuture<Boolean>> results = new ArrayList<>();
       for (int step = 0; step < 60; step++) {
         SimulatedNode node = cluster.getNodes().get(step % 3);
-        results.add(startWrite(node, step).thenApply(Outcome::isAcknowledged));
+        results.add(startWriteWithRetries(node, step, 3).thenApply(Outcome::isAcknowledged));
         results.add(startRead(node).thenApply(read -> read.failures().isEmpty()));
         if (step % 20 == 10) {
           results.add(startReset(node).thenApply(Outcome.SAVED::equals));
         }
         cluster.getSimulation().runFor(MICROSECONDS.toNanos(round * 30L));
       }
-      assertThat(results).allMatch(cluster::join);
+      runForMillis(500);
+      assertThat(results).allMatch(result -> result.getNow(false));
     }
+  }
+
+  /** Each reset ends the writes that were pending at its time as TIMEOUT. */
+  private CompletableFuture<Outcome> startWriteWithRetries(SimulatedNode node, long sequence, int resetCount) {
+    return startWrite(node, sequence)
+        .thenCompose(
+            outcome ->
+                outcome == Outcome.TIMEOUT && resetCount > 0
+                    ? startWriteWithRetries(node, sequence, resetCount - 1)
+                    : CompletableFuture.completedFuture(outcome));
   }
 
   @Test
@@ -360,21 +433,26 @@ class ResetSealTest {
 
   /** Leaves a promise on every home, until the returned rules are released. */
   private List<FrameRule> sealAllHomes(int keyCount) {
-    List<FrameRule> rules =
-        dropFrames(
-            frame ->
-                frame.type() == FrameType.SEAL
-                    && Seal.Proposal.decode(new ByteSource(frame.body())).hasDecision());
+    List<FrameRule> rules = dropFrames(ResetSealTest::isDecision);
     assertThat(resetKeys(a.getGateway(), keyCount)).containsOnly(Outcome.TIMEOUT);
     assertThat(countSeals()).isEqualTo(3 * keyCount);
     return rules;
   }
 
+  private static boolean isDecision(Frame frame) {
+    return frame.type() == FrameType.SEAL
+        && Seal.Proposal.decode(new ByteSource(frame.body())).hasDecision();
+  }
+
   private List<FrameRule> holdFrames(List<Address> sources, FrameType type) {
+    return holdFrames(sources, frame -> frame.type() == type);
+  }
+
+  private List<FrameRule> holdFrames(List<Address> sources, Predicate<Frame> filter) {
     List<FrameRule> rules = new ArrayList<>();
     for (Address source : sources) {
       for (Address destination : cluster.getAddresses()) {
-        rules.add(FrameRule.holdFrames(source, destination, frame -> frame.type() == type));
+        rules.add(FrameRule.holdFrames(source, destination, filter));
       }
     }
     rules.forEach(cluster.getNetwork()::addRule);

@@ -205,7 +205,7 @@ class WriteOrderTest extends RawRecordFixture {
             () ->
                 client
                     .router()
-                    .writeAndFindResets(records, new Outcome[3], client.thread().getNanos()));
+                    .writeAndFindResets(records, new Outcome[3], client.thread().getNanos(), null));
 
     assertThat(IntStream.range(0, 3).map(generations)).containsExactly(2, 2, 0);
   }
