@@ -8,6 +8,9 @@ An old meter's write that had reached a node before the reset replaced the new m
 **Fix.** The exemption is deleted. The comparison of milliseconds rounds against the write, and a reset's result is delayed by 2 ms, so that its caller's next write is never affected.
 `PrecedingResets` keeps the keys that a connection has reset, and only their writes take a later arrival time. It is consulted only after a generation mismatch.
 
+That alone left the tester's variant in 1 of 36 trials. By reading, the resumed node had first read the socket after the reset. A short pause now lasts until the second tick after it:
+`LifeCycleTest.writeThatIsReadJustAfterAShortPauseDoesNotUndoAReset`.
+
 **Rejected, by argument.** `SUPERSEDED` for an overlapping write: it is an acknowledgement, so a clock that is a few milliseconds ahead would lose a new meter's reading.
 
 **Cost.** Each write that is pending at a reset of its key gets `TIMEOUT` at once. If the proposer's clock is ahead, so can one just after the reset. A connection keeps up to 16,384 key hashes until its next reset or its end.

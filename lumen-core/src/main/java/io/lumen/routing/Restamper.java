@@ -72,14 +72,21 @@ final class Restamper {
   /** The latest stalls, oldest first. They are more frequent, and must not displace a pause. */
   private final ArrayDeque<Stall> stalls = new ArrayDeque<>();
 
+  /** Whether the latest stall lasts until the next tick, by which its sockets have been polled. */
+  private boolean isStallOpen;
+
   Restamper(Scheduler scheduler, PlainOperations operations) {
     this.scheduler = scheduler;
     this.operations = operations;
   }
 
   void recordTick(long intervalNanos, long lagNanos) {
-    if (lagNanos >= MIN_STALL_LAG_NANOS && lagNanos < MIN_PAUSE_NANOS) {
-      long nowNanos = scheduler.getNanos();
+    long nowNanos = scheduler.getNanos();
+    if (isStallOpen) {
+      stalls.addLast(new Stall(stalls.removeLast().startNanos(), nowNanos));
+    }
+    isStallOpen = lagNanos >= MIN_STALL_LAG_NANOS && lagNanos < MIN_PAUSE_NANOS;
+    if (isStallOpen) {
       stalls.addLast(new Stall(nowNanos - lagNanos - intervalNanos, nowNanos));
       if (stalls.size() > MAX_PAUSE_COUNT) {
         stalls.removeFirst();
@@ -252,7 +259,8 @@ final class Restamper {
   private boolean mayHaveBeenUnreadAtReset(long arrivalNanos, long resetAgeMillis) {
     long resetNanos = scheduler.getNanos() - TimeUnit.MILLISECONDS.toNanos(resetAgeMillis);
     for (Stall stall : stalls) {
-      if (resetNanos - stall.startNanos() >= 0 && resetNanos - stall.endNanos() <= 0) {
+      boolean isOpen = isStallOpen && stall.equals(stalls.getLast());
+      if (resetNanos - stall.startNanos() >= 0 && (isOpen || resetNanos - stall.endNanos() <= 0)) {
         return arrivalNanos - stall.endNanos() < BACKLOG_NANOS;
       }
     }

@@ -311,6 +311,23 @@ class LifeCycleTest {
     assertThat(writeReading(6)).isEqualTo(Outcome.SAVED);
   }
 
+  /** The node first reads the write's socket after a reset that follows the pause. */
+  @Test
+  void writeThatIsReadJustAfterAShortPauseDoesNotUndoAReset() {
+    writeReading(9000);
+    a.getProcess().pause();
+    cluster.getSimulation().runFor(MILLISECONDS.toNanos(1500));
+    a.getProcess().resume();
+    cluster.getSimulation().runFor(MILLISECONDS.toNanos(30));
+    assertThat(resetKey()).isEqualTo(Outcome.SAVED);
+    gateway = a.getGateway();
+    assertThat(writeReading(9001)).isEqualTo(Outcome.TIMEOUT);
+
+    cluster.getSimulation().runFor(MILLISECONDS.toNanos(200));
+    assertThat(resetKey()).isEqualTo(Outcome.SAVED);
+    assertThat(writeReading(1)).isEqualTo(Outcome.SAVED);
+  }
+
   @Test
   void shortPauseAfterAResetFailsNoWrite() {
     gateway = a.getGateway();
