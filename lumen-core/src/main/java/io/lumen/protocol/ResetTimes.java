@@ -1,5 +1,6 @@
 package io.lumen.protocol;
 
+import java.nio.ByteBuffer;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -27,11 +28,23 @@ public final class ResetTimes {
     return resetMillis - 1;
   }
 
-  /** Returns the reset time that a stored version takes when it cancels a restored reset. */
-  public static long computeInheritedMillis(long resetMillis, long receiveSeconds) {
-    return isWithinLag(resetMillis, TimeUnit.SECONDS.toMillis(receiveSeconds))
+  /** Returns the reset time that a stored record takes when it cancels a restored {@code marker}. */
+  public static long computeInheritedMillis(ByteBuffer marker, ByteBuffer buffer, int offset) {
+    long resetMillis = Records.getResetMillis(marker, 0);
+    long receiveSeconds = Records.getReceiveTime(buffer, offset);
+    boolean mayBeOldReading =
+        isClockTime(resetMillis)
+            ? isWithinLag(resetMillis, TimeUnit.SECONDS.toMillis(receiveSeconds))
+            : receiveSeconds <= resolveReceiveSeconds(Records.getReceiveTime(marker, 0));
+    // A deletion at any later time can have the sequence of a reading from before the reset.
+    return mayBeOldReading || Records.isTombstone(buffer, offset)
         ? computeProvisionalMillis(resetMillis)
         : resetMillis;
+  }
+
+  /** Returns the time that a home would store for a restored version, or 0 if that has none. */
+  public static long resolveReceiveSeconds(long receiveTime) {
+    return receiveTime == 0 ? 0 : Integer.toUnsignedLong(Records.resolveReceiveTime((int) receiveTime, -1));
   }
 
   /** Returns {@code resetMillis}, or the identifier of the reset if that is 0. */

@@ -67,7 +67,10 @@ final class RestorePlan {
     RecordList stored = current.records();
     int storedGeneration = stored.getGeneration(keyIndex);
     int nextGeneration = Math.max(versions.getGeneration(index), storedGeneration + 1);
-    if (followsSameReset(index, stored, keyIndex)) {
+    boolean isUnordered = isStoredVersionUnordered(index, stored, keyIndex);
+ boolean isProvisional = isResetProvisional(index, stored, keyIndex);
+ boolean isClamped = versions.getResetMillis(index) > nowMillis;
+    if (!isProvisional && followsSameReset(index, stored, keyIndex)) {
       generations[index] = storedGeneration;
       resetTimes[index] = stored.getResetMillis(keyIndex);
     } else if (repeatsReset(index, stored, keyIndex)) {
@@ -78,18 +81,20 @@ final class RestorePlan {
       generations[index] = nextGeneration;
       resetTimes[index] = getResetMillis(index);
       resets[index] = new Reset(current.getVersion(keyIndex), createMarker(index, nextGeneration));
-    } else if (isStoredVersionUnordered(index, stored, keyIndex)
+    } else if ((isUnordered && isClamped)
         || mayFollowDuplicateReset(versions, index, stored, keyIndex)) {
       outcomes[index] = Outcome.CONFLICT;
     } else if (isResetMissing(index, stored, keyIndex)) {
       // The stored version is above the named one, so it cancels this reset and inherits its time.
       var lowestVersion = new KeyVersion(storedGeneration, Records.ABSENT, false);
       missingResets.add(new Reset(lowestVersion, createMarker(index, nextGeneration)));
-    } else if (isResetProvisional(index, stored, keyIndex)) {
+    } else if (isUnordered) {
+ outcomes[index] = Outcome.CONFLICT;
+ } else if (isProvisional) {
       outcomes[index] = isHigher(stored, keyIndex, versions, index) ? Outcome.CONFLICT : null;
       generations[index] = storedGeneration;
       resetTimes[index] = getResetMillis(index);
-    } else if (versions.getResetMillis(index) > nowMillis
+    } else if (isClamped
         && isHigher(versions, index, stored, keyIndex)) {
       outcomes[index] = Outcome.CONFLICT; // The stored reset may be this one, with a clamped time.
     } else if (getSequence(versions, index) == Records.ABSENT) {
@@ -171,9 +176,8 @@ final class RestorePlan {
   }
 
   private boolean isResetProvisional(int index, RecordList stored, int storedIndex) {
-    return hasResetTime(index)
-        && stored.getResetMillis(storedIndex)
-            == ResetTimes.computeProvisionalMillis(versions.getResetMillis(index));
+    long storedMillis = stored.getResetMillis(storedIndex);
+ return storedMillis != 0 && storedMillis == ResetTimes.computeProvisionalMillis(versions.getResetMillis(index));
   }
 
   private boolean followsSameReset(int index, RecordList stored, int storedIndex) {
@@ -240,9 +244,7 @@ final class RestorePlan {
         && (storedMillis != 0
             || storedGeneration == 0
             || getReceiveTime(versions, index) > stored.getReceiveTime(storedIndex))
-        && ResetTimes.computeInheritedMillis(
-                getResetMillis(index), stored.getReceiveTime(storedIndex))
-            > storedMillis;
+        && ResetTimes.computeInheritedMillis(createMarker(index, storedGeneration + 1).getBuffer(), stored.getBuffer(), stored.getOffset(storedIndex))> storedMillis;
   }
 
   /** A reset time in the future would supersede every timestamped write until then. */
@@ -276,8 +278,7 @@ final class RestorePlan {
 
   /** Returns the time that a home would store, or 0 if the version has none. */
   private static long getReceiveTime(RecordList versions, int index) {
-    int time = (int) versions.getReceiveTime(index);
-    return time == 0 ? 0 : Integer.toUnsignedLong(Records.resolveReceiveTime(time, -1));
+    return ResetTimes.resolveReceiveSeconds(versions.getReceiveTime(index));
   }
 
   /** Unlike {@link RecordList#getSequence}, it returns the sequence of a deletion. */

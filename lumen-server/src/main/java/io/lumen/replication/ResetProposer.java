@@ -222,10 +222,7 @@ public final class ResetProposer {
         Records.setTombstone(record, 0, Records.ABSENT);
       }
       Records.setGeneration(record, 0, Records.getGeneration(cancelled.marker(), 0));
-      long restoredMillis =
-          cancelled.isRestore() ? Records.getResetMillis(cancelled.marker(), 0) : 0;
-      long inheritedMillis =
-          ResetTimes.computeInheritedMillis(restoredMillis, Records.getReceiveTime(record, 0));
+      long inheritedMillis = cancelled.isRestore() ? ResetTimes.computeInheritedMillis(cancelled.marker(), record, 0) : 0;
       return copyWithResetTime(
           record, Math.max(inheritedMillis, Records.getResetMillis(record, 0)));
     }

@@ -166,6 +166,9 @@ class RestoreModelTest {
       if (row.resetMillis() == stored.resetMillis() || stored.equals(NEVER_WRITTEN)) {
         violations.add("a conflict was reported although the order is known");
       }
+      if (actual.resetMillis() == 0) {
+        violations.add("a conflict left the stored version unprotected from older rows");
+      }
       return violations;
     }
     boolean isRowNewer =

@@ -45,8 +45,8 @@ class RestoreOrderTest {
           lower count, 7 days earlier | 2:100 604803 1500      | 1:5 20 2500            | SUPERSEDED | 3:100          | 2500
           equal count, earlier reset  | 2:100 9 1500           | 2:5 20 2500            | CONFLICT   | 3:100          | 2499
           equal count, 7 days earlier | 2:100 604803 1500      | 2:5 20 2500            | SUPERSEDED | 3:100          | 2500
-          same second, marker         | 0:9000 10 none         | 1:-1:deleted 10 10500  | CONFLICT   | 0:9000         | none
-          same second, lower row      | 0:9000 10 none         | 1:5 20 10500           | CONFLICT   | 0:9000         | none
+          same second, marker         | 0:9000 10 none         | 1:-1:deleted 10 10500  | CONFLICT   | 1:9000         | 10499
+          same second, lower row      | 0:9000 10 none         | 1:5 20 10500           | CONFLICT   | 1:9000         | 10499
           same second, higher row     | 0:1 10 none            | 1:5 20 10500           | SAVED      | 1:5            | 10500
           same second, failback       | 1:5 20 10500           | 0:9000 10 none         | CONFLICT   | 1:5            | 10500
           stored between reset, row   | 0:500 15 none          | 1:101 20 10500         | CONFLICT   | 1:500          | 10499
@@ -58,7 +58,8 @@ class RestoreOrderTest {
           provisional, old row        | 1:6 30 10499           | 0:9000 9 none          | SUPERSEDED | 1:6            | 10499
           provisional, next reset     | 1:9000 15 10499        | 2:5 30 20500           | SAVED      | 2:5            | 20500
           stored after higher row     | 0:50 30 none           | 1:100 20 10500         | SAVED      | 1:100          | 10500
-          stored late tombstone       | 0:9000:deleted 30 none | 1:1 20 10500           | CONFLICT   | 0:9000:deleted | none
+          stored late tombstone       | 0:9000:deleted 30 none | 1:1 20 10500           | CONFLICT   | 1:9000:deleted | 10499
+          tombstone after 7 days      | 0:9:deleted 700000 none| 1:1 20 10500           | CONFLICT   | 1:9:deleted    | 10499
           imported late tombstone     | 1:1 20 10500           | 0:9000:deleted 30 none | SUPERSEDED | 1:1            | 10500
           row before reset            | 2:5 20 10500           | 0:9000 9 none          | SUPERSEDED | 2:5            | 10500
           row between resets          | 1:5 20 10500           | 2:9000 9 1500          | CONFLICT   | 1:5            | 10500
@@ -77,7 +78,11 @@ class RestoreOrderTest {
           0.2.0, failback             | 1:101 30 none          | 1:500 20 own           | SAVED      | 1:500          | none
           0.2.0, other reset          | 1:3 30 none            | 1:9000 20 other        | SUPERSEDED | 1:3            | none
           0.2.0, later marker         | 0:9000 9 none          | 1:-1:deleted 10 other  | SAVED      | 1:-1:deleted   | other
-          0.2.0, later lower row      | 0:500 15 none          | 1:101 20 other         | CONFLICT   | 0:500          | none
+          0.2.0, later lower row      | 0:500 15 none          | 1:101 20 other         | CONFLICT   | 1:500          | other-1
+          0.2.0, stored tombstone     | 0:9000:deleted 30 none | 1:1 20 other           | CONFLICT   | 1:9000:deleted | other-1
+          0.2.0, lower tombstone      | 0:1:deleted 30 none    | 1:5 20 other           | SAVED      | 1:5            | other
+          0.2.0, provisional, old row | 1:500 15 other-1       | 0:9000 9 none          | SUPERSEDED | 1:500          | other-1
+          future reset, lower row     | 0:9000 9 none          | 1:5 20 3000000000000   | CONFLICT   | 0:9000         | none
           0.2.0, later higher row     | 0:50 15 none           | 1:101 20 other         | SAVED      | 1:101          | other
           0.2.0, earlier lower row    | 0:500 30 none          | 1:101 20 other         | SUPERSEDED | 1:500          | other
           """)
@@ -144,6 +149,7 @@ class RestoreOrderTest {
           case "none" -> 0;
           case "own" -> ResetTimes.resolveResetMillis(0, generation, clusterId);
           case "other" -> ResetTimes.resolveResetMillis(0, generation, clusterId + 1);
+          case "other-1" -> ResetTimes.resolveResetMillis(0, generation, clusterId + 1) - 1;
           default -> BASE_SECONDS * 1000 + Long.parseLong(fields[3]);
         };
     return version.copyWithResetTimes(index -> resetMillis);
