@@ -20,3 +20,6 @@ A read of versions only needs a new frame. The expected-to-fail test is `gateway
 **Test.** `LifeCycleTest.writeOfAResetKeyRetainsNoStoredValues` fails without the fix. The tester's script ended the node in one run before it. With it, no node exited
 in 3 runs of the script and 3 of its control, nor in one run each with the small profile and with 6 nodes. `core/reset-keys-batch-timeout`, in which the same read exceeded
 the limit of a result, passed 3 of 3 runs, so its expected-to-fail test is gone.
+
+**A failed attempt** at the remaining timeouts read each key of a lookup only once. In one run each on a loaded machine, 7,992 of the 160,000 writes were answered with it, and 2,308 without it,
+so it was not kept. A lookup of versions only was not tried. Votes that differ need the value for their write-back, so it needs a second round on the direct, forwarded and relayed paths.

@@ -28,7 +28,9 @@ public final class ResetTimes {
     return resetMillis - 1;
   }
 
-  /** Returns the reset time that a stored record takes when it cancels a restored {@code marker}. */
+  /**
+   * Returns the reset time that a stored record takes when it cancels a restored {@code marker}.
+   */
   public static long computeInheritedMillis(ByteBuffer marker, ByteBuffer buffer, int offset) {
     long resetMillis = Records.getResetMillis(marker, 0);
     long receiveSeconds = Records.getReceiveTime(buffer, offset);
@@ -44,7 +46,9 @@ public final class ResetTimes {
 
   /** Returns the time that a home would store for a restored version, or 0 if that has none. */
   public static long resolveReceiveSeconds(long receiveTime) {
-    return receiveTime == 0 ? 0 : Integer.toUnsignedLong(Records.resolveReceiveTime((int) receiveTime, -1));
+    return receiveTime == 0
+        ? 0
+        : Integer.toUnsignedLong(Records.resolveReceiveTime((int) receiveTime, -1));
   }
 
   /** Returns {@code resetMillis}, or the identifier of the reset if that is 0. */

@@ -135,9 +135,13 @@ final class Restamper {
       RecordList records, Request.@Nullable Write previous, long deadlineNanos, Policy policy) {
     return operations
         .write(records, deadlineNanos)
-        .thenCompose(write -> {
- if (previous != null) { write.copyArrival(previous); }
- return resolveMismatches(write, policy).thenApply(unused -> write); });
+        .thenCompose(
+            write -> {
+              if (previous != null) {
+                write.copyArrival(previous);
+              }
+              return resolveMismatches(write, policy).thenApply(unused -> write);
+            });
   }
 
   private CompletableFuture<Void> resolveMismatches(Request.Write write, Policy policy) {
@@ -176,7 +180,8 @@ final class Restamper {
         outcomes[mismatches.getRequestIndex(index)] = outcome;
       } else if (!isExpired(write)
           && !(policy.mayRestamp() && mayPrecedeReset(write, read.records(), index))
-          && !wasPendingAtReset(write.resolveArrivalNanos(records, index), read.records().getResetMillis(index))
+          && !wasPendingAtReset(
+              write.resolveArrivalNanos(records, index), read.records().getResetMillis(index))
           && records.getGeneration(index) == read.records().getGeneration(index)) {
         undecided.add(index);
       }

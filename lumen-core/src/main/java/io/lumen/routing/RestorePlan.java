@@ -68,8 +68,8 @@ final class RestorePlan {
     int storedGeneration = stored.getGeneration(keyIndex);
     int nextGeneration = Math.max(versions.getGeneration(index), storedGeneration + 1);
     boolean isUnordered = isStoredVersionUnordered(index, stored, keyIndex);
- boolean isProvisional = isResetProvisional(index, stored, keyIndex);
- boolean isClamped = versions.getResetMillis(index) > nowMillis;
+    boolean isProvisional = isResetProvisional(index, stored, keyIndex);
+    boolean isClamped = versions.getResetMillis(index) > nowMillis;
     if (!isProvisional && followsSameReset(index, stored, keyIndex)) {
       generations[index] = storedGeneration;
       resetTimes[index] = stored.getResetMillis(keyIndex);
@@ -89,13 +89,12 @@ final class RestorePlan {
       var lowestVersion = new KeyVersion(storedGeneration, Records.ABSENT, false);
       missingResets.add(new Reset(lowestVersion, createMarker(index, nextGeneration)));
     } else if (isUnordered) {
- outcomes[index] = Outcome.CONFLICT;
- } else if (isProvisional) {
+      outcomes[index] = Outcome.CONFLICT;
+    } else if (isProvisional) {
       outcomes[index] = isHigher(stored, keyIndex, versions, index) ? Outcome.CONFLICT : null;
       generations[index] = storedGeneration;
       resetTimes[index] = getResetMillis(index);
-    } else if (isClamped
-        && isHigher(versions, index, stored, keyIndex)) {
+    } else if (isClamped && isHigher(versions, index, stored, keyIndex)) {
       outcomes[index] = Outcome.CONFLICT; // The stored reset may be this one, with a clamped time.
     } else if (getSequence(versions, index) == Records.ABSENT) {
       outcomes[index] = Outcome.SUPERSEDED;
@@ -177,7 +176,8 @@ final class RestorePlan {
 
   private boolean isResetProvisional(int index, RecordList stored, int storedIndex) {
     long storedMillis = stored.getResetMillis(storedIndex);
- return storedMillis != 0 && storedMillis == ResetTimes.computeProvisionalMillis(versions.getResetMillis(index));
+    return storedMillis != 0
+        && storedMillis == ResetTimes.computeProvisionalMillis(versions.getResetMillis(index));
   }
 
   private boolean followsSameReset(int index, RecordList stored, int storedIndex) {
@@ -244,7 +244,11 @@ final class RestorePlan {
         && (storedMillis != 0
             || storedGeneration == 0
             || getReceiveTime(versions, index) > stored.getReceiveTime(storedIndex))
-        && ResetTimes.computeInheritedMillis(createMarker(index, storedGeneration + 1).getBuffer(), stored.getBuffer(), stored.getOffset(storedIndex))> storedMillis;
+        && ResetTimes.computeInheritedMillis(
+                createMarker(index, storedGeneration + 1).getBuffer(),
+                stored.getBuffer(),
+                stored.getOffset(storedIndex))
+            > storedMillis;
   }
 
   /** A reset time in the future would supersede every timestamped write until then. */

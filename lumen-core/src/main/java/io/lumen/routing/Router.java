@@ -131,7 +131,7 @@ public final class Router {
   public CompletableFuture<IntUnaryOperator> writeAndFindResets(
       RecordList records, Outcome[] outcomes, long arrivalNanos, @Nullable PrecedingResets resets) {
     Request.Write request = createWrite(records, outcomes, scheduler.getNanos());
- request.precedingResets = resets;
+    request.precedingResets = resets;
     request.arrivalNanos = arrivalNanos;
     return submitWrite(request, null, () -> request::getGeneration);
   }

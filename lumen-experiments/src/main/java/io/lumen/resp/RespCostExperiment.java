@@ -3,7 +3,6 @@ package io.lumen.resp;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import com.sun.management.ThreadMXBean;
-import io.lumen.routing.PrecedingResets;
 import io.lumen.client.Location;
 import io.lumen.client.RecordList;
 import io.lumen.client.ScanPage;
@@ -16,6 +15,7 @@ import io.lumen.protocol.Outcome;
 import io.lumen.protocol.SilenceFilter;
 import io.lumen.ring.PartitionRange;
 import io.lumen.routing.Directory;
+import io.lumen.routing.PrecedingResets;
 import io.lumen.routing.ReadResult;
 import io.lumen.status.ClusterSummary;
 import io.netty.buffer.ByteBuf;

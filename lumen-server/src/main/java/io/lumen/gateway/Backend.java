@@ -1,6 +1,5 @@
 package io.lumen.gateway;
 
-import io.lumen.routing.PrecedingResets;
 import io.lumen.client.Location;
 import io.lumen.client.RecordList;
 import io.lumen.client.ScanPage;
@@ -10,6 +9,7 @@ import io.lumen.protocol.SilenceFilter;
 import io.lumen.ring.PartitionRange;
 import io.lumen.ring.Ring;
 import io.lumen.routing.Directory;
+import io.lumen.routing.PrecedingResets;
 import io.lumen.routing.ReadResult;
 import io.lumen.routing.Router;
 import java.util.List;

@@ -1,11 +1,11 @@
 package io.lumen.gateway;
 
-import io.lumen.routing.PrecedingResets;
 import io.lumen.network.ReadSizer;
 import io.lumen.network.Scheduler;
 import io.lumen.protocol.KeyVersion;
 import io.lumen.protocol.Outcome;
 import io.lumen.protocol.Records;
+import io.lumen.routing.PrecedingResets;
 import io.netty.channel.Channel;
 import java.util.Comparator;
 import java.util.LinkedHashSet;

@@ -186,7 +186,8 @@ final class RecordApi {
             RecordGateway.computeWriteBytes(records.size(), records.getByteCount())
                 + REQUEST_OVERHEAD_BYTES,
             findSetIndex(records))
-        .thenCompose(_ -> backend.write(records, outcomes, arrivalNanos, request.account().precedingResets))
+        .thenCompose(
+            _ -> backend.write(records, outcomes, arrivalNanos, request.account().precedingResets))
         .thenApply(_ -> outcomes)
         .whenComplete((_, _) -> records.release());
   }

@@ -129,7 +129,8 @@ public final class Seals {
 
   /** Returns whether a new home must wait before it copies an interval from this one. */
   public boolean blocksCopy(long from, long to) {
-    return streamSeals(from, to).anyMatch(seal -> !hasEnded(seal) && (ring == null || !isQuorumLost(seal, ring)));
+    return streamSeals(from, to)
+        .anyMatch(seal -> !hasEnded(seal) && (ring == null || !isQuorumLost(seal, ring)));
   }
 
   /**
@@ -141,7 +142,9 @@ public final class Seals {
     Ring previousRing = ring;
     ring = nextRing;
     int previousCount = sealsByKey.size();
-    sealsByKey.values().removeIf(seal -> getReplicaSet(seal, nextRing).findHome(store.getDiskId()) < 0);
+    sealsByKey
+        .values()
+        .removeIf(seal -> getReplicaSet(seal, nextRing).findHome(store.getDiskId()) < 0);
     if (previousRing != null && nextRing.hasRecoveredSince(previousRing.getEpoch())) {
       sealsByKey.values().removeIf(seal -> isQuorumLost(seal, previousRing));
     }

@@ -222,7 +222,10 @@ public final class ResetProposer {
         Records.setTombstone(record, 0, Records.ABSENT);
       }
       Records.setGeneration(record, 0, Records.getGeneration(cancelled.marker(), 0));
-      long inheritedMillis = cancelled.isRestore() ? ResetTimes.computeInheritedMillis(cancelled.marker(), record, 0) : 0;
+      long inheritedMillis =
+          cancelled.isRestore()
+              ? ResetTimes.computeInheritedMillis(cancelled.marker(), record, 0)
+              : 0;
       return copyWithResetTime(
           record, Math.max(inheritedMillis, Records.getResetMillis(record, 0)));
     }

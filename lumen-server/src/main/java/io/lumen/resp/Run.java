@@ -1,12 +1,12 @@
 package io.lumen.resp;
 
-import io.lumen.routing.PrecedingResets;
 import io.lumen.client.LumenException;
 import io.lumen.client.RecordList;
 import io.lumen.gateway.Backend;
 import io.lumen.gateway.Failures;
 import io.lumen.protocol.Outcome;
 import io.lumen.protocol.Records;
+import io.lumen.routing.PrecedingResets;
 import io.lumen.routing.ReadResult;
 import java.util.Objects;
 import java.util.function.IntUnaryOperator;

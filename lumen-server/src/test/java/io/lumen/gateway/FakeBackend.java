@@ -3,7 +3,6 @@ package io.lumen.gateway;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.util.Objects.requireNonNull;
 
-import io.lumen.routing.PrecedingResets;
 import io.lumen.client.Location;
 import io.lumen.client.LumenException;
 import io.lumen.client.Reading;
@@ -15,6 +14,7 @@ import io.lumen.protocol.Records;
 import io.lumen.protocol.SilenceFilter;
 import io.lumen.ring.Member;
 import io.lumen.ring.PartitionRange;
+import io.lumen.routing.PrecedingResets;
 import io.lumen.routing.ReadResult;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -66,7 +66,9 @@ public final class FakeBackend implements Backend {
   @Override
   public CompletableFuture<IntUnaryOperator> write(
       RecordList records, Outcome[] outcomes, long arrivalNanos, PrecedingResets resets) {
-    if (records.size() > 0) { lastArrivalNanos = resets.resolveArrivalNanos(records, 0, arrivalNanos); }
+    if (records.size() > 0) {
+      lastArrivalNanos = resets.resolveArrivalNanos(records, 0, arrivalNanos);
+    }
     CompletableFuture<IntUnaryOperator> written =
         defer(
             () -> {

@@ -90,7 +90,8 @@ class ResetInPipelineTest {
 
   @Test
   void aWriteArrivesAfterItsResetDespiteALaterResetOfAnotherKey() {
-    client.send("METER.RESET meter 0:none\r\nMETER.RESET other 0:none\r\nMETER.PUT meter 1 new\r\n");
+    client.send(
+        "METER.RESET meter 0:none\r\nMETER.RESET other 0:none\r\nMETER.PUT meter 1 new\r\n");
     fixture.scheduler.advanceTime(SECONDS.toNanos(1));
 
     assertThat(client.receiveAll()).isEqualTo("+OK\r\n+OK\r\n+SAVED\r\n");

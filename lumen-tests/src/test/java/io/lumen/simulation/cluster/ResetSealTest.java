@@ -223,7 +223,8 @@ class ResetSealTest {
       a.kill();
       a.start();
       holds.release(copyRules);
-      cluster.waitUntil("it has completed", () -> cluster.getRings().getLatest().hasRecoveredSince(0));
+      cluster.waitUntil(
+          "it has completed", () -> cluster.getRings().getLatest().hasRecoveredSince(0));
     }
     runForMillis(1000);
 
@@ -408,7 +409,8 @@ class ResetSealTest {
   }
 
   /** Each reset ends the writes that were pending at its time as TIMEOUT. */
-  private CompletableFuture<Outcome> startWriteWithRetries(SimulatedNode node, long sequence, int resetCount) {
+  private CompletableFuture<Outcome> startWriteWithRetries(
+      SimulatedNode node, long sequence, int resetCount) {
     return startWrite(node, sequence)
         .thenCompose(
             outcome ->
