@@ -572,6 +572,7 @@ The variant of the script has the required assertions, and [was run again](bug-f
 | `RestoreOrderTest`: "stored between reset, row", "stored after lower row" and both "earlier reset" cases | They expect `CONFLICT` and the provisional time, instead of `SUPERSEDED`. The stored version is the same. Cases beyond 7 days keep the old expectations. | They required [a rule that lost data](bug-lagging-standby-undoes-reset.md). |
 | `RestoreOrderTest`: both "later reset" cases, and "row between resets" | They expect `CONFLICT`. Cases beyond 7 days keep the old expectations. | They required [another such rule](bug-duplicate-reset-erases-reading.md). |
 | `RestoreOrderTest`: "same second, marker", "same second, lower row", "stored late tombstone" and "0.2.0, later lower row" | They expect generation 1 and the provisional time. The outcome and the sequence are the same. | An unrecorded reset [admitted an older row](bug-conflict-admits-old-meter-row.md). |
+| `RestoreOrderTest`: "imported late tombstone" | It expects `CONFLICT` instead of `SUPERSEDED`. The stored version is the same. | The row [may delete the new meter's reading](bug-import-drops-deletion.md). |
 | `backup/lagging-standby-undoes-reset`, `backup/late-reading-supersedes-row` | Deleted. They passed only as variants that accept a reported conflict and apply the manual's remedy. | They required opposite results for rows that no import can distinguish. |
 
 ## The order of a Java client's writes

@@ -146,15 +146,14 @@ final class RestorePlan {
   }
 
   /**
-   * Returns whether the version at {@code index} is a higher reading that does not show the stored
+   * Returns whether the version at {@code index} is a higher one that does not show the stored
    * reset, but may have been received after it. It can then be the old meter's or the new one's.
    */
   static boolean isRestoredVersionUnordered(RecordList versions, RecordList stored, int index) {
     long resetMillis = stored.getResetMillis(index);
     long receiveTime = getReceiveTime(versions, index);
     return versions.getGeneration(index) < stored.getGeneration(index)
-        && !isTombstone(versions, index)
-        && getSequence(versions, index) > getSequence(stored, index)
+        && isHigher(versions, index, stored, index)
         && (ResetTimes.isClockTime(resetMillis)
             ? SECONDS.toMillis(receiveTime + 1) > resetMillis
             : receiveTime > stored.getReceiveTime(index));

@@ -182,11 +182,7 @@ class RestoreModelTest {
         findMeter(row) != findMeter(stored)
             && Math.max(findFollowedReset(row), findFollowedReset(stored))
                 <= Math.min(findMeter(row), findMeter(stored));
-    // A reset erases the old meter's rows, and a delete applies only to the generation that it
-    // names.
-    boolean isRowObsolete =
-        findMeter(row) < findResetMeter(stored)
-            || (row.id().isDeleted() && row.resetMillis() < stored.resetMillis());
+    boolean isRowObsolete = findMeter(row) < findResetMeter(stored);
     if (!result.outcome().isAcknowledged()) {
       violations.add("the import failed");
     } else if (!isResetUnknown

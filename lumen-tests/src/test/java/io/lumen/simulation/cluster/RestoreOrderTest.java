@@ -60,7 +60,8 @@ class RestoreOrderTest {
           stored after higher row     | 0:50 30 none           | 1:100 20 10500         | SAVED      | 1:100          | 10500
           stored late tombstone       | 0:9000:deleted 30 none | 1:1 20 10500           | CONFLICT   | 1:9000:deleted | 10499
           tombstone after 7 days      | 0:9:deleted 700000 none| 1:1 20 10500           | CONFLICT   | 1:9:deleted    | 10499
-          imported late tombstone     | 1:1 20 10500           | 0:9000:deleted 30 none | SUPERSEDED | 1:1            | 10500
+          imported late tombstone     | 1:1 20 10500           | 0:9000:deleted 30 none | CONFLICT   | 1:1            | 10500
+          provisional tombstone       | 1:5 20 10500           | 1:5:deleted 30 10499   | CONFLICT   | 1:5            | 10500
           row before reset            | 2:5 20 10500           | 0:9000 9 none          | SUPERSEDED | 2:5            | 10500
           row between resets          | 1:5 20 10500           | 2:9000 9 1500          | CONFLICT   | 1:5            | 10500
           row between own resets      | 2:5 20 10500           | 1:9000 9 1500          | SUPERSEDED | 2:5            | 10500
