@@ -18,7 +18,7 @@ returned 1,000 old readings and acknowledged 1,000 writes. Four of them made the
 The verdict is not stored. If the recovered cluster is lost too, a restart makes the old machines usable again.
 
 **What remains.** Machines that reach no recovered node serve their old ring, as the two sides of a partition do if `recover` runs during it.
-`OpenBugsTest.isolatedMachinesServeOldRing` shows that.
+`OpenBugsTest.isolatedMachinesServeOldRing` shows that. A restarted minority [was fixed later](bug-isolated-minority-serves-old-ring.md).
 
 **Tests.** `SupersededRingTest`, with 3, 6 and 12 nodes, and a return after and during the recovery.
 

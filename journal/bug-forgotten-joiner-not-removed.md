@@ -17,7 +17,8 @@ directory therefore cannot displace the records of removed disks.
 **Rejected by reasoning.** Recording only at an abort misses a node that was never admitted. A list in memory is lost in a restart. Removing a name
 instead of a disk would also keep out a new machine of that name.
 
-**Cost.** One epoch, in which no partition changes, for each such disk. A disk is still forgotten if no epoch can be chosen in those 30 s.
+**Cost.** One epoch, in which no partition changes, for each such disk. A disk is still forgotten if no epoch can be chosen in those 30 s, and below feature level 3,
+which `OpenBugsTest.forgottenJoinerCannotBeRemovedDuringUpgrade` shows.
 
 **Tests.** `OperatorReplyTest.joinerThatGossipHasForgottenJoinsUnlessItIsRemoved` and `removesNodeThatDiedWhileItWaitedForAnotherChange`. Both fail without the fix.
 

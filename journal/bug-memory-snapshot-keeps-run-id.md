@@ -16,3 +16,8 @@ ID. It failed before the change, and passes now.
 **Remains.** **The bug is narrowed, not closed.** The resumed process has passed its start-up check, so it votes until the first
 handshake from a co-replica, and the evidence ends once it has made as many commits as it lost. Closing that needs a lease on
 every vote, or a signal from the hypervisor. `OpenBugsTest.memorySnapshotVotesWithOldRecords` shows a stale read in that window.
+
+**Why no protocol closes it.** In one execution, A and C save a write that B misses, and A is then restored. In another, the write is never sent, and C crashes. A's memory, disk and
+monotonic clock are the same in both, and so are the messages to B while C is silent. The second execution has one failed node, so A and B must answer, and they then answer
+the first one too. A lease on A is restored with its clock. A lease on B would make every pause of one node an outage of its partitions until the `DOWN` verdict, for up to 30 s,
+and the stale read would follow that verdict.

@@ -34,3 +34,9 @@ That run showed that an evicted node stays `SLOW`. From 40 nodes on, where the b
 have been evicted again on its rejoin, even with a repaired disk. The delay now counts only time in the ring.
 
 Before flow control dropped a lagging home's copies, a slow disk did not become `SLOW` in this test.
+
+## One unexplained late eviction
+
+A tester once saw no eviction within 120 s, where 50 s were expected, after all five nodes had been paused for 7.5 s and one stayed paused. The logs were not kept, and 13 repeats were correct.
+In 100 simulated runs of those pauses without load, every eviction was final 26 to 30 s after the eviction delay. By reading, a second `SLOW` node on the overloaded machine
+would have suspended the eviction, as intended.

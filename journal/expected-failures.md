@@ -56,7 +56,7 @@ The class took 8 to 13 s on three shared cores.
 |---|---|---|
 | `unsealedResetErasesLaterWrite` | 10 | The test sends the frame of a 0.2.0 client to one home, at feature level 2. |
 | `memorySnapshotVotesWithOldRecords` | 10 | A paused process is the snapshot. A second one with its disk, marked as verified, acknowledges the write. The witness then pauses for 1 s. |
-| `isolatedMachinesServeOldRing` | 10 | |
+| `isolatedMachinesServeOldRing` | 10 | Counted when the two machines were a minority. |
 | `restartJustAfterOneWayPartitionBlocksWrites` | Not counted | |
 | `waitingReplacementKeepsDeletedValue` | 10 | Counted when the bug still needed a stopped co-replica. |
 | `unloggedDropErasesLaterWrite` | Not counted | A drop, a recovery and a restart at feature level 2. |
@@ -64,7 +64,7 @@ The class took 8 to 13 s on three shared cores.
 | `smallProfileRepairExceedsTenMinutes` | 10 | At 1/128 of the size, with fsyncs of 50 ms. Scaled up, 1.46 GB arrived in 10 minutes. |
 | `manySendersReduceGoodputOfSlowHome` | 8 | Two slow homes delivered 19 to 41% of their nominal capacity to eight senders, and 38 to 73% to one, in 16 seeds. The threshold is the 40% of the goodput invariant. The 13% of seed 1155 did not recur. |
 | `slowReplicaSetBlocksProducer` | 10 | The simulator has no blocking client, so the producer waits for `Router.hasRoom`. |
-| `crashesAtStartOfJoinFailWrites` | 8 | Kills 1 ms later failed nothing. |
+| `forgottenJoinerCannotBeRemovedDuringUpgrade` | Not counted | |
 | `highLatencyFailsForwardedWrites` | 10 | 235 of 4,500 writes failed in each of two seeds. |
 | `deadProxyConnectionsFailWrites` | 10 | All three connections of a client stall. |
 

@@ -539,6 +539,7 @@ An independent reviewer (a model) read every change to an existing test, checker
 | `LifeCycleTest.restoreRepeatsALaterResetOfAClusterThatCountedFewer` | Replaced by the "lower count" and "equal count" cases, with the same outcomes. | Its reset times were in the range of the identifiers on 1970-01-01. |
 | `ResetSealTest.writeSavedAfterTheReadOfARestoreSurvives` | Its row has a reset time after the stored reading. The assertions are unchanged. | Otherwise the restore sends no reset. |
 | `OpenBugsTest.restartBesideOneWayPartitionBlocksWrites` | Replaced by a regression test in `UnreachableWitnessTest`, and by `restartJustAfterOneWayPartitionBlocksWrites`. | Its case [is fixed](bug-restart-beside-blocked-home.md), and an earlier restart still waits. |
+| `OpenBugsTest.isolatedMachinesServeOldRing` | It loses two of three members instead of two of six. | The minority [is fixed](bug-isolated-minority-serves-old-ring.md), and has a regression test. |
 | `backup/late-reading-supersedes-row` | It accepts an import that reports a conflict. Its control copies the reset, instead of omitting the late reading. | The former control now ends in a conflict too. |
 
 ## Review of the changes since 77fa32f4

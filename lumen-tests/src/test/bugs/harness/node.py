@@ -112,7 +112,3 @@ class Node:
 
     def is_voting(self):
         return self.get_metric("lumen_voting") == 1
-
-    def get_states(self):
-        """Returns the state of each ring member in this node's view, by name."""
-        return {entry["name"]: entry["state"] for entry in self.get_status().get("nodes", []) if entry["in_ring"]}

@@ -85,9 +85,12 @@ public final class AdminClient implements AutoCloseable {
     return callSeeds(FrameType.REMOVE, Frame.encodeText(name)).decodeText();
   }
 
-  /** Asks to give up lost disks, accepting data loss. Repeat it like {@link #requestRemoval}. */
-  public String requestRecovery() {
-    return callSeeds(FrameType.RECOVER, Frame.EMPTY_BODY).decodeText();
+  /**
+   * Asks to give up lost disks, accepting data loss. It is refused if that needs a recovery of a
+   * ring later than {@code maxEpoch}. Repeat it like {@link #requestRemoval}.
+   */
+  public String requestRecovery(int maxEpoch) {
+    return callSeeds(FrameType.RECOVER, new ByteSink().putInt(maxEpoch).toBuffer()).decodeText();
   }
 
   /**

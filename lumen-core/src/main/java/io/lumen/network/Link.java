@@ -69,6 +69,7 @@ public final class Link {
   private long handshakeNanos;
   private long lastUseNanos;
   private long lastReceiveNanos;
+  private long receivedRequestCount;
 
   public Link(Scheduler scheduler, Network network, LinkOwner owner, long diskId) {
     this.scheduler = scheduler;
@@ -145,6 +146,16 @@ public final class Link {
 
   public void markUsed(long nowNanos) {
     lastUseNanos = nowNanos;
+  }
+
+  /** Records a request from this link's node, on any connection. */
+  public void recordReceivedRequest(long nowNanos) {
+    markUsed(nowNanos);
+    receivedRequestCount++;
+  }
+
+  public long getReceivedRequestCount() {
+    return receivedRequestCount;
   }
 
   public boolean isEstablished() {

@@ -41,6 +41,7 @@ public final class NetworkCheck {
   private long receivedByteCount;
   private int isolatedRoundCount;
   private volatile boolean hasWorkingPath;
+  private volatile boolean hasCongestedPath;
 
   NetworkCheck(NodeContext context, Membership membership, PeerLinks links) {
     this.context = context;
@@ -67,10 +68,16 @@ public final class NetworkCheck {
     return hasWorkingPath;
   }
 
+  /** See {@link PeerPath#isCongested}. Callable from any thread. */
+  boolean hasCongestedPath() {
+    return hasCongestedPath;
+  }
+
   void runRound() {
     paths.values().forEach(path -> path.endRound(context.scheduler.getNanos()));
     List<PeerPath> answered = paths.values().stream().filter(PeerPath::wasAnswered).toList();
     hasWorkingPath = !answered.isEmpty();
+    hasCongestedPath = paths.values().stream().anyMatch(PeerPath::isCongested);
     checkTcp(hasWorkingPath);
     checkUdp(answered);
     Set<Long> targets = selectTargets();

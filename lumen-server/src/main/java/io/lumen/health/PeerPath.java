@@ -29,6 +29,9 @@ final class PeerPath {
   /** The first round of a path may only open its connection. */
   private static final int UNREACHABLE_ROUND_COUNT = 2;
 
+  /** Spans a link's request timeout, after which a congested connection is replaced. */
+  private static final int CONGESTED_ROUND_COUNT = 5;
+
   private final long diskId;
   private final Membership membership;
   private final PeerLinks links;
@@ -38,6 +41,9 @@ final class PeerPath {
   private int tcpFailureCount;
   private int udpFailureCount;
   private int unansweredRoundCount;
+  private boolean isProbeOverdue;
+  private long receivedRequestCount;
+  private int remainingCongestedRoundCount;
   private long peerRunId;
   private int connectionNumberBeforeFailure;
   private long receivedDatagramCount = -1;
@@ -56,6 +62,7 @@ final class PeerPath {
 
   void startRound() {
     wasAnswered = false;
+    isProbeOverdue = isProbing;
     if (!isProbing && links.checkReachable(diskId)) {
       isProbing = true;
       links.call(diskId, FrameType.CHECK_PATH, PADDING.duplicate(), (_, reply) -> onReply(reply));
@@ -87,6 +94,7 @@ final class PeerPath {
     boolean isAbleToAnswer =
         peer != null && (peer.state() == NodeState.ALIVE || peer.state() == NodeState.SLOW);
     Link link = links.getLink(diskId);
+    updateCongestion(link);
     if (!wasAnswered && wasHeard && isAbleToAnswer) {
       tcpFailureCount++;
       hasConnectedDuringFailure |=
@@ -97,6 +105,23 @@ final class PeerPath {
       hasConnectedDuringFailure = false;
       connectionNumberBeforeFailure = link.getConnectionNumber();
     }
+  }
+
+  private void updateCongestion(Link link) {
+    boolean hasReceivedRequests = link.getReceivedRequestCount() > receivedRequestCount;
+    receivedRequestCount = link.getReceivedRequestCount();
+    remainingCongestedRoundCount =
+        isProbeOverdue && isProbing && hasReceivedRequests
+            ? CONGESTED_ROUND_COUNT
+            : Math.max(0, remainingCongestedRoundCount - 1);
+  }
+
+  /**
+   * Returns whether the peer's requests have recently arrived in a round throughout which a probe
+   * was overdue. A broken link delivers none.
+   */
+  boolean isCongested() {
+    return remainingCongestedRoundCount > 0;
   }
 
   boolean wasAnswered() {

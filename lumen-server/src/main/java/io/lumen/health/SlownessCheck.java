@@ -98,6 +98,7 @@ final class SlownessCheck {
   /** A very slow link, event loop or disk can delay the senders' reports beyond a window. */
   private boolean canReceiveReports(Tick tick) {
     return networkCheck.hasWorkingPath()
+        && !networkCheck.hasCongestedPath()
         && Math.max(tick.lagNanos(), health.getEventLoopLagNanos()) < MAX_REPORT_DELAY_NANOS
         && health.getPendingCommitAgeNanos() < MAX_REPORT_DELAY_NANOS;
   }

@@ -64,9 +64,16 @@ final class Peer {
   synchronized void witnessVote(NodeRecord reported) {
     if (reported.voting()) {
       lastVotingRunId = reported.runId();
-      latestRun = latestRun.withVoteOf(lastVotingRunId);
-      otherRun = otherRun.withVoteOf(lastVotingRunId);
     }
+    if (mayVote(reported)) {
+      latestRun = latestRun.withVoteOf(reported.runId());
+      otherRun = otherRun.withVoteOf(reported.runId());
+    }
+  }
+
+  /** A verified run votes on single replica sets before it reports that it votes on all. */
+  private static boolean mayVote(NodeRecord reported) {
+    return reported.voting() || reported.report().isVerified();
   }
 
   synchronized void witnessCommit(NodeRecord sender, long commit) {
@@ -78,7 +85,7 @@ final class Peer {
     }
     latestRun =
         new WitnessedCommit(
-            runId, Math.max(commit, known.commit()), sender.voting() ? 0 : known.exemptRunId());
+            runId, Math.max(commit, known.commit()), mayVote(sender) ? 0 : known.exemptRunId());
   }
 
   synchronized long getWitnessedCommit(long runId) {

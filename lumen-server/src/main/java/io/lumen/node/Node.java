@@ -53,6 +53,7 @@ import io.lumen.topology.LinkCheckRequest;
 import io.lumen.topology.RecordCountRequest;
 import io.lumen.topology.RingChanger;
 import io.lumen.topology.RingLearner;
+import io.lumen.topology.StartupQuorum;
 import java.nio.ByteBuffer;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -343,8 +344,12 @@ public final class Node implements StatusSource {
     if (ringLearner.isAbandoned()) {
       // An unverified disk neither commits nor votes, on records or in Paxos.
       voting.setVerified(false);
-    } else {
+    } else if (wasVerified
+        || context.currentRing.findSelf() == null
+        || StartupQuorum.isMet(context)) {
       startupCheck.tryVerify();
+    } else {
+      startupCheck.discardAnswers();
     }
     if (voting.isVerified() != wasVerified) {
       catchUp.restart();

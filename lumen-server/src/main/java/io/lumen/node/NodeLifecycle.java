@@ -8,6 +8,7 @@ import io.lumen.peer.VotingState;
 import io.lumen.repair.CatchUp;
 import io.lumen.topology.BlockedRecovery;
 import io.lumen.topology.FeatureSupport;
+import io.lumen.topology.StartupQuorum;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -127,7 +128,10 @@ final class NodeLifecycle {
       case OUTSIDE_RING ->
           "waiting for a ring change to admit this disk"
               + (joinWaitReason.isEmpty() ? "" : ": " + joinWaitReason);
-      case VERIFYING -> "waiting for another home to confirm that this disk is current";
+      case VERIFYING ->
+          StartupQuorum.isMet(context)
+              ? "waiting for another home to confirm that this disk is current"
+              : "waiting to hear of a majority of the members";
       case CATCHING_UP -> describeCopy();
       case AWAITING_FINAL_EPOCH -> "waiting for the ring change to become final";
       case SERVING -> catchUp.getPendingPartitionCount() > 0 ? describeCopy() : "serving";

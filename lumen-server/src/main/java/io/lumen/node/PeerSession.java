@@ -85,7 +85,7 @@ final class PeerSession implements ConnectionHandler {
     }
     if (remote.diskId() != 0) {
       witnesses.observe(remote, frame.durableCommit());
-      links.getLink(remote.diskId()).markUsed(context.scheduler.getNanos());
+      links.getLink(remote.diskId()).recordReceivedRequest(context.scheduler.getNanos());
       if (frame.epoch() > context.currentRing.getEpoch()
           && frame.type() != FrameType.ANNOUNCE_RING) {
         listener.onNewerEpoch(remote.diskId());

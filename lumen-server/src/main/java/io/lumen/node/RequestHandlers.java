@@ -66,7 +66,7 @@ record RequestHandlers(
       case PREPARE, ACCEPT -> acceptor.handle(call, frame);
       case INITIALIZE -> operatorHandlers.handleInitialize(call, frame);
       case REMOVE -> operatorHandlers.handleRemove(call, frame);
-      case RECOVER -> operatorHandlers.handleRecover(call);
+      case RECOVER -> operatorHandlers.handleRecover(call, frame);
       case SET_MAINTENANCE -> operatorHandlers.handleSetMaintenance(call, frame);
       case ABORT_CHANGE -> operatorHandlers.handleAbortChange(call, frame);
       case CHECK_COPY -> copyChecker.handleCheckCopy(call, frame);

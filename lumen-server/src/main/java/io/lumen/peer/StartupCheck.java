@@ -39,6 +39,9 @@ public final class StartupCheck {
   /** The last time at which no peer had shown a newer ring. */
   private long ringCurrentNanos;
 
+  /** The epoch after the one in which this run's sources answered it outside the ring, or 0. */
+  private int expectedJoinEpoch;
+
   public StartupCheck(NodeContext context, VotingState voting, PeerLinks links) {
     this.context = context;
     this.voting = voting;
@@ -62,6 +65,12 @@ public final class StartupCheck {
         witnessDiskIds.add(coReplica.diskId());
       }
     }
+    if (self.isJoining() && ring.getEpoch() == expectedJoinEpoch) {
+      // No earlier run has voted in this join, so the other joiners have witnessed no vote.
+      ring.getMembers().stream()
+          .filter(Member::isJoining)
+          .forEach(it -> answeredDiskIds.add(it.diskId()));
+    }
     // A newer ring may name further witnesses, such as a new home that copied from this disk.
     ringCurrentNanos = links.isRingOutdated() ? ringCurrentNanos : nowNanos;
     if (!pollWitnesses(witnessDiskIds)
@@ -70,6 +79,13 @@ public final class StartupCheck {
     }
     discardAnswers();
     voting.setVerified(true);
+  }
+
+  /** Call it when a quorum of each replica set that this node would copy has just answered. */
+  public void recordSourceAnswers() {
+    if (context.currentRing.findSelf() == null && !links.isRingOutdated()) {
+      expectedJoinEpoch = context.currentRing.getEpoch() + 1;
+    }
   }
 
   /** Makes the next check ask every witness again. */

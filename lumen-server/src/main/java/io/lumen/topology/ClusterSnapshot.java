@@ -183,6 +183,23 @@ final class ClusterSnapshot {
     return view.find(member.diskId()) != null && !isGone(member, 0) && !isSuspect(member, 0);
   }
 
+  /**
+   * Returns whether a LOST member runs with a verified disk, and no successor has its address. In a
+   * forced epoch it must also vote, because it may not have found its ring abandoned yet.
+   */
+  boolean hasReturned(Member member) {
+    NodeInfo node = view.find(member.diskId());
+    boolean isForced =
+        ring.getMetadata().forcedEpochs().stream().anyMatch(it -> it.epoch() == ring.getEpoch());
+    return member.transition() == Transition.LOST
+        && node != null
+        && node.state() != NodeState.DOWN
+        && (isForced ? node.voting() : node.report().isVerified())
+        && view.getNodes().stream()
+            .filter(other -> other.diskId() != node.diskId() && other.state() != NodeState.DOWN)
+            .noneMatch(other -> other.address().equals(node.address()));
+  }
+
   boolean isDown(Member member, long minDownNanos) {
     return hasState(member, NodeState.DOWN, minDownNanos);
   }

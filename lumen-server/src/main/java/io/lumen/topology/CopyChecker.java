@@ -169,6 +169,7 @@ public final class CopyChecker {
         return;
       }
       if (hasSources && canVote) {
+        startupCheck.recordSourceAnswers();
         String shortage =
             findShortage(
                 estimatesByPart.stream()

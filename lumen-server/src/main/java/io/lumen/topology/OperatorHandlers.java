@@ -236,7 +236,9 @@ public final class OperatorHandlers {
   }
 
   /** Takes a recovery one step further, and replies with what it is waiting for. */
-  public void handleRecover(Call call) {
+  public void handleRecover(Call call, Frame frame) {
+    int maxEpoch =
+        frame.body().hasRemaining() ? new ByteSource(frame.body()).getInt() : Integer.MAX_VALUE;
     Ring ring = context.currentRing.getRing();
     if (ring == null) {
       call.refuse("the node has no ring yet");
@@ -244,6 +246,7 @@ public final class OperatorHandlers {
       call.refuse("the node holds an abandoned ring: epoch=" + ring.getEpoch());
     } else {
       String failure = recovery.takeFailure(ring);
+      failure = failure.isEmpty() ? recovery.findUnacceptedLoss(ring, maxEpoch) : failure;
       if (failure.isEmpty()) {
         call.reply(Frame.encodeText(recovery.runStep(ring)));
       } else {

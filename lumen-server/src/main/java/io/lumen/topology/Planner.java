@@ -249,17 +249,22 @@ final class Planner {
         .toList();
   }
 
+  List<Member> findMembersToGiveUp(boolean isForced) {
+    List<Member> lost = findLostMembers();
+    if (lost.isEmpty() && isForced) {
+      // Every partition has a quorum, but Paxos has none, so no other change can replace them.
+      return ring.getMembers().stream().filter(member -> snapshot.isGone(member, 0)).toList();
+    }
+    return lost;
+  }
+
   /**
    * Gives up the lost members of a stable ring, in favour of their replacements if they have any.
    * Another waiting node is admitted only if it {@code hasRecords} for the merge, or its rack loses
    * a member: it could stall the recovery, and can join afterwards.
    */
   Plan planRecovery(int epoch, boolean isForced, Predicate<Member> hasRecords) {
-    List<Member> lost = findLostMembers();
-    if (lost.isEmpty() && isForced) {
-      // Every partition has a quorum, but Paxos has none, so no other change can replace them.
-      lost = ring.getMembers().stream().filter(member -> snapshot.isGone(member, 0)).toList();
-    }
+    List<Member> lost = findMembersToGiveUp(isForced);
     Map<Long, Transition> leaving = new LinkedHashMap<>();
     lost.forEach(member -> leaving.put(member.diskId(), Transition.LOST));
     List<Member> candidates = snapshot.getCandidates();

@@ -104,6 +104,24 @@ final class RecoveryHandler {
         .orElse("");
   }
 
+  /**
+   * Returns why a command that may give up disks only until {@code maxEpoch} must fail, or an empty
+   * string. Its own recovery is aborted if a remaining home fails, which it must not give up next.
+   */
+  String findUnacceptedLoss(Ring ring, int maxEpoch) {
+    ClusterSnapshot snapshot = snapshotFactory.apply(ring);
+    boolean isForced = snapshot.checkPaxosQuorum().isBlocked();
+    if (ring.getEpoch() <= maxEpoch || (!ring.isStable() && !isForced)) {
+      return "";
+    }
+    List<Member> lost =
+        new Planner(ring, snapshot, Planner.CopyCheck.SKIP, 0).findMembersToGiveUp(isForced);
+    return lost.isEmpty()
+        ? ""
+        : "the ring changed while the command ran, and a recovery would now give up %s; start each of them that still has its data, and run the command again"
+            .formatted(ClusterSnapshot.joinNames(lost));
+  }
+
   /** Takes a recovery one step further, and returns what it is waiting for. */
   String runStep(Ring ring) {
     awaitedEpoch = ring.getKind() == Ring.Kind.RECOVERY ? ring.getEpoch() : 0;

@@ -209,6 +209,13 @@ public final class RingChanger {
     if (requests.isAbortRequested(joint.getEpoch())) {
       return planner.planOperatorAbort();
     }
+    // The merge omits a lost member, whose records a final epoch would discard. Machines with a
+    // conflicting ring could not use the ring after an abort either.
+    if (joint.getKind() == Ring.Kind.RECOVERY
+        && !learner.hasConflictingPeer()
+        && joint.getMembers().stream().anyMatch(snapshot::hasReturned)) {
+      return Plan.propose(RingChanges.abort(joint));
+    }
     Plan plan = planner.planEnd();
     if (plan.ring() != null
         || ageNanos < PREEMPTION_AGE_NANOS

@@ -97,6 +97,10 @@ final class RingConflicts {
         && ring.getFormerMembers().stream().anyMatch(it -> other.findMember(it.diskId()) != null);
   }
 
+  boolean hasConflictingPeer() {
+    return !conflictingRings.isEmpty();
+  }
+
   boolean isAbandoned() {
     return isAbandoned;
   }

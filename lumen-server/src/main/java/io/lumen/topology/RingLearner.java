@@ -89,6 +89,10 @@ public final class RingLearner {
     return conflicts.isAbandoned() || adoptionRefusal != null;
   }
 
+  boolean hasConflictingPeer() {
+    return conflicts.hasConflictingPeer();
+  }
+
   @Nullable String getAdoptionRefusal() {
     return adoptionRefusal;
   }

@@ -17,12 +17,12 @@ import io.lumen.simulation.load.LoadKeys;
 import io.lumen.simulation.load.LoadScenario;
 import io.lumen.simulation.load.LoadStream;
 import io.lumen.simulation.load.Resource;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Predicate;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -128,15 +128,16 @@ class OpenBugsTest extends RawRecordFixture {
         });
   }
 
-  /** In the control, the two machines reach the recovered cluster. */
+  /** Two of three members are lost. In the control, they reach the recovered cluster. */
   @Test
   void isolatedMachinesServeOldRing() {
     assertBugShows(
         isControl -> {
-          startSeededCluster(6);
+          startSeededCluster(3);
           saveRecords(createRecord(1, 1));
           List<SimulatedNode> lostHomes = listHomes(KEY).subList(0, 2);
-          lostHomes.forEach(SimulatedNode::powerOff);
+          lostHomes.forEach(SimulatedNode::kill);
+          lostHomes.forEach(home -> cluster.addNode(home.getRack()).start());
           runForSeconds(40);
           cluster.getOperator().recover();
           assertWithinSeconds(60, cluster.getOperator()::isIdle);
@@ -232,38 +233,28 @@ class OpenBugsTest extends RawRecordFixture {
         });
   }
 
-  /**
-   * A member and a joiner are killed as the joint epoch is chosen, and in the control 3 s later.
-   */
+  /** A joiner has been DOWN for 2 minutes. The control has feature level 3. */
   @Test
-  void crashesAtStartOfJoinFailWrites() {
+  void forgottenJoinerCannotBeRemovedDuringUpgrade() {
     assertBugShows(
         isControl -> {
-          startSeededCluster(3);
-          List<byte[]> keys = IntStream.range(0, 40).mapToObj(OpenBugsTest::createKey).toList();
-          saveRecords(createRecords(keys, 1, "value"));
-          var holds = new FrameHolds(cluster);
-          List<FrameRule> paxosRules =
-              holds.hold(cluster.getAddresses(), cluster.getAddresses(), FrameType.PREPARE);
-          List<SimulatedNode> joiners =
-              getRing().getRacks().stream().map(cluster::addNode).toList();
-          joiners.forEach(this::stallCopies);
-          joiners.forEach(SimulatedNode::start);
-          runForSeconds(3);
-          holds.release(paxosRules);
-          waitUntilJoint();
-          assertThat(getRing().getMembers()).hasSize(6);
-
-          runForSeconds(isControl ? 3 : 0);
-          getNode(0).kill();
-          joiners.getLast().kill();
-          boolean hasFailed = false;
-          for (int sequence = 2; sequence < 40; sequence++) {
-            List<Outcome> outcomes = writeRecords(createRecords(keys, sequence, "value"));
-            hasFailed |= !outcomes.stream().allMatch(Outcome::isAcknowledged);
-            runForMillis(50);
+          if (isControl) {
+            startSeededCluster(3);
+          } else {
+            startClusterAtFeatureLevelTwo();
           }
-          return hasFailed;
+          addMeters(20);
+          SimulatedNode joiner = cluster.addNode("rack-0");
+          stallCopies(joiner);
+          joiner.start();
+          waitUntilJoint();
+          joiner.kill();
+          runForSeconds(120);
+
+          ByteBuffer name = Frame.encodeText(joiner.getName());
+          return runCommand(getNode(1), FrameType.REMOVE, name)
+              .decodeText()
+              .contains("no node named");
         });
   }
 

@@ -5,10 +5,14 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lumen.membership.NodeState;
+import io.lumen.protocol.FrameType;
+import io.lumen.simulation.Bandwidth;
+import io.lumen.simulation.FrameRule;
 import io.lumen.simulation.Simulation;
 import io.lumen.simulation.cluster.Gateway;
 import io.lumen.simulation.cluster.SimulatedNode;
 import io.lumen.simulation.health.MonitoredCluster.Senders;
+import io.lumen.simulation.load.LoadKeys;
 import io.lumen.simulation.load.Resource;
 import java.util.ArrayList;
 import java.util.List;
@@ -175,6 +179,64 @@ class SlowStateLoadTest {
 
     limitCapacity(subject, Resource.LINK, 0.2);
     assertSubjectStaysImpaired();
+  }
+
+  /** Probes and reports queue behind the copies until their connection times out. */
+  @Test
+  void homeIsSlowIfItsLinkDeliversCopiesButNoReports() {
+    startCluster(Senders.NODES);
+    monitored.stream.setWriteRate(0);
+    Gateway sender = monitored.nodes.get(1).getGateway();
+    startStream(sender, WRITES_PER_SECOND);
+    monitored
+        .cluster
+        .getNetwork()
+        .addRule(
+            FrameRule.dropFrames(
+                sender.getAddress(), subject.getAddress(), it -> it.type() == FrameType.PROBE));
+    monitored
+        .cluster
+        .getNetwork()
+        .addRule(
+            FrameRule.dropFrames(
+                subject.getAddress(),
+                sender.getAddress(),
+                it -> it.type() == FrameType.CHECK_PATH));
+
+    limitCapacity(subject, Resource.LINK, 0.2);
+
+    assertSubjectStaysImpaired();
+  }
+
+  /** An expected-to-fail test: it passes while this known issue exists. */
+  @Test
+  void slowClientHidesSlowHome() {
+    startCluster(Senders.DIRECT_CLIENTS);
+    Gateway slowClient = monitored.scenario.addClients(1).getFirst();
+    monitored.cluster.getNetwork().setLinkBandwidth(slowClient.getAddress(), 200_000);
+    startStream(slowClient, WRITES_PER_SECOND / 3.0);
+
+    limitCapacity(subject, Resource.DISK, 0.7);
+
+    assertNoNodeIsImpairedFor(RUN_SECONDS);
+    monitored.cluster.getNetwork().setLinkBandwidth(slowClient.getAddress(), Bandwidth.UNLIMITED);
+    monitored.assertWithin(45, "it is SLOW", () -> isImpaired(subject));
+  }
+
+  @Test
+  void homeWithOverHalfTheSpeedIsSlowOnceCoReplicasKeepUp() {
+    startCluster(Senders.DIRECT_CLIENTS);
+    monitored.nodes.forEach(it -> limitCapacity(it, Resource.DISK, it.equals(subject) ? 0.5 : 0.8));
+    monitored.assertNoProblemsFor(45);
+
+    monitored.stream.setWriteRate(0.6 * WRITES_PER_SECOND);
+
+    monitored.assertWithin(60, "it is SLOW", () -> isImpaired(subject));
+  }
+
+  private void startStream(Gateway sender, double writesPerSecond) {
+    var keys = new LoadKeys(MonitoredCluster.KEY_COUNT, _ -> true);
+    monitored.scenario.addStream("second", List.of(sender), keys).setWriteRate(writesPerSecond);
   }
 
   private void assertNoNodeIsImpairedFor(int seconds) {

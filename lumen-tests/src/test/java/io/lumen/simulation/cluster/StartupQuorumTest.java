@@ -1,0 +1,93 @@
+package io.lumen.simulation.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.lumen.network.Address;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** Two homes of a key start while they reach no other member. */
+class StartupQuorumTest extends RingChangeFixture {
+  @Test
+  void homesThatMissedARecoveryDoNotVote() {
+    List<SimulatedNode> homes = startClusterAndFindHomes().subList(0, 2);
+    homes.forEach(SimulatedNode::powerOff);
+    runForSeconds(40);
+    recoverCluster();
+    assertAllMetersWritable();
+    List<Address> addresses = homes.stream().map(SimulatedNode::getAddress).toList();
+    List<Address> otherAddresses = new ArrayList<>(cluster.getAddresses());
+    otherAddresses.removeAll(addresses);
+    cluster.getNetwork().partition(addresses, otherAddresses);
+
+    homes.forEach(SimulatedNode::start);
+    runForSeconds(40);
+
+    assertThat(homes).noneMatch(SimulatedNode::isVoting);
+    assertThat(homes.getFirst().getNode().getActivity()).contains("majority of the members");
+    cluster.getNetwork().heal();
+    assertWithinSeconds(
+        20,
+        () -> {
+          assertThat(homes).noneMatch(SimulatedNode::isVoting);
+          return homes.stream().allMatch(SimulatedNode::isRetired);
+        });
+  }
+
+  @Test
+  void restartedMinorityVotesAfterARecovery() {
+    List<SimulatedNode> homes = startClusterAndFindHomes();
+    cluster.getNodes().forEach(SimulatedNode::powerOff);
+    homes.forEach(SimulatedNode::start);
+    runForSeconds(40);
+    assertThat(homes).noneMatch(SimulatedNode::isVoting);
+
+    recoverCluster();
+
+    assertThat(homes).allMatch(SimulatedNode::isVoting);
+    assertAllMetersReadable();
+  }
+
+  @Test
+  void homeVotesIfItsPeerHasMetTheMajority() {
+    List<SimulatedNode> homes = startClusterAndFindHomes().subList(0, 2);
+    cluster.getNodes().stream().filter(it -> !homes.contains(it)).forEach(SimulatedNode::powerOff);
+    runForSeconds(60);
+
+    homes.getFirst().kill();
+    homes.getFirst().start();
+
+    assertWithinSeconds(20, homes.getFirst()::isVoting);
+  }
+
+  @Test
+  void minorityVotesIfEveryPartitionHasAQuorum() {
+    startCluster(3);
+    for (int index = 0; index < 2; index++) {
+      SimulatedNode node = cluster.addNode(getNode(2).getRack());
+      node.start();
+      assertWithinSeconds(60, node::isVoting);
+    }
+    addMeters(10);
+    cluster.getNodes().forEach(SimulatedNode::powerOff);
+
+    getNode(0).start();
+    getNode(1).start();
+
+    assertWithinSeconds(20, () -> getNode(0).isVoting() && getNode(1).isVoting());
+    assertAllMetersReadable();
+  }
+
+  private List<SimulatedNode> startClusterAndFindHomes() {
+    startCluster(9);
+    addMeters(1);
+    return cluster.getHomes(meters.getFirst()).stream().map(cluster::getNode).toList();
+  }
+
+  private void recoverCluster() {
+    cluster.getOperator().recover();
+    assertWithinSeconds(60, cluster.getOperator()::isIdle);
+    runForSeconds(3);
+  }
+}
