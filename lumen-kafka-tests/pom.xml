@@ -19,6 +19,26 @@
   <build>
     <plugins>
       <plugin>
+        <artifactId>maven-compiler-plugin</artifactId>
+        <executions>
+          <execution>
+            <!-- Shares two sources of lumen-tests. With a dependency, the two modules could not run concurrently. -->
+            <id>default-testCompile</id>
+            <configuration>
+              <compileSourceRoots>
+                <root>${project.build.testSourceDirectory}</root>
+                <root>${project.basedir}/../lumen-tests/src/test/java</root>
+              </compileSourceRoots>
+              <testIncludes>
+                <include>io/lumen/kafka/testing/*.java</include>
+                <include>io/lumen/cli/CommandResult.java</include>
+                <include>io/lumen/faults/BackgroundLoad.java</include>
+              </testIncludes>
+            </configuration>
+          </execution>
+        </executions>
+      </plugin>
+      <plugin>
         <artifactId>maven-failsafe-plugin</artifactId>
         <configuration>
           <environmentVariables><LUMEN_WARM_UP>0</LUMEN_WARM_UP></environmentVariables>

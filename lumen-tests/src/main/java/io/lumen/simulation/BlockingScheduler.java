@@ -6,14 +6,25 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
+import java.util.function.LongSupplier;
 
 /** A real-time event loop that the calling thread drives, for code that runs on real files. */
 public final class BlockingScheduler implements Scheduler {
   private final BlockingQueue<Runnable> tasks = new LinkedBlockingQueue<>();
+  private final LongSupplier nanoClock;
+
+  public BlockingScheduler() {
+    this(System::nanoTime);
+  }
+
+  /** {@code nanoClock} supplies {@link #getNanos}. Timers still run in real time. */
+  public BlockingScheduler(LongSupplier nanoClock) {
+    this.nanoClock = nanoClock;
+  }
 
   @Override
   public long getNanos() {
-    return System.nanoTime();
+    return nanoClock.getAsLong();
   }
 
   @Override

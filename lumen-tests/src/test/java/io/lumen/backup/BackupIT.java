@@ -91,6 +91,35 @@ class BackupIT {
     }
   }
 
+  /** The files are exports of commits 5585528 and 0beeb8a. Never regenerate them. */
+  @Test
+  void restoresTheExportsOfEarlierReleases() throws Exception {
+    List<Reading> expected = new ArrayList<>();
+    expected.add(new Reading("rewritten", 5, "new".getBytes(UTF_8)));
+    try (LocalCluster cluster = startCluster("cluster", 3);
+        LumenClient client = LumenClient.connect(cluster.getClientOptions())) {
+      for (String release : List.of("0.1.0", "0.2.0")) {
+        expected.add(new Reading("007@" + release, 0, new byte[0]));
+        expected.add(new Reading("=A1@" + release, Long.MAX_VALUE, "-1.5".getBytes(UTF_8)));
+        expected.add(new Reading("Zähler@" + release, 3, "a,\"b\"\nc".getBytes(UTF_8)));
+        expected.add(new Reading("\0@" + release, 4, new byte[] {0, 1}));
+        // Equal records are saved again; any difference would be a conflict or a further key.
+        for (String suffix : List.of(".csv", ".jsonl", "-spreadsheet.csv")) {
+          Path file = Path.of(getClass().getResource("/exports/" + release + suffix).toURI());
+          Result result = runCommand(cluster, "import", file);
+          assertThat(result.output())
+              .as("%s", file)
+              .contains(release.equals("0.1.0") ? "4 saved" : "7 saved");
+          assertThat(result.exitCode()).isZero();
+        }
+      }
+
+      assertThat(client.scan()).containsExactlyInAnyOrderElementsOf(expected);
+      assertThat(runCommand(cluster, "get", "rewritten", "--json").output()).contains("1799494300");
+      assertThat(client.put("deleted", 9000, new byte[0])).isEqualTo(Outcome.SUPERSEDED);
+    }
+  }
+
   @Test
   void importsNothingFromAMalformedFileAndReportsConflicts() throws IOException {
     Path file = directory.resolve("readings.csv");

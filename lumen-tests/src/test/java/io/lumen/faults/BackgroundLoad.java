@@ -1,6 +1,7 @@
 package io.lumen.faults;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import io.lumen.bench.ClientTransport;
 import io.lumen.bench.LoadRun;
@@ -15,7 +16,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Light, checked load. Half of its meters go silent, so that later writes hide no loss. */
-final class BackgroundLoad implements AutoCloseable {
+public final class BackgroundLoad implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(BackgroundLoad.class);
   private static final int METER_COUNT = 2000;
 
@@ -25,7 +26,7 @@ final class BackgroundLoad implements AutoCloseable {
   private final CompletableFuture<LoadStatistics> result;
 
   /** Starts the load, and returns once every meter has been written. */
-  BackgroundLoad(LocalCluster cluster) {
+  public BackgroundLoad(LocalCluster cluster) {
     var workload = new Workload();
     workload.meterCount = METER_COUNT;
     workload.writeRate = 1000;
@@ -53,13 +54,13 @@ final class BackgroundLoad implements AutoCloseable {
   }
 
   /** Waits until about one more write for each meter has been acknowledged. */
-  void waitForWrites() {
+  public void waitForWrites() {
     long expectedCount = writeCount.get() + METER_COUNT;
-    ClusterTestBase.waitUntil(() -> writeCount.get() > expectedCount);
+    await().atMost(LocalCluster.DEFAULT_TIMEOUT).until(() -> writeCount.get() > expectedCount);
   }
 
   /** Stops the load, reads every meter back, and returns the number of failed requests. */
-  long stopAndVerify() {
+  public long stopAndVerify() {
     run.stop();
     LoadStatistics statistics = result.join();
     if (statistics.getErrorCount() > 0) {
@@ -68,7 +69,7 @@ final class BackgroundLoad implements AutoCloseable {
     try (var transport = new ClientTransport(options)) {
       assertThat(
               run.getHighWaterMarks()
-                  .verify(transport, ClusterTestBase.TIMEOUT, run.getViolations()))
+                  .verify(transport, LocalCluster.DEFAULT_TIMEOUT, run.getViolations()))
           .isPositive();
     }
     assertThat(run.getViolations().getExamples()).isEmpty();

@@ -1,10 +1,12 @@
 package io.lumen.storage;
 
 import static io.lumen.storage.TestRecords.createVersion;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
 import io.lumen.cli.CommandResult;
+import io.lumen.client.RecordList;
 import io.lumen.protocol.ByteSource;
 import io.lumen.protocol.Positions;
 import io.lumen.protocol.Records;
@@ -36,44 +38,63 @@ import org.junit.jupiter.params.provider.MethodSource;
 class FormatFixtureTest {
   /** {@code diskIds} are those of node-0 to node-2. Receive times are in Unix seconds. */
   record Fixture(
-      int formatVersion,
+      String name,
       long clusterId,
       List<Long> diskIds,
       long minReceiveTime,
-      long maxReceiveTime) {}
+      long maxReceiveTime,
+      List<Version> lifeCycleVersions) {}
 
-  /** Written by commit 5585528. */
+  /** Written by release 0.1.0, commit 5585528. */
   private static final Fixture FORMAT_1 =
       new Fixture(
-          1,
+          "format-1",
           0x4da4aeee38fa1273L,
           List.of(0x1a6fc4c41764ce9bL, 0x03e66e31f6757076L, 0xd45c6d5b38c5b1c8L),
           0,
-          0);
+          0,
+          List.of());
 
   /** Written by commit 8fcc7be. */
   private static final Fixture FORMAT_2 =
       new Fixture(
-          2,
+          "format-2",
           0x88a72c38bac346cdL,
           List.of(0xcff38897680815b9L, 0xe450acec6b6e9375L, 0x5171c168b0ddf36cL),
           1_799_430_079,
-          1_799_430_082);
+          1_799_430_082,
+          List.of());
+
+  /** Written by commit 0beeb8a, which deleted or reset three further keys at sequence 9000. */
+  private static final Fixture RELEASE_0_2_0 =
+      new Fixture(
+          "0.2.0",
+          0xa1a5b6b179dcf42dL,
+          List.of(0x189cc50de8f85054L, 0xfd7385829cc7cd0fL, 0xfa7be8f15fbb0770L),
+          1_799_494_331,
+          1_799_494_446,
+          List.of(
+              decodeVersion(new RecordList().addTombstone("deleted".getBytes(UTF_8), 0, 9000), 0),
+              decodeVersion(
+                  new RecordList().addTombstone("reset".getBytes(UTF_8), 1, Records.ABSENT), 1),
+              decodeVersion(
+                  new RecordList().add("rewritten".getBytes(UTF_8), 5, "new".getBytes(UTF_8)), 1)));
 
   private static final int[] VALUE_LENGTHS = {0, 1, 17, 200, 1000, 4096};
 
-  private final BlockingScheduler scheduler = new BlockingScheduler();
+  /** The clock is constant, because the log cleaner copies less after a slow commit. */
+  private final BlockingScheduler scheduler = new BlockingScheduler(() -> 0);
 
   @Parameter Fixture fixture;
   @TempDir Path directory;
 
   static List<Fixture> getFixtures() {
-    return List.of(FORMAT_1, FORMAT_2);
+    return List.of(FORMAT_1, FORMAT_2, RELEASE_0_2_0);
   }
 
   @BeforeEach
   void extractFixture() throws Exception {
-    String name = "/data-directory-format-%d.tar.gz".formatted(fixture.formatVersion());
+    String name = "/data-directory-%s.tar.gz".formatted(fixture.name());
     Path archive = Path.of(getClass().getResource(name).toURI());
     CommandResult result =
         CommandResult.runProcess(
@@ -151,8 +172,13 @@ class FormatFixtureTest {
         .allSatisfy(key -> assertThat(store.getMetadata(key)).as(key).isNotEmpty());
   }
 
-  private static List<Version> createExpectedVersions() {
-    List<Version> versions = new ArrayList<>();
+  private static Version decodeVersion(RecordList records, int generation) {
+    Records.setGeneration(records.getBuffer(), records.getOffset(0), generation);
+    return Version.decode(records.getBuffer(), records.getOffset(0));
+  }
+
+  private List<Version> createExpectedVersions() {
+    List<Version> versions = new ArrayList<>(fixture.lifeCycleVersions());
     for (int meter = 0; meter < 600; meter++) {
       int sequence = meter < 300 ? 30 : 1;
       byte[] value = createBytes(VALUE_LENGTHS[meter % VALUE_LENGTHS.length], meter + sequence);

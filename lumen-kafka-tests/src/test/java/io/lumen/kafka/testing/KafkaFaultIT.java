@@ -5,7 +5,6 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
-import io.lumen.client.AdminClient;
 import io.lumen.client.ClientOptions;
 import io.lumen.client.LumenClient;
 import io.lumen.client.Reading;
@@ -162,12 +161,6 @@ class KafkaFaultIT extends KafkaTestBase {
     }
     cluster.resumeNodes(paused);
     waitUntilCaughtUp();
-  }
-
-  private Ring fetchRing() {
-    try (var admin = new AdminClient(cluster.getClientOptions())) {
-      return LocalCluster.findRing(admin).orElseThrow();
-    }
   }
 
   private static List<String> getHomes(Ring ring, int topicPartition) {

@@ -4,9 +4,11 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.core.type.TypeReference;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import io.lumen.client.AdminClient;
 import io.lumen.cluster.ClusterOptions;
 import io.lumen.cluster.LocalCluster;
 import io.lumen.credentials.CredentialsWriter;
+import io.lumen.ring.Ring;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -27,8 +29,12 @@ import org.junit.jupiter.api.io.TempDir;
 abstract class KafkaTestBase {
   static final String TOPIC = "readings";
   static final String CONNECTOR = "lumen";
+  static final Path CHECKOUT = Path.of(System.getProperty("lumen.checkout"));
+  static final Path PLUGIN_ARCHIVE =
+      CHECKOUT.resolve(
+          "lumen-kafka/target/lumen-kafka-%s-plugin.zip"
+              .formatted(System.getProperty("lumen.version")));
 
-  private static final Path CHECKOUT = Path.of(System.getProperty("lumen.checkout"));
   private static final Pattern JSON_BLOCK = Pattern.compile("(?s)```json\n(.*?)```");
 
   Path directory;
@@ -43,15 +49,21 @@ abstract class KafkaTestBase {
   }
 
   void startProcesses(int nodeCount, int topicPartitionCount) throws Exception {
+    startKafka(PLUGIN_ARCHIVE);
+    cluster = LocalCluster.start(directory.resolve("cluster"), createClusterOptions(nodeCount));
+    broker.createTopic(TOPIC, topicPartitionCount);
+  }
+
+  void startKafka(Path pluginArchive) throws IOException {
     broker = new KafkaBroker(directory.resolve("broker"));
-    String archiveName = "lumen-kafka-%s-plugin.zip".formatted(System.getProperty("lumen.version"));
-    Path archive = CHECKOUT.resolve("lumen-kafka/target").resolve(archiveName);
-    worker = new ConnectWorker(directory.resolve("worker"), broker, archive);
+    worker = new ConnectWorker(directory.resolve("worker"), broker, pluginArchive);
+  }
+
+  ClusterOptions createClusterOptions(int nodeCount) throws Exception {
     Path credentials = directory.resolve("credentials");
     new CredentialsWriter(credentials, List.of(), Duration.ofDays(1)).createCluster();
     clusterOptions = ClusterOptions.onFreePorts(nodeCount).withCredentials(credentials, false);
-    cluster = LocalCluster.start(directory.resolve("cluster"), clusterOptions);
-    broker.createTopic(TOPIC, topicPartitionCount);
+    return clusterOptions;
   }
 
   /** Replaces the cluster by an empty one with the same addresses and credentials. */
@@ -92,6 +104,12 @@ abstract class KafkaTestBase {
     var record = new ProducerRecord<>(TOPIC, key, value == null ? null : value.getBytes(UTF_8));
     record.headers().add("sequence", Long.toString(sequence).getBytes(UTF_8));
     return record;
+  }
+
+  Ring fetchRing() {
+    try (var admin = new AdminClient(cluster.getClientOptions())) {
+      return admin.getTopology().ring();
+    }
   }
 
   void waitUntilCaughtUp() {
