@@ -566,6 +566,14 @@ An independent reviewer (a model) read every change to an existing test from 77f
 Both findings are corrected. `RestoreOrderTest` has the three omitted cases for generations 0 and 1: "no receive time", "stored second" and "future time".
 The variant of the script has the required assertions, and [was run again](bug-failback-undoes-reset.md).
 
+## The upgrade test
+
+| Test | Change | Why |
+|---|---|---|
+| `FormatFixtureTest` | The store has a constant clock. The workload and the assertions are the same, and there is a third fixture. | At a load average above 100, the cleaner copied 1,156,573 bytes, and the test requires 1,234,262. By design it copies less after a commit of over 30 ms, so the test depended on the disk's speed. |
+| `PackagingIT.runsNodeFromExampleConfigurationAndVariables` | Stricter: its `profile` line has a byte order mark and a tab. | [A lead](leads-operator.md) |
+| `BackgroundLoad` | It is public, and takes the same timeout of 2 minutes from `LocalCluster`. | `RollingUpgradeIT` shares it. |
+
 ## Provisional reset times
 
 | Test | Change | Why |

@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Set;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
@@ -28,6 +29,14 @@ import picocli.CommandLine.Parameters;
     })
 final class ExportCommand implements Callable<Integer> {
   private static final int MAX_PARALLELISM = 128;
+
+  /** If standard output is redirected to a file, a rename onto its link would replace that file. */
+  private static final Set<Path> STANDARD_OUTPUT_PATHS =
+      Set.of(
+          TransferOptions.STANDARD_STREAM,
+          Path.of("/dev/stdout"),
+          Path.of("/dev/fd/1"),
+          Path.of("/proc/self/fd/1"));
 
   @Mixin ConnectionOptions connection;
   @Mixin TransferOptions transfer;
@@ -73,7 +82,7 @@ final class ExportCommand implements Callable<Integer> {
   }
 
   private void writeFile(Exporter exporter) throws IOException {
-    if (file.equals(TransferOptions.STANDARD_STREAM)) {
+    if (STANDARD_OUTPUT_PATHS.contains(file)) {
       // System.out would hide a failed write.
       exporter.exportTo(new FileOutputStream(FileDescriptor.out));
     } else if (TransferOptions.isStream(file)) {

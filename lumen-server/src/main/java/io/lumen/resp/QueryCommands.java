@@ -61,7 +61,6 @@ final class QueryCommands {
       } else if (option.equals("MATCH") && !hasRecords) {
         arguments.checkPresent(++index, "pattern");
         pattern = arguments.copyBytes(index);
-        filter = filter.and(new GlobPattern(pattern)::matches);
       } else if (option.equals("TYPE") && command == Command.SCAN) {
         arguments.checkPresent(++index, "type");
         boolean isString = arguments.getKeyword(index).equals("STRING");
@@ -80,7 +79,8 @@ final class QueryCommands {
               cursor, maxResultBytes, from -> backend.scanSilent(from, range, pageCount, silence))
           .thenApply(page -> writer -> writeRecords(page, false, writer));
     }
-    Predicate<byte[]> keyFilter = filter;
+    Predicate<byte[]> keyFilter =
+        pattern == null ? filter : filter.and(new GlobPattern(pattern)::matches);
     return ScanCursors.readPage(
             cursor, maxResultBytes, from -> backend.scan(from, range, pageCount))
         .thenApply(

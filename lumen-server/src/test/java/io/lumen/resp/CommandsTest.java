@@ -99,6 +99,8 @@ class CommandsTest {
 
     assertThat(client.call("SCAN", "0", "match", "a*", "COUNT", "9"))
         .isEqualTo("*2\r\n$1\r\n0\r\n" + encode("a1"));
+    assertThat(client.call("SCAN", "0", "MATCH", "a*", "MATCH", "b*"))
+        .isEqualTo("*2\r\n$1\r\n0\r\n" + encode("b1"));
     assertThat(client.call("METER.SCAN", "0", "PARTITIONS", "0", "16383"))
         .isEqualTo("*2\r\n$1\r\n0\r\n*2\r\n" + encode("a1", "5", "v") + encode("b1", "6", "w"));
     assertThat(client.call("METER.SCAN", "0", "PARTITIONS", "0")).contains("last partition");

@@ -109,7 +109,7 @@ class PackagingIT {
   void runsNodeFromExampleConfigurationAndVariables() throws Exception {
     Path config =
         Files.copy(installation.resolve("etc/lumen.conf"), directory.resolve("node.conf"));
-    Files.writeString(config, Files.readString(config) + "profile = small\n");
+    Files.writeString(config, "\uFEFFprofile\t= small\n" + Files.readString(config));
     ProcessBuilder builder =
         createLauncher("node", "--config", config, "--port", PORT + 9, "--seeds", SEED);
     builder.environment().put("LUMEN_NAME", "extra");

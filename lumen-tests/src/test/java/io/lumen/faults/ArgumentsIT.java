@@ -36,6 +36,17 @@ class ArgumentsIT extends ClusterTestBase {
   }
 
   @Test
+  void exportToDevStdoutKeepsTheFileThatTheShellAppendsTo() throws Exception {
+    startCluster(3);
+    Path file = Files.writeString(directory.resolve("exports.csv"), "earlier export\n");
+    String seed = "--seed=" + cluster.getNode("node-0").getAddress();
+
+    runInShell(">>'" + file + "'", "export", "/dev/stdout", "--format=csv", seed).assertSuccess();
+
+    assertThat(file).content().startsWith("earlier export\nkey,sequence,value");
+  }
+
+  @Test
   void refusesAnEmptyDataDirectory() throws Exception {
     // The invalid name ends the command if the empty path is accepted.
     Path config =
