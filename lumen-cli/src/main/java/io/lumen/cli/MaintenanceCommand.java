@@ -56,6 +56,8 @@ final class MaintenanceCommand implements Runnable {
             ? null
             : Instant.now().plus(duration).plusSeconds(1).truncatedTo(ChronoUnit.SECONDS);
     try (AdminClient admin = connection.connectAdmin()) {
+      // This selects a seed that has stored a ring.
+      admin.getTopology();
       waitOptions.repeatRequest(output, () -> admin.requestMaintenance(name, end));
     }
     output.printResult(

@@ -65,7 +65,13 @@ final class RemoveCommand implements Runnable {
 
   /** Returns an empty string if all three homes of each partition of {@code ranges} vote. */
   private String describeMissingCopies(AdminClient admin, List<PartitionRange> ranges) {
-    Topology topology = admin.getTopology();
+    Topology topology;
+    try {
+      topology = admin.getTopology();
+    } catch (AdminClient.RefusedException e) {
+      // Slow disks have not stored the final ring yet.
+      return "the removal of %s is final, but %s".formatted(name, e.getMessage());
+    }
     Map<String, CompletableFuture<Boolean>> votesByName = new TreeMap<>();
     for (PartitionRange range : ranges) {
       for (int partition = range.first(); partition <= range.last(); partition++) {

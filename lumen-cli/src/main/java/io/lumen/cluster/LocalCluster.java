@@ -292,7 +292,7 @@ public final class LocalCluster implements AutoCloseable {
     file.update(latest -> new ClusterFile.Content(latest.nodes(), latest.options(), true));
   }
 
-  /** Returns the ring of the first seed that answers, if it has one. */
+  /** Returns the ring, if one of the first seeds that answer has it. */
   public static Optional<Ring> findRing(AdminClient admin) {
     try {
       return Optional.of(admin.getTopology().ring());

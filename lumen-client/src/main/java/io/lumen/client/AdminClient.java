@@ -16,7 +16,9 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -43,13 +45,24 @@ public final class AdminClient implements AutoCloseable {
     }
   }
 
+  /** Requests that change nothing, and that a node refuses because of its own state. */
+  private static final Set<FrameType> QUERY_TYPES =
+      Set.of(FrameType.GET_STATUS, FrameType.CHECK_STOP, FrameType.GET_TOPOLOGY);
+
+  /** Bounds a query that all of hundreds of seeds would refuse. */
+  private static final int MAX_REFUSAL_COUNT = 3;
+
   private final ClientOptions options;
   private final ClientEventLoop eventLoop;
   private final Map<Target, Link> links = new HashMap<>();
 
+  /** Begins with the last seed that answered a query which another had refused. */
+  private volatile List<Address> seeds;
+
   /** Creates a client; it connects on the first request. */
   public AdminClient(ClientOptions options) {
     this.options = options;
+    seeds = options.seeds();
     eventLoop = new ClientEventLoop(options);
   }
 
@@ -169,16 +182,26 @@ public final class AdminClient implements AutoCloseable {
 
   private Frame callSeeds(FrameType type, ByteBuffer body) {
     List<LumenException> failures = new ArrayList<>();
-    for (Address seed : options.seeds()) {
+    List<String> refusals = new ArrayList<>();
+    for (Address seed : seeds) {
       try {
         Frame reply = eventLoop.await(() -> call(seed, type, body));
-        if (reply.status() != Status.OK) {
-          throw new RefusedException(reply.decodeText());
+        if (reply.status() == Status.OK) {
+          if (!refusals.isEmpty()) {
+            seeds = Stream.concat(Stream.of(seed), options.seeds().stream()).distinct().toList();
+          }
+          return reply;
         }
-        return reply;
+        refusals.add(reply.decodeText());
+        if (!QUERY_TYPES.contains(type) || refusals.size() == MAX_REFUSAL_COUNT) {
+          break;
+        }
       } catch (LumenException e) {
         failures.add(e);
       }
+    }
+    if (!refusals.isEmpty()) {
+      throw new RefusedException(refusals.get(0));
     }
     failures.stream().skip(1).forEach(failures.get(0)::addSuppressed);
     throw failures.get(0);

@@ -19,7 +19,7 @@ public record CredentialFiles(Path directory) {
   /** The roles that have a token, from the most to the least privileged. */
   public static final List<Role> CLIENT_ROLES = List.of(Role.ADMIN, Role.WRITE, Role.READ);
 
-  private static final Pattern BLANK_OR_COMMENT = Pattern.compile("(?sU)\uFEFF?\\s*(#.*)?");
+  private static final Pattern BLANK_OR_COMMENT = Pattern.compile("(?sU)\\s*(#.*)?");
 
   /** Returns the PEM file of the certificate authority. */
   public Path getAuthorityCertificate() {
@@ -75,6 +75,7 @@ public record CredentialFiles(Path directory) {
     try {
       secrets =
           Files.readAllLines(file).stream()
+              .map(line -> line.replaceFirst("^\uFEFF", ""))
               .filter(line -> !BLANK_OR_COMMENT.matcher(line).matches())
               .map(CredentialFiles::parseSecret)
               .toList();
@@ -92,6 +93,11 @@ public record CredentialFiles(Path directory) {
     if (line.strip().chars().anyMatch(Character::isWhitespace)) {
       throw new IllegalArgumentException(
           "a token or secret must have no white space; put a comment on a line of its own, after #");
+    }
+    // A crash can leave a file of zero bytes.
+    if (line.strip().chars().anyMatch(Character::isISOControl)) {
+      throw new IllegalArgumentException(
+          "a token or secret must have no control character; the file is damaged, or is not UTF-8");
     }
     return new Secret(line);
   }

@@ -125,7 +125,11 @@ public final class NetworkCheck {
           failed.getFirst().describeFailure());
       return;
     }
-    findTcpFailures(UNREACHABLE_ROUND_COUNT).stream()
+    paths.values().stream()
+        .filter(
+            path ->
+                Math.max(path.getTcpFailureCount(), path.getSilentRoundCount())
+                    >= UNREACHABLE_ROUND_COUNT)
         .filter(path -> !path.isPeerAtFault())
         .findFirst()
         .ifPresentOrElse(

@@ -44,6 +44,7 @@ final class PeerPath {
   private boolean isProbeOverdue;
   private long receivedRequestCount;
   private int remainingCongestedRoundCount;
+  private int silentRoundCount;
   private long peerRunId;
   private int connectionNumberBeforeFailure;
   private long receivedDatagramCount = -1;
@@ -90,6 +91,8 @@ final class PeerPath {
     NodeInfo peer = membership.getView().find(diskId);
     boolean isSameRun = peer != null && peer.state() != NodeState.DOWN && peer.runId() == peerRunId;
     unansweredRoundCount = isSameRun && !wasAnswered ? unansweredRoundCount + 1 : 0;
+    boolean isSuspect = peer != null && peer.state() == NodeState.SUSPECT && peer.hasAddress();
+    silentRoundCount = isSuspect && !wasAnswered ? silentRoundCount + 1 : 0;
     peerRunId = peer == null ? 0 : peer.runId();
     boolean isAbleToAnswer =
         peer != null && (peer.state() == NodeState.ALIVE || peer.state() == NodeState.SLOW);
@@ -139,6 +142,14 @@ final class PeerPath {
   /** Returns the consecutive rounds with a heartbeat but no answer. */
   int getTcpFailureCount() {
     return tcpFailureCount;
+  }
+
+  /**
+   * Returns the consecutive rounds with no sign of the peer, and no verdict on it. If they last,
+   * another observer hears the peer, or none is reachable.
+   */
+  int getSilentRoundCount() {
+    return silentRoundCount;
   }
 
   /** Returns the consecutive answered rounds in which one direction passed no datagram. */

@@ -28,7 +28,7 @@ public enum Problem {
       "set an MTU that the whole path supports, and allow ICMP for path MTU discovery"),
   PEER_UNREACHABLE(
       Effect.WARNING,
-      "a co-replica sends heartbeats, but does not answer it over TCP",
+      "a co-replica is not DOWN, but does not answer it over TCP",
       "check the firewall and the MTU between it and the co-replica that its log names"),
   UDP_BLOCKED(
       Effect.WARNING,

@@ -441,6 +441,11 @@ public final class Node implements StatusSource {
   }
 
   @Override
+  public boolean isRingOutdated() {
+    return ringLearner.isRingOutdated();
+  }
+
+  @Override
   public DataPathReport createDataPathReport() {
     return healthChecks.createDataPathReport();
   }
@@ -537,12 +542,7 @@ public final class Node implements StatusSource {
 
     @Override
     public void onNewerEpoch(Address address, int epoch) {
-      scheduler.execute(
-          () -> {
-            if (epoch > context.currentRing.getEpoch()) {
-              ringLearner.fetchRing(address);
-            }
-          });
+      scheduler.execute(() -> ringLearner.onEpochGossiped(address, epoch));
     }
   }
 }

@@ -30,6 +30,9 @@ public interface StatusSource {
   /** Returns whether this node votes, and has kept up with its co-replicas since it began to. */
   boolean hasStarted();
 
+  /** Returns whether this node knows that the cluster has another ring than its own. */
+  boolean isRingOutdated();
+
   DataPathReport createDataPathReport();
 
   /** Asks a home for its record count in {@code set}, and calls back once on the event loop. */

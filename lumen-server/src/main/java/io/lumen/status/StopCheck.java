@@ -46,13 +46,19 @@ public final class StopCheck implements JsonWriter {
   /**
    * Evaluates the stop of the nodes with these names. It calls back on the event loop.
    *
-   * @throws IllegalArgumentException if there is no ring, or no node has one of the names
+   * @throws IllegalArgumentException if {@code source} has no current ring, or no node has one of
+   *     the names
    */
   public static void evaluateStop(
       StatusSource source, ClusterHealth health, Set<String> names, Consumer<StopCheck> callback) {
     Ring ring = health.getRing();
     if (ring == null) {
       throw new IllegalArgumentException("the node has no ring yet");
+    }
+    if (source.isRingOutdated()) {
+      throw new IllegalArgumentException(
+          "the node has an outdated ring; try again, or ask another seed: epoch="
+              + ring.getEpoch());
     }
     Set<String> unknownNames = new TreeSet<>(names);
     health.listNodes().forEach(node -> unknownNames.remove(node.name()));

@@ -39,6 +39,9 @@ public final class RingLearner {
   private static final long FETCH_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
   private static final long DURABILITY_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
 
+  /** Spans several heartbeats of the small profile. */
+  private static final long NEWER_EPOCH_LIFETIME_NANOS = TimeUnit.SECONDS.toNanos(5);
+
   /** After this many polls a client is refused, and asks a node whose disk may be faster. */
   private static final int MAX_DURABILITY_POLL_COUNT = 50;
 
@@ -50,6 +53,11 @@ public final class RingLearner {
   private final PeerLinks links;
   private final Consumer<Ring> listener;
   private long nextFetchNanos;
+
+  /** The last epoch above this node's that gossip has shown, and when. */
+  private int gossipedEpoch;
+
+  private long gossipedEpochNanos;
 
   /** The commit that makes the ring durable on this node. */
   private long ringCommit;
@@ -237,6 +245,24 @@ public final class RingLearner {
 
   private boolean isRingDurable() {
     return context.committer.getDurableCommit() >= ringCommit;
+  }
+
+  public void onEpochGossiped(Address address, int epoch) {
+    if (epoch > context.currentRing.getEpoch() && !conflicts.hasConflictAt(address)) {
+      gossipedEpoch = epoch;
+      gossipedEpochNanos = context.scheduler.getNanos();
+      fetchRing(address);
+    }
+  }
+
+  /**
+   * Returns whether the cluster has a later ring, which this node has not fetched or must not
+   * adopt.
+   */
+  public boolean isRingOutdated() {
+    return isAbandoned()
+        || (gossipedEpoch > context.currentRing.getEpoch()
+            && context.scheduler.getNanos() - gossipedEpochNanos < NEWER_EPOCH_LIFETIME_NANOS);
   }
 
   /** Fetches the ring from a node that has a newer one, unless a fetch has just begun. */

@@ -142,6 +142,20 @@ class CredentialsWriterTest {
   }
 
   @Test
+  void byteOrderMarkIsNoPartOfATokenAndZeroBytesAreNoToken() throws Exception {
+    Path file = directory.resolve("admin.token");
+    String token = Files.readString(file).strip();
+    Files.writeString(file, "\uFEFF" + token + "\r\n");
+
+    assertThat(AccessControl.load(directory, true).authenticateToken(new EmbeddedChannel(), token))
+        .isEqualTo(Role.ADMIN);
+
+    Files.write(file, new byte[token.length()]);
+    assertThatThrownBy(() -> AccessControl.load(directory, true))
+        .hasMessageContainingAll("admin.token", "control character");
+  }
+
+  @Test
   void errorsNameTheFileOrHostButNoSecret() throws Exception {
     assertThatThrownBy(() -> createWriter(directory, "10.0.0.0/8"))
         .hasMessageContaining("10.0.0.0/8");

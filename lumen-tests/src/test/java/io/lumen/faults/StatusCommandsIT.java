@@ -55,6 +55,22 @@ class StatusCommandsIT extends ClusterTestBase {
   }
 
   @Test
+  void commandsSkipASeedWithoutARing() {
+    startCluster(3);
+    LocalCluster uninitialized =
+        closeAfterTest(
+            LocalCluster.create(directory.resolve("uninitialized"), ClusterOptions.onFreePorts(3)));
+    uninitialized.startNodes("node-0");
+    String firstSeed = "--seed=" + uninitialized.getNode("node-0").getAddress();
+    waitUntil(() -> CommandResult.runLumen("verify", firstSeed).errors().contains("no ring"));
+
+    runCommand("verify", firstSeed).assertSuccess();
+    runCommand("abort-change", firstSeed).assertSuccess();
+    runCommand("maintenance", "node-1", "--for=1h", firstSeed).assertSuccess();
+    waitUntil(() -> runCommand("check-stop", "node-1", firstSeed).exitCode() == 0);
+  }
+
+  @Test
   void initNamesUdpWhileNodesAreMissing() {
     cluster =
         closeAfterTest(

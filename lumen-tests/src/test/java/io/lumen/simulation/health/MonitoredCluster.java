@@ -128,13 +128,14 @@ final class MonitoredCluster {
   }
 
   private <T> T runSurvey(SimulatedNode source, BiConsumer<ClusterHealth, Consumer<T>> reader) {
+    var survey = new CompletableFuture<ClusterHealth>();
     var result = new CompletableFuture<T>();
     ClusterMonitor monitor = source.getNode().getClusterMonitor();
-    source
-        .getContext()
-        .scheduler
-        .execute(() -> monitor.surveyHealth(health -> reader.accept(health, result::complete)));
-    return cluster.join(result);
+    source.getContext().scheduler.execute(() -> monitor.surveyHealth(survey::complete));
+    return cluster.join(
+        survey
+            .thenAccept(health -> reader.accept(health, result::complete))
+            .thenCompose(_ -> result));
   }
 
   static JsonNode findNode(JsonNode status, SimulatedNode node) {

@@ -3,6 +3,7 @@ package io.lumen.simulation.health;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.lumen.membership.Problem;
@@ -50,6 +51,12 @@ class QuorumEvidenceTest {
     JsonNode status = monitored.fetchStatus(source);
     assertThat(status.at("/partitions/unavailable"))
         .isEqualTo(MonitoredCluster.findNode(status, third).get("partition_count"));
+    monitored.runSeconds(5);
+    for (SimulatedNode node : monitored.cluster.getRunningNodes()) {
+      assertThat(readMetric(node, "lumen_partitions"))
+          .as("%s", node)
+          .containsEntry("unavailable", status.at("/partitions/unavailable").asDouble());
+    }
 
     third.start();
     monitored.cluster.getNetwork().heal();
@@ -92,6 +99,28 @@ class QuorumEvidenceTest {
     for (SimulatedNode node : monitored.nodes) {
       assertThat(readMetric(node, "lumen_partitions").get("unavailable")).isPositive();
     }
+  }
+
+  @Test
+  void nodeThatMissedARingChangeDoesNotJudgeAStop() {
+    var monitored = new MonitoredCluster(6, 0);
+    SimulatedNode source = monitored.nodes.getLast();
+    monitored.cluster.getNetwork().restrictPartitionsToTcp();
+    SimulatedNode joiner = monitored.cluster.addNode(monitored.nodes.get(1).getRack());
+    monitored
+        .cluster
+        .getNetwork()
+        .partition(List.of(source.getAddress()), monitored.cluster.getAddresses());
+    joiner.start();
+    monitored.assertWithin(60, "the joiner votes", joiner::isVoting);
+    monitored.runSeconds(30);
+
+    assertThatThrownBy(() -> monitored.checkStop(source, joiner))
+        .hasStackTraceContaining("outdated ring");
+
+    monitored.cluster.getNetwork().heal();
+    monitored.runSeconds(20);
+    monitored.assertWithin(30, "the stop is safe", () -> monitored.checkStop(source, joiner));
   }
 
   @Test
