@@ -1,7 +1,6 @@
 package io.lumen.cli;
 
 import io.lumen.client.AdminClient;
-import io.lumen.ring.Ring;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -32,10 +31,7 @@ final class RecoverCommand implements Runnable {
               + " --accept-data-loss to proceed");
     }
     try (AdminClient admin = connection.connectAdmin()) {
-      Ring ring = admin.getTopology().ring();
-      // A recovery may have to await the end of another change.
-      int maxEpoch = ring.getEpoch() + (ring.getKind() == Ring.Kind.JOINT ? 1 : 0);
-      waitOptions.repeatRequest(output, () -> admin.requestRecovery(maxEpoch));
+      waitOptions.repeatRequest(output, admin::requestRecovery);
     }
     output.printResult(
         Output.createObject().put("recovered", true), () -> "No partition needs recovery now.");

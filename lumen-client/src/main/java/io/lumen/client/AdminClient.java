@@ -9,6 +9,7 @@ import io.lumen.protocol.FrameType;
 import io.lumen.protocol.Outcome;
 import io.lumen.protocol.Status;
 import io.lumen.ring.Member;
+import io.lumen.ring.Ring;
 import io.lumen.routing.Topology;
 import java.nio.ByteBuffer;
 import java.time.Instant;
@@ -59,6 +60,9 @@ public final class AdminClient implements AutoCloseable {
   /** Begins with the last seed that answered a query which another had refused. */
   private volatile List<Address> seeds;
 
+  /** The latest epoch that the requested recovery may replace; 0 if none is in progress. */
+  private int maxRecoveryEpoch;
+
   /** Creates a client; it connects on the first request. */
   public AdminClient(ClientOptions options) {
     this.options = options;
@@ -99,11 +103,24 @@ public final class AdminClient implements AutoCloseable {
   }
 
   /**
-   * Asks to give up lost disks, accepting data loss. It is refused if that needs a recovery of a
-   * ring later than {@code maxEpoch}. Repeat it like {@link #requestRemoval}.
+   * Asks to give up lost disks, accepting data loss. Repeat it like {@link #requestRemoval}. A
+   * repetition is refused if it needs a recovery of a later ring than the first request did.
    */
-  public String requestRecovery(int maxEpoch) {
-    return callSeeds(FrameType.RECOVER, new ByteSink().putInt(maxEpoch).toBuffer()).decodeText();
+  public synchronized String requestRecovery() {
+    if (maxRecoveryEpoch == 0) {
+      Ring ring = getTopology().ring();
+      // A recovery may have to await the end of another change.
+      maxRecoveryEpoch = ring.getEpoch() + (ring.getKind() == Ring.Kind.JOINT ? 1 : 0);
+    }
+    try {
+      ByteBuffer body = new ByteSink().putInt(maxRecoveryEpoch).toBuffer();
+      String waitReason = callSeeds(FrameType.RECOVER, body).decodeText();
+      maxRecoveryEpoch = waitReason.isEmpty() ? 0 : maxRecoveryEpoch;
+      return waitReason;
+    } catch (RefusedException e) {
+      maxRecoveryEpoch = 0;
+      throw e;
+    }
   }
 
   /**
