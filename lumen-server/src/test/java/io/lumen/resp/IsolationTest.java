@@ -200,6 +200,27 @@ class IsolationTest {
     assertThat(batch.isSent()).as("the batch is read").isEqualTo(isRead);
   }
 
+  /** The control of the expected failure: the replica set answers after the senders are blocked. */
+  @Test
+  void requestsForASetThatAnswersBlockNoLargeBatch() {
+    List<Upload> uploads = Stream.generate(() -> new Upload("stalled", 12)).limit(100).toList();
+    runUploads(uploads, Integer.MAX_VALUE, 200);
+    var batch = new Upload("healthy", 20);
+    var reply = new StringBuilder();
+
+    for (int tick = 0; tick < 16; tick++) {
+      runUploads(List.of(batch), Integer.MAX_VALUE, 1);
+      do {
+        reply.append(batch.client.receiveAll());
+        uploads.forEach(upload -> upload.client.receive());
+        uploads.forEach(upload -> upload.sendBytes(Integer.MAX_VALUE));
+        batch.sendBytes(Integer.MAX_VALUE);
+      } while (!pending.isEmpty());
+    }
+
+    assertThat(reply).hasToString("*20\r\n" + "+SAVED\r\n".repeat(20));
+  }
+
   @Test
   void uploadsThatProgressOrWaitForTheNodeAreNotEvicted() {
     List<Client> progressing = fillInputPool();

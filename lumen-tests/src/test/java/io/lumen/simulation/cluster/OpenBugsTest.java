@@ -155,7 +155,7 @@ class OpenBugsTest extends RawRecordFixture {
         });
   }
 
-  /** In the control, the node restarts 13 s after the partition. */
+  /** In the control, the node restarts 12 s after the partition. */
   @Test
   void restartJustAfterOneWayPartitionBlocksWrites() {
     assertBugShows(
@@ -164,7 +164,7 @@ class OpenBugsTest extends RawRecordFixture {
           saveRecords(createRecord(1, 1));
           List<Address> blockedAddresses = List.of(getNode(2).getAddress());
           cluster.getNetwork().partitionOneWay(cluster.getAddresses(), blockedAddresses);
-          runForSeconds(isControl ? 13 : 0);
+          runForSeconds(isControl ? 12 : 0);
 
           getNode(0).kill();
           getNode(0).start();

@@ -394,12 +394,14 @@ class ResetSealTest {
     for (int round = 1; round <= 30; round++) {
       key = createKey(round);
       List<CompletableFuture<Boolean>> results = new ArrayList<>();
+      List<CompletableFuture<Outcome>> resets = new ArrayList<>();
       for (int step = 0; step < 60; step++) {
         SimulatedNode node = cluster.getNodes().get(step % 3);
-        results.add(startWriteWithRetries(node, step, 3).thenApply(Outcome::isAcknowledged));
+        results.add(startWriteWithRetries(node, step, resets, 0).thenApply(Outcome::isAcknowledged));
         results.add(startRead(node).thenApply(read -> read.failures().isEmpty()));
         if (step % 20 == 10) {
-          results.add(startReset(node).thenApply(Outcome.SAVED::equals));
+          resets.add(startReset(node));
+          results.add(resets.getLast().thenApply(Outcome.SAVED::equals));
         }
         cluster.getSimulation().runFor(MICROSECONDS.toNanos(round * 30L));
       }
@@ -408,14 +410,15 @@ class ResetSealTest {
     }
   }
 
-  /** Each reset ends the writes that were pending at its time as TIMEOUT. */
+  /** Retries a TIMEOUT only if one of {@code resets} overlapped it, and at most once for each. */
   private CompletableFuture<Outcome> startWriteWithRetries(
-      SimulatedNode node, long sequence, int resetCount) {
+      SimulatedNode node, long sequence, List<CompletableFuture<Outcome>> resets, int retryCount) {
+    long completedResetCount = resets.stream().filter(CompletableFuture::isDone).count();
     return startWrite(node, sequence)
         .thenCompose(
             outcome ->
-                outcome == Outcome.TIMEOUT && resetCount > 0
-                    ? startWriteWithRetries(node, sequence, resetCount - 1)
+                outcome == Outcome.TIMEOUT && resets.size() > Math.max(completedResetCount, retryCount)
+                    ? startWriteWithRetries(node, sequence, resets, retryCount + 1)
                     : CompletableFuture.completedFuture(outcome));
   }
 

@@ -29,6 +29,7 @@ class RestoreModelTest {
   private static final int LAST_METER = 2;
   private static final int SEQUENCES_PER_METER = 2;
   private static final long START_MILLIS = 1_000_000_100;
+  private static final String CONFLICTING_IMPORT = "conflicting import";
   private static final Version NEVER_WRITTEN = new Version(KeyVersion.NEVER_WRITTEN, 0, 0);
 
   private record Version(KeyVersion id, long receiveSeconds, long resetMillis) {
@@ -142,7 +143,8 @@ class RestoreModelTest {
     Version stored = storedVersions[clusterIndex];
     Result result =
         resultsByImport.computeIfAbsent(List.of(stored, row), _ -> executeImport(stored, row));
-    var step = new Step("import", clusterIndex, result.version());
+    String operation = result.outcome() == Outcome.CONFLICT ? CONFLICTING_IMPORT : "import";
+    var step = new Step(operation, clusterIndex, result.version());
     for (String violation : listViolations(stored, row, result)) {
       List<Step> steps = new ArrayList<>(history);
       steps.add(new Step(result.outcome() + " import of " + row, clusterIndex, result.version()));
@@ -178,19 +180,28 @@ class RestoreModelTest {
                 .compare(row, stored)
             > 0;
     // No import can apply a reset that neither version follows.
+    int olderMeter = Math.min(findMeter(row), findMeter(stored));
     boolean isResetUnknown =
         findMeter(row) != findMeter(stored)
-            && Math.max(findFollowedReset(row), findFollowedReset(stored))
-                <= Math.min(findMeter(row), findMeter(stored));
+            && Math.max(findFollowedReset(row), findFollowedReset(stored)) <= olderMeter;
+    boolean hasResetTime = Math.max(findResetMeter(row), findResetMeter(stored)) > olderMeter;
     boolean isRowObsolete = findMeter(row) < findResetMeter(stored);
+    boolean keepsReportedConflict = actual.hasSameContent(stored) && hasReportedConflict(stored);
     if (!result.outcome().isAcknowledged()) {
       violations.add("the import failed");
-    } else if (!isResetUnknown
-        && !(isRowObsolete && actual.equals(stored))
+    } else if (!(isResetUnknown && (!hasResetTime || keepsReportedConflict))
+        && !(isRowObsolete && actual.equals(stored) && keepsReportedConflict)
         && !actual.hasSameContent(isRowNewer ? row : stored)) {
       violations.add(isRowNewer ? "a newer row was dropped" : "a newer version was replaced");
     }
     return violations;
+  }
+
+  /** Returns whether an import that ended as CONFLICT left the reset time of {@code version}. */
+  private boolean hasReportedConflict(Version version) {
+    return history.stream()
+        .filter(step -> step.operation().equals(CONFLICTING_IMPORT))
+        .anyMatch(step -> step.version().resetMillis() == version.resetMillis());
   }
 
   private static int computeMeter(long sequence) {

@@ -128,7 +128,7 @@ class UnreachableWitnessTest extends RingChangeFixture {
   @ValueSource(booleans = {true, false})
   void nodeVotesBesideBlockedHomeThatHasNotVotedSince(boolean isOneWay) {
     blockWitness(isOneWay);
-    runForSeconds(13);
+    runForSeconds(12);
 
     for (int restartIndex = 0; restartIndex < 2; restartIndex++) {
       assertAllMetersWritable();
