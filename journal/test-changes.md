@@ -609,3 +609,25 @@ The variant of the script has the required assertions, and [was run again](bug-f
 | `ResetSealTest.concurrentResetsWritesAndReadsOfOneKeyAllSucceed` | A write is repeated after `TIMEOUT`, at most three times, which is the number of resets. Every request must now succeed within 0.5 s of simulated time, so a retry hides no expired deadline. | It required that a write from before a reset enter the new generation, which [undid the reset](bug-pending-write-undoes-reset.md). |
 | `OpenBugsTest.brieflyDelayedWriteUndoesReset`, `ResetInPipelineTest.aResetOfAnotherKeyClearsTheAgeOfAWrite` | Replaced by regression tests with the same triggers. | The bugs are fixed. |
 | `FakeBackend` | It records the arrival time of a write's first key. | That time now depends on the key. |
+
+## Review of the changes since 9c2ed910
+
+An independent reviewer (a model) read every changed or deleted test, checker and harness from 9c2ed910 to 88c85796, and ran only what it changed.
+
+| Test | Verdict |
+|---|---|
+| `ReplicaChecker`, P9 | **Weaker, as is the promise.** The old check was P9 as written. Accepted: the exception needs a full disk, and verifies both other disks, so every quorum has the record. |
+| `RestoreOrderTest` | Approved. Each case is still exact, and the old outcomes are required beyond 7 days. Some valid restores now end in `CONFLICT`. |
+| `RestoreModelTest`, the widened exclusions | **Tightened.** They now apply only if the stored version stays and its conflict was reported. That passes with 5 and 6 steps. Without either exclusion it fails. |
+| `RestoreModelTest.mayDuplicateReset` | **It omits a loss, and fails without either condition.** If both clusters are reset for one meter, and the later reset has the higher generation, its import erases the new meter's reading as `SAVED`. At 88c85796 only the manual says so: it has no known issue and no expected failure. |
+| `ResetSealTest` | **Tightened.** It retried any `TIMEOUT`. A reset must now overlap the failed attempt, and each reset allows one retry. It passes. |
+| `IsolationTest` | **Tightened.** The expected failure with 100 senders had no control with that load. It has one now, which passes. |
+| `UnreachableWitnessTest`, the control of `OpenBugsTest.restartJustAfterOneWayPartitionBlocksWrites` | **Tightened.** They waited 13 s, but the replaced test and the manual have 12 s. They pass with 12 s. |
+| The variant of `late-reading-supersedes-row` | **Weaker, and shows no fix.** It writes the expected 500 itself, and also passes on the build from before these changes. The original did contradict the next script. A copy that requires `CONFLICT`, exit code 1 and the stored 101 passed once, as did its control. |
+| The variant of `lagging-standby-undoes-reset` | Approved. It requires both conflicts, and still 5 on the primary. A copy that also checks the standby passed once, as did its control. |
+| The variant of `failback-undoes-reset` | Approved. It has the assertions that the previous review required. Its runs precede the provisional reset times. |
+| `WriteOrderTest` | Approved, stricter. The burst is a new test, and 200,000 writes exceed the links: 27,648 were saved with distinct keys, and 27,391 with repeated ones. So do 30,000. |
+| `PathChangeOrderTest`, `MutationTest` | Approved. The sequencer can mask a wrong order in the first, but the second now requires that it pass without the sequencer. |
+| `OpenBugsTest`, `CapacityLivenessTest`, `EnvironmentIT`, `ResetInPipelineTest`, the six other deleted scripts | Approved. Each removed case has a regression test. |
+| `FormatFixtureTest`, `BlockingScheduler` | Approved. The assertions are the same, and no longer depend on the disk's speed. |
+| All others | Approved. They add cases, follow a signature, or delete unused code. |

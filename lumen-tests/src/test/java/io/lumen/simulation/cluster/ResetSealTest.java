@@ -397,7 +397,8 @@ class ResetSealTest {
       List<CompletableFuture<Outcome>> resets = new ArrayList<>();
       for (int step = 0; step < 60; step++) {
         SimulatedNode node = cluster.getNodes().get(step % 3);
-        results.add(startWriteWithRetries(node, step, resets, 0).thenApply(Outcome::isAcknowledged));
+        results.add(
+            startWriteWithRetries(node, step, resets, 0).thenApply(Outcome::isAcknowledged));
         results.add(startRead(node).thenApply(read -> read.failures().isEmpty()));
         if (step % 20 == 10) {
           resets.add(startReset(node));
@@ -417,7 +418,8 @@ class ResetSealTest {
     return startWrite(node, sequence)
         .thenCompose(
             outcome ->
-                outcome == Outcome.TIMEOUT && resets.size() > Math.max(completedResetCount, retryCount)
+                outcome == Outcome.TIMEOUT
+                        && resets.size() > Math.max(completedResetCount, retryCount)
                     ? startWriteWithRetries(node, sequence, resets, retryCount + 1)
                     : CompletableFuture.completedFuture(outcome));
   }
