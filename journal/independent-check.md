@@ -54,6 +54,22 @@ all disks in place, which no node can witness and which the manual excludes. The
 7,557 stale reads, 2,870 reads older than an earlier read, 17 stale writes answered `SAVED`, and 4
 incomplete scans (`--nodes 3 --seed 45`, on `a61c1ac`).
 
+## After release 0.2.0
+
+A model that was fixing the project's checks updated the RESP and HTTP deletes, [narrowed two exemptions](weakened-tests.md), and ran the check on 32 shared cores.
+
+| Commit | Settings | Load average | Acknowledged writes | Reads | Result |
+|---|---|---|---|---|---|
+| `94bb83a5` | `LUMEN_EVICTION_DELAY=15s`, `--nodes 6 --seed 81`, the faults below | 106 to 221 | 2,308,373 | 2,997,809 | **184 violations** of one rule. The check's new code did not parse a version that ends in `:deleted`, sent sequence 0, and rightly got `SUPERSEDED`. |
+| `e16e4b18` | The same, with that corrected | 38 to 95 | 1,781,633 | 2,324,822 | No violation |
+| `e16e4b18` | `LUMEN_MEMORY_LIMIT=96m`, `--nodes 3 --seed 74 no-fault fill-memory kill clients-cut-off-from-rack` | 47 to 72 | 293,887 | 502,366 | No violation |
+
+    no-fault detection-times clients-cut-off-from-rack kill-client pause-client-and-roll-back-voter kill pause-7s isolate-node
+    kill-two-racks kill-all-and-erase rollback restore-in-place-with-hidden-copy pause-deleting-client kill-deleting-client
+    delete-with-home-down rotate-credentials join remove-live isolate-rack
+
+The 24 tests of `test_interface.py` passed on `94bb83a5`. Not run: the other faults, Kafka, restores, erasure, `test_upgrade.py`, and clusters large enough to forward or relay.
+
 ## Release 0.2.0
 
 A fourth model, which wrote none of the product, extended the check from the rewritten manual, and ran it with TLS on the

@@ -427,8 +427,8 @@ An independent reviewer (a model) read every changed test up to e883e90, and ran
 |---|---|---|
 | `OverloadTest`, forwarding clients | Not approved. The old test was wrong, but the mean bounds no single run, and about one change of event order in five will fail it. | Each run must now reach 1,300, where the reviewer proposed the release's minimum of 1,336. That some run stays below 1,400 is an expected failure. The mean's small margin remains, until the goodput is raised. |
 | `SimulatedNode` | It excused too many exits. | See its own entry. |
-| `DisputedRunTest` | As strict, but nothing asserts that the dispute exists. | Open |
-| The independent check's `delete_key` | For an absent key it returns `SAVED` without sending a delete. | Open; the check has not been run since. |
+| `DisputedRunTest` | As strict, but nothing asserts that the dispute exists. | It now asserts that both homes vote, and that the witness announces the earlier run to each client. |
+| The independent check's `delete_key` | For an absent key it returns `SAVED` without sending a delete. | It now always sends one, with the sequence of the key's version, or 0. [The check passes](independent-check.md#after-release-020). |
 | `RecoveryScenario` | Every thirtieth seed runs a harder scenario instead of the old one. | Recorded here |
 | `LifeCycleLoad`, `JointEpochFaults`, `Workload`, `Meter`, `Meters`, `StoreContent`, `DurabilityChecker`, `ReplicaChecker`, `Mutation` | Stricter, and existing seeds get other schedules. | Recorded here |
 
@@ -573,6 +573,17 @@ The variant of the script has the required assertions, and [was run again](bug-f
 | `FormatFixtureTest` | The store has a constant clock. The workload and the assertions are the same, and there is a third fixture. | At a load average above 100, the cleaner copied 1,156,573 bytes, and the test requires 1,234,262. By design it copies less after a commit of over 30 ms, so the test depended on the disk's speed. |
 | `PackagingIT.runsNodeFromExampleConfigurationAndVariables` | Stricter: its `profile` line has a byte order mark and a tab. | [A lead](leads-operator.md) |
 | `BackgroundLoad` | It is public, and takes the same timeout of 2 minutes from `LocalCluster`. | `RollingUpgradeIT` shares it. |
+
+## Narrower exemptions
+
+[weakened-tests.md](weakened-tests.md) has the reasons. These changes have not been reviewed yet.
+
+| Test | Change |
+|---|---|
+| `AvailabilityChecker`, `NodeHealth`, `BackoffChecker`, the independent check | Stricter: F6, F7, F8 and F13. |
+| The tests that use `Facility`, and `scripts/test-open-bugs` | Stricter: F18. |
+| `RollingRestartIT` | It installs node-redis. No assertion changed. |
+| `ReplicaChecker` | **Accepts more:** a record that was omitted on a full disk may still be missing at a ring change [after space returns](weakened-tests.md#seed-300). |
 
 ## Provisional reset times
 

@@ -6,6 +6,7 @@ import math
 import sys
 from bisect import bisect_left
 from collections import Counter, defaultdict
+from collections.abc import Iterator
 from itertools import accumulate, groupby
 from pathlib import Path
 from typing import Any, NamedTuple
@@ -74,7 +75,6 @@ MASKED_FAULTS = (
     "kill-racks",
     "new-client-with-paused-rack",
 )
-FILLING_FAULTS = ("fill-memory", "fill-disks")
 RECEIVE_TIME_TOLERANCE_SECONDS = 2
 
 
@@ -126,6 +126,16 @@ class KeyHistory:
         return {w.variant for w in writes if w.start < end and w.outcome not in REFUSED}
 
 
+def list_full_intervals(faults: list[Entry]) -> Iterator[tuple[float, float]]:
+    """Yields the intervals in which an injected fault keeps memory or disks full."""
+    for index, fault in enumerate(faults):
+        if fault["name"] == "fill-memory":
+            yield fault["start"], math.inf
+        elif fault["name"] == "fill-disks":
+            ends = (f["end"] for f in faults[index:] if f["name"] == "free-disks")
+            yield fault["start"], next(ends, math.inf)
+
+
 class Checker:
     def __init__(self, entries: list[Entry]) -> None:
         self.entries = entries
@@ -134,7 +144,7 @@ class Checker:
         self.outcome_counts: Counter[str] = Counter()
         self.no_quorum_intervals = [e for e in entries if e["type"] == "no_quorum"]
         self.faults = [entry for entry in entries if entry["type"] == "fault"]
-        self.has_full_nodes = any(f["name"] in FILLING_FAULTS for f in self.faults)
+        self.full_intervals = list(list_full_intervals(self.faults))
         self.java_failures: dict[str, Counter[str]] = defaultdict(Counter)
         writes, reads = defaultdict(list), defaultdict(list)
         for entry in entries:
@@ -289,8 +299,9 @@ class Checker:
                 )
             if "min_copy_count" in entry:
                 expected = history.acknowledged.get_before(entry["start"])
+                full_nodes = entry.get("full_nodes", ()) if self.is_filled(entry) else ()
                 copy_count = sum(
-                    s is None or s >= expected or name in entry.get("full_nodes", ())
+                    s is None or s >= expected or name in full_nodes
                     for name, s in homes.items()
                 )
                 is_met = copy_count >= entry["min_copy_count"]
@@ -311,9 +322,15 @@ class Checker:
             for f in self.faults
         )
 
+    def is_filled(self, entry: Entry) -> bool:
+        return any(
+            start < entry["end"] and entry["start"] < end
+            for start, end in self.full_intervals
+        )
+
     def may_need_space(self, entry: Entry) -> bool:
         return (
-            self.has_full_nodes
+            self.is_filled(entry)
             and entry["type"] == "write"
             and not entry["versions"][0][0].startswith(FIXED_SIZE)
         )

@@ -72,6 +72,14 @@ class Client(Protocol):
     def close(self) -> None: ...
 
 
+def format_delete(version: str, sequence: int | None) -> str:
+    """Returns `generation:sequence`. The default is the sequence of `version`, or 0."""
+    generation, stored_sequence, *_ = version.split(":")
+    if sequence is None:
+        sequence = int(stored_sequence) if stored_sequence.isdigit() else 0
+    return f"{generation}:{sequence}"
+
+
 class RespClient:
     def __init__(self, endpoint: Endpoint, timeout: float = 10) -> None:
         self.stream = endpoint.open_socket(1, timeout)
@@ -145,13 +153,8 @@ class RespClient:
         return next_cursor.decode(), [(k.decode(), int(s), v) for k, s, v in rows]
 
     def delete_key(self, key: str, sequence: int | None) -> str:
-        if sequence is None:
-            (version,) = self.get_versions([key])
-            if version is None:
-                return "SAVED"
-            sequence = version[0]
-        generation = int(self.call_command("METER.VERSION", key).partition(b":")[0])
-        return self.call_command("METER.DELETE", key, f"{generation}:{sequence}")
+        version = self.call_command("METER.VERSION", key).decode()
+        return self.call_command("METER.DELETE", key, format_delete(version, sequence))
 
     def reset_key(self, key: str) -> None:
         self.call_command("METER.RESET", key, self.call_command("METER.VERSION", key))
@@ -240,16 +243,9 @@ class HttpClient:
         return page["cursor"], [parse_json_record(row) for row in page["records"]]
 
     def delete_key(self, key: str, sequence: int | None) -> str:
-        if sequence is None:
-            (version,) = self.get_versions([key])
-            if version is None:
-                return "SAVED"
-            sequence = version[0]
         path = f"/v1/meters/{quote(key)}"
-        generation = self.fetch_version(path).partition(":")[0]
-        status, _, data = self.send_request(
-            "DELETE", path, Lumen_Sequence=f"{generation}:{sequence}"
-        )
+        argument = format_delete(self.fetch_version(path), sequence)
+        status, _, data = self.send_request("DELETE", path, Lumen_Sequence=argument)
         return parse_json_response(status, data)["outcome"]
 
     def fetch_version(self, path: str) -> str:

@@ -22,6 +22,7 @@ from local_cluster import get_endpoint, get_node_status, wait_until
 THREAD_COUNT = 24
 REMOVING_KINDS = ("delete", "delete-current", "reset")
 DETECTION_TOLERANCE_SECONDS = 4
+SLOW_OBSERVATION_SECONDS = 30
 MAINTENANCE_DOWNTIME_SECONDS = 30  # Twice LUMEN_EVICTION_DELAY=15s.
 
 
@@ -56,7 +57,6 @@ class OperationFaults(Faults):
         self.recorder.record_assertion("DOWN time", is_met, (expected_seconds, elapsed))
 
     def measure_detection(self, index: int) -> None:
-        """Requires the default eviction delay: the node is SLOW after its pause."""
         cluster = self.cluster
         cluster.signal_nodes([index], SIGKILL)
         self.check_down_verdict(index, 1)
@@ -69,6 +69,15 @@ class OperationFaults(Faults):
         cluster.signal_nodes([index], SIGSTOP)
         self.check_down_verdict(index, 30)
         cluster.signal_nodes([index], SIGCONT)
+        self.check_not_slow(index)
+
+    def check_not_slow(self, index: int) -> None:
+        observer = self.cluster.get_rack(index + 1)[0]
+        for _ in range(SLOW_OBSERVATION_SECONDS):
+            time.sleep(1)
+            node = get_node_status(observer, index)
+            is_met = node["state"] != "SLOW"
+            self.recorder.record_assertion("SLOW after a pause", is_met, node)
 
     def stop_for_maintenance(self, index: int) -> None:
         observer = self.cluster.get_rack(index + 1)[0]

@@ -80,7 +80,6 @@ CORRECT_HISTORY = [
     create_write(91, 7, "UNAVAILABLE") | {"client": "http", "node": 3},
     create_write(71, 3, "SAVED") | {"client": "http", "node": 1},
     create_locate([3, 3, 1], min_copy_count=2),
-    create_locate([3, 3, 1], min_copy_count=3, full_nodes=["c"]),
     create_change(1, "put", 8),
     create_change(2, "delete", 8),
     create_change(3, "put", 10),
@@ -200,6 +199,23 @@ class CheckerTest(unittest.TestCase):
             changes = [create_change(1, "put", 2, outcome), create_change(2, kind, 2)]
             entries = [create_write(0, 1, "SAVED"), create_life_cycle_read(250, 2, 1)]
             self.assertEqual(find_violated_rules(entries + changes + reads), expected)
+
+    def test_exempts_full_nodes_only_during_a_filling_fault(self) -> None:
+        locate = create_locate([3, 3, 1], min_copy_count=3, full_nodes=["c"])
+        write = create_write(71, 7, "OVERLOADED") | {"client": "java"}
+        violations = ["too few copies", "error despite a quorum"]
+        for start_by_fault, full_node, expected in (
+            ({"fill-memory": 40}, "c", []),
+            ({"fill-memory": 40}, "b", violations[:1]),
+            ({"fill-disks": 40, "free-disks": 85}, "c", []),
+            ({}, "c", violations),
+            ({"fill-memory": 85}, "c", violations),
+            ({"fill-disks": 40, "free-disks": 45}, "c", violations),
+        ):
+            entries = [*CORRECT_HISTORY, locate | {"full_nodes": [full_node]}, write]
+            for name, start in start_by_fault.items():
+                entries.append(create_entry("fault", start, name=name, node=0))
+            self.assertCountEqual(find_violated_rules(entries), expected)
 
     def test_rejects_history_without_successes(self) -> None:
         entries = [create_write(0, 1, "TIMEOUT")]

@@ -3,9 +3,9 @@ package io.lumen.faults;
 import static io.lumen.cli.CommandResult.runProcess;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.lumen.cli.CommandResult;
+import io.lumen.cli.Facility;
 import io.lumen.cli.LumenCommand;
 import io.lumen.cluster.FreePorts;
 import io.lumen.cluster.LocalNode;
@@ -155,7 +155,7 @@ class ConnectionFaultIT extends ClusterTestBase {
   @Test
   void applicationFollowsAChangedAddressDespiteTheDefaultNameCache() throws Exception {
     ProcessBuilder check = CommandResult.createProcess("sh", "-c", "unshare -rm true");
-    assumeTrue(runProcess(check).exitCode() == 0, "needs mount namespaces");
+    Facility.MOUNTS.assumeSuccess(runProcess(check));
     ProcessBuilder builder = createAddressChangeProcess();
     builder
         .command()

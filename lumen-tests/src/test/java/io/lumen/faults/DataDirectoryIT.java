@@ -4,10 +4,10 @@ import static io.lumen.cli.CommandResult.createProcess;
 import static io.lumen.cli.CommandResult.runProcess;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.lumen.bench.NodeMetricsClient;
 import io.lumen.cli.CommandResult;
+import io.lumen.cli.Facility;
 import io.lumen.cli.LumenCommand;
 import io.lumen.cluster.LocalCluster;
 import io.lumen.cluster.LocalNode;
@@ -120,9 +120,8 @@ class DataDirectoryIT extends ClusterTestBase {
     Path mountPoint = Files.createDirectory(directory.resolve("mount"));
     // An ext4 inode of 128 bytes has no field for the birth time.
     String script = "mkfs.ext4 -q -I 128 \"$0\" 8m && mount -o loop \"$0\" \"$1\"";
-    assumeTrue(
-        runProcess(createProcess("sh", "-c", script, image, mountPoint)).exitCode() == 0,
-        "mounting needs root, mkfs.ext4 and a loop device");
+    Facility.EXT4_IMAGES.assumeSuccess(
+        runProcess(createProcess("sh", "-c", script, image, mountPoint)));
     closeAfterTest(() -> runProcess(createProcess("umount", mountPoint)).assertSuccess());
     Path path = mountPoint.resolve("data");
     String fingerprint = getFingerprint(path);

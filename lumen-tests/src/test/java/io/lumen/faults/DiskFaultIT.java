@@ -4,9 +4,9 @@ import static io.lumen.cli.CommandResult.createProcess;
 import static io.lumen.cli.CommandResult.runProcess;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.lumen.bench.NodeMetricsClient;
+import io.lumen.cli.Facility;
 import io.lumen.client.Reading;
 import io.lumen.cluster.ClusterOptions;
 import io.lumen.cluster.LocalCluster;
@@ -41,11 +41,11 @@ class DiskFaultIT extends ClusterTestBase {
     for (LocalNode node : created.getNodes()) {
       Path path = Files.createDirectory(node.getDataPath());
       var mount = createProcess("mount", "-t", "tmpfs", "-o", "size=" + size, "tmpfs", path);
-      assumeTrue(runProcess(mount).exitCode() == 0, "mounting needs root");
+      Facility.MOUNTS.assumeSuccess(runProcess(mount));
       closeAfterTest(() -> runProcess(createProcess("umount", path)).assertSuccess());
       var probe =
           createProcess("dd", "if=/dev/null", "of=" + path.resolve("probe"), "oflag=direct");
-      assumeTrue(runProcess(probe).exitCode() == 0, "direct I/O on tmpfs needs Linux 6.6");
+      Facility.TMPFS_DIRECT_IO.assumeSuccess(runProcess(probe));
       Files.delete(path.resolve("probe"));
     }
     closeAfterTest(created).startNodes();

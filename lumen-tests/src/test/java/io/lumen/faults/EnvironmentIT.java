@@ -5,9 +5,9 @@ import static io.lumen.cli.CommandResult.runLumen;
 import static io.lumen.cli.CommandResult.runProcess;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.lumen.cli.CommandResult;
+import io.lumen.cli.Facility;
 import io.lumen.cluster.FreePorts;
 import io.lumen.simulation.BlockingScheduler;
 import io.lumen.storage.Disk;
@@ -30,21 +30,21 @@ class EnvironmentIT extends ClusterTestBase {
   private final BlockingScheduler scheduler = new BlockingScheduler();
   private final int port = FreePorts.reserve(6);
 
-  private Path mountImage(String mkfsCommand, String size) throws Exception {
+  private Path mountImage(Facility facility, String mkfsCommand, String size) throws Exception {
     Path mountPoint = Files.createDirectory(directory.resolve("mount"));
     String script =
         "truncate -s %s \"$0\" && %s \"$0\" && mount -o loop \"$0\" \"$1\""
             .formatted(size, mkfsCommand);
     CommandResult result =
         runProcess(createProcess("sh", "-c", script, directory.resolve("image"), mountPoint));
-    assumeTrue(result.exitCode() == 0, result.errors());
+    facility.assumeSuccess(result);
     closeAfterTest(() -> runProcess(createProcess("umount", mountPoint)).assertSuccess());
     return mountPoint;
   }
 
   @Test
   void refusesAFileSystemWithLargeBlocks() throws Exception {
-    Path mountPoint = mountImage("mkfs.xfs -q -b size=16384", "512m");
+    Path mountPoint = mountImage(Facility.XFS_IMAGES, "mkfs.xfs -q -b size=16384", "512m");
 
     assertThatThrownBy(() -> FileDisk.open(mountPoint, scheduler).close())
         .hasMessageContainingAll("blockBytes=16384", "ext4");
@@ -52,7 +52,7 @@ class EnvironmentIT extends ClusterTestBase {
 
   @Test
   void btrfsSnapshotHasAnotherFingerprint() throws Exception {
-    Path mountPoint = mountImage("mkfs.btrfs -q", "256m");
+    Path mountPoint = mountImage(Facility.BTRFS_IMAGES, "mkfs.btrfs -q", "256m");
     FileDisk original = closeAfterTest(FileDisk.open(mountPoint, scheduler));
     Path snapshot = mountPoint.resolve("snapshot");
 
@@ -69,7 +69,7 @@ class EnvironmentIT extends ClusterTestBase {
 
   @Test
   void fullBtrfsVolumeOverwritesAnAllocatedFile() throws Exception {
-    Path mountPoint = mountImage("mkfs.btrfs -q", "256m");
+    Path mountPoint = mountImage(Facility.BTRFS_IMAGES, "mkfs.btrfs -q", "256m");
     FileDisk disk = closeAfterTest(FileDisk.open(mountPoint.resolve("data"), scheduler));
     ByteBuffer content = ByteBuffer.allocate(8 << 20);
     disk.allocateFile("segment", content.capacity());
@@ -88,7 +88,7 @@ class EnvironmentIT extends ClusterTestBase {
 
   @Test
   void holdsTheLockOnAFileSystemWithoutBirthTimes() throws Exception {
-    Path data = mountImage("mkfs.ext4 -q -I 128", "64m").resolve("data");
+    Path data = mountImage(Facility.EXT4_IMAGES, "mkfs.ext4 -q -I 128", "64m").resolve("data");
     FileDisk disk = closeAfterTest(FileDisk.open(data, scheduler));
 
     assertThat(disk.getFingerprint()).contains("#");
@@ -101,7 +101,7 @@ class EnvironmentIT extends ClusterTestBase {
 
   @Test
   void lackOfInodesIsAFullDisk() throws Exception {
-    Path mountPoint = mountImage("mkfs.ext4 -q -N 64", "64m");
+    Path mountPoint = mountImage(Facility.EXT4_IMAGES, "mkfs.ext4 -q -N 64", "64m");
     FileDisk disk = closeAfterTest(FileDisk.open(mountPoint.resolve("data"), scheduler));
     runProcess(createProcess("sh", "-c", "cd \"$0\" && touch $(seq 200)", mountPoint))
         .assertFailure("No space left");
@@ -116,7 +116,7 @@ class EnvironmentIT extends ClusterTestBase {
   /** Whether a rename needs a new directory block depends on the number of entries. */
   @Test
   void fullXfsVolumeRenamesASegment() throws Exception {
-    Path mountPoint = mountImage("mkfs.xfs -q", "320m");
+    Path mountPoint = mountImage(Facility.XFS_IMAGES, "mkfs.xfs -q", "320m");
     List<FileDisk> disks = new ArrayList<>();
     for (int fileCount = 1; fileCount < 100; fileCount++) {
       Path data = mountPoint.resolve("data-" + fileCount);
@@ -136,7 +136,7 @@ class EnvironmentIT extends ClusterTestBase {
 
   @Test
   void fullXfsVolumeTakesTheFileOfACleanStop() throws Exception {
-    Path mountPoint = mountImage("mkfs.xfs -q", "320m");
+    Path mountPoint = mountImage(Facility.XFS_IMAGES, "mkfs.xfs -q", "320m");
     FileDisk disk = closeAfterTest(FileDisk.open(mountPoint.resolve("data"), scheduler));
     fillVolume(mountPoint);
 
@@ -147,7 +147,7 @@ class EnvironmentIT extends ClusterTestBase {
 
   @Test
   void directoryMovesFromAFullXfsVolumeWithoutAReserve() throws Exception {
-    Path mountPoint = mountImage("mkfs.xfs -q", "320m");
+    Path mountPoint = mountImage(Facility.XFS_IMAGES, "mkfs.xfs -q", "320m");
     Path data = mountPoint.resolve("data");
     long diskId;
     try (RecordStore store = openStore(data, false)) {

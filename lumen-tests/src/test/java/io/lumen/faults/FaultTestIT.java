@@ -6,6 +6,7 @@ import static io.lumen.cli.CommandResult.runProcess;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.lumen.cli.Facility;
 import io.lumen.history.Fault;
 import java.nio.file.Path;
 import java.util.stream.Collectors;
@@ -17,7 +18,8 @@ import org.junit.jupiter.api.io.TempDir;
 class FaultTestIT {
   @Test
   void keepsEveryPromise(@TempDir Path directory) throws Exception {
-    boolean canFilter = runProcess(createProcess("sh", "-c", "nft list tables")).exitCode() == 0;
+    boolean canFilter =
+        Facility.PACKET_FILTER.checkSetup(runProcess(createProcess("sh", "-c", "nft list tables")));
     String faults =
         Stream.of(Fault.values())
             .filter(fault -> canFilter || fault != Fault.PARTITION)

@@ -2,11 +2,11 @@ package io.lumen.transport;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.lumen.access.AccessControl;
 import io.lumen.access.Port;
 import io.lumen.cli.CommandResult;
+import io.lumen.cli.Facility;
 import io.lumen.cluster.FreePorts;
 import io.lumen.cluster.LocalNode;
 import io.lumen.credentials.CredentialsWriter;
@@ -327,7 +327,7 @@ class TcpListenersTest {
   @Test
   void closesAConnectionWhosePacketsAreDropped() throws Exception {
     var listing = CommandResult.createProcess("sh", "-c", "nft list tables");
-    assumeTrue(CommandResult.runProcess(listing).exitCode() == 0, "needs nft as root");
+    Facility.PACKET_FILTER.assumeSuccess(CommandResult.runProcess(listing));
     var failure = new CompletableFuture<Throwable>();
     var failureRecorder =
         new ChannelInboundHandlerAdapter() {

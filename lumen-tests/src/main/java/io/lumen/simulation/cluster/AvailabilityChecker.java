@@ -26,11 +26,12 @@ import java.util.Map;
  * <p>A record must succeed if its gateway, a quorum of its homes and the links between all these
  * were healthy from {@link #RECOVERY_NANOS} before the request until its answer, and its replica
  * set did not change. For a write, a home counts only if it has room, or if the record does not
- * grow.
+ * grow. If a client reaches no node that it knows, a home counts only if it already was one when
+ * the client last did.
  */
 public final class AvailabilityChecker {
   /** How long a fault may still fail new requests after it has ended. */
-  private static final long RECOVERY_NANOS = SECONDS.toNanos(3);
+  static final long RECOVERY_NANOS = SECONDS.toNanos(3);
 
   /** A table with less free memory than this may refuse a record that grows. */
   private static final long MIN_FREE_BYTES = 1 << 20;
@@ -60,12 +61,26 @@ public final class AvailabilityChecker {
     return new Request(gateway, keys, false);
   }
 
+  /** Checks that {@code client}, which knows no live address, could not have learned one. */
+  void checkOrphanedClient(Gateway client) {
+    long topologyNanos = health.getTopologyNanos(client);
+    for (SimulatedNode node : cluster.getRunningNodes()) {
+      Invariant.LIVENESS.check(
+          node.getRun().startNanos >= topologyNanos || !health.isVotingSince(node, topologyNanos),
+          "%s knows no live address, although %s voted before topologyNanos=%d",
+          client,
+          node,
+          topologyNanos);
+    }
+  }
+
   /** One call of a router. */
   public final class Request {
     private final Gateway gateway;
     private final RecordList records;
     private final boolean isWrite;
     private final long sinceNanos = cluster.getSimulation().getNanos() - RECOVERY_NANOS;
+    private final long topologyNanos;
 
     /** The records that would have grown each nearly full table, at the start or at the answer. */
     private final Map<SimulatedNode, BitSet> growingIndexes = new HashMap<>();
@@ -76,6 +91,7 @@ public final class AvailabilityChecker {
       this.gateway = gateway;
       this.records = records;
       this.isWrite = isWrite;
+      topologyNanos = health.getTopologyNanos(gateway);
       findGrowingRecords();
     }
 
@@ -106,6 +122,7 @@ public final class AvailabilityChecker {
       for (int homeIndex = 0; homeIndex < set.homes().size(); homeIndex++) {
         SimulatedNode home = cluster.getNode(set.homes().get(homeIndex));
         if (canVote(set, homeIndex)
+            && isDiscoverable(set, home)
             && !growingIndexes.getOrDefault(home, new BitSet()).get(index)
             && isConnected(gateway.getAddress(), home)
             && quorum.stream().allMatch(other -> isConnected(other.getAddress(), home))) {
@@ -136,6 +153,13 @@ public final class AvailabilityChecker {
           && home.getDiskId() == member.diskId()
           && !set.hasChangedSince(health.getEpochAt(home, sinceNanos))
           && (!ReplicaSet.isOldHome(homeIndex) || health.isVotingSince(home, sinceNanos));
+    }
+
+    private boolean isDiscoverable(ReplicaSet set, SimulatedNode home) {
+      return topologyNanos >= sinceNanos
+          || cluster.reachesKnownNode(gateway, sinceNanos)
+          || (home.getRun().startNanos < topologyNanos
+              && !set.hasChangedSince(health.getEpochAt(home, topologyNanos)));
     }
 
     private boolean isConnected(Address address, SimulatedNode home) {

@@ -4,7 +4,6 @@ import static java.util.concurrent.TimeUnit.MINUTES;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.lumen.protocol.Outcome;
-import io.lumen.ring.ChangeBackoff;
 import io.lumen.ring.Member;
 import io.lumen.ring.Ring;
 import io.lumen.storage.StorageConfig;
@@ -122,24 +121,13 @@ final class LastingFaults {
           (node.isRunning() && ring.findMember(node.getDiskId()) != null)
               ? !halfReachableNodes.contains(node) && !lacksDiskSpace(node, contents)
               : !isImpaired(node)
-                  && !hasRejoinBackoff(ring, node)
+                  && !new BackoffChecker(cluster).hasRejoinBackoff(node)
                   && Set.of(node.getRack()).containsAll(degradedRacks);
       if (mustVote && !cluster.isVotingInLatestRing(node)) {
         return "%s does not vote: %s".formatted(node, node.getNode().getActivity());
       }
     }
     return findRequestFailure(contents);
-  }
-
-  /**
-   * Returns whether this run of the node was evicted as SLOW. Its backoff exceeds {@link
-   * #SERVICE_TIMEOUT_NANOS}, so {@link SeedRun} checks its return.
-   */
-  private static boolean hasRejoinBackoff(Ring ring, SimulatedNode node) {
-    var run = new ChangeBackoff.Run(node.getDiskId(), node.getContext().runId);
-    return ring.isEvicted(node.getName())
-        && ring.getBackoffs().stream()
-            .anyMatch(it -> it.scope() == ChangeBackoff.Scope.REJOIN && it.runs().contains(run));
   }
 
   /** Reads each meter that has two voters, and overwrites it if that makes nothing grow. */

@@ -18,6 +18,9 @@ final class NodeHealth {
   private final Map<SimulatedNode, Long> lastNotVotingNanos = new HashMap<>();
   private final Map<Gateway, Long> firstRingNanos = new HashMap<>();
 
+  /** The start of each client's last recovery interval with a healthy link to a known node. */
+  private final Map<Gateway, Long> lastContactNanos = new HashMap<>();
+
   /** The epoch of each node, by the time of the first sample that showed it. */
   private final Map<SimulatedNode, TreeMap<Long, Integer>> epochHistories = new HashMap<>();
 
@@ -44,6 +47,10 @@ final class NodeHealth {
     cluster.getClients().stream()
         .filter(cluster::knowsRing)
         .forEach(client -> firstRingNanos.putIfAbsent(client, nowNanos));
+    long sinceNanos = nowNanos - AvailabilityChecker.RECOVERY_NANOS;
+    cluster.getClients().stream()
+        .filter(it -> isHealthySince(it, sinceNanos) && cluster.reachesKnownNode(it, sinceNanos))
+        .forEach(client -> lastContactNanos.put(client, sinceNanos));
     cluster.getSimulation().schedule(SAMPLE_NANOS, this::startSampling);
   }
 
@@ -55,10 +62,7 @@ final class NodeHealth {
         && node.getRun().startNanos < sinceNanos;
   }
 
-  /**
-   * A node must also have voted since then, and a client must have known some ring, and reached a
-   * node that can tell it the newest.
-   */
+  /** A node must also have voted since then, and a client must have known some ring. */
   boolean isHealthySince(Gateway gateway, long sinceNanos) {
     for (SimulatedNode node : cluster.getRunningNodes()) {
       if (node.getGateway().equals(gateway)) {
@@ -66,8 +70,17 @@ final class NodeHealth {
       }
     }
     return gateway.thread().isUnimpairedSince(sinceNanos)
-        && firstRingNanos.getOrDefault(gateway, Long.MAX_VALUE) < sinceNanos
-        && cluster.reachesKnownNode(gateway, sinceNanos);
+        && firstRingNanos.getOrDefault(gateway, Long.MAX_VALUE) < sinceNanos;
+  }
+
+  /**
+   * Returns the time whose ring and addresses {@code gateway} must know. A client can learn later
+   * ones only from a node that it knows.
+   */
+  long getTopologyNanos(Gateway gateway) {
+    return cluster.getClients().contains(gateway)
+        ? lastContactNanos.getOrDefault(gateway, Long.MIN_VALUE)
+        : Long.MAX_VALUE;
   }
 
   boolean isVotingSince(SimulatedNode node, long sinceNanos) {

@@ -11,7 +11,6 @@ import io.lumen.protocol.ByteSink;
 import io.lumen.protocol.Frame;
 import io.lumen.protocol.FrameType;
 import io.lumen.protocol.Status;
-import io.lumen.ring.ChangeBackoff;
 import io.lumen.ring.Ring;
 import io.lumen.ring.RingCodec;
 import io.lumen.simulation.SimulatedEndpoint;
@@ -71,16 +70,6 @@ public final class Operator {
   void requestRecoveryStep(SimulatedNode node) {
     thread.execute(
         () -> call(node.getAddress(), FrameType.RECOVER, Frame.EMPTY_BODY, (link, reply) -> {}));
-  }
-
-  /** Runs until the cluster is stable, or the longest backoff in its ring has ended. */
-  void waitForBackoffs() {
-    int delaySeconds =
-        cluster.getRings().getLatest().getBackoffs().stream()
-            .mapToInt(ChangeBackoff::delaySeconds)
-            .max()
-            .orElse(0);
-    cluster.pollUntil(cluster::isStable, SECONDS.toNanos(delaySeconds));
   }
 
   public boolean isIdle() {

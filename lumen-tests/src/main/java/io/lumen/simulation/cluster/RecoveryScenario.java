@@ -36,7 +36,7 @@ final class RecoveryScenario {
   }
 
   void run() {
-    cluster.getOperator().waitForBackoffs();
+    new BackoffChecker(cluster).waitForBackoffs();
     cluster.waitUntilStable();
     Map<SimulatedNode, SimulatedDisk.Snapshot> copies = new HashMap<>();
     cluster.getNodes().forEach(node -> copies.put(node, node.getDisk().takeSnapshot()));

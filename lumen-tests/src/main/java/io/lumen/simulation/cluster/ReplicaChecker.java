@@ -14,8 +14,10 @@ import io.lumen.ring.Ring;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Checks P5, P7, P8 and P9 on the tables of the running nodes, without sending any request. */
@@ -27,6 +29,10 @@ public final class ReplicaChecker implements NodeListener {
   private final Map<SimulatedNode, Sample> samples = new HashMap<>();
   private final Map<SimulatedNode, CheckedVotes> checkedVotes = new HashMap<>();
   private final Map<SimulatedNode, Long> verdictCounts = new HashMap<>();
+  private final Set<Omission> omissions = new HashSet<>();
+
+  /** A record that {@code run} voted without on a full disk. It stays missing until its repair. */
+  private record Omission(SimulatedNode.Run run, Meter meter) {}
 
   private record Sample(SimulatedNode.Run run, int epoch, StoreContent content) {}
 
@@ -71,7 +77,11 @@ public final class ReplicaChecker implements NodeListener {
               .getLatest()
               .hasChanged(new PartitionRange(meter.partition, meter.partition), ring.getEpoch())) {
         long required = meter.getAcknowledgedSequenceBefore(node.getRun().startNanos);
-        if (content.getSequence(meter) < required && node.getNode().getStore().isDiskFull()) {
+        var omission = new Omission(node.getRun(), meter);
+        if (content.getSequence(meter) >= required) {
+          omissions.remove(omission);
+        } else if (node.getNode().getStore().isDiskFull() || omissions.contains(omission)) {
+          omissions.add(omission);
           // Every quorum with this node includes one of the two other homes.
           cluster.getDurability().checkOtherHomes(node, meter, required);
           continue;

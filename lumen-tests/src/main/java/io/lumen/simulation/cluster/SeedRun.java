@@ -119,7 +119,7 @@ public final class SeedRun {
     // SLOW outlasts its cause by some seconds, in which an eviction can still add a backoff.
     cluster.waitUntil("no node is SLOW", () -> !hasSlowNode());
     cluster.getRings().removeForgottenRing();
-    cluster.getOperator().waitForBackoffs();
+    new BackoffChecker(cluster).waitForBackoffs();
     cluster.waitUntilStable();
     counters.put(
         "seeds that needed repair", cluster.getReplicas().findDifference() == null ? 0L : 1L);

@@ -209,6 +209,7 @@ public final class SimulatedCluster {
             .filter(it -> Collections.disjoint(live, requireNonNull(knownAddresses.get(it)).get()))
             .toList();
     for (Gateway orphan : orphans) {
+      availability.checkOrphanedClient(orphan);
       orphan.thread().getProcess().kill();
       clients.remove(orphan);
       addClient();

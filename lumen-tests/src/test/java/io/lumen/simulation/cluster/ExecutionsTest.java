@@ -319,6 +319,22 @@ class ExecutionsTest {
     script.restoreAndExpectNewDiskId(a, snapshot);
   }
 
+  /** No node coordinates the write, so its only witness is the heartbeat, sent every 250 ms. */
+  @Test
+  void directWriteHasAWitnessAfterOneHeartbeat() {
+    Gateway client = cluster.addDirectClient();
+    SimulatedDisk.Snapshot snapshot = a.getDisk().takeSnapshot();
+    c.kill();
+    assertThat(cluster.join(script.startWrite(client, script.meter)))
+        .containsExactly(Outcome.SAVED);
+    assertThat(hasHeardLastCommit(b, a)).isFalse();
+    script.runFor(300);
+    a.powerOff();
+    c.start();
+
+    script.restoreAndExpectNewDiskId(a, snapshot);
+  }
+
   private static boolean hasHeardLastCommit(SimulatedNode witness, SimulatedNode node) {
     return witness
             .getNode()

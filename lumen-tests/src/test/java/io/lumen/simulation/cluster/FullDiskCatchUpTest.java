@@ -5,6 +5,8 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lumen.client.RecordList;
+import io.lumen.protocol.FrameType;
+import io.lumen.simulation.FrameRule;
 import io.lumen.simulation.SimulatedDisk;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -32,6 +34,26 @@ class FullDiskCatchUpTest extends RawRecordFixture {
     node.getDisk().setFull(false);
     cluster.waitUntil(
         "the node is repaired", () -> node.getNode().getStore().getRecordCount() == meters.size());
+  }
+
+  @Test
+  void ringChangesAfterSpaceReturnsAndBeforeOmittedRecordsAreRepaired() {
+    SimulatedNode node = saveRecordsWithoutFullNode();
+    node.start();
+    cluster.waitUntilStable();
+    var holds = new FrameHolds(cluster);
+    List<FrameRule> rules =
+        holds.hold(List.of(node.getAddress()), cluster.getAddresses(), FrameType.FETCH_RECORDS);
+    node.getDisk().setFull(false);
+    cluster.waitUntil("the node detects free space", () -> !node.getNode().getStore().isDiskFull());
+
+    cluster.addNode(node.getRack()).start();
+    cluster.waitUntil("the join begins", () -> node.getContext().currentRing.getEpoch() > 1);
+
+    holds.release(rules);
+    cluster.waitUntilStable();
+    cluster.getReplicas().waitUntilConverged();
+    cluster.getDurability().checkAll(Invariant.P2, "after the join");
   }
 
   /** The wait is a known issue of the README. */

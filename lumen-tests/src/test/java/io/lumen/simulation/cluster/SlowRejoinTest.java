@@ -1,9 +1,12 @@
 package io.lumen.simulation.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.lumen.membership.LocalProblems;
 import io.lumen.membership.Problem;
+import io.lumen.ring.ChangeBackoff;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 /** A node that is SLOW whenever it is in the ring, and looks healthy outside it. */
@@ -29,6 +32,36 @@ class SlowRejoinTest extends RingChangeFixture {
     node.start();
     assertWithinSeconds(10, cluster::isStable);
     assertAllMetersWritable();
+  }
+
+  @Test
+  void backoffExtendsTheLivenessTimeoutOnlyForItsOwnNode() {
+    startCluster(4);
+    var checker = new BackoffChecker(cluster);
+    evictAsSlow(getNode(3));
+
+    getNode(1).kill();
+    assertThatThrownBy(checker::waitForBackoffs).hasMessageContaining("without a rejoin backoff");
+
+    getNode(1).start();
+    checker.waitForBackoffs();
+    assertThat(cluster.isStable()).isTrue();
+  }
+
+  @Test
+  void checkerRejectsAFirstBackoffThatHasGrown() {
+    startCluster(4);
+    var checker = new BackoffChecker(cluster);
+    var backoff =
+        new ChangeBackoff(
+            getNode(3).getDiskId(),
+            ChangeBackoff.Scope.REJOIN,
+            List.of(),
+            2,
+            7200,
+            "set by the test");
+
+    assertThatThrownBy(() -> checker.checkDelay(backoff)).hasMessageContaining("too long");
   }
 
   private void evictAsSlow(SimulatedNode node) {
