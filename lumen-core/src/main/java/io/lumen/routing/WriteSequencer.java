@@ -71,6 +71,10 @@ final class WriteSequencer {
     if (keys.getOwner(slot) instanceof Registration first) {
       var chain = new WriteChain(first.getRecords().getKey(keys.getIndex(slot)));
       first.joinChain(keys.getIndex(slot), chain);
+      if (first.hasUnchainedAttempt) {
+        // Its verdict may come from that attempt, so a later hedge must cover no other write.
+        first.markSent(keys.getIndex(slot));
+      }
       keys.replaceOwner(slot, chain);
     }
     return (WriteChain) Objects.requireNonNull(keys.getOwner(slot));
@@ -162,6 +166,9 @@ final class WriteSequencer {
     /** By index, or null while no record is in a chain. */
     private WriteChain.@Nullable Entry @Nullable [] entries;
 
+    /** Whether any record was sent while it was in no chain. */
+    private boolean hasUnchainedAttempt;
+
     private Registration(Request.Write request) {
       this.request = request;
     }
@@ -194,6 +201,8 @@ final class WriteSequencer {
       WriteChain.Entry entry = entries == null ? null : entries[index];
       if (entry != null) {
         entry.markSent();
+      } else {
+        hasUnchainedAttempt = true;
       }
     }
 

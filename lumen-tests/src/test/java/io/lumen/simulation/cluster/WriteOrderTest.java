@@ -5,7 +5,9 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lumen.client.RecordList;
+import io.lumen.protocol.FrameType;
 import io.lumen.protocol.Outcome;
+import io.lumen.simulation.FrameRule;
 import io.lumen.simulation.NetworkConditions;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -15,6 +17,7 @@ import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -141,6 +144,45 @@ class WriteOrderTest extends RawRecordFixture {
 
     assertThat(writeRecords(createRisingWrites(4)))
         .containsExactly(Outcome.SUPERSEDED, Outcome.CONFLICT, Outcome.SAVED, Outcome.SAVED);
+  }
+
+  @Test
+  void hedgeOfAnAlreadySavedWriteDoesNotHideAHigherSequence() {
+    startCluster(3);
+    client = cluster.addForwardingClient();
+    saveRecords(createRisingWrites(1));
+    List<FrameRule> replyRules =
+        new FrameHolds(cluster)
+            .hold(cluster.getSeeds(), List.of(client.getAddress()), FrameType.REPLY);
+    var firstWrite = startWrite(client, new RecordList().add(KEY, 1, VALUE));
+    cluster
+        .getSimulation()
+        .runUntil(
+            () -> replyRules.stream().anyMatch(FrameRule::hasMatched), MILLISECONDS.toNanos(100));
+    List<FrameRule> heldReplies = replyRules.stream().filter(FrameRule::hasMatched).toList();
+    replyRules.stream()
+        .filter(rule -> !rule.hasMatched())
+        .forEach(cluster.getNetwork()::removeRule);
+    cluster.join(startWrite(getNode(0).getGateway(), new RecordList().add(KEY, 3, VALUE)));
+    List<FrameRule> droppedReads = dropClientFrames(FrameType.READ);
+    List<FrameRule> droppedHedges = dropClientFrames(FrameType.WRITE);
+
+    var laterWrites = startWrite(client, new RecordList().add(KEY, 2, VALUE).add(KEY, 4, VALUE));
+    cluster.waitUntil(
+        "the write is hedged", () -> droppedHedges.stream().anyMatch(FrameRule::hasMatched));
+    Stream.of(droppedReads, droppedHedges, heldReplies)
+        .flatMap(List::stream)
+        .forEach(cluster.getNetwork()::removeRule);
+
+    assertThat(cluster.join(firstWrite)).containsExactly(Outcome.SAVED);
+    assertThat(cluster.join(laterWrites)).containsExactly(Outcome.SUPERSEDED, Outcome.SAVED);
+  }
+
+  private List<FrameRule> dropClientFrames(FrameType type) {
+    return cluster.getSeeds().stream()
+        .map(node -> FrameRule.dropFrames(client.getAddress(), node, frame -> frame.type() == type))
+        .map(cluster.getNetwork()::addRule)
+        .toList();
   }
 
   /** One write for each round trip would take 400 s. */
