@@ -7,7 +7,7 @@
 **Fix.** Each request names the epoch in which the command began, or the next one if another change was running. A node refuses to plan a recovery from a later ring, and names the
 members that it would give up. The rule needs no state in the node, so it holds if the command changes its seed.
 
-**Cost and limits.** The command must be repeated if an unrelated change begins before its recovery does. A home that becomes `DOWN` before the command's first ring change is still given up.
+**Cost and limits.** The command must be repeated if an unrelated change begins before its recovery does. A home that became `DOWN` before the command's first ring change was still given up, until [a later fix](bug-recover-gives-up-home-that-was-live.md).
 
 **Test.** `RecoveryAbortTest.commandDoesNotGiveUpAHomeThatFailsDuringItsRecovery` fails without the fix.
 

@@ -10,7 +10,7 @@ between the two Paxos phases did the same at the next ring change: it gave up tw
 **Fix.** `RingChanger` aborts a recovery while a `LOST` member is not `DOWN` and has a verified disk. In a forced recovery, the member must also vote.
 A proposer that knows a conflicting ring does not abort. Without that, `SupersededRingTest` failed: a returning majority votes on its own ring until the recovery is final.
 
-**Limits.** A home that returns only seconds before the final epoch is still given up, as is any home if the proposer runs 0.2.0. Paxos must still choose an accepted proposal,
+**Limits.** [A later fix](bug-recovery-ends-beside-returned-records.md) replaced this condition, which missed three cases. Any home is still given up if the proposer runs 0.2.0. Paxos must still choose an accepted proposal,
 so the next change follows a recovery epoch and its abort.
 
 **Tests.** `RecoveryAbortTest.recoveryIsAbortedIfALostHomeReturns` and `acceptedProposalOfAFailedCommandGivesUpNoRunningHome` fail without the fix.

@@ -60,8 +60,8 @@ public final class AdminClient implements AutoCloseable {
   /** Begins with the last seed that answered a query which another had refused. */
   private volatile List<Address> seeds;
 
-  /** The latest epoch that the requested recovery may replace; 0 if none is in progress. */
-  private int maxRecoveryEpoch;
+  /** The request of the recovery that is in progress, or null. */
+  private @Nullable ByteBuffer recoveryRequest;
 
   /** Creates a client; it connects on the first request. */
   public AdminClient(ClientOptions options) {
@@ -104,23 +104,33 @@ public final class AdminClient implements AutoCloseable {
 
   /**
    * Asks to give up lost disks, accepting data loss. Repeat it like {@link #requestRemoval}. A
-   * repetition is refused if it needs a recovery of a later ring than the first request did.
+   * repetition is refused if it needs a recovery of a later ring than the first request did, or
+   * would give up a member that was live then.
    */
   public synchronized String requestRecovery() {
-    if (maxRecoveryEpoch == 0) {
-      Ring ring = getTopology().ring();
-      // A recovery may have to await the end of another change.
-      maxRecoveryEpoch = ring.getEpoch() + (ring.getKind() == Ring.Kind.JOINT ? 1 : 0);
-    }
+    ByteBuffer body = recoveryRequest == null ? createRecoveryRequest() : recoveryRequest;
+    recoveryRequest = body;
     try {
-      ByteBuffer body = new ByteSink().putInt(maxRecoveryEpoch).toBuffer();
       String waitReason = callSeeds(FrameType.RECOVER, body).decodeText();
-      maxRecoveryEpoch = waitReason.isEmpty() ? 0 : maxRecoveryEpoch;
+      recoveryRequest = waitReason.isEmpty() ? null : body;
       return waitReason;
     } catch (RefusedException e) {
-      maxRecoveryEpoch = 0;
+      recoveryRequest = null;
       throw e;
     }
+  }
+
+  private ByteBuffer createRecoveryRequest() {
+    ByteBuffer livenessRequest = new ByteSink().putBoolean(true).toBuffer();
+    Topology topology =
+        Topology.decode(callSeeds(FrameType.GET_TOPOLOGY, livenessRequest).body(), null);
+    Ring ring = topology.ring();
+    // A recovery may have to await the end of another change.
+    var sink = new ByteSink().putInt(ring.getEpoch() + (ring.getKind() == Ring.Kind.JOINT ? 1 : 0));
+    topology.endpoints().entrySet().stream()
+        .filter(entry -> !entry.getValue().isSuspected())
+        .forEach(entry -> sink.putLong(entry.getKey()));
+    return sink.toBuffer();
   }
 
   /**

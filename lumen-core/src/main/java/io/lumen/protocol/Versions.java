@@ -32,6 +32,9 @@ public record Versions(
   /** The feature level from which a heartbeat carries the vote count of its sender. */
   public static final int VOTE_COUNT_LEVEL = 3;
 
+  /** The feature level from which only a node that an operator has asked completes a recovery. */
+  public static final int REQUESTED_RECOVERY_LEVEL = 3;
+
   /** This release. Raise the feature level with each stored or wire feature that is added. */
   public static final Versions CURRENT = new Versions(3, 3, SEAL_LEVEL, 0);
 

@@ -10,6 +10,7 @@ import io.lumen.ring.RingCodec;
 import java.nio.ByteBuffer;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,6 +24,12 @@ public record Topology(Ring ring, Map<Long, Endpoint> endpoints) {
 
   /** Encodes a directory's knowledge, leaving out the ring if the receiver has that epoch. */
   public static ByteBuffer encode(Ring ring, Directory directory, int receiverEpoch) {
+    return encode(ring, directory, receiverEpoch, directory::isSuspected);
+  }
+
+  /** {@code isSuspected} gives each endpoint's flag, by disk ID. */
+  public static ByteBuffer encode(
+      Ring ring, Directory directory, int receiverEpoch, LongPredicate isSuspected) {
     boolean includesRing = ring.getEpoch() != receiverEpoch;
     var sink = new ByteSink().putBoolean(includesRing);
     if (includesRing) {
@@ -31,7 +38,7 @@ public record Topology(Ring ring, Map<Long, Endpoint> endpoints) {
     for (Member member : ring.getMembers()) {
       Address address = directory.findAddress(member.diskId());
       if (address != null) {
-        sink.putLong(member.diskId()).putBoolean(directory.isSuspected(member.diskId()));
+        sink.putLong(member.diskId()).putBoolean(isSuspected.test(member.diskId()));
         address.encode(sink);
       }
     }

@@ -256,7 +256,10 @@ public final class CatchUp {
       if (sources.stream().anyMatch(CatchUp.this::isVerifying)) {
         unverifiedNanos = context.scheduler.getNanos();
       }
-      if (context.tryPrepareForRecovery() && isComplete()) {
+      // A copy may regain a dropped partition after a recovery that has skipped this node.
+      boolean isLogReady =
+          isCopy ? context.store.tryRetireUnloggedDrops() : context.tryPrepareForRecovery();
+      if (isLogReady && isComplete()) {
         cancel();
         context.committer.runWhenFlushed(0, this::finish);
         return;

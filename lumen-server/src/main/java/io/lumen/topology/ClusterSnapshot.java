@@ -183,18 +183,14 @@ final class ClusterSnapshot {
     return view.find(member.diskId()) != null && !isGone(member, 0) && !isSuspect(member, 0);
   }
 
-  /**
-   * Returns whether a LOST member runs with a verified disk, and no successor has its address. In a
-   * forced epoch it must also vote, because it may not have found its ring abandoned yet.
-   */
+  /** Returns whether a LOST member runs with a usable ring, and no successor has its address. */
   boolean hasReturned(Member member) {
     NodeInfo node = view.find(member.diskId());
-    boolean isForced =
-        ring.getMetadata().forcedEpochs().stream().anyMatch(it -> it.epoch() == ring.getEpoch());
     return member.transition() == Transition.LOST
         && node != null
+        && node.hasAddress()
         && node.state() != NodeState.DOWN
-        && (isForced ? node.voting() : node.report().isVerified())
+        && !node.problems().contains(Problem.ABANDONED_RING)
         && view.getNodes().stream()
             .filter(other -> other.diskId() != node.diskId() && other.state() != NodeState.DOWN)
             .noneMatch(other -> other.address().equals(node.address()));

@@ -32,8 +32,11 @@ final class JointPlanner {
     this.snapshot = snapshot;
   }
 
-  /** Finishes the change once every copy is reported, or aborts it if one cannot complete. */
-  Plan planEnd() {
+  /**
+   * Finishes the change once every copy is reported and {@code finishWaitReason} is empty, or
+   * aborts it if a copy cannot complete.
+   */
+  Plan planEnd(String finishWaitReason) {
     Map<Member, List<ReplicaSet>> pendingSets = ring.findCopiedSets();
     boolean isNewHomeGone =
         pendingSets.keySet().stream().anyMatch(home -> snapshot.isGone(home, ABORT_DOWN_NANOS));
@@ -47,7 +50,7 @@ final class JointPlanner {
       return Plan.propose(RingChanges.abort(ring));
     }
     if (homes.isEmpty()) {
-      return planFinish(silentHomes);
+      return finishWaitReason.isEmpty() ? planFinish(silentHomes) : Plan.waitFor(finishWaitReason);
     }
     List<Member> stalled = homes.stream().filter(progress::isStalled).toList();
     if (!stalled.isEmpty()) {

@@ -14,7 +14,9 @@ import io.lumen.ring.MaintenanceWindow;
 import io.lumen.ring.Member;
 import io.lumen.ring.Ring;
 import io.lumen.topology.OperatorRequests.Removal;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
@@ -237,8 +239,12 @@ public final class OperatorHandlers {
 
   /** Takes a recovery one step further, and replies with what it is waiting for. */
   public void handleRecover(Call call, Frame frame) {
-    int maxEpoch =
-        frame.body().hasRemaining() ? new ByteSource(frame.body()).getInt() : Integer.MAX_VALUE;
+    var source = new ByteSource(frame.body());
+    int maxEpoch = source.hasRemaining() ? source.getInt() : Integer.MAX_VALUE;
+    Set<Long> liveDiskIds = new HashSet<>();
+    while (source.hasRemaining()) {
+      liveDiskIds.add(source.getLong());
+    }
     Ring ring = context.currentRing.getRing();
     if (ring == null) {
       call.refuse("the node has no ring yet");
@@ -246,7 +252,8 @@ public final class OperatorHandlers {
       call.refuse("the node holds an abandoned ring: epoch=" + ring.getEpoch());
     } else {
       String failure = recovery.takeFailure(ring);
-      failure = failure.isEmpty() ? recovery.findUnacceptedLoss(ring, maxEpoch) : failure;
+      failure =
+          failure.isEmpty() ? recovery.findUnacceptedLoss(ring, maxEpoch, liveDiskIds) : failure;
       if (failure.isEmpty()) {
         call.reply(Frame.encodeText(recovery.runStep(ring)));
       } else {

@@ -24,6 +24,9 @@ final class OperatorRequests {
   private final Map<String, MaintenanceRequest> maintenanceByName = new LinkedHashMap<>();
   private final Map<String, Removal> removalsByName = new LinkedHashMap<>();
   private int epochToAbort;
+  private int requestedRecoveryEpoch;
+  private boolean isRecoverCommandRunning;
+  private long lastRecoveryRequestNanos;
 
   Removal registerRemoval(String name, long nowNanos) {
     Removal removal = removalsByName.computeIfAbsent(name, unused -> new Removal());
@@ -51,6 +54,7 @@ final class OperatorRequests {
 
   /** Drops the windows that are applied or over, so that none is proposed again. */
   void onRingChanged(Ring ring, long nowUnixMillis) {
+    updateRequestedRecovery(ring);
     maintenanceByName
         .values()
         .removeIf(
@@ -61,6 +65,7 @@ final class OperatorRequests {
   }
 
   void expireRequests(long nowNanos) {
+    isRecoverCommandRunning &= nowNanos - lastRecoveryRequestNanos <= LIFETIME_NANOS;
     maintenanceByName.values().removeIf(it -> nowNanos - it.lastRequestNanos() > LIFETIME_NANOS);
     removalsByName.values().removeIf(it -> nowNanos - it.lastRequestNanos > LIFETIME_NANOS);
   }
@@ -95,7 +100,27 @@ final class OperatorRequests {
     return epochToAbort == epoch;
   }
 
+  void registerRecovery(Ring ring, long nowNanos) {
+    isRecoverCommandRunning = true;
+    lastRecoveryRequestNanos = nowNanos;
+    updateRequestedRecovery(ring);
+  }
+
+  private void updateRequestedRecovery(Ring ring) {
+    if (isRecoverCommandRunning && ring.getKind() == Ring.Kind.RECOVERY) {
+      requestedRecoveryEpoch = ring.getEpoch();
+    }
+  }
+
+  /** Paxos can choose the proposal of a failed command much later, without such a request. */
+  boolean isRecoveryRequested(int epoch) {
+    return requestedRecoveryEpoch == epoch;
+  }
+
   boolean hasRequests(int epoch) {
-    return !removalsByName.isEmpty() || !maintenanceByName.isEmpty() || isAbortRequested(epoch);
+    return !removalsByName.isEmpty()
+        || !maintenanceByName.isEmpty()
+        || isAbortRequested(epoch)
+        || isRecoveryRequested(epoch);
   }
 }

@@ -3,26 +3,22 @@ package io.lumen.topology;
 import io.lumen.allocation.RingChanges;
 import io.lumen.peer.NodeContext;
 import io.lumen.peer.PeerLinks;
-import io.lumen.protocol.ByteSink;
-import io.lumen.protocol.ByteSource;
 import io.lumen.protocol.Frame;
 import io.lumen.protocol.FrameType;
-import io.lumen.protocol.Partitions;
-import io.lumen.protocol.Status;
+import io.lumen.protocol.Versions;
 import io.lumen.ring.ChangeBackoff;
 import io.lumen.ring.Member;
-import io.lumen.ring.PartitionRange;
 import io.lumen.ring.Ring;
 import io.lumen.ring.RingCodec;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -55,6 +51,8 @@ final class RecoveryHandler {
   private final RandomGenerator random;
   private final Function<Ring, ClusterSnapshot> snapshotFactory;
   private final Supplier<List<String>> activitySupplier;
+  private final OperatorRequests requests;
+  private final RecordSurvey survey;
   private @Nullable Confirmation confirmation;
 
   /** The {@link BlockedRecovery} clause of the latest step, or an empty string. */
@@ -63,17 +61,13 @@ final class RecoveryHandler {
   /** The recovery epoch that the latest step was waiting for, or 0. */
   private int awaitedEpoch;
 
-  /** Whether each waiting node has records, by disk ID, as of {@link #surveyedEpoch}. */
-  private final Map<Long, Boolean> hasRecordsByDiskId = new HashMap<>();
-
-  private int surveyedEpoch;
-
   RecoveryHandler(
       NodeContext context,
       PeerLinks links,
       RingLearner learner,
       Proposer proposer,
       CopyProgress progress,
+      OperatorRequests requests,
       RandomGenerator random,
       Function<Ring, ClusterSnapshot> snapshotFactory,
       Supplier<List<String>> activitySupplier) {
@@ -85,6 +79,8 @@ final class RecoveryHandler {
     this.progress = progress;
     this.random = random;
     this.snapshotFactory = snapshotFactory;
+    this.requests = requests;
+    survey = new RecordSurvey(links);
   }
 
   /**
@@ -105,25 +101,64 @@ final class RecoveryHandler {
   }
 
   /**
-   * Returns why a command that may give up disks only until {@code maxEpoch} must fail, or an empty
-   * string. Its own recovery is aborted if a remaining home fails, which it must not give up next.
+   * Returns why a command must fail, or an empty string. It may give up disks only until {@code
+   * maxEpoch}, and none of {@code liveDiskIds}, which were live at its start, without a successor.
    */
-  String findUnacceptedLoss(Ring ring, int maxEpoch) {
+  String findUnacceptedLoss(Ring ring, int maxEpoch, Set<Long> liveDiskIds) {
     ClusterSnapshot snapshot = snapshotFactory.apply(ring);
     boolean isForced = snapshot.checkPaxosQuorum().isBlocked();
-    if (ring.getEpoch() <= maxEpoch || (!ring.isStable() && !isForced)) {
+    if (!ring.isStable() && !isForced) {
       return "";
     }
-    List<Member> lost =
-        new Planner(ring, snapshot, Planner.CopyCheck.SKIP, 0).findMembersToGiveUp(isForced);
+    boolean hasRingChanged = ring.getEpoch() > maxEpoch;
+    var planner = new Planner(ring, snapshot, Planner.CopyCheck.SKIP, 0);
+    List<Member> lost = new ArrayList<>(planner.findMembersToGiveUp(isForced));
+    if (!hasRingChanged) {
+      lost.removeIf(it -> !liveDiskIds.contains(it.diskId()) || snapshot.isSuperseded(it));
+    }
     return lost.isEmpty()
         ? ""
-        : "the ring changed while the command ran, and a recovery would now give up %s; start each of them that still has its data, and run the command again"
-            .formatted(ClusterSnapshot.joinNames(lost));
+        : "%s while the command ran, and a recovery would now give up %s; start each of them that still has its data, and run the command again"
+            .formatted(
+                hasRingChanged ? "the ring changed" : "a member failed",
+                ClusterSnapshot.joinNames(lost));
+  }
+
+  /**
+   * Plans the end of a recovery epoch. Its final epoch discards the records of every node that the
+   * merge omits, so it needs an operator's request, and an answer from each such node that runs.
+   */
+  Plan planEnd(Ring recovery, ClusterSnapshot snapshot) {
+    // A machine with a conflicting ring could not use the ring after an abort either.
+    List<Member> omitted =
+        Stream.concat(
+                recovery.getMembers().stream().filter(snapshot::hasReturned),
+                snapshot.getCandidates().stream())
+            .filter(it -> !learner.hasConflictingRing(it.diskId()))
+            .toList();
+    List<Member> unanswered = survey.pollNodes(recovery, omitted);
+    if (omitted.stream()
+        .filter(it -> !unanswered.contains(it))
+        .anyMatch(it -> it.transition() == Member.Transition.LOST || survey.hasRecords(it))) {
+      return Plan.propose(RingChanges.abort(recovery));
+    }
+    List<String> awaitedNames = new ArrayList<>(snapshot.getUnreachedNames());
+    unanswered.forEach(it -> awaitedNames.add(it.name()));
+    String waitReason = "";
+    if (!awaitedNames.isEmpty()) {
+      waitReason = "asking %s for records".formatted(String.join(", ", awaitedNames));
+    } else if (recovery.getFeatureLevel() >= Versions.REQUESTED_RECOVERY_LEVEL
+        && !requests.isRecoveryRequested(recovery.getEpoch())) {
+      waitReason =
+          "epoch %d is a recovery; if no command runs, complete it with 'lumen recover --accept-data-loss', or run 'lumen abort-change'"
+              .formatted(recovery.getEpoch());
+    }
+    return new JointPlanner(recovery, snapshot, progress).planEnd(waitReason);
   }
 
   /** Takes a recovery one step further, and returns what it is waiting for. */
   String runStep(Ring ring) {
+    requests.registerRecovery(ring, context.scheduler.getNanos());
     awaitedEpoch = ring.getKind() == Ring.Kind.RECOVERY ? ring.getEpoch() : 0;
     blockedClause = awaitedEpoch == 0 ? "" : BlockedRecovery.findClause(activitySupplier.get());
     ClusterSnapshot snapshot = snapshotFactory.apply(ring);
@@ -134,7 +169,11 @@ final class RecoveryHandler {
     boolean canChoose = !snapshot.checkPaxosQuorum().isBlocked();
     if (!ring.isStable() && canChoose) {
       // The wait reason has the copy's step count, which the command takes for progress.
-      String reason = new JointPlanner(ring, snapshot, progress).planEnd().waitReason();
+      Plan end =
+          ring.getKind() == Ring.Kind.RECOVERY
+              ? planEnd(ring, snapshot)
+              : new JointPlanner(ring, snapshot, progress).planEnd("");
+      String reason = end.waitReason();
       return reason.isEmpty()
           ? "waiting for the ring change of epoch " + ring.getEpoch()
           : reason + blockedClause;
@@ -142,14 +181,13 @@ final class RecoveryHandler {
     Ring stable = ring.isStable() ? ring : RingChanges.abort(ring);
     int epoch = canChoose ? ring.getEpoch() + 1 : drawForcedEpoch(ring.getEpoch());
     ClusterSnapshot stableSnapshot = snapshotFactory.apply(stable);
-    List<Member> unsurveyed = surveyCandidates(ring, stableSnapshot.getCandidates());
+    List<Member> unsurveyed = survey.pollNodes(ring, stableSnapshot.getCandidates());
     if (!unsurveyed.isEmpty()) {
       return "asking %s for records".formatted(ClusterSnapshot.joinNames(unsurveyed));
     }
     Plan plan =
         new Planner(stable, stableSnapshot, Planner.CopyCheck.SKIP, 0)
-            .planRecovery(
-                epoch, !canChoose, it -> hasRecordsByDiskId.getOrDefault(it.diskId(), true));
+            .planRecovery(epoch, !canChoose, survey::hasRecords);
     Ring next = plan.ring();
     if (next == null) {
       return plan.kind() == Plan.Kind.NONE
@@ -163,36 +201,6 @@ final class RecoveryHandler {
       proposer.proposeRing(ring, next);
     }
     return "agreeing on epoch " + epoch;
-  }
-
-  /** Asks the candidates whether they have records, and returns those that have not answered. */
-  private List<Member> surveyCandidates(Ring ring, List<Member> candidates) {
-    if (surveyedEpoch != ring.getEpoch()) {
-      surveyedEpoch = ring.getEpoch();
-      hasRecordsByDiskId.clear();
-    }
-    List<Member> pending =
-        candidates.stream().filter(it -> !hasRecordsByDiskId.containsKey(it.diskId())).toList();
-    List<PartitionRange> allPartitions = List.of(new PartitionRange(0, Partitions.COUNT - 1));
-    ByteBuffer body = CopyRequest.encodeRanges(new ByteSink(), allPartitions).toBuffer();
-    for (Member candidate : pending) {
-      links.call(
-          candidate.diskId(),
-          FrameType.GET_USAGE,
-          body,
-          (link, reply) -> {
-            // A node that is behind is asked again. One that refuses may have records.
-            if (reply != null
-                && reply.epoch() >= surveyedEpoch
-                && surveyedEpoch == ring.getEpoch()) {
-              hasRecordsByDiskId.put(
-                  candidate.diskId(),
-                  reply.status() != Status.OK
-                      || StoreUsage.decode(new ByteSource(reply.body())).recordCount() > 0);
-            }
-          });
-    }
-    return pending;
   }
 
   /** Returns an empty string, which means success, only if every partition has a voting quorum. */

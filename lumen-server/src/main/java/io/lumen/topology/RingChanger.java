@@ -50,6 +50,7 @@ public final class RingChanger {
   private final EvictionPolicy evictions;
   private final CopyChecker copyChecker;
   private final CopyCheckCache copyChecks;
+  private final RecoveryHandler recovery;
   private final OperatorHandlers operatorHandlers;
   private final OperatorRequests requests = new OperatorRequests();
   private final CopyProgress progress = new CopyProgress();
@@ -79,13 +80,14 @@ public final class RingChanger {
     proposer = new Proposer(context, links, learner, random);
     this.copyChecker = copyChecker;
     copyChecks = new CopyCheckCache(context.scheduler, links);
-    var recovery =
+    recovery =
         new RecoveryHandler(
             context,
             links,
             learner,
             proposer,
             progress,
+            requests,
             random,
             this::takeSnapshot,
             activitySupplier);
@@ -209,17 +211,12 @@ public final class RingChanger {
     if (requests.isAbortRequested(joint.getEpoch())) {
       return planner.planOperatorAbort();
     }
-    // The merge omits a lost member, whose records a final epoch would discard. Machines with a
-    // conflicting ring could not use the ring after an abort either.
-    if (joint.getKind() == Ring.Kind.RECOVERY
-        && !learner.hasConflictingPeer()
-        && joint.getMembers().stream().anyMatch(snapshot::hasReturned)) {
-      return Plan.propose(RingChanges.abort(joint));
+    if (joint.getKind() == Ring.Kind.RECOVERY) {
+      return recovery.planEnd(joint, snapshot);
     }
-    Plan plan = planner.planEnd();
+    Plan plan = planner.planEnd("");
     if (plan.ring() != null
         || ageNanos < PREEMPTION_AGE_NANOS
-        || joint.getKind() == Ring.Kind.RECOVERY
         || joint.getMembers().stream().noneMatch(snapshot::isSuperseded)) {
       return plan;
     }

@@ -12,6 +12,7 @@ import io.lumen.ring.Ring;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -97,8 +98,8 @@ final class RingConflicts {
         && ring.getFormerMembers().stream().anyMatch(it -> other.findMember(it.diskId()) != null);
   }
 
-  boolean hasConflictingPeer() {
-    return !conflictingRings.isEmpty();
+  boolean hasConflictingRing(long diskId) {
+    return conflictingRings.containsKey(diskId);
   }
 
   boolean isAbandoned() {
@@ -137,7 +138,9 @@ final class RingConflicts {
             supersededRings.stream()
                 .noneMatch(it -> it.equals(conflictingRings.get(node.diskId())));
     // The disks that a running recovery gives up do not outvote it, unless no other node is live.
-    List<NodeInfo> sample = selectSample(isCounted.and(node -> !isLost(own, node)));
+    Ring recovery =
+        own.getKind() == Ring.Kind.RECOVERY ? own : findConflictingRecovery(own).orElse(own);
+    List<NodeInfo> sample = selectSample(isCounted.and(node -> !isLost(recovery, node)));
     if (sample.isEmpty()) {
       sample = selectSample(isCounted);
     }
@@ -154,6 +157,25 @@ final class RingConflicts {
     } else {
       problems.clearProblem(Problem.ABANDONED_RING);
     }
+  }
+
+  /** Returns a conflicting recovery epoch that enough nodes are available to complete. */
+  private Optional<Ring> findConflictingRecovery(Ring own) {
+    return conflictingRings.entrySet().stream()
+        .filter(entry -> isAvailable(entry.getKey()))
+        .map(Map.Entry::getValue)
+        .distinct()
+        .filter(it -> it.getKind() == Ring.Kind.RECOVERY && !supersedes(own, it))
+        .filter(it -> PaxosQuorum.isQuorum(it.getAcceptors(), node -> isAvailable(node.diskId())))
+        .findFirst();
+  }
+
+  private boolean isAvailable(long diskId) {
+    NodeInfo node = context.directory.getView().find(diskId);
+    return node != null
+        && node.hasAddress()
+        && node.state() != NodeState.DOWN
+        && !node.problems().contains(Problem.ABANDONED_RING);
   }
 
   private static boolean isLost(Ring ring, NodeInfo node) {

@@ -1,6 +1,8 @@
 package io.lumen.topology;
 
 import io.lumen.membership.LocalProblems;
+import io.lumen.membership.NodeInfo;
+import io.lumen.membership.NodeState;
 import io.lumen.network.Address;
 import io.lumen.network.Network;
 import io.lumen.peer.Call;
@@ -97,8 +99,8 @@ public final class RingLearner {
     return conflicts.isAbandoned() || adoptionRefusal != null;
   }
 
-  boolean hasConflictingPeer() {
-    return conflicts.hasConflictingPeer();
+  boolean hasConflictingRing(long diskId) {
+    return conflicts.hasConflictingRing(diskId);
   }
 
   @Nullable String getAdoptionRefusal() {
@@ -221,14 +223,25 @@ public final class RingLearner {
     } else if (frame.epoch() == ring.getEpoch() || isRingDurable() || !voting.isVerified()) {
       // An unverified disk cannot commit. If all nodes lose its ring, RemoteDirectory leaves it
       // too.
-      call.reply(Topology.encode(ring, context.directory, frame.epoch()));
+      call.reply(encodeTopology(ring, frame));
     } else {
-      replyWhenDurable(
-          call,
-          Topology.encode(ring, context.directory, frame.epoch()),
-          ringCommit,
-          MAX_DURABILITY_POLL_COUNT);
+      replyWhenDurable(call, encodeTopology(ring, frame), ringCommit, MAX_DURABILITY_POLL_COUNT);
     }
+  }
+
+  private ByteBuffer encodeTopology(Ring ring, Frame request) {
+    var source = new ByteSource(request.body());
+    boolean isLivenessRequested = source.hasRemaining() && source.getBoolean();
+    return Topology.encode(
+        ring,
+        context.directory,
+        request.epoch(),
+        isLivenessRequested ? this::isSuspectOrDown : context.directory::isSuspected);
+  }
+
+  private boolean isSuspectOrDown(long diskId) {
+    NodeInfo node = context.directory.getView().find(diskId);
+    return node == null || node.state() == NodeState.SUSPECT || node.state() == NodeState.DOWN;
   }
 
   private void replyWhenDurable(Call call, ByteBuffer body, long commit, int remainingPollCount) {

@@ -16,6 +16,10 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Release 0.2.0 ignores a logged drop, so a log that it can open must not contain one. */
 class DropLoggingTest extends RawRecordFixture {
   private static final String METADATA_KEY = "dropped-partitions";
+  private static final List<byte[]> KEYS =
+      IntStream.range(0, 20)
+          .mapToObj(index -> (Meters.UNTRACKED_KEY_PREFIX + index).getBytes(UTF_8))
+          .toList();
 
   @Test
   void dropIsLoggedOnlyOnceTheFeatureLevelExcludesARollback() {
@@ -44,10 +48,34 @@ class DropLoggingTest extends RawRecordFixture {
   @ParameterizedTest
   @ValueSource(longs = {1, 2, 3})
   void restartAfterARecoveryDoesNotUndoAnUnloggedDrop(long seed) {
-    List<byte[]> keys =
-        IntStream.range(0, 20)
-            .mapToObj(index -> (Meters.UNTRACKED_KEY_PREFIX + index).getBytes(UTF_8))
-            .toList();
+    SimulatedNode survivor = dropResetKeys(seed, 1);
+    cluster.getNodes().subList(1, 4).forEach(this::eraseAndRestart);
+    getNode(3).retire();
+
+    assertRestartKeeps(survivor, recoverAndSave(KEYS));
+  }
+
+  @Test
+  void memberThatARecoverySkippedDoesNotUndoItsUnloggedDrop() {
+    SimulatedNode member = dropResetKeys(1, 2);
+    SimulatedNode joiner = cluster.getNodes().getLast();
+    List<byte[]> keys = KEYS.stream().filter(key -> listHomes(key).contains(joiner)).toList();
+    member.kill();
+    listHomes(keys.getFirst()).forEach(this::eraseAndRestart);
+    RecordList expected = recoverAndSave(keys);
+    member.start();
+    cluster.waitUntilStable();
+    runForSeconds(3);
+    cluster.getOperator().remove(joiner);
+    assertWithinSeconds(60, cluster.getOperator()::isIdle);
+
+    assertRestartKeeps(member, expected);
+  }
+
+  /**
+   * Starts a node in rack 0 and {@code otherRackSize} in each other rack, and returns the first.
+   */
+  private SimulatedNode dropResetKeys(long seed, int otherRackSize) {
     cluster = SimulatedCluster.startAtFeatureLevel(seed, 3, Versions.LIFE_CYCLE_LEVEL);
     client = cluster.addClient();
     SimulatedNode survivor = getNode(0);
@@ -57,24 +85,34 @@ class DropLoggingTest extends RawRecordFixture {
         new StorageConfig(64 << 20, 4096, false, 64 << 10, 2 << 20, 2 << 20, false));
     survivor.start();
     cluster.waitUntilStable();
-    keys.forEach(key -> cluster.getNodes().forEach(home -> replicateResetMarker(home, key)));
+    KEYS.forEach(key -> cluster.getNodes().forEach(home -> replicateResetMarker(home, key)));
+    for (int size = 1; size < otherRackSize; size++) {
+      List.of(getNode(1), getNode(2)).forEach(node -> cluster.addNode(node.getRack()).start());
+      cluster.waitUntilStable();
+    }
     cluster.addNode(survivor.getRack()).start();
-    assertWithinSeconds(30, () -> survivor.getNode().getStore().getRecordCount() < keys.size());
-    cluster.getNodes().subList(1, 4).forEach(this::eraseAndRestart);
-    getNode(3).retire();
+    assertWithinSeconds(30, () -> survivor.getNode().getStore().getRecordCount() < KEYS.size());
+    return survivor;
+  }
+
+  private RecordList recoverAndSave(List<byte[]> keys) {
     runForSeconds(20);
     cluster.getOperator().recover();
     assertWithinSeconds(60, cluster.getOperator()::isIdle);
     runForSeconds(3);
     client = getNode(1).getGateway();
-    RecordList expected = createRecords(keys, 500, "later");
-    saveRecords(expected);
+    RecordList records = createRecords(keys, 500, "later");
+    saveRecords(records);
+    return records;
+  }
 
-    survivor.kill();
-    survivor.start();
+  private void assertRestartKeeps(SimulatedNode node, RecordList expected) {
+    node.kill();
+    node.start();
     runForSeconds(60);
 
     assertHomesHold(expected);
+    List<byte[]> keys = IntStream.range(0, expected.size()).mapToObj(expected::getKey).toList();
     assertThat(listValues(readRecords(keys))).isEqualTo(listValues(expected));
   }
 

@@ -1,6 +1,7 @@
 package io.lumen.simulation.cluster;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.concurrent.TimeUnit.HOURS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lumen.protocol.ByteSink;
@@ -8,11 +9,14 @@ import io.lumen.protocol.Frame;
 import io.lumen.protocol.FrameType;
 import io.lumen.protocol.Status;
 import io.lumen.ring.Ring;
+import io.lumen.routing.Topology;
 import io.lumen.simulation.FrameRule;
 import java.nio.ByteBuffer;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Homes of one key return or fail after a recovery of two of them has been requested. */
 class RecoveryAbortTest extends RawRecordFixture {
@@ -87,13 +91,114 @@ class RecoveryAbortTest extends RawRecordFixture {
     assertThat(getRing().isStable()).isTrue();
   }
 
+  @Test
+  void commandDoesNotGiveUpAHomeThatWasLiveAtItsStart() {
+    long survivorDiskId = survivor.getContext().getDiskId();
+    lostHomes.forEach(SimulatedNode::kill);
+    survivor.kill();
+    survivor.start();
+    runForSeconds(5);
+    ByteBuffer livenessRequest = new ByteSink().putBoolean(true).toBuffer();
+    Frame topology = sendRequest(createClientLink(), seed, FrameType.GET_TOPOLOGY, livenessRequest);
+    assertThat(Topology.decode(topology.body(), null).endpoints())
+        .containsEntry(survivorDiskId, new Topology.Endpoint(survivor.getAddress(), false));
+    survivor.kill();
+    runForSeconds(5);
+
+    var request = new ByteSink().putInt(getRing().getEpoch()).putLong(survivorDiskId);
+    Frame reply = sendRequest(createClientLink(), seed, FrameType.RECOVER, request.toBuffer());
+
+    assertThat(reply.status()).isEqualTo(Status.REFUSED);
+    assertThat(reply.decodeText()).contains("give up " + survivor.getName() + ";");
+  }
+
+  /** The copy ends before the startup check of the returning home does. */
+  @ParameterizedTest(name = "hasNewDiskId={0}")
+  @ValueSource(booleans = {false, true})
+  void homeThatReturnsJustBeforeTheFinalEpochKeepsItsRecords(boolean hasNewDiskId) {
+    survivor.kill();
+    saveRecords(createRecords(List.of(KEY), 2, "value"));
+    lostHomes.forEach(SimulatedNode::kill);
+    survivor.start();
+    List<FrameRule> rules = holds.holdInbound(survivor, FrameType.FETCH_RECORDS);
+    beginRecovery();
+    runForSeconds(4);
+    SimulatedNode home = lostHomes.getFirst();
+    if (hasNewDiskId) {
+      home.getDisk().restoreAsCopy(home.getDisk().takeSnapshot());
+    }
+
+    home.start();
+    runForSeconds(1);
+    holds.release(rules);
+
+    assertSequenceAfterNextRecovery(2);
+  }
+
+  @Test
+  void forcedRecoveryKeepsAReturnedHomeThatCannotVote() {
+    List<SimulatedNode> homes = listHomes(KEY);
+    homes.forEach(SimulatedNode::kill);
+    lostHomes.forEach(
+        home ->
+            cluster.getRunningNodes().stream()
+                .filter(it -> it.getRack().equals(home.getRack()) && !it.equals(seed))
+                .findFirst()
+                .orElseThrow()
+                .kill());
+    List<FrameRule> rules = holds.drop(seed, FrameType.FETCH_RECORDS);
+    runForSeconds(30);
+    beginRecovery();
+    assertThat(getRing().getMetadata().forcedEpochs()).isNotEmpty();
+
+    survivor.start();
+    runForSeconds(5);
+    holds.release(rules);
+
+    assertSequenceAfterNextRecovery(1);
+  }
+
+  @Test
+  void acceptedProposalOfAFailedCommandGivesUpNoHomeInALaterOutage() {
+    lostHomes.forEach(SimulatedNode::kill);
+    runForSeconds(5);
+    List<FrameRule> rules = holds.drop(seed, FrameType.ACCEPT);
+    cluster.getOperator().requestRecoveryStep(seed);
+    runForSeconds(15);
+    holds.release(rules);
+    lostHomes.forEach(SimulatedNode::start);
+    cluster.waitUntilStable();
+
+    lostHomes.forEach(SimulatedNode::kill);
+    runForSeconds(5);
+    long endUnixMillis = seed.getContext().scheduler.getUnixMillis() + HOURS.toMillis(1);
+    var window = new ByteSink().putString(seed.getName()).putLong(endUnixMillis);
+    sendRequest(createClientLink(), seed, FrameType.SET_MAINTENANCE, window.toBuffer());
+    assertWithinSeconds(5, () -> getRing().getKind() == Ring.Kind.RECOVERY);
+    runForSeconds(20);
+    lostHomes.forEach(SimulatedNode::start);
+    runForSeconds(20);
+
+    assertThat(lostHomes).allMatch(cluster::isVotingInLatestRing);
+  }
+
+  private void assertSequenceAfterNextRecovery(long expectedSequence) {
+    runForSeconds(20);
+    assertThat(runCommand(seed, FrameType.RECOVER, Frame.EMPTY_BODY).status()).isEqualTo(Status.OK);
+    assertThat(readRecords(List.of(KEY)).getSequence(0)).isEqualTo(expectedSequence);
+  }
+
   /** Returns the rules that keep the copy from completing. */
   private List<FrameRule> beginStalledRecovery() {
-    runForSeconds(5);
     List<FrameRule> rules = holds.drop(survivor, FrameType.FETCH_RECORDS);
+    beginRecovery();
+    return rules;
+  }
+
+  private void beginRecovery() {
+    runForSeconds(5);
     cluster.getOperator().requestRecoveryStep(seed);
     runForSeconds(2);
     assertThat(getRing().getKind()).isEqualTo(Ring.Kind.RECOVERY);
-    return rules;
   }
 }

@@ -14,6 +14,7 @@ import io.lumen.simulation.FrameRule;
 import io.lumen.simulation.SimulatedDisk;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -67,7 +68,9 @@ class SupersededRingTest extends RingChangeFixture {
     runForSeconds(1);
 
     returningMachines.forEach(SimulatedNode::start);
-    runForSeconds(5);
+    BooleanSupplier isAnyVoting =
+        () -> returningMachines.stream().anyMatch(SimulatedNode::isVoting);
+    assertThat(cluster.getSimulation().runUntil(isAnyVoting, SECONDS.toNanos(5))).isFalse();
     assertThat(getRing().getKind()).isEqualTo(Ring.Kind.RECOVERY);
     assertThat(cluster.getRunningNodes()).noneMatch(RepeatedRecoveryScenario::reportsAbandonedRing);
     new FrameHolds(cluster).release(rules);
