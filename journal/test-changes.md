@@ -642,3 +642,7 @@ An independent reviewer (a model) read every changed or deleted test, checker an
 | `OpenBugsTest`, `CapacityLivenessTest`, `EnvironmentIT`, `ResetInPipelineTest`, the six other deleted scripts | Approved. Each removed case has a regression test. |
 | `FormatFixtureTest`, `BlockingScheduler` | Approved. The assertions are the same, and no longer depend on the disk's speed. |
 | All others | Approved. They add cases, follow a signature, or delete unused code. |
+
+## Fixtures for outdated rings and large batches
+
+`MonitoredCluster.runSurvey` now passes an exception of the check to its caller. `BatchSplitterTest`'s limit of four parts in flight is multiplied by the number of batches, which is 1 in every earlier case.

@@ -14,6 +14,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Function;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Sends a batch of any size as requests of bounded size, called parts. Parts start in order, a few
@@ -55,20 +56,23 @@ final class BatchSplitter {
     return fitsOnePart(records) && !unstartedParts.containsAnyKey(records);
   }
 
-  CompletableFuture<Outcome[]> writeRecords(RecordList records, long arrivalNanos) {
-    return writeRecords(records, IntStream.range(0, records.size()).toArray(), arrivalNanos);
+  CompletableFuture<Outcome[]> writeRecords(
+      RecordList records, @Nullable BatchKeyIndex keyIndex, long arrivalNanos) {
+    return writeRecords(
+        records, keyIndex, IntStream.range(0, records.size()).toArray(), arrivalNanos);
   }
 
   /**
    * Writes the records at the ascending {@code indexes}; the future has an outcome for each of
    * them.
    */
-  CompletableFuture<Outcome[]> writeRecords(RecordList records, int[] indexes, long arrivalNanos) {
+  CompletableFuture<Outcome[]> writeRecords(
+      RecordList records, @Nullable BatchKeyIndex keyIndex, int[] indexes, long arrivalNanos) {
     var outcomes = new Outcome[indexes.length];
     Arrays.fill(outcomes, Outcome.OVERLOADED);
     List<UnstartedParts.Part> parts =
         unstartedParts.addParts(
-            records, splitIndexes(records, indexes, Limits.MAX_REQUEST_RECORDS));
+            records, keyIndex, splitIndexes(records, indexes, Limits.MAX_REQUEST_RECORDS));
     Function<UnstartedParts.Part, CompletableFuture<Void>> operation =
         part -> {
           int offset = Arrays.binarySearch(indexes, part.indexes[0]);

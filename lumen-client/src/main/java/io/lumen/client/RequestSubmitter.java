@@ -69,12 +69,14 @@ final class RequestSubmitter {
   private AssignedWrite assignWorkers(RecordList records) {
     KeyAffinity.Assignment assignment = null;
     try {
+      BatchKeyIndex keyIndex = BatchKeyIndex.createIfLarge(records);
       assignment = affinity.acquireKeys(records, workers.selectWorkerIndex());
       int[] byteCounts = new int[Integer.bitCount(assignment.getWorkerMask())];
       var write = new AssignedWrite(assignment, new ArrayList<>(byteCounts.length));
       for (int mask = assignment.getWorkerMask(); mask != 0; mask &= mask - 1) {
         AdmittedCall call =
             createWriteCall(records, assignment, Integer.numberOfTrailingZeros(mask));
+        call.keyIndex = keyIndex;
         byteCounts[write.calls().size()] = call.byteCount;
         write.calls().add(call);
       }
@@ -223,6 +225,8 @@ final class RequestSubmitter {
     /** The indexes of its records in a write that has several calls, and otherwise null. */
     int @Nullable [] indexes;
 
+    @Nullable BatchKeyIndex keyIndex;
+
     int byteCount;
 
     private int recordBytes;
@@ -267,13 +271,13 @@ final class RequestSubmitter {
     private CompletableFuture<Outcome[]> writeRecords(ClientWorker.State state, long arrivalNanos) {
       RecordList records = Objects.requireNonNull(snapshot);
       if (indexes != null && indexes.length < records.size()) {
-        return state.splitter().writeRecords(records, indexes, arrivalNanos);
+        return state.splitter().writeRecords(records, keyIndex, indexes, arrivalNanos);
       }
       return state.splitter().canWriteDirectly(records)
           ? state
               .router()
               .write(records, new Outcome[records.size()], arrivalNanos, startNanos, this::onShrunk)
-          : state.splitter().writeRecords(records, arrivalNanos);
+          : state.splitter().writeRecords(records, keyIndex, arrivalNanos);
     }
 
     CompletableFuture<ReadResult> readKeys(ClientWorker.State state) {

@@ -2,9 +2,11 @@ package io.lumen.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.sun.management.ThreadMXBean;
 import io.lumen.protocol.Limits;
 import io.lumen.protocol.Outcome;
 import io.lumen.routing.ReadResult;
+import java.lang.management.ManagementFactory;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -27,6 +29,7 @@ class BatchSplitterTest {
   private static final class FakeRouter {
     final List<Runnable> tasks = new ArrayList<>();
     final List<Runnable> timeoutTasks = new ArrayList<>();
+    int batchCount = 1;
     final List<Integer> firstIndexes = new ArrayList<>();
     final BatchSplitter splitter =
         new BatchSplitter(
@@ -43,7 +46,8 @@ class BatchSplitterTest {
     private <T> CompletableFuture<T> startPart(RecordList part, Function<RecordList, T> operation) {
       assertThat(part.size()).isLessThanOrEqualTo(Limits.MAX_REQUEST_RECORDS);
       assertThat(part.getByteCount()).isLessThanOrEqualTo(BatchSplitter.MAX_PART_BYTES);
-      assertThat(++inFlightCount).isLessThanOrEqualTo(BatchSplitter.MAX_PARTS_IN_FLIGHT);
+      assertThat(++inFlightCount)
+          .isLessThanOrEqualTo(batchCount * BatchSplitter.MAX_PARTS_IN_FLIGHT);
       firstIndexes.add(part.size() == 0 ? 0 : decodeKey(part.getKey(0)));
       return CompletableFuture.supplyAsync(
           () -> {
@@ -97,7 +101,7 @@ class BatchSplitterTest {
     var router = new FakeRouter();
 
     Outcome[] outcomes =
-        router.runTasks(router.splitter.writeRecords(records, ARRIVAL_NANOS), seed);
+        router.runTasks(router.splitter.writeRecords(records, null, ARRIVAL_NANOS), seed);
 
     assertThat(List.of(outcomes))
         .isEqualTo(IntStream.range(0, count).mapToObj(BatchSplitterTest::selectOutcome).toList());
@@ -121,17 +125,18 @@ class BatchSplitterTest {
   void aWriteStartsAfterTheUnstartedPartsWithItsKeys(@ForAll boolean isExpired, @ForAll long seed) {
     var router = new FakeRouter();
     BatchSplitter splitter = router.splitter;
-    var batch = splitter.writeRecords(createWrites(IntStream.range(0, 70_000)), ARRIVAL_NANOS);
+    var batch =
+        splitter.writeRecords(createWrites(IntStream.range(0, 70_000)), null, ARRIVAL_NANOS);
     RecordList secondRecords = createWrites(IntStream.of(66_000, 90_000));
     RecordList thirdRecords = createWrites(IntStream.of(90_000));
     assertThat(splitter.canWriteDirectly(createWrites(IntStream.of(0, 90_000)))).isTrue();
     assertThat(splitter.canWriteDirectly(secondRecords)).isFalse();
-    var second = splitter.writeRecords(secondRecords, ARRIVAL_NANOS);
+    var second = splitter.writeRecords(secondRecords, null, ARRIVAL_NANOS);
     if (isExpired) {
       router.timeoutTasks.forEach(Runnable::run);
     }
     assertThat(splitter.canWriteDirectly(thirdRecords)).isFalse();
-    var third = splitter.writeRecords(thirdRecords, ARRIVAL_NANOS);
+    var third = splitter.writeRecords(thirdRecords, null, ARRIVAL_NANOS);
 
     router.runTasks(CompletableFuture.allOf(batch, second, third), seed);
 
@@ -140,13 +145,54 @@ class BatchSplitterTest {
     assertThat(splitter.canWriteDirectly(secondRecords)).isTrue();
   }
 
+  /** Each write begins with a key of the last part of the one before it. */
+  @Property(seed = "1", tries = 40)
+  void indexedBatchesKeepTheOrderOfSharedKeys(
+      @ForAll @IntRange(min = 1, max = 7) int indexedMask, @ForAll long seed) {
+    var router = new FakeRouter();
+    router.batchCount = 3;
+    var writes = new CompletableFuture<?>[router.batchCount];
+    for (int call = 0; call < writes.length; call++) {
+      RecordList records =
+          createWrites(
+              IntStream.range(call * 99_000, call * 99_000 + BatchKeyIndex.MIN_RECORD_COUNT));
+      BatchKeyIndex keyIndex =
+          (indexedMask & 1 << call) == 0 ? null : BatchKeyIndex.createIfLarge(records);
+      writes[call] = router.splitter.writeRecords(records, keyIndex, ARRIVAL_NANOS);
+    }
+    RecordList sharedKey = createWrites(IntStream.of(150_000));
+    assertThat(router.splitter.canWriteDirectly(createWrites(IntStream.of(0, 300_000)))).isTrue();
+    assertThat(router.splitter.canWriteDirectly(sharedKey)).isFalse();
+
+    router.runTasks(CompletableFuture.allOf(writes), seed);
+
+    assertThat(router.firstIndexes).isSorted().hasSize(30);
+    assertThat(router.splitter.canWriteDirectly(sharedKey)).isTrue();
+  }
+
+  @Test
+  void aWriteDuringALargeBatchAllocatesNothingForEachOfItsRecords() {
+    var router = new FakeRouter();
+    RecordList records = createWrites(IntStream.range(0, 1_000_000));
+    var batch =
+        router.splitter.writeRecords(records, BatchKeyIndex.createIfLarge(records), ARRIVAL_NANOS);
+    ThreadMXBean threads = ManagementFactory.getPlatformMXBean(ThreadMXBean.class);
+    long initialBytes = threads.getCurrentThreadAllocatedBytes();
+
+    boolean canWrite = router.splitter.canWriteDirectly(createWrites(IntStream.of(records.size())));
+
+    assertThat(threads.getCurrentThreadAllocatedBytes() - initialBytes).isLessThan(records.size());
+    assertThat(canWrite).isTrue();
+    assertThat(batch).isNotDone();
+  }
+
   @Test
   void writesOnlyTheSelectedIndexes() {
     var router = new FakeRouter();
     RecordList records = createWrites(IntStream.range(0, 70_000));
     int[] indexes = IntStream.range(0, 14_000).map(index -> 5 * index).toArray();
 
-    var future = router.splitter.writeRecords(records, indexes, ARRIVAL_NANOS);
+    var future = router.splitter.writeRecords(records, null, indexes, ARRIVAL_NANOS);
 
     assertThat(List.of(router.runTasks(future, 1)))
         .isEqualTo(IntStream.of(indexes).mapToObj(BatchSplitterTest::selectOutcome).toList());

@@ -117,6 +117,24 @@ class RestoreOrderTest {
     assertThat(restoreVersion(row)).as(name).isEqualTo(Outcome.SUPERSEDED);
   }
 
+  /**
+   * Expected to fail: a known issue in README.md. Each row is the old meter's reading, which a
+   * standby received late: before its import of the reset at 10500, or after it.
+   */
+  @ParameterizedTest(name = "{0}")
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          before the import | 1:7 30 10499 | 1:9000 15 10499
+          after the import  | 1:5 20 10500 | 1:9000 30 10500
+          """)
+  void rowOfALaggingStandbyReplacesTheNewReading(String name, String stored, String row) {
+    assertThat(restoreVersion(stored)).isEqualTo(Outcome.SAVED);
+
+    assertThat(restoreVersion(row)).as(name).isEqualTo(Outcome.SAVED);
+  }
+
   /** The import limits the reset time to its own clock, so later rows no longer match it. */
   @Test
   void higherRowWithAFutureResetTimeIsNeverSuperseded() {
