@@ -646,3 +646,11 @@ An independent reviewer (a model) read every changed or deleted test, checker an
 ## Fixtures for outdated rings and large batches
 
 `MonitoredCluster.runSurvey` now passes an exception of the check to its caller. `BatchSplitterTest`'s limit of four parts in flight is multiplied by the number of batches, which is 1 in every earlier case.
+## Forwarded writes
+
+| Test | Change |
+|---|---|
+| `PathChangeOrderTest` | **Restored.** It has the cases of 300 and 400 ms, and checks the first 3,000 outcomes too. The case of 400 ms has 1,500 more writes, because its path changes more than 3 s after the partition ends. |
+| `OverloadTest`, forwarding clients | **Restored.** Each of ten runs must reach 1,400 writes/s. |
+| `OpenBugsTest.manySendersReduceGoodputOfSlowHome` | The bug is open, but only two of ten seeds are below 40%. The workload is now a case of `OverloadTest`, which requires a mean of 40%, and expects less than 70%. Its draft required 50%, which only a rejected version reached. |
+| Three other cases of `OpenBugsTest` | Replaced by `DeadProxyTest`, `BlockedProducerTest` and the cases of `PathChangeOrderTest`. The producer has distinct keys; with the original single key, it is still an expected failure. |

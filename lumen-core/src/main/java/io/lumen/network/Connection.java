@@ -39,6 +39,14 @@ public interface Connection {
   long getQueuedBytes();
 
   /**
+   * Returns the duration of the TCP handshake, which needs no CPU time of the remote process, or 0
+   * if the other end opened the connection.
+   */
+  default long getConnectNanos() {
+    return 0;
+  }
+
+  /**
    * Closes the connection after an attempt to flush it. No frame is delivered after this call;
    * {@link ConnectionHandler#onClosed} follows in a later task.
    */

@@ -135,6 +135,11 @@ public final class Link {
     return handshakeNanos;
   }
 
+  /** Returns the lowest latency of the present connection. The link must be established. */
+  public long getMinRoundTripNanos() {
+    return Objects.requireNonNull(session).pending.getMinRoundTripNanos();
+  }
+
   long getLastReceiveNanos() {
     return lastReceiveNanos;
   }
@@ -413,6 +418,7 @@ public final class Link {
     connectionNumber++;
     establishedNanos = lastReceiveNanos;
     handshakeNanos = establishedNanos - established.startNanos;
+
     backoff.recordSuccess();
     // Each callback may close the link.
     owner.onEstablished(this, remote);

@@ -3,6 +3,7 @@ package io.lumen.network;
 import io.lumen.protocol.Frame;
 import io.lumen.protocol.Hello;
 import io.lumen.protocol.ProtocolException;
+import io.lumen.protocol.TrafficClass;
 import io.lumen.protocol.Versions;
 
 /** The local end of {@link Link}s: what it puts in their frames, and the events it observes. */
@@ -24,6 +25,11 @@ public interface LinkOwner {
 
   default Hello.WitnessedCommit getWitnessedCommit(long diskId) {
     return Hello.WitnessedCommit.NONE;
+  }
+
+  /** Returns the credit of a new or idle connection to {@code diskId}. */
+  default int getInitialCreditBytes(long diskId, TrafficClass trafficClass) {
+    return trafficClass.getInitialCreditBytes();
   }
 
   /** Returns what answers the requests of the other end. Only a node has any to answer. */

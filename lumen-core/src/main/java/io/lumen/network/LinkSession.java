@@ -18,7 +18,7 @@ final class LinkSession implements ConnectionHandler {
   final @Nullable Address address;
 
   final long startNanos;
-  final PendingRequests pending = new PendingRequests();
+  final PendingRequests pending;
 
   private final Link link;
   private final LinkOwner owner;
@@ -48,6 +48,9 @@ final class LinkSession implements ConnectionHandler {
     this.handshake = handshake;
     this.address = address;
     this.startNanos = startNanos;
+    pending =
+        new PendingRequests(
+            trafficClass -> owner.getInitialCreditBytes(link.getDiskId(), trafficClass));
   }
 
   /** Returns null until the connection is open. */
@@ -67,6 +70,7 @@ final class LinkSession implements ConnectionHandler {
       return;
     }
     connection = opened;
+    pending.setRoundTripNanos(opened.getConnectNanos());
     opened.send(handshake.createRequest());
   }
 
@@ -102,6 +106,7 @@ final class LinkSession implements ConnectionHandler {
   }
 
   private void handleReply(Frame reply) {
+
     pending.recordGrant(reply.requestId(), reply.getCreditBytes(), link.getLastReceiveNanos());
     if (reply.type() == FrameType.ACKNOWLEDGE) {
       acknowledgeEarlierRequests(reply);

@@ -3,6 +3,7 @@ package io.lumen.network;
 import io.lumen.security.Credentials;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
@@ -121,17 +122,21 @@ public final class NettyNetwork implements Network {
             addHandshakes(channel, handler);
           }
         };
-    bootstrap
-        .clone()
-        .handler(initializer)
-        .connect(new InetSocketAddress(targets.next(), port))
-        .addListener(
-            connecting -> {
-              if (!connecting.isSuccess()) {
-                String failure = String.valueOf(connecting.cause().getMessage());
-                handshakeScheduler.execute(() -> connectToNext(targets, port, handler, failure));
-              }
-            });
+    ChannelFuture future =
+        bootstrap.clone().handler(initializer).connect(new InetSocketAddress(targets.next(), port));
+    long startNanos = handshakeScheduler.getNanos();
+    future.addListener(
+        connecting -> {
+          if (connecting.isSuccess()) {
+            future
+                .channel()
+                .attr(NettyConnection.CONNECT_NANOS)
+                .set(handshakeScheduler.getNanos() - startNanos);
+          } else {
+            String failure = String.valueOf(connecting.cause().getMessage());
+            handshakeScheduler.execute(() -> connectToNext(targets, port, handler, failure));
+          }
+        });
   }
 
   private void addHandshakes(Channel channel, ConnectionHandler handler) {

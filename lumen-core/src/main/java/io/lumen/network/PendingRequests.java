@@ -3,6 +3,8 @@ package io.lumen.network;
 import io.lumen.protocol.FrameType;
 import io.lumen.protocol.TrafficClass;
 import java.util.EnumMap;
+import java.util.function.Function;
+import java.util.function.ToIntFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,8 +21,16 @@ final class PendingRequests {
   private long[] sendNanos = new long[INITIAL_CAPACITY];
   private int[] byteCounts = new int[INITIAL_CAPACITY];
   private final EnumMap<TrafficClass, SendWindow> windows = new EnumMap<>(TrafficClass.class);
+  private final Function<TrafficClass, SendWindow> windowFactory;
   private long oldestId = 1;
   private long nextId = 1;
+  private long minRoundTripNanos;
+
+  PendingRequests(ToIntFunction<TrafficClass> initialCreditBytes) {
+    windowFactory =
+        trafficClass ->
+            new SendWindow(initialCreditBytes.applyAsInt(trafficClass), () -> minRoundTripNanos);
+  }
 
   /** Returns the ID of the new request. */
   long add(FrameType type, int byteCount, ReplyHandler handler, long nowNanos) {
@@ -62,13 +72,17 @@ final class PendingRequests {
 
   /** A reply grants credit for the traffic class of its request. */
   void recordGrant(long id, int creditBytes, long nowNanos) {
-    if (isPending(id) && classes[getSlot(id)] != TrafficClass.CONTROL) {
+    if (!isPending(id)) {
+      return;
+    }
+    minRoundTripNanos = Math.min(minRoundTripNanos, nowNanos - sendNanos[getSlot(id)]);
+    if (classes[getSlot(id)] != TrafficClass.CONTROL) {
       getWindow(classes[getSlot(id)]).setCreditBytes(creditBytes, nowNanos);
     }
   }
 
   SendWindow getWindow(TrafficClass trafficClass) {
-    return windows.computeIfAbsent(trafficClass, SendWindow::new);
+    return windows.computeIfAbsent(trafficClass, windowFactory);
   }
 
   private boolean isPending(long id) {
@@ -87,6 +101,15 @@ final class PendingRequests {
     }
     window.oldestId = id;
     return id == nextId ? 0 : nowNanos - sendNanos[getSlot(id)];
+  }
+
+  /** Sets the first estimate, which a faster reply lowers. A late one may only show a busy node. */
+  void setRoundTripNanos(long nanos) {
+    minRoundTripNanos = nanos;
+  }
+
+  long getMinRoundTripNanos() {
+    return minRoundTripNanos;
   }
 
   boolean isEmpty() {

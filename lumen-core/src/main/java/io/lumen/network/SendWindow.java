@@ -1,8 +1,9 @@
 package io.lumen.network;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import io.lumen.protocol.TrafficClass;
+import java.util.function.LongSupplier;
 
 /** The unanswered bytes of one traffic class on one connection, and the node's limit on them. */
 public final class SendWindow {
@@ -19,6 +20,13 @@ public final class SendWindow {
 
   private static final long LAG_LIFETIME_NANOS = SECONDS.toNanos(1);
 
+  /**
+   * A grant is the node's work of at least this time. Bytes in transit are not in the node's queue,
+   * so each such part of the round trip adds one grant.
+   */
+  private static final long GRANT_NANOS = MILLISECONDS.toNanos(250);
+
+  private final LongSupplier roundTripNanos;
   private final int initialCreditBytes;
   private int creditBytes;
   private long grantNanos;
@@ -32,8 +40,9 @@ public final class SendWindow {
   /** No request of this class below this ID is pending; see {@link PendingRequests}. */
   long oldestId;
 
-  SendWindow(TrafficClass trafficClass) {
-    initialCreditBytes = trafficClass.getInitialCreditBytes();
+  SendWindow(int initialCreditBytes, LongSupplier roundTripNanos) {
+    this.roundTripNanos = roundTripNanos;
+    this.initialCreditBytes = initialCreditBytes;
     creditBytes = initialCreditBytes;
   }
 
@@ -92,7 +101,8 @@ public final class SendWindow {
     if (pendingBytes == 0 && nowNanos - grantNanos > IDLE_GRANT_LIFETIME_NANOS) {
       creditBytes = initialCreditBytes;
     }
-    return creditBytes;
+    return (int)
+        Math.min(Integer.MAX_VALUE, creditBytes * (1 + roundTripNanos.getAsLong() / GRANT_NANOS));
   }
 
   /**

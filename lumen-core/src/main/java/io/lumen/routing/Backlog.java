@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.IntSupplier;
 import java.util.function.LongConsumer;
 
 /**
@@ -27,6 +28,7 @@ final class Backlog {
   /** How long a wait for credit, or a send, describes a queue. */
   static final long RECENT_NANOS = SECONDS.toNanos(1);
 
+  private static final int NEARLY_FULL_PERCENT = 75;
   private static final long MIN_PRODUCER_LIMIT_BYTES = 64 << 10;
 
   /** For the first timeout of a congestion, so that a pause does not block a light producer. */
@@ -36,6 +38,7 @@ final class Backlog {
   private final long timeoutNanos;
   private final List<Queue> queues = new ArrayList<>();
   private LongConsumer limitListener = unused -> {};
+  private IntSupplier routerCount = () -> 1;
   private long pendingBytes;
   private long creditWaitNanos;
   private long congestionStartNanos;
@@ -56,6 +59,11 @@ final class Backlog {
   void setLimitListener(LongConsumer listener) {
     limitListener = listener;
     listener.accept(producerLimitBytes);
+  }
+
+  /** See {@link Router#setRouterCount}. */
+  void setRouterCount(IntSupplier count) {
+    routerCount = count;
   }
 
   void addQueue(Queue queue) {
@@ -88,11 +96,24 @@ final class Backlog {
     return isCongested(nowNanos) && !isMostlyFlowing;
   }
 
+  boolean isNearlyFull() {
+    return pendingBytes > getShareBytes() / 100 * NEARLY_FULL_PERCENT;
+  }
+
+  /** Returns whether a queue with {@code unsentBytes} holds memory that flowing queues need. */
+  boolean exceedsShare(long unsentBytes) {
+    return isMostlyFlowing
+        && unsentBytes > getShareBytes() - pendingBytes
+        && unsentBytes > getShareBytes() / (2L * Math.max(1, waitingCount));
+  }
+
+  private long getShareBytes() {
+    return maxBytes / routerCount.getAsInt();
+  }
+
   /** Returns whether a queue with this many unsent bytes must refuse further records. */
   boolean mustShed(Queue queue, long unsentBytes, long nowNanos) {
-    return isMostlyFlowing
-        && unsentBytes
-            > Math.max(maxBytes - pendingBytes, maxBytes / (2L * Math.max(1, waitingCount)))
+    return exceedsShare(unsentBytes)
         && unsentBytes
             > queue.predictAnsweredBytes(SendMargin.getMaxWaitNanos(timeoutNanos), nowNanos);
   }

@@ -37,6 +37,9 @@ final class HomeTracker {
 
   private static final long REFUSAL_PENALTY_NANOS = SECONDS.toNanos(1);
 
+  /** Shorter than a write may wait for credit with the default timeout. */
+  private static final long COORDINATOR_TRIAL_INTERVAL_NANOS = SECONDS.toNanos(3);
+
   /** After this long without a request, or after a pause of this process, no probe is recent. */
   private static final long MAX_REFRESH_GAP_NANOS = MILLISECONDS.toNanos(250);
 
@@ -52,6 +55,7 @@ final class HomeTracker {
   private long standbyConnectNanos;
 
   private long saturationEndNanos;
+  private long nextTrialNanos;
   private long lastRefreshNanos;
   private long lastQuorumNanos;
   private long lastReachableNanos;
@@ -77,6 +81,7 @@ final class HomeTracker {
     this.homes = homes;
     this.links = links;
     saturationEndNanos = nowNanos;
+    nextTrialNanos = nowNanos;
     this.preference = preference;
     this.directory = directory;
     pacing = new RelayPacing(nowNanos);
@@ -173,6 +178,20 @@ final class HomeTracker {
   /** One of the queues for these homes has been waiting for long. */
   void recordSaturation(long nowNanos) {
     saturationEndNanos = nowNanos + Backlog.RECENT_NANOS;
+  }
+
+  /**
+   * A standing queue has been forwarded to {@code homeIndex}. That home alone may be the limit, and
+   * it is never late, because its credit keeps its latency constant. So the others are tried at
+   * intervals.
+   */
+  void recordSaturatedCoordinator(int homeIndex, long nowNanos) {
+    if ((getTargetMask() & ~(1 << homeIndex)) == 0) {
+      requestStandbyLinks();
+    } else if (nowNanos - nextTrialNanos >= 0) {
+      nextTrialNanos = nowNanos + COORDINATOR_TRIAL_INTERVAL_NANOS;
+      recordRefusal(homeIndex, nowNanos);
+    }
   }
 
   boolean isSaturated(long nowNanos) {

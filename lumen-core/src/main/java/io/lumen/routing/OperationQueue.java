@@ -27,6 +27,9 @@ final class OperationQueue implements Operation.Listener, Backlog.Queue {
   /** Until a burst has waited this part of the timeout, the rate says little about the capacity. */
   private static final int SHED_TIMEOUT_PERCENT = 45;
 
+  /** The same while the backlog is nearly full, when a longer wait would block the other queues. */
+  private static final int EARLY_SHED_TIMEOUT_PERCENT = 8;
+
   private static final long RATE_TIME_CONSTANT_NANOS = SECONDS.toNanos(1);
 
   private static final long COALESCING_LATENCY_NANOS = MILLISECONDS.toNanos(100);
@@ -82,10 +85,20 @@ final class OperationQueue implements Operation.Listener, Backlog.Queue {
 
   /** A late relay says nothing about a record's homes, and is replaced instead. */
   private boolean mustShed() {
-    return backlog.mustShed(this, unsent.getByteCount(), lastProcessNanos)
-        && !kind.isRelayed()
-        && lastProcessNanos - unsent.getFirst().startNanos
-            > environment.config().timeoutNanos() * SHED_TIMEOUT_PERCENT / 100;
+    long unsentBytes = unsent.getByteCount();
+    if (kind.isRelayed() || !backlog.exceedsShare(unsentBytes)) {
+      return false;
+    }
+    long timeoutNanos = environment.config().timeoutNanos();
+    long waitedNanos = lastProcessNanos - unsent.getFirst().startNanos;
+    if (waitedNanos > timeoutNanos * SHED_TIMEOUT_PERCENT / 100) {
+      return backlog.mustShed(this, unsentBytes, lastProcessNanos);
+    }
+    // answeredBytes still includes the rate before the wait, so this uses the rate during it.
+    return backlog.isNearlyFull()
+        && waitedNanos > timeoutNanos * EARLY_SHED_TIMEOUT_PERCENT / 100
+        && (double) unsentBytes / SendMargin.getMaxWaitNanos(timeoutNanos)
+            > (double) unsent.getFirst().precedingBytes / waitedNanos;
   }
 
   private boolean hasStandingQueue() {
@@ -158,6 +171,12 @@ final class OperationQueue implements Operation.Listener, Backlog.Queue {
       }
       writeRoute = route;
       lastSendNanos = nowNanos;
+      if (kind == OperationKind.WRITE
+          && route != Operation.DIRECT
+          && hasStandingQueue()
+          && credit.hasWaitedSince(unsent.getFirst().startNanos)) {
+        tracker.recordSaturatedCoordinator(route, nowNanos);
+      }
       int maxBytes =
           hasStandingQueue() ? credit.getPipelinedFrameBytes(route, nowNanos) : Integer.MAX_VALUE;
       Batch batch = unsent.removeFirst(Math.min(availableBytes, maxBytes));
@@ -244,8 +263,16 @@ final class OperationQueue implements Operation.Listener, Backlog.Queue {
     }
   }
 
+  /** A late resend to a saturated set would expire, and take the capacity of another operation. */
   private boolean tryTakeBudget(Operation operation, long nowNanos) {
-    return !operation.isResend() || budget.tryTake(operation.getCostBytes(), nowNanos);
+    boolean isTooLate =
+        tracker.isSaturated(nowNanos)
+            && !unsent.isEmpty()
+            && hasStandingQueue()
+            && nowNanos - operation.startNanos
+                > SendMargin.getMaxWaitNanos(operation.getTimeoutNanos());
+    return !operation.isResend()
+        || (!isTooLate && budget.tryTake(operation.getCostBytes(), nowNanos));
   }
 
   private void send(Operation operation, int route, long nowNanos) {
@@ -295,14 +322,19 @@ final class OperationQueue implements Operation.Listener, Backlog.Queue {
       if (!operation.isDone()
           && attempt != null
           && attempt.route != route
-          && !attempt.isStalled(nowNanos)
-          && !attempt.isPartlyAnswered()
           && routes.canSucceed(attempt)
-          && (attempt.route == Operation.DIRECT || !routes.isLate(attempt, nowNanos))) {
+          && !mayOvertake(attempt, nowNanos)) {
         return true;
       }
     }
     return false;
+  }
+
+  private boolean mayOvertake(Operation.Attempt attempt, long nowNanos) {
+    return nowNanos - attempt.sendNanos >= routes.getMinLateNanos()
+        && (attempt.isStalled(nowNanos)
+            || attempt.isPartlyAnswered()
+            || (attempt.route != Operation.DIRECT && routes.isLate(attempt, nowNanos)));
   }
 
   private boolean mustGiveUp(Operation operation, int route, long nowNanos) {

@@ -21,6 +21,9 @@ final class RouteSelector {
   /** A younger relayed attempt may only be waiting for one interrupted home. */
   private static final long MIN_RELAY_LAG_NANOS = MILLISECONDS.toNanos(250);
 
+  /** Twice the round trips of a forwarded request. */
+  private static final int ROUND_TRIPS_PER_LATE_ATTEMPT = 4;
+
   private final OperationKind kind;
   private final HomeTracker tracker;
   private final HomeGroup homes;
@@ -44,6 +47,16 @@ final class RouteSelector {
     if (kind.isRelayed()) {
       removeEndedAttempts(attempt.route).add(attempt);
     }
+  }
+
+  /** Returns the delay that the distance to the nearest connected home explains. */
+  long getMinLateNanos() {
+    long minNanos = Long.MAX_VALUE;
+    for (int mask = homes.findConnectedMask(); mask != 0; mask &= mask - 1) {
+      Link link = homes.getLink(Integer.numberOfTrailingZeros(mask));
+      minNanos = Math.min(minNanos, link.getMinRoundTripNanos());
+    }
+    return minNanos == Long.MAX_VALUE ? 0 : ROUND_TRIPS_PER_LATE_ATTEMPT * minNanos;
   }
 
   /** Returns the remaining attempts at this relay. */
@@ -131,7 +144,9 @@ final class RouteSelector {
    */
   int selectHedgeRoute(Operation operation, Operation.Attempt attempt, long nowNanos) {
     long waitedNanos = getWaitedNanos(attempt, nowNanos);
-    if (attempt.round == null) {
+    if (waitedNanos < getMinLateNanos()) {
+      return NO_ROUTE;
+    } else if (attempt.round == null) {
       int untriedMask = tracker.getTargetMask() & ~operation.getTriedMask();
       int promptMask = findPromptMask(untriedMask, attempt.route, waitedNanos / 2, nowNanos);
       return selectHome(promptMask, attempt.route, nowNanos);
@@ -201,7 +216,7 @@ final class RouteSelector {
 
   /** Returns 0 for a home that is on time for such a route, and otherwise about how late it is. */
   private long computePenalty(int homeIndex, int route, long nowNanos) {
-    long lateNanos = getHedgeDelayNanos(route);
+    long lateNanos = Math.max(getHedgeDelayNanos(route), getMinLateNanos());
     long lagNanos = getLagNanos(homeIndex, route, nowNanos);
     if (lagNanos > lateNanos) {
       return lagNanos;

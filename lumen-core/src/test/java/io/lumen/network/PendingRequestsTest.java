@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lumen.protocol.Frame;
 import io.lumen.protocol.FrameType;
+import io.lumen.protocol.TrafficClass;
 import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -20,7 +21,7 @@ class PendingRequestsTest {
   @Property(seed = "1", tries = 50)
   void behavesLikeSortedMapWhileItWrapsAndGrows(@ForAll long seed) {
     var random = new SplittableRandom(seed);
-    var pending = new PendingRequests();
+    var pending = new PendingRequests(TrafficClass::getInitialCreditBytes);
     var model = new TreeMap<Long, Entry>();
     double addProbability = random.nextDouble(0.2, 0.6);
     long lastId = 0;

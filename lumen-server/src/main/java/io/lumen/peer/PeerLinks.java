@@ -9,6 +9,7 @@ import io.lumen.network.ReplyHandler;
 import io.lumen.protocol.Frame;
 import io.lumen.protocol.FrameType;
 import io.lumen.protocol.Hello;
+import io.lumen.protocol.TrafficClass;
 import io.lumen.ring.Member;
 import io.lumen.ring.Ring;
 import java.nio.ByteBuffer;
@@ -142,6 +143,15 @@ public final class PeerLinks implements LinkOwner {
   @Override
   public int getEpoch() {
     return context.currentRing.getEpoch();
+  }
+
+  /** A coordinator copies the first frames of one sender in one round trip. Co-replicas are few. */
+  @Override
+  public int getInitialCreditBytes(long diskId, TrafficClass trafficClass) {
+    boolean isCopy =
+        trafficClass == TrafficClass.REPLICA_WRITE
+            && (coReplicaDiskIds.contains(diskId) || diskId == context.getDiskId());
+    return (isCopy ? TrafficClass.FORWARDED_WRITE : trafficClass).getInitialCreditBytes();
   }
 
   @Override

@@ -77,9 +77,13 @@ public final class QueueTime {
     return commitLimitBytes;
   }
 
-  /** A forwarded request waits for its coordinator's credit, and then for the homes. */
+  /**
+   * A forwarded request waits for its coordinator's credit, and then for the homes. Writes still
+   * get no more time: a sender may hold the credit of several coordinators for the same homes.
+   */
   public long getNanos(TrafficClass trafficClass) {
-    return (trafficClass.isForwarded() ? 2 : 1) * MIN_NANOS
+    return (trafficClass.isForwarded() && trafficClass != TrafficClass.FORWARDED_WRITE ? 2 : 1)
+            * MIN_NANOS
         + COMMITS_PER_QUEUE_TIME * commitLatencyNanos;
   }
 }

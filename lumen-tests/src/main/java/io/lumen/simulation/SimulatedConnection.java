@@ -37,6 +37,7 @@ final class SimulatedConnection implements Connection {
   private final List<ByteBuffer> unflushedFrames = new ArrayList<>();
   private @Nullable SimulatedConnection peer;
   private @Nullable ConnectionHandler handler;
+  private long connectNanos;
   private long sentBytes;
   private long consumedBytes;
   private long acknowledgedBytes;
@@ -119,6 +120,15 @@ final class SimulatedConnection implements Connection {
   @Override
   public void close() {
     closeWithReason("Closed locally");
+  }
+
+  @Override
+  public long getConnectNanos() {
+    return connectNanos;
+  }
+
+  void setConnectNanos(long nanos) {
+    connectNanos = nanos;
   }
 
   long getUnacknowledgedBytes() {

@@ -60,11 +60,13 @@ public final class SimulatedEndpoint implements Network, DatagramSender, KernelP
     SimulatedConnection connection =
         new SimulatedConnection(simulation, network, thread, remoteHost);
     connection.setHandler(handler);
+    long startNanos = simulation.getNanos();
     startHandshake(
         remoteHost,
         CONNECT_TIMEOUT_NANOS,
         result -> {
           if (result == Result.ACCEPTED && remoteHost.acceptor != null) {
+            connection.setConnectNanos(simulation.getNanos() - startNanos);
             remoteHost.acceptor.accept(connection);
           } else {
             String reason = result == Result.SILENT ? "Connection timed out" : "Connection refused";

@@ -12,17 +12,9 @@ import io.lumen.protocol.FrameType;
 import io.lumen.protocol.Outcome;
 import io.lumen.protocol.Records;
 import io.lumen.simulation.FrameRule;
-import io.lumen.simulation.NetworkConditions;
-import io.lumen.simulation.load.LoadKeys;
-import io.lumen.simulation.load.LoadScenario;
-import io.lumen.simulation.load.LoadStream;
-import io.lumen.simulation.load.Resource;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicReference;
-import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -173,66 +165,6 @@ class OpenBugsTest extends RawRecordFixture {
         });
   }
 
-  /** Two homes are CPU-limited. Eight nodes send the load, and in the control one. */
-  @Test
-  void manySendersReduceGoodputOfSlowHome() {
-    double capacity = 2000;
-    assertBugShows(
-        isControl -> {
-          var load = new LoadScenario(seed, 12, 100);
-          List<SimulatedNode> nodes = load.getNodes();
-          List<Gateway> gateways =
-              nodes.stream()
-                  .skip(3)
-                  .limit(isControl ? 1 : 8)
-                  .map(SimulatedNode::getGateway)
-                  .toList();
-          var keys = new LoadKeys(1000, load.selectPartitions(nodes.getFirst()));
-          LoadStream stream = load.addStream("Writers", gateways, keys);
-          stream.setWriteRate(4 * capacity);
-          stream.setReadRate(0.08 * capacity);
-          load.runUntilSecond(1);
-          nodes.subList(0, 2).forEach(home -> load.limitCapacity(home, Resource.CPU, capacity));
-          load.runUntilSecond(12);
-          return stream.getStatistics(4, 12).getGoodput() < 0.4 * capacity;
-        });
-  }
-
-  /**
-   * A producer sends 120 MB/s to a slow replica set, and in the control 12 MB/s. It blocks while
-   * the router has no memory left, as with the Java client.
-   */
-  @Test
-  void slowReplicaSetBlocksProducer() {
-    assertBugShows(
-        isControl -> {
-          startCluster(seed, 6, ClusterSettings.FOR_LOAD);
-          List<SimulatedNode> slowHomes = listHomes(KEY);
-          byte[] healthyKey = findKeyWithOtherHomes(slowHomes);
-          slowHomes.forEach(home -> home.setDiskBandwidth(1 << 20));
-          long startNanos = cluster.getSimulation().getNanos();
-          for (int sequence = 1; sequence <= 600; sequence++) {
-            for (int index = 0; index < (isControl ? 1 : 10); index++) {
-              RecordList records = createRecord(10L * sequence + index, 60_000);
-              cluster
-                  .getSimulation()
-                  .runUntil(
-                      () -> client.router().hasRoom(true, records.getByteCount()),
-                      SECONDS.toNanos(5));
-              var _ = startWrite(records);
-            }
-            var _ = startWrite(new RecordList().add(healthyKey, sequence, new byte[1]));
-            long dueNanos = startNanos + MILLISECONDS.toNanos(5L * sequence);
-            long delayNanos = cluster.getSimulation().getNanos() - dueNanos;
-            if (delayNanos > SECONDS.toNanos(1)) {
-              return true;
-            }
-            cluster.getSimulation().runFor(Math.max(1, -delayNanos));
-          }
-          return false;
-        });
-  }
-
   /** A joiner has been DOWN for 2 minutes. The control has feature level 3. */
   @Test
   void forgottenJoinerCannotBeRemovedDuringUpgrade() {
@@ -255,43 +187,6 @@ class OpenBugsTest extends RawRecordFixture {
           return runCommand(getNode(1), FrameType.REMOVE, name)
               .decodeText()
               .contains("no node named");
-        });
-  }
-
-  /** The one-way delay is 400 ms, and in the control 150 ms. */
-  @Test
-  void highLatencyFailsForwardedWrites() {
-    assertBugShows(
-        isControl -> {
-          startSeededCluster(3);
-          long delayNanos = MILLISECONDS.toNanos(isControl ? 150 : 400);
-          client = cluster.addForwardingClient();
-          cluster
-              .getNetwork()
-              .setConditions(NetworkConditions.HEALTHY.withDelay(delayNanos, delayNanos));
-          List<CompletableFuture<Outcome[]>> writes = new ArrayList<>();
-          for (int sequence = 1; sequence <= 4500; sequence++) {
-            writes.add(startWrite(createRecord(sequence, 8)));
-            runForMillis(2);
-          }
-          return !writes.stream().allMatch(write -> cluster.join(write)[0].isAcknowledged());
-        });
-  }
-
-  /** The open connections deliver nothing, but new ones work. The control also resets them. */
-  @Test
-  void deadProxyConnectionsFailWrites() {
-    assertBugShows(
-        isControl -> {
-          startSeededCluster(3);
-          saveRecords(createRecord(1, 1));
-          cluster.getNodes().forEach(this::stallOpenConnection);
-          CompletableFuture<Outcome[]> firstWrite = startWrite(createRecord(2, 1));
-          runForSeconds(2);
-          if (isControl) {
-            client.thread().getProcess().resetConnections();
-          }
-          return !cluster.join(firstWrite)[0].isAcknowledged();
         });
   }
 
@@ -352,25 +247,9 @@ class OpenBugsTest extends RawRecordFixture {
     return copy;
   }
 
-  /** Holds the client's next frame to {@code node}, and so all later frames of that connection. */
-  private void stallOpenConnection(SimulatedNode node) {
-    var heldFrame = new AtomicReference<Frame>();
-    Predicate<Frame> filter =
-        frame -> {
-          heldFrame.compareAndSet(null, frame.copy());
-          return frame.type() != FrameType.HELLO && frame.equals(heldFrame.get());
-        };
-    holdClientFrames(node, filter);
-  }
-
   private boolean readsSequenceBelow(long minSequence) {
     var result = callRouter(() -> client.router().readEach(new RecordList().addKey(KEY)));
     return result.failures().isEmpty() && result.records().getSequence(0) < minSequence;
-  }
-
-  private CompletableFuture<Outcome[]> startWrite(RecordList records) {
-    return CompletableFuture.completedFuture(records)
-        .thenComposeAsync(client.router()::write, client.thread()::execute);
   }
 
   private void runForMillis(long millis) {

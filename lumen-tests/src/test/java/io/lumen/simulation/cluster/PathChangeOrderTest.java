@@ -29,9 +29,16 @@ class PathChangeOrderTest {
     assertOrderIsKept(MILLISECONDS.toNanos(150), 64);
     assertOrderIsKept(MILLISECONDS.toNanos(120), 200);
     assertOrderIsKept(MILLISECONDS.toNanos(20), 8);
+    assertOrderIsKept(MILLISECONDS.toNanos(300), 8);
+    // At this delay, the connection and the last forwarded writes take over 3 s.
+    assertOrderIsKept(MILLISECONDS.toNanos(400), 8, WRITE_COUNT + 1500);
   }
 
   private void assertOrderIsKept(long delayNanos, int valueLength) {
+    assertOrderIsKept(delayNanos, valueLength, WRITE_COUNT);
+  }
+
+  private void assertOrderIsKept(long delayNanos, int valueLength, int writeCount) {
     var cluster = new SimulatedCluster(1, 3, ClusterSettings.DEFAULT);
     cluster.getSimulation().runFor(SECONDS.toNanos(1));
     Gateway client = cluster.addDirectClient();
@@ -44,7 +51,7 @@ class PathChangeOrderTest {
             List.of(client.getAddress()), List.of(cluster.getNodes().getLast().getAddress()));
 
     List<CompletableFuture<List<Outcome>>> writes = new ArrayList<>();
-    for (int index = 0; index < WRITE_COUNT; index++) {
+    for (int index = 0; index < writeCount; index++) {
       if (index == HEAL_INDEX) {
         assertThat(lastWriteType).isEqualTo(FrameType.WRITE);
         cluster.getNetwork().heal();
@@ -55,12 +62,7 @@ class PathChangeOrderTest {
     }
 
     assertThat(lastWriteType).isEqualTo(FrameType.REPLICATE);
-    // The first forwarded writes are hedged as if stalled, until their latency is known.
-    assertThat(
-            writes.stream()
-                .skip(HEAL_INDEX)
-                .map(write -> cluster.join(write).getFirst())
-                .distinct())
+    assertThat(writes.stream().map(write -> cluster.join(write).getFirst()).distinct())
         .containsExactly(Outcome.SAVED);
   }
 

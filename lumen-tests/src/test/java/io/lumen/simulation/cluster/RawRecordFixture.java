@@ -46,6 +46,11 @@ abstract class RawRecordFixture extends RingChangeFixture {
     return List.of(callRouter(() -> client.router().write(records)));
   }
 
+  CompletableFuture<Outcome[]> startWrite(RecordList records) {
+    return CompletableFuture.completedFuture(records)
+        .thenComposeAsync(client.router()::write, client.thread()::execute);
+  }
+
   /** Also waits for the third copies. */
   void saveRecords(RecordList records) {
     assertThat(writeRecords(records)).containsOnly(Outcome.SAVED);

@@ -142,7 +142,7 @@ class OverloadTest {
 
   /**
    * A coordinator also sends two copies, which the capacity of a home does not allow for. The order
-   * of events moves one run's goodput by several percent, so the test takes the mean of ten.
+   * of events moves one run's goodput by several percent, so the test has ten runs.
    */
   @Test
   void newForwardingClientsGetMostOfVerySmallCapacity() {
@@ -152,15 +152,43 @@ class OverloadTest {
             .mapToDouble(seed -> measureForwardedGoodput(seed, capacity))
             .toArray();
 
-    assertThat(DoubleStream.of(goodputs).average().orElseThrow())
-        .as("mean of %s", Arrays.toString(goodputs))
+    assertThat(DoubleStream.of(goodputs).min().orElseThrow())
+        .as("minimum of %s", Arrays.toString(goodputs))
         .isGreaterThanOrEqualTo(0.7 * capacity);
-    double minGoodput = DoubleStream.of(goodputs).min().orElseThrow();
-    assertThat(minGoodput).as("the lowest goodput").isGreaterThanOrEqualTo(0.65 * capacity);
-    assertThat(minGoodput)
+  }
+
+  /** The two CPU-limited homes also coordinate, and serve reads. */
+  @Test
+  void eightForwardingNodesGetHalfOfTheCapacityOfSlowHomes() {
+    double capacity = 0.2 * CAPACITY;
+
+    double meanGoodput =
+        LongStream.rangeClosed(1, 10)
+            .mapToDouble(seed -> measureGoodputOfEightNodes(seed, capacity))
+            .average()
+            .orElseThrow();
+
+    assertThat(meanGoodput).isGreaterThanOrEqualTo(0.4 * capacity);
+    assertThat(meanGoodput)
         .as(
-            "expected failure: if every run now reaches 70%, require that, and remove the known issue")
+            "expected failure: if the mean now reaches 70%, require that, and remove the known issue")
         .isLessThan(0.7 * capacity);
+  }
+
+  private static double measureGoodputOfEightNodes(long seed, double capacity) {
+    var run = new LoadScenario(seed, 12, 100);
+    List<SimulatedNode> nodes = run.getNodes();
+    List<Gateway> gateways =
+        nodes.stream().skip(3).limit(8).map(SimulatedNode::getGateway).toList();
+    LoadStream writers =
+        run.addStream(
+            "Writers", gateways, new LoadKeys(1000, run.selectPartitions(nodes.getFirst())));
+    writers.setWriteRate(4 * capacity);
+    writers.setReadRate(0.08 * capacity);
+    run.runUntilSecond(1);
+    nodes.subList(0, 2).forEach(home -> run.limitCapacity(home, Resource.CPU, capacity));
+    run.runUntilSecond(12);
+    return writers.getStatistics(4, 12).getGoodput();
   }
 
   private static double measureForwardedGoodput(long seed, double capacity) {
