@@ -13,19 +13,19 @@ without a directed test. This is the outcome of each. [test-changes.md](test-cha
 | F6 | A client was exempt from `AVAILABILITY` if each node that it knew was impaired at some time. | **Narrowed** to the homes that started or got the partition after the client's last 3 s with a healthy link to a known node. | `ClientDiscoveryTest.partitionAfterTheQuorumMovesExemptsNoFailure` |
 | F7 | Any client that knew no live address was replaced. | **Narrowed:** the seed fails if a live node has voted since before those 3 s. For held handshakes, see seed 9779. | `ClientDiscoveryTest.clientThatIgnoresNewAddressesIsNotReplaced` |
 | F8 | Any backoff in the ring extended the liveness timeout of the whole cluster, by up to 24 h. | **Narrowed.** A backoff that a restart has ended extends nothing, and a rejoin backoff only its own node's timeout. A delay may grow only with that disk's earlier backoffs. A stall's backoff still covers the cluster. The wait for `SLOW` and the forgotten ring were already bounded. | `BackoffChecker`, `SlowRejoinTest`, `ForgottenRingTest` |
-| F9 | `PathChangeOrderTest` omitted delays of 300 and 400 ms, and its first 3,000 outcomes. | **Open; known issue.** | `OpenBugsTest.highLatencyFailsForwardedWrites` | |
+| F9 | `PathChangeOrderTest` omitted delays of 300 and 400 ms, and its first 3,000 outcomes. | Restored, and [fixed](bug-high-latency-fails-forwarded-writes.md). | `PathChangeOrderTest` | |
 | F10 | A key with two values need not be listed as silent, and a write with status 409 could win. | **Restored** for [the listing](bug-silent-list-omits-keys.md), and for [a value that all homes hold](bug-conflict-replaces-saved-value.md). If a home lacked it, either value of the same second can win. | `HistoryCheckerTest`, `RepeatedSequenceTest` |
 | F11 | The rollback test got a read that creates a witness. | **Kept, and bounded.** No node can detect an unwitnessed rollback. A new test requires detection with no read, 300 ms after a direct client's write. | `ExecutionsTest.directWriteHasAWitnessAfterOneHeartbeat` |
 | F12 | The independent check, the fault tests and the fleet runs predated the release. | **In part.** The check [passed on 3 and 6 nodes](independent-check.md#after-release-020). Its relayed path, the 30-minute fault tests and the fleet were not repeated for this table. | Commit e16e4b18 |
 | F13 | The independent check exempted full homes, and avoided short eviction delays and shared cores. | **Narrowed:** full homes and their errors are exempt only while an injected fault fills them. **Restored:** `detection-times` passes with a delay of 15 s, and forbids `SLOW` after its pause. Large clusters on shared cores were not repeated. | `test_exempts_full_nodes_only_during_a_filling_fault`; the runs of F12 |
 | F14 | The errors of new clients had left the manual. | **Restored** as a known issue. | `stress/new-clients-collapse` |
-| F15 | `OverloadTest` accepts 50 and 70% of the capacity, and the seeds 40%, instead of 90%. | **Open; known issue.** | `OverloadTest.newForwardingClientsGetMostOfVerySmallCapacity` | |
+| F15 | `OverloadTest` accepts 50 and 70% of the capacity, and the seeds 40%, instead of 90%. | **Open.** The forwarding case has its original limit again, but no limit was raised. | `OverloadTest` | |
 | F16 | `RingChangeIT.joinsAndRemovesConcurrentlyUnderLoad` had failed once. | **Not reproduced** since [its probable fix](ring-refresh.md). | 4 of 4 runs passed. |
 | F17 | `RollingRestartIT` was flaky, and patches redis-py. | **A new cause is fixed.** It failed 4 of 4 runs in a new checkout, because only other tests installed node-redis. The patch stays, as in the manual. | 6 of 6 runs then passed. |
 | F18 | Tests were skipped whenever their setup command failed. | **Fixed.** With `CI=true` and the kernel feature present, that failure fails the build. `FaultTestIT` had also omitted its partitions silently. cgroup v2, systemd and ZFS remain untested. | `Facility`; `scripts/test-open-bugs`. Both were run with a failing setup command. |
 | Seed 5188 | Stalled changes kept the ring joint. | **[Fixed](bug-stalled-replacements-keep-ring-joint.md).** | `StalledChangeTest.replacementsThatStallInTurnDoNotStarveJoiner` |
-| Seed 5821 | Writes with two healthy homes were refused. | **Open.** | None | |
-| Seed 1155 | Slow homes delivered 13% of their capacity. | **Open; known issue.** | `OpenBugsTest.manySendersReduceGoodputOfSlowHome` | |
+| Seed 5821 | Writes with two healthy homes were refused. | Replayed, and [fixed](bug-slow-coordinator-keeps-traffic.md). | `SlowCoordinatorTest` | |
+| Seed 1155 | Slow homes delivered 13% of their capacity. | **Open; known issue.** It was [replayed](bug-forwarding-senders-reduce-goodput.md). | `OverloadTest.eightForwardingNodesGetHalfOfTheCapacityOfSlowHomes` | |
 | Seed 9779 | Replays at 6e89686. The client's handshakes with both healthy homes were held, and it never polled the one reachable node. | The check was wrong: such a link is impaired. **[The polling is fixed](bug-connect-first-seed-down.md).** | `ClientConnectTest.pollsTheOnlyReachableNodeWithinOnePass` |
 | Seed 3954 | Replays at the parent of b843ef2. The client's last known nodes left 2.3 s after their successors entered the ring. | **A documented limit:** a client has no other source of addresses. | `ClientDiscoveryTest.clientIsReplacedIfAllNodesMoveAtOnce`, `clientFollowsNodesThatMoveInTurn` |
 | Seed 8715 | Replays at fd6c1b7. The healthy homes started after the client had been cut off. | **The same limit.** Requests succeed 3 s after the partition heals. | `ClientDiscoveryTest.partitionBeforeTheQuorumMovesFailsWritesUntilItHeals` |

@@ -39,11 +39,28 @@ final class BatchKeyIndex {
 
   /** Returns the index of the last record with {@code keyHash}, or -1. */
   int findLastIndex(long keyHash) {
-    long highBits = keyHash & HIGH_BITS;
-    int position = -Arrays.binarySearch(entries, highBits | Integer.MAX_VALUE) - 2;
-    for (; position >= 0 && (entries[position] & HIGH_BITS) == highBits; position--) {
+    return scanEntries(
+        keyHash, countEntriesBelow((keyHash & HIGH_BITS) | Integer.MAX_VALUE) - 1, -1);
+  }
+
+  /** Returns the index of the first record with {@code keyHash}, or -1. */
+  int findFirstIndex(long keyHash) {
+    return scanEntries(keyHash, countEntriesBelow(keyHash & HIGH_BITS), 1);
+  }
+
+  private int countEntriesBelow(long entry) {
+    int position = Arrays.binarySearch(entries, entry);
+    return position >= 0 ? position : -position - 1;
+  }
+
+  private int scanEntries(long keyHash, int startPosition, int step) {
+    for (int position = startPosition;
+        position >= 0 && position < entries.length;
+        position += step) {
       int index = (int) entries[position];
-      if (lowHashBitsByIndex[index] == (int) keyHash) {
+      if (((entries[position] ^ keyHash) & HIGH_BITS) != 0) {
+        break;
+      } else if (lowHashBitsByIndex[index] == (int) keyHash) {
         return index;
       }
     }

@@ -48,8 +48,12 @@ final class UnstartedParts {
 
   private record LargeBatch(BatchKeyIndex keyIndex, NavigableMap<Integer, Part> partsByFirstIndex) {
     /** Returns the last part with {@code keyHash}, unless it has been removed. */
-    Optional<Part> findPart(long keyHash) {
-      return Optional.ofNullable(partsByFirstIndex.floorEntry(keyIndex.findLastIndex(keyHash)))
+    Optional<Part> findLastPart(long keyHash) {
+      return findPart(keyIndex.findLastIndex(keyHash));
+    }
+
+    Optional<Part> findPart(int recordIndex) {
+      return Optional.ofNullable(partsByFirstIndex.floorEntry(recordIndex))
           .map(Map.Entry::getValue)
           .filter(part -> !part.removed.isDone());
     }
@@ -90,7 +94,9 @@ final class UnstartedParts {
       part.predecessorLookup = () -> addPredecessors(part, batch, earlierBatches);
     }
     for (var entry : lastPartsByKeyHash.entries()) {
-      added.findPart(entry.key()).ifPresent(part -> part.predecessors.add(entry.value()));
+      added
+          .findPart(keyIndex.findFirstIndex(entry.key()))
+          .ifPresent(part -> part.predecessors.add(entry.value()));
     }
     largeBatches.add(added);
   }
@@ -99,7 +105,7 @@ final class UnstartedParts {
       Part part, RecordList batch, List<LargeBatch> earlierBatches) {
     for (LargeBatch earlier : earlierBatches) {
       for (int index : part.indexes) {
-        earlier.findPart(hashKey(batch, index)).ifPresent(part.predecessors::add);
+        earlier.findLastPart(hashKey(batch, index)).ifPresent(part.predecessors::add);
       }
     }
   }
@@ -115,7 +121,7 @@ final class UnstartedParts {
 
   private boolean containsKey(long keyHash) {
     return lastPartsByKeyHash.containsKey(keyHash)
-        || largeBatches.stream().anyMatch(batch -> batch.findPart(keyHash).isPresent());
+        || largeBatches.stream().anyMatch(batch -> batch.findLastPart(keyHash).isPresent());
   }
 
   /** Removes a ready part. A second call has no effect. */

@@ -171,6 +171,23 @@ class BatchSplitterTest {
   }
 
   @Test
+  void theFirstPartWithARepeatedKeyWaitsForAnEarlierBatch() {
+    var router = new FakeRouter();
+    router.batchCount = 2;
+    RecordList repeated =
+        createWrites(IntStream.generate(() -> 89_000).limit(BatchKeyIndex.MIN_RECORD_COUNT));
+    var first =
+        router.splitter.writeRecords(createWrites(IntStream.range(0, 90_000)), null, ARRIVAL_NANOS);
+    var second =
+        router.splitter.writeRecords(
+            repeated, BatchKeyIndex.createIfLarge(repeated), ARRIVAL_NANOS);
+
+    router.runTasks(CompletableFuture.allOf(first, second), 1);
+
+    assertThat(router.firstIndexes).isSorted().hasSize(19);
+  }
+
+  @Test
   void aWriteDuringALargeBatchAllocatesNothingForEachOfItsRecords() {
     var router = new FakeRouter();
     RecordList records = createWrites(IntStream.range(0, 1_000_000));
