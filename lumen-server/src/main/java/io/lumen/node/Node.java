@@ -346,7 +346,7 @@ public final class Node implements StatusSource {
       voting.setVerified(false);
     } else if (wasVerified
         || context.currentRing.findSelf() == null
-        || StartupQuorum.isMet(context)) {
+        || (StartupQuorum.isMet(context) && !ringLearner.isRingOutdated())) {
       startupCheck.tryVerify();
     } else {
       startupCheck.discardAnswers();
@@ -467,8 +467,11 @@ public final class Node implements StatusSource {
 
   @Override
   public String getActivity() {
-    return ringLearner.isAbandoned()
-        ? "not voting, because its ring is abandoned"
+    if (ringLearner.isAbandoned()) {
+      return "not voting, because its ring is abandoned";
+    }
+    return lifecycle.getPhase() == NodePhase.VERIFYING && ringLearner.isRingOutdated()
+        ? "waiting to fetch the later ring that gossip shows, over TCP"
         : lifecycle.describeActivity(ringChanger.getWaitReason());
   }
 

@@ -6,12 +6,16 @@ import io.lumen.network.Address;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Two homes of a key start while they reach no other member. */
 class StartupQuorumTest extends RingChangeFixture {
-  @Test
-  void homesThatMissedARecoveryDoNotVote() {
-    List<SimulatedNode> homes = startClusterAndFindHomes().subList(0, 2);
+  @ParameterizedTest(name = "isOnlyTcpBlocked={0}")
+  @ValueSource(booleans = {false, true})
+  void homesThatMissedARecoveryDoNotVote(boolean isOnlyTcpBlocked) {
+    List<SimulatedNode> allHomes = startClusterAndFindHomes();
+    List<SimulatedNode> homes = allHomes.subList(0, 2);
     homes.forEach(SimulatedNode::powerOff);
     runForSeconds(40);
     recoverCluster();
@@ -19,13 +23,19 @@ class StartupQuorumTest extends RingChangeFixture {
     List<Address> addresses = homes.stream().map(SimulatedNode::getAddress).toList();
     List<Address> otherAddresses = new ArrayList<>(cluster.getAddresses());
     otherAddresses.removeAll(addresses);
+    if (isOnlyTcpBlocked) {
+      cluster.getNetwork().restrictPartitionsToTcp();
+      // The catch-up would wait for a live third home.
+      allHomes.getLast().kill();
+      runForSeconds(5);
+    }
     cluster.getNetwork().partition(addresses, otherAddresses);
 
     homes.forEach(SimulatedNode::start);
     runForSeconds(40);
 
     assertThat(homes).noneMatch(SimulatedNode::isVoting);
-    assertThat(homes.getFirst().getNode().getActivity()).contains("majority of the members");
+    assertThat(homes.getFirst().getNode().getActivity()).contains(isOnlyTcpBlocked ? "later ring" : "majority of the members");
     cluster.getNetwork().heal();
     assertWithinSeconds(
         20,

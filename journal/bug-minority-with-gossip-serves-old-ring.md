@@ -1,0 +1,11 @@
+# Machines that a recovery had given up served their old ring behind a TCP block
+
+**Found by** an independent tester of the ring fixes (a model). Two of six nodes restarted with only UDP to the recovered cluster, while their third home was stopped.
+
+**Cause.** Gossip showed them [a majority](bug-isolated-minority-serves-old-ring.md), and also its later epoch. They could not fetch that ring, and the startup check ignored it.
+
+**Fix.** A member is not verified while a heartbeat of the last 5 s has shown a later epoch, unless its sender's ring is abandoned.
+
+**Cost.** A restarted node does not vote while only unreachable nodes hold the latest ring, and their heartbeats arrive. Its activity says so.
+
+**Test.** `StartupQuorumTest.homesThatMissedARecoveryDoNotVote` with `isOnlyTcpBlocked` fails without the fix.
