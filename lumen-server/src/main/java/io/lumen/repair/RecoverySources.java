@@ -38,18 +38,28 @@ final class RecoverySources {
   }
 
   /**
-   * Returns whether the merge may end without this member: it neither joins nor is a home, and it
-   * is DOWN, or runs a release that keeps no partitions of other homes.
+   * Returns whether the merge may end without this member: it is no home, and it is DOWN, or runs a
+   * release that keeps no partitions of other homes. A joining member is optional only for the
+   * latter reason, and only if it replaces a member that is no home either.
    */
   static boolean isOptional(NodeContext context, ReplicaSet set, Member member) {
     NodeInfo node = context.directory.getView().find(member.diskId());
-    if (node == null || isRequired(set, member)) {
+    if (node == null || set.findHome(member.diskId()) >= 0) {
       return false;
     }
     if (node.state() == NodeState.DOWN) {
-      return context.scheduler.getNanos() - node.stateSinceNanos() >= SKIP_DOWN_NANOS;
+      return !member.isJoining()
+          && context.scheduler.getNanos() - node.stateSinceNanos() >= SKIP_DOWN_NANOS;
     }
     int level = node.report().supportedFeatureLevel();
-    return level >= Ring.INITIAL_FEATURE_LEVEL && level <= Versions.LIFE_CYCLE_LEVEL;
+    return level >= Ring.INITIAL_FEATURE_LEVEL
+        && level <= Versions.LIFE_CYCLE_LEVEL
+        && (!member.isJoining() || replacesNonHome(context, set, member));
+  }
+
+  private static boolean replacesNonHome(NodeContext context, ReplicaSet set, Member joiner) {
+    Ring ring = context.currentRing.getRing();
+    Member predecessor = ring == null ? null : ring.findMember(joiner.name());
+    return predecessor != null && !isRequired(set, predecessor);
   }
 }
