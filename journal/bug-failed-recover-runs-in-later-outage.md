@@ -13,3 +13,5 @@ or an operator runs `recover` or `abort-change`. At a lower level the seed may r
 **Cost.** If the command is interrupted and its seed restarts, the command must be repeated.
 
 **Test.** `RecoveryAbortTest.acceptedProposalOfAFailedCommandGivesUpNoHomeInALaterOutage` fails without the fix.
+
+**On processes.** The script that had shown the bug passed 3 of 3 runs, and its control 1 of 1.

@@ -9,3 +9,5 @@
 **Cost.** A restarted node does not vote while only unreachable nodes hold the latest ring, and their heartbeats arrive. Its activity says so.
 
 **Test.** `StartupQuorumTest.homesThatMissedARecoveryDoNotVote` with `isOnlyTcpBlocked` fails without the fix.
+
+**On processes.** The script that had shown the bug passed 2 of 2 runs, and its control 1 of 1.

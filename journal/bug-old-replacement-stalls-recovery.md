@@ -9,3 +9,5 @@
 **Limit.** Any other joiner that runs 0.2.0 may hold the only copy of a record, so the recovery still waits for it. The changelog's upgrade step covers that.
 
 **Test.** `RecoverySourceTest.oldReplacementOfAnotherReplicaSetDoesNotBlockRecovery` fails without the fix.
+
+**On processes.** The script that had shown the bug passed 2 of 2 runs, and its control 1 of 1.

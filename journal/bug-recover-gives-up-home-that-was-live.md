@@ -10,3 +10,5 @@ The topology's usual flag would not do, because it also marks a restarted home t
 **Cost.** The command must be repeated if a lost home was still `ALIVE` or `BUSY` at its start.
 
 **Test.** `RecoveryAbortTest.commandDoesNotGiveUpAHomeThatWasLiveAtItsStart` fails without the fix.
+
+**On processes.** A script that stops the last home while the command waits for a replacement lost the keys in 1 of 1 runs. With the fix it passed 3 of 3, and its control 1 of 1.

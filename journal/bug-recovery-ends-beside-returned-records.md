@@ -13,3 +13,5 @@ The answer of a `LOST` member, or of another node with records, aborts the recov
 **Limit.** A home that gossip shows only after the final epoch was proposed counts as one that returns after the recovery: it exits and keeps its files.
 
 **Tests.** `RecoveryAbortTest.homeThatReturnsJustBeforeTheFinalEpochKeepsItsRecords` and `forcedRecoveryKeepsAReturnedHomeThatCannotVote` fail without the fix.
+
+**On processes.** The tester's three scripts passed 8 of 8 runs, and their controls 3 of 3.

@@ -35,7 +35,8 @@ class StartupQuorumTest extends RingChangeFixture {
     runForSeconds(40);
 
     assertThat(homes).noneMatch(SimulatedNode::isVoting);
-    assertThat(homes.getFirst().getNode().getActivity()).contains(isOnlyTcpBlocked ? "later ring" : "majority of the members");
+    assertThat(homes.getFirst().getNode().getActivity())
+        .contains(isOnlyTcpBlocked ? "later ring" : "majority of the members");
     cluster.getNetwork().heal();
     assertWithinSeconds(
         20,

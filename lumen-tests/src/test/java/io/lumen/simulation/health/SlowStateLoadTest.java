@@ -223,6 +223,26 @@ class SlowStateLoadTest {
     monitored.assertWithin(45, "it is SLOW", () -> isImpaired(subject));
   }
 
+  /**
+   * An expected-to-fail test: it passes while this known issue exists. The simulator shares a link
+   * equally, so a limit on one path stands for the connection that gets the smallest share.
+   */
+  @Test
+  void congestedSenderMakesHealthyHomeSlow() {
+    startCluster(Senders.NODES);
+    monitored.stream.setWriteRate(0);
+    Gateway sender = monitored.nodes.get(1).getGateway();
+    startStream(sender, WRITES_PER_SECOND);
+    assertNoNodeIsImpairedFor(45);
+
+    monitored
+        .cluster
+        .getNetwork()
+        .setUplinkBandwidth(List.of(sender.getAddress()), List.of(subject.getAddress()), 100_000);
+
+    monitored.assertWithin(RUN_SECONDS, "it is SLOW", () -> isImpaired(subject));
+  }
+
   @Test
   void homeWithOverHalfTheSpeedIsSlowOnceCoReplicasKeepUp() {
     startCluster(Senders.DIRECT_CLIENTS);
