@@ -341,12 +341,14 @@ public final class Node implements StatusSource {
 
   private void verifyDisk() {
     boolean wasVerified = voting.isVerified();
+    Member self = context.currentRing.findSelf();
     if (ringLearner.isAbandoned()) {
       // An unverified disk neither commits nor votes, on records or in Paxos.
       voting.setVerified(false);
     } else if (wasVerified
-        || context.currentRing.findSelf() == null
-        || (StartupQuorum.isMet(context) && !ringLearner.isRingOutdated())) {
+        || self == null
+        // A joiner completes no quorum without two old homes, which do wait for a later ring.
+        || (StartupQuorum.isMet(context) && (self.isJoining() || !ringLearner.isRingOutdated()))) {
       startupCheck.tryVerify();
     } else {
       startupCheck.discardAnswers();
