@@ -10,3 +10,7 @@ Its old records of reset keys then replaced later saved writes on all three home
 **Cost.** Below feature level 3, a node that gains partitions within about 3 minutes of a drop cleans its log at once.
 
 **Test.** `DropLoggingTest.memberThatARecoverySkippedDoesNotUndoItsUnloggedDrop` fails without the fix.
+
+**Still open,** found by a developer (a model) in the simulator: a restart during that copy, before the log is cleaned, loads the records again, and a new home does not drop them.
+`DropLoggingTest.skippedMemberThatRestartsAsANewHomeUndoesItsDrop` shows it. The same steps lose nothing at level 3, without the restart, or with a restart 20 s later.
+No fix was tried, for lack of time. Cleaning at the drop would only shorten the window; a new home could instead discard the records that precede a recovery.

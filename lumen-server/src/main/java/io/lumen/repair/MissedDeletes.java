@@ -46,7 +46,7 @@ final class MissedDeletes {
   /** The last delete of each source with no failed pull in this round, by disk ID. */
   private Map<Long, Report> reports = new TreeMap<>();
 
-  /** The sources of this round with a record that did not fit even for an erasure. */
+  /** The sources of this round with a record that did not fit, or a set without a quorum. */
   private final Set<Long> refusedSourceIds = new TreeSet<>();
 
   /** The last delete of each such source for which the other values' erasure was requested. */

@@ -29,6 +29,7 @@ final class CommitLog {
   private final Disk disk;
   private final Segments segments;
   private final SegmentPool pool;
+  private final StorageConfig effectiveConfig;
   private final Checkpoints checkpoints;
   private final Scheduler eventLoop;
   private final LongSupplier liveBytes;
@@ -82,8 +83,14 @@ final class CommitLog {
     openCommit = recovery.getCommit() + 1;
     pool = new SegmentPool(disk, segments, config, eventLoop, this::onSegmentsChanged);
     pool.allocateInitialSegments(endPosition, liveBytes.getAsLong());
+    effectiveConfig = pool.fitCommitBuffer();
     openBuffer = new CommitBuffer(config);
     sealedBuffer = new CommitBuffer(config);
+  }
+
+  /** Returns the configuration with the commit buffer that the segments support. */
+  StorageConfig getEffectiveConfig() {
+    return effectiveConfig;
   }
 
   void setListener(StorageListener listener) {

@@ -60,6 +60,9 @@ final class DataDirectory {
                 + " without the declaration to take a new disk ID: missingPath="
                 + disk.getPath(CleanStopMarker.FILE_NAME));
       }
+      if (isCopy) {
+        allocateCopiedSegments(recovery.getSegments());
+      }
       String damageReason =
           recovery.findNewDamage(stored.knownDamage(), marker == null ? 0 : marker.commit());
       if (damageReason != null) {
@@ -107,6 +110,19 @@ final class DataDirectory {
 
   void markCleanStop(Segments segments, long durableCommit) {
     CleanStopMarker.writeMarker(disk, segments, identity.logId(), durableCommit);
+  }
+
+  /** A commit into a hole would fail. A refusal leaves the identity and the clean stop intact. */
+  private void allocateCopiedSegments(Segments segments) {
+    long missingBytes = 0;
+    for (Segments.Segment segment : segments.getOverlapping(0, Long.MAX_VALUE)) {
+      missingBytes += disk.allocateHoles(segment.getFileName());
+    }
+    if (missingBytes > 0) {
+      throw new StorageException(
+          "The data directory is a sparse copy whose volume lacks space: path=%s, missingBytes=%d"
+              .formatted(disk.getPath(""), missingBytes));
+    }
   }
 
   private void checkOwner(String setting, String storedValue, String configuredValue) {

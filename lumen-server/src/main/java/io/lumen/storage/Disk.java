@@ -56,8 +56,10 @@ public interface Disk extends AutoCloseable {
    */
   void allocateFile(String fileName, long sizeBytes);
 
-  /** Allocates the blocks that a sparse copy of the file lacks, as far as the space allows. */
-  default void allocateHoles(String fileName) {}
+  /** Allocates the blocks that a sparse copy lacks, and returns the bytes that did not fit. */
+  default long allocateHoles(String fileName) {
+    return 0;
+  }
 
   /**
    * Renames a file.

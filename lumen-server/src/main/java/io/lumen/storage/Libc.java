@@ -9,6 +9,7 @@ import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.Linker;
 import java.lang.foreign.MemorySegment;
 import java.lang.invoke.MethodHandle;
+import java.nio.file.Files;
 import java.nio.file.Path;
 
 /**
@@ -29,6 +30,9 @@ public final class Libc {
   private static final int O_WRONLY_CLOEXEC = 0x80001;
   private static final int AT_FDCWD = -100;
   private static final int STATX_BTIME = 0x800;
+  private static final int STATX_BLOCKS = 0x400;
+  private static final int STATX_BLOCKS_OFFSET = 48;
+  private static final int STATX_BLOCK_BYTES = 512;
   private static final int STATX_BYTES = 256;
   private static final long FS_IOC_GETVERSION = 0x80087601L;
   private static final long FS_IOC_SETFLAGS = 0x40086602L;
@@ -120,11 +124,25 @@ public final class Libc {
   /** Returns whether the file has a birth time. If not, the JDK substitutes its mtime. */
   static boolean hasBirthTime(Path file) {
     try (Arena arena = Arena.ofConfined()) {
-      long pathAddress = arena.allocateFrom(file.toString()).address();
-      MemorySegment result = arena.allocate(STATX_BYTES, Long.BYTES);
-      call("statx", AT_FDCWD, pathAddress, 0, STATX_BTIME, result.address());
-      return (result.get(JAVA_INT, 0) & STATX_BTIME) != 0;
+      return (callStatx(arena, file, STATX_BTIME).get(JAVA_INT, 0) & STATX_BTIME) != 0;
     }
+  }
+
+  /** Returns by how much the file's size exceeds its allocated blocks, or 0 if that is unknown. */
+  static long countHoleBytes(Path file) throws IOException {
+    try (Arena arena = Arena.ofConfined()) {
+      MemorySegment result = callStatx(arena, file, STATX_BLOCKS);
+      long allocatedBytes = result.get(JAVA_LONG, STATX_BLOCKS_OFFSET) * STATX_BLOCK_BYTES;
+      boolean isKnown = (result.get(JAVA_INT, 0) & STATX_BLOCKS) != 0;
+      return isKnown ? Math.max(0, Files.size(file) - allocatedBytes) : 0;
+    }
+  }
+
+  private static MemorySegment callStatx(Arena arena, Path file, int mask) {
+    long pathAddress = arena.allocateFrom(file.toString()).address();
+    MemorySegment result = arena.allocate(STATX_BYTES, Long.BYTES);
+    call("statx", AT_FDCWD, pathAddress, 0, mask, result.address());
+    return result;
   }
 
   /** Returns the number that changes when an inode is reused, or 0 if the file has none. */

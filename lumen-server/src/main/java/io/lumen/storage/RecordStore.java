@@ -51,28 +51,29 @@ public final class RecordStore implements AutoCloseable {
 
   private RecordStore(
       Disk disk,
-      StorageConfig config,
+      StorageConfig plannedConfig,
       String nodeName,
       String rack,
       RandomGenerator random,
       Scheduler eventLoop,
       SlabAllocator allocator) {
     this.disk = disk;
-    this.config = config;
     this.eventLoop = eventLoop;
     this.allocator = allocator;
-    memoryLimitBytes = config.memoryLimitBytes();
+    memoryLimitBytes = plannedConfig.memoryLimitBytes();
     table = new RecordTable(allocator);
     intervals = new IntervalQueries(table);
     reclaimer = new PartitionReclaimer(allocator, eventLoop);
     compactor = new TableCompactor(table, allocator, reclaimer, memoryLimitBytes, eventLoop);
-    LogRecovery recovery = new LogRecovery(disk, config, table, metadata, reclaimer, compactor);
-    directory = new DataDirectory(disk, config, nodeName, rack, random, recovery);
+    LogRecovery recovery =
+        new LogRecovery(disk, plannedConfig, table, metadata, reclaimer, compactor);
+    directory = new DataDirectory(disk, plannedConfig, nodeName, rack, random, recovery);
     segments = recovery.getSegments();
     deleteCommits = new DeleteCommits(metadata);
     recoveredCommit = recovery.getCommit();
     long logId = directory.getIdentity().logId();
-    log = new CommitLog(disk, config, recovery, logId, eventLoop, table::getRecordBytes);
+    log = new CommitLog(disk, plannedConfig, recovery, logId, eventLoop, table::getRecordBytes);
+    config = log.getEffectiveConfig();
     cleaner = new LogCleaner(table, metadata, log, recovery, config, eventLoop);
     eraser = new LogEraser(log, cleaner, segments, metadata, eventLoop);
     admission =
@@ -141,6 +142,12 @@ public final class RecordStore implements AutoCloseable {
   /** Returns whether {@link #open} found neither an identity nor a log, as on a first start. */
   public boolean wasEmpty() {
     return directory.wasEmpty();
+  }
+
+  /** Returns whether a restart that declares a move would restore the original's disk ID. */
+  public boolean canDeclareMove() {
+    Identity.CleanStop original = directory.getIdentity().original();
+    return original != null && original.commit() == getDurableCommit();
   }
 
   /** Takes a new disk ID durably. Records, metadata and the commit number stay. */

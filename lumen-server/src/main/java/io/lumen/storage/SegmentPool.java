@@ -23,7 +23,6 @@ final class SegmentPool {
 
   private final Disk disk;
   private final Segments segments;
-  private final StorageConfig config;
   private final Scheduler eventLoop;
 
   /** Receives null after each change that may have added space, or a fatal failure. */
@@ -32,6 +31,7 @@ final class SegmentPool {
   /** The segments in which the scrub has found damage, which may be a bad sector. */
   private final Set<Segment> damagedSegments = new HashSet<>();
 
+  private StorageConfig config;
   private long retiredEnd;
   private long requiredEnd;
   private long liveBytes;
@@ -118,6 +118,22 @@ final class SegmentPool {
       }
       markDiskFull();
     }
+  }
+
+  /**
+   * Halves the commit buffer until a full disk's segments hold its reserve, because an earlier run
+   * may have allocated them for a smaller buffer. Returns the configuration of this run.
+   */
+  StorageConfig fitCommitBuffer() {
+    int minBufferBytes = StorageConfig.SMALL.commitBufferBytes();
+    while (isDiskFull
+        && liveBytes > 0
+        && config.commitBufferBytes() > minBufferBytes
+        && getGrowthAllowanceBytes(liveBytes, true) < 0) {
+      config =
+          config.withCommitBufferBytes(Math.max(minBufferBytes, config.commitBufferBytes() / 2));
+    }
+    return config;
   }
 
   /** Reports the durable start of the log and the size of the live records. */

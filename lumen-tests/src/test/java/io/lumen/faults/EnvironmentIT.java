@@ -173,6 +173,29 @@ class EnvironmentIT extends ClusterTestBase {
     }
   }
 
+  @Test
+  void sparseCopyStartsOnlyOnceItsHolesAreAllocated() throws Exception {
+    Path mountPoint = mountImage(Facility.XFS_IMAGES, "mkfs.xfs -q", "320m");
+    long diskId;
+    try (RecordStore store = openStore(directory.resolve("data"), false)) {
+      diskId = store.getDiskId();
+    }
+    Path sparseCopy = copyDirectory(directory.resolve("data"), "mount/sparse");
+    Path denseCopy = mountPoint.resolve("dense");
+    runProcess(
+            createProcess("cp", "-r", "--sparse=never", "--reflink=never", sparseCopy, denseCopy))
+        .assertSuccess();
+    fillVolume(mountPoint);
+
+    assertThatThrownBy(() -> openStore(sparseCopy, true)).hasMessageContaining("missingBytes=");
+    openStore(denseCopy, true).close();
+
+    Files.write(mountPoint.resolve("filler"), new byte[0]);
+    try (RecordStore moved = openStore(sparseCopy, true)) {
+      assertThat(moved.getDiskId()).isEqualTo(diskId);
+    }
+  }
+
   private RecordStore openStore(Path data, boolean isMoved) {
     StorageConfig config = StorageConfig.SMALL.withMovedDirectory(isMoved);
     return RecordStore.open(

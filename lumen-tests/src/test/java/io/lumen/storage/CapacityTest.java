@@ -183,6 +183,24 @@ class CapacityTest {
   }
 
   @Test
+  void fullDiskTakesOverwritesAfterARestartWithALargerCommitBuffer() {
+    StoreHarness harness = new StoreHarness(1, StorageConfig.TINY.withCommitBufferBytes(1 << 20));
+    harness.writeDurably(createReadings(0, METER_COUNT, 0, 200));
+    harness.disk.setCapacityBytes(harness.disk.getUsedBytes());
+    harness.config = harness.config.withCommitBufferBytes(8 << 20);
+    harness.crashAndReopen();
+
+    for (int sequence = 1; sequence <= 8; sequence++) {
+      harness.writeDurably(createReadings(METER_COUNT / 4, METER_COUNT, sequence, 200));
+    }
+
+    harness.disk.setFull(false);
+    harness.crashAndReopen();
+    harness.assertContent();
+    assertThat(harness.store.getCommitBufferBytes()).isEqualTo(8 << 20);
+  }
+
+  @Test
   void acceptsBatchLargerThanTheCommitBuffer() {
     StoreHarness harness = new StoreHarness(1);
 

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lumen.client.RecordList;
+import io.lumen.protocol.Records;
 import io.lumen.protocol.Versions;
 import io.lumen.storage.RecordStore;
 import io.lumen.storage.StorageConfig;
@@ -79,12 +80,7 @@ class DropLoggingTest extends RawRecordFixture {
     cluster = SimulatedCluster.startAtFeatureLevel(seed, 3, Versions.LIFE_CYCLE_LEVEL);
     client = cluster.addClient();
     SimulatedNode survivor = getNode(0);
-    survivor.kill();
-    // With larger segments, the few writes do not cause cleaning.
-    survivor.setStorageConfig(
-        new StorageConfig(64 << 20, 4096, false, 64 << 10, 2 << 20, 2 << 20, false));
-    survivor.start();
-    cluster.waitUntilStable();
+    restartWithLargeSegments(survivor);
     KEYS.forEach(key -> cluster.getNodes().forEach(home -> replicateResetMarker(home, key)));
     for (int size = 1; size < otherRackSize; size++) {
       List.of(getNode(1), getNode(2)).forEach(node -> cluster.addNode(node.getRack()).start());
@@ -114,6 +110,50 @@ class DropLoggingTest extends RawRecordFixture {
     assertHomesHold(expected);
     List<byte[]> keys = IntStream.range(0, expected.size()).mapToObj(expected::getKey).toList();
     assertThat(listValues(readRecords(keys))).isEqualTo(listValues(expected));
+  }
+
+  /** A known issue of the README: the replay precedes the retirement of the dropped records. */
+  @Test
+  void skippedMemberThatRestartsAsANewHomeUndoesItsDrop() {
+    cluster = SimulatedCluster.startAtFeatureLevel(1, 5, Versions.LIFE_CYCLE_LEVEL);
+    client = cluster.addClient();
+    SimulatedNode member = getNode(2);
+    restartWithLargeSegments(member);
+    KEYS.forEach(
+        key -> storeRecords(member, new RecordList().addTombstone(key, 1, Records.ABSENT)));
+    SimulatedNode joiner = cluster.addNode(member.getRack());
+    joiner.start();
+    assertWithinSeconds(30, () -> member.getContext().store.getRecordCount() < KEYS.size());
+    byte[] key =
+        KEYS.stream().filter(it -> listHomes(it).contains(joiner)).findFirst().orElseThrow();
+    runForSeconds(1);
+    member.kill();
+    listHomes(key).forEach(this::eraseAndRestart);
+    runForSeconds(20);
+    cluster.getOperator().recover();
+    assertWithinSeconds(60, cluster.getOperator()::isIdle);
+    runForSeconds(3);
+    client = joiner.getGateway();
+    saveRecords(createRecords(List.of(key), 500, "later"));
+
+    member.start();
+    cluster.getOperator().remove(joiner);
+    waitUntilJoint();
+    member.kill();
+    member.start();
+    runForSeconds(60);
+
+    assertThat(listHomes(key))
+        .allSatisfy(home -> assertThat(inspectRecord(home, key).getSequence(0)).isNotEqualTo(500));
+  }
+
+  private void restartWithLargeSegments(SimulatedNode node) {
+    node.kill();
+    // With larger segments, the few writes do not cause cleaning.
+    node.setStorageConfig(
+        new StorageConfig(64 << 20, 4096, false, 64 << 10, 2 << 20, 2 << 20, false));
+    node.start();
+    cluster.waitUntilStable();
   }
 
   private void upgradeNode(SimulatedNode node) {
