@@ -462,7 +462,7 @@ Its expected times are unchanged. With one `PING`, the node read the socket all 
 
 ## Drops that lost data
 
-See the fixes for [replacements](bug-waiting-replacement-drops-second-copy.md) and [rollbacks](bug-reupgrade-replays-old-drop.md). These changes have not been reviewed yet.
+See the fixes for [replacements](bug-waiting-replacement-drops-second-copy.md) and [rollbacks](bug-reupgrade-replays-old-drop.md). They were [reviewed](#review-of-the-changes-since-9c2ed910).
 
 | Test | Change |
 |---|---|
@@ -623,14 +623,15 @@ The variant of the script has the required assertions, and [was run again](bug-f
 
 ## Review of the changes since 9c2ed910
 
-An independent reviewer (a model) read every changed or deleted test, checker and harness from 9c2ed910 to 88c85796, and ran only what it changed.
+An independent reviewer (a model) read every changed or deleted test, checker and harness from 9c2ed910 to f45c3af2, and ran only what it changed.
 
 | Test | Verdict |
 |---|---|
 | `ReplicaChecker`, P9 | **Weaker, as is the promise.** The old check was P9 as written. Accepted: the exception needs a full disk, and verifies both other disks, so every quorum has the record. |
+| `ReplicaChecker`, after seed 300 | **Weaker again, and tightened.** Accepted: a node that already votes need not stop when space returns. But an omission also outlasted the node's loss of that partition, and now ends there. |
 | `RestoreOrderTest` | Approved. Each case is still exact, and the old outcomes are required beyond 7 days. Some valid restores now end in `CONFLICT`. |
 | `RestoreModelTest`, the widened exclusions | **Tightened.** They now apply only if the stored version stays and its conflict was reported. That passes with 5 and 6 steps. Without either exclusion it fails. |
-| `RestoreModelTest.mayDuplicateReset` | **It omits a loss, and fails without either condition.** If both clusters are reset for one meter, and the later reset has the higher generation, its import erases the new meter's reading as `SAVED`. At 88c85796 only the manual says so: it has no known issue and no expected failure. |
+| `RestoreModelTest.mayDuplicateReset` | **It omits a loss, and fails without either condition.** If both clusters are reset for one meter, and the later reset has the higher generation, its import erases the new meter's reading as `SAVED`. At f45c3af2 only the manual says so: it has no known issue and no expected failure. |
 | `ResetSealTest` | **Tightened.** It retried any `TIMEOUT`. A reset must now overlap the failed attempt, and each reset allows one retry. It passes. |
 | `IsolationTest` | **Tightened.** The expected failure with 100 senders had no control with that load. It has one now, which passes. |
 | `UnreachableWitnessTest`, the control of `OpenBugsTest.restartJustAfterOneWayPartitionBlocksWrites` | **Tightened.** They waited 13 s, but the replaced test and the manual have 12 s. They pass with 12 s. |
@@ -641,6 +642,7 @@ An independent reviewer (a model) read every changed or deleted test, checker an
 | `PathChangeOrderTest`, `MutationTest` | Approved. The sequencer can mask a wrong order in the first, but the second now requires that it pass without the sequencer. |
 | `OpenBugsTest`, `CapacityLivenessTest`, `EnvironmentIT`, `ResetInPipelineTest`, the six other deleted scripts | Approved. Each removed case has a regression test. |
 | `FormatFixtureTest`, `BlockingScheduler` | Approved. The assertions are the same, and no longer depend on the disk's speed. |
+| `AvailabilityChecker`, `NodeHealth`, `BackoffChecker`, `Facility`, `scripts/test-open-bugs`, the independent check | Approved, stricter. Each exemption, wait or skip is narrower. |
 | All others | Approved. They add cases, follow a signature, or delete unused code. |
 
 ## Fixtures for outdated rings and large batches

@@ -55,6 +55,11 @@ public final class ReplicaChecker implements NodeListener {
     if (checked == null || !checked.ring().equals(ring)) {
       checked = new CheckedVotes(ring, new BitSet());
       checkedVotes.put(node, checked);
+      // If the node gets a partition again, the copy of that ring change must omit nothing.
+      omissions.removeIf(
+          it ->
+              it.run().equals(node.getRun())
+                  && ring.getReplicaSet(it.meter().partition).findHome(node.getDiskId()) < 0);
     }
     for (ReplicaSet set : context.currentRing.getOwnSets()) {
       if (!checked.setIndexes().get(set.index()) && node.getNode().getVotingState().isVoting(set)) {
