@@ -623,7 +623,7 @@ The variant of the script has the required assertions, and [was run again](bug-f
 
 ## Review of the changes since 9c2ed910
 
-An independent reviewer (a model) read every changed or deleted test, checker and harness from 9c2ed910 to f45c3af2, and ran only what it changed.
+An independent reviewer (a model) read every changed or deleted test, checker and harness from 9c2ed910 to 04902763, and ran only what it changed.
 
 | Test | Verdict |
 |---|---|
@@ -631,7 +631,7 @@ An independent reviewer (a model) read every changed or deleted test, checker an
 | `ReplicaChecker`, after seed 300 | **Weaker again, and tightened.** Accepted: a node that already votes need not stop when space returns. But an omission also outlasted the node's loss of that partition, and now ends there. |
 | `RestoreOrderTest` | Approved. Each case is still exact, and the old outcomes are required beyond 7 days. Some valid restores now end in `CONFLICT`. |
 | `RestoreModelTest`, the widened exclusions | **Tightened.** They now apply only if the stored version stays and its conflict was reported. That passes with 5 and 6 steps. Without either exclusion it fails. |
-| `RestoreModelTest.mayDuplicateReset` | **It omits a loss, and fails without either condition.** If both clusters are reset for one meter, and the later reset has the higher generation, its import erases the new meter's reading as `SAVED`. At f45c3af2 only the manual says so: it has no known issue and no expected failure. |
+| `RestoreModelTest.mayDuplicateReset` | **It omits a loss, and fails without either condition.** If both clusters are reset for one meter, and the later reset has the higher generation, its import erases the new meter's reading as `SAVED`. At 04902763 only the manual says so: it has no known issue and no expected failure. |
 | `ResetSealTest` | **Tightened.** It retried any `TIMEOUT`. A reset must now overlap the failed attempt, and each reset allows one retry. It passes. |
 | `IsolationTest` | **Tightened.** The expected failure with 100 senders had no control with that load. It has one now, which passes. |
 | `UnreachableWitnessTest`, the control of `OpenBugsTest.restartJustAfterOneWayPartitionBlocksWrites` | **Tightened.** They waited 13 s, but the replaced test and the manual have 12 s. They pass with 12 s. |
@@ -643,11 +643,14 @@ An independent reviewer (a model) read every changed or deleted test, checker an
 | `OpenBugsTest`, `CapacityLivenessTest`, `EnvironmentIT`, `ResetInPipelineTest`, the six other deleted scripts | Approved. Each removed case has a regression test. |
 | `FormatFixtureTest`, `BlockingScheduler` | Approved. The assertions are the same, and no longer depend on the disk's speed. |
 | `AvailabilityChecker`, `NodeHealth`, `BackoffChecker`, `Facility`, `scripts/test-open-bugs`, the independent check | Approved, stricter. Each exemption, wait or skip is narrower. |
+| `OpenBugsTest.highLatencyFailsForwardedWrites` | **Restored, with its known issue.** It was deleted as fixed, but still shows its bug at 04902763. |
+| `OverloadTest`, `DeadProxyTest`, `BlockedProducerTest`, the new cases of `PathChangeOrderTest` | Approved, stricter. Each replaces an expected failure or an exemption. The hot key and the eight senders remain expected failures. |
 | All others | Approved. They add cases, follow a signature, or delete unused code. |
 
 ## Fixtures for outdated rings and large batches
 
 `MonitoredCluster.runSurvey` now passes an exception of the check to its caller. `BatchSplitterTest`'s limit of four parts in flight is multiplied by the number of batches, which is 1 in every earlier case.
+
 ## Forwarded writes
 
 | Test | Change |

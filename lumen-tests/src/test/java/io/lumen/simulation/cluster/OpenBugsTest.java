@@ -12,9 +12,11 @@ import io.lumen.protocol.FrameType;
 import io.lumen.protocol.Outcome;
 import io.lumen.protocol.Records;
 import io.lumen.simulation.FrameRule;
+import io.lumen.simulation.NetworkConditions;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -187,6 +189,26 @@ class OpenBugsTest extends RawRecordFixture {
           return runCommand(getNode(1), FrameType.REMOVE, name)
               .decodeText()
               .contains("no node named");
+        });
+  }
+
+  /** The one-way delay is 400 ms, and in the control 150 ms. */
+  @Test
+  void highLatencyFailsForwardedWrites() {
+    assertBugShows(
+        isControl -> {
+          startSeededCluster(3);
+          long delayNanos = MILLISECONDS.toNanos(isControl ? 150 : 400);
+          client = cluster.addForwardingClient();
+          cluster
+              .getNetwork()
+              .setConditions(NetworkConditions.HEALTHY.withDelay(delayNanos, delayNanos));
+          List<CompletableFuture<Outcome[]>> writes = new ArrayList<>();
+          for (int sequence = 1; sequence <= 4500; sequence++) {
+            writes.add(startWrite(createRecord(sequence, 8)));
+            runForMillis(2);
+          }
+          return !writes.stream().allMatch(write -> cluster.join(write)[0].isAcknowledged());
         });
   }
 
