@@ -1,5 +1,9 @@
 # A connection that died behind a proxy failed requests for 10 s
 
+**Open: the fix below was undone, with its tests.** An independent tester of it (a model) showed `slow-link-closed-as-dead`: at 6 Mbit/s, a large reply in transit counted as silence, and 8 of 8 reads
+timed out that had succeeded before. That failure is permanent, and the old one ends after 10 s. Another attempt must count received bytes, and also the progress of a large upload.
+`OpenBugsTest.deadProxyConnectionsFailWrites` is restored unchanged.
+
 **Found by** the author of the [detector of dead connections](dead-connections.md), as a case that it misses.
 
 **How it showed.** When the open connections of a client or node delivered nothing and were never reset, its writes got `TIMEOUT` and then

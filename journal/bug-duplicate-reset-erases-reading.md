@@ -10,7 +10,7 @@ The first draft failed `LifeCycleIT.rowFromBetweenTwoResetsDoesNotReplaceALiveRe
 
 **Cost.** Two real replacements within 7 days, each reset in another cluster, are reported too.
 
-**Limit.** A second reset with a higher generation has the same rows as a second replacement, and erases what preceded it. The model omits it, and the manual says to reset in one cluster.
+**Limit.** A second reset with a higher generation has the same rows as a second replacement, and erases what preceded it. The model omits it. It is a known issue, with an expected-to-fail case in `RestoreOrderTest`.
 Reporting every second reset within 7 days was rejected, by argument: a second reset is how an operator resolves a conflict.
 
 **Tests.** `RestoreModelTest` failed before the change. `RestoreOrderTest` has the cases "later reset" and "row between resets". It was not run on processes.

@@ -1,5 +1,7 @@
 # Forwarded writes failed on a healthy cluster at one-way delays of 300 ms and more
 
+**Partly fixed.** An independent reviewer (a model) found that `OpenBugsTest.highLatencyFailsForwardedWrites`, with a new client, still shows the bug, and restored it.
+
 **Found by** the author of `PathChangeOrderTest`, who [left those cases out](test-changes.md).
 
 **How it showed.** At 400 ms, 235 of 4,500 writes got `TIMEOUT`. At 300 ms, 495 got `SUPERSEDED`.

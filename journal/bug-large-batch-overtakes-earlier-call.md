@@ -7,3 +7,4 @@
 **Fix.** The first such part waits. The other two combinations of indexes look up every record of the later batch, and were right.
 
 **Test.** `BatchSplitterTest.theFirstPartWithARepeatedKeyWaitsForAnEarlierBatch` failed without the fix.
+The tester's script passed 3 of 3 runs, and its control one.

@@ -7,4 +7,4 @@ The loss was that the import dropped it silently. It has since [become a conflic
 
 **Remains.** For a reset by 0.2.0, the row can still be superseded: `RestoreOrderTest.rowIsSupersededIfItsResetIsOldOrHasNoTime`.
 
-**Runs.** A variant of the process test that runs `lumen put` after a reported conflict passed 3 of 3 runs, as did the control.
+**Runs.** A variant of the process test that runs `lumen put` after a reported conflict passed 3 of 3 runs, as did the control. It passes on 9c2ed910 too, so it shows the remedy, and no fix.

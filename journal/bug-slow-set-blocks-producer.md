@@ -1,6 +1,8 @@
 # One slow replica set blocked a client's writes to the others
 
-**Partly fixed.**
+**Open: the fix below was undone, with its tests.** An independent tester of it (a model) showed `short-stall-sheds-blocking-producer`: at 40 MB/s, each 1.5 to 2 s stall of two homes gave a blocking
+producer 3,300 to 8,400 `OVERLOADED`, where every write had been saved before. The rate during any stall is about 0, so 0.4 s cannot tell a stall from a slow set. Errors in an ordinary stall
+are worse than a delay. `OpenBugsTest.slowReplicaSetBlocksProducer` is restored unchanged.
 
 **Found by** a design review (a model), from reading.
 

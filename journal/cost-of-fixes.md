@@ -34,3 +34,17 @@ failed 8.6 M requests, and d7254e3b 243,000 in a warm-up. The other runs had no 
 
 The median write takes about 80% longer in Java, and 55% longer over RESP. The likely cause is the second round trip of a batch that repeats a hot key, but that fix was not
 measured by itself.
+
+## With the order of all writes of a Java client
+
+The same cases on 0beeb8a and 04902763, with no error. The client's CPU includes the load generator.
+
+| Case | Figure | 0beeb8a | 04902763 |
+|---|---|---|---|
+| Java, 1 M writes/s | Writes per server CPU-second, thousands | 520, 657, 568 | 503, 573, 599 |
+| | Client cores | 2.22, 1.80, 2.07 | 2.94, 2.69, 2.49 |
+| | Write p50, ms | 6.9, 6.2, 6.6 | 12.7, 12.2, 12.5 |
+| | Write p99, ms | 12.0, 9.8, 10.2 | 20.0, 18.9, 18.2 |
+| RESP, 300,000 writes/s | Writes per server CPU-second, thousands | 149, 190, 172 | 150, 173, 159 |
+| | Write p50, ms | 7.8, 5.4, 5.6 | 9.4, 8.7, 8.7 |
+| | Write p99, ms | 1,384, 8.8, 10.9 | 17.2, 12.1, 13.8 |

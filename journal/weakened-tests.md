@@ -13,7 +13,7 @@ without a directed test. This is the outcome of each. [test-changes.md](test-cha
 | F6 | A client was exempt from `AVAILABILITY` if each node that it knew was impaired at some time. | **Narrowed** to the homes that started or got the partition after the client's last 3 s with a healthy link to a known node. | `ClientDiscoveryTest.partitionAfterTheQuorumMovesExemptsNoFailure` |
 | F7 | Any client that knew no live address was replaced. | **Narrowed:** the seed fails if a live node has voted since before those 3 s. For held handshakes, see seed 9779. | `ClientDiscoveryTest.clientThatIgnoresNewAddressesIsNotReplaced` |
 | F8 | Any backoff in the ring extended the liveness timeout of the whole cluster, by up to 24 h. | **Narrowed.** A backoff that a restart has ended extends nothing, and a rejoin backoff only its own node's timeout. A delay may grow only with that disk's earlier backoffs. A stall's backoff still covers the cluster. The wait for `SLOW` and the forgotten ring were already bounded. | `BackoffChecker`, `SlowRejoinTest`, `ForgottenRingTest` |
-| F9 | `PathChangeOrderTest` omitted delays of 300 and 400 ms, and its first 3,000 outcomes. | Restored, and [fixed](bug-high-latency-fails-forwarded-writes.md). | `PathChangeOrderTest` | |
+| F9 | `PathChangeOrderTest` omitted delays of 300 and 400 ms, and its first 3,000 outcomes. | Restored. The bug is [partly fixed](bug-high-latency-fails-forwarded-writes.md), and a known issue. | `PathChangeOrderTest` | |
 | F10 | A key with two values need not be listed as silent, and a write with status 409 could win. | **Restored** for [the listing](bug-silent-list-omits-keys.md), and for [a value that all homes hold](bug-conflict-replaces-saved-value.md). If a home lacked it, either value of the same second can win. | `HistoryCheckerTest`, `RepeatedSequenceTest` |
 | F11 | The rollback test got a read that creates a witness. | **Kept, and bounded.** No node can detect an unwitnessed rollback. A new test requires detection with no read, 300 ms after a direct client's write. | `ExecutionsTest.directWriteHasAWitnessAfterOneHeartbeat` |
 | F12 | The independent check, the fault tests and the fleet runs predated the release. | **In part.** The check [passed on 3 and 6 nodes](independent-check.md#after-release-020). Its relayed path, the 30-minute fault tests and the fleet were not repeated for this table. | Commit e16e4b18 |

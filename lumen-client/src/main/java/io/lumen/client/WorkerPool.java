@@ -99,14 +99,13 @@ final class WorkerPool {
   @SuppressWarnings("FutureReturnValueIgnored") // A failed worker is replaced.
   private ClientWorker startWorker(int index) {
     var worker = new ClientWorker(options, findTopology());
-    worker.submitCall(
-        state -> {
-          state.router().setRouterCount(() -> activeCount);
-          if (index == 0) {
+    if (index == 0) {
+      worker.submitCall(
+          state -> {
             observeWorker(worker.eventLoop.getScheduler(), state.router());
-          }
-          return CompletableFuture.completedFuture(true);
-        });
+            return CompletableFuture.completedFuture(true);
+          });
+    }
     return worker;
   }
 

@@ -4,7 +4,6 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.IntSupplier;
 import java.util.function.LongConsumer;
 
 /**
@@ -28,7 +27,6 @@ final class Backlog {
   /** How long a wait for credit, or a send, describes a queue. */
   static final long RECENT_NANOS = SECONDS.toNanos(1);
 
-  private static final int NEARLY_FULL_PERCENT = 75;
   private static final long MIN_PRODUCER_LIMIT_BYTES = 64 << 10;
 
   /** For the first timeout of a congestion, so that a pause does not block a light producer. */
@@ -38,7 +36,6 @@ final class Backlog {
   private final long timeoutNanos;
   private final List<Queue> queues = new ArrayList<>();
   private LongConsumer limitListener = unused -> {};
-  private IntSupplier routerCount = () -> 1;
   private long pendingBytes;
   private long creditWaitNanos;
   private long congestionStartNanos;
@@ -59,11 +56,6 @@ final class Backlog {
   void setLimitListener(LongConsumer listener) {
     limitListener = listener;
     listener.accept(producerLimitBytes);
-  }
-
-  /** See {@link Router#setRouterCount}. */
-  void setRouterCount(IntSupplier count) {
-    routerCount = count;
   }
 
   void addQueue(Queue queue) {
@@ -96,24 +88,11 @@ final class Backlog {
     return isCongested(nowNanos) && !isMostlyFlowing;
   }
 
-  boolean isNearlyFull() {
-    return pendingBytes > getShareBytes() / 100 * NEARLY_FULL_PERCENT;
-  }
-
-  /** Returns whether a queue with {@code unsentBytes} holds memory that flowing queues need. */
-  boolean exceedsShare(long unsentBytes) {
-    return isMostlyFlowing
-        && unsentBytes > getShareBytes() - pendingBytes
-        && unsentBytes > getShareBytes() / (2L * Math.max(1, waitingCount));
-  }
-
-  private long getShareBytes() {
-    return maxBytes / routerCount.getAsInt();
-  }
-
   /** Returns whether a queue with this many unsent bytes must refuse further records. */
   boolean mustShed(Queue queue, long unsentBytes, long nowNanos) {
-    return exceedsShare(unsentBytes)
+    return isMostlyFlowing
+        && unsentBytes
+            > Math.max(maxBytes - pendingBytes, maxBytes / (2L * Math.max(1, waitingCount)))
         && unsentBytes
             > queue.predictAnsweredBytes(SendMargin.getMaxWaitNanos(timeoutNanos), nowNanos);
   }

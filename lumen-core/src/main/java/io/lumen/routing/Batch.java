@@ -31,9 +31,6 @@ abstract class Batch extends Operation {
    */
   private static final int DEADLINE_TOLERANCE_DIVISOR = 32;
 
-  /** The unsent bytes of its queue when it was opened. */
-  long precedingBytes;
-
   private final long deadlineToleranceNanos;
   private final long firstDeadlineNanos;
   private @Nullable Request[] requests;

@@ -27,9 +27,6 @@ final class OperationQueue implements Operation.Listener, Backlog.Queue {
   /** Until a burst has waited this part of the timeout, the rate says little about the capacity. */
   private static final int SHED_TIMEOUT_PERCENT = 45;
 
-  /** The same while the backlog is nearly full, when a longer wait would block the other queues. */
-  private static final int EARLY_SHED_TIMEOUT_PERCENT = 8;
-
   private static final long RATE_TIME_CONSTANT_NANOS = SECONDS.toNanos(1);
 
   private static final long COALESCING_LATENCY_NANOS = MILLISECONDS.toNanos(100);
@@ -85,20 +82,10 @@ final class OperationQueue implements Operation.Listener, Backlog.Queue {
 
   /** A late relay says nothing about a record's homes, and is replaced instead. */
   private boolean mustShed() {
-    long unsentBytes = unsent.getByteCount();
-    if (kind.isRelayed() || !backlog.exceedsShare(unsentBytes)) {
-      return false;
-    }
-    long timeoutNanos = environment.config().timeoutNanos();
-    long waitedNanos = lastProcessNanos - unsent.getFirst().startNanos;
-    if (waitedNanos > timeoutNanos * SHED_TIMEOUT_PERCENT / 100) {
-      return backlog.mustShed(this, unsentBytes, lastProcessNanos);
-    }
-    // answeredBytes still includes the rate before the wait, so this uses the rate during it.
-    return backlog.isNearlyFull()
-        && waitedNanos > timeoutNanos * EARLY_SHED_TIMEOUT_PERCENT / 100
-        && (double) unsentBytes / SendMargin.getMaxWaitNanos(timeoutNanos)
-            > (double) unsent.getFirst().precedingBytes / waitedNanos;
+    return backlog.mustShed(this, unsent.getByteCount(), lastProcessNanos)
+        && !kind.isRelayed()
+        && lastProcessNanos - unsent.getFirst().startNanos
+            > environment.config().timeoutNanos() * SHED_TIMEOUT_PERCENT / 100;
   }
 
   private boolean hasStandingQueue() {

@@ -43,7 +43,6 @@ final class UnsentBatches {
     Batch batch = isTail ? openBatch : position == 0 ? null : batches.get(position - 1);
     if (batch == null || batch.isFull() || !batch.acceptsRequest(request)) {
       batch = createBatch(request);
-      batch.precedingBytes = byteCount;
       batches.add(position, batch);
     }
     byteCount += batch.addRecord(request, index);

@@ -57,17 +57,6 @@ class BacklogTest {
   }
 
   @Test
-  void routersOfOneClientShedAtTheirShareOfItsLimit() {
-    backlog.addQueue(new FakeQueue(true, MIB));
-    backlog.setRouterCount(() -> 4);
-    backlog.addPendingBytes(7 * MIB);
-    backlog.update(0);
-
-    assertThat(backlog.isNearlyFull()).isTrue();
-    assertThat(backlog.mustShed(slowQueue, 7 * MIB, 0)).isTrue();
-  }
-
-  @Test
   void replacementLiftsTheLimitOfAFailedRouter() {
     backlog.update(0);
     new Backlog(32 * MIB, SECONDS.toNanos(6), 0)

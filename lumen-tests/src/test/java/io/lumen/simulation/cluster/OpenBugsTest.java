@@ -17,6 +17,8 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -212,6 +214,58 @@ class OpenBugsTest extends RawRecordFixture {
         });
   }
 
+  /**
+   * A producer sends 120 MB/s to a slow replica set, and in the control 12 MB/s. It blocks while
+   * the router has no memory left, as with the Java client.
+   */
+  @Test
+  void slowReplicaSetBlocksProducer() {
+    assertBugShows(
+        isControl -> {
+          startCluster(seed, 6, ClusterSettings.FOR_LOAD);
+          List<SimulatedNode> slowHomes = listHomes(KEY);
+          byte[] healthyKey = findKeyWithOtherHomes(slowHomes);
+          slowHomes.forEach(home -> home.setDiskBandwidth(1 << 20));
+          long startNanos = cluster.getSimulation().getNanos();
+          for (int sequence = 1; sequence <= 600; sequence++) {
+            for (int index = 0; index < (isControl ? 1 : 10); index++) {
+              RecordList records = createRecord(10L * sequence + index, 60_000);
+              cluster
+                  .getSimulation()
+                  .runUntil(
+                      () -> client.router().hasRoom(true, records.getByteCount()),
+                      SECONDS.toNanos(5));
+              var _ = startWrite(records);
+            }
+            var _ = startWrite(new RecordList().add(healthyKey, sequence, new byte[1]));
+            long dueNanos = startNanos + MILLISECONDS.toNanos(5L * sequence);
+            long delayNanos = cluster.getSimulation().getNanos() - dueNanos;
+            if (delayNanos > SECONDS.toNanos(1)) {
+              return true;
+            }
+            cluster.getSimulation().runFor(Math.max(1, -delayNanos));
+          }
+          return false;
+        });
+  }
+
+  /** The open connections deliver nothing, but new ones work. The control also resets them. */
+  @Test
+  void deadProxyConnectionsFailWrites() {
+    assertBugShows(
+        isControl -> {
+          startSeededCluster(3);
+          saveRecords(createRecord(1, 1));
+          cluster.getNodes().forEach(this::stallOpenConnection);
+          CompletableFuture<Outcome[]> firstWrite = startWrite(createRecord(2, 1));
+          runForSeconds(2);
+          if (isControl) {
+            client.thread().getProcess().resetConnections();
+          }
+          return !cluster.join(firstWrite)[0].isAcknowledged();
+        });
+  }
+
   /** Requires a seed that shows the bug with the trigger, and not without it. */
   private void assertBugShows(Scenario scenario) {
     List<Long> failedControlSeeds = new ArrayList<>();
@@ -267,6 +321,17 @@ class OpenBugsTest extends RawRecordFixture {
             });
     runForMillis(1000);
     return copy;
+  }
+
+  /** Holds the client's next frame to {@code node}, and so all later frames of that connection. */
+  private void stallOpenConnection(SimulatedNode node) {
+    var heldFrame = new AtomicReference<Frame>();
+    Predicate<Frame> filter =
+        frame -> {
+          heldFrame.compareAndSet(null, frame.copy());
+          return frame.type() != FrameType.HELLO && frame.equals(heldFrame.get());
+        };
+    holdClientFrames(node, filter);
   }
 
   private boolean readsSequenceBelow(long minSequence) {

@@ -135,6 +135,14 @@ class RestoreOrderTest {
     assertThat(restoreVersion(row)).as(name).isEqualTo(Outcome.SAVED);
   }
 
+  /** Expected to fail: a known issue in README.md. Both resets were for the same meter. */
+  @Test
+  void duplicateResetWithAHigherGenerationErasesTheNewReading() {
+    assertThat(restoreVersion("1:5 20 10500")).isEqualTo(Outcome.SAVED);
+
+    assertThat(restoreVersion("2:-1:deleted 30 30500")).isEqualTo(Outcome.SAVED);
+  }
+
   /** The import limits the reset time to its own clock, so later rows no longer match it. */
   @Test
   void higherRowWithAFutureResetTimeIsNeverSuperseded() {
