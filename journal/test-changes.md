@@ -659,3 +659,8 @@ An independent reviewer (a model) read every changed or deleted test, checker an
 | `OverloadTest`, forwarding clients | **Restored.** Each of ten runs must reach 1,400 writes/s. |
 | `OpenBugsTest.manySendersReduceGoodputOfSlowHome` | The bug is open, but only two of ten seeds are below 40%. The workload is now a case of `OverloadTest`, which requires a mean of 40%, and expects less than 70%. Its draft required 50%, which only a rejected version reached. |
 | Three other cases of `OpenBugsTest` | Replaced by `DeadProxyTest`, `BlockedProducerTest` and the cases of `PathChangeOrderTest`. The producer has distinct keys; with the original single key, it is still an expected failure. |
+
+## Review of 04902763 to 3b64e7b5
+
+An independent tester (a model) read the changes to existing tests, and found none weaker. `DeadProxyTest`, `BlockedProducerTest` and one case of `BacklogTest` went with the two fixes that were undone,
+and the three restored cases of `OpenBugsTest` equal the earlier ones. `ReplicaChecker` and `StartupQuorumTest` are stricter.

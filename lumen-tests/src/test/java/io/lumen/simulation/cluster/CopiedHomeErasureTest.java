@@ -9,6 +9,8 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * A home that was moved without a declaration has one replica set with a quorum, and one without.
@@ -82,6 +84,27 @@ class CopiedHomeErasureTest extends RawRecordFixture {
     runForSeconds(600);
     assertAllMetersReadable();
     assertThat(node.getDisk().containsBytes(DELETED_VALUE)).isFalse();
+  }
+
+  /** With the delete, expected to fail: a known issue of the README. */
+  @ParameterizedTest(name = "hasDelete={0}")
+  @ValueSource(booleans = {false, true})
+  void erasureBesideADeadHomeDefeatsALateMove(boolean hasDelete) {
+    long originalDiskId = node.getDiskId();
+    coReplica.kill();
+    moveDirectory(node);
+    node.start();
+    runForSeconds(5);
+    if (hasDelete) {
+      saveRecords(new RecordList().addDeletion(deletedKey, 1));
+    }
+    runForSeconds(60);
+
+    node.kill();
+    node.setStorageConfig(StorageConfig.TINY.withMovedDirectory(true));
+    node.start();
+
+    assertThat(node.getDiskId() != originalDiskId).isEqualTo(hasDelete);
   }
 
   private void moveDirectory(SimulatedNode moved) {

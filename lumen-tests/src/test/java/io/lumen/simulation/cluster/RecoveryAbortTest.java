@@ -135,6 +135,34 @@ class RecoveryAbortTest extends RawRecordFixture {
     assertSequenceAfterNextRecovery(2);
   }
 
+  /** With the replacement, expected to fail: a known issue in README.md. */
+  @ParameterizedTest(name = "hasReplacement={0}")
+  @ValueSource(booleans = {false, true})
+  void emptyReplacementHidesAReturnedCopyFromTheRecovery(boolean hasReplacement) {
+    survivor.kill();
+    saveRecords(createRecords(List.of(KEY), 2, "value"));
+    lostHomes.forEach(SimulatedNode::kill);
+    SimulatedNode home = lostHomes.getFirst();
+    home.getDisk().restoreAsCopy(home.getDisk().takeSnapshot());
+    survivor.start();
+    if (hasReplacement) {
+      cluster.addReplacement(home).start();
+    }
+    runForSeconds(20);
+    List<FrameRule> rules = holds.holdInbound(survivor, FrameType.FETCH_RECORDS);
+    for (int step = 0; step < 5 && getRing().getKind() != Ring.Kind.RECOVERY; step++) {
+      cluster.getOperator().requestRecoveryStep(seed);
+      runForSeconds(1);
+    }
+    assertThat(getRing().getKind()).isEqualTo(Ring.Kind.RECOVERY);
+
+    home.start();
+    runForSeconds(4);
+    holds.release(rules);
+
+    assertSequenceAfterNextRecovery(hasReplacement ? 1 : 2);
+  }
+
   @Test
   void forcedRecoveryKeepsAReturnedHomeThatCannotVote() {
     List<SimulatedNode> homes = listHomes(KEY);
