@@ -664,3 +664,8 @@ An independent reviewer (a model) read every changed or deleted test, checker an
 
 An independent tester (a model) read the changes to existing tests, and found none weaker. `DeadProxyTest`, `BlockedProducerTest` and one case of `BacklogTest` went with the two fixes that were undone,
 and the three restored cases of `OpenBugsTest` equal the earlier ones. `ReplicaChecker` and `StartupQuorumTest` are stricter.
+
+## The origin of a provisional reset time
+
+`RestoreOrderTest` and `RestoreModelTest` now carry [the origin](bug-provisional-times-match.md) of each provisional time, and the first also asserts it. No expected outcome or version changed.
+The case "before the import" of `rowOfALaggingStandbyReplacesTheNewReading` is now "two origins, higher row", and expects `CONFLICT`.

@@ -13,7 +13,7 @@ import java.util.HexFormat;
  * @param reading has no value unless the row is live, and the sequence -1 in a reset marker
  * @param receiveTime in Unix seconds, or {@link #NO_RECEIVE_TIME}
  * @param clusterId the cluster that counted {@code generation}; 0 for generation 0
- * @param resetMillis the Unix milliseconds of the key's latest reset, or 0 if unknown
+ * @param resetId the {@linkplain ResetTimes ID} of the key's latest reset, or 0 if unknown
  * @param isExported whether it is a row of an export, which does not count as a new write
  */
 public record BackupRecord(
@@ -22,7 +22,7 @@ public record BackupRecord(
     long receiveTime,
     int generation,
     long clusterId,
-    long resetMillis,
+    long resetId,
     boolean isExported) {
   static final long NO_RECEIVE_TIME = -1;
 
@@ -42,13 +42,13 @@ public record BackupRecord(
         versions.getReceiveTime(index),
         generation,
         generation == 0 ? 0 : clusterId,
-        versions.getResetMillis(index),
+        versions.getResetId(index),
         true);
   }
 
   BackupRecord markExported() {
     return new BackupRecord(
-        reading, isTombstone, receiveTime, generation, clusterId, resetMillis, true);
+        reading, isTombstone, receiveTime, generation, clusterId, resetId, true);
   }
 
   boolean isResetMarker() {
@@ -65,19 +65,26 @@ public record BackupRecord(
     return isResetMarker() ? RESET_LABEL : DELETED_LABEL;
   }
 
-  /** Returns the cell {@code GENERATION:CLUSTER_ID[:RESET_AT]}, which is empty for generation 0. */
+  /**
+   * Returns the cell {@code GENERATION:CLUSTER_ID[:RESET_AT[:ORIGIN]]}, which is empty for
+   * generation 0.
+   */
   String formatGeneration() {
-    String suffix = resetMillis == 0 ? "" : ":" + resetMillis;
+    int origin = ResetTimes.getOrigin(resetId);
+    String suffix =
+        (resetId == 0 ? "" : ":" + ResetTimes.getMillis(resetId))
+            + (origin == 0 ? "" : ":%04x".formatted(origin));
     return generation == 0 ? "" : generation + ":" + HexFormat.of().toHexDigits(clusterId) + suffix;
   }
 
-  /** Returns the reset time by which an import recognizes the row's reset. */
-  long resolveResetMillis() {
-    return ResetTimes.resolveResetMillis(resetMillis, generation, clusterId);
+  /** Returns the reset ID by which an import recognizes the row's reset. */
+  long resolveResetId() {
+    return ResetTimes.resolveResetMillis(resetId, generation, clusterId);
   }
 
   /** Returns a number that is higher for a later reset of the key. */
   long getResetRank() {
+    long resetMillis = ResetTimes.getMillis(resetId);
     return ResetTimes.isClockTime(resetMillis) ? resetMillis : generation;
   }
 

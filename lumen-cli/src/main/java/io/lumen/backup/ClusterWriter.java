@@ -81,7 +81,7 @@ public final class ClusterWriter {
     long[] resetTimes =
         records.stream()
             .filter(BackupRecord::isExported)
-            .mapToLong(record -> chooseGeneration(record) == 0 ? 0 : record.resolveResetMillis())
+            .mapToLong(record -> chooseGeneration(record) == 0 ? 0 : record.resolveResetId())
             .toArray();
     Iterator<Outcome> exportedOutcomes =
         restoreVersions(exported.copyWithResetTimes(index -> resetTimes[index])).iterator();

@@ -2,6 +2,7 @@ package io.lumen.backup;
 
 import io.lumen.client.Reading;
 import io.lumen.protocol.Records;
+import io.lumen.protocol.ResetTimes;
 import io.lumen.protocol.SilenceFilter;
 import java.util.HexFormat;
 import java.util.Objects;
@@ -13,7 +14,8 @@ import java.util.regex.Pattern;
  */
 final class VersionCells {
   private static final Pattern GENERATION =
-      Pattern.compile("'?([1-9]|[12][0-9]|3[01]):([0-9a-f]{16})(?::([1-9][0-9]{0,17}))?");
+      Pattern.compile(
+          "'?([1-9]|[12][0-9]|3[01]):([0-9a-f]{16})(?::([1-9][0-9]{0,12})(?::([0-9a-f]{4}))?)?");
 
   private VersionCells() {}
 
@@ -43,7 +45,7 @@ final class VersionCells {
     Matcher generation = GENERATION.matcher(generationCell);
     if (!generation.matches()) {
       throw new IllegalArgumentException(
-          "%s must be GENERATION:CLUSTER_ID[:RESET_AT], with a generation from 1 to %d, but is %s"
+          "%s must be GENERATION:CLUSTER_ID[:RESET_AT[:ORIGIN]], with a generation from 1 to %d, but is %s"
               .formatted(
                   Column.LUMEN_GENERATION.label,
                   Records.MAX_GENERATION,
@@ -51,13 +53,14 @@ final class VersionCells {
     }
     long clusterId = HexFormat.fromHexDigitsToLong(generation.group(2));
     long resetMillis = generation.group(3) == null ? 0 : Long.parseLong(generation.group(3));
+    int origin = generation.group(4) == null ? 0 : HexFormat.fromHexDigits(generation.group(4));
     return new BackupRecord(
         reading,
         isTombstone,
         receiveTime,
         Integer.parseInt(generation.group(1)),
         clusterId,
-        resetMillis,
+        ResetTimes.encodeId(resetMillis, origin),
         true);
   }
 

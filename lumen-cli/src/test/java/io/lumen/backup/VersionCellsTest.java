@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.lumen.client.Reading;
 import io.lumen.protocol.Records;
+import io.lumen.protocol.ResetTimes;
 import io.lumen.protocol.SilenceFilter;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
@@ -117,7 +118,10 @@ class VersionCellsTest {
         receiveTime,
         generation,
         generation == 0 ? 0 : random.nextLong(),
-        generation == 0 || random.nextBoolean() ? 0 : random.nextLong(1L << 42),
+        generation == 0 || random.nextBoolean()
+            ? 0
+            : ResetTimes.encodeId(
+                random.nextLong(1L << 42), random.nextBoolean() ? 0 : random.nextInt(1 << 16)),
         true);
   }
 

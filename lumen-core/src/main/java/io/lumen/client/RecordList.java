@@ -269,6 +269,15 @@ public final class RecordList {
     return Records.getResetMillis(getBuffer(), getOffset(index));
   }
 
+  /**
+   * Returns {@link Records#getResetId} of the version at {@code index}.
+   *
+   * @hidden
+   */
+  public long getResetId(int index) {
+    return Records.getResetId(getBuffer(), getOffset(index));
+  }
+
   /** Returns a copy of the value at {@code index}. */
   public byte[] getValue(int index) {
     return Records.copyValue(getBuffer(), getOffset(index));
@@ -423,17 +432,17 @@ public final class RecordList {
   }
 
   /**
-   * As {@link #copyRecords}, with the reset time that the function returns for each index.
+   * As {@link #copyRecords}, with the reset ID that the function returns for each index.
    *
    * @hidden
    */
-  public RecordList copyWithResetTimes(int[] indexes, IntToLongFunction resetMillisByIndex) {
+  public RecordList copyWithResetTimes(int[] indexes, IntToLongFunction resetIdByIndex) {
     var copy = new RecordList(indexes.length, sumSizes(indexes) + indexes.length * Long.BYTES);
     for (int index : indexes) {
       copy.storeTimestamp(copy.size, getTimestamp(index));
       copy.offsets[copy.size++] = copy.bytes.getSize();
       Records.appendWithResetTime(
-          copy.bytes, getBuffer(), getOffset(index), resetMillisByIndex.applyAsLong(index));
+          copy.bytes, getBuffer(), getOffset(index), resetIdByIndex.applyAsLong(index));
     }
     copy.hasDeletion = hasDeletion;
     return copy;
@@ -444,8 +453,8 @@ public final class RecordList {
    *
    * @hidden
    */
-  public RecordList copyWithResetTimes(IntToLongFunction resetMillisByIndex) {
-    return copyWithResetTimes(IntStream.range(0, size).toArray(), resetMillisByIndex);
+  public RecordList copyWithResetTimes(IntToLongFunction resetIdByIndex) {
+    return copyWithResetTimes(IntStream.range(0, size).toArray(), resetIdByIndex);
   }
 
   private int sumSizes(int[] indexes) {

@@ -16,7 +16,7 @@ import java.util.Objects;
  * 12  int64  value hash, computed once by the encoder
  * 20  uint32 receive time in Unix seconds, or 0 if unknown
  * 24  key bytes, then value bytes
- *     int64  reset time in Unix milliseconds, if the key length field is the length XOR 256
+ *     int64  reset ID (see ResetTimes), if the key length field is the length XOR 256
  * </pre>
  *
  * <p>The <em>reset time</em> is that of the key's latest reset. Only a record above generation 0
@@ -123,6 +123,11 @@ public final class Records {
 
   /** Returns the Unix milliseconds of the key's latest reset, or 0 if the record has none. */
   public static long getResetMillis(ByteBuffer buffer, int offset) {
+    return ResetTimes.getMillis(getResetId(buffer, offset));
+  }
+
+  /** Returns the {@linkplain ResetTimes reset ID}, which each write of the generation copies. */
+  public static long getResetId(ByteBuffer buffer, int offset) {
     return hasResetTime(buffer, offset) ? buffer.getLong(offset + getValueEnd(buffer, offset)) : 0;
   }
 
@@ -389,13 +394,13 @@ public final class Records {
     sink.put(buffer, offset, getSize(buffer, offset));
   }
 
-  /** Appends a copy of the record with the reset time {@code resetMillis}, or with none for 0. */
+  /** Appends a copy of the record with the reset ID {@code resetId}, or with none for 0. */
   public static void appendWithResetTime(
-      ByteSink sink, ByteBuffer buffer, int offset, long resetMillis) {
-    sink.putInt(getPlainDescriptor(buffer, offset) ^ (resetMillis == 0 ? 0 : RESET_TIME_FLAG));
+      ByteSink sink, ByteBuffer buffer, int offset, long resetId) {
+    sink.putInt(getPlainDescriptor(buffer, offset) ^ (resetId == 0 ? 0 : RESET_TIME_FLAG));
     sink.put(buffer, offset + SEQUENCE_OFFSET, getValueEnd(buffer, offset) - SEQUENCE_OFFSET);
-    if (resetMillis != 0) {
-      sink.putLong(resetMillis);
+    if (resetId != 0) {
+      sink.putLong(resetId);
     }
   }
 

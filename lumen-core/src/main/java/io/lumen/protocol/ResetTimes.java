@@ -6,14 +6,31 @@ import java.util.concurrent.TimeUnit;
 /**
  * Identifies resets across clusters. Release 0.2.0 stored no reset time, so a time on 1970-01-01,
  * which precedes every reading, identifies the generation and the cluster of such a reset.
+ *
+ * <p>A <em>reset ID</em> has the reset time in bits 0 to 43, and its <em>origin</em> above them: 0
+ * for an exact time, and for a provisional one a hash of the cluster that assigned it.
  */
 public final class ResetTimes {
+  private static final int ORIGIN_SHIFT = 44;
+  private static final int MAX_ORIGIN = 0xFFFF;
   private static final long CLUSTER_HASH_RANGE = 1 << 20;
 
   /** The assumed limit of one cluster's lag behind another: the default retention of Kafka. */
   private static final long MAX_LAG_MILLIS = TimeUnit.DAYS.toMillis(7);
 
   private ResetTimes() {}
+
+  public static long encodeId(long resetMillis, int origin) {
+    return (long) origin << ORIGIN_SHIFT | resetMillis;
+  }
+
+  public static long getMillis(long resetId) {
+    return resetId & ((1L << ORIGIN_SHIFT) - 1);
+  }
+
+  public static int getOrigin(long resetId) {
+    return (int) (resetId >>> ORIGIN_SHIFT);
+  }
 
   /** Returns whether a lagging cluster may not have reached a reset at {@code unixMillis}. */
   public static boolean isWithinLag(long resetMillis, long unixMillis) {
@@ -28,10 +45,9 @@ public final class ResetTimes {
     return resetMillis - 1;
   }
 
-  /**
-   * Returns the reset time that a stored record takes when it cancels a restored {@code marker}.
-   */
-  public static long computeInheritedMillis(ByteBuffer marker, ByteBuffer buffer, int offset) {
+  /** Returns the reset ID that a stored record takes when it cancels a restored {@code marker}. */
+  public static long computeInheritedId(
+      ByteBuffer marker, ByteBuffer buffer, int offset, long clusterId) {
     long resetMillis = Records.getResetMillis(marker, 0);
     long receiveSeconds = Records.getReceiveTime(buffer, offset);
     boolean mayBeOldReading =
@@ -39,9 +55,9 @@ public final class ResetTimes {
             ? isWithinLag(resetMillis, TimeUnit.SECONDS.toMillis(receiveSeconds))
             : receiveSeconds <= resolveReceiveSeconds(Records.getReceiveTime(marker, 0));
     // A deletion at any later time can have the sequence of a reading from before the reset.
-    return mayBeOldReading || Records.isTombstone(buffer, offset)
-        ? computeProvisionalMillis(resetMillis)
-        : resetMillis;
+    return resetMillis > 1 && (mayBeOldReading || Records.isTombstone(buffer, offset))
+        ? encodeId(computeProvisionalMillis(resetMillis), 1 + Math.floorMod(clusterId, MAX_ORIGIN))
+        : Records.getResetId(marker, 0);
   }
 
   /** Returns the time that a home would store for a restored version, or 0 if that has none. */

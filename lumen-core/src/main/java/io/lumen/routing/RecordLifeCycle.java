@@ -121,7 +121,7 @@ public final class RecordLifeCycle {
     return replaceCurrent(
         key,
         deadlineNanos,
-        (current, resetMillis) ->
+        (current, resetId) ->
             homeVersions.thenCompose(
                 versions -> {
                   long sequence =
@@ -131,7 +131,7 @@ public final class RecordLifeCycle {
                           .reduce(current.sequence(), Math::max);
                   return sequence == Records.ABSENT
                       ? CompletableFuture.completedFuture(Outcome.SAVED)
-                      : writeDeletion(key, current, resetMillis, sequence, deadlineNanos);
+                      : writeDeletion(key, current, resetId, sequence, deadlineNanos);
                 }));
   }
 
@@ -149,9 +149,9 @@ public final class RecordLifeCycle {
             : replaceCurrent(
                 key,
                 deadlineNanos,
-                (current, resetMillis) ->
+                (current, resetId) ->
                     current.generation() == deletion.generation()
-                        ? writeNamedDeletion(key, deletion, resetMillis, deadlineNanos)
+                        ? writeNamedDeletion(key, deletion, resetId, deadlineNanos)
                         : judgeUnappliedDeletion(deletion, current));
     return result.thenApply(
         outcome -> {
@@ -167,28 +167,26 @@ public final class RecordLifeCycle {
   }
 
   private CompletableFuture<Outcome> writeNamedDeletion(
-      byte[] key, KeyVersion deletion, long resetMillis, long deadlineNanos) {
+      byte[] key, KeyVersion deletion, long resetId, long deadlineNanos) {
     return writeTombstone(
         key,
         deletion,
-        resetMillis,
+        resetId,
         deadlineNanos,
         (current, unused) -> judgeUnappliedDeletion(deletion, current));
   }
 
-  /**
-   * If the tombstone is superseded, {@code onSuperseded} gets the stored version and reset time.
-   */
+  /** If the tombstone is superseded, {@code onSuperseded} gets the stored version and reset ID. */
   private CompletableFuture<Outcome> writeTombstone(
       byte[] key,
       KeyVersion deletion,
-      long resetMillis,
+      long resetId,
       long deadlineNanos,
       BiFunction<KeyVersion, Long, CompletableFuture<Outcome>> onSuperseded) {
     RecordList tombstone =
         new RecordList()
             .addTombstone(key, deletion.generation(), deletion.sequence())
-            .copyWithResetTimes(index -> resetMillis);
+            .copyWithResetTimes(index -> resetId);
     return restamper
         .writeUnchanged(tombstone, deadlineNanos)
         .thenCompose(
@@ -227,7 +225,7 @@ public final class RecordLifeCycle {
     return replaceCurrent(
         key,
         deadlineNanos,
-        (current, resetMillis) -> {
+        (current, resetId) -> {
           if (current.equals(expected)) {
             return startGeneration(key, current, OnNewerVersion.CANCEL, deadlineNanos)
                 .thenApply(
@@ -270,7 +268,7 @@ public final class RecordLifeCycle {
     return replaceCurrent(
             key,
             deadlineNanos,
-            (current, resetMillis) ->
+            (current, resetId) ->
                 startGeneration(key, current, OnNewerVersion.REPLACE, deadlineNanos))
         .thenCompose(
             outcome ->
@@ -304,21 +302,21 @@ public final class RecordLifeCycle {
    * it may be a new meter's reading.
    */
   private CompletableFuture<Outcome> writeDeletion(
-      byte[] key, KeyVersion current, long resetMillis, long sequence, long deadlineNanos) {
+      byte[] key, KeyVersion current, long resetId, long sequence, long deadlineNanos) {
     return writeTombstone(
         key,
         new KeyVersion(current.generation(), sequence, true),
-        resetMillis,
+        resetId,
         deadlineNanos,
-        (next, nextResetMillis) ->
+        (next, nextResetId) ->
             next.generation() == current.generation() || next.isResetSince(current)
                 ? CompletableFuture.completedFuture(Outcome.SUPERSEDED)
-                : nextResetMillis != resetMillis
+                : nextResetId != resetId
                     ? CompletableFuture.completedFuture(Outcome.TIMEOUT)
-                    : writeDeletion(key, next, resetMillis, sequence, deadlineNanos));
+                    : writeDeletion(key, next, resetId, sequence, deadlineNanos));
   }
 
-  /** Reads {@code key} once, and passes its version and reset time to {@code replacement}. */
+  /** Reads {@code key} once, and passes its version and reset ID to {@code replacement}. */
   private CompletableFuture<Outcome> replaceCurrent(
       byte[] key,
       long deadlineNanos,
@@ -330,7 +328,7 @@ public final class RecordLifeCycle {
               LumenException failure = read.findFailure(0, 1);
               return failure != null
                   ? CompletableFuture.completedFuture(failure.getOutcome())
-                  : replacement.apply(read.getVersion(0), read.records().getResetMillis(0));
+                  : replacement.apply(read.getVersion(0), read.records().getResetId(0));
             });
   }
 
@@ -417,9 +415,9 @@ public final class RecordLifeCycle {
         .thenAccept(
             read -> {
               for (int index = 0; index < indexes.length; index++) {
-                long expectedMillis = versions.getResetMillis(indexes[index]);
+                long expectedId = versions.getResetId(indexes[index]);
                 if (read.failures().containsKey(index)
-                    || read.records().getResetMillis(index) != expectedMillis) {
+                    || read.records().getResetId(index) != expectedId) {
                   outcomes[indexes[index]] = Outcome.TIMEOUT;
                 }
               }

@@ -187,7 +187,7 @@ final class Restamper {
       }
     }
     int[] indexes = undecided.build().toArray();
-    RecordList rewritten = records.copyWithResetTimes(indexes, read.records()::getResetMillis);
+    RecordList rewritten = records.copyWithResetTimes(indexes, read.records()::getResetId);
     read.records().release();
     return writeRecords(rewritten, write, write.deadlineNanos, policy)
         .thenAccept(

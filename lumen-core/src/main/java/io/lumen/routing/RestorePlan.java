@@ -21,8 +21,9 @@ import org.jspecify.annotations.Nullable;
  * <p>Invariants: a reset is repeated only over a version that was received before it. A version
  * does not cross a stored reset that it does not show. If the times prove no order, the stored
  * reading stays, and the outcome is CONFLICT. A stored version that may be the old meter's takes
- * only a {@linkplain ResetTimes#computeProvisionalMillis provisional} reset time. RestoreModelTest
- * checks these rules on all short histories of two clusters.
+ * only a {@linkplain ResetTimes#computeProvisionalMillis provisional} reset time, and sequences
+ * order two such versions only if they have the same origin. RestoreModelTest checks these rules on
+ * all short histories of two clusters.
  */
 final class RestorePlan {
   /** The arguments of {@link GenerationChanger#replaceWithMarker}. */
@@ -33,7 +34,7 @@ final class RestorePlan {
   private final long clusterId;
   private final Outcome[] outcomes;
   private final int[] generations;
-  private final long[] resetTimes;
+  private final long[] resetIds;
   private final @Nullable Reset[] resets;
   private final List<Reset> missingResets = new ArrayList<>();
   private final int[] writtenIndexes;
@@ -45,7 +46,7 @@ final class RestorePlan {
     this.nowMillis = nowMillis;
     outcomes = new Outcome[versions.size()];
     generations = new int[versions.size()];
-    resetTimes = new long[versions.size()];
+    resetIds = new long[versions.size()];
     resets = new Reset[versions.size()];
     for (int index = 0, keyIndex = 0; index < versions.size(); index++) {
       if (versions.getGeneration(index) == 0) {
@@ -70,16 +71,21 @@ final class RestorePlan {
     boolean isUnordered = isStoredVersionUnordered(index, stored, keyIndex);
     boolean isProvisional = isResetProvisional(index, stored, keyIndex);
     boolean isClamped = versions.getResetMillis(index) > nowMillis;
+    boolean isLower = isHigher(stored, keyIndex, versions, index);
+    boolean isDifferent = isLower || isHigher(versions, index, stored, keyIndex);
     if (!isProvisional && followsSameReset(index, stored, keyIndex)) {
+      if (getOrigin(versions, index) != getOrigin(stored, keyIndex) && isDifferent) {
+        outcomes[index] = Outcome.CONFLICT; // Two clusters have assigned the same provisional time.
+      }
       generations[index] = storedGeneration;
-      resetTimes[index] = stored.getResetMillis(keyIndex);
+      resetIds[index] = stored.getResetId(keyIndex);
     } else if (repeatsReset(index, stored, keyIndex)) {
       if (mayFollowDuplicateReset(stored, keyIndex, versions, index)) {
         outcomes[index] = Outcome.CONFLICT;
         return;
       }
       generations[index] = nextGeneration;
-      resetTimes[index] = getResetMillis(index);
+      resetIds[index] = getResetId(index);
       resets[index] = new Reset(current.getVersion(keyIndex), createMarker(index, nextGeneration));
     } else if ((isUnordered && isClamped)
         || mayFollowDuplicateReset(versions, index, stored, keyIndex)) {
@@ -91,9 +97,11 @@ final class RestorePlan {
     } else if (isUnordered) {
       outcomes[index] = Outcome.CONFLICT;
     } else if (isProvisional) {
-      outcomes[index] = isHigher(stored, keyIndex, versions, index) ? Outcome.CONFLICT : null;
+      if (isLower || (isDifferent && getOrigin(versions, index) != 0)) {
+        outcomes[index] = Outcome.CONFLICT;
+      }
       generations[index] = storedGeneration;
-      resetTimes[index] = getResetMillis(index);
+      resetIds[index] = getResetId(index);
     } else if (isClamped && isHigher(versions, index, stored, keyIndex)) {
       outcomes[index] = Outcome.CONFLICT; // The stored reset may be this one, with a clamped time.
     } else if (getSequence(versions, index) == Records.ABSENT) {
@@ -121,7 +129,7 @@ final class RestorePlan {
   }
 
   RecordList getVersionsToWrite() {
-    RecordList written = versions.copyWithResetTimes(writtenIndexes, index -> resetTimes[index]);
+    RecordList written = versions.copyWithResetTimes(writtenIndexes, index -> resetIds[index]);
     for (int index = 0; index < written.size(); index++) {
       Records.setGeneration(
           written.getBuffer(), written.getOffset(index), generations[writtenIndexes[index]]);
@@ -243,23 +251,30 @@ final class RestorePlan {
         && (storedMillis != 0
             || storedGeneration == 0
             || getReceiveTime(versions, index) > stored.getReceiveTime(storedIndex))
-        && ResetTimes.computeInheritedMillis(
-                createMarker(index, storedGeneration + 1).getBuffer(),
-                stored.getBuffer(),
-                stored.getOffset(storedIndex))
+        && ResetTimes.getMillis(
+                ResetTimes.computeInheritedId(
+                    createMarker(index, storedGeneration + 1).getBuffer(),
+                    stored.getBuffer(),
+                    stored.getOffset(storedIndex),
+                    clusterId))
             > storedMillis;
   }
 
   /** A reset time in the future would supersede every timestamped write until then. */
-  private long getResetMillis(int index) {
-    return Math.min(versions.getResetMillis(index), nowMillis);
+  private long getResetId(int index) {
+    return ResetTimes.encodeId(
+        Math.min(versions.getResetMillis(index), nowMillis), getOrigin(versions, index));
+  }
+
+  private static int getOrigin(RecordList records, int index) {
+    return ResetTimes.getOrigin(records.getResetId(index));
   }
 
   private RecordList createMarker(int index, int generation) {
     RecordList marker =
         new RecordList()
             .addTombstone(versions.getKey(index), generation, Records.ABSENT)
-            .copyWithResetTimes(unused -> getResetMillis(index));
+            .copyWithResetTimes(unused -> getResetId(index));
     // The reset was no later than the version.
     Records.setRestoredReceiveTime(marker.getBuffer(), 0, versions.getReceiveTime(index));
     return marker;

@@ -104,9 +104,9 @@ public final class ResetProposer {
     return new ResetRequest(request.expected(), marker, request.isRestore());
   }
 
-  private static ByteBuffer copyWithResetTime(ByteBuffer record, long resetMillis) {
+  private static ByteBuffer copyWithResetTime(ByteBuffer record, long resetId) {
     var copy = new ByteSink();
-    Records.appendWithResetTime(copy, record, 0, resetMillis);
+    Records.appendWithResetTime(copy, record, 0, resetId);
     return copy.toBuffer();
   }
 
@@ -222,12 +222,14 @@ public final class ResetProposer {
         Records.setTombstone(record, 0, Records.ABSENT);
       }
       Records.setGeneration(record, 0, Records.getGeneration(cancelled.marker(), 0));
-      long inheritedMillis =
+      long inheritedId =
           cancelled.isRestore()
-              ? ResetTimes.computeInheritedMillis(cancelled.marker(), record, 0)
+              ? ResetTimes.computeInheritedId(
+                  cancelled.marker(), record, 0, context.currentRing.getClusterId())
               : 0;
-      return copyWithResetTime(
-          record, Math.max(inheritedMillis, Records.getResetMillis(record, 0)));
+      return ResetTimes.getMillis(inheritedId) > Records.getResetMillis(record, 0)
+          ? copyWithResetTime(record, inheritedId)
+          : record;
     }
 
     /** Passes on the votes if a quorum grants the SEAL frame; otherwise it ends the attempt. */

@@ -7,6 +7,7 @@ import io.lumen.client.RecordList;
 import io.lumen.protocol.KeyVersion;
 import io.lumen.protocol.Outcome;
 import io.lumen.protocol.Records;
+import io.lumen.protocol.ResetTimes;
 import io.lumen.routing.Router;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -32,7 +33,11 @@ class RestoreModelTest {
   private static final String CONFLICTING_IMPORT = "conflicting import";
   private static final Version NEVER_WRITTEN = new Version(KeyVersion.NEVER_WRITTEN, 0, 0);
 
-  private record Version(KeyVersion id, long receiveSeconds, long resetMillis) {
+  private record Version(KeyVersion id, long receiveSeconds, long resetId) {
+    long resetMillis() {
+      return ResetTimes.getMillis(resetId);
+    }
+
     boolean isReading() {
       return id.sequence() != Records.ABSENT && !id.isDeleted();
     }
@@ -123,7 +128,7 @@ class RestoreModelTest {
     }
     List<Step> steps = new ArrayList<>();
     for (KeyVersion id : ids) {
-      steps.add(new Step("write", clusterIndex, new Version(id, nowSeconds, stored.resetMillis())));
+      steps.add(new Step("write", clusterIndex, new Version(id, nowSeconds, stored.resetId())));
     }
     return steps;
   }
@@ -238,7 +243,7 @@ class RestoreModelTest {
             : new RecordList().addTombstone(key, id.generation(), id.sequence());
     Records.setGeneration(record.getBuffer(), 0, id.generation());
     Records.setRestoredReceiveTime(record.getBuffer(), 0, version.receiveSeconds());
-    RecordList row = record.copyWithResetTimes(index -> version.resetMillis());
+    RecordList row = record.copyWithResetTimes(index -> version.resetId());
     Outcome outcome = callRouter(router -> router.getLifeCycle().restoreVersions(row))[0];
     RecordList read = callRouter(router -> router.read(new RecordList().addKey(key)));
     return new Result(
@@ -246,7 +251,7 @@ class RestoreModelTest {
         new Version(
             KeyVersion.fromRecord(read.getBuffer(), read.getOffset(0)),
             read.getReceiveTime(0),
-            read.getResetMillis(0)));
+            read.getResetId(0)));
   }
 
   private <T> T callRouter(Function<Router, CompletableFuture<T>> request) {

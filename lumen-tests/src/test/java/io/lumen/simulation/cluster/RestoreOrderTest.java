@@ -26,7 +26,8 @@ class RestoreOrderTest {
 
   /**
    * A version is {@code GENERATION:SEQUENCE[:deleted] RECEIVE_SECONDS RESET_MILLIS}. A time of
-   * "none" is 0; "own" and "other" identify a reset by release 0.2.0 in this or another cluster.
+   * "none" is 0; "own" and "other" identify a reset by release 0.2.0 in this or another cluster. A
+   * provisional time ends with its origin: "@a" for this cluster, and "@b" for another.
    */
   @ParameterizedTest(name = "{0}")
   @CsvSource(
@@ -41,27 +42,32 @@ class RestoreOrderTest {
           lower count, 7 days later   | 2:100 9 1500           | 1:5 604820 604801500   | SAVED      | 3:5            | 604801500
           equal count, later reset    | 2:100 9 1500           | 2:5 20 10500           | CONFLICT   | 2:100          | 1500
           equal count, 7 days later   | 2:100 9 1500           | 2:5 604820 604801500   | SAVED      | 3:5            | 604801500
-          lower count, earlier reset  | 2:100 9 1500           | 1:5 20 2500            | CONFLICT   | 3:100          | 2499
+          lower count, earlier reset  | 2:100 9 1500           | 1:5 20 2500            | CONFLICT   | 3:100          | 2499@a
           lower count, 7 days earlier | 2:100 604803 1500      | 1:5 20 2500            | SUPERSEDED | 3:100          | 2500
-          equal count, earlier reset  | 2:100 9 1500           | 2:5 20 2500            | CONFLICT   | 3:100          | 2499
+          equal count, earlier reset  | 2:100 9 1500           | 2:5 20 2500            | CONFLICT   | 3:100          | 2499@a
           equal count, 7 days earlier | 2:100 604803 1500      | 2:5 20 2500            | SUPERSEDED | 3:100          | 2500
-          same second, marker         | 0:9000 10 none         | 1:-1:deleted 10 10500  | CONFLICT   | 1:9000         | 10499
-          same second, lower row      | 0:9000 10 none         | 1:5 20 10500           | CONFLICT   | 1:9000         | 10499
+          same second, marker         | 0:9000 10 none         | 1:-1:deleted 10 10500  | CONFLICT   | 1:9000         | 10499@a
+          same second, lower row      | 0:9000 10 none         | 1:5 20 10500           | CONFLICT   | 1:9000         | 10499@a
           same second, higher row     | 0:1 10 none            | 1:5 20 10500           | SAVED      | 1:5            | 10500
           same second, failback       | 1:5 20 10500           | 0:9000 10 none         | CONFLICT   | 1:5            | 10500
-          stored between reset, row   | 0:500 15 none          | 1:101 20 10500         | CONFLICT   | 1:500          | 10499
-          stored after lower row      | 0:500 30 none          | 1:100 20 10500         | CONFLICT   | 1:500          | 10499
-          stored within 7 days        | 0:500 604810 none      | 1:100 20 10500         | CONFLICT   | 1:500          | 10499
+          stored between reset, row   | 0:500 15 none          | 1:101 20 10500         | CONFLICT   | 1:500          | 10499@a
+          stored after lower row      | 0:500 30 none          | 1:100 20 10500         | CONFLICT   | 1:500          | 10499@a
+          stored within 7 days        | 0:500 604810 none      | 1:100 20 10500         | CONFLICT   | 1:500          | 10499@a
           stored after 7 days         | 0:500 604811 none      | 1:100 20 10500         | SUPERSEDED | 1:500          | 10500
-          provisional after 7 days    | 1:500 604811 10499     | 1:100 20 10500         | SUPERSEDED | 2:500          | 10500
-          provisional, failback       | 1:5 20 10500           | 1:9000 15 10499        | CONFLICT   | 1:5            | 10500
-          provisional, old row        | 1:6 30 10499           | 0:9000 9 none          | SUPERSEDED | 1:6            | 10499
-          provisional, next reset     | 1:9000 15 10499        | 2:5 30 20500           | SAVED      | 2:5            | 20500
+          provisional after 7 days    | 1:500 604811 10499@a   | 1:100 20 10500         | SUPERSEDED | 2:500          | 10500
+          provisional, failback       | 1:5 20 10500           | 1:9000 15 10499@b      | CONFLICT   | 1:5            | 10500
+          two origins, higher row     | 1:7 30 10499@a         | 1:9000 15 10499@b      | CONFLICT   | 1:7            | 10499@a
+          two origins, lower row      | 1:9000 15 10499@a      | 1:7 30 10499@b         | CONFLICT   | 1:9000         | 10499@a
+          two origins, equal row      | 1:7 30 10499@a         | 1:7 30 10499@b         | SAVED      | 1:7            | 10499@a
+          one origin, standby         | 1:7 30 10499@b         | 1:8 40 10499@b         | SAVED      | 1:8            | 10499@b
+          provisional row, live meter | 0:7 30 none            | 1:9000 15 10499@b      | CONFLICT   | 1:7            | 10498@a
+          provisional, old row        | 1:6 30 10499@a         | 0:9000 9 none          | SUPERSEDED | 1:6            | 10499@a
+          provisional, next reset     | 1:9000 15 10499@a      | 2:5 30 20500           | SAVED      | 2:5            | 20500
           stored after higher row     | 0:50 30 none           | 1:100 20 10500         | SAVED      | 1:100          | 10500
-          stored late tombstone       | 0:9000:deleted 30 none | 1:1 20 10500           | CONFLICT   | 1:9000:deleted | 10499
-          tombstone after 7 days      | 0:9:deleted 700000 none| 1:1 20 10500           | CONFLICT   | 1:9:deleted    | 10499
+          stored late tombstone       | 0:9000:deleted 30 none | 1:1 20 10500           | CONFLICT   | 1:9000:deleted | 10499@a
+          tombstone after 7 days      | 0:9:deleted 700000 none| 1:1 20 10500           | CONFLICT   | 1:9:deleted    | 10499@a
           imported late tombstone     | 1:1 20 10500           | 0:9000:deleted 30 none | CONFLICT   | 1:1            | 10500
-          provisional tombstone       | 1:5 20 10500           | 1:5:deleted 30 10499   | CONFLICT   | 1:5            | 10500
+          provisional tombstone       | 1:5 20 10500           | 1:5:deleted 30 10499@b | CONFLICT   | 1:5            | 10500
           row before reset            | 2:5 20 10500           | 0:9000 9 none          | SUPERSEDED | 2:5            | 10500
           row between resets          | 1:5 20 10500           | 2:9000 9 1500          | CONFLICT   | 1:5            | 10500
           row between own resets      | 2:5 20 10500           | 1:9000 9 1500          | SUPERSEDED | 2:5            | 10500
@@ -79,10 +85,10 @@ class RestoreOrderTest {
           0.2.0, failback             | 1:101 30 none          | 1:500 20 own           | SAVED      | 1:500          | none
           0.2.0, other reset          | 1:3 30 none            | 1:9000 20 other        | SUPERSEDED | 1:3            | none
           0.2.0, later marker         | 0:9000 9 none          | 1:-1:deleted 10 other  | SAVED      | 1:-1:deleted   | other
-          0.2.0, later lower row      | 0:500 15 none          | 1:101 20 other         | CONFLICT   | 1:500          | other-1
-          0.2.0, stored tombstone     | 0:9000:deleted 30 none | 1:1 20 other           | CONFLICT   | 1:9000:deleted | other-1
+          0.2.0, later lower row      | 0:500 15 none          | 1:101 20 other         | CONFLICT   | 1:500          | other-1@a
+          0.2.0, stored tombstone     | 0:9000:deleted 30 none | 1:1 20 other           | CONFLICT   | 1:9000:deleted | other-1@a
           0.2.0, lower tombstone      | 0:1:deleted 30 none    | 1:5 20 other           | SAVED      | 1:5            | other
-          0.2.0, provisional, old row | 1:500 15 other-1       | 0:9000 9 none          | SUPERSEDED | 1:500          | other-1
+          0.2.0, provisional, old row | 1:500 15 other-1@a     | 0:9000 9 none          | SUPERSEDED | 1:500          | other-1@a
           future reset, lower row     | 0:9000 9 none          | 1:5 20 3000000000000   | CONFLICT   | 0:9000         | none
           0.2.0, later higher row     | 0:50 15 none           | 1:101 20 other         | SAVED      | 1:101          | other
           0.2.0, earlier lower row    | 0:500 30 none          | 1:101 20 other         | SUPERSEDED | 1:500          | other
@@ -97,7 +103,7 @@ class RestoreOrderTest {
       RecordList actual = callRouter(router -> router.read(new RecordList().addKey(KEY)));
       assertThat(KeyVersion.fromRecord(actual.getBuffer(), actual.getOffset(0)))
           .isEqualTo(KeyVersion.fromRecord(expected.getBuffer(), 0));
-      assertThat(actual.getResetMillis(0)).isEqualTo(expected.getResetMillis(0));
+      assertThat(actual.getResetId(0)).isEqualTo(expected.getResetId(0));
     }
   }
 
@@ -118,21 +124,14 @@ class RestoreOrderTest {
   }
 
   /**
-   * Expected to fail: a known issue in README.md. Each row is the old meter's reading, which a
-   * standby received late: before its import of the reset at 10500, or after it.
+   * Expected to fail: a known issue in README.md. The row is the old meter's reading, which a
+   * standby received after its import of the reset at 10500.
    */
-  @ParameterizedTest(name = "{0}")
-  @CsvSource(
-      delimiter = '|',
-      textBlock =
-          """
-          before the import | 1:7 30 10499 | 1:9000 15 10499
-          after the import  | 1:5 20 10500 | 1:9000 30 10500
-          """)
-  void rowOfALaggingStandbyReplacesTheNewReading(String name, String stored, String row) {
-    assertThat(restoreVersion(stored)).isEqualTo(Outcome.SAVED);
+  @Test
+  void rowOfALaggingStandbyReplacesTheNewReading() {
+    assertThat(restoreVersion("1:5 20 10500")).isEqualTo(Outcome.SAVED);
 
-    assertThat(restoreVersion(row)).as(name).isEqualTo(Outcome.SAVED);
+    assertThat(restoreVersion("1:9000 30 10500")).isEqualTo(Outcome.SAVED);
   }
 
   /** Expected to fail: a known issue in README.md. Both resets were for the same meter. */
@@ -171,15 +170,20 @@ class RestoreOrderTest {
     long clusterId =
         callRouter(
             router -> CompletableFuture.completedFuture(router.getLifeCycle().getClusterId()));
+    String time = fields[3].replaceFirst("@.", "");
+    int origin =
+        fields[3].contains("@")
+            ? 1 + Math.floorMod(clusterId + (fields[3].endsWith("@a") ? 0 : 1), 0xFFFF)
+            : 0;
     long resetMillis =
-        switch (fields[3]) {
+        switch (time) {
           case "none" -> 0;
           case "own" -> ResetTimes.resolveResetMillis(0, generation, clusterId);
           case "other" -> ResetTimes.resolveResetMillis(0, generation, clusterId + 1);
           case "other-1" -> ResetTimes.resolveResetMillis(0, generation, clusterId + 1) - 1;
-          default -> BASE_SECONDS * 1000 + Long.parseLong(fields[3]);
+          default -> BASE_SECONDS * 1000 + Long.parseLong(time);
         };
-    return version.copyWithResetTimes(index -> resetMillis);
+    return version.copyWithResetTimes(index -> ResetTimes.encodeId(resetMillis, origin));
   }
 
   private Outcome restoreVersion(String text) {
