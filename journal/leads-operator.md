@@ -16,12 +16,12 @@ Each test named below failed before its fix and passes now. The other outcomes a
 | A plain JSON record beside an export makes the file "truncated or modified" | Intended: the count and checksum cover the file. Import it separately. |
 | A `PUT` with neither `Content-Length` nor `chunked` saves an empty value | Not a bug: RFC 9112 gives such a request an empty body. |
 | `memory-limit = 512`, `eviction-delay = 0` and `moved = true` in a file are accepted | Unchanged. They do what they say, and the manual advises against the last. |
-| `data-directory = d${x}` creates `dnull` | Real, not fixed. picocli also expands `${env:HOME}` there, so without expansion such a node would start with an empty directory after its upgrade. |
-| `init` reports "already initialized" after its own request timed out | Real, not fixed. The message is true, and the command cannot tell its own ring from an earlier one. |
-| `maintenance --end` does not cancel an interrupted `--for` | Real, not fixed. The request expires after 10 s, and may be on another seed or already proposed, so a local cancellation would not settle it. Repeat `--end`. |
+| `data-directory = d${x}` creates `dnull` | [Fixed](bug-setting-expands-variables.md). |
+| `init` reports "already initialized" after its own request timed out | Not a bug. The message is true, and the command cannot tell its own ring from an earlier one, so a report of success could be false. |
+| `maintenance --end` does not cancel an interrupted `--for` | [Fixed](bug-maintenance-end-keeps-request.md). |
 | `locate` shows equal sequences for different generations | Real, not fixed: it promises only sequences. `verify` finds the key. |
 | No alert for a node that restarts every 20 s | One that never votes for 10 s [is evicted](bug-crash-loop-prevents-eviction.md), which fires `LumenNodeEvicted`. No rule counts the restarts of one that does. |
-| Commands do not pass an isolated first seed | Real, not fixed: a seed that answers is used. They [no longer report success](bug-isolated-seed-reports-success.md). Name another seed first. |
+| Commands do not pass an isolated first seed | [Fixed](bug-isolated-first-seed.md). |
 | `check-stop` through a seed with an outdated ring | A tester has since reproduced it, as the bug `check-stop-uses-outdated-ring`. |
 | A reload with an expired authority | The expiry metric and the problem reports include the authority's date. Not run. |
 | Comments in a token file | [Fixed earlier](bug-issue-restores-revoked-token.md). |

@@ -19,7 +19,7 @@ final class AbortChangeCommand implements Runnable {
 
   @Override
   public void run() {
-    try (AdminClient admin = connection.connectAdmin()) {
+    try (AdminClient admin = connection.connectAdminToMajority()) {
       Ring ring = fetchLatestRing(admin);
       if (!ring.isStable()) {
         waitOptions.repeatRequest(output, () -> admin.requestAbort(ring.getEpoch()));

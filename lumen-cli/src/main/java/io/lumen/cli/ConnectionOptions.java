@@ -4,6 +4,11 @@ import io.lumen.client.AdminClient;
 import io.lumen.client.ClientOptions;
 import io.lumen.client.LumenClient;
 import io.lumen.network.Address;
+import io.lumen.protocol.Frame;
+import io.lumen.protocol.FrameType;
+import io.lumen.protocol.Status;
+import io.lumen.ring.Member;
+import io.lumen.routing.Topology;
 import java.util.List;
 import java.util.stream.Stream;
 import picocli.CommandLine.Mixin;
@@ -13,6 +18,8 @@ import picocli.CommandLine.Option;
  * The mixin of every command that talks to a cluster, and the only source of its client settings.
  */
 public final class ConnectionOptions {
+  private static final int MAX_PROBED_SEED_COUNT = 3;
+
   @Option(
       names = "--seed",
       paramLabel = "HOST:PORT",
@@ -37,6 +44,41 @@ public final class ConnectionOptions {
 
   public AdminClient connectAdmin() {
     return connectAdmin(List.of());
+  }
+
+  /** Returns a client for ring changes, which a seed that is cut off can never make. */
+  AdminClient connectAdminToMajority() {
+    if (seeds.size() == 1) {
+      return connectAdmin();
+    }
+    try (AdminClient probe = connectAdmin()) {
+      return connectAdmin(
+          seeds.stream()
+              .limit(MAX_PROBED_SEED_COUNT)
+              .filter(seed -> reachesMajority(probe, seed))
+              .limit(1)
+              .toList());
+    }
+  }
+
+  private static boolean reachesMajority(AdminClient admin, Address seed) {
+    return admin
+        .call(seed, FrameType.GET_TOPOLOGY, Frame.EMPTY_BODY)
+        .thenApply(
+            reply ->
+                reply.status() == Status.OK && hasLiveMajority(Topology.decode(reply.body(), null)))
+        .exceptionally(_ -> false)
+        .join();
+  }
+
+  private static boolean hasLiveMajority(Topology topology) {
+    List<Member> acceptors = topology.ring().getAcceptors();
+    long liveCount =
+        acceptors.stream()
+            .map(member -> topology.endpoints().get(member.diskId()))
+            .filter(endpoint -> endpoint != null && !endpoint.isSuspected())
+            .count();
+    return liveCount > acceptors.size() / 2;
   }
 
   /** Returns a client that tries {@code preferredSeeds} before those of the option. */

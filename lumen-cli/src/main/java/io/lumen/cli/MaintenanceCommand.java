@@ -55,7 +55,7 @@ final class MaintenanceCommand implements Runnable {
         duration == null
             ? null
             : Instant.now().plus(duration).plusSeconds(1).truncatedTo(ChronoUnit.SECONDS);
-    try (AdminClient admin = connection.connectAdmin()) {
+    try (AdminClient admin = connection.connectAdminToMajority()) {
       // This selects a seed that has stored a ring.
       admin.getTopology();
       waitOptions.repeatRequest(output, () -> admin.requestMaintenance(name, end));

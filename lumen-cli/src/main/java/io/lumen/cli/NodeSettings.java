@@ -29,9 +29,17 @@ final class NodeSettings implements IDefaultValueProvider {
     }
     String key = option.longestName().substring("--".length());
     String value = readVariable(key);
-    return value != null || option.longestName().equals(CONFIG_OPTION)
-        ? value
-        : findFileSetting(option.command(), key);
+    if (value == null && !option.longestName().equals(CONFIG_OPTION)) {
+      value = findFileSetting(option.command(), key);
+    }
+    // picocli would replace the reference, an unknown one by "null".
+    if (value != null && value.contains("${")) {
+      throw new ParameterException(
+          option.command().commandLine(),
+          "the setting '%s' contains '${', but variables are not expanded; write the value itself"
+              .formatted(key));
+    }
+    return value;
   }
 
   private static @Nullable String readVariable(String key) {

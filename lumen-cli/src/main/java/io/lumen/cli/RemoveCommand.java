@@ -35,7 +35,7 @@ final class RemoveCommand implements Runnable {
   @Override
   public void run() {
     Topology initial;
-    try (AdminClient admin = connection.connectAdmin()) {
+    try (AdminClient admin = connection.connectAdminToMajority()) {
       initial = admin.getTopology();
     }
     // The removed node exits, and may be the only seed: send the requests to the other members.

@@ -160,6 +160,8 @@ public final class OperatorHandlers {
     if (ring == null || !failure.isEmpty()) {
       call.refuse(failure);
     } else if (OperatorRequests.isApplied(window, ring)) {
+      // The request of an interrupted command would replace this result.
+      requests.cancelMaintenanceRequest(window.name());
       replyWhenRingIsStored(call, ring);
     } else {
       requests.registerMaintenance(window, context.scheduler.getNanos());

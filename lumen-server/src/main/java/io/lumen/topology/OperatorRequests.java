@@ -48,6 +48,10 @@ final class OperatorRequests {
     maintenanceByName.put(window.name(), new MaintenanceRequest(window, nowNanos));
   }
 
+  void cancelMaintenanceRequest(String name) {
+    maintenanceByName.remove(name);
+  }
+
   List<MaintenanceWindow> getMaintenanceWindows() {
     return maintenanceByName.values().stream().map(MaintenanceRequest::window).toList();
   }

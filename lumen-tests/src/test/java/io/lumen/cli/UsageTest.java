@@ -148,4 +148,11 @@ class UsageTest {
 
     runLumen("node", "--config", file).assertFailure("unknown setting 'memory_limit'");
   }
+
+  @Test
+  void refusesVariableReferenceInSetting() throws IOException {
+    Path file = Files.writeString(directory.resolve("lumen.conf"), "data-directory = d${x}\n");
+
+    runLumen("node", "--config", file).assertFailure("'data-directory'", "not expanded");
+  }
 }

@@ -71,6 +71,22 @@ class StatusCommandsIT extends ClusterTestBase {
   }
 
   @Test
+  void ringCommandsSkipASeedThatReachesNoMajority() {
+    startCluster(4);
+    // To the commands, the only running node of another cluster is like a member that is cut off.
+    LocalCluster minority =
+        closeAfterTest(
+            LocalCluster.start(directory.resolve("minority"), ClusterOptions.onFreePorts(3)));
+    minority.killNodes("node-1", "node-2");
+    String firstSeed = "--seed=" + minority.getNode("node-0").getAddress();
+    waitUntil(() -> CommandResult.runLumen("status", firstSeed).output().contains("DOWN"));
+
+    runCommand("abort-change", "--timeout=30s", firstSeed).assertSuccess();
+    runCommand("maintenance", "node-1", "--for=1h", firstSeed).assertSuccess();
+    runCommand("remove", "node-3", firstSeed).assertSuccess();
+  }
+
+  @Test
   void initNamesUdpWhileNodesAreMissing() {
     cluster =
         closeAfterTest(

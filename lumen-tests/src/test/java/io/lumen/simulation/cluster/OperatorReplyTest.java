@@ -39,6 +39,26 @@ class OperatorReplyTest extends RingChangeFixture {
   }
 
   @Test
+  void endOfMaintenanceCancelsAPendingWindow() {
+    startCluster(6);
+    SimulatedNode seed = getNode(0);
+    cluster
+        .getNetwork()
+        .partition(
+            List.of(seed.getAddress()),
+            cluster.getNodes().stream().skip(1).map(SimulatedNode::getAddress).toList());
+    runForSeconds(20);
+    long endUnixMillis = cluster.getSimulation().getUnixMillis() + HOURS.toMillis(1);
+    sendRequest(createClientLink(), seed, FrameType.SET_MAINTENANCE, encodeWindow(endUnixMillis));
+    sendRequest(createClientLink(), seed, FrameType.SET_MAINTENANCE, encodeWindow(0));
+
+    cluster.getNetwork().heal();
+    runForSeconds(20);
+
+    assertThat(getRing().findMaintenance("node-4", 0)).isNull();
+  }
+
+  @Test
   void removesJoinerThatDiedDuringItsCopy() {
     startCluster(3);
     addMeters(50);
