@@ -17,7 +17,7 @@ If even that pull refuses a stored key, the delete stays uncovered: the other va
 | Let all repair exceed the limit | One delete would lift the limit for the whole table. |
 
 **Cost.** The table can exceed its limit by the growth of the stored keys in those partitions. A source that restarts with an uncovered delete names all its partitions.
-Once a waiting replacement has pulled or erased, its directory can no longer be declared as moved.
+At first, an erasure also [ruled out a late move](bug-late-move-fails-beside-dead-home.md).
 
 **What remains.** A disk whose recovery reserve is used up keeps the value until it gets space, or a smaller reading. That is a known issue.
 

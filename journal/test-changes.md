@@ -669,3 +669,10 @@ and the three restored cases of `OpenBugsTest` equal the earlier ones. `ReplicaC
 
 `RestoreOrderTest` and `RestoreModelTest` now carry [the origin](bug-provisional-times-match.md) of each provisional time, and the first also asserts it. No expected outcome or version changed.
 The case "before the import" of `rowOfALaggingStandbyReplacesTheNewReading` is now "two origins, higher row", and expects `CONFLICT`.
+
+## Late moves after an erasure
+
+| Test | Change |
+|---|---|
+| `CopiedHomeErasureTest` | Its two expected failures are regression tests, which require both the erasure and the original disk ID. The case without a delete is `DamagedDirectoryTest.moveCanBeDeclaredAfterStartsAsACopy`. |
+| `DamagedDirectoryTest.lateMoveRestoresTheDiskIdOnlyForTheContentOfTheCleanStop` | The case `commit` first calls `disableLateMove`, as a verification does. `CopiedHomeErasureTest.copyThatHasJoinedKeepsItsNewDiskId` checks that a node makes that call. |

@@ -68,6 +68,6 @@ final class HealthMonitor implements LocalHealth {
 
   @Override
   public long getDurableCommit() {
-    return store.getDurableCommit();
+    return store.getPublishedCommit();
   }
 }

@@ -145,7 +145,7 @@ final class PeerSession implements ConnectionHandler {
   private boolean showsLostCommitOfThisRun(Hello hello) {
     return hello.receiverDiskId() == context.getDiskId()
         && hello.witnessed().runId() == context.runId
-        && hello.witnessed().commit() > context.store.getDurableCommit();
+        && hello.witnessed().commit() > context.store.getPublishedCommit();
   }
 
   /** A node that expected an earlier disk at this address is about to close the connection. */

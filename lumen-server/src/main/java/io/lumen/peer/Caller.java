@@ -93,7 +93,7 @@ public final class Caller {
   }
 
   Frame createFrame(FrameType type, Status status, long requestId, int allowance, ByteBuffer body) {
-    long durableCommit = context.committer.getDurableCommit();
+    long durableCommit = context.store.getPublishedCommit();
     return new Frame(
         type, status, requestId, context.currentRing.getEpoch(), 0, durableCommit, allowance, body);
   }

@@ -156,7 +156,7 @@ public final class PeerLinks implements LinkOwner {
 
   @Override
   public long getDurableCommit() {
-    return context.committer.getDurableCommit();
+    return context.store.getPublishedCommit();
   }
 
   @Override

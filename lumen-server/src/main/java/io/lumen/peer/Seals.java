@@ -136,19 +136,27 @@ public final class Seals {
   /**
    * Removes the seals of partitions that this node has left, and of those whose quorum a completed
    * recovery has given up. During that recovery they block no copy, but must stay: after an abort,
-   * the other homes can return with their votes.
+   * the other homes can return with their votes. A copy keeps the seals of its original for as long
+   * as it can declare a move.
    */
   public void onRingChanged(Ring nextRing) {
     Ring previousRing = ring;
     ring = nextRing;
     int previousCount = sealsByKey.size();
-    sealsByKey
-        .values()
-        .removeIf(seal -> getReplicaSet(seal, nextRing).findHome(store.getDiskId()) < 0);
+    long diskId = store.findOriginalDiskId().orElse(store.getDiskId());
+    sealsByKey.values().removeIf(seal -> getReplicaSet(seal, nextRing).findHome(diskId) < 0);
     if (previousRing != null && nextRing.hasRecoveredSince(previousRing.getEpoch())) {
       sealsByKey.values().removeIf(seal -> isQuorumLost(seal, previousRing));
     }
     if (sealsByKey.size() < previousCount) {
+      storeSeals();
+    }
+  }
+
+  /** Removes the seals that a copy has kept for its original. */
+  void removeAllSeals() {
+    if (!sealsByKey.isEmpty()) {
+      sealsByKey.clear();
       storeSeals();
     }
   }

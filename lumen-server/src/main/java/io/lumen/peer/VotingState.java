@@ -43,6 +43,10 @@ public final class VotingState {
   }
 
   public void setVerified(boolean verified) {
+    if (verified && context.store.findOriginalDiskId().isPresent()) {
+      context.store.disableLateMove();
+      context.seals.removeAllSeals();
+    }
     isVerified = verified;
     context.committer.setEnabled(verified);
     updateVotingSets();

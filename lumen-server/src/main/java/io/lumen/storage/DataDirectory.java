@@ -12,8 +12,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Invariant: a new disk ID is durable before any evidence of the loss is removed.
  *
- * <p>A move may be declared late. A copy that has committed nothing under its new disk ID has the
- * same content as at the clean stop, so the declaration restores the disk ID of that stop.
+ * <p>A move may be declared late. A copy that has committed only erasures ({@link LateMove}) has
+ * cast no vote since the clean stop, so the declaration restores the disk ID of that stop.
  */
 final class DataDirectory {
   private final Disk disk;
@@ -53,7 +53,7 @@ final class DataDirectory {
       diskId = createId();
     } else {
       boolean isCopy = !disk.hasFingerprint(stored.fingerprint());
-      CleanStop move = findMove(stored, isCopy, isCleanlyStopped, recovery.getCommit());
+      CleanStop move = findMove(stored, isCopy, isCleanlyStopped, recovery.getPublishedCommit());
       if (config.isMovedDirectory() && isCopy && !isCleanlyStopped) {
         throw new StorageException(
             "The data directory is declared as moved, but its node was not stopped cleanly; start"

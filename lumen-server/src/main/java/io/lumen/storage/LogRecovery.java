@@ -71,6 +71,11 @@ final class LogRecovery {
     return lastCommit == null ? 0 : lastCommit.commit();
   }
 
+  /** Returns the last commit that {@link LateMove} has not marked. */
+  long getPublishedCommit() {
+    return LateMove.findLastUnmarkedCommit(metadata, getCommit());
+  }
+
   long getStartPosition() {
     return lastCommit == null ? 0 : lastCommit.startPosition();
   }

@@ -7,6 +7,7 @@ import io.lumen.protocol.Positions;
 import io.lumen.protocol.RecordBatch;
 import io.lumen.protocol.Records;
 import java.util.BitSet;
+import java.util.OptionalLong;
 import java.util.concurrent.TimeUnit;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -45,7 +46,7 @@ public final class RecordStore implements AutoCloseable {
   private ConflictRule admittedBatchRule = ConflictRule.EARLIER_RECEIVE_TIME;
   private final LiveTraffic liveTraffic;
   private final LogScrubber scrubber;
-  private final long recoveredCommit;
+  private final LateMove lateMove;
   private long appliedBytes;
   private boolean isClosed;
 
@@ -70,7 +71,7 @@ public final class RecordStore implements AutoCloseable {
     directory = new DataDirectory(disk, plannedConfig, nodeName, rack, random, recovery);
     segments = recovery.getSegments();
     deleteCommits = new DeleteCommits(metadata);
-    recoveredCommit = recovery.getCommit();
+    lateMove = new LateMove(metadata, recovery.getCommit(), directory.getIdentity().original());
     long logId = directory.getIdentity().logId();
     log = new CommitLog(disk, plannedConfig, recovery, logId, eventLoop, table::getRecordBytes);
     config = log.getEffectiveConfig();
@@ -144,20 +145,33 @@ public final class RecordStore implements AutoCloseable {
     return directory.wasEmpty();
   }
 
-  /** Returns whether a restart that declares a move would restore the original's disk ID. */
-  public boolean canDeclareMove() {
-    Identity.CleanStop original = directory.getIdentity().original();
-    return original != null && original.commit() == getDurableCommit();
+  /** Returns the original's disk ID, if a restart that declares a move would restore it. */
+  public OptionalLong findOriginalDiskId() {
+    return lateMove.findOriginalDiskId();
+  }
+
+  /** Makes the next commit rule out a declared move. Call it before this disk ID votes. */
+  public void disableLateMove() {
+    lateMove.disableMove();
   }
 
   /** Takes a new disk ID durably. Records, metadata and the commit number stay. */
   public void replaceDiskId() {
     directory.replaceDiskId();
+    disableLateMove();
   }
 
-  /** Returns the durable commit number as of {@link #open}. */
+  /** Returns {@link #getPublishedCommit} as of {@link #open}. */
   public long getRecoveredCommit() {
-    return recoveredCommit;
+    return lateMove.getRecoveredCommit();
+  }
+
+  /**
+   * Returns the durable commit number for witnesses; see {@link LateMove}. Callable from any
+   * thread.
+   */
+  public long getPublishedCommit() {
+    return lateMove.getPublishedCommit(getDurableCommit());
   }
 
   /** Callable from any thread. */
@@ -206,6 +220,7 @@ public final class RecordStore implements AutoCloseable {
     long startPosition = cleaner.finishCommit();
     int recordBytes = getUncommittedBytes();
     drops.flushDrops(metadata, log.getOpenCommit());
+    lateMove.markCommit(log.getOpenCommit());
     metadata.appendDirtyValues(log.getOpenBuffer(), log.getOpenCommit());
     log.startCommit(recordBytes, startPosition);
     compactor.runStep();

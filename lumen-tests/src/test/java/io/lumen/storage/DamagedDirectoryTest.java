@@ -242,6 +242,7 @@ class DamagedDirectoryTest {
     }
     harness.reopen();
     if (difference.equals("commit")) {
+      harness.store.disableLateMove();
       harness.writeDurably(createReadings(0, 1, 2, 200));
     }
     long newDiskId = harness.store.getDiskId();
@@ -250,6 +251,32 @@ class DamagedDirectoryTest {
     harness.crashAndReopen();
 
     assertThat(harness.store.getDiskId()).isEqualTo(newDiskId).isNotEqualTo(diskId);
+  }
+
+  @Test
+  void unverifiedCommitsAreNotPublishedBeforeOrAfterALateMove() {
+    harness.store.close();
+    harness.disk.restoreAsCopy(harness.disk.takeSnapshot());
+    harness.reopen();
+    for (int sequence = 2; sequence <= 3; sequence++) {
+      harness.writeDurably(createReadings(0, 1, sequence, 200));
+      assertThat(harness.store.getPublishedCommit()).isEqualTo(COMMIT_COUNT);
+      harness.crashAndReopen();
+    }
+
+    for (boolean isMoved : new boolean[] {true, false}) {
+      harness.config = StorageConfig.TINY.withMovedDirectory(isMoved);
+      harness.crashAndReopen();
+      assertThat(harness.store.getDiskId()).isEqualTo(diskId);
+      assertThat(harness.store.getRecoveredCommit()).isEqualTo(COMMIT_COUNT);
+      assertThat(harness.store.getPublishedCommit()).isEqualTo(COMMIT_COUNT);
+    }
+
+    harness.writeDurably(createReadings(0, 1, 4, 200));
+    assertThat(harness.store.getPublishedCommit()).isEqualTo(COMMIT_COUNT + 3);
+    harness.crashAndReopen();
+    assertThat(harness.store.getRecoveredCommit()).isEqualTo(COMMIT_COUNT + 3);
+    harness.assertContent();
   }
 
   @Test

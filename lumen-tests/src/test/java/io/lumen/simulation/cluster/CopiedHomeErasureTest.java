@@ -4,6 +4,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lumen.client.RecordList;
+import io.lumen.simulation.SimulatedDisk;
+import io.lumen.storage.RecordStore;
 import io.lumen.storage.StorageConfig;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -63,9 +65,8 @@ class CopiedHomeErasureTest extends RawRecordFixture {
     assertThat(node.getDisk().containsBytes(DELETED_VALUE)).isFalse();
   }
 
-  /** The delay is a known issue of the README. */
   @Test
-  void twoCopiedHomesEraseOnlyAfterTheirLateMove() {
+  void twoCopiedHomesEraseBeforeTheirLateMove() {
     List<SimulatedNode> movedNodes = List.of(node, coReplica);
     List<Long> expectedDiskIds = movedNodes.stream().map(SimulatedNode::getDiskId).toList();
     movedNodes.forEach(this::moveDirectory);
@@ -75,36 +76,104 @@ class CopiedHomeErasureTest extends RawRecordFixture {
     runForSeconds(600);
     boolean wasErased = !node.getDisk().containsBytes(DELETED_VALUE);
 
-    movedNodes.forEach(SimulatedNode::kill);
-    movedNodes.forEach(it -> it.setStorageConfig(StorageConfig.TINY.withMovedDirectory(true)));
-    movedNodes.forEach(SimulatedNode::start);
+    movedNodes.forEach(CopiedHomeErasureTest::restartAsMoved);
 
     assertThat(movedNodes).map(SimulatedNode::getDiskId).isEqualTo(expectedDiskIds);
-    assertThat(wasErased).isFalse();
+    assertThat(wasErased).isTrue();
     runForSeconds(600);
     assertAllMetersReadable();
     assertThat(node.getDisk().containsBytes(DELETED_VALUE)).isFalse();
   }
 
-  /** With the delete, expected to fail: a known issue of the README. */
-  @ParameterizedTest(name = "hasDelete={0}")
-  @ValueSource(booleans = {false, true})
-  void erasureBesideADeadHomeDefeatsALateMove(boolean hasDelete) {
+  /** After 60 s, the erasure is still running. */
+  @ParameterizedTest(name = "delaySeconds={0}")
+  @ValueSource(ints = {60, 600})
+  void lateMoveSucceedsAfterAnErasureBesideADeadHome(int delaySeconds) {
     long originalDiskId = node.getDiskId();
     coReplica.kill();
     moveDirectory(node);
+    startCopyAndDeleteKey();
+    runForSeconds(delaySeconds);
+    long copyDiskId = node.getDiskId();
+    node.powerOff();
     node.start();
     runForSeconds(5);
-    if (hasDelete) {
-      saveRecords(new RecordList().addDeletion(deletedKey, 1));
-    }
-    runForSeconds(60);
+    assertThat(node.getDiskId()).isEqualTo(copyDiskId);
 
+    restartAsMoved(node);
+
+    assertWithinSeconds(30, node::isVoting);
+    assertAllMetersReadable();
+    runForSeconds(300);
+    assertThat(node.getDiskId()).isEqualTo(originalDiskId);
+    assertThat(node.getDisk().containsBytes(DELETED_VALUE)).isFalse();
+  }
+
+  @Test
+  void copyErasesBesideAnEmptyReplacementBeforeItsLateMove() {
+    long originalDiskId = node.getDiskId();
+    moveDirectory(node);
+    cluster.getDurability().loseDisk(coReplica, SimulatedDisk::erase);
+    coReplica.start();
+    startCopyAndDeleteKey();
+    runForSeconds(600);
+    assertThat(node.getDisk().containsBytes(DELETED_VALUE)).isFalse();
+
+    restartAsMoved(node);
+
+    cluster.waitUntilStable();
+    assertThat(node.getDiskId()).isEqualTo(originalDiskId);
+    assertAllMetersReadable();
+  }
+
+  @Test
+  void erasureDoesNotHideThatTheOriginalHasRunSinceTheCopy() {
+    long originalDiskId = node.getDiskId();
+    node.getNode().getStore().close();
+    SimulatedDisk.Snapshot snapshot = node.getDisk().takeSnapshot();
     node.kill();
-    node.setStorageConfig(StorageConfig.TINY.withMovedDirectory(true));
     node.start();
+    cluster.waitUntilStable();
+    storeRecords(node, new RecordList().add(deletedKey, 2, DELETED_VALUE));
+    runForSeconds(1);
+    long originalCommit = node.getNode().getStore().getDurableCommit();
+    coReplica.kill();
+    cluster.getDurability().loseDisk(node, disk -> disk.restoreAsCopy(snapshot));
+    startCopyAndDeleteKey();
+    runForSeconds(600);
+    RecordStore copy = node.getNode().getStore();
+    assertThat(originalCommit)
+        .isStrictlyBetween(copy.getRecoveredCommit(), copy.getDurableCommit());
 
-    assertThat(node.getDiskId() != originalDiskId).isEqualTo(hasDelete);
+    restartAsMoved(node);
+
+    assertThat(node.getDiskId()).isEqualTo(originalDiskId);
+    assertWithinSeconds(5, () -> node.getDiskId() != originalDiskId);
+    assertThat(node.getNode().getVotingState().getVoteCount()).isZero();
+  }
+
+  @Test
+  void copyThatHasJoinedKeepsItsNewDiskId() {
+    moveDirectory(node);
+    node.start();
+    cluster.waitUntilStable();
+    long copyDiskId = node.getDiskId();
+
+    restartAsMoved(node);
+
+    assertThat(node.getDiskId()).isEqualTo(copyDiskId);
+  }
+
+  private void startCopyAndDeleteKey() {
+    node.start();
+    runForSeconds(5);
+    saveRecords(new RecordList().addDeletion(deletedKey, 2));
+  }
+
+  private static void restartAsMoved(SimulatedNode moved) {
+    moved.kill();
+    moved.setStorageConfig(StorageConfig.TINY.withMovedDirectory(true));
+    moved.start();
   }
 
   private void moveDirectory(SimulatedNode moved) {

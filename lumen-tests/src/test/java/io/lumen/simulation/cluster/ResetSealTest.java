@@ -19,6 +19,8 @@ import io.lumen.routing.ReadResult;
 import io.lumen.routing.Router;
 import io.lumen.simulation.FrameRule;
 import io.lumen.simulation.SimulatedDisk;
+import io.lumen.storage.RecordStore;
+import io.lumen.storage.StorageConfig;
 import io.lumen.storage.WriteResult;
 import java.util.ArrayList;
 import java.util.List;
@@ -201,6 +203,27 @@ class ResetSealTest {
     assertThat(joiner.isVoting()).isTrue();
     assertThat(readVersion(joiner)).isEqualTo(new KeyVersion(1, Records.ABSENT, false));
     assertThat(countSeals()).isZero();
+  }
+
+  /** The memory limit blocks the copy's join, while it commits an erasure. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void copyKeepsASealOnlyForALateMove(boolean isMoved) {
+    sealAllHomes(1);
+    a.getNode().getStore().close();
+    cluster.getDurability().loseDisk(a, disk -> disk.restoreAsCopy(disk.takeSnapshot()));
+    a.restartWithMemoryLimit(1);
+    RecordStore store = a.getNode().getStore();
+    a.getGateway().thread().execute(store::requestErasure);
+    runForMillis(40_000);
+    assertThat(store.getDurableCommit()).isGreaterThan(store.getRecoveredCommit());
+
+    a.kill();
+    a.setStorageConfig(StorageConfig.TINY.withMovedDirectory(isMoved));
+    a.start();
+    cluster.waitUntil("the disk is verified", a.getNode().getVotingState()::isVerified);
+
+    assertThat(countSeals(a)).isEqualTo(isMoved ? 1 : 0);
   }
 
   /** After an abort, the homes that were given up can return with an accepted reset. */
