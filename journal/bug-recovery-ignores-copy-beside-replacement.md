@@ -1,10 +1,22 @@
-# A recovery ignores a copied home if an empty replacement has its name
+# A recovery ignored a copied home if an empty replacement had its name
 
-**Open; no fix was tried. Found by** an independent tester of the recovery fixes (a model). A lost home returned on a copy of its directory during the recovery. The command exited with 0,
-and 1,000 saved keys were absent, in 2 of 2 runs. 0.2.0 does the same. If both nodes run before the command, it shows in 2 of 6 runs (`recovery-selects-empty-disk-over-copy`).
+This file also covers `recovery-selects-empty-disk-over-copy`.
 
-**Cause, by the tester's reading.** `ClusterSnapshot` keeps one candidate for each name, and none for the name of a joining member. `RecoveryHandler.planEnd` surveys only candidates. It must survey every live node outside the ring.
+**Found by** an independent tester of the recovery fixes (a model). A lost home returned on a copy of its directory during the recovery. The command exited with 0,
+and 1,000 saved keys were absent, in 2 of 2 runs. 0.2.0 does the same. If both nodes ran before the command, it showed in 2 of 6 runs.
 
-**Test.** `RecoveryAbortTest.emptyReplacementHidesAReturnedCopyFromTheRecovery`, expected to fail, covers the first case.
+**Cause.** `ClusterSnapshot` kept the first candidate of each name, and none for the name of a joining member. The recovery asked only candidates for their records.
 
-**Lead.** In two random runs, `recover` through a replacement on 0.2.0 exited with 0 and recovered nothing. That is not traced.
+**Fix.** It asks every running node outside the ring, before it begins and before its final epoch. Of several nodes with one name, it selects one with records.
+It does not begin while it would omit a node that has records, and the command gives the addresses.
+
+Selecting by the record count was rejected: an outdated copy, or the partial copy of an aborted recovery, can have as many records as the latest one.
+
+**Checked.** An ordinary replacement may still select either node. It needs a quorum of old homes, which has every saved write.
+
+**Cost.** If two nodes of one name have records, the operator must stop one. A waiting node that runs 0.2.0 always counts as having records.
+
+**Tests.** In `RecoveryAbortTest`, these fail without the fix: `copyThatReturnsDuringTheRecoveryKeepsItsRecords`, `recoverySelectsTheCopyOverAnEmptyReplacement`
+and `recoveryWaitsWhileTwoNodesOfOneNameHaveRecords`.
+
+**On processes.** The first script and its control passed 3 of 3 runs each, and the second script 6 of 6. In the first, the recovery was aborted and the command failed, so the keys stayed unavailable.

@@ -11,6 +11,27 @@ Its old records of reset keys then replaced later saved writes on all three home
 
 **Test.** `DropLoggingTest.memberThatARecoverySkippedDoesNotUndoItsUnloggedDrop` fails without the fix.
 
-**Still open,** found by a developer (a model) in the simulator: a restart during that copy, before the log is cleaned, loads the records again, and a new home does not drop them.
-`DropLoggingTest.skippedMemberThatRestartsAsANewHomeUndoesItsDrop` shows it. The same steps lose nothing at level 3, without the restart, or with a restart 20 s later.
-No fix was tried, for lack of time. Cleaning at the drop would only shorten the window; a new home could instead discard the records that precede a recovery.
+## A restart during that copy
+
+**Found by** a developer (a model), in the simulator. A restart before the log was cleaned loaded the records again, and a new home does not drop them.
+
+**Fix.** The log is now cleaned before the change begins. A member confirms `CHECK_COPY` only when neither its table nor its log has records of those partitions.
+
+A new home that discards its records at every start was rejected: it may have reported its copy already, and the final epoch may rely on that.
+
+**Cost.** The cleaning delays the start of the change instead of its end. If it takes over 3 s, the change is logged as blocked meanwhile.
+
+**Test.** `DropLoggingTest.skippedMemberThatRestartsAsANewHomeDoesNotUndoItsDrop` fails without the fix.
+
+## A second recovery
+
+**Found by** the developer (a model) of that fix, because a recovery has no such check. The skipped member returned while the partition again had no quorum.
+So it kept its old records, and the second recovery merged them over the later write.
+
+**Fix.** A member that adopts a ring after a recovery that it has missed drops the records of other homes at once, without awaiting their quorum.
+That alone failed if the member restarted 5 s later. Below level 3 it therefore stores the log position of the drop (`skipped-records`), and repeats the drop at each start until that position is retired.
+
+**Limits,** from reading. A member that stored the recovery's epoch before it failed counts as merged. Release 0.2.0 ignores the stored position and can complete a copy before it is retired.
+If that node is upgraded again before it stores the final epoch, it drops the copy, and catches up from the other homes before it votes.
+
+**Test.** `DropLoggingTest.secondRecoveryDoesNotMergeTheRecordsThatTheFirstSkipped`. Neither case was run on processes.

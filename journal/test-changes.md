@@ -676,3 +676,9 @@ The case "before the import" of `rowOfALaggingStandbyReplacesTheNewReading` is n
 |---|---|
 | `CopiedHomeErasureTest` | Its two expected failures are regression tests, which require both the erasure and the original disk ID. The case without a delete is `DamagedDirectoryTest.moveCanBeDeclaredAfterStartsAsACopy`. |
 | `DamagedDirectoryTest.lateMoveRestoresTheDiskIdOnlyForTheContentOfTheCleanStop` | The case `commit` first calls `disableLateMove`, as a verification does. `CopiedHomeErasureTest.copyThatHasJoinedKeepsItsNewDiskId` checks that a node makes that call. |
+## Recovery beside a copy, and skipped members
+
+| Test | Change |
+|---|---|
+| `RecoveryAbortTest.emptyReplacementHidesAReturnedCopyFromTheRecovery` | [Fixed](bug-recovery-ignores-copy-beside-replacement.md). Now `copyThatReturnsDuringTheRecoveryKeepsItsRecords`: the same steps, and it requires the saved sequence. |
+| `DropLoggingTest.skippedMemberThatRestartsAsANewHomeUndoesItsDrop` | [Fixed](bug-skipped-member-undoes-drop.md). Now `skippedMemberThatRestartsAsANewHomeDoesNotUndoItsDrop`, in the same way. |

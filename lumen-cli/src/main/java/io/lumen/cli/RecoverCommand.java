@@ -1,6 +1,9 @@
 package io.lumen.cli;
 
 import io.lumen.client.AdminClient;
+import io.lumen.ring.Member;
+import io.lumen.ring.Ring;
+import java.util.List;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -31,9 +34,25 @@ final class RecoverCommand implements Runnable {
               + " --accept-data-loss to proceed");
     }
     try (AdminClient admin = connection.connectAdmin()) {
+      Ring initialRing = admin.getTopology().ring();
       waitOptions.repeatRequest(output, admin::requestRecovery);
+      Ring finalRing = admin.getTopology().ring();
+      output.printResult(
+          Output.createObject().put("recovered", true),
+          () -> describeResult(initialRing, finalRing));
     }
-    output.printResult(
-        Output.createObject().put("recovered", true), () -> "No partition needs recovery now.");
+  }
+
+  private static String describeResult(Ring initialRing, Ring finalRing) {
+    List<String> lostNames =
+        initialRing.getMembers().stream()
+            .filter(it -> !it.isJoining() && finalRing.findMember(it.diskId()) == null)
+            .filter(it -> !finalRing.wasRemoved(it.diskId()) && !finalRing.isEvicted(it.name()))
+            .map(Member::name)
+            .toList();
+    return lostNames.isEmpty()
+        ? "No partition needs recovery now."
+        : "Gave up the lost disks of %s. Every partition has a quorum."
+            .formatted(String.join(", ", lostNames));
   }
 }

@@ -412,6 +412,16 @@ public final class RecordStore implements AutoCloseable {
     drops.addDrop(partition, getUncommittedBytes());
   }
 
+  /** Returns the log position from which a replay undoes no drop of this run. */
+  public long getUnloggedDropEnd() {
+    return drops.getUnloggedEnd();
+  }
+
+  /** Returns the log position at which a replay would start. */
+  public long getLogStartPosition() {
+    return log.getStartPosition();
+  }
+
   /**
    * Returns whether the log has no records of an unlogged drop. If it has, makes their retirement
    * urgent; the caller polls.

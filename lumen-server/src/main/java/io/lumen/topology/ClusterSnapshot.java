@@ -29,8 +29,8 @@ final class ClusterSnapshot {
   private final long nowNanos;
   private final BackoffPolicy backoffs;
 
-  /** The nodes that can join or replace a member, at most one for each name. */
-  private final Map<String, Member> candidates = new LinkedHashMap<>();
+  /** The reachable nodes outside the ring whose disks it has not excluded. Names may repeat. */
+  private final List<Member> waitingNodes = new ArrayList<>();
 
   /** The members at whose address another disk answers, or that are down and have a candidate. */
   private final Set<Long> supersededDiskIds = new HashSet<>();
@@ -55,10 +55,9 @@ final class ClusterSnapshot {
           && ring.getRacks().contains(node.rack())
           && !ring.wasRemoved(node.diskId())
           && !ring.wasReplaced(node.diskId())
-          && !ring.wasLost(node.diskId())
-          && !candidates.containsKey(node.name())) {
+          && !ring.wasLost(node.diskId())) {
         if (isReachable.test(node.diskId())) {
-          addCandidate(node);
+          addWaitingNode(node);
         } else {
           unreachedNames.add(node.name());
         }
@@ -66,18 +65,18 @@ final class ClusterSnapshot {
     }
   }
 
-  private void addCandidate(NodeInfo node) {
-    List<Member> sameNameMembers =
-        ring.getMembers().stream().filter(member -> member.name().equals(node.name())).toList();
-    for (Member sameNameMember : sameNameMembers) {
+  private void addWaitingNode(NodeInfo node) {
+    waitingNodes.add(new Member(node.name(), node.rack(), node.diskId()));
+    for (Member sameNameMember : findMembers(node.name())) {
       NodeInfo old = view.find(sameNameMember.diskId());
       if (old != null && (old.state() == NodeState.DOWN || old.address().equals(node.address()))) {
         supersededDiskIds.add(sameNameMember.diskId());
       }
     }
-    if (sameNameMembers.stream().allMatch(this::isSuperseded)) {
-      candidates.put(node.name(), new Member(node.name(), node.rack(), node.diskId()));
-    }
+  }
+
+  private List<Member> findMembers(String name) {
+    return ring.getMembers().stream().filter(member -> member.name().equals(name)).toList();
   }
 
   /** Returns the live nodes outside the ring that have not answered a handshake yet. */
@@ -85,8 +84,34 @@ final class ClusterSnapshot {
     return unreachedNames;
   }
 
+  List<Member> getWaitingNodes() {
+    return waitingNodes;
+  }
+
+  /** Returns the nodes that can join or replace a member, at most one for each name. */
   List<Member> getCandidates() {
-    return new ArrayList<>(candidates.values());
+    return selectCandidates(_ -> false);
+  }
+
+  /** As {@link #getCandidates}, but a node that {@code isPreferred} precedes others of its name. */
+  List<Member> selectCandidates(Predicate<Member> isPreferred) {
+    Map<String, Member> candidatesByName = new LinkedHashMap<>();
+    for (Member node : waitingNodes) {
+      if (findMembers(node.name()).stream().allMatch(this::isSuperseded)) {
+        candidatesByName.merge(
+            node.name(), node, (first, later) -> isPreferred.test(later) ? later : first);
+      }
+    }
+    return new ArrayList<>(candidatesByName.values());
+  }
+
+  /** Returns the addresses of the nodes of this name that are not DOWN. */
+  List<String> findAddresses(String name) {
+    return view.getNodes().stream()
+        .filter(it -> it.name().equals(name) && it.hasAddress() && it.state() != NodeState.DOWN)
+        .map(it -> it.address().toString())
+        .sorted()
+        .toList();
   }
 
   /** Returns the disks of this name outside the ring that could still join it, also DOWN ones. */

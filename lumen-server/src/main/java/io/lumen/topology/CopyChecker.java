@@ -28,6 +28,9 @@ import java.util.concurrent.TimeUnit;
  *
  * <p>A joining node also waits here for its future witnesses. It can then vote as soon as the joint
  * epoch needs its vote.
+ *
+ * <p>Invariant: a member regains a partition only when neither its table nor a replay of its log
+ * has its earlier records. If a recovery has skipped the member, those could outrank later writes.
  */
 public final class CopyChecker {
   /** Longer than the timeout of a witness. */
@@ -73,11 +76,7 @@ public final class CopyChecker {
       call.reply(Status.NOT_VOTING); // A restarted home is no source until its catch-up.
       return;
     }
-    long recordCount =
-        ranges.stream()
-            .mapToLong(it -> context.store.countRecords(it.getStartPosition(), it.getEndPosition()))
-            .sum();
-    call.reply(StoreUsage.measure(context.store).scaleTo(recordCount).encode());
+    call.reply(StoreUsage.measure(context.store).scaleTo(countRecords(ranges)).encode());
   }
 
   void tick() {
@@ -118,6 +117,28 @@ public final class CopyChecker {
             : ring.descendsFromEpoch(proposerEpoch));
   }
 
+  /** Returns whether no earlier records of {@code ranges} remain; the caller polls. */
+  private boolean tryDiscardEarlierRecords(List<PartitionRange> ranges, int proposerEpoch) {
+    Ring ring = context.currentRing.getRing();
+    // A link check has no ranges, and a proposer repeats the check after a joint epoch.
+    if (ranges.isEmpty()
+        || ring == null
+        || (!ring.isStable() && ring.getEpoch() >= proposerEpoch)) {
+      return true;
+    }
+    if (context.currentRing.findSelf() == null) {
+      // Eligibility covers the table. Commits that are disabled stay so until the node has joined.
+      return !context.committer.isEnabled() || context.store.tryRetireUnloggedDrops();
+    }
+    return countRecords(ranges) == 0 && context.store.tryRetireUnloggedDrops();
+  }
+
+  private long countRecords(List<PartitionRange> ranges) {
+    return ranges.stream()
+        .mapToLong(it -> context.store.countRecords(it.getStartPosition(), it.getEndPosition()))
+        .sum();
+  }
+
   private String describeDisk(long diskId) {
     NodeInfo node = context.directory.getView().find(diskId);
     return node == null ? Long.toHexString(diskId) : node.name() + " at " + node.address();
@@ -127,6 +148,7 @@ public final class CopyChecker {
   private final class Check {
     final Call call;
     final int proposerEpoch;
+    final List<PartitionRange> ranges = new ArrayList<>();
     final long startNanos = context.scheduler.getNanos();
     final Set<Long> sourceDiskIds = new LinkedHashSet<>();
     final Set<Long> answeredDiskIds = new LinkedHashSet<>();
@@ -141,6 +163,7 @@ public final class CopyChecker {
     void requestEstimates(CopyRequest.Part part) {
       List<StoreUsage> estimates = new ArrayList<>();
       estimatesByPart.add(estimates);
+      ranges.addAll(part.ranges());
       sourceDiskIds.addAll(part.sourceDiskIds());
       ByteBuffer body = CopyRequest.encodeRanges(new ByteSink(), part.ranges()).toBuffer();
       for (long diskId : part.sourceDiskIds()) {
@@ -165,10 +188,11 @@ public final class CopyChecker {
       boolean canVote =
           canAdopt && (voting.isVerified() || startupCheck.pollWitnesses(sourceDiskIds));
       boolean isExpired = context.scheduler.getNanos() - startNanos > TIMEOUT_NANOS;
-      if (!((hasSources && canVote) || isExpired) || !pendingChecks.remove(this)) {
+      boolean isReady = hasSources && canVote && tryDiscardEarlierRecords(ranges, proposerEpoch);
+      if (!(isReady || isExpired) || !pendingChecks.remove(this)) {
         return;
       }
-      if (hasSources && canVote) {
+      if (isReady) {
         startupCheck.recordSourceAnswers();
         String shortage =
             findShortage(
@@ -176,6 +200,8 @@ public final class CopyChecker {
                     .map(StoreUsage::merge)
                     .reduce(StoreUsage.ZERO, StoreUsage::add));
         sendReply(shortage.isEmpty() ? Status.OK : Status.OVERLOADED, shortage);
+      } else if (hasSources && canVote) {
+        sendReply(Status.UNAVAILABLE, "is still discarding the records of its former partitions");
       } else if (!canAdopt) {
         sendReply(Status.UNAVAILABLE, "has not adopted epoch " + proposerEpoch);
       } else {

@@ -3,6 +3,8 @@ package io.lumen.topology;
 import io.lumen.peer.NodeContext;
 import io.lumen.peer.PeerLinks;
 import io.lumen.peer.VotingState;
+import io.lumen.protocol.ByteSink;
+import io.lumen.protocol.ByteSource;
 import io.lumen.protocol.Frame;
 import io.lumen.protocol.FrameType;
 import io.lumen.protocol.Status;
@@ -22,13 +24,15 @@ import java.util.concurrent.TimeUnit;
  *
  * <p>Invariant: records are dropped only when a quorum of their homes has just answered a request.
  * Until then a recovery may need them. Gossip is not sufficient evidence, because it shows a dead
- * node as ALIVE until the verdict.
+ * node as ALIVE until the verdict. The only exception is {@link #dropSkippedRecords}.
  */
 final class PartitionDropper {
   private static final long POLL_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   /** No delete reaches a node outside the ring, so it keeps its records for a join only so long. */
   private static final long OUTSIDE_RETENTION_NANOS = TimeUnit.MINUTES.toNanos(3);
+
+  private static final String SKIPPED_RECORDS_KEY = "skipped-records";
 
   private final NodeContext context;
   private final VotingState voting;
@@ -67,6 +71,50 @@ final class PartitionDropper {
       }
     }
     pollHomes();
+  }
+
+  /** Call it after {@link #onRingChanged} if {@code ring} has replaced {@code previous}. */
+  void onRingAdopted(Ring previous, Ring ring) {
+    // A recovery that ends in the epoch after previous is one that this node has adopted.
+    if (ring.hasRecoveredSince(previous.getEpoch() + 1)) {
+      dropSkippedRecords(ring);
+    }
+  }
+
+  /**
+   * Call it after {@link #onRingChanged} for the stored ring: the replay may have undone a drop.
+   */
+  void onRingLoaded(Ring ring) {
+    byte[] value = context.store.getMetadata(SKIPPED_RECORDS_KEY);
+    if (value != null && ring.getFeatureLevel() < Versions.LOGGED_DROP_LEVEL) {
+      var source = new ByteSource(value);
+      if (source.getLong() == context.getDiskId()
+          && context.store.getLogStartPosition() < source.getLong()) {
+        dropSkippedRecords(ring);
+      }
+    }
+  }
+
+  /**
+   * Drops the records of other homes that a recovery did not merge because this member was DOWN.
+   * They could outrank later writes, so no further recovery may merge them.
+   *
+   * <p>A new home loses no copy that it has reported, because no copy completes before the log has
+   * retired the stored position.
+   */
+  private void dropSkippedRecords(Ring ring) {
+    Member self = context.currentRing.findSelf();
+    if (self == null || self.isJoining()) {
+      return;
+    }
+    ring.getReplicaSets().stream()
+        .filter(set -> !ReplicaSet.isOldHome(set.findHome(self.diskId())))
+        .forEach(this::dropPartitions);
+    retainedSets.clear();
+    if (ring.getFeatureLevel() < Versions.LOGGED_DROP_LEVEL) {
+      var value = new ByteSink().putLong(self.diskId()).putLong(context.store.getUnloggedDropEnd());
+      context.store.putMetadata(SKIPPED_RECORDS_KEY, value.toArray());
+    }
   }
 
   private boolean canDrop() {

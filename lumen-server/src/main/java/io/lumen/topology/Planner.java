@@ -267,7 +267,7 @@ final class Planner {
     List<Member> lost = findMembersToGiveUp(isForced);
     Map<Long, Transition> leaving = new LinkedHashMap<>();
     lost.forEach(member -> leaving.put(member.diskId(), Transition.LOST));
-    List<Member> candidates = snapshot.getCandidates();
+    List<Member> candidates = snapshot.selectCandidates(hasRecords);
     Set<String> shrinkingRacks =
         lost.stream()
             .filter(

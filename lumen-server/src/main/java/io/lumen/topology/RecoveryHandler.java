@@ -133,7 +133,7 @@ final class RecoveryHandler {
     List<Member> omitted =
         Stream.concat(
                 recovery.getMembers().stream().filter(snapshot::hasReturned),
-                snapshot.getCandidates().stream())
+                snapshot.getWaitingNodes().stream())
             .filter(it -> !learner.hasConflictingRing(it.diskId()))
             .toList();
     List<Member> unanswered = survey.pollNodes(recovery, omitted);
@@ -181,7 +181,7 @@ final class RecoveryHandler {
     Ring stable = ring.isStable() ? ring : RingChanges.abort(ring);
     int epoch = canChoose ? ring.getEpoch() + 1 : drawForcedEpoch(ring.getEpoch());
     ClusterSnapshot stableSnapshot = snapshotFactory.apply(stable);
-    List<Member> unsurveyed = survey.pollNodes(ring, stableSnapshot.getCandidates());
+    List<Member> unsurveyed = survey.pollNodes(ring, stableSnapshot.getWaitingNodes());
     if (!unsurveyed.isEmpty()) {
       return "asking %s for records".formatted(ClusterSnapshot.joinNames(unsurveyed));
     }
@@ -194,6 +194,11 @@ final class RecoveryHandler {
           ? describeMissingVotes(ring, snapshot)
           : plan.waitReason();
     }
+    for (Member node : stableSnapshot.getWaitingNodes()) {
+      if (survey.hasRecords(node) && next.findMember(node.diskId()) == null) {
+        return describeNameConflict(node.name(), snapshot.findAddresses(node.name()));
+      }
+    }
     if (!canChoose) {
       return forceEpoch(ring, next, snapshot);
     }
@@ -201,6 +206,14 @@ final class RecoveryHandler {
       proposer.proposeRing(ring, next);
     }
     return "agreeing on epoch " + epoch;
+  }
+
+  /** A member that gossip has not shown since the start is SUSPECT, and has no address. */
+  private static String describeNameConflict(String name, List<String> addresses) {
+    return addresses.size() < 2
+        ? "waiting for the earlier disk of %s to be DOWN".formatted(name)
+        : "the nodes at %s are all named %s and may have records, but a recovery merges only one; keep the one with that member's latest data directory, and stop the others"
+            .formatted(String.join(", ", addresses), name);
   }
 
   /** Returns an empty string, which means success, only if every partition has a voting quorum. */

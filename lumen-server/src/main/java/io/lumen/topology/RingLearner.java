@@ -116,7 +116,9 @@ public final class RingLearner {
   public void loadRing() {
     byte[] stored = context.store.getMetadata(METADATA_KEY);
     if (stored != null) {
-      applyRing(RingCodec.decode(new ByteSource(stored)));
+      Ring ring = RingCodec.decode(new ByteSource(stored));
+      applyRing(ring);
+      dropper.onRingLoaded(ring);
     }
   }
 
@@ -135,6 +137,9 @@ public final class RingLearner {
       storingRacks.clear();
       context.committer.requestCommit();
       applyRing(ring);
+      if (current != null) {
+        dropper.onRingAdopted(current, ring);
+      }
     }
   }
 

@@ -82,7 +82,8 @@ class RingChangeIT extends ClusterTestBase {
     assertThatThrownBy(() -> client.get("key-1")).isInstanceOf(LumenException.class);
     runCommand("recover").assertFailure("--accept-data-loss");
 
-    runCommand("recover", "--accept-data-loss").assertSuccess();
+    assertThat(runCommand("recover", "--accept-data-loss").assertSuccess().output())
+        .contains("Gave up the lost disks of node-1, node-2.");
 
     cluster.waitUntilVoting();
     assertEveryHomeHas(1);

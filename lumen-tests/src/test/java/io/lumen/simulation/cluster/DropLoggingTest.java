@@ -92,10 +92,7 @@ class DropLoggingTest extends RawRecordFixture {
   }
 
   private RecordList recoverAndSave(List<byte[]> keys) {
-    runForSeconds(20);
-    cluster.getOperator().recover();
-    assertWithinSeconds(60, cluster.getOperator()::isIdle);
-    runForSeconds(3);
+    runRecovery();
     client = getNode(1).getGateway();
     RecordList records = createRecords(keys, 500, "later");
     saveRecords(records);
@@ -112,9 +109,45 @@ class DropLoggingTest extends RawRecordFixture {
     assertThat(listValues(readRecords(keys))).isEqualTo(listValues(expected));
   }
 
-  /** A known issue of the README: the replay precedes the retirement of the dropped records. */
   @Test
-  void skippedMemberThatRestartsAsANewHomeUndoesItsDrop() {
+  void skippedMemberThatRestartsAsANewHomeDoesNotUndoItsDrop() {
+    byte[] key = saveKeyAfterARecoveryWithoutItsFormerHome();
+    SimulatedNode member = getNode(2);
+
+    member.start();
+    cluster.getOperator().remove(cluster.getNodes().getLast());
+    waitUntilJoint();
+    member.kill();
+    member.start();
+    runForSeconds(60);
+
+    assertThat(listHomes(key)).contains(member);
+    assertHomesHold(createRecords(List.of(key), 500, "later"));
+  }
+
+  @ParameterizedTest(name = "isRestarted={0}")
+  @ValueSource(booleans = {false, true})
+  void secondRecoveryDoesNotMergeTheRecordsThatTheFirstSkipped(boolean isRestarted) {
+    byte[] key = saveKeyAfterARecoveryWithoutItsFormerHome();
+    SimulatedNode member = getNode(2);
+    runForSeconds(1);
+    listHomes(key).subList(0, 2).forEach(this::eraseAndRestart);
+    // A recovery merges nothing from a non-home of release 0.2.0.
+    member.setSupportedFeatureLevel(Versions.LOGGED_DROP_LEVEL);
+
+    member.start();
+    if (isRestarted) {
+      runForSeconds(5);
+      member.kill();
+      member.start();
+    }
+    runRecovery();
+
+    assertHomesHold(createRecords(List.of(key), 500, "later"));
+  }
+
+  /** Returns the key. Node 2 is stopped, and its log has a dropped reset marker of that key. */
+  private byte[] saveKeyAfterARecoveryWithoutItsFormerHome() {
     cluster = SimulatedCluster.startAtFeatureLevel(1, 5, Versions.LIFE_CYCLE_LEVEL);
     client = cluster.addClient();
     SimulatedNode member = getNode(2);
@@ -129,22 +162,17 @@ class DropLoggingTest extends RawRecordFixture {
     runForSeconds(1);
     member.kill();
     listHomes(key).forEach(this::eraseAndRestart);
+    runRecovery();
+    client = joiner.getGateway();
+    saveRecords(createRecords(List.of(key), 500, "later"));
+    return key;
+  }
+
+  private void runRecovery() {
     runForSeconds(20);
     cluster.getOperator().recover();
     assertWithinSeconds(60, cluster.getOperator()::isIdle);
     runForSeconds(3);
-    client = joiner.getGateway();
-    saveRecords(createRecords(List.of(key), 500, "later"));
-
-    member.start();
-    cluster.getOperator().remove(joiner);
-    waitUntilJoint();
-    member.kill();
-    member.start();
-    runForSeconds(60);
-
-    assertThat(listHomes(key))
-        .allSatisfy(home -> assertThat(inspectRecord(home, key).getSequence(0)).isNotEqualTo(500));
   }
 
   private void restartWithLargeSegments(SimulatedNode node) {

@@ -135,16 +135,10 @@ class RecoveryAbortTest extends RawRecordFixture {
     assertSequenceAfterNextRecovery(2);
   }
 
-  /** With the replacement, expected to fail: a known issue in README.md. */
   @ParameterizedTest(name = "hasReplacement={0}")
   @ValueSource(booleans = {false, true})
-  void emptyReplacementHidesAReturnedCopyFromTheRecovery(boolean hasReplacement) {
-    survivor.kill();
-    saveRecords(createRecords(List.of(KEY), 2, "value"));
-    lostHomes.forEach(SimulatedNode::kill);
-    SimulatedNode home = lostHomes.getFirst();
-    home.getDisk().restoreAsCopy(home.getDisk().takeSnapshot());
-    survivor.start();
+  void copyThatReturnsDuringTheRecoveryKeepsItsRecords(boolean hasReplacement) {
+    SimulatedNode home = copyOnlyHomeWithSequenceTwo();
     if (hasReplacement) {
       cluster.addReplacement(home).start();
     }
@@ -160,7 +154,40 @@ class RecoveryAbortTest extends RawRecordFixture {
     runForSeconds(4);
     holds.release(rules);
 
-    assertSequenceAfterNextRecovery(hasReplacement ? 1 : 2);
+    assertSequenceAfterNextRecovery(2);
+  }
+
+  @ParameterizedTest(name = "isCopyFirst={0}")
+  @ValueSource(booleans = {false, true})
+  void recoverySelectsTheCopyOverAnEmptyReplacement(boolean isCopyFirst) {
+    SimulatedNode home = copyOnlyHomeWithSequenceTwo();
+    List<SimulatedNode> nodes = List.of(home, cluster.addReplacement(home));
+    for (SimulatedNode node : isCopyFirst ? nodes : nodes.reversed()) {
+      node.start();
+      runForSeconds(10);
+    }
+
+    assertSequenceAfterNextRecovery(2);
+  }
+
+  @Test
+  void recoveryWaitsWhileTwoNodesOfOneNameHaveRecords() {
+    SimulatedNode outdatedCopy = cluster.addReplacement(lostHomes.getFirst());
+    outdatedCopy.getDisk().restoreAsCopy(lostHomes.getFirst().getDisk().takeSnapshot());
+    SimulatedNode home = copyOnlyHomeWithSequenceTwo();
+    outdatedCopy.start();
+    runForSeconds(10);
+    home.start();
+    runForSeconds(10);
+    cluster.getOperator().requestRecoveryStep(seed);
+    runForSeconds(1);
+
+    Frame reply = sendRequest(createClientLink(), seed, FrameType.RECOVER, Frame.EMPTY_BODY);
+
+    assertThat(reply.decodeText())
+        .contains(home.getAddress().toString(), outdatedCopy.getAddress().toString());
+    outdatedCopy.retire();
+    assertSequenceAfterNextRecovery(2);
   }
 
   @Test
@@ -208,6 +235,17 @@ class RecoveryAbortTest extends RawRecordFixture {
     runForSeconds(20);
 
     assertThat(lostHomes).allMatch(cluster::isVotingInLatestRing);
+  }
+
+  /** Returns a stopped home on a copy of its directory. The only running home has sequence 1. */
+  private SimulatedNode copyOnlyHomeWithSequenceTwo() {
+    survivor.kill();
+    saveRecords(createRecords(List.of(KEY), 2, "value"));
+    lostHomes.forEach(SimulatedNode::kill);
+    SimulatedNode home = lostHomes.getFirst();
+    home.getDisk().restoreAsCopy(home.getDisk().takeSnapshot());
+    survivor.start();
+    return home;
   }
 
   private void assertSequenceAfterNextRecovery(long expectedSequence) {
