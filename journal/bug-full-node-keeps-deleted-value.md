@@ -23,3 +23,14 @@ At first, an erasure also [ruled out a late move](bug-late-move-fails-beside-dea
 
 **Tests.** `ErasurePullTest`, whose cases fail without the fix. On processes, in one run each, the value left the full home after 171 s and the replacement after 201 s.
 Without the fix, both still had it after 310 s.
+
+## The remainder, examined again
+
+No change was made; this is from reasoning. The home must remove the old value, has no space for the new one, and must not lower the key's version.
+
+| Option | Why not |
+|---|---|
+| Let an erasure use the space of overwrites and cleaning | The growth has no bound, so that only moves the limit. Beyond it the log cannot be cleaned, which stops all overwrites and erasures. |
+| Store the delete's tombstone | Its sources have overwritten it, so nobody knows which key of the partition was deleted. |
+| Store the new version without its value | It is safe, but is a new kind of record that reads, digests, repair, seals, exports and `recover` must each treat as neither present nor absent. |
+| Exit, or take a new disk ID | A delete would then take a replica from every other key of the node. |

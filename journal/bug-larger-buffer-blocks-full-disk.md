@@ -4,7 +4,7 @@
 
 **Cause.** The cleaning reserve includes one commit buffer, and the segments had been allocated for a smaller one.
 
-**Fix.** A start on a full disk halves the buffer, down to 1 MiB, until the segments leave space for overwrites (`SegmentPool.fitCommitBuffer`).
+**Fix.** A start on a full disk halves the buffer, down to 1 MiB, until the segments leave space for overwrites (`SegmentPool.fitConfig`).
 That also applies to the default profile, whose buffer grows with the machine's memory.
 
 **Cost.** The smaller buffer, with its smaller steps of repair, stays until the next start.

@@ -25,3 +25,13 @@ that case from one in which c0 and a lost commit of a0 saved a write, so no safe
 the wait after a rollback that c0 did not witness.
 
 **On processes.** The tester's script and its control each passed 3 of 3 runs.
+
+## A second attempt at the remainder
+
+**Tried.** Skip c0 once its vote count has been constant for 10 s after the restart. The open test then showed no outage with seeds 1 to 10, but four cases of
+`UnreachableWitnessTest` violated P9: a0 voted with sequence 0 after 1 was acknowledged.
+
+**Why no other rule is safe.** A client sends a write that b0 misses, c0 stores it and is cut off, and a0 restarts. In one execution, a0 never got the write. In another,
+a0 stored it, the write was `SAVED`, and a0's disk was rolled back. Every node has the same state in both, so no heartbeat can distinguish them, and a vote in the second
+returns an old reading. A clean stop proves nothing, because a snapshot has its marker too. a0 would need c0's records, over a second replication protocol without replies.
+The wait is therefore intended. It ends when c0 is reachable or stopped, and a0's status names c0.

@@ -102,13 +102,5 @@ class Node:
     def get_status(self):
         return self.fetch_json("/v1/status")
 
-    def get_metric(self, name):
-        """Returns the first sample of the metric, or None. The name may include the labels."""
-        lines = self.send_request("GET", "/metrics")[1].splitlines()
-        return next((int(float(line.split()[-1])) for line in lines if line.startswith((name + " ", name + "{"))), None)
-
     def is_ready(self):
         return self.send_request("GET", "/health/ready")[0] == 200
-
-    def is_voting(self):
-        return self.get_metric("lumen_voting") == 1

@@ -14,14 +14,27 @@ final class Checkpoints {
    */
   record Checkpoint(long position, long commit, long payloadBytes) {}
 
+  private static final int CHECKPOINTS_PER_SEGMENT = 4;
+  private static final int REPLAY_CHECKPOINT_COUNT = 16_384;
+
   private final NavigableMap<Long, Checkpoint> checkpointsByPosition = new TreeMap<>();
-  private final int spacingBytes;
+  private int spacingBytes;
   private long nextPosition;
   private long payloadBytes;
   private double paddingFactor = 1;
 
-  Checkpoints(StorageConfig config) {
-    spacingBytes = config.minSegmentBytes() / 4;
+  /** The replay spaces checkpoints for small segments, which a full disk may have to keep. */
+  Checkpoints(StorageConfig config, long logBytes) {
+    spacingBytes =
+        Math.clamp(
+            logBytes / REPLAY_CHECKPOINT_COUNT,
+            config.withSmallSegments().minSegmentBytes() / CHECKPOINTS_PER_SEGMENT,
+            config.minSegmentBytes() / CHECKPOINTS_PER_SEGMENT);
+  }
+
+  /** Spaces further checkpoints for the segments of {@code config}. */
+  void setSpacing(StorageConfig config) {
+    spacingBytes = config.minSegmentBytes() / CHECKPOINTS_PER_SEGMENT;
   }
 
   /** Reports a durable commit, in log order. */

@@ -83,7 +83,8 @@ final class CommitLog {
     openCommit = recovery.getCommit() + 1;
     pool = new SegmentPool(disk, segments, config, eventLoop, this::onSegmentsChanged);
     pool.allocateInitialSegments(endPosition, liveBytes.getAsLong());
-    effectiveConfig = pool.fitCommitBuffer();
+    effectiveConfig = pool.fitConfig();
+    checkpoints.setSpacing(effectiveConfig);
     openBuffer = new CommitBuffer(config);
     sealedBuffer = new CommitBuffer(config);
   }

@@ -120,7 +120,7 @@ final class DataDirectory {
     }
     if (missingBytes > 0) {
       throw new StorageException(
-          "The data directory is a sparse copy whose volume lacks space: path=%s, missingBytes=%d"
+          "The data directory is a sparse or reflink copy whose volume lacks space: path=%s, missingBytes=%d"
               .formatted(disk.getPath(""), missingBytes));
     }
   }

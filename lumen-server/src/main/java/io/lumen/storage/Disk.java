@@ -56,7 +56,10 @@ public interface Disk extends AutoCloseable {
    */
   void allocateFile(String fileName, long sizeBytes);
 
-  /** Allocates the blocks that a sparse copy lacks, and returns the bytes that did not fit. */
+  /**
+   * Allocates the blocks that a sparse or reflink copy lacks, and returns the bytes that did not
+   * fit.
+   */
   default long allocateHoles(String fileName) {
     return 0;
   }

@@ -36,6 +36,15 @@ public final class Libc {
   private static final int STATX_BYTES = 256;
   private static final long FS_IOC_GETVERSION = 0x80087601L;
   private static final long FS_IOC_SETFLAGS = 0x40086602L;
+  private static final long FS_IOC_FIEMAP = 0xc020660bL;
+  private static final int FIEMAP_HEADER_BYTES = 32;
+  private static final int FIEMAP_MAPPED_COUNT_OFFSET = 20;
+  private static final int FIEMAP_CAPACITY_OFFSET = 24;
+  private static final int FIEMAP_CAPACITY = 64;
+  private static final int EXTENT_BYTES = 56;
+  private static final int EXTENT_LENGTH_OFFSET = 16;
+  private static final int EXTENT_FLAGS_OFFSET = 40;
+  private static final int FIEMAP_EXTENT_SHARED = 0x2000;
   private static final long FS_NOCOW_FL = 0x800000;
   private static final long BTRFS_IOC_INO_LOOKUP = 0xd0009412L;
   private static final int INO_LOOKUP_BYTES = 4096;
@@ -104,6 +113,43 @@ public final class Libc {
       throw new IOException("posix_fallocate failed: errno=" + error);
     }
     return error == 0;
+  }
+
+  /**
+   * Allocates the holes of a file. Returns false after any error, such as a full disk or a file
+   * system without fallocate.
+   */
+  static boolean tryAllocateHoles(Path file) throws IOException {
+    long sizeBytes = Files.size(file);
+    int descriptor = openFile(file, O_WRONLY_CLOEXEC);
+    int result = (int) call("fallocate", descriptor, 0, 0, sizeBytes, 0);
+    call("close", descriptor, 0, 0, 0, 0);
+    return result == 0;
+  }
+
+  /** Returns the size of the extents that the file shares with another, or 0 if that is unknown. */
+  static long countSharedBytes(Path file) throws IOException {
+    try (Arena arena = Arena.ofConfined()) {
+      // The first two fields are the offset and the length of the requested range.
+      MemorySegment map =
+          arena.allocate(FIEMAP_HEADER_BYTES + FIEMAP_CAPACITY * EXTENT_BYTES, Long.BYTES);
+      map.setAtIndex(JAVA_LONG, 1, Files.size(file));
+      map.set(JAVA_INT, FIEMAP_CAPACITY_OFFSET, FIEMAP_CAPACITY);
+      long sharedBytes = 0;
+      int extentCount = FIEMAP_CAPACITY;
+      while (extentCount == FIEMAP_CAPACITY && callIoctl(file, FS_IOC_FIEMAP, map)) {
+        extentCount = map.get(JAVA_INT, FIEMAP_MAPPED_COUNT_OFFSET);
+        for (long index = 0; index < extentCount; index++) {
+          MemorySegment extent = map.asSlice(FIEMAP_HEADER_BYTES + index * EXTENT_BYTES);
+          long lengthBytes = extent.get(JAVA_LONG, EXTENT_LENGTH_OFFSET);
+          if ((extent.get(JAVA_INT, EXTENT_FLAGS_OFFSET) & FIEMAP_EXTENT_SHARED) != 0) {
+            sharedBytes += lengthBytes;
+          }
+          map.set(JAVA_LONG, 0, extent.get(JAVA_LONG, 0) + lengthBytes);
+        }
+      }
+      return sharedBytes;
+    }
   }
 
   /**

@@ -48,7 +48,7 @@ final class LogRecovery {
     this.reclaimer = reclaimer;
     this.compactor = compactor;
     segments = new Segments(disk.listFiles());
-    checkpoints = new Checkpoints(config);
+    checkpoints = new Checkpoints(config, segments.getTotalBytes());
   }
 
   Segments getSegments() {

@@ -73,7 +73,7 @@ final class SegmentPool {
     // An upper bound on the segment size that has no steps, so the result never falls abruptly.
     long segmentBytes =
         Math.max(
-            largestSegmentBytes,
+            Math.max(largestSegmentBytes, config.minSegmentBytes()),
             Math.min(currentLiveBytes / SEGMENTS_PER_LIVE_DATA, config.maxSegmentBytes()));
     // The start of the log can be anywhere in the first segment, and the last is not writable.
     long usableBytes = segments.getTotalBytes() - 2 * segmentBytes - getReserveBytes(segmentBytes);
@@ -106,9 +106,15 @@ final class SegmentPool {
   void allocateInitialSegments(long endPosition, long currentLiveBytes) {
     requiredEnd = endPosition;
     liveBytes = currentLiveBytes;
+    // One larger segment would raise the reserve by more than it adds to a nearly full disk.
+    int segmentBytes =
+        Math.clamp(
+            Long.highestOneBit(largestSegmentBytes),
+            config.withSmallSegments().minSegmentBytes(),
+            config.minSegmentBytes());
     try {
       while (isShortOfSpace()) {
-        Segment segment = createNextSegment(config.minSegmentBytes());
+        Segment segment = createNextSegment(segmentBytes);
         disk.allocateFile(segment.getFileName(), segment.getSize());
         segments.add(segment);
       }
@@ -121,19 +127,24 @@ final class SegmentPool {
   }
 
   /**
-   * Halves the commit buffer until a full disk's segments hold its reserve, because an earlier run
-   * may have allocated them for a smaller buffer. Returns the configuration of this run.
+   * Reduces the segment sizes, and then halves the commit buffer, until a full disk's segments hold
+   * the reserve, because an earlier run may have allocated them for smaller ones. Returns the
+   * configuration of this run.
    */
-  StorageConfig fitCommitBuffer() {
+  StorageConfig fitConfig() {
+    if (lacksOverwriteSpace() && largestSegmentBytes <= StorageConfig.SMALL.maxSegmentBytes()) {
+      config = config.withSmallSegments();
+    }
     int minBufferBytes = StorageConfig.SMALL.commitBufferBytes();
-    while (isDiskFull
-        && liveBytes > 0
-        && config.commitBufferBytes() > minBufferBytes
-        && getGrowthAllowanceBytes(liveBytes, true) < 0) {
+    while (lacksOverwriteSpace() && config.commitBufferBytes() > minBufferBytes) {
       config =
           config.withCommitBufferBytes(Math.max(minBufferBytes, config.commitBufferBytes() / 2));
     }
     return config;
+  }
+
+  private boolean lacksOverwriteSpace() {
+    return isDiskFull && liveBytes > 0 && getGrowthAllowanceBytes(liveBytes, true) < 0;
   }
 
   /** Reports the durable start of the log and the size of the live records. */

@@ -57,6 +57,18 @@ public record StorageConfig(
     return copy(memoryLimitBytes, bufferBytes, isMovedDirectory);
   }
 
+  /** Returns this configuration with segments no larger than those of {@link #SMALL}. */
+  StorageConfig withSmallSegments() {
+    return new StorageConfig(
+        memoryLimitBytes,
+        pageBytes,
+        isOffHeap,
+        commitBufferBytes,
+        Math.min(minSegmentBytes, SMALL.minSegmentBytes),
+        Math.min(maxSegmentBytes, SMALL.maxSegmentBytes),
+        isMovedDirectory);
+  }
+
   private StorageConfig copy(long limitBytes, int bufferBytes, boolean isMoved) {
     return new StorageConfig(
         limitBytes, pageBytes, isOffHeap, bufferBytes, minSegmentBytes, maxSegmentBytes, isMoved);

@@ -24,6 +24,8 @@ import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** File systems and network set-ups other than the usual ones. Mounting needs root. */
 class EnvironmentIT extends ClusterTestBase {
@@ -194,6 +196,58 @@ class EnvironmentIT extends ClusterTestBase {
     try (RecordStore moved = openStore(sparseCopy, true)) {
       assertThat(moved.getDiskId()).isEqualTo(diskId);
     }
+  }
+
+  @Test
+  void sparseCopyStartsOnAFileSystemWithoutFallocate() throws Exception {
+    Path mountPoint = mountImage(Facility.EXT4_IMAGES, "mkfs.ext4 -q -O ^extent,^64bit", "64m");
+    openStore(mountPoint.resolve("data"), false).close();
+    openStore(mountPoint.resolve("data"), false).close();
+    Path sparseCopy = copyDirectory(mountPoint.resolve("data"), "mount/sparse");
+
+    openStore(sparseCopy, true).close();
+
+    assertFullVolumeOverwritesSegments(mountPoint, sparseCopy);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"XFS_IMAGES, mkfs.xfs -q", "BTRFS_IMAGES, mkfs.btrfs -q"})
+  void reflinkCopyStartsOnlyOnceItsExtentsAreUnshared(Facility facility, String mkfsCommand)
+      throws Exception {
+    Path mountPoint = mountImage(facility, mkfsCommand, "320m");
+    Path data = mountPoint.resolve("data");
+    openStore(data, false).close();
+    byte[] content = overwriteSegments(data);
+    Path copy = mountPoint.resolve("copy");
+    FileDisk.open(copy, scheduler).close(); // Disables copy-on-write on btrfs.
+    runProcess(createProcess("cp", "-rT", "--reflink=always", data, copy)).assertSuccess();
+    fillVolume(mountPoint);
+
+    assertThatThrownBy(() -> openStore(copy, true)).hasMessageContaining("missingBytes=");
+
+    Files.delete(mountPoint.resolve("filler"));
+    runProcess(createProcess("sync", "-f", mountPoint)).assertSuccess();
+    openStore(copy, true).close();
+    assertThat(copy.resolve("segment-%016x.log".formatted(0))).hasBinaryContent(content);
+    assertFullVolumeOverwritesSegments(mountPoint, copy);
+  }
+
+  private void assertFullVolumeOverwritesSegments(Path mountPoint, Path data) throws Exception {
+    fillVolume(mountPoint);
+    assertThat(overwriteSegments(data))
+        .isEqualTo(Files.readAllBytes(data.resolve("segment-%016x.log".formatted(0))));
+  }
+
+  /** Fills each segment with the same random bytes, and returns them. */
+  private byte[] overwriteSegments(Path data) {
+    byte[] content = new byte[StorageConfig.SMALL.minSegmentBytes()];
+    new SplittableRandom().nextBytes(content);
+    try (FileDisk disk = FileDisk.open(data, scheduler)) {
+      disk.listFiles().keySet().stream()
+          .filter(name -> name.startsWith("segment-"))
+          .forEach(name -> disk.overwriteBlocks(new Disk.Write(name, 0, ByteBuffer.wrap(content))));
+    }
+    return content;
   }
 
   private RecordStore openStore(Path data, boolean isMoved) {

@@ -13,6 +13,8 @@ import io.lumen.storage.Admission.Purpose;
 import io.lumen.storage.Admission.Verdict;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class CapacityTest {
   private static final int METER_COUNT = 10_000;
@@ -198,6 +200,36 @@ class CapacityTest {
     harness.crashAndReopen();
     harness.assertContent();
     assertThat(harness.store.getCommitBufferBytes()).isEqualTo(8 << 20);
+  }
+
+  /** 9 MiB of free space hold one segment of the default profile. */
+  @ParameterizedTest(name = "capacityMebibytes={0}, freeMebibytes={1}")
+  @CsvSource({"12, 0", "12, 9", "30, 0", "30, 20"})
+  void fullDiskTakesOverwritesAfterAChangeToTheDefaultProfile(
+      long capacityMebibytes, long freeMebibytes) {
+    StoreHarness harness = new StoreHarness(1, StorageConfig.SMALL);
+    harness.disk.setCapacityBytes(capacityMebibytes << 20);
+    int meterCount = 0;
+    for (int step = 0; step < 30 * capacityMebibytes; step++) {
+      if (harness.tryWrite(createReadings(meterCount, meterCount + 50, 0, 1000), false)) {
+        meterCount += 50;
+      }
+      harness.store.startCommit();
+      harness.simulation.runFor(20 * MILLISECOND_NANOS);
+    }
+    assertThat(harness.store.isDiskFull()).isTrue();
+    harness.store.close();
+    harness.disk.setCapacityBytes((capacityMebibytes + freeMebibytes) << 20);
+    harness.config = StorageConfig.DEFAULT;
+
+    for (int sequence = 1; sequence <= 6; sequence += 3) {
+      harness.reopen();
+      for (int round = 0; round < 3; round++) {
+        harness.writeDurably(createReadings(meterCount / 2, meterCount, sequence + round, 1000));
+      }
+      harness.assertContent();
+      harness.store.close();
+    }
   }
 
   @Test
