@@ -1,8 +1,6 @@
 # A connection that died behind a proxy failed requests for 10 s
 
-**Open: the fix below was undone, with its tests.** An independent tester of it (a model) showed `slow-link-closed-as-dead`: at 6 Mbit/s, a large reply in transit counted as silence, and 8 of 8 reads
-timed out that had succeeded before. That failure is permanent, and the old one ends after 10 s. Another attempt must count received bytes, and also the progress of a large upload.
-`OpenBugsTest.deadProxyConnectionsFailWrites` is restored unchanged.
+**Fixed**, at the second attempt.
 
 **Found by** the author of the [detector of dead connections](dead-connections.md), as a case that it misses.
 
@@ -12,13 +10,20 @@ timed out that had succeeded before. That failure is permanent, and the old one 
 **Cause.** The only early evidence was the kernel's count of retransmissions. A proxy's kernel keeps acknowledging, and JDK sockets do not
 expose the count. That left the link's 10 s timeout.
 
-**Fix.** After 1.5 s of silence, `SilentLinkChecker` sends `GET_ROLE` on the link and on a second connection. If only the second answers, it closes
-the link, and the router repeats the requests. Release 0.2.0 answers that frame too. The check runs in `LinkPool`, so it covers clients and nodes.
+**Fix.** After 1.5 s without a received byte, `SilentLinkChecker` sends `GET_ROLE` on the link and on a second connection. If only the second answers, it gets another
+`GET_ROLE`, padded to the size of the link's oldest request. The link is closed only if that is answered within 1 s of the check's start, and the link still has no input after
+three times as long. The router then repeats the requests. Release 0.2.0 ignores the frame's body too. The check runs in `LinkPool`, so it covers clients and nodes.
 A client's poll of the ring already had its own hedge.
+
+**Failed.** The first version counted only complete replies, and had no padding. An independent tester (a model) showed `slow-link-closed-as-dead`: at 6 Mbit/s, a large reply
+in transit counted as silence, and 8 of 8 reads timed out that had succeeded before. It was undone.
+
+**Not built.** Moving the link to the second connection while the first stays open. Its pending requests would have to be repeated too, which doubles the load of a slow link.
+The kernel's count of acknowledged bytes cannot show an upload's progress, because a proxy acknowledges them.
 
 **Cost.** A node that is paused for over 1.5 s gets one handshake from each sender, at most every 30 s. More would feed the
 [collapse of CPU-bound nodes](bug-many-clients-cpu-bound-nodes.md), so the silence must also exceed four times the link's own handshake. A connection
-that dies within 30 s of a check that found nothing still waits for the timeout. A link with over 1.5 s of queued data and no reply can be
-closed in error, at most every 30 s.
+that dies within 30 s of a check that found nothing still waits for the timeout, as does one whose check takes over 1 s. An uplink that needs over 1.5 s
+for one frame may carry one more of that size, at most every 30 s.
 
-**Test.** `DeadProxyTest`: its five cases with dead connections fail without the fix. The sixth shows that paused peers keep their links.
+**Test.** `DeadProxyTest`. Its seven cases with dead connections fail without the fix. The other three show that paused peers, a slow download and a slow upload keep their links.

@@ -35,6 +35,11 @@ public interface Connection {
     return false;
   }
 
+  /** Returns the time since the last input, a part of a frame included; 0 within a process. */
+  default long getInputIdleNanos() {
+    return 0;
+  }
+
   /** Returns the bytes that were sent but that the kernel has not accepted yet. */
   long getQueuedBytes();
 

@@ -140,6 +140,11 @@ public final class Link {
     return Objects.requireNonNull(session).pending.getMinRoundTripNanos();
   }
 
+  /** Returns the session of new requests, or null unless the link is established. */
+  @Nullable LinkSession getEstablishedSession() {
+    return isEstablished() ? session : null;
+  }
+
   long getLastReceiveNanos() {
     return lastReceiveNanos;
   }

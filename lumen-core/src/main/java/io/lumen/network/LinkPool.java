@@ -19,6 +19,7 @@ public final class LinkPool {
   private final LinkOwner owner;
   private final AddressBook addresses;
   private final HandshakeLoad handshakeLoad;
+  private final SilentLinkChecker silentLinkChecker;
   private final Map<Long, Link> links = new LinkedHashMap<>();
 
   /** Tells where a disk is. */
@@ -32,6 +33,7 @@ public final class LinkPool {
     this.owner = owner;
     this.addresses = addresses;
     handshakeLoad = new HandshakeLoad(scheduler.getNanos());
+    silentLinkChecker = new SilentLinkChecker(scheduler, network, addresses, links.values());
   }
 
   /** Returns the link to a disk. It stays the same object while it is established. */
@@ -70,6 +72,7 @@ public final class LinkPool {
   /** Closes the links that have timed out or are unused. Call it periodically. */
   public void expireLinks(long nowNanos) {
     handshakeLoad.removeEndedHandshakes(nowNanos);
+    silentLinkChecker.checkLinks(nowNanos);
     for (Link link : new ArrayList<>(links.values())) {
       link.expire(nowNanos);
       if (link.getIdleNanos(nowNanos) > IDLE_TIMEOUT_NANOS) {

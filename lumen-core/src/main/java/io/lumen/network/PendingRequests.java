@@ -1,5 +1,6 @@
 package io.lumen.network;
 
+import io.lumen.protocol.Frame;
 import io.lumen.protocol.FrameType;
 import io.lumen.protocol.TrafficClass;
 import java.util.EnumMap;
@@ -122,6 +123,11 @@ final class PendingRequests {
 
   long getOldestAgeNanos(long nowNanos) {
     return isEmpty() ? 0 : nowNanos - sendNanos[getSlot(oldestId)];
+  }
+
+  /** Returns the body size of the oldest request, or 0 if it has a partial reply. */
+  int getOldestBodyBytes() {
+    return isEmpty() ? 0 : Math.max(0, byteCounts[getSlot(oldestId)] - Frame.HEADER_BYTES);
   }
 
   private int getSlot(long id) {

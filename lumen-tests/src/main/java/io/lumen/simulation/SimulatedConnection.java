@@ -38,6 +38,7 @@ final class SimulatedConnection implements Connection {
   private @Nullable SimulatedConnection peer;
   private @Nullable ConnectionHandler handler;
   private long connectNanos;
+  private long lastInputNanos;
   private long sentBytes;
   private long consumedBytes;
   private long acknowledgedBytes;
@@ -110,6 +111,11 @@ final class SimulatedConnection implements Connection {
   @Override
   public boolean hasInputBacklog() {
     return 2 * unreadBytes >= network.getSocketBufferBytes();
+  }
+
+  @Override
+  public long getInputIdleNanos() {
+    return simulation.getNanos() - lastInputNanos;
   }
 
   @Override
@@ -240,6 +246,7 @@ final class SimulatedConnection implements Connection {
       segments.remove();
       receiver.thread.dispatchInput(receiver, () -> receiver.closeWithReason("Closed by the peer"));
     } else if (reserveSlice(segment.streamOffset() + bytes.capacity())) {
+      receiver.lastInputNanos = simulation.getNanos();
       return false;
     } else if (network.drawBoolean(network.getConditions().resetProbability())) {
       reset();
@@ -279,6 +286,7 @@ final class SimulatedConnection implements Connection {
     ByteBuffer delivered =
         rule == null ? bytes : encodeFrame(rule.rewriteFrame(Frame.decode(bytes, 0)));
     receiver.unreadBytes += bytes.capacity();
+    receiver.lastInputNanos = simulation.getNanos();
     receiver.thread.dispatchInput(
         receiver,
         () -> {

@@ -17,8 +17,6 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicReference;
-import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -249,23 +247,6 @@ class OpenBugsTest extends RawRecordFixture {
         });
   }
 
-  /** The open connections deliver nothing, but new ones work. The control also resets them. */
-  @Test
-  void deadProxyConnectionsFailWrites() {
-    assertBugShows(
-        isControl -> {
-          startSeededCluster(3);
-          saveRecords(createRecord(1, 1));
-          cluster.getNodes().forEach(this::stallOpenConnection);
-          CompletableFuture<Outcome[]> firstWrite = startWrite(createRecord(2, 1));
-          runForSeconds(2);
-          if (isControl) {
-            client.thread().getProcess().resetConnections();
-          }
-          return !cluster.join(firstWrite)[0].isAcknowledged();
-        });
-  }
-
   /** Requires a seed that shows the bug with the trigger, and not without it. */
   private void assertBugShows(Scenario scenario) {
     List<Long> failedControlSeeds = new ArrayList<>();
@@ -321,17 +302,6 @@ class OpenBugsTest extends RawRecordFixture {
             });
     runForMillis(1000);
     return copy;
-  }
-
-  /** Holds the client's next frame to {@code node}, and so all later frames of that connection. */
-  private void stallOpenConnection(SimulatedNode node) {
-    var heldFrame = new AtomicReference<Frame>();
-    Predicate<Frame> filter =
-        frame -> {
-          heldFrame.compareAndSet(null, frame.copy());
-          return frame.type() != FrameType.HELLO && frame.equals(heldFrame.get());
-        };
-    holdClientFrames(node, filter);
   }
 
   private boolean readsSequenceBelow(long minSequence) {
