@@ -99,13 +99,14 @@ final class WorkerPool {
   @SuppressWarnings("FutureReturnValueIgnored") // A failed worker is replaced.
   private ClientWorker startWorker(int index) {
     var worker = new ClientWorker(options, findTopology());
-    if (index == 0) {
-      worker.submitCall(
-          state -> {
+    worker.submitCall(
+        state -> {
+          state.router().setRouterCount(() -> activeCount);
+          if (index == 0) {
             observeWorker(worker.eventLoop.getScheduler(), state.router());
-            return CompletableFuture.completedFuture(true);
-          });
-    }
+          }
+          return CompletableFuture.completedFuture(true);
+        });
     return worker;
   }
 

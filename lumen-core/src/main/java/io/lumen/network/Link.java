@@ -130,6 +130,14 @@ public final class Link {
     return establishedNanos;
   }
 
+  /** Returns whether a new connection has replaced a silent one since {@code startNanos}. */
+  public boolean hasReplacedDeadConnectionSince(long startNanos) {
+    return isEstablished()
+        && connectionNumber > 1
+        && !wasResponsiveAtClose
+        && establishedNanos - startNanos > 0;
+  }
+
   /** Returns how long the last established connection took to open. */
   long getHandshakeNanos() {
     return handshakeNanos;

@@ -88,6 +88,7 @@ public final class HomeGroup {
 
     boolean isProbing;
     long probeNanos;
+    long probeLatencyNanos;
     long confirmedNanos;
 
     Home(Link link, long nowNanos) {
@@ -315,6 +316,12 @@ public final class HomeGroup {
     return mask;
   }
 
+  /** Returns how long the last probe took. Its reply waits for no disk and no other node. */
+  public long getProbeLatencyNanos(int homeIndex, long nowNanos) {
+    Home home = homes[homeIndex];
+    return Math.max(home.probeLatencyNanos, home.isProbing ? nowNanos - home.probeNanos : 0);
+  }
+
   public boolean isProbing(int homeIndex) {
     return homes[homeIndex].isProbing;
   }
@@ -385,6 +392,19 @@ public final class HomeGroup {
     }
   }
 
+  /**
+   * Probes the homes whose last probe is older than {@code maxAgeNanos}, or that have answered
+   * none.
+   */
+  public void renewProbes(long maxAgeNanos, long nowNanos) {
+    for (int index = 0; index < homes.length; index++) {
+      Home home = homes[index];
+      if (home.probeLatencyNanos == 0 || nowNanos - home.probeNanos > maxAgeNanos) {
+        probe(index, nowNanos);
+      }
+    }
+  }
+
   /** Returns whether the handshake has just said all that a probe would. */
   private boolean isConfirmedByHandshake(Link link, long nowNanos) {
     Hello hello = link.getRemoteHello();
@@ -441,6 +461,7 @@ public final class HomeGroup {
       congestedMask = isCongested ? congestedMask | bit : congestedMask & ~bit;
     }
     home.isProbing = false;
+    home.probeLatencyNanos = scheduler.getNanos() - home.probeNanos;
     int previousMask = confirmedMask;
     observe(homeIndex, reply);
     if (confirmedMask > previousMask) {

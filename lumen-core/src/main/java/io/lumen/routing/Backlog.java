@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.IntSupplier;
 import java.util.function.LongConsumer;
 
 /**
@@ -36,7 +37,12 @@ final class Backlog {
   private final long timeoutNanos;
   private final List<Queue> queues = new ArrayList<>();
   private LongConsumer limitListener = unused -> {};
+  private IntSupplier routerCount = () -> 1;
   private long pendingBytes;
+
+  /** The part of {@link #pendingBytes} that waits in a {@link WriteChain}. */
+  private long heldBytes;
+
   private long creditWaitNanos;
   private long congestionStartNanos;
   private long producerLimitBytes = Long.MAX_VALUE;
@@ -58,6 +64,11 @@ final class Backlog {
     listener.accept(producerLimitBytes);
   }
 
+  /** See {@link Router#setRouterCount}. */
+  void setRouterCount(IntSupplier count) {
+    routerCount = count;
+  }
+
   void addQueue(Queue queue) {
     queues.add(queue);
   }
@@ -68,6 +79,10 @@ final class Backlog {
 
   void addPendingBytes(long delta) {
     pendingBytes += delta;
+  }
+
+  void addHeldBytes(long delta) {
+    heldBytes += delta;
   }
 
   boolean hasRoom(int byteCount) {
@@ -88,13 +103,35 @@ final class Backlog {
     return isCongested(nowNanos) && !isMostlyFlowing;
   }
 
+  /** Returns whether some queues wait, and at least as many flow. */
+  boolean mayShed() {
+    return isMostlyFlowing && waitingCount > 0;
+  }
+
   /** Returns whether a queue with this many unsent bytes must refuse further records. */
   boolean mustShed(Queue queue, long unsentBytes, long nowNanos) {
     return isMostlyFlowing
         && unsentBytes
             > Math.max(maxBytes - pendingBytes, maxBytes / (2L * Math.max(1, waitingCount)))
-        && unsentBytes
-            > queue.predictAnsweredBytes(SendMargin.getMaxWaitNanos(timeoutNanos), nowNanos);
+        && isTooSlowFor(queue, unsentBytes, nowNanos);
+  }
+
+  /**
+   * The same for a queue whose records already expire unsent. Such queues keep half of this
+   * router's memory. Held writes count for the waiting queues, because a flowing one has few.
+   */
+  boolean mustShedAfterExpiry(Queue queue, long unsentBytes, long nowNanos) {
+    if (!mayShed()) {
+      return false;
+    }
+    long byteCount = unsentBytes + heldBytes / waitingCount;
+    return byteCount > maxBytes / (2L * waitingCount * routerCount.getAsInt())
+        && isTooSlowFor(queue, byteCount, nowNanos);
+  }
+
+  private boolean isTooSlowFor(Queue queue, long byteCount, long nowNanos) {
+    return byteCount
+        > queue.predictAnsweredBytes(SendMargin.getMaxWaitNanos(timeoutNanos), nowNanos);
   }
 
   /** Call it after the queues have sent what they can. */

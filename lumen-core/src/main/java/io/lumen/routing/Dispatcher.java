@@ -149,10 +149,18 @@ final class Dispatcher {
 
   void addRequest(Request request) {
     for (int index = 0; index < request.recordCount; index++) {
-      if (!request.isHeld(index)) {
+      if (!request.isHeld(index) && !request.isFinished(index)) {
         routeRecord(request, index);
       }
     }
+  }
+
+  /** Returns whether a write that would wait for an earlier one of its key must be refused. */
+  boolean mustShedHeldWrite(Request request, int index) {
+    ReplicaSetQueues set = getBacklog(true).mayShed() ? sets[getSetIndex(request, index)] : null;
+    return set != null
+        && set.hasQueue(OperationKind.WRITE)
+        && set.getQueue(OperationKind.WRITE).mustShedAfterExpiry();
   }
 
   /** Adds a record that {@link #addRequest} has skipped. */

@@ -40,6 +40,11 @@ final class HomeTracker {
   /** Shorter than a write may wait for credit with the default timeout. */
   private static final long COORDINATOR_TRIAL_INTERVAL_NANOS = SECONDS.toNanos(3);
 
+  /** A busy home's probe takes this long, and this multiple of the fastest home's probe. */
+  private static final long MIN_BUSY_LATENCY_NANOS = MILLISECONDS.toNanos(25);
+
+  private static final int BUSY_LATENCY_RATIO = 20;
+
   /** After this long without a request, or after a pause of this process, no probe is recent. */
   private static final long MAX_REFRESH_GAP_NANOS = MILLISECONDS.toNanos(250);
 
@@ -183,15 +188,37 @@ final class HomeTracker {
   /**
    * A standing queue has been forwarded to {@code homeIndex}. That home alone may be the limit, and
    * it is never late, because its credit keeps its latency constant. So the others are tried at
-   * intervals.
+   * intervals, unless they are busy.
    */
   void recordSaturatedCoordinator(int homeIndex, long nowNanos) {
     if ((getTargetMask() & ~(1 << homeIndex)) == 0) {
       requestStandbyLinks();
-    } else if (nowNanos - nextTrialNanos >= 0) {
+      return;
+    }
+    homes.renewProbes(COORDINATOR_TRIAL_INTERVAL_NANOS, nowNanos);
+    if (nowNanos - nextTrialNanos >= 0
+        && streamOtherTargets(homeIndex).anyMatch(it -> !isBusy(it, nowNanos))) {
       nextTrialNanos = nowNanos + COORDINATOR_TRIAL_INTERVAL_NANOS;
       recordRefusal(homeIndex, nowNanos);
     }
+  }
+
+  /**
+   * Returns whether the set is saturated, and this home's CPU or link has a queue that another's
+   * does not. Coordinating a write would cost it about twice as much as storing the copy.
+   */
+  boolean isBusy(int homeIndex, long nowNanos) {
+    long latencyNanos = isSaturated(nowNanos) ? homes.getProbeLatencyNanos(homeIndex, nowNanos) : 0;
+    return latencyNanos > MIN_BUSY_LATENCY_NANOS
+        && streamOtherTargets(homeIndex)
+            .filter(it -> !isAvoided(it, nowNanos))
+            .anyMatch(
+                it -> BUSY_LATENCY_RATIO * homes.getProbeLatencyNanos(it, nowNanos) < latencyNanos);
+  }
+
+  private IntStream streamOtherTargets(int homeIndex) {
+    return IntStream.range(0, Ring.RACK_COUNT)
+        .filter(it -> it != homeIndex && (getTargetMask() & 1 << it) != 0);
   }
 
   boolean isSaturated(long nowNanos) {

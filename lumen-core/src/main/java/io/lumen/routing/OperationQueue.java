@@ -49,6 +49,9 @@ final class OperationQueue implements Operation.Listener, Backlog.Queue {
   private long lastProcessNanos;
   private long lastSendNanos;
 
+  /** When a batch was last refused because it had waited too long for credit. */
+  private long lastExpiryNanos;
+
   OperationQueue(
       OperationKind kind,
       Destination destination,
@@ -68,12 +71,13 @@ final class OperationQueue implements Operation.Listener, Backlog.Queue {
     budget = environment.budget().new Account(lastProcessNanos);
     lastSendNanos = lastProcessNanos - Backlog.RECENT_NANOS;
     long initialWaitNanos = lastSendNanos - 2 * environment.config().timeoutNanos();
+    lastExpiryNanos = initialWaitNanos;
     credit = new CreditGate(kind, destination, routes, backlog, initialWaitNanos);
   }
 
   /** Adds or refuses one record, and returns whether that has filled a batch. */
   boolean addRecord(Request request, int index) {
-    if (mustShed()) {
+    if (mustShed() || mustShedAfterExpiry()) {
       request.finishRecord(index, Outcome.OVERLOADED);
       return false;
     }
@@ -86,6 +90,17 @@ final class OperationQueue implements Operation.Listener, Backlog.Queue {
         && !kind.isRelayed()
         && lastProcessNanos - unsent.getFirst().startNanos
             > environment.config().timeoutNanos() * SHED_TIMEOUT_PERCENT / 100;
+  }
+
+  /**
+   * A fast producer fills the memory at once, so its records also expire at once, and the age of
+   * the queue starts at 0 again. The expiry itself shows that the set is too slow.
+   */
+  boolean mustShedAfterExpiry() {
+    return lastProcessNanos - lastExpiryNanos < environment.config().timeoutNanos()
+        && !kind.isRelayed()
+        && isWaiting(environment.scheduler().getNanos())
+        && backlog.mustShedAfterExpiry(this, unsent.getByteCount(), lastProcessNanos);
   }
 
   private boolean hasStandingQueue() {
@@ -143,6 +158,7 @@ final class OperationQueue implements Operation.Listener, Backlog.Queue {
       }
       int route = routes.selectRoute(first, nowNanos);
       if (mustGiveUp(first, route, nowNanos)) {
+        lastExpiryNanos = credit.hasWaitedSince(first.startNanos) ? nowNanos : lastExpiryNanos;
         giveUp(unsent.removeFirst(Integer.MAX_VALUE), route, nowNanos);
         continue;
       }
@@ -250,7 +266,11 @@ final class OperationQueue implements Operation.Listener, Backlog.Queue {
     }
   }
 
-  /** A late resend to a saturated set would expire, and take the capacity of another operation. */
+  /**
+   * A late resend to a saturated set would expire, and take the capacity of another operation. What
+   * a dead connection has lost needs no budget: it is seconds of traffic, and is repeated only once
+   * for each new connection.
+   */
   private boolean tryTakeBudget(Operation operation, long nowNanos) {
     boolean isTooLate =
         tracker.isSaturated(nowNanos)
@@ -259,7 +279,9 @@ final class OperationQueue implements Operation.Listener, Backlog.Queue {
             && nowNanos - operation.startNanos
                 > SendMargin.getMaxWaitNanos(operation.getTimeoutNanos());
     return !operation.isResend()
-        || (!isTooLate && budget.tryTake(operation.getCostBytes(), nowNanos));
+        || (!isTooLate
+            && (routes.wasLost(Objects.requireNonNull(operation.getLastAttempt()))
+                || budget.tryTake(operation.getCostBytes(), nowNanos)));
   }
 
   private void send(Operation operation, int route, long nowNanos) {

@@ -21,6 +21,9 @@ final class RouteSelector {
   /** A younger relayed attempt may only be waiting for one interrupted home. */
   private static final long MIN_RELAY_LAG_NANOS = MILLISECONDS.toNanos(250);
 
+  /** The lag up to which the coordinator of a saturated set is only waiting for the other homes. */
+  private static final long BUSY_PENALTY_NANOS = MILLISECONDS.toNanos(2000);
+
   /** Twice the round trips of a forwarded request. */
   private static final int ROUND_TRIPS_PER_LATE_ATTEMPT = 4;
 
@@ -117,6 +120,16 @@ final class RouteSelector {
         && (attempt.round == null
             ? (attempt.getRouteMask() & confirmedMask) != 0
             : homes.isQuorum(attempt.round.getPossibleMask() & confirmedMask));
+  }
+
+  /** Returns whether the connections that the attempt needed were dead, and have been replaced. */
+  boolean wasLost(Operation.Attempt attempt) {
+    int mask = 0;
+    for (int index = 0; index < homes.getHomeCount(); index++) {
+      mask |=
+          homes.getLink(index).hasReplacedDeadConnectionSince(attempt.sendNanos) ? 1 << index : 0;
+    }
+    return attempt.round == null ? (mask & attempt.getRouteMask()) != 0 : homes.isQuorum(mask);
   }
 
   /**
@@ -218,10 +231,14 @@ final class RouteSelector {
   private long computePenalty(int homeIndex, int route, long nowNanos) {
     long lateNanos = Math.max(getHedgeDelayNanos(route), getMinLateNanos());
     long lagNanos = getLagNanos(homeIndex, route, nowNanos);
+    long busyNanos =
+        route != Operation.DIRECT && !kind.isRelayed() && tracker.isBusy(homeIndex, nowNanos)
+            ? BUSY_PENALTY_NANOS
+            : 0;
     if (lagNanos > lateNanos) {
-      return lagNanos;
+      return busyNanos + lagNanos;
     }
-    return tracker.isAvoided(homeIndex, nowNanos) ? lateNanos : 0;
+    return busyNanos + (tracker.isAvoided(homeIndex, nowNanos) ? lateNanos : 0);
   }
 
   /** Late copies count on every route: such a home is slow, and may lack versions. */

@@ -22,6 +22,7 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
+import java.util.function.IntSupplier;
 import java.util.function.IntUnaryOperator;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
@@ -307,6 +308,12 @@ public final class Router {
     } else {
       scheduler.schedule(DRAIN_POLL_NANOS, () -> pollDrained(drained, deadlineNanos));
     }
+  }
+
+  /** Sets how many routers of a client share {@link RouterConfig#maxPendingBytes} equally. */
+  public void setRouterCount(IntSupplier routerCount) {
+    dispatcher.getBacklog(true).setRouterCount(routerCount);
+    dispatcher.getBacklog(false).setRouterCount(routerCount);
   }
 
   /** Returns why a node forbade this router's writes, or null if none has. */

@@ -57,6 +57,16 @@ class BacklogTest {
   }
 
   @Test
+  void queueWithExpiredWritesKeepsHalfOfItsRoutersShare() {
+    backlog.addQueue(new FakeQueue(true, MIB));
+    backlog.update(0);
+    assertThat(backlog.mustShedAfterExpiry(slowQueue, 7 * MIB, 0)).isFalse();
+
+    backlog.setRouterCount(() -> 4);
+    assertThat(backlog.mustShedAfterExpiry(slowQueue, 7 * MIB, 0)).isTrue();
+  }
+
+  @Test
   void replacementLiftsTheLimitOfAFailedRouter() {
     backlog.update(0);
     new Backlog(32 * MIB, SECONDS.toNanos(6), 0)

@@ -10,6 +10,7 @@ import io.lumen.protocol.Frame;
 import io.lumen.protocol.FrameType;
 import io.lumen.protocol.Outcome;
 import io.lumen.simulation.FrameRule;
+import io.lumen.simulation.NetworkConditions;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -22,6 +23,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** The open connections deliver nothing and are never reset, but new ones work. */
 class DeadProxyTest extends RawRecordFixture {
   private int keyCount;
+  private int streamValueBytes = 1;
   private int handshakeCount;
 
   @ParameterizedTest(name = "startMillis={0}")
@@ -30,6 +32,20 @@ class DeadProxyTest extends RawRecordFixture {
     startCluster(3);
     client = cluster.addDirectClient();
     assertWritesAreSaved(startMillis);
+
+    cluster.getNodes().forEach(node -> stallConnection(client.getAddress(), node));
+
+    assertWritesAreSaved(6000);
+  }
+
+  @Test
+  void lostWritesThatExceedTheResendBudgetAreRepeated() {
+    streamValueBytes = 1000;
+    startCluster(1, 3, ClusterSettings.FOR_LOAD);
+    client = cluster.addDirectClient();
+    long delayNanos = MILLISECONDS.toNanos(5);
+    cluster.getNetwork().setConditions(NetworkConditions.HEALTHY.withDelay(delayNanos, delayNanos));
+    assertWritesAreSaved(3600);
 
     cluster.getNodes().forEach(node -> stallConnection(client.getAddress(), node));
 
@@ -113,7 +129,7 @@ class DeadProxyTest extends RawRecordFixture {
   private void assertWritesAreSaved(int durationMillis) {
     List<CompletableFuture<Outcome[]>> writes = new ArrayList<>();
     for (int millis = 0; millis < durationMillis; millis += 10) {
-      writes.add(startWrite(createRecord(1)));
+      writes.add(startWrite(createRecord(streamValueBytes)));
       cluster.getSimulation().runFor(MILLISECONDS.toNanos(10));
     }
     assertThat(writes.stream().map(write -> cluster.join(write)[0]).distinct())

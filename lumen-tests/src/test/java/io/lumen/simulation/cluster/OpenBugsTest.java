@@ -214,7 +214,8 @@ class OpenBugsTest extends RawRecordFixture {
 
   /**
    * A producer sends 120 MB/s to a slow replica set, and in the control 12 MB/s. It blocks while
-   * the router has no memory left, as with the Java client.
+   * the router has no memory left, as with the Java client. Any fix would refuse the writes of
+   * {@link BlockedProducerTest#slowdownOfTwoSecondsBlocksTheProducerAndRefusesNothing}.
    */
   @Test
   void slowReplicaSetBlocksProducer() {

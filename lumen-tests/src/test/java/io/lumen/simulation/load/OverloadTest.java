@@ -157,25 +157,36 @@ class OverloadTest {
         .isGreaterThanOrEqualTo(0.7 * capacity);
   }
 
-  /** The two CPU-limited homes also coordinate, and serve reads. */
+  /** The two CPU-limited homes also serve reads, and coordinate until the senders leave them. */
   @Test
-  void eightForwardingNodesGetHalfOfTheCapacityOfSlowHomes() {
+  void eightForwardingNodesGetMostOfTheCapacityOfSlowHomes() {
     double capacity = 0.2 * CAPACITY;
 
-    double meanGoodput =
-        LongStream.rangeClosed(1, 10)
-            .mapToDouble(seed -> measureGoodputOfEightNodes(seed, capacity))
-            .average()
-            .orElseThrow();
-
-    assertThat(meanGoodput).isGreaterThanOrEqualTo(0.4 * capacity);
-    assertThat(meanGoodput)
-        .as(
-            "expected failure: if the mean now reaches 70%, require that, and remove the known issue")
-        .isLessThan(0.7 * capacity);
+    assertThat(measureMeanGoodputOfEightNodes(2, capacity)).isGreaterThanOrEqualTo(0.8 * capacity);
   }
 
-  private static double measureGoodputOfEightNodes(long seed, double capacity) {
+  /** With three copies and the coordinator's work, these homes could deliver about 75%. */
+  @Test
+  void eightForwardingNodesGetUnderHalfOfTheCapacityOfThreeSlowHomes() {
+    double capacity = 0.2 * CAPACITY;
+
+    double meanGoodput = measureMeanGoodputOfEightNodes(3, capacity);
+
+    assertThat(meanGoodput).isGreaterThanOrEqualTo(0.3 * capacity);
+    assertThat(meanGoodput)
+        .as(
+            "expected failure: if the mean now reaches 60%, require that, and remove the known issue")
+        .isLessThan(0.6 * capacity);
+  }
+
+  private static double measureMeanGoodputOfEightNodes(int slowHomeCount, double capacity) {
+    return LongStream.rangeClosed(1, 10)
+        .mapToDouble(seed -> measureGoodputOfEightNodes(seed, slowHomeCount, capacity))
+        .average()
+        .orElseThrow();
+  }
+
+  private static double measureGoodputOfEightNodes(long seed, int slowHomeCount, double capacity) {
     var run = new LoadScenario(seed, 12, 100);
     List<SimulatedNode> nodes = run.getNodes();
     List<Gateway> gateways =
@@ -186,7 +197,9 @@ class OverloadTest {
     writers.setWriteRate(4 * capacity);
     writers.setReadRate(0.08 * capacity);
     run.runUntilSecond(1);
-    nodes.subList(0, 2).forEach(home -> run.limitCapacity(home, Resource.CPU, capacity));
+    nodes
+        .subList(0, slowHomeCount)
+        .forEach(home -> run.limitCapacity(home, Resource.CPU, capacity));
     run.runUntilSecond(12);
     return writers.getStatistics(4, 12).getGoodput();
   }
