@@ -179,7 +179,10 @@ public final class ResetProposer {
     void prepare() {
       activeKeys.add(Seals.sliceKey(request.marker(), 0));
       observeBallot(context.seals.findSeal(request.marker(), 0));
-      long ballot = ++highestBallot;
+      // Two homes with equal ballots would reject each other, and keep the key sealed for seconds.
+      int homeCount = homes.getHomeCount();
+      long ballot = (highestBallot / homeCount + 1) * homeCount + homes.getLocalIndex();
+      highestBallot = ballot;
       collectVotes(
           new Proposal(ballot, Decision.NONE, request).encode(new ByteSink()),
           votes -> propose(ballot, votes));

@@ -84,6 +84,25 @@ class ResetSealTest {
     assertThat(timeoutCount).isPositive();
   }
 
+  @Test
+  void simultaneousProposersResolveASealAtTheirFirstAttempt() {
+    List<FrameRule> droppedDecisions = sealAllHomes(1);
+    a.kill();
+    List<FrameRule> prepares =
+        List.of(
+            FrameRule.holdFrames(b.getAddress(), c.getAddress(), it -> it.type() == FrameType.SEAL),
+            FrameRule.holdFrames(c.getAddress(), b.getAddress(), it -> it.type() == FrameType.SEAL));
+    holds.release(droppedDecisions);
+    b.getProcess().resetConnections();
+    prepares.forEach(cluster.getNetwork()::addRule);
+    cluster.waitUntil("both homes propose", () -> prepares.stream().allMatch(FrameRule::hasMatched));
+
+    holds.release(prepares);
+    runForMillis(200);
+
+    assertThat(countSeals()).isZero();
+  }
+
   /** Only C has sequence 101, and its write-back arrives after a reset that never saw it. */
   @Test
   void readReturnsNoVersionThatAResetOvertook() {
