@@ -1,29 +1,33 @@
 # One slow replica set blocked a client's writes to the others
 
-**Open: the fix below was undone, with its tests.** An independent tester of it (a model) showed `short-stall-sheds-blocking-producer`: at 40 MB/s, each 1.5 to 2 s stall of two homes gave a blocking
-producer 3,300 to 8,400 `OVERLOADED`, where every write had been saved before. The rate during any stall is about 0, so 0.4 s cannot tell a stall from a slow set. Errors in an ordinary stall
-are worse than a delay. `OpenBugsTest.slowReplicaSetBlocksProducer` is restored unchanged.
+**Partly fixed.** The producer blocks once, at the start of the fault. That part has no fix that is safer than the bug.
 
 **Found by** a design review (a model), from reading.
 
-**How it showed.** A simulated producer sent 120 MB/s to a set with disks of 1 MB/s. It fell 2.0 s behind for its other keys too, and 3.3 s if
-the set had been fast before.
+**How it showed.** A simulated producer sent 120 MB/s to a set with disks of 1 MB/s, and blocked for its other keys too, again and again.
 
-**Cause.** A queue shed records only after a wait of 45% of the timeout, and by a rate that still included the time before the fault. The
-client's memory was full sooner. Also, each I/O thread of a Java client compared its own bytes with the limit that all of them share, so a
-client with several never shed.
+**Cause.** A queue shed records only while its first one had waited for 45% of the timeout, and most queues had sent in the last second.
 
-**Fix.** Once three quarters of the memory are in use, a queue sheds after 8% of the timeout, by the rate at which it has drained during that
-wait. The other conditions remain: most queues flow, this one holds more than is free, and it could not send its records in time. Each I/O
-thread uses its share of the limit.
+- A fast producer fills the memory in 0.3 s, so those records also expire together. The next ones had to wait for 45% again, and meanwhile no other queue had anything to send.
+- The held writes of overlapping calls are in no queue, so they were neither counted nor refused.
+- Each I/O thread of a Java client compared its own bytes with the limit that all of them share. This one is from reading, and has only a unit test.
 
-**Not kept.** A second decaying rate with a time constant of 100 ms. By calculation, a stall of 120 ms would make the slowest set of a bulk load
-refuse records that it can store in time.
+**Fix.** For one timeout after a batch has expired unsent, its queue needs no wait to shed. It keeps half of its router's share of the memory, or what it can send in time if
+that is more. Held writes count, and are refused before they join a chain, which would retain their requests. So the new rule refuses nothing until the set has failed a request anyway.
 
-**Cost.** A set that stalls for 0.4 s, with most of a client's memory, now gets `OVERLOADED` instead of blocking the producer. With 32 MiB, more than 80 MB/s for
-one set still block the client for the rest of those 0.4 s. A request of over a quarter of the limit can wait as long as before.
+| Keys of the slow set | The producer's delays of over 0.4 s within 15 s, before | After |
+|---|---|---|
+| All different | 3.3, 3.2, 1.5, 1.8, 0.5 | 3.3 |
+| 200 | 4.4, 3.3, 3.3, 3.1 | 3.6 |
+| 1 | 3.5, 3.2, 0.4, 0.8, 0.7 | 3.5 |
 
-**What remains.** A client now holds the overlapping writes of one key outside the queues, so those are never shed. With one key, the producer
-fell up to 6.7 s behind, and with 1,200 keys 8.9 s.
+**Failed.** Shedding after 8% of the timeout, by the rate during that wait. An independent tester (a model) showed `short-stall-sheds-blocking-producer`: each stall of 1.5 to 2 s
+gave 3,300 to 8,400 `OVERLOADED`, where every write had been saved before. It was undone. That script passes with the present fix.
 
-**Test.** `BlockedProducerTest`, two of whose cases failed without the fix when they had one key and a client held no writes, and `BacklogTest.routersOfOneClientShedAtTheirShareOfItsLimit`.
+**What remains.** The first delay. Once the memory is full, the client must block or refuse. A set that is slow for 2 s blocks this producer for 1.4 s, and saves every write.
+For those 2 s, a lasting slowdown is the same execution. So a rule that ends the delay within the 1 s of `OpenBugsTest.slowReplicaSetBlocksProducer` refuses writes that succeed today.
+A set that drains the whole memory within three quarters of the timeout expires nothing, and sets the producer's pace.
+
+**Cost.** The slow set's writes are refused at once instead of after a wait, so a producer that retries without a delay makes more calls.
+
+**Test.** `BlockedProducerTest`, and `BacklogTest.queueWithExpiredWritesKeepsHalfOfItsRoutersShare`.

@@ -682,3 +682,9 @@ The case "before the import" of `rowOfALaggingStandbyReplacesTheNewReading` is n
 |---|---|
 | `RecoveryAbortTest.emptyReplacementHidesAReturnedCopyFromTheRecovery` | [Fixed](bug-recovery-ignores-copy-beside-replacement.md). Now `copyThatReturnsDuringTheRecoveryKeepsItsRecords`: the same steps, and it requires the saved sequence. |
 | `DropLoggingTest.skippedMemberThatRestartsAsANewHomeUndoesItsDrop` | [Fixed](bug-skipped-member-undoes-drop.md). Now `skippedMemberThatRestartsAsANewHomeDoesNotUndoItsDrop`, in the same way. |
+
+
+## Dead connections, slow sets and busy coordinators
+
+`DeadProxyTest` replaces `OpenBugsTest.deadProxyConnectionsFailWrites`. The case of `OverloadTest` with eight forwarding nodes and two slow homes has the same load and seeds, and
+requires 80% instead of 40%. The same load with three slow homes is a new expected failure. `WriteChainTest` only passes a new constructor argument.

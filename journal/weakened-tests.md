@@ -19,13 +19,13 @@ without a directed test. This is the outcome of each. [test-changes.md](test-cha
 | F12 | The independent check, the fault tests and the fleet runs predated the release. | **In part.** The check [passed on 3 and 6 nodes](independent-check.md#after-release-020). Its relayed path, the 30-minute fault tests and the fleet were not repeated for this table. | Commit e16e4b18 |
 | F13 | The independent check exempted full homes, and avoided short eviction delays and shared cores. | **Narrowed:** full homes and their errors are exempt only while an injected fault fills them. **Restored:** `detection-times` passes with a delay of 15 s, and forbids `SLOW` after its pause. Large clusters on shared cores were not repeated. | `test_exempts_full_nodes_only_during_a_filling_fault`; the runs of F12 |
 | F14 | The errors of new clients had left the manual. | **Restored** as a known issue. | `stress/new-clients-collapse` |
-| F15 | `OverloadTest` accepts 50 and 70% of the capacity, and the seeds 40%, instead of 90%. | **Open.** The forwarding case has its original limit again, but no limit was raised. | `OverloadTest` | |
+| F15 | `OverloadTest` accepts 50 and 70% of the capacity, and the seeds 40%, instead of 90%. | **Open.** The limit for eight forwarding nodes rose from 40 to 80%. The others stay, [for measured reasons](bug-forwarding-senders-reduce-goodput.md#why-the-limits-are-below-90). | `OverloadTest` | |
 | F16 | `RingChangeIT.joinsAndRemovesConcurrentlyUnderLoad` had failed once. | **Not reproduced** since [its probable fix](ring-refresh.md). | 4 of 4 runs passed. |
 | F17 | `RollingRestartIT` was flaky, and patches redis-py. | **A new cause is fixed.** It failed 4 of 4 runs in a new checkout, because only other tests installed node-redis. The patch stays, as in the manual. | 6 of 6 runs then passed. |
 | F18 | Tests were skipped whenever their setup command failed. | **Fixed.** With `CI=true` and the kernel feature present, that failure fails the build. `FaultTestIT` had also omitted its partitions silently. cgroup v2, systemd and ZFS remain untested. | `Facility`; `scripts/test-open-bugs`. Both were run with a failing setup command. |
 | Seed 5188 | Stalled changes kept the ring joint. | **[Fixed](bug-stalled-replacements-keep-ring-joint.md).** | `StalledChangeTest.replacementsThatStallInTurnDoNotStarveJoiner` |
 | Seed 5821 | Writes with two healthy homes were refused. | Replayed, and [fixed](bug-slow-coordinator-keeps-traffic.md). | `SlowCoordinatorTest` | |
-| Seed 1155 | Slow homes delivered 13% of their capacity. | **Open; known issue.** It was [replayed](bug-forwarding-senders-reduce-goodput.md). | `OverloadTest.eightForwardingNodesGetHalfOfTheCapacityOfSlowHomes` | |
+| Seed 1155 | Slow homes delivered 13% of their capacity. | [Fixed](bug-forwarding-senders-reduce-goodput.md) beside a healthy home. **Open; known issue** if all three are slow. | `OverloadTest.eightForwardingNodesGetMostOfTheCapacityOfSlowHomes` | |
 | Seed 9779 | Replays at 6e89686. The client's handshakes with both healthy homes were held, and it never polled the one reachable node. | The check was wrong: such a link is impaired. **[The polling is fixed](bug-connect-first-seed-down.md).** | `ClientConnectTest.pollsTheOnlyReachableNodeWithinOnePass` |
 | Seed 3954 | Replays at the parent of b843ef2. The client's last known nodes left 2.3 s after their successors entered the ring. | **A documented limit:** a client has no other source of addresses. | `ClientDiscoveryTest.clientIsReplacedIfAllNodesMoveAtOnce`, `clientFollowsNodesThatMoveInTurn` |
 | Seed 8715 | Replays at fd6c1b7. The healthy homes started after the client had been cut off. | **The same limit.** Requests succeed 3 s after the partition heals. | `ClientDiscoveryTest.partitionBeforeTheQuorumMovesFailsWritesUntilItHeals` |
