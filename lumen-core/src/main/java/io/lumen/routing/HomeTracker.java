@@ -180,13 +180,20 @@ final class HomeTracker {
     penaltyEndNanos[homeIndex] = nowNanos + REFUSAL_PENALTY_NANOS;
   }
 
+  /** Starts the penalty of the route's home again, if it has one. */
+  void extendPenalty(int route, long nowNanos) {
+    if (route >= 0 && nowNanos - penaltyEndNanos[route] < 0) {
+      recordRefusal(route, nowNanos);
+    }
+  }
+
   /** One of the queues for these homes has been waiting for long. */
   void recordSaturation(long nowNanos) {
     saturationEndNanos = nowNanos + Backlog.RECENT_NANOS;
   }
 
   /**
-   * A standing queue has been forwarded to {@code homeIndex}. That home alone may be the limit, and
+   * A standing queue is being forwarded to {@code homeIndex}. That home alone may be the limit, and
    * it is never late, because its credit keeps its latency constant. So the others are tried at
    * intervals, unless they are busy.
    */

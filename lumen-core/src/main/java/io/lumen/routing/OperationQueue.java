@@ -166,20 +166,23 @@ final class OperationQueue implements Operation.Listener, Backlog.Queue {
         return;
       }
       int availableBytes = requestCredit(first, route, waitingBytes, nowNanos);
-      if (availableBytes == 0
-          || (kind.isWrite()
-              && route != writeRoute
-              && hasEarlierWriteOnOtherRoute(route, nowNanos))) {
+      if (kind == OperationKind.WRITE
+          && route >= 0
+          && route == writeRoute
+          && hasStandingQueue()
+          && credit.hasWaitedSince(first.startNanos)) {
+        tracker.recordSaturatedCoordinator(route, nowNanos);
+      }
+      if (availableBytes == 0) {
+        return;
+      }
+      if (kind.isWrite() && route != writeRoute && hasEarlierWriteOnOtherRoute(route, nowNanos)) {
+        // Otherwise a slow coordinator's penalty would end before its writes do.
+        tracker.extendPenalty(writeRoute, nowNanos);
         return;
       }
       writeRoute = route;
       lastSendNanos = nowNanos;
-      if (kind == OperationKind.WRITE
-          && route != Operation.DIRECT
-          && hasStandingQueue()
-          && credit.hasWaitedSince(unsent.getFirst().startNanos)) {
-        tracker.recordSaturatedCoordinator(route, nowNanos);
-      }
       int maxBytes =
           hasStandingQueue() ? credit.getPipelinedFrameBytes(route, nowNanos) : Integer.MAX_VALUE;
       Batch batch = unsent.removeFirst(Math.min(availableBytes, maxBytes));

@@ -192,7 +192,7 @@ class OpenBugsTest extends RawRecordFixture {
         });
   }
 
-  /** The one-way delay is 400 ms, and in the control 150 ms. */
+  /** Overlapping writes of one key. The one-way delay is 400 ms, and in the control 150 ms. */
   @Test
   void highLatencyFailsForwardedWrites() {
     assertBugShows(

@@ -91,11 +91,13 @@ class ResetSealTest {
     List<FrameRule> prepares =
         List.of(
             FrameRule.holdFrames(b.getAddress(), c.getAddress(), it -> it.type() == FrameType.SEAL),
-            FrameRule.holdFrames(c.getAddress(), b.getAddress(), it -> it.type() == FrameType.SEAL));
+            FrameRule.holdFrames(
+                c.getAddress(), b.getAddress(), it -> it.type() == FrameType.SEAL));
     holds.release(droppedDecisions);
     b.getProcess().resetConnections();
     prepares.forEach(cluster.getNetwork()::addRule);
-    cluster.waitUntil("both homes propose", () -> prepares.stream().allMatch(FrameRule::hasMatched));
+    cluster.waitUntil(
+        "both homes propose", () -> prepares.stream().allMatch(FrameRule::hasMatched));
 
     holds.release(prepares);
     runForMillis(200);

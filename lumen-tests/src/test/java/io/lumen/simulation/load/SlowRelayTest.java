@@ -57,19 +57,42 @@ class SlowRelayTest {
     stream.setWriteRate(4_000);
     stream.setReadRate(400);
     grid.runUntilSecond(6);
+    limitRackUplink(grid, bytesPerSecond);
+    grid.runUntilSecond(2 * END_SECOND);
+    grid.drainStreams();
+
+    assertThat(stream.getStatistics(0, 2 * END_SECOND).getFailureCount()).isZero();
+  }
+
+  /**
+   * The latency of that rack's coordinators rises gradually to over 1 s, so they are never late.
+   */
+  @ParameterizedTest(name = "bytesPerSecond={0}")
+  @ValueSource(ints = {500_000, 700_000})
+  void newClientsLeaveCoordinatorsBehindASlowRackUplink(int bytesPerSecond) {
+    var cluster = new SimulatedCluster(2, 27, ClusterSettings.FOR_LOAD.withMinRelaySetCount(2));
+    var grid = new LoadScenario(cluster, 100);
+    List<Gateway> clients = Stream.generate(cluster::addForwardingClient).limit(6).toList();
+    LoadStream stream = grid.addStream("Clients", clients, new LoadKeys(100_000, _ -> true));
+    stream.setWriteRate(6_000);
+    stream.setReadRate(1_000);
+    limitRackUplink(grid, bytesPerSecond);
+    grid.runUntilSecond(END_SECOND);
+    grid.drainStreams();
+
+    assertThat(stream.getStatistics(0, END_SECOND).getFailureCount()).isZero();
+  }
+
+  private static void limitRackUplink(LoadScenario grid, int bytesPerSecond) {
     Map<Boolean, List<Address>> addresses =
         grid.getNodes().stream()
             .collect(
                 Collectors.partitioningBy(
                     node -> node.getRack().equals("rack-2"),
                     Collectors.mapping(SimulatedNode::getAddress, Collectors.toList())));
-    cluster
+    grid.getCluster()
         .getNetwork()
         .setUplinkBandwidth(addresses.get(true), addresses.get(false), bytesPerSecond);
-    grid.runUntilSecond(2 * END_SECOND);
-    grid.drainStreams();
-
-    assertThat(stream.getStatistics(0, 2 * END_SECOND).getFailureCount()).isZero();
   }
 
   /** In a grid of nine replica sets. The fsync latency keeps writes in flight at every relay. */
