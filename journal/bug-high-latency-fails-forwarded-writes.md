@@ -19,4 +19,17 @@ The round trip never rises, and does not use the time of `HELLO`: a CPU-bound no
 **What remains.** A delay that begins after a connection has opened is not allowed for; the same load still had no failure up to 450 ms. From
 500 ms on, no connection opens within its timeout of 1 s.
 
+A new client's overlapping writes of one key also fail, from 350 ms on; 330 ms passes. With different keys, the same load has no failure at 300, 400 and 450 ms.
+A trace of the frames shows that neither credit nor hedges delay those writes first. They need seven round trips, which at 400 ms is 5.6 s of the 5 s timeout:
+
+| Step | Round trips |
+|---|---|
+| The connection and its handshake | 2 |
+| The coordinator's first probe of the homes | 1 |
+| The forwarded read that [keeps the order of the writes](bug-false-superseded-in-pipeline.md) | 2 |
+| The forwarded write | 2 |
+
+Only the probe is avoidable. With coordinators that had already served a request, 350 ms passed, and 400 ms still had 237 failures instead of 869. So nodes were not made to probe in advance.
+Without the read, writes get wrong outcomes.
+
 **Test.** `PathChangeOrderTest` has the cases of 300 and 400 ms, and requires `SAVED` for every write.
