@@ -14,8 +14,8 @@ result is allocated once, and has the size of the write plus 9 bytes for each re
 | A quota that is charged as results grow | Refused keys must be read again, when the node is busiest. |
 | Comparing only the value hashes | A writer can construct a collision. |
 
-**Remains.** The homes still send whole values. In the tester's script that would be 29 GB from each, so most of its writes get `TIMEOUT`: 91 to 96% in three runs on a loaded machine.
-A read of versions only needs a new frame. The expected-to-fail test is `gateway/reset-key-writes-time-out`.
+**Remained.** The homes still sent whole values. In the tester's script that would be 29 GB from each, so most of its writes get `TIMEOUT`: 91 to 96% in three runs on a loaded machine.
+[That is fixed](bug-reset-key-writes-time-out.md).
 
 **Test.** `LifeCycleTest.writeOfAResetKeyRetainsNoStoredValues` fails without the fix. The tester's script ended the node in one run before it. With it, no node exited
 in 3 runs of the script and 3 of its control, nor in one run each with the small profile and with 6 nodes. `core/reset-keys-batch-timeout`, in which the same read exceeded

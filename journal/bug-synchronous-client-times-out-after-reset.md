@@ -17,3 +17,10 @@ The tester's script and its control passed 3 of 3 runs each.
 
 **A second look**, by argument. An empty socket just after the node resumes reading would show that no backlog is left. But Netty reports no empty poll, and a client's next request can arrive before
 that poll. A timer in its place would take a pause of the node for an empty socket, and turn a needless `TIMEOUT` into an undone reset.
+
+**Second fix.** A RESP connection now reads up to 64 KiB ahead of a waiting command, instead of 1 KiB, so such a pipeline leaves nothing in TCP. The clock's rule is unchanged. It reads that far only while
+under a quarter of its input pool is in use and its client takes the replies; the first draft lacked the second condition, and failed `ResourceLimitsTest.stopsReadingFromAClientThatDoesNotRead`.
+The tester's script, with 500 writes behind the `PING`, had 5 timeouts in one run before it. With it, that script and its control passed 3 of 3 runs each.
+
+**Still open** for larger pipelines and for pipelined HTTP. Once the receive window has closed, the rest of an old pipeline and a new pipeline both arrive one round trip after the node has caught up,
+so no test of the socket, such as `FIONREAD`, tells them apart. Only reading without a bound would.

@@ -35,6 +35,9 @@ public record Versions(
   /** The feature level from which only a node that an operator has asked completes a recovery. */
   public static final int REQUESTED_RECOVERY_LEVEL = 3;
 
+  /** The feature level from which a home applies {@link ValueLimits} to its vote. */
+  public static final int VALUE_LIMIT_LEVEL = 3;
+
   /** This release. Raise the feature level with each stored or wire feature that is added. */
   public static final Versions CURRENT = new Versions(3, 3, SEAL_LEVEL, 0);
 

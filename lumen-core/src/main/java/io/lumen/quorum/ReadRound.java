@@ -15,7 +15,8 @@ import org.jspecify.annotations.Nullable;
  * Compares the durable records that a quorum of homes reports for a batch of keys.
  *
  * <p>Invariant: a version is returned only if the homes that reported it form a quorum, or after it
- * was written back to a quorum under the fence of this round.
+ * was written back to a quorum under the fence of this round. A truncated value is never written
+ * back.
  */
 public final class ReadRound extends Round {
   /** Receives the result of each key. */
@@ -25,6 +26,9 @@ public final class ReadRound extends Round {
 
     /** The records do not fit in one reply, but those of the first {@code keyCount} keys would. */
     void onTooLarge(int keyCount);
+
+    /** A write-back needs whole values, so the next round must have no value limits. */
+    void onValuesRequired();
   }
 
   private final Coordinator coordinator;
@@ -37,6 +41,12 @@ public final class ReadRound extends Round {
 
   /** For each voter, the offset in {@link #votes} of its record for the next key to compare. */
   private final int[] offsets;
+
+  /** Null while no vote has listed one. */
+  private @Nullable ReadExceptions exceptions;
+
+  /** The result if every write-back succeeds: OVERLOADED once abstentions leave a key no quorum. */
+  private Result voteResult = Result.COMPLETE;
 
   ReadRound(
       Coordinator coordinator,
@@ -52,16 +62,27 @@ public final class ReadRound extends Round {
     offsets = new int[homes.getHomeCount()];
   }
 
-  /** Throws {@link io.lumen.protocol.ProtocolException} unless there is a record for each key. */
-  public static void checkRecords(ByteBuffer reply, int keyCount) {
-    for (int index = 0, offset = reply.position(); index < keyCount; index++) {
+  /**
+   * Returns the end offset of {@code keyCount} records, or throws {@link
+   * io.lumen.protocol.ProtocolException}.
+   */
+  public static int checkRecords(ByteBuffer reply, int keyCount) {
+    int offset = reply.position();
+    for (int index = 0; index < keyCount; index++) {
       offset += Records.checkRecord(reply, offset, reply.limit(), Records.ABSENT);
     }
+    return offset;
   }
 
   @Override
   void acceptVote(int homeIndex, ByteBuffer body) {
-    checkRecords(body, keyCount);
+    int endOffset = checkRecords(body, keyCount);
+    if (endOffset < body.limit()) {
+      exceptions = exceptions == null ? new ReadExceptions(keyCount) : exceptions;
+      exceptions.decodeEntries(
+          homeIndex,
+          new ByteSource(body.slice(endOffset, body.limit() - endOffset).order(body.order())));
+    }
     offsets[homeIndex] = votes.getSize();
     if (votes.getSize() == 0) {
       votes.ensureSpace(ReplicaSet.QUORUM_SIZE * body.remaining());
@@ -82,8 +103,11 @@ public final class ReadRound extends Round {
     stopCounting();
     ByteBuffer buffer = votes.getBuffer();
     WriteBack writeBack = null;
+    boolean needsValues = false;
     for (int index = 0; index < keyCount; index++) {
-      int newestOffset = findNewestOffset(mask);
+      int keyMask = exceptions == null ? mask : mask & ~exceptions.getAbstentionMask(index);
+      boolean hasQuorum = keyMask == mask || homes.isQuorum(keyMask);
+      int newestOffset = findNewestOffset(hasQuorum ? keyMask : mask);
       int newestMask = 0;
       for (int remaining = mask; remaining != 0; remaining &= remaining - 1) {
         int homeIndex = Integer.numberOfTrailingZeros(remaining);
@@ -93,7 +117,10 @@ public final class ReadRound extends Round {
           newestMask |= 1 << homeIndex;
         }
       }
-      if (needsWriteBack(newestMask)) {
+      if (!hasQuorum) {
+        voteResult = Result.OVERLOADED;
+      } else if (needsWriteBack(newestMask & keyMask)) {
+        needsValues |= exceptions != null && exceptions.isTruncated(index);
         writeBack = writeBack == null ? new WriteBack() : writeBack;
         writeBack.addRecord(index, buffer, newestOffset);
       } else {
@@ -102,7 +129,10 @@ public final class ReadRound extends Round {
     }
     votes.release();
     if (writeBack == null) {
-      end(Result.COMPLETE);
+      end(voteResult);
+    } else if (needsValues && coordinator.mayWriteBack()) {
+      listener.onValuesRequired();
+      end(Result.REJECTED);
     } else {
       writeBack.start();
     }
@@ -173,7 +203,8 @@ public final class ReadRound extends Round {
     /** A key that was reset meanwhile is read again. */
     @Override
     public void onEnd(Result result) {
-      listener.onEnd(hasEndedGeneration ? Result.INDETERMINATE : result);
+      Result combinedResult = result == Result.COMPLETE ? voteResult : result;
+      listener.onEnd(hasEndedGeneration ? Result.INDETERMINATE : combinedResult);
     }
 
     @Override

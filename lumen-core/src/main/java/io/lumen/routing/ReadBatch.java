@@ -8,6 +8,7 @@ import io.lumen.protocol.ProtocolException;
 import io.lumen.protocol.RecordBatch;
 import io.lumen.protocol.Records;
 import io.lumen.protocol.Status;
+import io.lumen.protocol.ValueLimits;
 import io.lumen.quorum.ReadRound;
 import io.lumen.quorum.Round;
 import java.nio.ByteBuffer;
@@ -18,6 +19,7 @@ import org.jspecify.annotations.Nullable;
 /** Keys to read through the homes of one replica set, in parts if they exceed one reply. */
 final class ReadBatch extends Batch {
   private int maxAttemptKeys = RecordBatch.MAX_RECORDS;
+  private boolean needsWholeValues;
 
   ReadBatch(
       OperationKind kind,
@@ -32,16 +34,15 @@ final class ReadBatch extends Batch {
   Attempt sendAttempt(int route, int homeMask, long nowNanos) {
     var attempt = new ReadAttempt(route, nowNanos);
     if (route == DIRECT) {
+      ByteBuffer keys = attempt.gatherBody();
+      if (needsWholeValues) {
+        ValueLimits.clearLimits(keys);
+      }
       attempt.round =
           destination
               .coordinator()
               .read(
-                  destination.homes(),
-                  homeMask,
-                  attempt.gatherBody(),
-                  attempt.count,
-                  getDeadlineNanos(),
-                  attempt);
+                  destination.homes(), homeMask, keys, attempt.count, getDeadlineNanos(), attempt);
     } else {
       attempt.forward();
     }
@@ -70,6 +71,12 @@ final class ReadBatch extends Batch {
             "Invalid key limit: keyCount=%d, requestedCount=%d".formatted(keyCount, count));
       }
       maxAttemptKeys = keyCount;
+      continueOperation();
+    }
+
+    @Override
+    public void onValuesRequired() {
+      needsWholeValues = true;
       continueOperation();
     }
 

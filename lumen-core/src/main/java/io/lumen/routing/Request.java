@@ -4,6 +4,7 @@ import io.lumen.client.LumenException;
 import io.lumen.client.RecordList;
 import io.lumen.protocol.Outcome;
 import io.lumen.protocol.Records;
+import io.lumen.protocol.ValueLimits;
 import io.lumen.quorum.RequestMetrics;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
@@ -319,11 +320,14 @@ abstract sealed class Request {
 
     private int chargedBytes;
 
-    /** The length, by index, to which a value is truncated; null for whole values. */
-    private final int @Nullable [] maxValueLengths;
-
     Read(RecordList keys, Origin origin, long startNanos, long timeoutNanos, int maxResultBytes) {
-      this(keys, origin, startNanos, timeoutNanos, maxResultBytes, null);
+      this(
+          keys,
+          origin,
+          startNanos,
+          timeoutNanos,
+          maxResultBytes,
+          keys.size() * TYPICAL_RECORD_BYTES);
     }
 
     private Read(
@@ -332,25 +336,22 @@ abstract sealed class Request {
         long startNanos,
         long timeoutNanos,
         int maxResultBytes,
-        int @Nullable [] maxValueLengths) {
+        int capacity) {
       super(keys, origin, startNanos, timeoutNanos);
       this.maxResultBytes = maxResultBytes;
-      this.maxValueLengths = maxValueLengths;
-      int capacity = maxValueLengths == null ? keys.size() * TYPICAL_RECORD_BYTES : maxResultBytes;
       result = RecordList.createPooled(keys.size(), capacity);
     }
 
     /** See {@link PlainOperations#readForComparison}. The result never grows. */
     static Read createForComparison(RecordList records, long startNanos, long timeoutNanos) {
       var keys = new RecordList();
-      int[] maxValueLengths = new int[records.size()];
       for (int index = 0; index < records.size(); index++) {
         keys.addKey(records.getKey(index));
-        maxValueLengths[index] =
-            Records.getValueLength(records.getBuffer(), records.getOffset(index)) + 1;
+        int valueLength = Records.getValueLength(records.getBuffer(), records.getOffset(index));
+        ValueLimits.setLimit(keys.getBuffer(), keys.getOffset(index), valueLength + 1);
       }
       int resultBytes = records.getByteCount() + records.size() * (1 + Records.RESET_TIME_BYTES);
-      return new Read(keys, Origin.CALLER, startNanos, timeoutNanos, resultBytes, maxValueLengths);
+      return new Read(keys, Origin.CALLER, startNanos, timeoutNanos, resultBytes, resultBytes);
     }
 
     /** Charges the result to {@code resultQuota} until {@link #releaseRecords}. */
@@ -383,9 +384,10 @@ abstract sealed class Request {
     }
 
     void setResult(int index, ByteBuffer source, int offset) {
-      if (maxValueLengths != null
-          && Records.getValueLength(source, offset) > maxValueLengths[index]) {
-        setResult(index, Records.copyTruncated(source, offset, maxValueLengths[index]), 0);
+      int valueLimit =
+          ValueLimits.getLimit(getRecords().getBuffer(), getRecords().getOffset(index));
+      if (Records.getValueLength(source, offset) > valueLimit) {
+        setResult(index, Records.copyTruncated(source, offset, valueLimit), 0);
         return;
       }
       if (isTooLarge()) {

@@ -3,6 +3,7 @@ package io.lumen.routing;
 import io.lumen.client.RecordList;
 import io.lumen.protocol.Outcome;
 import io.lumen.protocol.Records;
+import io.lumen.protocol.ValueLimits;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -199,6 +200,22 @@ final class WriteChain implements KeyTable.Owner {
   @Override
   public RecordList getRecords() {
     return key;
+  }
+
+  /** Returns the key with a value limit that suffices to compare each unfinished write. */
+  RecordList createReadKey() {
+    int maxValueLength = 0;
+    for (Entry entry : entries) {
+      if (!entry.isFinished) {
+        RecordList records = entry.request.getRecords();
+        int valueLength =
+            Records.getValueLength(records.getBuffer(), records.getOffset(entry.index));
+        maxValueLength = Math.max(maxValueLength, valueLength);
+      }
+    }
+    RecordList limitedKey = key.copyRecords(new int[] {0});
+    ValueLimits.setLimit(limitedKey.getBuffer(), 0, maxValueLength + 1);
+    return limitedKey;
   }
 
   /** Adds the first write, which needs no release, or holds a later one. */

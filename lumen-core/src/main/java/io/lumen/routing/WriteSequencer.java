@@ -136,7 +136,7 @@ final class WriteSequencer {
         queue.activeCount++;
         long endSerial = chain.startRead();
         operations
-            .read(chain.getRecords(), chain.getDeadlineNanos())
+            .read(chain.createReadKey(), chain.getDeadlineNanos())
             .thenAccept(
                 read ->
                     environment

@@ -253,6 +253,11 @@ final class InputQuota {
       return getPool().exemptShare == this;
     }
 
+    /** Optional input leaves three quarters of a pool for the requests that need it. */
+    boolean hasRoomForReadAhead() {
+      return getPool().usedBytes < getPool().limitBytes / 4;
+    }
+
     /** A connection that holds no input is always read, so the size of that read is the bound. */
     boolean hasRoomForLargeRead() {
       return isExempt() || mayContinueTrial() || getPool().hasRoom();

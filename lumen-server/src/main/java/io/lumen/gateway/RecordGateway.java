@@ -233,6 +233,11 @@ public final class RecordGateway {
       return input.requestRead();
     }
 
+    /** Returns whether memory is free for input that the connection cannot execute yet. */
+    public boolean hasRoomForReadAhead() {
+      return input.hasRoomForReadAhead();
+    }
+
     /** Sets what answers a stalled upload with an error, and releases its input. */
     public void setUploadCanceller(Runnable canceller) {
       uploadCanceller = canceller;

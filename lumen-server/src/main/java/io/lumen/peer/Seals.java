@@ -15,7 +15,6 @@ import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -114,12 +113,21 @@ public final class Seals {
     }
   }
 
-  /** Returns whether repair or a copy has raised one of these keys above its sealed version. */
-  public boolean blocksRead(RecordBatch keys) {
-    return !sealsByKey.isEmpty()
-        && IntStream.range(0, keys.getCount())
-            .mapToObj(index -> findSeal(keys.getBuffer(), keys.getOffset(index)))
-            .anyMatch(seal -> seal != null && isBlocked(seal, readStoredVersion(seal)));
+  /** Returns the indexes of the keys of a read on which this home must not vote. */
+  public BitSet findBlockedReads(RecordBatch keys) {
+    var blockedIndexes = new BitSet();
+    for (int index = 0; !sealsByKey.isEmpty() && index < keys.getCount(); index++) {
+      blockedIndexes.set(index, blocksRead(keys, index));
+    }
+    return blockedIndexes;
+  }
+
+  /**
+   * Returns whether repair or a copy has raised the key at {@code index} above its sealed version.
+   */
+  private boolean blocksRead(RecordBatch keys, int index) {
+    Seal seal = findSeal(keys.getBuffer(), keys.getOffset(index));
+    return seal != null && isBlocked(seal, readStoredVersion(seal));
   }
 
   /** As {@link #blocksRead}, for the keys of an interval. */

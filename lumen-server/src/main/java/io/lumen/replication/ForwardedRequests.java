@@ -37,7 +37,7 @@ public final class ForwardedRequests {
     this.epochFence = epochFence;
     this.router = router;
     this.maxQueuedBytes = maxQueuedBytes;
-    lookup = new RecordLookup(context.store, maxQueuedBytes);
+    lookup = new RecordLookup(context, maxQueuedBytes);
     partialReplies = new PartialReplies(context.scheduler, router);
   }
 
@@ -58,7 +58,7 @@ public final class ForwardedRequests {
     } else if (frame.type().isRelayed()) {
       serve(call, frame, keyBatch, 0);
     } else if (lookup.tryLookUp(call)) {
-      serve(call, frame, keyBatch, lookup.getRecords().remaining());
+      serve(call, frame, keyBatch, lookup.getByteCount());
     }
   }
 

@@ -17,6 +17,7 @@ import io.lumen.protocol.VersionEncoder;
 import io.lumen.protocol.Versions;
 import io.lumen.quorum.ProbeReply;
 import java.nio.ByteBuffer;
+import java.util.BitSet;
 
 /**
  * Answers coordinators' reads, key listings and probes as one home replica.
@@ -51,21 +52,23 @@ public final class ReplicaReader {
     this.epochFence = epochFence;
     this.maxQueuedBytes = maxQueuedBytes;
     this.gapListener = gapListener;
-    lookup = new RecordLookup(context.store, maxQueuedBytes);
+    lookup = new RecordLookup(context, maxQueuedBytes);
   }
 
   public void handleReadRecords(Call call, Frame frame) {
     RecordBatch keys = lookup.wrapKeys(frame);
     Status fenceStatus = epochFence.checkBatch(frame.epoch(), frame.requiredEpoch(), keys);
     Status status = checkVoting(fenceStatus, keys.getPartition(0));
+    BitSet blockedIndexes = context.seals.findBlockedReads(keys);
     if (status != Status.OK) {
       call.replyPaced(status);
     } else if (heldBytes + call.connection().getQueuedBytes() > maxQueuedBytes
         || context.committer.isSaturated()
-        || context.seals.blocksRead(keys)) {
+        || blockedIndexes.cardinality() == keys.getCount()) {
       call.replyPaced(Status.OVERLOADED);
     } else if (lookup.tryLookUp(call)) {
-      replyWhenDurable(call, lookup.getRecords(), lookup.getRequiredCommit());
+      blockedIndexes.stream().forEach(lookup::addAbstention);
+      replyWhenDurable(call, lookup.finishVote(), lookup.getRequiredCommit());
     }
   }
 

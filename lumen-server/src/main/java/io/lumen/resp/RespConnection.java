@@ -48,6 +48,12 @@ final class RespConnection extends ChannelInboundHandlerAdapter {
    */
   private static final int MIN_PAUSED_INPUT_BYTES = 1 << 10;
 
+  /**
+   * The same while memory is free. The arrival clock restarts only if no pause has left input in
+   * TCP.
+   */
+  private static final int MAX_READ_AHEAD_BYTES = 64 << 10;
+
   private static final int SESSION_COMMAND_COST = 256;
 
   private final RespService service;
@@ -216,7 +222,11 @@ final class RespConnection extends ChannelInboundHandlerAdapter {
     account.setInputBytes(input.getBytes().capacity() + parser.getArguments().getExcessBytes());
     isAwaitingInput = needsInput && account.requestRead();
     account.setAwaitingInput(isAwaitingInput);
-    boolean hasLittleInput = input.getBytes().remaining() < MIN_PAUSED_INPUT_BYTES;
+    int maxInputBytes =
+        channel.isWritable() && account.hasRoomForReadAhead()
+            ? MAX_READ_AHEAD_BYTES
+            : MIN_PAUSED_INPUT_BYTES;
+    boolean hasLittleInput = input.getBytes().remaining() < maxInputBytes;
     boolean isReadingAhead =
         !needsInput && hasLittleInput && !isInputShutdown && closingError == null;
     boolean isDiscarding = isLingering && !isInputShutdown;

@@ -6,8 +6,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lumen.resp.RespFixture.Client;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ResetInPipelineTest {
+  /** More than a connection reads ahead. */
+  private static final String BACKLOG = ("PING" + " ".repeat(40_000) + "\r\n").repeat(2);
+
   private final RespFixture fixture = new RespFixture();
   private final Client client = fixture.connect();
 
@@ -33,7 +38,7 @@ class ResetInPipelineTest {
     fixture.scheduler.advanceTime(SECONDS.toNanos(6));
     String commandPair = "METER.PUT live 1 v\r\nMETER.DELETE retired 1\r\n";
     for (int readIndex = 0; readIndex < 5; readIndex++) {
-      client.send(commandPair + "PING\r\n".repeat(200));
+      client.send(commandPair + BACKLOG);
       assertThat(client.config().isAutoRead()).isFalse();
       fixture.scheduler.advanceTime(SECONDS.toNanos(1));
       client.receiveAll();
@@ -47,10 +52,12 @@ class ResetInPipelineTest {
     assertThat(fixture.backend.lastArrivalNanos).isEqualTo(SECONDS.toNanos(12));
   }
 
-  @Test
-  void aPipelineDoesNotInheritTheAgeOfAnAnsweredPipeline() {
+  @ParameterizedTest
+  @ValueSource(ints = {0, 2000, 60_000})
+  void aPipelineDoesNotInheritTheAgeOfAnAnsweredPipeline(int paddingBytes) {
     for (int sequence = 0; sequence < 100; sequence++) {
-      client.send("METER.PUT meter %d v\r\nPING\r\n".formatted(sequence));
+      client.send(
+          "METER.PUT meter %d v\r\nPING%s\r\n".formatted(sequence, " ".repeat(paddingBytes)));
       assertThat(fixture.backend.lastArrivalNanos).isEqualTo(fixture.scheduler.getNanos());
       fixture.scheduler.advanceTime(MILLISECONDS.toNanos(10));
       assertThat(client.receiveAll()).isEqualTo("+SAVED\r\n+PONG\r\n");
@@ -70,7 +77,7 @@ class ResetInPipelineTest {
   /** Expected to fail: a known issue in README.md. The correct arrival time is 1 s. */
   @Test
   void aPipelineInheritsTheAgeOfALargeAnsweredPipeline() {
-    client.send("METER.PUT other 1 v\r\n" + "PING\r\n".repeat(200));
+    client.send("METER.PUT other 1 v\r\n" + BACKLOG);
     fixture.scheduler.advanceTime(SECONDS.toNanos(1));
     client.receiveAll();
 

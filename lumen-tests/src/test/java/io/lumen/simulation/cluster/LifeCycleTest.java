@@ -14,12 +14,14 @@ import io.lumen.protocol.RecordBatch;
 import io.lumen.protocol.Records;
 import io.lumen.protocol.Role;
 import io.lumen.protocol.SilenceFilter;
+import io.lumen.protocol.ValueLimits;
 import io.lumen.ring.PartitionRange;
 import io.lumen.routing.LifeCycleException;
 import io.lumen.routing.PrecedingResets;
 import io.lumen.routing.Router;
 import io.lumen.simulation.FrameRule;
 import io.lumen.storage.WriteResult;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
@@ -28,6 +30,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.IntToLongFunction;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -246,6 +249,99 @@ class LifeCycleTest {
       assertThat(writeRecord(new RecordList().add(KEY, 2, new byte[length])))
           .isEqualTo(length == 60_000 ? Outcome.SAVED : Outcome.CONFLICT);
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"direct", "forwarded", "node"})
+  void writeOfAResetKeyTransfersNoLargeStoredValue(String path) {
+    gateway = selectGateway(path);
+    storeOn(createLargeReading(2), a, b, c);
+    for (SimulatedNode home : cluster.getNodes()) {
+      Stream.concat(cluster.getAddresses().stream(), Stream.of(gateway.getAddress()))
+          .map(
+              address ->
+                  FrameRule.dropFrames(
+                      home.getAddress(), address, frame -> frame.getSize() > 60_000))
+          .forEach(cluster.getNetwork()::addRule);
+    }
+
+    assertThat(writeReading(1)).isEqualTo(Outcome.SUPERSEDED);
+    assertThat(writeReading(2)).isEqualTo(Outcome.CONFLICT);
+    assertThat(writeReading(3)).isEqualTo(Outcome.SAVED);
+  }
+
+  /** Each short value is a prefix of the stored one. */
+  @Test
+  void overlappingWritesTellADuplicateFromAPrefix() {
+    storeOn(createLargeReading(2), a, b, c);
+    var records = new RecordList();
+    IntStream.of(1, 2, 60_000, 3).forEach(length -> records.add(KEY, 2, new byte[length]));
+    records.add(KEY, 3, VALUE);
+
+    Outcome[] outcomes = callRouter(router -> router.write(records));
+
+    assertThat(outcomes)
+        .containsExactly(
+            Outcome.CONFLICT, Outcome.CONFLICT, Outcome.SAVED, Outcome.CONFLICT, Outcome.SAVED);
+  }
+
+  /** Any two homes differ. */
+  @ParameterizedTest
+  @ValueSource(strings = {"direct", "forwarded", "node"})
+  void writeOfAResetKeyWritesBackOnlyWholeValues(String path) {
+    gateway = selectGateway(path);
+    storeOn(createLargeReading(2), a);
+    storeOn(createLargeReading(3), b);
+    storeOn(createLargeReading(4), c);
+
+    assertThat(writeReading(1)).isEqualTo(Outcome.SUPERSEDED);
+
+    List<ByteBuffer> copies =
+        cluster.getNodes().stream()
+            .map(
+                node ->
+                    node.getContext()
+                        .seals
+                        .copyStoredRecord(new RecordList().addKey(KEY).getBuffer()))
+            .toList();
+    assertThat(copies).allMatch(copy -> Records.getSequence(copy, 0) > 2);
+    assertThat(copies).allMatch(copy -> Records.getValueLength(copy, 0) == 60_000);
+  }
+
+  /** A coordinator of release 0.2.0 passes value limits on, and writes back what it receives. */
+  @ParameterizedTest
+  @ValueSource(ints = {2, 3})
+  void homeTruncatesValuesOnlyFromFeatureLevelThree(int featureLevel) {
+    SimulatedCluster other = SimulatedCluster.startAtFeatureLevel(1, 3, featureLevel);
+    Gateway client = other.addDirectClient();
+    List<FrameRule> rules =
+        other.getAddresses().stream()
+            .map(
+                home ->
+                    FrameRule.rewriteFrames(
+                        home,
+                        client.getAddress(),
+                        frame -> frame.getSize() > 60_000,
+                        frame -> frame))
+            .toList();
+    rules.forEach(other.getNetwork()::addRule);
+    RecordList keys = new RecordList().addKey(KEY);
+    ValueLimits.setLimit(keys.getBuffer(), 0, 2);
+
+    RecordList result =
+        other.join(
+            CompletableFuture.completedFuture(new RecordList().add(KEY, 1, new byte[60_000]))
+                .thenComposeAsync(client.router()::write, client.thread()::execute)
+                .thenCompose(_ -> client.router().read(keys)));
+
+    assertThat(result.getValue(0)).hasSize(2);
+    assertThat(rules.stream().anyMatch(FrameRule::hasMatched)).isEqualTo(featureLevel == 2);
+  }
+
+  private static RecordList createLargeReading(long sequence) {
+    RecordList record = new RecordList().add(KEY, sequence, new byte[60_000]);
+    Records.setGeneration(record.getBuffer(), 0, 1);
+    return record;
   }
 
   /** Sequence 7 has timed out on one home, which the read of the delete may skip. */

@@ -31,6 +31,7 @@ import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Scripted executions of interrupted resets on the homes A, B and C. The key has sequence 100. */
@@ -275,16 +276,33 @@ class ResetSealTest {
     assertThat(countSeals(a)).isEqualTo(isAborted ? 1 : 0);
   }
 
-  /** Expected to fail: a known issue in README.md. The key at index 1 should not fail. */
-  @Test
-  void blockedKeyFailsTheReadOfAnotherKey() {
-    List<FrameRule> rules = sealAllHomes(1);
-    cluster.getNodes().forEach(node -> storeReading(node, 0, 105));
-    holds.release(rules);
-    RecordList keys = new RecordList().addKey(key).addKey(createKey(1));
+  /** The homes differ on the key at index 2, so its read needs a write-back. */
+  @ParameterizedTest
+  @CsvSource({"node, 1", "node, 2", "node, 3", "direct, 2", "forwarded, 2"})
+  void blockedKeyFailsNoReadOfAnotherKey(String path, int blockedHomeCount) {
+    Gateway gateway =
+        switch (path) {
+          case "direct" -> cluster.addDirectClient();
+          case "forwarded" -> cluster.addForwardingClient();
+          default -> b.getGateway();
+        };
+    sealAllHomes(1);
+    cluster.getNodes().forEach(node -> holds.drop(node, FrameType.GET_DIGESTS));
+    List.of(b, a, c).subList(0, blockedHomeCount).forEach(node -> storeReading(node, 0, 105));
+    RecordList keys = new RecordList().addKey(key).addKey(createKey(1)).addKey(createKey(2));
+    key = createKey(2);
+    storeReading(a, 0, 7);
+    storeReading(c, 0, 8);
 
-    assertThat(cluster.join(startCall(b.getGateway(), router -> router.readEach(keys))).failures())
-        .containsKey(1);
+    ReadResult read = cluster.join(startCall(gateway, router -> router.readEach(keys)));
+
+    if (blockedHomeCount == 1) {
+      assertThat(read.failures()).isEmpty();
+      assertThat(read.getVersion(0)).isEqualTo(FIRST_VERSION);
+    } else {
+      assertThat(read.failures()).containsOnlyKeys(0);
+    }
+    assertThat(read.getVersion(2).sequence()).isBetween(7L, 8L);
   }
 
   /** Sequence 105 has timed out on B, and C is down, so the sealed quorum includes it. */
