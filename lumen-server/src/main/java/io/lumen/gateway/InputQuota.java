@@ -6,6 +6,7 @@ import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.SequencedSet;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,7 +19,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>The exempt connection may be slow. The waiters for large input then get one <em>trial</em> for
  * each request, one at a time: they are read into a reserve for as long as their input arrives
- * fast. A fast request completes there, and a slow one takes little of it and waits again.
+ * fast. A fast request completes there, and a slow one takes little of it and waits again. Requests
+ * that would then wait for their replica set get only half of the reserve.
  */
 final class InputQuota {
   /** The end of a read usually splits a command, and leaves a remainder of about this size. */
@@ -132,6 +134,7 @@ final class InputQuota {
   /** One connection's input. */
   final class Share {
     private final Runnable onResume;
+    private final BooleanSupplier isSetBlocked;
     private Pool chargedPool = smallPool;
     private long heldBytes;
 
@@ -141,7 +144,8 @@ final class InputQuota {
     private boolean isWaiting;
     private boolean hasHadTrial;
 
-    Share(Runnable onResume) {
+    Share(Runnable onResume, BooleanSupplier isSetBlocked) {
+      this.isSetBlocked = isSetBlocked;
       this.onResume = onResume;
     }
 
@@ -188,7 +192,9 @@ final class InputQuota {
 
     /** A full buffer doubles at most. */
     private boolean canGrowInReserve() {
-      return usedReserveBytes + heldBytes <= reserveLimitBytes;
+      long requiredBytes = usedReserveBytes + heldBytes;
+      return requiredBytes <= reserveLimitBytes / 2
+          || (requiredBytes <= reserveLimitBytes && !isSetBlocked.getAsBoolean());
     }
 
     private boolean mayContinueTrial() {
