@@ -692,7 +692,3 @@ requires 80% instead of 40%. The same load with three slow homes is a new expect
 
 A connection now [reads 64 KiB ahead](bug-synchronous-client-times-out-after-reset.md). `ResetInPipelineTest.aWriteKeepsItsArrivalTimeBehindSlowCommands` and the expected failure
 `aPipelineInheritsTheAgeOfALargeAnsweredPipeline` need a paused socket, so they send 80 kB of `PING` instead of 1.2 kB. Their assertions are unchanged.
-
-## The reserve for input
-
-`IsolationTest.requestsForAStalledSetBlockALargeBatch` now requires [the batch to be read](bug-slow-uploads-block-batch.md) beside 100 senders. Its expected failure is a new case, whose requests begin with keys of another set.

@@ -6,7 +6,6 @@ import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.SequencedSet;
-import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,8 +18,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>The exempt connection may be slow. The waiters for large input then get one <em>trial</em> for
  * each request, one at a time: they are read into a reserve for as long as their input arrives
- * fast. A fast request completes there, and a slow one takes little of it and waits again. Requests
- * that would then wait for their replica set get only half of the reserve.
+ * fast. A fast request completes there, and a slow one takes little of it and waits again.
  */
 final class InputQuota {
   /** The end of a read usually splits a command, and leaves a remainder of about this size. */
@@ -134,7 +132,6 @@ final class InputQuota {
   /** One connection's input. */
   final class Share {
     private final Runnable onResume;
-    private final BooleanSupplier isSetBlocked;
     private Pool chargedPool = smallPool;
     private long heldBytes;
 
@@ -144,8 +141,7 @@ final class InputQuota {
     private boolean isWaiting;
     private boolean hasHadTrial;
 
-    Share(Runnable onResume, BooleanSupplier isSetBlocked) {
-      this.isSetBlocked = isSetBlocked;
+    Share(Runnable onResume) {
       this.onResume = onResume;
     }
 
@@ -192,9 +188,7 @@ final class InputQuota {
 
     /** A full buffer doubles at most. */
     private boolean canGrowInReserve() {
-      long requiredBytes = usedReserveBytes + heldBytes;
-      return requiredBytes <= reserveLimitBytes / 2
-          || (requiredBytes <= reserveLimitBytes && !isSetBlocked.getAsBoolean());
+      return usedReserveBytes + heldBytes <= reserveLimitBytes;
     }
 
     private boolean mayContinueTrial() {

@@ -13,7 +13,6 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import java.util.function.IntSupplier;
 import java.util.function.IntUnaryOperator;
 import java.util.function.Predicate;
 import org.slf4j.Logger;
@@ -205,7 +204,6 @@ public final class RecordGateway {
     private final Channel channel;
     private final ArrivalClock arrivalClock = new ArrivalClock(scheduler);
     private Runnable uploadCanceller = this::evict;
-    private IntSupplier replicaSetPredictor = () -> Quota.NO_SET;
     private boolean isUploading;
 
     /** The input that has arrived since tick {@link #progressTick}. */
@@ -225,9 +223,7 @@ public final class RecordGateway {
     private Account(Channel channel, Runnable onResume) {
       this.channel = channel;
       socket = socketQuota.new Share(channel);
-      input =
-          inputQuota
-          .new Share(onResume, () -> writeQuota.hasWaiters(replicaSetPredictor.getAsInt()));
+      input = inputQuota.new Share(onResume);
       writes = writeQuota.new Share(onResume);
       reads = replyQuota.new Share(onResume);
     }
@@ -245,11 +241,6 @@ public final class RecordGateway {
     /** Sets what answers a stalled upload with an error, and releases its input. */
     public void setUploadCanceller(Runnable canceller) {
       uploadCanceller = canceller;
-    }
-
-    /** {@code predictor} returns the set index of an incomplete write, or {@link Quota#NO_SET}. */
-    public void setReplicaSetPredictor(IntSupplier predictor) {
-      replicaSetPredictor = predictor;
     }
 
     /** Records a read from the socket, before its requests are executed. */

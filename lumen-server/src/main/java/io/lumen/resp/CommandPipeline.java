@@ -217,7 +217,7 @@ final class CommandPipeline {
     return run;
   }
 
-  static int computePartition(Arguments arguments, int keyIndex) {
+  private static int computePartition(Arguments arguments, int keyIndex) {
     return Partitions.compute(
         arguments.getBuffer(), arguments.getOffset(keyIndex), arguments.getLength(keyIndex));
   }

@@ -100,7 +100,6 @@ final class RespConnection extends ChannelInboundHandlerAdapter {
     writer = new ReplyWriter(channel, account);
     session = new Session(service, writer, channel, sessionId);
     parser = new RequestParser(session::findRefusal);
-    account.setReplicaSetPredictor(this::predictSetIndex);
     pipeline = new CommandPipeline(service, account, processingScheduler);
   }
 
@@ -170,16 +169,6 @@ final class RespConnection extends ChannelInboundHandlerAdapter {
     closingError = error;
     input.clear();
     parser.getArguments().clear();
-  }
-
-  /** Uses the keys that have arrived so far. */
-  private int predictSetIndex() {
-    Arguments arguments = parser.getArguments();
-    return parser.getCommand().layout == Command.Layout.RECORDS && arguments.getCount() > 0
-        ? service.gateway.findSetIndex(
-            Math.ceilDiv(arguments.getCount(), 3),
-            index -> CommandPipeline.computePartition(arguments, 3 * index))
-        : Quota.NO_SET;
   }
 
   private void cancelUpload() {
