@@ -27,3 +27,19 @@ Independent testers (models) left these leads on 0.2.0. The last rows check each
 | Recycling a segment | Full: the reserve, and then a deletion. |
 | Allocating a deleted, unwritten segment again | Any error stops the node, a full disk too, because the log has a gap. |
 | Deleting, zeroing, writing and syncing a segment, and syncing the directory | Any error stops the log. No failed fsync is retried, and its commit is never acknowledged. |
+
+## Leads on the fixes
+
+| Lead | Outcome |
+|---|---|
+| A full node reports "waiting for disk space" while it skips records | [Fixed](bug-full-disk-blocks-catch-up.md#beside-a-home-that-is-down). |
+| That catch-up fetches each skipped value twice, and could outlast the eviction delay | The transfer is real and unchanged. A member is evicted only while it is `DOWN` or `SLOW`, not for a long catch-up. |
+| With the third home down, reads of keys that a full home lacks fail, as do scans | Reproduced for reads. P4 requires the write-back that does not fit. The manual now says so. |
+| `recover` prints "No partition needs recovery now." after a recovery | No bug: it describes the state at the command's end. |
+| `recover` through a 0.2.0 replacement exits with 0 and recovers nothing | Reproduced with both seeds, and both pass if the command starts 30 s after the nodes instead of 8 s. The answering node has [the false success of 0.2.0](bug-recover-reports-false-success.md) before the lost homes are `DOWN`. The changelog says to upgrade it first. |
+| Reflink copies on XFS; btrfs | [Fixed](bug-reflink-copy-crash-loop.md), and tested on both. |
+| Erasure on a full disk | `LogEraserTest` covers it. [One case](bug-full-node-keeps-deleted-value.md) is a known issue. |
+| A downgrade to 0.2.0 with a clean stop in a segment | 0.2.0 takes the block for unused space, and the stop for a crash. `CleanStopMarker` ignores the block after two further commits. |
+| A lower `memory-limit` on a full disk | It can only reduce the commit buffer, and so the reserve. |
+| Inactive homes during a ring change | A stored vote count covers all partitions of one run, and the copy of a ring change ignores it. |
+| A recovery with an unlogged drop on a full disk, under load, or beside a hung disk with a later ring; the joiner's exemption from the startup check | Not examined. The testers had no symptom, only no time. |

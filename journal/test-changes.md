@@ -692,3 +692,7 @@ requires 80% instead of 40%. The same load with three slow homes is a new expect
 
 A connection now [reads 64 KiB ahead](bug-synchronous-client-times-out-after-reset.md). `ResetInPipelineTest.aWriteKeepsItsArrivalTimeBehindSlowCommands` and the expected failure
 `aPipelineInheritsTheAgeOfALargeAnsweredPipeline` need a paused socket, so they send 80 kB of `PING` instead of 1.2 kB. Their assertions are unchanged.
+## A full node beside a stopped home
+
+`FullDiskCatchUpTest.fullNodeBesideAStoppedHomeNamesTheCauseAndVotesWhenSpaceReturns` was the expected failure of a bug that is now fixed, and `fullNodeVotesBesideAStoppedHome` replaces it.
+Its checks of the status and of the catch-up when space returns now run beside an unreachable home. The simulator's check of P9 is unchanged.

@@ -493,7 +493,9 @@ final class Pull {
         throw new ProtocolException("Invalid fetch reply: completedCount=" + completedCount);
       }
       Link thirdHome = owner.findThirdHome(link.getDiskId());
-      RefusedRecords refused = thirdHome == null ? null : new RefusedRecords(replicaSet, thirdHome);
+      RefusedRecords refused =
+          thirdHome == null ? null : new RefusedRecords(replicaSet, thirdHome, context.directory);
+      boolean wasOutOfCapacity = isOutOfCapacity;
       boolean isBusy = !storeRecords(reply.getRemainder(), maxBytes, refused);
       Consumer<Boolean> continuation =
           hasSucceeded -> {
@@ -504,9 +506,12 @@ final class Pull {
             completion.accept(hasSucceeded);
           };
       if (!isBusy && isOutOfCapacity && refused != null) {
+        isOutOfCapacity = wasOutOfCapacity; // Confirmed records need no space.
         refused.confirmVersions(
-            isConfirmed ->
-                continuation.accept(isConfirmed && hasAdvanced(completedCount, reachedPosition)));
+            isConfirmed -> {
+              isOutOfCapacity = !isConfirmed || !hasAdvanced(completedCount, reachedPosition);
+              continuation.accept(!isOutOfCapacity);
+            });
       } else {
         continuation.accept(!isBusy && !isOutOfCapacity);
       }

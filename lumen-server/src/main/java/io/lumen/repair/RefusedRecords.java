@@ -1,6 +1,7 @@
 package io.lumen.repair;
 
 import io.lumen.network.Link;
+import io.lumen.peer.GossipDirectory;
 import io.lumen.protocol.ByteSink;
 import io.lumen.protocol.Frame;
 import io.lumen.protocol.FrameType;
@@ -18,16 +19,20 @@ import java.util.function.Consumer;
  * The versions of one fetch reply that a full disk has refused.
  *
  * <p>Invariant: they are confirmed only if the third home durably holds each, or a higher one. So
- * does their source, and every quorum includes one of the two.
+ * does their source, and every quorum includes one of the two. A third home that is DOWN and
+ * unreachable is not asked, as in any catch-up: the source's handshake has shown no rollback, so
+ * this disk still holds every version that it has acknowledged.
  */
 final class RefusedRecords {
   private final ReplicaSet replicaSet;
   private final Link thirdHome;
+  private final boolean isThirdHomeAbsent;
   private final ByteSink versions = new ByteSink();
 
-  RefusedRecords(ReplicaSet replicaSet, Link thirdHome) {
+  RefusedRecords(ReplicaSet replicaSet, Link thirdHome, GossipDirectory directory) {
     this.replicaSet = replicaSet;
     this.thirdHome = thirdHome;
+    isThirdHomeAbsent = !thirdHome.isEstablished() && directory.isDown(thirdHome.getDiskId());
   }
 
   void addRecords(RecordBatch batch, WriteResult[] results) {
@@ -46,7 +51,7 @@ final class RefusedRecords {
   /** Each request is sent in the handler of the previous reply, so all reach the same run. */
   private void confirmFromOffset(int startOffset, Consumer<Boolean> callback) {
     if (!thirdHome.isEstablished()) {
-      callback.accept(false);
+      callback.accept(isThirdHomeAbsent);
       return;
     } else if (startOffset == versions.getSize()) {
       confirmDurability(callback);

@@ -9,7 +9,10 @@ import io.lumen.protocol.FrameType;
 import io.lumen.simulation.FrameRule;
 import io.lumen.simulation.SimulatedDisk;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A stopped node misses more records than its full disk holds, and starts again. */
 class FullDiskCatchUpTest extends RawRecordFixture {
@@ -56,21 +59,81 @@ class FullDiskCatchUpTest extends RawRecordFixture {
     cluster.getDurability().checkAll(Invariant.P2, "after the join");
   }
 
-  /** The wait is a known issue of the README. */
-  @Test
-  void fullNodeBesideAStoppedHomeNamesTheCauseAndVotesWhenSpaceReturns() {
+  @ParameterizedTest(name = "isDiskLost={0}")
+  @ValueSource(booleans = {false, true})
+  void fullNodeVotesBesideAStoppedHome(boolean isDiskLost) {
     SimulatedNode node = saveRecordsWithoutFullNode();
     SimulatedNode stoppedNode = cluster.getNodes().getLast();
     stoppedNode.kill();
+
+    node.start();
+
+    assertWithinSeconds(30, node::isVoting);
+    List<Meter> storedMeters =
+        meters.stream().filter(it -> inspectRecord(node, it.key).getSequence(0) >= 0).toList();
+    assertThat(storedMeters).isNotEmpty().hasSizeLessThan(meters.size());
+    assertThat(cluster.join(cluster.getRequests().read(node.getGateway(), storedMeters)))
+        .doesNotContain(CheckedRequests.FAILED);
+    // The other reads may fail, and the cluster checks that none is stale.
+    cluster.join(cluster.getRequests().read(node.getGateway(), meters));
+
+    if (isDiskLost) {
+      cluster.getDurability().loseDisk(stoppedNode, SimulatedDisk::erase);
+    }
+    stoppedNode.start();
+    cluster.waitUntilStable();
+    assertThat(stoppedNode.getNode().getStore().getRecordCount()).isEqualTo(meters.size());
+    cluster.getDurability().checkAll(Invariant.P2, "after the return");
+  }
+
+  @Test
+  void fullNodeBesideAnUnreachableHomeNamesTheCauseAndCopiesWhenSpaceReturns() {
+    SimulatedNode node = saveRecordsWithoutFullNode();
+    cluster.getNetwork().partition(List.of(node.getAddress()), List.of(getNode(2).getAddress()));
 
     node.start();
     runForSeconds(30);
     assertThat(node.getNode().getActivity()).startsWith("waiting for disk space");
 
     node.getDisk().setFull(false);
-    cluster.waitUntil("the node votes", node::isVoting);
-    stoppedNode.start();
+    cluster.waitUntil(
+        "the node has all records",
+        () -> node.getNode().getStore().getRecordCount() == meters.size());
+    cluster.getNetwork().heal();
     cluster.waitUntilStable();
+  }
+
+  @Test
+  void fullNodeWithAWitnessedRollbackDoesNotVoteBesideAStoppedHome() {
+    startCluster(3);
+    SimulatedNode node = getNode(0);
+    getNode(2).kill();
+    runForSeconds(2);
+    SimulatedDisk.Snapshot snapshot = node.getDisk().takeSnapshot();
+    saveLargeRecords();
+    runForSeconds(1);
+    cluster.getDurability().loseDisk(node, disk -> disk.restore(snapshot));
+    node.getDisk().setFull(true);
+
+    node.start();
+
+    assertThat(cluster.pollUntil(node::isVoting, SECONDS.toNanos(30))).isFalse();
+  }
+
+  @Test
+  void fullNodeReportsNoWaitWhileItSkipsRecords() {
+    SimulatedNode node = saveRecordsWithoutFullNode();
+    node.start();
+    BooleanSupplier isWaiting = () -> node.getNode().getActivity().contains("disk space");
+    cluster.waitUntil("the first source stalls", isWaiting);
+    cluster.waitUntil("the third home confirms records", () -> !isWaiting.getAsBoolean());
+
+    List<FrameRule> rules =
+        new FrameHolds(cluster)
+            .hold(List.of(node.getAddress()), cluster.getAddresses(), FrameType.INSPECT);
+    assertWithinSeconds(1, () -> rules.stream().anyMatch(FrameRule::hasMatched));
+
+    assertThat(isWaiting.getAsBoolean()).isFalse();
   }
 
   @Test
@@ -113,12 +176,16 @@ class FullDiskCatchUpTest extends RawRecordFixture {
     node.getDisk().setFull(true);
     node.kill();
     runForSeconds(2);
+    saveLargeRecords();
+    return node;
+  }
+
+  private void saveLargeRecords() {
     for (int index = 0; index < 100; index++) {
       meters.add(cluster.getMeters().add("meter-" + index));
       cluster.join(
           cluster.getRequests().write(client, List.of(meters.getLast().createNextVersion(8000))));
     }
-    return node;
   }
 
   private void storeLargeRecord(SimulatedNode home, String name) {
