@@ -676,6 +676,7 @@ The case "before the import" of `rowOfALaggingStandbyReplacesTheNewReading` is n
 |---|---|
 | `CopiedHomeErasureTest` | Its two expected failures are regression tests, which require both the erasure and the original disk ID. The case without a delete is `DamagedDirectoryTest.moveCanBeDeclaredAfterStartsAsACopy`. |
 | `DamagedDirectoryTest.lateMoveRestoresTheDiskIdOnlyForTheContentOfTheCleanStop` | The case `commit` first calls `disableLateMove`, as a verification does. `CopiedHomeErasureTest.copyThatHasJoinedKeepsItsNewDiskId` checks that a node makes that call. |
+
 ## Recovery beside a copy, and skipped members
 
 | Test | Change |
@@ -688,10 +689,12 @@ The case "before the import" of `rowOfALaggingStandbyReplacesTheNewReading` is n
 
 `DeadProxyTest` replaces `OpenBugsTest.deadProxyConnectionsFailWrites`. The case of `OverloadTest` with eight forwarding nodes and two slow homes has the same load and seeds, and
 requires 80% instead of 40%. The same load with three slow homes is a new expected failure. `WriteChainTest` only passes a new constructor argument.
+
 ## The read-ahead of a RESP connection
 
 A connection now [reads 64 KiB ahead](bug-synchronous-client-times-out-after-reset.md). `ResetInPipelineTest.aWriteKeepsItsArrivalTimeBehindSlowCommands` and the expected failure
 `aPipelineInheritsTheAgeOfALargeAnsweredPipeline` need a paused socket, so they send 80 kB of `PING` instead of 1.2 kB. Their assertions are unchanged.
+
 ## A full node beside a stopped home
 
 `FullDiskCatchUpTest.fullNodeBesideAStoppedHomeNamesTheCauseAndVotesWhenSpaceReturns` was the expected failure of a bug that is now fixed, and `fullNodeVotesBesideAStoppedHome` replaces it.
