@@ -31,6 +31,7 @@ final class WriteChain implements KeyTable.Owner {
   final class Entry {
     private final Request.Write request;
     private final int index;
+    private final int byteCount;
     private final long serial = nextSerial++;
     private boolean isHeld;
     private boolean isFinished;
@@ -56,6 +57,7 @@ final class WriteChain implements KeyTable.Owner {
     private Entry(Request.Write request, int index) {
       this.request = request;
       this.index = index;
+      byteCount = request.getRecordSize(index);
     }
 
     WriteChain getChain() {
@@ -143,7 +145,9 @@ final class WriteChain implements KeyTable.Owner {
     }
 
     private void setHeld(boolean isNowHeld) {
-      heldCount += Boolean.compare(isNowHeld, isHeld);
+      int delta = Boolean.compare(isNowHeld, isHeld);
+      heldCount += delta;
+      backlog.addHeldBytes((long) delta * byteCount);
       isHeld = isNowHeld;
     }
 
@@ -175,6 +179,7 @@ final class WriteChain implements KeyTable.Owner {
   }
 
   private final RecordList key;
+  private final Backlog backlog;
   private final List<Entry> entries = new ArrayList<>(2);
   private long nextSerial;
   private long maxSentSerial;
@@ -192,7 +197,8 @@ final class WriteChain implements KeyTable.Owner {
 
   private boolean isLastWriteRejected;
 
-  WriteChain(byte[] keyBytes) {
+  WriteChain(byte[] keyBytes, Backlog backlog) {
+    this.backlog = backlog;
     key = new RecordList(1, Records.HEADER_BYTES + keyBytes.length).addKey(keyBytes);
   }
 

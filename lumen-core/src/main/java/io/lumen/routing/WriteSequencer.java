@@ -59,7 +59,12 @@ final class WriteSequencer {
     request.order = registration;
     for (int index = 0; index < request.recordCount; index++) {
       int slot = keys.addIfAbsent(registration, index);
-      if (slot >= 0) {
+      if (slot >= 0 && dispatcher.mustShedHeldWrite(request, index)) {
+        // The record is not registered, because a chain would retain its request.
+        request.order = null;
+        request.finishRecord(index, Outcome.OVERLOADED);
+        request.order = registration;
+      } else if (slot >= 0) {
         WriteChain chain = getOrCreateChain(slot);
         registration.joinChain(index, chain);
         markChanged(chain);
@@ -69,7 +74,9 @@ final class WriteSequencer {
 
   private WriteChain getOrCreateChain(int slot) {
     if (keys.getOwner(slot) instanceof Registration first) {
-      var chain = new WriteChain(first.getRecords().getKey(keys.getIndex(slot)));
+      var chain =
+          new WriteChain(
+              first.getRecords().getKey(keys.getIndex(slot)), dispatcher.getBacklog(true));
       first.joinChain(keys.getIndex(slot), chain);
       if (first.hasUnchainedAttempt) {
         // Its verdict may come from that attempt, so a later hedge must cover no other write.

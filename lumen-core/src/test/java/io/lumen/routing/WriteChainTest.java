@@ -20,7 +20,7 @@ class WriteChainTest {
   private static final byte[] KEY = {1};
   private static final int VALUE_BYTES = 10;
 
-  private final WriteChain chain = new WriteChain(KEY);
+  private final WriteChain chain = new WriteChain(KEY, new Backlog(Long.MAX_VALUE, 0, 0));
   private final List<Request> requests = new ArrayList<>();
   private final List<WriteChain.Entry> entries = new ArrayList<>();
   private final Map<Integer, Outcome> outcomesByPosition = new HashMap<>();

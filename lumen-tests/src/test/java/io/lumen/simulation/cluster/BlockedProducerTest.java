@@ -36,7 +36,7 @@ class BlockedProducerTest extends RawRecordFixture {
 
   /** The first delay, until the first expiry, is OpenBugsTest.slowReplicaSetBlocksProducer. */
   @ParameterizedTest(name = "keyCount={0}")
-  @ValueSource(ints = {Integer.MAX_VALUE})
+  @ValueSource(ints = {1, 200, Integer.MAX_VALUE})
   void slowReplicaSetBlocksTheProducerOnlyOnce(int busyKeyCount) {
     keyCount = busyKeyCount;
     runProducer(300);
