@@ -17,9 +17,18 @@ directory therefore cannot displace the records of removed disks.
 **Rejected by reasoning.** Recording only at an abort misses a node that was never admitted. A list in memory is lost in a restart. Removing a name
 instead of a disk would also keep out a new machine of that name.
 
-**Cost.** One epoch, in which no partition changes, for each such disk. A disk is still forgotten if no epoch can be chosen in those 30 s, and below feature level 3,
-which `OpenBugsTest.forgottenJoinerCannotBeRemovedDuringUpgrade` shows.
+**Cost.** One epoch, in which no partition changes, for each such disk. A disk is still forgotten if no epoch can be chosen in those 30 s.
 
 **Tests.** `OperatorReplyTest.joinerThatGossipHasForgottenJoinsUnlessItIsRemoved` and `removesNodeThatDiedWhileItWaitedForAnotherChange`. Both fail without the fix.
 
 **On processes.** A joiner was killed in its joint epoch. 100 s later, after gossip had forgotten it, `remove` exited with 0, and the restarted node exited with 3 (one run).
+
+## Below feature level 3
+
+**Fix.** An upgraded node keeps such a disk in its gossip table until 30 s after the level has risen, if no other entry has its name. `DOWN` entries are not part of the digest, so
+they cause no traffic with nodes that have forgotten them. `OperatorReplyTest.removesLongDeadJoinerDuringAnUpgrade` has the steps of the former expected failure. It was not run on processes.
+
+**Cost.** The seed's `status` lists that node until it is removed, or the upgrade ends.
+
+**Still open.** A seed that runs 0.2.0, or has restarted, does not know the disk (`OpenBugsTest.forgottenJoinerCannotBeRemovedDuringUpgrade`). No fix covers a joiner that died while all nodes ran 0.2.0,
+because none keeps its disk ID. An entry in the ring would cover the rest, but by its source, the `status` of 0.2.0 would list the node as `REMOVED` although it can still join.

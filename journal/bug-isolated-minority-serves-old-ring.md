@@ -14,3 +14,8 @@ They receive exactly the same messages as in an execution without a recovery, in
 For the second case, a lease from a majority would work, but would stop every partition during any outage of that majority, and a forced recovery overrides it too.
 
 **Tests.** `StartupQuorumTest.homesThatMissedARecoveryDoNotVote` fails without the fix. `OpenBugsTest.isolatedMachinesServeOldRing` shows the majority. It was not run on processes.
+
+The same argument covers a minority with two homes of every partition: it sees only the failure of the largest rack, which it must survive.
+
+**A stored recovery epoch** was exempt from the rule, as an independent tester (a model) noticed. It needs no exemption, because its acceptors exclude the lost members.
+`StartupQuorumTest.isolatedMinorityWithAStoredRecoveryEpochDoesNotVote` failed before the exemption was deleted.

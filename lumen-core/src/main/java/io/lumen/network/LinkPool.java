@@ -41,6 +41,11 @@ public final class LinkPool {
     return links.computeIfAbsent(diskId, unused -> new Link(scheduler, network, owner, diskId));
   }
 
+  /** See {@link LinkOwner#areAllPathsDelayed}. */
+  public boolean areAllPathsDelayed() {
+    return owner.areAllPathsDelayed();
+  }
+
   /** Returns the link to a disk, counts it as used, and starts to connect it if necessary. */
   public Link openLink(long diskId) {
     Link link = getLink(diskId);

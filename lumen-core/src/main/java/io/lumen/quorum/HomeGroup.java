@@ -434,13 +434,16 @@ public final class HomeGroup {
     refusingMask &= ~(1 << homeIndex);
     long reportedCount = home.missedCopyCount;
     home.missedCopyCount = 0;
-    var body = new ByteSink().putShort(replicaSet.ranges().get(0).first());
+    var body = new ByteSink().putShort(replicaSet.ranges().get(0).first()).putLong(reportedCount);
+    if (reportedCount > 0 && links.areAllPathsDelayed()) {
+      body.putBoolean(true);
+    }
     home.link.sendPaced(
         pacer,
         FrameType.PROBE,
         replicaSet.fence(),
         nowNanos + UNRESPONSIVE_NANOS,
-        body.putLong(reportedCount).toBuffer(),
+        body.toBuffer(),
         (link, reply) -> {
           home.missedCopyCount += reply == null ? reportedCount : 0;
           handleProbeReply(homeIndex, reply);

@@ -12,6 +12,8 @@ import io.lumen.protocol.Frame;
 import io.lumen.protocol.FrameType;
 import io.lumen.protocol.Status;
 import java.nio.ByteBuffer;
+import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,11 +34,15 @@ final class PeerPath {
   /** Spans a link's request timeout, after which a congested connection is replaced. */
   private static final int CONGESTED_ROUND_COUNT = 5;
 
+  /** A probe is delayed if its round trip exceeds the link's minimum by more than this. */
+  private static final long MAX_PROBE_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
+
   private final long diskId;
   private final Membership membership;
   private final PeerLinks links;
   private boolean isProbing;
   private boolean wasAnswered;
+  private boolean wasAnswerDelayed;
   private boolean hasConnectedDuringFailure;
   private int tcpFailureCount;
   private int udpFailureCount;
@@ -61,21 +67,29 @@ final class PeerPath {
     connectionNumberBeforeFailure = links.getLink(diskId).getConnectionNumber();
   }
 
-  void startRound() {
+  void startRound(LongSupplier nanosSupplier) {
     wasAnswered = false;
     isProbeOverdue = isProbing;
     if (!isProbing && links.checkReachable(diskId)) {
       isProbing = true;
-      links.call(diskId, FrameType.CHECK_PATH, PADDING.duplicate(), (_, reply) -> onReply(reply));
+      long startNanos = nanosSupplier.getAsLong();
+      links.call(
+          diskId,
+          FrameType.CHECK_PATH,
+          PADDING.duplicate(),
+          (link, reply) -> onReply(link, reply, nanosSupplier.getAsLong() - startNanos));
     }
   }
 
-  private void onReply(@Nullable Frame reply) {
+  private void onReply(Link link, @Nullable Frame reply, long roundTripNanos) {
     isProbing = false;
     if (reply != null && reply.status() == Status.OK) {
       previousDeliveredDatagramCount = deliveredDatagramCount;
       deliveredDatagramCount = new ByteSource(reply.body()).getLong();
       wasAnswered = true;
+      wasAnswerDelayed =
+          link.isEstablished()
+              && roundTripNanos - link.getMinRoundTripNanos() > MAX_PROBE_DELAY_NANOS;
       unansweredRoundCount = 0;
     }
   }
@@ -125,6 +139,11 @@ final class PeerPath {
    */
   boolean isCongested() {
     return remainingCongestedRoundCount > 0;
+  }
+
+  /** Returns whether the latest answer was delayed. */
+  boolean wasAnswerDelayed() {
+    return wasAnswerDelayed;
   }
 
   boolean wasAnswered() {

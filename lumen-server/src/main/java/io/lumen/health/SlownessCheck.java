@@ -21,7 +21,7 @@ final class SlownessCheck {
   private final CopySampler sampler;
   private final PauseDetector pauses;
   private final NetworkCheck networkCheck;
-  private volatile Tick latestTick = new Tick(false, false, 0, 0, 0);
+  private volatile Tick latestTick = new Tick(false, false, 0, 0, 0, 0);
   private Tick windowStartTick = latestTick;
 
   /**
@@ -36,6 +36,7 @@ final class SlownessCheck {
       boolean wasCommitSlow,
       long lagNanos,
       long droppedCount,
+      long delayedSenderDroppedCount,
       long receivedCount) {}
 
   SlownessCheck(
@@ -63,6 +64,7 @@ final class SlownessCheck {
             context.committer.wasLastCommitSlow(),
             lagNanos,
             context.statistics.missedCopyCount,
+            context.statistics.missedCopyCountOfDelayedSenders,
             context.statistics.replicaWriteCount);
   }
 
@@ -90,6 +92,9 @@ final class SlownessCheck {
       detector.recordWindowWithoutVote(nowNanos);
     } else if (!isBlocked && !wasBlocked) {
       detector.setCanReceiveReports(canReceiveReports(tick));
+      detector.recordDrops(
+          tick.droppedCount() - windowStartTick.droppedCount(),
+          tick.delayedSenderDroppedCount() - windowStartTick.delayedSenderDroppedCount());
       detector.recordWindow(window, hasReportedDrops(windowStartTick, tick), nowNanos);
     }
     windowStartTick = tick;

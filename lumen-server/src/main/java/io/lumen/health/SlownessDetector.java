@@ -14,7 +14,8 @@ import io.lumen.membership.Problem;
  * bursts of writes cancel nothing, because even a slow home keeps up with them.
  *
  * <p>A connected sender reports the copies that it drops. A deficit without such reports comes from
- * a sender's broken link, which is no evidence against this home.
+ * a sender's broken link, which is no evidence against this home. Nor is this home's network the
+ * cause if most drops are those of senders whose paths to all their peers are delayed.
  */
 final class SlownessDetector {
   static final long WINDOW_NANOS = SECONDS.toNanos(3);
@@ -64,6 +65,8 @@ final class SlownessDetector {
     long sampleCount;
     long lagSumNanos;
     long commitAgeSumNanos;
+    long droppedCount;
+    long delayedSenderDroppedCount;
     int behindWindowCount;
     int confirmationWeight;
 
@@ -88,6 +91,12 @@ final class SlownessDetector {
     evidence.sampleCount++;
     evidence.lagSumNanos += eventLoopLagNanos;
     evidence.commitAgeSumNanos += pendingCommitAgeNanos;
+  }
+
+  /** {@code delayedSenderDroppedCount} is a part of {@code droppedCount}. */
+  void recordDrops(long droppedCount, long delayedSenderDroppedCount) {
+    evidence.droppedCount += droppedCount;
+    evidence.delayedSenderDroppedCount += delayedSenderDroppedCount;
   }
 
   /**
@@ -153,6 +162,9 @@ final class SlownessDetector {
     long commitAgeNanos = evidence.commitAgeSumNanos / evidence.sampleCount;
     Problem cause;
     if (Math.max(lagNanos, commitAgeNanos) < MIN_CAUSE_NANOS) {
+      if (2 * evidence.delayedSenderDroppedCount > evidence.droppedCount) {
+        return;
+      }
       cause = Problem.SLOW_NETWORK;
     } else {
       cause = commitAgeNanos > COMMIT_AGE_PER_LAG * lagNanos ? Problem.SLOW_DISK : Problem.SLOW_CPU;

@@ -62,6 +62,9 @@ public final class Membership {
   private int highestNotifiedEpoch;
   private long retentionEndNanos;
 
+  /** Absent joiners are kept until then, because only a later feature level can record them. */
+  private long joinerRetentionEndNanos;
+
   /**
    * Creates the membership of one node, which sends nothing until it is started.
    *
@@ -85,6 +88,7 @@ public final class Membership {
     this.scheduler = heartbeatLoop;
     this.listener = listener;
     retentionEndNanos = scheduler.getNanos();
+    joinerRetentionEndNanos = retentionEndNanos;
     clock = new ObserverClock(config, scheduler);
     localNode = new LocalNode(config, health, name, rack, address, initial);
     table = new NodeTable(scheduler, listener);
@@ -283,11 +287,33 @@ public final class Membership {
     if (ring != null && !ring.isStable()) {
       retentionEndNanos = nowNanos + config.forgetAfterNanos() / 2;
     }
+    if (ring != null && ring.getFeatureLevel() < Versions.ABSENT_JOINER_LEVEL) {
+      joinerRetentionEndNanos = nowNanos + config.forgetAfterNanos() / 2;
+    }
     if (nowNanos - retentionEndNanos >= 0) {
+      boolean areJoinersRetained = nowNanos - joinerRetentionEndNanos < 0;
       table.forgetDownPeers(
           nowNanos - config.forgetAfterNanos(),
-          peer -> !localNode.isRingMember(peer.record.diskId()) && !isLocal(peer));
+          peer ->
+              !localNode.isRingMember(peer.record.diskId())
+                  && !isLocal(peer)
+                  && !(areJoinersRetained && isUnrecordedJoiner(peer.record)));
     }
+  }
+
+  /**
+   * Only the last disk of a name counts, so a node that restarts with new disks adds no entries.
+   */
+  private boolean isUnrecordedJoiner(NodeRecord record) {
+    Ring ring = localNode.getState().ring();
+    return ring != null
+        && ring.getRacks().contains(record.rack())
+        && ring.getMetadata().formerMembers().stream()
+            .noneMatch(it -> it.diskId() == record.diskId())
+        && table.getPeers().values().stream()
+                .filter(it -> it.record.name().equals(record.name()))
+                .count()
+            == 1;
   }
 
   private boolean admitVersions(Address source, ByteBuffer buffer) {

@@ -110,6 +110,9 @@ public final class ReplicaReader {
     long missedCopyCount = source.getLong();
     if (missedCopyCount > 0) {
       context.statistics.missedCopyCount += missedCopyCount;
+      if (source.hasRemaining() && source.getBoolean()) {
+        context.statistics.missedCopyCountOfDelayedSenders += missedCopyCount;
+      }
       call.caller().getCreditAccounts().recordMissedCopies();
       gapListener.run();
     }

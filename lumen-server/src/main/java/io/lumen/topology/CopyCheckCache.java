@@ -89,7 +89,7 @@ final class CopyCheckCache implements Planner.CopyCheck {
     }
     String reason = home.name() + " " + reply.decodeText();
     if (reply.status() == Status.OVERLOADED) {
-      return new Plan(Plan.Kind.OVER_CAPACITY, null, reason);
+      return new Plan(Plan.Kind.OVER_CAPACITY, null, reason, home.rack());
     }
     return reply.status() == Status.OK ? Plan.NONE : Plan.blockOn(reason);
   }

@@ -1,6 +1,7 @@
 package io.lumen.topology;
 
 import io.lumen.ring.MaintenanceWindow;
+import io.lumen.ring.Member;
 import io.lumen.ring.Ring;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -74,11 +75,21 @@ final class OperatorRequests {
     removalsByName.values().removeIf(it -> nowNanos - it.lastRequestNanos > LIFETIME_NANOS);
   }
 
-  /** Fails every pending removal. One that has already failed keeps its cause. */
-  void failRemovals(String failure) {
-    removalsByName.values().stream()
-        .filter(removal -> removal.failure.isEmpty())
-        .forEach(removal -> removal.failure = failure);
+  /**
+   * Fails the pending removals of members of {@code rack}, or all if it has none. One that has
+   * already failed keeps its cause.
+   */
+  void failRemovals(Ring ring, String rack, String failure) {
+    List<String> pendingNames = getNamesToRemove();
+    List<String> rackNames =
+        ring.getMembers().stream()
+            .filter(it -> it.rack().equals(rack) && pendingNames.contains(it.name()))
+            .map(Member::name)
+            .toList();
+    List<String> failedNames = rackNames.isEmpty() ? pendingNames : rackNames;
+    removalsByName.entrySet().stream()
+        .filter(entry -> failedNames.contains(entry.getKey()))
+        .forEach(entry -> entry.getValue().failure = failure);
   }
 
   /** Fails a removal that was aborted, so that its command does not begin it again. */

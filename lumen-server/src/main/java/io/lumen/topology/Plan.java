@@ -3,8 +3,12 @@ package io.lumen.topology;
 import io.lumen.ring.Ring;
 import org.jspecify.annotations.Nullable;
 
-/** The ring to propose next, or the reason why there is none yet. */
-record Plan(Kind kind, @Nullable Ring ring, String waitReason) {
+/**
+ * The ring to propose next, or the reason why there is none yet.
+ *
+ * @param overCapacityRack the rack of the new home that lacks capacity, or an empty string
+ */
+record Plan(Kind kind, @Nullable Ring ring, String waitReason, String overCapacityRack) {
   enum Kind {
     /** No change is due. */
     NONE,
@@ -18,6 +22,10 @@ record Plan(Kind kind, @Nullable Ring ring, String waitReason) {
   }
 
   static final Plan NONE = new Plan(Kind.NONE, null, "");
+
+  private Plan(Kind kind, @Nullable Ring ring, String waitReason) {
+    this(kind, ring, waitReason, "");
+  }
 
   static Plan propose(Ring ring) {
     return new Plan(Kind.PROPOSAL, ring, "");

@@ -122,15 +122,10 @@ final class Planner {
       changes.add(new Change(List.of(), removed));
     }
     changes.addAll(findJoins());
-    Map<Long, Transition> evicted = new LinkedHashMap<>();
     // No replacement can begin, so a member for which one waits is evicted too.
-    membersToEvict.stream()
-        .filter(it -> !removed.containsKey(it.diskId()))
-        .filter(it -> !isBackingOff(it.diskId(), Transition.EVICTING))
-        .forEach(it -> evicted.put(it.diskId(), Transition.EVICTING));
-    if (!evicted.isEmpty()) {
-      changes.add(new Change(List.of(), evicted));
-    }
+    changes.addAll(
+        findEvictions(
+            membersToEvict.stream().filter(it -> !removed.containsKey(it.diskId())).toList()));
     Plan plan = changes.isEmpty() ? replacement : beginInOrderOfRisk(changes);
     if (plan.isActive() || namesToRemove.isEmpty()) {
       return plan;
@@ -138,6 +133,20 @@ final class Planner {
     // A removal that cannot begin must not leave the partitions of a lost disk with two copies.
     Plan fallback = planReplacements(List.of());
     return fallback.isActive() ? fallback : plan;
+  }
+
+  /** Members of one rack leave together, because each could receive the others' partitions. */
+  private List<Change> findEvictions(List<Member> members) {
+    Map<String, Change> changesByRack = new LinkedHashMap<>();
+    for (Member member : members) {
+      if (!isBackingOff(member.diskId(), Transition.EVICTING)) {
+        changesByRack
+            .computeIfAbsent(member.rack(), _ -> new Change(List.of(), new LinkedHashMap<>()))
+            .leaving()
+            .put(member.diskId(), Transition.EVICTING);
+      }
+    }
+    return List.copyOf(changesByRack.values());
   }
 
   private List<Change> findJoins() {

@@ -155,6 +155,9 @@ public final class RingChanger {
       evictions.restartDelay(nowNanos);
       plan = context.currentRing.findSelf() == null ? diagnoseOwnJoin(ring) : Plan.NONE;
     }
+    if (plan.kind() == Plan.Kind.OVER_CAPACITY) {
+      requests.failRemovals(ring, plan.overCapacityRack(), plan.waitReason());
+    }
     Ring next = plan.ring();
     // The view may be wrong, so a missing quorum is reported, but does not prevent the attempt.
     reportPlan(next == null ? plan : takeSnapshot(ring).checkPaxosQuorum(), nowNanos);
@@ -255,9 +258,6 @@ public final class RingChanger {
 
   private void reportPlan(Plan plan, long nowNanos) {
     waitReason = plan.waitReason();
-    if (plan.kind() == Plan.Kind.OVER_CAPACITY) {
-      requests.failRemovals(waitReason);
-    }
     if (plan.kind() == Plan.Kind.NONE) {
       loggedReason = "";
       nextLogNanos = nowNanos + LOG_DELAY_NANOS;

@@ -13,15 +13,11 @@ import java.util.function.Predicate;
 public final class StartupQuorum {
   private StartupQuorum() {}
 
-  /**
-   * Returns whether gossip has shown this run a Paxos quorum, or a quorum of every replica set. A
-   * recovery epoch needs neither.
-   */
+  /** Returns whether gossip has shown this run a Paxos quorum, or a quorum of every replica set. */
   public static boolean isMet(NodeContext context) {
     Ring ring = context.currentRing.getRing();
     Predicate<Member> isKnown = it -> context.directory.findAddress(it.diskId()) != null;
     return ring == null
-        || ring.getKind() == Ring.Kind.RECOVERY
         || PaxosQuorum.isQuorum(ring.getAcceptors(), isKnown)
         || ring.getReplicaSets().stream()
             .allMatch(

@@ -120,6 +120,25 @@ class PlannerTest {
     assertThat(plan.waitReason()).contains("node-3");
   }
 
+  @Test
+  void blockedEvictionDoesNotDelayThatOfAnotherRack() {
+    Ring ring = createRing(60);
+    states.put(0, NodeState.DOWN);
+    var firstReceivers = plan(ring, DELAY_NANOS).ring().findCopiedSets().keySet();
+    Member second =
+        ring.getMembers().stream()
+            .filter(it -> it.rack().equals("rack-1") && !firstReceivers.contains(it))
+            .filter(it -> !ring.findCoReplicas(1).contains(it))
+            .findFirst()
+            .orElseThrow();
+    states.put((int) second.diskId() - 1, NodeState.DOWN);
+    plan(ring, DELAY_NANOS).ring().findCopiedSets().keySet().stream()
+        .filter(it -> !firstReceivers.contains(it))
+        .forEach(it -> states.put((int) it.diskId() - 1, NodeState.BUSY));
+
+    assertThat(findEvicted(ring)).containsExactly("node-0");
+  }
+
   @ParameterizedTest
   @EnumSource(names = {"BUSY", "SUSPECT"})
   void keepsNodeThatIsNotDown(NodeState state) {

@@ -189,7 +189,7 @@ class OpenBugsTest extends RawRecordFixture {
         });
   }
 
-  /** A joiner has been DOWN for 2 minutes. The control has feature level 3. */
+  /** The seed restarts 2 minutes after a joiner has died. The control has feature level 3. */
   @Test
   void forgottenJoinerCannotBeRemovedDuringUpgrade() {
     assertBugShows(
@@ -206,6 +206,9 @@ class OpenBugsTest extends RawRecordFixture {
           waitUntilJoint();
           joiner.kill();
           runForSeconds(120);
+          getNode(1).kill();
+          getNode(1).start();
+          runForSeconds(5);
 
           ByteBuffer name = Frame.encodeText(joiner.getName());
           return runCommand(getNode(1), FrameType.REMOVE, name)

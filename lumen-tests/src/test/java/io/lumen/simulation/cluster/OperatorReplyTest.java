@@ -7,6 +7,7 @@ import io.lumen.protocol.ByteSink;
 import io.lumen.protocol.Frame;
 import io.lumen.protocol.FrameType;
 import io.lumen.protocol.Status;
+import io.lumen.protocol.Versions;
 import io.lumen.simulation.FrameRule;
 import java.nio.ByteBuffer;
 import java.util.List;
@@ -100,6 +101,24 @@ class OperatorReplyTest extends RingChangeFixture {
     new FrameHolds(cluster).release(rules);
     joiner.start();
     assertWithinSeconds(30, isRemoved ? joiner::isRetired : joiner::isVoting);
+  }
+
+  @Test
+  void removesLongDeadJoinerDuringAnUpgrade() {
+    cluster = SimulatedCluster.startAtFeatureLevel(1, 3, Versions.LIFE_CYCLE_LEVEL);
+    client = cluster.addClient();
+    addMeters(20);
+    SimulatedNode joiner = cluster.addNode("rack-0");
+    stallCopies(joiner);
+    joiner.start();
+    waitUntilJoint();
+    joiner.kill();
+    runForSeconds(120);
+
+    assertSuccess(runCommand(getNode(1), FrameType.REMOVE, Frame.encodeText(joiner.getName())));
+
+    joiner.start();
+    assertWithinSeconds(30, joiner::isRetired);
   }
 
   @Test

@@ -44,6 +44,18 @@ class StalledChangeTest extends RingChangeFixture {
   }
 
   @Test
+  void shortageInOneRackDoesNotFailARemovalInAnother() {
+    startFilledCluster(6, MEMORY_LIMIT_BYTES * 6 / 10);
+    restartWithMemoryLimit(getNode(1), 4 * MEMORY_LIMIT_BYTES);
+    sendRequest(createClientLink(), getNode(0), FrameType.REMOVE, Frame.encodeText("node-5"));
+
+    Frame reply = runCommand(getNode(0), FrameType.REMOVE, Frame.encodeText("node-4"));
+
+    assertThat(reply.status()).as(reply.decodeText()).isEqualTo(Status.OK);
+    assertThat(getRing().findMember("node-5")).isNotNull();
+  }
+
+  @Test
   void undersizedJoinerLeavesOneNodeFailureTolerated() {
     startFilledCluster(3, MEMORY_LIMIT_BYTES / 2);
     SimulatedNode joiner = cluster.addNode("rack-0");

@@ -3,6 +3,7 @@ package io.lumen.simulation.cluster;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lumen.network.Address;
+import io.lumen.ring.Ring;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -44,6 +45,30 @@ class StartupQuorumTest extends RingChangeFixture {
           assertThat(homes).noneMatch(SimulatedNode::isVoting);
           return homes.stream().allMatch(SimulatedNode::isRetired);
         });
+  }
+
+  @Test
+  void isolatedMinorityWithAStoredRecoveryEpochDoesNotVote() {
+    List<SimulatedNode> allHomes = startClusterAndFindHomes();
+    List<SimulatedNode> homes = allHomes.subList(0, 2);
+    for (SimulatedNode home : homes) {
+      cluster.getNodes().stream()
+          .filter(it -> it.getRack().equals(home.getRack()) && !it.equals(home))
+          .findFirst()
+          .orElseThrow()
+          .powerOff();
+    }
+    runForSeconds(40);
+    cluster.getOperator().requestRecoveryStep(allHomes.getLast());
+    cluster.getNodes().forEach(this::stallCopies);
+    runForSeconds(2);
+    assertThat(getRing().getKind()).isEqualTo(Ring.Kind.RECOVERY);
+    cluster.getRunningNodes().forEach(SimulatedNode::powerOff);
+
+    homes.forEach(SimulatedNode::start);
+    runForSeconds(40);
+
+    assertThat(homes).noneMatch(it -> it.getNode().getVotingState().isVerified());
   }
 
   @Test

@@ -224,8 +224,7 @@ class SlowStateLoadTest {
   }
 
   /**
-   * An expected-to-fail test: it passes while this known issue exists. The simulator shares a link
-   * equally, so a limit on one path stands for the connection that gets the smallest share.
+   * An expected-to-fail test: it passes while this known issue exists. Only one path is limited.
    */
   @Test
   void congestedSenderMakesHealthyHomeSlow() {
@@ -235,12 +234,23 @@ class SlowStateLoadTest {
     startStream(sender, WRITES_PER_SECOND);
     assertNoNodeIsImpairedFor(45);
 
-    monitored
-        .cluster
-        .getNetwork()
-        .setUplinkBandwidth(List.of(sender.getAddress()), List.of(subject.getAddress()), 100_000);
+    limitPath(sender, subject, 100_000);
 
     monitored.assertWithin(RUN_SECONDS, "it is SLOW", () -> isImpaired(subject));
+  }
+
+  /** The simulator shares a link equally, so two limits stand for unequal shares of one uplink. */
+  @Test
+  void senderWithACongestedUplinkMakesNoHomeSlow() {
+    startCluster(Senders.NODES);
+    monitored.stream.setWriteRate(0);
+    Gateway sender = monitored.nodes.get(1).getGateway();
+    startStream(sender, WRITES_PER_SECOND);
+
+    limitPath(sender, subject, 100_000);
+    limitPath(sender, monitored.nodes.getLast(), 300_000);
+
+    assertNoNodeIsImpairedFor(RUN_SECONDS);
   }
 
   @Test
@@ -252,6 +262,14 @@ class SlowStateLoadTest {
     monitored.stream.setWriteRate(0.6 * WRITES_PER_SECOND);
 
     monitored.assertWithin(60, "it is SLOW", () -> isImpaired(subject));
+  }
+
+  private void limitPath(Gateway sender, SimulatedNode home, long bytesPerSecond) {
+    monitored
+        .cluster
+        .getNetwork()
+        .setUplinkBandwidth(
+            List.of(sender.getAddress()), List.of(home.getAddress()), bytesPerSecond);
   }
 
   private void startStream(Gateway sender, double writesPerSecond) {
