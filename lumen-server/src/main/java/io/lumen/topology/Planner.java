@@ -258,13 +258,19 @@ final class Planner {
         .toList();
   }
 
-  List<Member> findMembersToGiveUp(boolean isForced) {
+  /**
+   * Without a Paxos quorum no other change can take out a member that is gone. So a forced recovery
+   * gives up all of those if no partition lacks a quorum, or if it can begin only without them.
+   */
+  List<Member> findMembersToGiveUp(boolean isForced, Predicate<Member> hasRecords) {
     List<Member> lost = findLostMembers();
-    if (lost.isEmpty() && isForced) {
-      // Every partition has a quorum, but Paxos has none, so no other change can replace them.
-      return ring.getMembers().stream().filter(member -> snapshot.isGone(member, 0)).toList();
+    List<Member> gone = ring.getMembers().stream().filter(it -> snapshot.isGone(it, 0)).toList();
+    if (!isForced || gone.size() == lost.size()) {
+      return lost;
     }
-    return lost;
+    Predicate<List<Member>> canBegin =
+        members -> beginRecovery(ring.getEpoch() + 1, members, hasRecords).isActive();
+    return lost.isEmpty() || (!canBegin.test(lost) && canBegin.test(gone)) ? gone : lost;
   }
 
   /**
@@ -273,7 +279,10 @@ final class Planner {
    * a member: it could stall the recovery, and can join afterwards.
    */
   Plan planRecovery(int epoch, boolean isForced, Predicate<Member> hasRecords) {
-    List<Member> lost = findMembersToGiveUp(isForced);
+    return beginRecovery(epoch, findMembersToGiveUp(isForced, hasRecords), hasRecords);
+  }
+
+  private Plan beginRecovery(int epoch, List<Member> lost, Predicate<Member> hasRecords) {
     Map<Long, Transition> leaving = new LinkedHashMap<>();
     lost.forEach(member -> leaving.put(member.diskId(), Transition.LOST));
     List<Member> candidates = snapshot.selectCandidates(hasRecords);

@@ -112,7 +112,7 @@ final class RecoveryHandler {
     }
     boolean hasRingChanged = ring.getEpoch() > maxEpoch;
     var planner = new Planner(ring, snapshot, Planner.CopyCheck.SKIP, 0);
-    List<Member> lost = new ArrayList<>(planner.findMembersToGiveUp(isForced));
+    List<Member> lost = new ArrayList<>(planner.findMembersToGiveUp(isForced, survey::hasRecords));
     if (!hasRingChanged) {
       lost.removeIf(it -> !liveDiskIds.contains(it.diskId()) || snapshot.isSuperseded(it));
     }

@@ -10,6 +10,8 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** What the replies to the requests of the command recover report. An empty one is success. */
 class RecoveryOutcomeTest extends RingChangeFixture {
@@ -91,6 +93,26 @@ class RecoveryOutcomeTest extends RingChangeFixture {
     runForSeconds(2);
     assertThat(runCommand(getNode(0), FrameType.RECOVER, Frame.EMPTY_BODY).status())
         .isEqualTo(Status.OK);
+    assertAllMetersReadable();
+  }
+
+  /** A dead node of rack 1 may have a quorum in all its partitions, but would have to copy some. */
+  @ParameterizedTest(name = "deadIndex={0}, replacedIndex={1}")
+  @CsvSource({"0, 1", "0, 4", "0, 5", "3, 1", "3, 4", "3, 5"})
+  void forcedRecoveryGivesUpADeadMemberThatWouldBlockIt(int deadIndex, int replacedIndex) {
+    startCluster(5);
+    cluster.addNode("rack-1").start();
+    cluster.waitUntilStable();
+    addMeters(20);
+    runForSeconds(1);
+    List.of(deadIndex, 1, 4, 5).forEach(index -> getNode(index).kill());
+    cluster.addReplacement(getNode(replacedIndex)).start();
+    runForSeconds(20);
+
+    assertThat(runCommand(getNode(2), FrameType.RECOVER, Frame.EMPTY_BODY).status())
+        .isEqualTo(Status.OK);
+
+    runForSeconds(3);
     assertAllMetersReadable();
   }
 
