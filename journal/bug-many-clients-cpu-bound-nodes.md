@@ -26,4 +26,25 @@ Each figure is one run, at load averages of about 40 to 250 on 32 cores, so only
 **What remains.** In the profiled run with 61%, the first handshakes took 15 s, in which clients refused requests as `UNAVAILABLE`: a client cannot tell
 a node that is silent for 3 s from a paused one. The C2 compiler then took 33 to 45% of the nodes' CPU, and 3 to 4% of the reads timed out.
 
-**Test.** `ClientConnectTest.slowPollsOpenNoFurtherConnection`. `stress/many-clients-cpu-bound-nodes` stays as an expected failure.
+## A second attempt
+
+The script still collapsed, to 2% in three of three runs on a busy machine. The threads' CPU times and the connection counts show two states.
+
+**A handshake storm, which is open.** Of a node's 100 ms of CPU in each second, the compilers take 30 to 40, and the event loop and the handshake thread about 30 each. A handshake
+costs 2 to 3 ms, so 200 outlast the timeout of 10 s. The clients then open up to 100 connections each second, and abandon most of them. Links between nodes time out
+too, and nodes briefly report `LARGE_PACKETS_DROPPED` and become `SLOW`.
+
+| Attempt; one or two runs each, on a shared machine | Result |
+|---|---|
+| Suspicion and handshake timeouts of 8 times the recent wait, up to 30 s; no poll of a node that is late | About 30% fewer connections, but goodput of 0%, against 4% without it in a run at the same time. Once most are connected, their requests time out. Suspicion had probably been shedding that load. |
+| Longer timeouts, one accept for each turn, no handshake for an abandoned connection, and up to 8 pools of credit | 4%; with one small packet in flight for each queue, 14% |
+| Longer timeouts, one small packet in flight, and at least 32 KiB of credit | 55 to 67% from second 44 on, against 10 to 32%. Not kept: 200 such credits are seconds of a slow disk's work. |
+| A longer timeout for established links | Unsafe: `InactiveHomes` relies on the 10 s. |
+
+Not tried: a node that admits no further client while its event loop is behind. It cannot tell a client from a peer before the handshake, so that could lock out its co-replicas.
+
+**Starved writes, which is improved.** A run that left the storm stayed at 10 to 32% for 60 s, while about 90% of its reads succeeded. Reads are too small for credit to limit them, their
+packets kept the latency high, and the writes' credit decayed with their rate. Now a client spaces its reads by twice the excess latency. In the simulator, goodput rose from 30% to 76%.
+On processes, the storm hid any gain. The cost: at latencies above 100 ms, an overlapping read can wait for one more round trip, up to a fifth of the timeout.
+
+**Tests.** `ClientConnectTest.slowPollsOpenNoFurtherConnection` and `OverloadTest.smallReadsOfManyClientsDoNotStarveTheirSmallWrites`. `stress/many-clients-cpu-bound-nodes` stays as an expected failure.

@@ -38,7 +38,7 @@ when a frame had just been sent, and lasted 1 s. A change of route waits for the
 | The same, 1 s after the start of 60 clients | 69, 7,137, 4,182 and 0 |
 
 The run with 4,182 was traced. In a sample of its failures, relays and homes of the two connected racks took 2 to 4 s to answer. The same happened with no fault, in three of six
-phases after the network had healed. So those runs show a shortage of CPU, which is [another bug](bug-new-clients-collapse.md). No quiet machine was available, and the fleet's run was not repeated.
+phases after the network had healed. So those runs show a shortage of CPU, which is [another bug](bug-cold-cluster-fails-requests.md). No quiet machine was available, and the fleet's run was not repeated.
 
 `Batch.deliverFailure` still takes a home's `OVERLOADED` for the answer of all homes, because a retry would add load to a set that really is overloaded. No simulated run failed for that reason.
 

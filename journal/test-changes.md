@@ -703,3 +703,11 @@ Its checks of the status and of the catch-up when space returns now run beside a
 ## The forgotten joiner
 
 `OpenBugsTest.forgottenJoinerCannotBeRemovedDuringUpgrade` now restarts the seed. Its earlier steps [are fixed](bug-forgotten-joiner-not-removed.md), and are `OperatorReplyTest.removesLongDeadJoinerDuringAnUpgrade`.
+
+
+`IsolationTest.requestsForAStalledSetBlockALargeBatch` now requires [the batch to be read](bug-slow-uploads-block-batch.md) beside 100 senders. Its expected failure is a new case, whose requests begin with keys of another set.
+
+## The collapse of new clients
+
+`stress/new-clients-collapse` went with [its bug](bug-new-clients-collapse.md), and `ramp_ms` of `Load.java` with it. In CI it had given no verdict: its 700 clients could reach the limit of 20,000 descriptors.
+`stress/cold-cluster-fails-requests` shows the part of its known issue that remains, with 9 nodes instead of 75.

@@ -18,7 +18,7 @@ without a directed test. This is the outcome of each. [test-changes.md](test-cha
 | F11 | The rollback test got a read that creates a witness. | **Kept, and bounded.** No node can detect an unwitnessed rollback. A new test requires detection with no read, 300 ms after a direct client's write. | `ExecutionsTest.directWriteHasAWitnessAfterOneHeartbeat` |
 | F12 | The independent check, the fault tests and the fleet runs predated the release. | **In part.** The check [passed on 3 and 6 nodes](independent-check.md#after-release-020). Its relayed path, the 30-minute fault tests and the fleet were not repeated for this table. | Commit e16e4b18 |
 | F13 | The independent check exempted full homes, and avoided short eviction delays and shared cores. | **Narrowed:** full homes and their errors are exempt only while an injected fault fills them. **Restored:** `detection-times` passes with a delay of 15 s, and forbids `SLOW` after its pause. Large clusters on shared cores were not repeated. | `test_exempts_full_nodes_only_during_a_filling_fault`; the runs of F12 |
-| F14 | The errors of new clients had left the manual. | **Restored** as a known issue. | `stress/new-clients-collapse` |
+| F14 | The errors of new clients had left the manual. | **Restored** as a known issue. | `stress/cold-cluster-fails-requests` |
 | F15 | `OverloadTest` accepts 50 and 70% of the capacity, and the seeds 40%, instead of 90%. | **Open.** The limit for eight forwarding nodes rose from 40 to 80%. The others stay, [for measured reasons](bug-forwarding-senders-reduce-goodput.md#why-the-limits-are-below-90). | `OverloadTest` | |
 | F16 | `RingChangeIT.joinsAndRemovesConcurrentlyUnderLoad` had failed once. | **Not reproduced** since [its probable fix](ring-refresh.md). | 4 of 4 runs passed. |
 | F17 | `RollingRestartIT` was flaky, and patches redis-py. | **A new cause is fixed.** It failed 4 of 4 runs in a new checkout, because only other tests installed node-redis. The patch stays, as in the manual. | 6 of 6 runs then passed. |

@@ -25,6 +25,9 @@ final class WorkerPool {
   /** While the cause of a failure lasts, calls fail at once instead of each starting a thread. */
   private static final long MIN_REPLACEMENT_INTERVAL_NANOS = MILLISECONDS.toNanos(100);
 
+  /** The lookup takes a lock of the whole JVM, for which no I/O thread may wait. */
+  private final ThreadMXBean threads = ManagementFactory.getThreadMXBean();
+
   private final ClientOptions options;
   private final Backpressure writes;
   private final Backpressure reads;
@@ -122,7 +125,6 @@ final class WorkerPool {
   }
 
   private void sampleLoad(Scheduler scheduler) {
-    ThreadMXBean threads = ManagementFactory.getThreadMXBean();
     long startNanos = scheduler.getNanos();
     long startCpuNanos = threads.getCurrentThreadCpuTime();
     scheduler.schedule(

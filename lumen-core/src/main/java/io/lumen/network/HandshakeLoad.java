@@ -24,6 +24,14 @@ final class HandshakeLoad {
 
   private static final long MAX_BACKOFF_NANOS = SECONDS.toNanos(3);
 
+  /**
+   * Spare links wait far longer after slow handshakes, because hundreds of clients may share the
+   * CPU that is short.
+   */
+  private static final int SPARE_BACKOFF_PER_EXCESS_TIME = 30;
+
+  private static final long MAX_SPARE_BACKOFF_NANOS = SECONDS.toNanos(60);
+
   private static final long MIN_TRIAL_DELAY_NANOS = SECONDS.toNanos(1);
 
   /** A handshake is stalled at its node if it exceeds another's duration and backoff by this. */
@@ -36,10 +44,12 @@ final class HandshakeLoad {
 
   private int nextIndex;
   private long backoffEndNanos;
+  private long spareBackoffEndNanos;
   private long nextTrialNanos;
 
   HandshakeLoad(long nowNanos) {
     backoffEndNanos = nowNanos;
+    spareBackoffEndNanos = nowNanos;
   }
 
   /** Counts a handshake that has just begun, unless it repeats one that has failed. */
@@ -64,6 +74,14 @@ final class HandshakeLoad {
     return isTrialDue;
   }
 
+  /** The same, for links that no late or failed request suggests. */
+  boolean tryAdmitSpareLinks(long nowNanos) {
+    removeEndedHandshakes(nowNanos);
+    return nowNanos - spareBackoffEndNanos >= 0
+        && openingLinks.stream().allMatch(it -> it.getConnectingNanos(nowNanos) < MIN_STALL_NANOS)
+        && tryAdmitOptionalLinks(nowNanos);
+  }
+
   void removeEndedHandshakes(long nowNanos) {
     for (Link link : List.copyOf(openingLinks)) {
       if (link.isEstablished()) {
@@ -78,9 +96,10 @@ final class HandshakeLoad {
   private void recordHandshake(long handshakeNanos, long endNanos) {
     durationNanos[nextIndex] = handshakeNanos;
     nextIndex = (nextIndex + 1) % durationNanos.length;
-    long backoffNanos =
-        BACKOFF_PER_HANDSHAKE_TIME * Arrays.stream(durationNanos).min().orElseThrow();
-    backoffEndNanos = endNanos + Math.min(backoffNanos, MAX_BACKOFF_NANOS);
+    long minNanos = Arrays.stream(durationNanos).min().orElseThrow();
+    backoffEndNanos = endNanos + Math.min(BACKOFF_PER_HANDSHAKE_TIME * minNanos, MAX_BACKOFF_NANOS);
+    long spareBackoffNanos = SPARE_BACKOFF_PER_EXCESS_TIME * (minNanos - MIN_STALL_NANOS);
+    spareBackoffEndNanos = endNanos + Math.min(spareBackoffNanos, MAX_SPARE_BACKOFF_NANOS);
     long cycleNanos = (1 + BACKOFF_PER_HANDSHAKE_TIME) * handshakeNanos;
     nextTrialNanos = endNanos + Math.max(MIN_TRIAL_DELAY_NANOS, cycleNanos);
     openingLinks.removeIf(it -> it.getConnectingNanos(endNanos) > cycleNanos + MIN_STALL_NANOS);

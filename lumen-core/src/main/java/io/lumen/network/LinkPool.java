@@ -74,6 +74,11 @@ public final class LinkPool {
     return handshakeLoad.tryAdmitOptionalLinks(nowNanos);
   }
 
+  /** The same, for links that only prepare for a later failure. */
+  public boolean tryAdmitSpareLinks(long nowNanos) {
+    return handshakeLoad.tryAdmitSpareLinks(nowNanos);
+  }
+
   /** Closes the links that have timed out or are unused. Call it periodically. */
   public void expireLinks(long nowNanos) {
     handshakeLoad.removeEndedHandshakes(nowNanos);

@@ -52,6 +52,7 @@ public final class NettyNetwork implements Network {
     bootstrap =
         new Bootstrap()
             .group(handshakeLoop)
+            .disableResolver()
             .channel(Epoll.isAvailable() ? EpollSocketChannel.class : NioSocketChannel.class)
             .option(
                 ChannelOption.CONNECT_TIMEOUT_MILLIS,

@@ -57,7 +57,7 @@ final class HomeTracker {
   private final long[] penaltyEndNanos;
 
   /** Until then, a forwarding sender connects only to its preferred home, unless that one fails. */
-  private long standbyConnectNanos;
+  private final long standbyConnectNanos;
 
   private long saturationEndNanos;
   private long nextTrialNanos;
@@ -75,6 +75,7 @@ final class HomeTracker {
   private boolean hasReachedHome;
   private PathPolicy.Path path = PathPolicy.Path.RELAYED;
   private boolean hasStandbyLinks;
+  private boolean areStandbyLinksRequested;
 
   HomeTracker(
       HomeGroup homes,
@@ -124,9 +125,15 @@ final class HomeTracker {
   private boolean needsStandbyLinks(int preferredIndex, long nowNanos) {
     return homes.getLink(preferredIndex).hasFailed()
         || isAvoided(preferredIndex, nowNanos)
-        || ((nowNanos - standbyConnectNanos >= 0
-                || homes.getUnconfirmedNanos(preferredIndex, nowNanos) > MAX_CONNECT_WAIT_NANOS)
+        || (nowNanos - standbyConnectNanos >= 0 && links.tryAdmitSpareLinks(nowNanos))
+        || ((areStandbyLinksRequested || isOverdue(preferredIndex, nowNanos))
             && links.tryAdmitOptionalLinks(nowNanos));
+  }
+
+  /** After an idle period, the last confirmation of a connected home is old too. */
+  private boolean isOverdue(int homeIndex, long nowNanos) {
+    return (homes.getConfirmedMask() & 1 << homeIndex) == 0
+        && homes.getUnconfirmedNanos(homeIndex, nowNanos) > MAX_CONNECT_WAIT_NANOS;
   }
 
   boolean isDirect() {
@@ -172,7 +179,7 @@ final class HomeTracker {
 
   /** The same, once few other links are opening. */
   void requestStandbyLinks() {
-    standbyConnectNanos = lastRefreshNanos;
+    areStandbyLinksRequested = true;
   }
 
   /** A home could not serve a forwarded request, so the others are preferred for a while. */

@@ -30,6 +30,8 @@ final class OperationQueue implements Operation.Listener, Backlog.Queue {
   private static final long RATE_TIME_CONSTANT_NANOS = SECONDS.toNanos(1);
 
   private static final long COALESCING_LATENCY_NANOS = MILLISECONDS.toNanos(100);
+  private static final int READ_SPACING_PER_EXCESS_LATENCY = 2;
+  private static final int TIMEOUT_PER_MAX_READ_SPACING = 5;
 
   private final OperationKind kind;
   private final Destination destination;
@@ -195,14 +197,28 @@ final class OperationQueue implements Operation.Listener, Backlog.Queue {
 
   /**
    * Credit counts bytes, but small packets can take all the CPU of the homes. So while those are
-   * late, small packets are spaced by half of the excess latency.
+   * late, small packets are spaced.
    */
   private boolean mustCoalesce(int route, long nowNanos) {
     return route == Operation.DIRECT
         && nowNanos != lastSendNanos
-        && nowNanos - lastSendNanos < (sustainedLatency.getNanos() - COALESCING_LATENCY_NANOS) / 2
         && unsent.getByteCount() < UnsentBatches.CUT_TOLERANCE_BYTES
-        && !startedOperations.isEmpty();
+        && !startedOperations.isEmpty()
+        && nowNanos - lastSendNanos < computeSpacingNanos();
+  }
+
+  /**
+   * Returns half of the excess latency. Reads are too small for credit to limit them, so they wait
+   * longer. Otherwise they would keep the latency high, and the credit of the writes would decay.
+   */
+  private long computeSpacingNanos() {
+    long excessNanos = sustainedLatency.getNanos() - COALESCING_LATENCY_NANOS;
+    if (kind.isWrite() || tracker.isLocal() || excessNanos <= 0) {
+      return excessNanos / 2;
+    }
+    long readNanos = READ_SPACING_PER_EXCESS_LATENCY * (excessNanos - routes.getMinLateNanos());
+    long maxNanos = environment.config().timeoutNanos() / TIMEOUT_PER_MAX_READ_SPACING;
+    return Math.max(excessNanos / 2, Math.min(readNanos, maxNanos));
   }
 
   private void resendIfDue(Operation operation, long nowNanos) {

@@ -57,6 +57,7 @@ public final class RemoteDirectory implements Directory, LinkOwner {
   private final Network network;
   private final RandomGenerator random;
   private final List<Address> seeds;
+  private final long creationNanos;
   private final Map<Long, Topology.Endpoint> endpoints = new LinkedHashMap<>();
   private @Nullable Ring ring;
 
@@ -70,9 +71,12 @@ public final class RemoteDirectory implements Directory, LinkOwner {
   private @Nullable Source idleSource;
 
   private long firstHedgeDelayNanos = HEDGE_DELAY_NANOS;
+
+  /** Identifies the scheduled tick. Earlier ones do nothing. */
+  private long tickNumber;
+
   private long hedgeNanos;
   private long refreshStartNanos;
-  private long intervalNanos = REFRESH_INTERVAL_NANOS;
 
   /**
    * Whether the running refresh asks a node that announced a newer ring. No later announcement
@@ -108,9 +112,9 @@ public final class RemoteDirectory implements Directory, LinkOwner {
     this.network = network;
     this.random = random;
     this.seeds = List.copyOf(seeds);
+    creationNanos = scheduler.getNanos();
     lastFailure = seeds.get(0) + ": no reply";
     pollSeeds(connectTimeoutNanos / (seeds.size() + 1), seeds.size());
-    scheduler.repeat(TICK_NANOS, this::tick);
   }
 
   /** Returns why the last refresh failed. Callable from any thread. */
@@ -173,12 +177,38 @@ public final class RemoteDirectory implements Directory, LinkOwner {
     }
   }
 
+  /**
+   * Skips the ticks up to {@code earliestNanos}, inclusive. Those of hundreds of idle clients would
+   * take a whole CPU.
+   */
+  private void scheduleTickAfter(long earliestNanos) {
+    long number = ++tickNumber;
+    long nowNanos = scheduler.getNanos();
+    long delayNanos = Math.max(0, earliestNanos - nowNanos);
+    scheduler.schedule(
+        delayNanos + TICK_NANOS - (nowNanos + delayNanos - creationNanos) % TICK_NANOS,
+        () -> {
+          if (number == tickNumber) {
+            tick();
+          }
+        });
+  }
+
+  /** The tick also expires the pending polls, so it does not wait for a distant hedge. */
+  private void scheduleHedgeTick() {
+    long nowNanos = scheduler.getNanos();
+    scheduleTickAfter(nowNanos + Math.min(hedgeNanos - nowNanos, HEDGE_DELAY_NANOS) - 1);
+  }
+
   private void tick() {
     long nowNanos = scheduler.getNanos();
-    pendingSources.forEach(source -> source.link().expire(nowNanos));
-    if (idleSource != null && nowNanos - refreshStartNanos > intervalNanos) {
+    if (idleSource != null) {
       pollSource(idleSource);
-    } else if (idleSource == null && nowNanos - hedgeNanos >= 0) {
+      return;
+    }
+    scheduleHedgeTick();
+    pendingSources.forEach(source -> source.link().expire(nowNanos));
+    if (nowNanos - hedgeNanos >= 0) {
       pollNextAddress();
     }
   }
@@ -238,6 +268,7 @@ public final class RemoteDirectory implements Directory, LinkOwner {
     hedgeNanos = startNanos + (idleSource == null ? HEDGE_DELAY_NANOS : firstHedgeDelayNanos);
     idleSource = null;
     pendingSources.add(source);
+    scheduleHedgeTick();
     source
         .link()
         .call(
@@ -263,6 +294,7 @@ public final class RemoteDirectory implements Directory, LinkOwner {
     if (isLatest) {
       hasSwitchedSource = false;
       hedgeNanos = scheduler.getNanos();
+      scheduleHedgeTick();
     }
   }
 
@@ -273,10 +305,11 @@ public final class RemoteDirectory implements Directory, LinkOwner {
     untriedAddresses.clear();
     long delayNanos = Math.max(INTERVAL_PER_LATENCY * latencyNanos, firstHedgeDelayNanos * 3 / 4);
     firstHedgeDelayNanos = Math.min(Math.max(delayNanos, HEDGE_DELAY_NANOS), MAX_HEDGE_DELAY_NANOS);
-    intervalNanos =
+    long intervalNanos =
         Math.max(
             REFRESH_INTERVAL_NANOS,
             INTERVAL_PER_LATENCY * Math.min(latencyNanos, REFRESH_INTERVAL_NANOS));
+    scheduleTickAfter(refreshStartNanos + intervalNanos);
     disagreementStartNanos = null;
     clusterChange = null;
   }

@@ -4,6 +4,7 @@ import java.net.Socket;
 import java.security.cert.CertificateException;
 import java.security.cert.X509Certificate;
 import java.util.Arrays;
+import java.util.List;
 import java.util.function.LongSupplier;
 import javax.net.ssl.SSLEngine;
 import javax.net.ssl.X509ExtendedTrustManager;
@@ -11,7 +12,7 @@ import javax.net.ssl.X509ExtendedTrustManager;
 /**
  * Validates a certificate chain once for a burst of connections, instead of once for each. Nodes
  * usually share a certificate, and its validation is the largest part of a cold JVM's handshake.
- * Every handshake still proves possession of the key. Thread-safe.
+ * Every handshake still proves possession of the key. Thread-safe, without a lock.
  *
  * <p>Invariant: all engines that use one instance expect the same host name.
  */
@@ -20,8 +21,9 @@ final class CachingTrustManager extends X509ExtendedTrustManager {
 
   private final X509ExtendedTrustManager delegate;
   private final LongSupplier unixMillis;
-  private X509Certificate[] validChain = new X509Certificate[0];
-  private long expiryUnixMillis;
+  private volatile Validation last = new Validation(List.of(), 0);
+
+  private record Validation(List<X509Certificate> chain, long expiryUnixMillis) {}
 
   CachingTrustManager(X509ExtendedTrustManager delegate, LongSupplier unixMillis) {
     this.delegate = delegate;
@@ -29,18 +31,19 @@ final class CachingTrustManager extends X509ExtendedTrustManager {
   }
 
   @Override
-  public synchronized void checkServerTrusted(
-      X509Certificate[] chain, String authType, SSLEngine engine) throws CertificateException {
+  public void checkServerTrusted(X509Certificate[] chain, String authType, SSLEngine engine)
+      throws CertificateException {
     long nowMillis = unixMillis.getAsLong();
-    if (nowMillis < expiryUnixMillis && Arrays.equals(chain, validChain)) {
+    Validation known = last;
+    if (nowMillis < known.expiryUnixMillis() && List.of(chain).equals(known.chain())) {
       return;
     }
     delegate.checkServerTrusted(chain, authType, engine);
-    validChain = chain.clone();
-    expiryUnixMillis =
+    long expiryUnixMillis =
         Arrays.stream(chain)
             .mapToLong(certificate -> certificate.getNotAfter().toInstant().toEpochMilli())
             .reduce(nowMillis + MAX_AGE_MILLIS, Math::min);
+    last = new Validation(List.of(chain), expiryUnixMillis);
   }
 
   @Override

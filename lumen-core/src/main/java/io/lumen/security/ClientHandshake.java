@@ -8,6 +8,8 @@ import io.netty.handler.ssl.SslHandshakeCompletionEvent;
 import io.netty.util.NetUtil;
 import java.net.InetSocketAddress;
 import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
+import java.security.SecureRandom;
 import java.security.cert.CertificateException;
 import java.security.cert.CertificateExpiredException;
 import java.util.List;
@@ -16,15 +18,27 @@ import java.util.stream.Stream;
 
 /** The connecting side of a {@link Handshake}. */
 public final class ClientHandshake extends Handshake {
+  /** The default algorithm has one lock, on which the handshakes of all clients would queue. */
+  private static final ThreadLocal<SecureRandom> THREAD_RANDOM =
+      ThreadLocal.withInitial(ClientHandshake::createRandom);
+
   private final Secret secret;
   private final AuthenticationMonitor monitor;
-  private final byte[] clientNonce = createNonce();
+  private final byte[] clientNonce = createNonce(THREAD_RANDOM.get());
   private byte[] serverNonce = new byte[0];
   private String address = "";
 
   public ClientHandshake(Secret secret, AuthenticationMonitor monitor) {
     this.monitor = monitor;
     this.secret = secret;
+  }
+
+  private static SecureRandom createRandom() {
+    try {
+      return SecureRandom.getInstance("DRBG");
+    } catch (NoSuchAlgorithmException restrictedProviders) {
+      return new SecureRandom();
+    }
   }
 
   @Override

@@ -3,6 +3,7 @@ package io.lumen.security;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import io.netty.channel.Channel;
+import io.netty.handler.ssl.OpenSslSessionContext;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import java.io.ByteArrayInputStream;
@@ -40,6 +41,10 @@ public final class ClientTls {
               .endpointIdentificationAlgorithm("HTTPS")
               .protocols("TLSv1.3")
               .build();
+      if (context.sessionContext() instanceof OpenSslSessionContext sessions) {
+        // Nodes share a name but no ticket key, so the cache would mostly add a shared lock.
+        sessions.setSessionCacheEnabled(false);
+      }
     } catch (IOException | GeneralSecurityException | IllegalArgumentException e) {
       throw CredentialFiles.createReadFailure(authorityCertificate, e);
     }

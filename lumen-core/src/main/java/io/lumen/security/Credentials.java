@@ -64,8 +64,7 @@ public final class Credentials {
    */
   public static Credentials forTls(Path authorityCertificate, Supplier<String> token) {
     return new Credentials(
-        new ReloadingSupplier<>(token, Secret::new),
-        ClientTls.createSupplier(authorityCertificate));
+        createSecretSupplier(token), ClientTls.createSupplier(authorityCertificate));
   }
 
   /** Returns credentials for nodes that run with {@code --plaintext}. The token is never sent. */
@@ -78,7 +77,19 @@ public final class Credentials {
    * block.
    */
   public static Credentials forPlaintext(Supplier<String> token) {
-    return new Credentials(new ReloadingSupplier<>(token, Secret::new), null);
+    return new Credentials(createSecretSupplier(token), null);
+  }
+
+  /** Calls {@code token} on one thread at a time, so that it need not be thread-safe. */
+  private static Supplier<Secret> createSecretSupplier(Supplier<String> token) {
+    var lock = new Object();
+    return new ReloadingSupplier<>(
+        () -> {
+          synchronized (lock) {
+            return token.get();
+          }
+        },
+        Secret::new);
   }
 
   /** Uses {@code ca.crt} and the most privileged token of a credentials directory, for TLS. */

@@ -106,8 +106,12 @@ public abstract class Handshake extends ByteToMessageDecoder {
   }
 
   protected static byte[] createNonce() {
+    return createNonce(RANDOM);
+  }
+
+  static byte[] createNonce(SecureRandom random) {
     byte[] nonce = new byte[FIELD_BYTES];
-    RANDOM.nextBytes(nonce);
+    random.nextBytes(nonce);
     return nonce;
   }
 

@@ -4,6 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
 import java.math.BigInteger;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Phaser;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 
 class ReloadingSupplierTest {
@@ -26,6 +30,29 @@ class ReloadingSupplierTest {
     source = "";
 
     assertThat(supplier.get()).isEqualTo(1);
+  }
+
+  @Test
+  void stalledReadDoesNotBlockAnotherThread() throws Exception {
+    var barrier = new Phaser(1);
+    var shared =
+        new ReloadingSupplier<String, BigInteger>(
+            () -> {
+              barrier.arriveAndAwaitAdvance();
+              return source;
+            },
+            BigInteger::new);
+    barrier.register();
+
+    try {
+      Executor executor = task -> new Thread(task).start();
+      CompletableFuture.allOf(
+              CompletableFuture.supplyAsync(shared, executor),
+              CompletableFuture.supplyAsync(shared, executor))
+          .get(30, TimeUnit.SECONDS);
+    } finally {
+      barrier.forceTermination();
+    }
   }
 
   @Test

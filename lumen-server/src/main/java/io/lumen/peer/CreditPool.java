@@ -39,6 +39,12 @@ public final class CreditPool {
    */
   private static final int MAX_POOL_MULTIPLE = 3;
 
+  /**
+   * While an equal share is below an efficient packet, a sender gets more than that only from this
+   * size on. A frame ends with a whole call, so a small excess could double its rate for good.
+   */
+  private static final int MIN_WEIGHTED_BYTES = SendWindow.EFFICIENT_PACKET_BYTES * 3 / 2;
+
   /** Rates are averaged over several commits of a saturated disk. */
   private static final int TIME_CONSTANT_PER_QUEUE_TIME = 2;
 
@@ -105,6 +111,10 @@ public final class CreditPool {
       long poolBytes = Math.max(sharedPoolBytes, ownBytes);
       long headroomBytes = Math.clamp(poolBytes, MIN_HEADROOM_BYTES, MAX_HEADROOM_BYTES);
       long creditBytes = ownBytes / 2 + (poolBytes / 2 + headroomBytes) / countSenders(nowNanos);
+      long equalBytes = (poolBytes + headroomBytes) / countSenders(nowNanos);
+      if (equalBytes < SendWindow.EFFICIENT_PACKET_BYTES && creditBytes < MIN_WEIGHTED_BYTES) {
+        creditBytes = Math.min(creditBytes, SendWindow.EFFICIENT_PACKET_BYTES);
+      }
       creditBytes =
           Math.max(
               creditBytes,

@@ -11,6 +11,7 @@ import io.lumen.simulation.FrameRule;
 import io.lumen.simulation.NetworkConditions;
 import io.lumen.simulation.SimulatedProcess;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -66,6 +67,17 @@ class ClientConnectTest {
 
     assertThat(cluster.pollUntil(() -> client.getConnectionCount() > 1, MILLISECONDS.toNanos(3000)))
         .isFalse();
+  }
+
+  @Test
+  void idleClientRunsFewTasks() {
+    Gateway client = cluster.addDirectClient();
+    var taskCount = new AtomicInteger();
+    client.thread().setTaskListener(taskCount::incrementAndGet);
+
+    cluster.getSimulation().runFor(SECONDS.toNanos(10));
+
+    assertThat(taskCount).hasValueBetween(10, 100);
   }
 
   private void setDelay(long delayNanos) {

@@ -115,6 +115,27 @@ class RelayTest {
     assertThat(cluster.join(outcomes)).containsOnly(Outcome.SAVED);
   }
 
+  @Test
+  void clientPostponesItsSpareLinksAfterSlowHandshakes() {
+    cluster.getSimulation().runFor(SECONDS.toNanos(5));
+    Gateway client = cluster.addForwardingClient();
+    List<FrameRule> rules = holdHandshakes(client);
+    CompletableFuture<List<Outcome>> outcomes = startWriteAll(client);
+    cluster.getSimulation().runFor(MILLISECONDS.toNanos(600));
+    rules.forEach(cluster.getNetwork()::removeRule);
+    assertThat(cluster.join(outcomes)).containsOnly(Outcome.SAVED);
+
+    // One further connection polls the ring.
+    assertThat(countConnectionsAfterWrite(client, 8)).isEqualTo(GRID_WIDTH + 1);
+    assertThat(countConnectionsAfterWrite(client, 3)).isGreaterThan(GRID_WIDTH + 1);
+  }
+
+  private int countConnectionsAfterWrite(Gateway client, int delaySeconds) {
+    cluster.getSimulation().runFor(SECONDS.toNanos(delaySeconds));
+    assertThat(writeAll(client)).containsOnly(Outcome.SAVED);
+    return client.thread().getProcess().getConnectionCount();
+  }
+
   /** One of the racks is the client's preferred one, in which none of its handshakes ends. */
   @ParameterizedTest
   @ValueSource(ints = {0, 1, 2})

@@ -245,6 +245,22 @@ class OverloadTest {
         .isGreaterThanOrEqualTo(0.5 * capacity);
   }
 
+  /** With a packet for each call, the reads alone would exceed the CPU. */
+  @Test
+  void smallReadsOfManyClientsDoNotStarveTheirSmallWrites() {
+    double writeRate = 5_000;
+    List<Gateway> clients = scenario.addClients(200);
+    LoadStream writers = scenario.addStream("Writers", clients, keys, 10);
+    scenario.addStream("Readers", clients, keys, 2).setReadRate(2_222);
+    writers.setWriteRate(writeRate);
+    scenario.runUntilSecond(START_SECOND);
+    scenario.getNodes().forEach(node -> node.setCpuShare(0.01));
+    scenario.runUntilSecond(END_SECOND);
+
+    assertThat(writers.getStatistics(START_SECOND, END_SECOND).getGoodput())
+        .isGreaterThanOrEqualTo(0.6 * writeRate);
+  }
+
   private LoadStream addWriters(int clientCount) {
     return scenario.addStream("Writers", scenario.addClients(clientCount), keys);
   }
