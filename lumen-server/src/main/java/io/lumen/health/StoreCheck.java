@@ -30,6 +30,7 @@ final class StoreCheck {
   private final LocalHealth health;
   private final ProblemSlot stallSlot;
   private final ProblemSlot capacitySlot;
+  private final ProblemSlot reserveSlot;
   private long checkedCommit;
   private int stalledCheckCount;
   private int remainingRecoveryCheckCount;
@@ -41,6 +42,7 @@ final class StoreCheck {
     this.health = health;
     stallSlot = new ProblemSlot(problems);
     capacitySlot = new ProblemSlot(problems);
+    reserveSlot = new ProblemSlot(problems);
   }
 
   void checkStore() {
@@ -74,6 +76,11 @@ final class StoreCheck {
   }
 
   private void checkCapacity() {
+    if (store.pollRefusedRecovery()) {
+      reserveSlot.setProblem(Problem.RECOVERY_RESERVE_FULL, "diskBytes=" + store.getDiskBytes());
+    } else {
+      reserveSlot.clearProblem();
+    }
     if (store.refusesNewKeys()) {
       remainingRecoveryCheckCount = RECOVERY_CHECK_COUNT;
       capacitySlot.setProblem(

@@ -69,7 +69,11 @@ public enum Problem {
   ABANDONED_RING(
       Effect.CANNOT_VOTE,
       "the cluster holds a ring that conflicts with its own, because of a forced recovery",
-      "restart it; if the problem remains, set its data directory aside and start it with an empty one");
+      "restart it; if the problem remains, set its data directory aside and start it with an empty one"),
+  RECOVERY_RESERVE_FULL(
+      Effect.REFUSES_NEW_KEYS,
+      "its full disk refuses records that it lacks, so their reads need both other homes",
+      "free space on the volume or enlarge it, and start or replace any co-replica that is down");
 
   /** What a problem does to its node. Every effect but {@link #WARNING} makes it not ready. */
   public enum Effect {

@@ -45,7 +45,8 @@ public final class ClusterHealth {
    *
    * @param healthyCount three homes vote and have no problem
    * @param degradedCount a quorum votes, and its homes reach each other
-   * @param unavailableCount no such quorum exists
+   * @param unavailableCount no such quorum exists, or it cannot serve the keys that a full home
+   *     lacks
    * @param fullCount those degraded partitions in which no quorum has room for new keys
    */
   public record PartitionCounts(
@@ -170,6 +171,15 @@ public final class ClusterHealth {
     return isConnectedQuorum(set, findHomeMask(set, this::canVote), this::isLinkBroken);
   }
 
+  /** A saved record that a home lacks and refuses is readable only from both other homes. */
+  private boolean hasUnreadableKeys(ReplicaSet set) {
+    int votingMask = findHomeMask(set, this::canVote);
+    int refusingMask =
+        findHomeMask(set, it -> it.problems().contains(Problem.RECOVERY_RESERVE_FULL));
+    return (ReplicaSet.OLD_HOME_MASK & ~votingMask) != 0
+        && !set.isQuorum(votingMask & ~refusingMask);
+  }
+
   /** Returns whether a home in {@code mask} reaches a quorum of the homes in {@code mask}. */
   boolean isConnectedQuorum(ReplicaSet set, int mask, BiPredicate<NodeInfo, NodeInfo> isBroken) {
     for (NodeInfo home : listHomes(set, mask)) {
@@ -257,13 +267,22 @@ public final class ClusterHealth {
     return mask;
   }
 
+  /** Omits the unavailable partitions that still serve the keys which their full home holds. */
+  int countPartitionsWithoutQuorum() {
+    return Partitions.COUNT
+        - listReplicaSets().stream()
+            .filter(this::isAvailable)
+            .mapToInt(ClusterHealth::countPartitions)
+            .sum();
+  }
+
   /** Before the first ring, every partition is unavailable. */
   public PartitionCounts computePartitionCounts() {
     int healthyCount = 0;
     int availableCount = 0;
     int fullCount = 0;
     for (ReplicaSet set : listReplicaSets()) {
-      if (isAvailable(set)) {
+      if (isAvailable(set) && !hasUnreadableKeys(set)) {
         int count = countPartitions(set);
         int unhealthyMask = ReplicaSet.OLD_HOME_MASK & ~findHomeMask(set, this::isHealthy);
         availableCount += count;

@@ -115,11 +115,13 @@ public final class ClusterMonitor {
   }
 
   public ClusterSummary getSummary() {
-    ClusterHealth.PartitionCounts counts = getGossipedHealth().computePartitionCounts();
+    ClusterHealth health = getGossipedHealth();
+    // A Redis client may refuse a cluster whose state is "fail", although some requests succeed.
+    int unavailableCount = health.countPartitionsWithoutQuorum();
     ClusterTotals totals = node.getMembership().getTotals();
     return new ClusterSummary(
-        counts.degradedCount(),
-        counts.unavailableCount(),
+        Partitions.COUNT - health.computePartitionCounts().healthyCount() - unavailableCount,
+        unavailableCount,
         totals.estimateRecordCount(),
         Math.round(totals.writesPerSecond()),
         Math.round(totals.readsPerSecond()));
@@ -139,7 +141,7 @@ public final class ClusterMonitor {
     surveyHealth(surveyed::complete);
     return surveyed.thenApply(
         health -> {
-          int unavailableCount = health.computePartitionCounts().unavailableCount();
+          int unavailableCount = health.countPartitionsWithoutQuorum();
           if (unavailableCount > 0) {
             throw new LumenException(
                 Outcome.UNAVAILABLE,

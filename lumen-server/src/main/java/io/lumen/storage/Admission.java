@@ -93,6 +93,7 @@ public final class Admission {
 
   private final ByteSink admittedRecords = new ByteSink();
   private final RecordBatch admittedBatch = new RecordBatch();
+  private boolean hasRefusedRecovery;
 
   Admission(
       RecordTable table,
@@ -111,6 +112,12 @@ public final class Admission {
 
   /** Judges a batch. It looks up keys only if the batch might not fit as all new keys. */
   Verdict admit(RecordBatch batch, Purpose purpose, ConflictRule rule) {
+    Verdict verdict = computeVerdict(batch, purpose, rule);
+    hasRefusedRecovery |= verdict == Verdict.FULL && purpose == Purpose.RECOVERY;
+    return verdict;
+  }
+
+  private Verdict computeVerdict(RecordBatch batch, Purpose purpose, ConflictRule rule) {
     refusedIndexes.clear();
     int admittedBytes = batch.getByteCount();
     // A chunk is less than twice as large as its record.
@@ -172,8 +179,17 @@ public final class Admission {
 
   /** Returns whether a client's new key with a record of the average size gets {@code FULL}. */
   boolean refusesNewKeys() {
-    return isTableFull()
-        || (log.isDiskFull() && getDiskAllowanceBytes(Purpose.WRITE) <= getAverageRecordBytes());
+    return isTableFull() || lacksDiskSpaceForNewKeys();
+  }
+
+  /** Returns whether {@link Purpose#RECOVERY} got {@code FULL} since a call found disk space. */
+  boolean pollRefusedRecovery() {
+    hasRefusedRecovery = hasRefusedRecovery && lacksDiskSpaceForNewKeys();
+    return hasRefusedRecovery;
+  }
+
+  private boolean lacksDiskSpaceForNewKeys() {
+    return log.isDiskFull() && getDiskAllowanceBytes(Purpose.WRITE) <= getAverageRecordBytes();
   }
 
   /**

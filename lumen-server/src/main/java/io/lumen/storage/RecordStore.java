@@ -490,6 +490,11 @@ public final class RecordStore implements AutoCloseable {
     return admission.refusesNewKeys();
   }
 
+  /** Returns whether the disk has refused a write-back or a catch-up, and is still full. */
+  public boolean pollRefusedRecovery() {
+    return admission.pollRefusedRecovery();
+  }
+
   /** Returns whether the memory limit or the disk may keep a client from enlarging a value. */
   public boolean mayRefuseLargerValues() {
     return admission.mayRefuseLargerValues();

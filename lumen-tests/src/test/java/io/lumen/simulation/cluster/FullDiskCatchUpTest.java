@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lumen.client.RecordList;
 import io.lumen.protocol.FrameType;
+import io.lumen.protocol.Partitions;
 import io.lumen.simulation.FrameRule;
 import io.lumen.simulation.SimulatedDisk;
 import java.util.List;
@@ -57,6 +58,41 @@ class FullDiskCatchUpTest extends RawRecordFixture {
     cluster.waitUntilStable();
     cluster.getReplicas().waitUntilConverged();
     cluster.getDurability().checkAll(Invariant.P2, "after the join");
+  }
+
+  /** The failed reads are a known issue of the README. */
+  @Test
+  void partitionsAreUnavailableWhileAFullHomeRefusesWriteBacksBesideAStoppedHome() {
+    SimulatedNode node = saveRecordsWithoutFullNode();
+    node.start();
+    cluster.waitUntil("the node votes", node::isVoting);
+    runForSeconds(5);
+    assertThat(countUnavailablePartitions()).isZero();
+
+    getNode(2).kill();
+    runForSeconds(5);
+    assertThat(cluster.join(cluster.getRequests().read(getNode(1).getGateway(), meters)))
+        .contains(CheckedRequests.FAILED);
+    runForSeconds(40);
+    assertThat(countUnavailablePartitions()).isEqualTo(Partitions.COUNT);
+    assertThat(node.getNode().isReady()).isFalse();
+
+    node.getDisk().setFull(false);
+    runForSeconds(10);
+    assertThat(countUnavailablePartitions()).isZero();
+    assertThat(cluster.join(cluster.getRequests().read(getNode(1).getGateway(), meters)))
+        .doesNotContain(CheckedRequests.FAILED);
+    getNode(2).start();
+    cluster.waitUntilStable();
+  }
+
+  private int countUnavailablePartitions() {
+    return getNode(1)
+        .getNode()
+        .getClusterMonitor()
+        .getGossipedHealth()
+        .computePartitionCounts()
+        .unavailableCount();
   }
 
   @ParameterizedTest(name = "isDiskLost={0}")
