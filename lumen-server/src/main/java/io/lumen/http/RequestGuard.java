@@ -1,11 +1,15 @@
 package io.lumen.http;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.lumen.access.AccessControl;
 import io.lumen.protocol.Role;
 import io.netty.channel.Channel;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpResponseStatus;
+import java.util.Arrays;
 import java.util.regex.Pattern;
 
 /** Decides from its headers whether a request of one connection may use a route. */
@@ -37,7 +41,7 @@ final class RequestGuard {
   private void checkToken(HttpRequest head, Role requiredRole) {
     String header = head.headers().get(HttpHeaderNames.AUTHORIZATION, "");
     boolean hasToken = header.regionMatches(true, 0, BEARER_PREFIX, 0, BEARER_PREFIX.length());
-    String token = hasToken ? header.substring(BEARER_PREFIX.length()).strip() : "";
+    String token = hasToken ? decodeToken(header.substring(BEARER_PREFIX.length())).strip() : "";
     Role role = access.authenticateToken(channel, token);
     if (role == Role.NONE) {
       String message =
@@ -53,6 +57,13 @@ final class RequestGuard {
           HttpResponseStatus.FORBIDDEN,
           "this request requires role %s, but the token has role %s".formatted(requiredRole, role));
     }
+  }
+
+  /** Netty decodes a header as Latin-1. Some clients send that encoding, and others UTF-8. */
+  private static String decodeToken(String latin1Text) {
+    byte[] bytes = latin1Text.getBytes(ISO_8859_1);
+    var utf8Text = new String(bytes, UTF_8);
+    return Arrays.equals(utf8Text.getBytes(UTF_8), bytes) ? utf8Text : latin1Text;
   }
 
   /** Without credentials, the only untrusted local client is a web page in a browser. */

@@ -23,6 +23,20 @@ let showsAllNodes = false;
 
 class UnauthorizedError extends Error {}
 
+/** Returns one character for each UTF-8 byte, because fetch sends a header as Latin-1. */
+function encodeHeaderValue(text) {
+  return String.fromCharCode(...new TextEncoder().encode(text));
+}
+
+/** Chat and word processors add quotes and invisible characters. Returns whether the token had any. */
+function stripStoredToken() {
+  const token = sessionStorage.getItem('token') ?? '';
+  const strippedToken = token.replace(/[^!-~]|["'`]/g, '');
+  if (strippedToken === token || strippedToken === '') return false;
+  sessionStorage.setItem('token', strippedToken);
+  return true;
+}
+
 /** Sends a GET, or a POST if there is a `body`. */
 async function fetchJson(path, timeoutMillis = REQUEST_TIMEOUT_MILLIS, body = undefined) {
   const token = sessionStorage.getItem('token');
@@ -30,7 +44,7 @@ async function fetchJson(path, timeoutMillis = REQUEST_TIMEOUT_MILLIS, body = un
   const response = await fetch(path, {
     method: body ? 'POST' : 'GET',
     body: JSON.stringify(body),
-    headers: token ? { Authorization: `Bearer ${token}` } : {},
+    headers: token ? { Authorization: `Bearer ${encodeHeaderValue(token)}` } : {},
     signal: AbortSignal.timeout(timeoutMillis),
   });
   if (response.ok) return response.json();
@@ -90,6 +104,10 @@ async function refresh() {
     main.hidden = false;
   } catch (error) {
     if (error instanceof UnauthorizedError) {
+      if (stripStoredToken()) {
+        refresh();
+        return;
+      }
       showError(error.message);
       renderUnknownState('Token required');
       main.hidden = true;
@@ -104,8 +122,8 @@ async function refresh() {
 
 signInForm.addEventListener('submit', (event) => {
   event.preventDefault();
-  // Chat and word processors add quotes and invisible characters, which no token has.
-  const token = document.getElementById('token').value.replace(/[^!-~]|["'`]/g, '');
+  // No token has a space or a control character.
+  const token = document.getElementById('token').value.replace(/[ \p{Cc}]/gu, '');
   // A longer token is refused just the same, and could exceed the storage quota.
   sessionStorage.setItem('token', token.slice(0, MAX_HEADER_BYTES));
   signInForm.reset();

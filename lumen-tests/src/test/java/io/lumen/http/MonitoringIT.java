@@ -27,6 +27,8 @@ class MonitoringIT {
   private static final Path ALERTS = Path.of("../monitoring/alerts.yml");
   private static final Path DASHBOARD = Path.of("../monitoring/dashboard.json");
 
+  private static final List<String> UNUSUAL_TOKENS =
+      List.of("'\"`" + "x".repeat(32), "x".repeat(32) + "§€à");
   private static LocalCluster cluster;
   private static NodeHttpClient http;
   private static String readToken;
@@ -36,6 +38,8 @@ class MonitoringIT {
     Path credentials = directory.resolve("credentials");
     new CredentialsWriter(credentials, List.of(), Duration.ofDays(1)).createCluster();
     readToken = Files.readString(credentials.resolve("read.token")).strip();
+    Files.writeString(
+        credentials.resolve("read.token"), readToken + "\n" + String.join("\n", UNUSUAL_TOKENS));
     cluster =
         LocalCluster.start(
             directory.resolve("cluster"),
@@ -100,6 +104,19 @@ class MonitoringIT {
     assertThat(Files.readString(Path.of("../docs/monitoring.md")))
         .contains(findMatches("(?<=# TYPE lumen_)\\w+", metrics))
         .contains(findMatches("(?<=alert: )\\w+", Files.readString(ALERTS)));
+  }
+
+  @Test
+  void statusPageAcceptsTokensWithQuotesAndNonAsciiCharacters() {
+    try (var browser = new Browser()) {
+      for (String token : UNUSUAL_TOKENS) {
+        browser.openPage(http.baseUrl() + "/");
+        browser.waitForText("#sign-in", "requires a token");
+        browser.enterText("#token", token);
+        browser.waitForText("#summary", "of 3 nodes voting");
+        browser.runScript("sessionStorage.clear(); return true");
+      }
+    }
   }
 
   @Test
