@@ -6,10 +6,17 @@ import java.time.Duration;
 final class Backoff {
   private static final long MAX_DELAY_MILLIS = 1000;
 
-  private final long deadlineNanos;
+  private final Duration timeout;
+  private volatile long deadlineNanos;
   private long delayMillis = 25;
 
   Backoff(Duration timeout) {
+    this.timeout = timeout;
+    restartTimeout();
+  }
+
+  /** Callable from any thread. */
+  void restartTimeout() {
     deadlineNanos = System.nanoTime() + timeout.toNanos();
   }
 

@@ -36,7 +36,7 @@ public final class Exporter implements AutoCloseable {
   private final Supplier<LumenClient> connector;
   private final RecordEncoder encoder;
   private final int parallelism;
-  private final Duration retryTimeout;
+  private final TransferWindow window;
   private final AtomicLong recordCount = new AtomicLong();
   private final AtomicInteger finishedRangeCount = new AtomicInteger();
 
@@ -49,7 +49,7 @@ public final class Exporter implements AutoCloseable {
     this.connector = connector;
     this.encoder = encoder;
     this.parallelism = parallelism;
-    this.retryTimeout = retryTimeout;
+    window = new TransferWindow(parallelism, PAGE_RECORDS, retryTimeout);
   }
 
   /** Returns the records written so far. Callable from any thread. */
@@ -131,16 +131,20 @@ public final class Exporter implements AutoCloseable {
 
   private ScanPage scanPage(LumenClient client, long cursor, PartitionRange range)
       throws InterruptedException {
-    var backoff = new Backoff(retryTimeout);
-    while (true) {
-      try {
-        return client.callRouter(router -> router.scanVersions(cursor, range, PAGE_RECORDS));
-      } catch (LumenException e) {
-        if (!backoff.awaitRetry()) {
-          throw new BackupException(
-              "The export is incomplete: cannot scan partitions %d to %d: %s"
-                  .formatted(range.first(), range.last(), e.getMessage()),
-              e);
+    try (var request = window.openRequest()) {
+      while (true) {
+        int pageRecords = request.awaitAttempt();
+        try {
+          ScanPage page =
+              client.callRouter(router -> router.scanVersions(cursor, range, pageRecords));
+          request.recordSuccess();
+          return page;
+        } catch (LumenException e) {
+          request.awaitRetry(
+              new BackupException(
+                  "The export is incomplete: cannot scan partitions %d to %d: %s"
+                      .formatted(range.first(), range.last(), e.getMessage()),
+                  e));
         }
       }
     }

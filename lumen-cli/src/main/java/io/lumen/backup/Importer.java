@@ -42,7 +42,7 @@ public final class Importer {
 
   private final Function<List<BackupRecord>, List<Outcome>> writer;
   private final Predicate<BackupRecord> isApplicable;
-  private final Duration retryTimeout;
+  private final TransferWindow window;
   private final KeyLocks keyLocks = new KeyLocks();
 
   /** One for each row in flight that may need a reset, of which the client runs few at once. */
@@ -63,7 +63,7 @@ public final class Importer {
       Duration retryTimeout) {
     this.isApplicable = isApplicable;
     this.writer = writer;
-    this.retryTimeout = retryTimeout;
+    window = new TransferWindow(PARALLELISM, MAX_BATCH_RECORDS, retryTimeout);
   }
 
   /** Callable from any thread. */
@@ -173,17 +173,23 @@ public final class Importer {
   }
 
   private void writeBatch(List<Entry> entries) throws InterruptedException {
-    var backoff = new Backoff(retryTimeout);
-    for (List<Entry> remaining = entries; !remaining.isEmpty(); ) {
-      List<Outcome> outcomes = writer.apply(remaining.stream().map(Entry::record).toList());
-      List<Entry> failed = recordOutcomes(remaining, outcomes);
-      if (!failed.isEmpty() && !backoff.awaitRetry()) {
-        Outcome outcome = outcomes.get(remaining.indexOf(failed.getFirst()));
-        throw new BackupException(
-            "Cannot write the record on line %d: %s %s"
-                .formatted(failed.getFirst().lineNumber(), outcome, outcome.getDescription()));
+    try (var request = window.openRequest()) {
+      for (List<Entry> remaining = entries; !remaining.isEmpty(); ) {
+        // A batch is not split: the rows of one key are planned together.
+        request.awaitAttempt();
+        List<Outcome> outcomes = writer.apply(remaining.stream().map(Entry::record).toList());
+        List<Entry> failed = recordOutcomes(remaining, outcomes);
+        if (!failed.isEmpty()) {
+          Outcome outcome = outcomes.get(remaining.indexOf(failed.getFirst()));
+          request.awaitRetry(
+              new BackupException(
+                  "Cannot write the record on line %d: %s %s"
+                      .formatted(
+                          failed.getFirst().lineNumber(), outcome, outcome.getDescription())));
+        }
+        remaining = failed;
       }
-      remaining = failed;
+      request.recordSuccess();
     }
   }
 

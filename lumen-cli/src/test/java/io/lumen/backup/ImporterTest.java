@@ -12,6 +12,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.concurrent.Phaser;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import org.junit.jupiter.api.Test;
@@ -99,6 +100,40 @@ class ImporterTest {
         new ReadingParser("input", FileFormat.CSV, UTF_8, null));
 
     assertThat(importer.getSummary().savedCount()).isEqualTo(10_000);
+  }
+
+  /** All 16 batches share a slow link, and miss their deadline together. */
+  @Test
+  void reducesItsParallelismAfterBatchesMissTheirDeadline() throws IOException {
+    var firstAttempts = new Phaser(16);
+    var retryCount = new AtomicInteger();
+    var maxRetryCount = new AtomicInteger();
+    var importer =
+        new Importer(
+            records -> {
+              if (firstAttempts.getPhase() == 0) {
+                firstAttempts.arriveAndAwaitAdvance();
+                return Collections.nCopies(records.size(), Outcome.TIMEOUT);
+              }
+              maxRetryCount.accumulateAndGet(retryCount.incrementAndGet(), Math::max);
+              LockSupport.parkNanos(Duration.ofMillis(200).toNanos());
+              retryCount.decrementAndGet();
+              return Collections.nCopies(records.size(), Outcome.SAVED);
+            },
+            _ -> true,
+            Duration.ofMinutes(1));
+    var text = new StringBuilder("key,sequence,value\n");
+    for (int index = 0; index < 32_000; index++) {
+      text.append(index).append(",5,v\n");
+    }
+
+    importer.importFrom(
+        new ByteArrayInputStream(text.toString().getBytes(UTF_8)),
+        new ReadingParser("input", FileFormat.CSV, UTF_8, null),
+        notice -> {});
+
+    assertThat(importer.getSummary().savedCount()).isEqualTo(32_000);
+    assertThat(maxRetryCount).hasValueLessThanOrEqualTo(5);
   }
 
   @Test
