@@ -35,3 +35,18 @@ Each test named below failed before its fix and passes now. The other outcomes a
 | The manual's rolling restart never ends on full nodes | The manual has a step for them. |
 | A rolling upgrade, and exports of 0.2.0 | [Now tested](upgrade-test.md). |
 | A real systemd, the dashboard in Grafana, clock skew, TLS half-close, RESP3 reply types | Not checked here. |
+
+## From a later test of the operator's tools
+
+| Lead | Outcome |
+|---|---|
+| `export /dev/stdout --json` appends the totals to the export | **Fixed:** it is refused, like `-` (`ArgumentsIT.exportToDevStdoutRefusesTheJsonSummary`). |
+| `LumenRingChangeStuck` fires after 5 minutes on a target that is first scraped during the change | **Fixed:** the rule requires a sample from 15 minutes earlier (`alerts-test.yml`). |
+| The expiry is that of the later of two authorities with one subject | **Fixed:** only an authority that signed the chain counts (`NodeTlsTest`). Lumen's own authorities have random subjects. |
+| The import of an export and `lumen delete` are not in `lumen_writes_total` | Real, not changed. The manual now says so. |
+| With the read role, `lumen delete` of an absent key prints `SAVED` | Not a bug: the command reads first, and has nothing to write. |
+| A node that is killed every 25 s fires no alert | Real, not fixed; see the row on restarts above. A rule that counts restarts would be a new alert. |
+| A replacement takes 3 minutes for 10 MB beside slow disks | Probably the cause of the bug `slow-disk-blocks-replacement`. Not run separately. |
+| `check-stop` approves a stop although an idle link has 200 kbit/s | Not reproduced; the tester suspects the harness. The check measures no bandwidth. |
+| On full disks, the first write after a reset gets `TIMEOUT`, not `OVERLOADED` | Seen once, not investigated. `TIMEOUT` promises nothing, and both outcomes are retried. |
+| An export of mixed small and 64 KiB values exhausts a heap of 128 MiB | Not fixed. Pages are bounded in records, and 2,000 such values are 125 MiB. The export fails and keeps the earlier file; use a larger heap. |

@@ -23,6 +23,18 @@ tests:
         exp_alerts:
           - exp_labels: {job: lumen, severity: critical}
             exp_annotations: {summary: "164 of 16384 partitions have no quorum; 'lumen status' names the nodes."}
+  - name: a ring change is stuck after 20 minutes, also on a target that is first scraped during it
+    interval: 30s
+    input_series:
+      - {series: 'lumen_ring_changing{instance="a"}', values: _x39 1x50}
+      - {series: 'lumen_ring_epoch{instance="a"}', values: _x39 2x50}
+    alert_rule_test:
+      - {eval_time: 38m, alertname: LumenRingChangeStuck, exp_alerts: []}
+      - eval_time: 41m
+        alertname: LumenRingChangeStuck
+        exp_alerts:
+          - exp_labels: {instance: a, severity: warning}
+            exp_annotations: {summary: "A ring change does not finish, as seen by a."}
   - name: one meter that has reset its sequence raises an alert, and one replay does not
     interval: 30s
     input_series:

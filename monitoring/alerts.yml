@@ -98,7 +98,7 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} runs but does not vote; its status page says why."
       - alert: LumenRingChangeStuck
-        expr: min_over_time(lumen_ring_changing[15m]) == 1 and changes(lumen_ring_epoch[15m]) == 0
+        expr: min_over_time(lumen_ring_changing[15m]) == 1 and changes(lumen_ring_epoch[15m]) == 0 and last_over_time(lumen_ring_changing[15m] offset 15m)
         for: 5m
         labels: {severity: warning}
         annotations:

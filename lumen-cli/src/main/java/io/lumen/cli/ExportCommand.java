@@ -62,7 +62,7 @@ final class ExportCommand implements Callable<Integer> {
       throw new CommandException(
           "--parallelism must be 1 to %d, but is %d".formatted(MAX_PARALLELISM, parallelism));
     }
-    if (output.isJson() && file.equals(TransferOptions.STANDARD_STREAM)) {
+    if (output.isJson() && STANDARD_OUTPUT_PATHS.contains(file)) {
       throw new CommandException("--json needs a FILE; for JSON records, use --format jsonl");
     }
     var encoder = new RecordEncoder(transfer.chooseFormat(file), isForSpreadsheet);

@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.GeneralSecurityException;
 import java.security.cert.CertificateException;
 import java.security.cert.CertificateFactory;
 import java.security.cert.X509Certificate;
@@ -85,19 +86,29 @@ record NodeTls(ServerTls server, ClientTls client, Instant expiry) {
     }
   }
 
-  private static Instant readExpiry(CredentialFiles files) {
+  static Instant readExpiry(CredentialFiles files) {
     List<X509Certificate> chain = readCertificates(files.getNodeCertificate());
     Comparator<X509Certificate> byExpiry = Comparator.comparing(X509Certificate::getNotAfter);
     Optional<X509Certificate> authority =
         readCertificates(files.getAuthorityCertificate()).stream()
             .filter(
                 it -> it.getSubjectX500Principal().equals(chain.getLast().getIssuerX500Principal()))
+            .filter(it -> isSignedBy(chain.getLast(), it))
             .max(byExpiry);
     return Stream.concat(chain.stream(), authority.stream())
         .min(byExpiry)
         .orElseThrow()
         .getNotAfter()
         .toInstant();
+  }
+
+  private static boolean isSignedBy(X509Certificate certificate, X509Certificate authority) {
+    try {
+      certificate.verify(authority.getPublicKey());
+      return true;
+    } catch (GeneralSecurityException e) {
+      return false;
+    }
   }
 
   private static List<X509Certificate> readCertificates(Path file) {

@@ -47,6 +47,13 @@ class ArgumentsIT extends ClusterTestBase {
   }
 
   @Test
+  void exportToDevStdoutRefusesTheJsonSummary() throws Exception {
+    // If --json were accepted, the missing --format would end the command before it connects.
+    runInShell(">'" + directory.resolve("output") + "'", "export", "/dev/stdout", "--json")
+        .assertFailure("--json needs a FILE");
+  }
+
+  @Test
   void refusesAnEmptyDataDirectory() throws Exception {
     // The invalid name ends the command if the empty path is accepted.
     Path config =

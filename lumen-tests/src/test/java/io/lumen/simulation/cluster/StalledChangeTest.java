@@ -11,6 +11,7 @@ import io.lumen.ring.Member;
 import io.lumen.simulation.FrameRule;
 import io.lumen.simulation.NetworkConditions;
 import io.lumen.storage.StorageConfig;
+import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -30,6 +31,22 @@ class StalledChangeTest extends RingChangeFixture {
     cluster.addNode(dead.getRack()).start();
 
     assertWithinSeconds(10, cluster::isStable);
+  }
+
+  /** An expected failure: the blocked eviction is a known issue of the README. */
+  @Test
+  void smallReceiverBlocksEvictionUntilItGetsMemory() {
+    startCluster(1, 9, new ClusterSettings(Duration.ofSeconds(20), false));
+    fillCluster(MEMORY_LIMIT_BYTES * 8 / 10);
+    restartWithMemoryLimit(getNode(2), 8 * MEMORY_LIMIT_BYTES);
+    SimulatedNode deadNode = getNode(8);
+    deadNode.kill();
+    runForSeconds(80);
+    assertThat(getRing().getEpoch()).isEqualTo(1);
+
+    getNode(5).restartWithMemoryLimit(8 * MEMORY_LIMIT_BYTES);
+
+    assertWithinSeconds(660, () -> getRing().findMember(deadNode.getName()) == null);
   }
 
   @Test
@@ -403,6 +420,10 @@ class StalledChangeTest extends RingChangeFixture {
 
   private void startFilledCluster(int nodeCount, long memoryBytes) {
     startCluster(nodeCount);
+    fillCluster(memoryBytes);
+  }
+
+  private void fillCluster(long memoryBytes) {
     for (SimulatedNode node : cluster.getNodes()) {
       restartWithMemoryLimit(node, MEMORY_LIMIT_BYTES);
     }
