@@ -1,5 +1,6 @@
 package io.lumen.kafka;
 
+import java.util.Optional;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static java.util.stream.Collectors.toSet;
@@ -31,6 +32,7 @@ final class AssignedPartitions {
   private static final long RETRY_INTERVAL_NANOS = SECONDS.toNanos(1);
 
   private final SinkTaskContext context;
+  private final LeaderEpochs leaderEpochs;
   private final TopicCatalog catalog;
   private final LongSupplier clock;
   private final Map<TopicPartition, PartitionBacklog> backlogs = new HashMap<>();
@@ -38,9 +40,13 @@ final class AssignedPartitions {
   /** The start offsets to which the consumer seeks before its next poll. */
   private final Map<TopicPartition, Long> pendingStartOffsets = new HashMap<>();
 
+  /** The seeks that Connect makes before its next poll, to be repeated after it with an epoch. */
+  private final Map<TopicPartition, OffsetAndMetadata> unvalidatedSeeks = new HashMap<>();
+
   private long nextAttemptNanos;
 
-  AssignedPartitions(SinkTaskContext context, TopicCatalog catalog, LongSupplier clock) {
+  AssignedPartitions(SinkTaskContext context, LeaderEpochs leaderEpochs, TopicCatalog catalog, LongSupplier clock) {
+    this.leaderEpochs = leaderEpochs;
     this.context = context;
     this.catalog = catalog;
     this.clock = clock;
@@ -55,6 +61,20 @@ final class AssignedPartitions {
   /** Returns whether the last {@link #startPartitions} started any partition. */
   boolean hasPendingSeeks() {
     return !pendingStartOffsets.isEmpty();
+  }
+
+  /** Moves a started partition. Connect must know the offset, but its own seek omits the epoch. */
+  void requestSeek(TopicPartition partition, long offset) {
+    context.offset(partition, offset);
+    int epoch = requireNonNull(backlogs.get(partition)).getCursor().getLeaderEpoch();
+    if (epoch != LeaderEpochs.UNKNOWN_EPOCH) {
+      unvalidatedSeeks.put(partition, new OffsetAndMetadata(offset, Optional.of(epoch), ""));
+    }
+  }
+
+  /** Returns whether the next poll must deliver no record, since it could miss a truncation. */
+  boolean hasUnvalidatedSeeks() {
+    return !unvalidatedSeeks.isEmpty();
   }
 
   void removePartitions(Collection<TopicPartition> partitions) {
@@ -75,6 +95,9 @@ final class AssignedPartitions {
   boolean startPartitions(long clusterId) {
     pendingStartOffsets.clear();
     Set<TopicPartition> assignment = context.assignment();
+    unvalidatedSeeks.keySet().removeIf(it -> !assignment.contains(it) || !backlogs.containsKey(it));
+    unvalidatedSeeks.forEach(leaderEpochs::seekWithEpoch);
+    unvalidatedSeeks.clear();
     if (assignment.equals(backlogs.keySet())) {
       return true;
     }
@@ -105,12 +128,14 @@ final class AssignedPartitions {
     Map<TopicPartition, OffsetAndMetadata> committedOffsets =
         catalog.fetchCommittedOffsets(partitions);
     Map<TopicPartition, Long> startOffsets = new HashMap<>();
+    Map<TopicPartition, Integer> startEpochs = new HashMap<>();
     Set<TopicPartition> unreadPartitions = new HashSet<>();
     for (TopicPartition partition : partitions) {
       Uuid topicId = requireNonNull(topicIds.get(partition.topic()));
       OffsetAndMetadata committed = committedOffsets.get(partition);
       if (committed != null && isInScope(partition, committed, clusterId, topicId)) {
         startOffsets.put(partition, committed.offset());
+        startEpochs.put(partition, OffsetScope.parseLeaderEpoch(committed));
       } else if (topicId.equals(Uuid.ZERO_UUID)) {
         startOffsets.put(partition, 0L);
       } else {
@@ -121,8 +146,9 @@ final class AssignedPartitions {
     startOffsets.forEach(
         (partition, offset) -> {
           var scope = new OffsetScope(clusterId, requireNonNull(topicIds.get(partition.topic())));
-          backlogs.put(partition, new PartitionBacklog(scope));
-          context.offset(partition, offset);
+          int epoch = startEpochs.getOrDefault(partition, LeaderEpochs.UNKNOWN_EPOCH);
+          backlogs.put(partition, new PartitionBacklog(scope, epoch));
+          requestSeek(partition, offset);
         });
     pendingStartOffsets.putAll(startOffsets);
   }

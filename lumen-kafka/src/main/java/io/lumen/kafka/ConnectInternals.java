@@ -1,5 +1,7 @@
 package io.lumen.kafka;
 
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.common.TopicPartition;
 import java.lang.reflect.Field;
 import java.util.Map;
 import org.apache.kafka.clients.consumer.Consumer;
@@ -24,6 +26,21 @@ final class ConnectInternals {
 
   static Consumer<?, ?> getConsumer(SinkTaskContext context) {
     return (Consumer<?, ?>) readField(context, "consumer");
+  }
+
+  static LeaderEpochs createLeaderEpochs(SinkTaskContext context) {
+    Consumer<?, ?> consumer = getConsumer(context);
+    return new LeaderEpochs() {
+      @Override
+      public int getEpoch(SinkRecord record) {
+        return getOriginalRecord(record).leaderEpoch().orElse(UNKNOWN_EPOCH);
+      }
+
+      @Override
+      public void seekWithEpoch(TopicPartition partition, OffsetAndMetadata position) {
+        consumer.seek(partition, position);
+      }
+    };
   }
 
   /** Returns the record as it was consumed, before the converters and transformations. */

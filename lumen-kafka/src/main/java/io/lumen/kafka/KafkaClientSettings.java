@@ -32,6 +32,8 @@ final class KafkaClientSettings {
   /** The admin client has the consumer's principal, whose READ permissions include DESCRIBE. */
   Map<String, Object> getAdminSettings() {
     Map<String, Object> settings = getConsumerSettings();
+    // Only the admin client refuses a value below request.timeout.ms.
+    settings.remove("default.api.timeout.ms");
     settings.put("client.id", getClientId("admin"));
     return settings;
   }

@@ -48,6 +48,7 @@ public final class LumenSinkTask extends SinkTask {
         new SinkPipeline(
             config,
             context,
+            ConnectInternals.createLeaderEpochs(context),
             addResource(new ConnectingClient(config.createClientOptions())),
             addResource(new AdminTopicCatalog(clientSettings)),
             config.getDeadLetterTopic().isEmpty()

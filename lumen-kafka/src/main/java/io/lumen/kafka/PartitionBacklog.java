@@ -13,10 +13,11 @@ import org.apache.kafka.clients.consumer.OffsetAndMetadata;
  */
 final class PartitionBacklog {
   private final Set<PendingBatch> batches = new HashSet<>();
-  private final PartitionCursor cursor = new PartitionCursor();
+  private final PartitionCursor cursor;
   private final OffsetScope scope;
 
-  PartitionBacklog(OffsetScope scope) {
+  PartitionBacklog(OffsetScope scope, int leaderEpoch) {
+    cursor = new PartitionCursor(leaderEpoch);
     this.scope = scope;
   }
 
@@ -50,6 +51,6 @@ final class PartitionBacklog {
     for (PendingBatch batch : batches) {
       offset = Math.min(offset, batch.getRecords().get(0).source().originalKafkaOffset());
     }
-    return scope.createOffset(offset);
+    return scope.createOffset(offset, cursor.getLeaderEpoch());
   }
 }

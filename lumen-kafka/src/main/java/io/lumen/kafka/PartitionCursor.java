@@ -47,18 +47,36 @@ final class PartitionCursor {
   /** The offset after the highest delivered one. */
   private long endOffset;
 
+  /** The leader epoch of the highest delivered record, or at first that of the start offset. */
+  private int leaderEpoch;
+
   private boolean isReplaying;
   private long replayStartOffset;
   private long sliceStartNanos;
 
+  PartitionCursor(int leaderEpoch) {
+    this.leaderEpoch = leaderEpoch;
+  }
+
+  int getLeaderEpoch() {
+    return leaderEpoch;
+  }
+
+  /** Call it before {@link #advanceTo} for the consecutive records of one poll. */
+  void beginRun(long firstOffset, long lastOffset, int lastLeaderEpoch) {
+    if (firstOffset < position || (firstOffset < endOffset && lastLeaderEpoch > leaderEpoch)) {
+      // The log may have been truncated, so these may be other records than were delivered before.
+      gapsBySet.values().forEach(gaps -> gaps.removeOffsetsFrom(firstOffset));
+      replayedSets.clear();
+      endOffset = firstOffset;
+    }
+    if (lastOffset >= endOffset) {
+      leaderEpoch = lastLeaderEpoch;
+    }
+  }
+
   /** Notes a delivered record, and returns whether this is its first delivery. */
   boolean advanceTo(long offset) {
-    if (offset < position) {
-      // The consumer rewound by itself, as after a log truncation, so these may be other records.
-      gapsBySet.values().forEach(gaps -> gaps.removeOffsetsFrom(offset));
-      replayedSets.clear();
-      endOffset = offset;
-    }
     position = offset + 1;
     if (offset < endOffset) {
       return false;
@@ -102,12 +120,12 @@ final class PartitionCursor {
   }
 
   /**
-   * Adds evicted records to the gaps of each replica set that is no longer stalled. An earlier
+   * Adds evicted records to the gaps of each replica set that has no blocked batch. An earlier
    * replay would only fill the set with refused records again.
    */
-  void requeueEvictedOffsets(IntPredicate isSetStalled) {
+  void requeueEvictedOffsets(IntPredicate isSetBlocked) {
     for (int setIndex : List.copyOf(evictedOffsetsBySet.keySet())) {
-      if (isSetStalled.test(setIndex)) {
+      if (isSetBlocked.test(setIndex)) {
         continue;
       }
       LongSummaryStatistics offsets = requireNonNull(evictedOffsetsBySet.remove(setIndex));

@@ -49,6 +49,10 @@ final class PendingBatch {
     return !isStalled && !isFinished();
   }
 
+  private boolean isBlocked() {
+    return backoffNanos == MAX_BACKOFF_NANOS && !isFinished();
+  }
+
   void retainRecords(List<PendingRecord> remainingRecords) {
     long newHeapBytes = remainingRecords.isEmpty() ? 0 : OVERHEAD_BYTES;
     for (PendingRecord record : remainingRecords) {
@@ -58,6 +62,9 @@ final class PendingBatch {
       buffer.addStalledBytes(ringPartition, newHeapBytes - heapBytes);
     } else {
       buffer.addWindowBytes(newHeapBytes - heapBytes);
+    }
+    if (isBlocked() && remainingRecords.isEmpty()) {
+      buffer.addBlockedBatches(ringPartition, -1);
     }
     heapBytes = newHeapBytes;
     records = remainingRecords;
@@ -78,24 +85,31 @@ final class PendingBatch {
   /** Sets the time of the next attempt, with exponential backoff. */
   void scheduleRetry(long nowNanos) {
     markStalled();
+    boolean wasBlocked = isBlocked();
     backoffNanos = Math.min(Math.max(2 * backoffNanos, MIN_BACKOFF_NANOS), MAX_BACKOFF_NANOS);
+    if (isBlocked() && !wasBlocked) {
+      buffer.addBlockedBatches(ringPartition, 1);
+    }
     retryNanos = nowNanos + backoffNanos;
   }
 
   /**
    * Call it when every record may have been refused for lack of room. Full nodes refuse new keys
-   * for hours but take overwrites, so such records must not fill their replica set. Once the
-   * backoff is at its maximum, those beyond a limit are left in Kafka. At least one record of the
-   * set stays, and its success starts the replay.
+   * for hours but take overwrites, so such records must not fill their replica set. Those of a
+   * blocked batch are left in Kafka beyond a limit. Beyond twice that limit, so are those that were
+   * refused twice beside a blocked batch. At least one blocked record of the set stays, and its
+   * success starts the replay.
    *
    * @return the number of evicted records
    */
   int evictRefusedRecords() {
-    long setBytes = buffer.getStalledBytes(buffer.findSetIndex(records.get(0).key()));
-    if (backoffNanos < MAX_BACKOFF_NANOS || setBytes <= buffer.getRefusedBytesLimit()) {
+    int setIndex = buffer.getSetIndex(ringPartition);
+    long blockedCount = buffer.getBlockedBatchCount(setIndex);
+    long limitBytes = (isBlocked() ? 1 : 2) * buffer.getRefusedBytesLimit();
+    if (blockedCount == 0 || backoffNanos == 0 || buffer.getStalledBytes(setIndex) <= limitBytes) {
       return 0;
     }
-    int keptCount = setBytes > heapBytes ? 0 : 1;
+    int keptCount = isBlocked() && blockedCount == 1 ? 1 : 0;
     List<PendingRecord> evictedRecords = records.subList(keptCount, records.size());
     for (PendingRecord record : evictedRecords) {
       backlog

@@ -19,9 +19,11 @@ final class SinkBuffer {
 
   private final long capacityBytes;
   private final long[] stalledBytesByPartition = new long[LumenClient.PARTITION_COUNT];
+  private final long[] blockedCountByPartition = new long[LumenClient.PARTITION_COUNT];
   private final BitSet fullSets = new BitSet();
   private int[] setIndexes = new int[LumenClient.PARTITION_COUNT];
   private long[] stalledBytesBySet = new long[1];
+  private long[] blockedCountBySet = new long[1];
   private long stalledBytes;
   private long windowBytes;
 
@@ -35,14 +37,20 @@ final class SinkBuffer {
     }
     setIndexes = newSetIndexes;
     stalledBytesBySet = new long[Arrays.stream(setIndexes).max().orElseThrow() + 1];
+    blockedCountBySet = new long[stalledBytesBySet.length];
     for (int partition = 0; partition < setIndexes.length; partition++) {
+      blockedCountBySet[setIndexes[partition]] += blockedCountByPartition[partition];
       stalledBytesBySet[setIndexes[partition]] += stalledBytesByPartition[partition];
     }
     fullSets.clear();
   }
 
   int findSetIndex(byte[] key) {
-    return setIndexes[LumenClient.computePartition(key)];
+    return getSetIndex(LumenClient.computePartition(key));
+  }
+
+  int getSetIndex(int ringPartition) {
+    return setIndexes[ringPartition];
   }
 
   int getSetCount() {
@@ -57,6 +65,16 @@ final class SinkBuffer {
     stalledBytes += byteCount;
     stalledBytesByPartition[ringPartition] += byteCount;
     stalledBytesBySet[setIndexes[ringPartition]] += byteCount;
+  }
+
+  void addBlockedBatches(int ringPartition, int batchCount) {
+    blockedCountByPartition[ringPartition] += batchCount;
+    blockedCountBySet[setIndexes[ringPartition]] += batchCount;
+  }
+
+  /** Returns how many batches have failed so often that they have the maximum backoff. */
+  long getBlockedBatchCount(int setIndex) {
+    return blockedCountBySet[setIndex];
   }
 
   long getStalledBytes(int setIndex) {

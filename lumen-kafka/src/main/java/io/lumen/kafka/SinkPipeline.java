@@ -36,6 +36,7 @@ final class SinkPipeline {
   private static final long RING_REFRESH_INTERVAL_NANOS = SECONDS.toNanos(5);
 
   private final SinkTaskContext context;
+  private final LeaderEpochs leaderEpochs;
   private final SinkClient client;
   private final LongSupplier clock;
   private final SinkMetrics metrics = new SinkMetrics();
@@ -52,17 +53,19 @@ final class SinkPipeline {
   SinkPipeline(
       SinkConfig config,
       SinkTaskContext context,
+      LeaderEpochs leaderEpochs,
       SinkClient client,
       TopicCatalog catalog,
       @Nullable ErrantRecordReporter reporter,
       LongSupplier clock,
       Duration stallTimeout) {
     this.context = context;
+    this.leaderEpochs = leaderEpochs;
     this.client = client;
     this.clock = clock;
     buffer = new SinkBuffer(config.getLong(SinkConfig.BUFFER_BYTES));
     converter = config.createReadingConverter();
-    partitions = new AssignedPartitions(context, catalog, clock);
+    partitions = new AssignedPartitions(context, leaderEpochs, catalog, clock);
     deadLetters = new DeadLetterQueue(reporter, clock);
     writer = new BatchWriter(client, deadLetters, metrics, clock, stallTimeout);
     nextRingRefreshNanos = clock.getAsLong();
@@ -86,7 +89,7 @@ final class SinkPipeline {
   void putRecords(Collection<SinkRecord> records) {
     List<SinkRecord> run = new ArrayList<>(records.size());
     for (SinkRecord record : records) {
-      if (!run.isEmpty() && !isSamePartition(record, run.get(0))) {
+      if (!run.isEmpty() && !isSuccessor(record, run.get(run.size() - 1))) {
         sendRun(run);
         run.clear();
       }
@@ -109,6 +112,11 @@ final class SinkPipeline {
     return partitions.getCommittableOffsets(consumedOffsets);
   }
 
+  private static boolean isSuccessor(SinkRecord record, SinkRecord previous) {
+    return isSamePartition(record, previous)
+        && record.originalKafkaOffset() > previous.originalKafkaOffset();
+  }
+
   /** Offsets belong to the consumed topic, which a transformation may have renamed. */
   private static boolean isSamePartition(SinkRecord left, SinkRecord right) {
     return left.originalKafkaPartition().equals(right.originalKafkaPartition())
@@ -123,6 +131,11 @@ final class SinkPipeline {
     if (backlog == null) {
       return; // The seek to the partition's start offset delivers these records again.
     }
+    SinkRecord last = records.get(records.size() - 1);
+    backlog
+        .getCursor()
+        .beginRun(
+            first.originalKafkaOffset(), last.originalKafkaOffset(), leaderEpochs.getEpoch(last));
     Map<Integer, List<PendingRecord>> recordsBySet = new HashMap<>();
     for (SinkRecord record : records) {
       collectRecord(record, backlog.getCursor(), recordsBySet);
@@ -175,12 +188,12 @@ final class SinkPipeline {
         .forEach(
             (partition, backlog) -> {
               PartitionCursor cursor = backlog.getCursor();
-              cursor.requeueEvictedOffsets(setIndex -> buffer.getStalledBytes(setIndex) > 0);
+              cursor.requeueEvictedOffsets(setIndex -> buffer.getBlockedBatchCount(setIndex) > 0);
               cursor
                   .planSeek(nowNanos, buffer.getFullSets())
-                  .ifPresent(offset -> context.offset(partition, offset));
+                  .ifPresent(offset -> partitions.requestSeek(partition, offset));
             });
-    boolean mustPause = !isStarted || buffer.getFullSets().cardinality() == buffer.getSetCount();
+    boolean mustPause = !isStarted || partitions.hasUnvalidatedSeeks() || buffer.getFullSets().cardinality() == buffer.getSetCount();
     // A partition that Connect assigned without a call of the task can have either pause state.
     if (mustPause != isPaused || partitions.hasPendingSeeks()) {
       setPaused(mustPause);

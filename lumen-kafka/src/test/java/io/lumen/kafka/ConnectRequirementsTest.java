@@ -80,6 +80,14 @@ class ConnectRequirementsTest {
   }
 
   @Test
+  void adminClientOmitsTheApiTimeoutOfTheConsumer() {
+    settings.put("consumer.override.default.api.timeout.ms", "20000");
+
+    assertThat(new KafkaClientSettings(Map.of(), settings).getAdminSettings())
+        .doesNotContainKey("default.api.timeout.ms");
+  }
+
+  @Test
   void namesTheRequiredVersionIfRecordsLackTheirOriginalOffset() {
     assertThat(ConnectRequirements.findViolations(settings, ConnectRecord.class).values())
         .singleElement()

@@ -1,5 +1,9 @@
 package io.lumen.kafka;
 
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.connect.sink.SinkRecord;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -10,11 +14,36 @@ import org.apache.kafka.common.metrics.PluginMetrics;
 import org.apache.kafka.connect.sink.SinkTaskContext;
 
 /** Records what a task asks of its consumer. */
-final class FakeTaskContext implements SinkTaskContext {
+final class FakeTaskContext implements SinkTaskContext, LeaderEpochs {
   final Set<TopicPartition> assignment = new HashSet<>();
   final Set<TopicPartition> pausedPartitions = new HashSet<>();
   final Map<TopicPartition, Long> seekOffsets = new HashMap<>();
+
+  /** The leader epoch that begins at each offset of every topic partition. */
+  final NavigableMap<Long, Integer> epochsByOffset = new TreeMap<>(Map.of(0L, UNKNOWN_EPOCH));
+
   long timeoutMillis;
+
+  void startEpoch(long offset) {
+    int epoch = epochsByOffset.lastEntry().getValue() + 1;
+    epochsByOffset.tailMap(offset).clear();
+    epochsByOffset.put(offset, epoch);
+  }
+
+  @Override
+  public int getEpoch(SinkRecord record) {
+    return epochsByOffset.floorEntry(record.originalKafkaOffset()).getValue();
+  }
+
+  @Override
+  public void seekWithEpoch(TopicPartition partition, OffsetAndMetadata position) {
+    long offset =
+        epochsByOffset.entrySet().stream()
+            .filter(entry -> entry.getValue() > position.leaderEpoch().orElseThrow())
+            .mapToLong(Map.Entry::getKey)
+            .reduce(position.offset(), Math::min);
+    seekOffsets.put(partition, offset);
+  }
 
   @Override
   public void timeout(long newTimeoutMillis) {

@@ -45,7 +45,9 @@ class SinkIsolationTest {
     UNAVAILABLE,
     UNRESPONSIVE,
     /** Has full tables: it refuses the records of {@link #isNewKey}, and stores the others. */
-    FULL
+    FULL,
+    /** Stores every record, but always has an unanswered write. */
+    LATE
   }
 
   private FakeTaskContext context;
@@ -56,6 +58,9 @@ class SinkIsolationTest {
 
   /** The offsets that are acknowledged or in the dead letter queue. */
   private BitSet finishedOffsets;
+
+  /** Whether a committed offset may still refer to the log before a truncation. */
+  private boolean isTruncationPending;
 
   private int duplicateCount;
   private int endOffset;
@@ -86,7 +91,7 @@ class SinkIsolationTest {
     pipeline =
         new SinkPipeline(
             config,
-            context,
+            context, context,
             client,
             new FakeTopicCatalog(),
             reporter,
@@ -138,6 +143,61 @@ class SinkIsolationTest {
         .as("the overwrites are at most a second behind")
         .isGreaterThan(endOffset - 1_000 / POLL_MILLIS * POLL_RECORDS / 10);
     assertCatchesUp();
+  }
+
+  @Test
+  void highRateOfRefusedKeysDelaysNoOverwrite() {
+    Arrays.fill(healthBySet, Health.FULL);
+
+    runPolls(3_000, POLL_RECORDS / 2);
+
+    assertThat(findFirstUnfinishedOffset(offset -> !isNewKey(offset)))
+        .as("the overwrites are at most a second behind")
+        .isGreaterThan(endOffset - 1_000 / POLL_MILLIS * POLL_RECORDS / 2);
+    assertCatchesUp();
+  }
+
+  @Test
+  void refusedRecordsAreStoredWhileEveryWriteIsLate() {
+    Arrays.fill(healthBySet, Health.FULL);
+    runPolls(1_000, POLL_RECORDS / 10);
+    int refusedEndOffset = endOffset;
+
+    Arrays.fill(healthBySet, Health.LATE);
+    runPolls(1_500, POLL_RECORDS / 2);
+
+    assertThat(committedOffset).isGreaterThanOrEqualTo(refusedEndOffset);
+  }
+
+  @Property(seed = "1", tries = 15)
+  void skipsNoRecordOfALogThatIsTruncatedDuringReplays(@ForAll long seed) {
+    var random = new SplittableRandom(seed);
+    context.startEpoch(0);
+    for (int round = 0; round < 15; round++) {
+      healthBySet[0] = round % 3 == 0 ? Health.UNAVAILABLE : Health.HEALTHY;
+      runPolls(random.nextInt(round % 3 == 0 ? 500 : 60), POLL_RECORDS / 2);
+      // The new leader's log grows past the old one before the next fetch.
+      int offset = Math.max(0, endOffset - random.nextInt(5_000));
+      context.startEpoch(offset);
+      finishedOffsets.clear(offset, endOffset);
+      if (context.pausedPartitions.isEmpty()) {
+        applySeek();
+      }
+      position = Math.min(position, offset);
+      isTruncationPending = true;
+    }
+    runPolls(1_000, 0);
+    isTruncationPending = false;
+
+    assertCatchesUp();
+    assertThat(finishedOffsets.nextClearBit(0)).isEqualTo(endOffset);
+  }
+
+  private void runPolls(int pollCount, int recordsPerPoll) {
+    for (int poll = 0; poll < pollCount; poll++) {
+      endOffset += recordsPerPoll;
+      runPoll();
+    }
   }
 
   @Property(seed = "1", tries = 15)
@@ -195,7 +255,9 @@ class SinkIsolationTest {
     var consumed = Map.of(PARTITION, new OffsetAndMetadata(position));
     committedOffset = (int) pipeline.getCommittableOffsets(consumed).get(PARTITION).offset();
 
+    if (!isTruncationPending) {
     assertThat(committedOffset).isLessThanOrEqualTo(finishedOffsets.nextClearBit(0));
+    }
     assertThat(pipeline.getMetrics().getBufferedBytes()).isLessThan(BUFFER_BYTES + MAX_POLL_BYTES);
   }
 
@@ -214,6 +276,13 @@ class SinkIsolationTest {
         case SLOW -> {
           if (nowMillis % 200 == 0 && !answeredSets.get(setIndex)) {
             answeredSets.set(setIndex);
+            completeWrite(write, Outcome.SAVED);
+          }
+        }
+        case LATE -> {
+          if (client.writes.reversed().stream()
+              .takeWhile(later -> later != write)
+              .anyMatch(later -> later.records().getKey(0)[0] == setIndex)) {
             completeWrite(write, Outcome.SAVED);
           }
         }

@@ -274,7 +274,7 @@ class SinkPipelineTest {
     pipeline =
         new SinkPipeline(
             new SinkConfig(settings),
-            context,
+            context, context,
             client,
             catalog,
             reporter,

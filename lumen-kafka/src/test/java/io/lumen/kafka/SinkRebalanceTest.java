@@ -1,5 +1,7 @@
 package io.lumen.kafka;
 
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -31,7 +33,7 @@ class SinkRebalanceTest {
   void startPipeline() {
     var config = new SinkConfig(Map.of(SinkConfig.SEEDS, "unused:1"));
     pipeline =
-        new SinkPipeline(config, context, client, catalog, null, () -> nowNanos, Duration.ZERO);
+        new SinkPipeline(config, context, context, client, catalog, null, () -> nowNanos, Duration.ZERO);
     context.assignment.add(FIRST);
     pipeline.resetPartitions(List.of(FIRST));
   }
@@ -117,6 +119,28 @@ class SinkRebalanceTest {
     client.clusterId = 6;
     startPipeline();
     assertThatThrownBy(this::pollNothing).hasMessageContainingAll("readings-0", "rewind");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"100, 100", "250, 200"})
+  void restartedTaskContinuesWhereTheLogWasTruncated(long epochStartOffset, long expectedOffset) {
+    context.startEpoch(0);
+    pollNothing();
+    storeRecord(FIRST, 199);
+    commitOffset(FIRST, 200);
+    context.startEpoch(epochStartOffset);
+
+    // A task that consumes nothing commits the same epoch again.
+    startPipeline();
+    pollNothing();
+    commitOffset(FIRST, 200);
+    startPipeline();
+    pollNothing();
+    assertThat(context.pausedPartitions).containsExactly(FIRST);
+    pollNothing();
+
+    assertThat(context.seekOffsets).containsExactly(entry(FIRST, expectedOffset));
+    assertThat(context.pausedPartitions).isEmpty();
   }
 
   private void pollNothing() {
