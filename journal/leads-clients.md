@@ -21,6 +21,8 @@ Independent testers (models) left these observations and untried ideas. Each was
 | A library or proxy repeats a reset or delete. | [Fixed](bug-repeated-reset-erases-saved-writes.md). |
 | A slot map of one node, with Jedis or from a node that is cut off | [Fixed](bug-one-node-slot-map-strands-client.md) in the server, for every client. |
 | A refused `reset` is applied; four paused seeds | [Fixed](bug-refused-delete-is-applied.md); [fixed](bug-connect-first-seed-down.md). |
+| `locate` outlives a timeout below 1 s. | **Fixed** (`LifeCycleTest.locateEndsAtAShortDeadline`). |
+| A large read got `OVERLOADED` with the JDK's TLS key limit lowered from 128 GiB to 1 MiB. | Not traced. |
 | A scan page has two deadlines. | Real, and [unchanged](bug-reset-outlives-deadline.md): one deadline would only fail more pages. |
 | A round trip above 1 s | Real, and [unchanged](bug-connect-high-latency.md): TCP's handshake times out. |
 | Held writes wait for a linger of 500 ms. | Unchanged. The linger is at most a tenth of the timeout, and no failure was seen. |
@@ -29,8 +31,9 @@ Independent testers (models) left these observations and untried ideas. Each was
 | A gap's records expire. | Real, and unchanged. The manual states the loss; the sink does not log it. |
 | The sink's own replay after a reset | Each record's [timestamp](bug-crash-replay-undoes-reset.md) is checked, on every path. |
 | A rewind after a restore that lacks a reset | Real: no cluster has that reset any more. The manual now says to repeat it. |
-| Evicted records wait for one that stays refused, or for another full set after a ring change. | Real, and unchanged; the commit waits for them. An earlier replay would fill the set again, and stop its overwrites. |
-| A new topic partition without a leader pauses its whole task. | Real, and unchanged. It is logged and retried each second, and nothing is skipped. |
+| Evicted records wait for one that stays refused, or for another full set after a ring change. | A tester showed [a bug with slow writes](bug-refused-records-never-replayed.md). While a set refuses records, the wait is intended, and the commit waits too. An earlier replay would fill the set again, and stop its overwrites. |
+| A new topic partition without a leader pauses its whole task. | Connect's own rebalance waits for that partition's position too. The sink logs it, retries each second, and skips nothing. |
 | `int64_header` takes 8 bytes of text that are not all digits. | Unchanged: any 8 bytes are a valid integer. |
 | Several brokers and transactions | A later tester's two runs had three brokers and aborted transactions, and every final value matched its model. |
-| Unclean elections, log truncation, Avro, ACLs, standalone workers, expired certificates, a worker's heap, go-redis, rack maps | Not run. |
+| Unclean elections, log truncation; Avro, standalone workers | [Fixed](bug-truncated-log-skips-records.md); a later tester's runs passed. |
+| ACLs, expired certificates, a worker's heap, go-redis, rack maps | Not run. |

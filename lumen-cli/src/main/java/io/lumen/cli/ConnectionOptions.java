@@ -9,7 +9,9 @@ import io.lumen.protocol.FrameType;
 import io.lumen.protocol.Status;
 import io.lumen.ring.Member;
 import io.lumen.routing.Topology;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.Stream;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -48,16 +50,23 @@ public final class ConnectionOptions {
 
   /** Returns a client for ring changes, which a seed that is cut off can never make. */
   AdminClient connectAdminToMajority() {
-    if (seeds.size() == 1) {
-      return connectAdmin();
+    return connectAdminToMajority(seeds);
+  }
+
+  /** Tries {@code candidates} first, beginning with those that are also seeds. */
+  AdminClient connectAdminToMajority(List<Address> candidates) {
+    if (candidates.size() <= 1) {
+      return connectAdmin(candidates);
     }
+    List<Address> sorted =
+        candidates.stream().sorted(Comparator.comparing(it -> !seeds.contains(it))).toList();
     try (AdminClient probe = connectAdmin()) {
-      return connectAdmin(
-          seeds.stream()
+      Optional<Address> selected =
+          sorted.stream()
               .limit(MAX_PROBED_SEED_COUNT)
               .filter(seed -> reachesMajority(probe, seed))
-              .limit(1)
-              .toList());
+              .findFirst();
+      return connectAdmin(Stream.concat(selected.stream(), sorted.stream()).toList());
     }
   }
 
@@ -84,6 +93,7 @@ public final class ConnectionOptions {
   /** Returns a client that tries {@code preferredSeeds} before those of the option. */
   AdminClient connectAdmin(List<Address> preferredSeeds) {
     return new AdminClient(
-        createClientOptions(Stream.concat(preferredSeeds.stream(), seeds.stream()).toList()));
+        createClientOptions(
+            Stream.concat(preferredSeeds.stream(), seeds.stream()).distinct().toList()));
   }
 }

@@ -39,7 +39,7 @@ final class RemoveCommand implements Runnable {
       initial = admin.getTopology();
     }
     // The removed node exits, and may be the only seed: send the requests to the other members.
-    try (AdminClient admin = connection.connectAdmin(findOtherMembers(initial))) {
+    try (AdminClient admin = connection.connectAdminToMajority(findOtherMembers(initial))) {
       waitOptions.repeatRequest(output, () -> admin.requestRemoval(name));
       List<PartitionRange> ranges = findPartitions(initial.ring());
       waitOptions.pollRequest(output, () -> describeMissingCopies(admin, ranges));
@@ -48,17 +48,17 @@ final class RemoveCommand implements Runnable {
   }
 
   /**
-   * Returns the partitions that the node has in {@code ring}. Those of a node that an earlier
-   * command has removed are unknown, so a repeated command checks all.
+   * Returns the partitions that the node has in {@code ring}. Those of a node that was already
+   * removed or evicted are unknown, so all are checked.
    */
   private List<PartitionRange> findPartitions(Ring ring) {
-    boolean isRepeated =
+    boolean hasLeft =
         ring.findMember(name) == null
-            && !ring.isEvicted(name)
-            && ring.getFormerMembers().stream()
-                .anyMatch(it -> it.name().equals(name) && ring.wasRemoved(it.diskId()));
+            && (ring.isEvicted(name)
+                || ring.getFormerMembers().stream()
+                    .anyMatch(it -> it.name().equals(name) && ring.wasRemoved(it.diskId())));
     return ring.getReplicaSets().stream()
-        .filter(set -> isRepeated || set.homes().stream().anyMatch(it -> it.name().equals(name)))
+        .filter(set -> hasLeft || set.homes().stream().anyMatch(it -> it.name().equals(name)))
         .flatMap(set -> set.ranges().stream())
         .toList();
   }
@@ -67,7 +67,7 @@ final class RemoveCommand implements Runnable {
   private String describeMissingCopies(AdminClient admin, List<PartitionRange> ranges) {
     Topology topology;
     try {
-      topology = admin.getTopology();
+      topology = admin.getTopologyWithLiveness();
     } catch (AdminClient.RefusedException e) {
       // Slow disks have not stored the final ring yet.
       return "the removal of %s is final, but %s".formatted(name, e.getMessage());
@@ -90,6 +90,11 @@ final class RemoveCommand implements Runnable {
 
   private CompletableFuture<Boolean> requestVotingState(
       AdminClient admin, Topology topology, Member home) {
+    // A home with a hung disk, or one that is cut off, still reports that it votes.
+    Topology.Endpoint endpoint = topology.endpoints().get(home.diskId());
+    if (endpoint == null || endpoint.isSuspected()) {
+      return CompletableFuture.completedFuture(false);
+    }
     return admin
         .callMember(topology, home, FrameType.GET_READINESS, Frame.EMPTY_BODY)
         .thenApply(reply -> reply.status() == Status.OK && reply.decodeText().isEmpty())

@@ -82,9 +82,12 @@ final class Locator {
             FrameType.INSPECT,
             key,
             (link, reply) -> location.complete(toLocation(home, reply)));
+    long remainingNanos = deadlineNanos - environment.scheduler().getNanos();
     environment
         .scheduler()
-        .schedule(TIMEOUT_NANOS, () -> location.complete(toLocation(home, null)));
+        .schedule(
+            Math.min(TIMEOUT_NANOS, Math.max(0, remainingNanos)),
+            () -> location.complete(toLocation(home, null)));
     return location;
   }
 

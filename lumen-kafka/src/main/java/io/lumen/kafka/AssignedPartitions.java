@@ -1,6 +1,5 @@
 package io.lumen.kafka;
 
-import java.util.Optional;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static java.util.stream.Collectors.toSet;
@@ -9,6 +8,7 @@ import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.LongSupplier;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
@@ -45,7 +45,11 @@ final class AssignedPartitions {
 
   private long nextAttemptNanos;
 
-  AssignedPartitions(SinkTaskContext context, LeaderEpochs leaderEpochs, TopicCatalog catalog, LongSupplier clock) {
+  AssignedPartitions(
+      SinkTaskContext context,
+      LeaderEpochs leaderEpochs,
+      TopicCatalog catalog,
+      LongSupplier clock) {
     this.leaderEpochs = leaderEpochs;
     this.context = context;
     this.catalog = catalog;

@@ -193,7 +193,10 @@ final class SinkPipeline {
                   .planSeek(nowNanos, buffer.getFullSets())
                   .ifPresent(offset -> partitions.requestSeek(partition, offset));
             });
-    boolean mustPause = !isStarted || partitions.hasUnvalidatedSeeks() || buffer.getFullSets().cardinality() == buffer.getSetCount();
+    boolean mustPause =
+        !isStarted
+            || partitions.hasUnvalidatedSeeks()
+            || buffer.getFullSets().cardinality() == buffer.getSetCount();
     // A partition that Connect assigned without a call of the task can have either pause state.
     if (mustPause != isPaused || partitions.hasPendingSeeks()) {
       setPaused(mustPause);

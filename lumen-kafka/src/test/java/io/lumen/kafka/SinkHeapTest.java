@@ -34,7 +34,8 @@ class SinkHeapTest {
     var pipeline =
         new SinkPipeline(
             config,
-            context, context,
+            context,
+            context,
             new FakeSinkClient(SET_COUNT),
             new FakeTopicCatalog(),
             null,

@@ -91,7 +91,8 @@ class SinkIsolationTest {
     pipeline =
         new SinkPipeline(
             config,
-            context, context,
+            context,
+            context,
             client,
             new FakeTopicCatalog(),
             reporter,
@@ -256,7 +257,7 @@ class SinkIsolationTest {
     committedOffset = (int) pipeline.getCommittableOffsets(consumed).get(PARTITION).offset();
 
     if (!isTruncationPending) {
-    assertThat(committedOffset).isLessThanOrEqualTo(finishedOffsets.nextClearBit(0));
+      assertThat(committedOffset).isLessThanOrEqualTo(finishedOffsets.nextClearBit(0));
     }
     assertThat(pipeline.getMetrics().getBufferedBytes()).isLessThan(BUFFER_BYTES + MAX_POLL_BYTES);
   }

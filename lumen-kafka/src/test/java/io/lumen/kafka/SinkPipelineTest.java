@@ -274,7 +274,8 @@ class SinkPipelineTest {
     pipeline =
         new SinkPipeline(
             new SinkConfig(settings),
-            context, context,
+            context,
+            context,
             client,
             catalog,
             reporter,

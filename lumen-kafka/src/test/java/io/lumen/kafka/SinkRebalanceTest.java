@@ -1,7 +1,5 @@
 package io.lumen.kafka;
 
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -17,6 +15,8 @@ import org.apache.kafka.common.Uuid;
 import org.apache.kafka.connect.sink.SinkRecord;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Where a task starts to read, with the call sequences of Connect's interrupted rebalances. */
 class SinkRebalanceTest {
@@ -33,7 +33,8 @@ class SinkRebalanceTest {
   void startPipeline() {
     var config = new SinkConfig(Map.of(SinkConfig.SEEDS, "unused:1"));
     pipeline =
-        new SinkPipeline(config, context, context, client, catalog, null, () -> nowNanos, Duration.ZERO);
+        new SinkPipeline(
+            config, context, context, client, catalog, null, () -> nowNanos, Duration.ZERO);
     context.assignment.add(FIRST);
     pipeline.resetPartitions(List.of(FIRST));
   }

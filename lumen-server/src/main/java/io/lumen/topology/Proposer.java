@@ -27,6 +27,9 @@ final class Proposer {
   private static final long TIMEOUT_NANOS_PER_ACCEPTOR = TimeUnit.MILLISECONDS.toNanos(10);
   private static final long MAX_BACKOFF_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
+  /** The longest timeout exceeds the request timeouts of both phases. */
+  private static final int MAX_DOUBLING_COUNT = 4;
+
   private final NodeContext context;
   private final PeerLinks links;
   private final RingLearner learner;
@@ -34,6 +37,10 @@ final class Proposer {
   private @Nullable Phase phase;
   private long highestBallot;
   private long busyUntilNanos;
+  private long attemptStartNanos;
+
+  /** The attempts for this epoch that were unfinished at their timeout. Each doubles the next. */
+  private int expiredAttemptCount;
 
   Proposer(NodeContext context, PeerLinks links, RingLearner learner, RandomGenerator random) {
     this.context = context;
@@ -49,15 +56,18 @@ final class Proposer {
   }
 
   void onRingChanged() {
+    expiredAttemptCount = 0;
     phase = null;
     busyUntilNanos = context.scheduler.getNanos();
   }
 
   void proposeRing(Ring current, Ring next) {
     List<Member> acceptors = current.getAcceptors();
+    attemptStartNanos = context.scheduler.getNanos();
+    expiredAttemptCount += phase == null ? 0 : 1;
     busyUntilNanos =
-        context.scheduler.getNanos()
-            + MIN_TIMEOUT_NANOS
+        attemptStartNanos
+            + (MIN_TIMEOUT_NANOS << Math.min(expiredAttemptCount, MAX_DOUBLING_COUNT))
             + acceptors.size() * TIMEOUT_NANOS_PER_ACCEPTOR;
     new Phase(
             FrameType.PREPARE, acceptors, next.getEpoch(), ++highestBallot, RingCodec.encode(next))
@@ -109,7 +119,10 @@ final class Proposer {
       if (!PaxosQuorum.isQuorum(acceptors, it -> !failed.contains(it))
           || (reply != null && highestBallot > ballot)) {
         phase = null;
-        busyUntilNanos = context.scheduler.getNanos() + random.nextLong(MAX_BACKOFF_NANOS);
+        long nowNanos = context.scheduler.getNanos();
+        // A competitor's phases are as slow as those of this attempt.
+        long competitorNanos = highestBallot > ballot ? 2 * (nowNanos - attemptStartNanos) : 0;
+        busyUntilNanos = nowNanos + random.nextLong(MAX_BACKOFF_NANOS + competitorNanos);
       }
     }
 

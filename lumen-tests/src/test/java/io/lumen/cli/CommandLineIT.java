@@ -210,6 +210,7 @@ class CommandLineIT {
   void removalSucceedsOnlyWithThreeCopies() throws IOException {
     LocalCluster cluster = startCluster(4);
     assertThat(runOnSeed("abort-change").assertSuccess().output()).contains("No ring change");
+    assertSeedPrecedesOtherMembers(cluster);
     cluster.killNodes("node-1");
 
     // On a loaded machine, the timeout may expire before the removal is final.
@@ -225,6 +226,17 @@ class CommandLineIT {
 
     cluster.startNodes("node-1");
     runOnSeed("remove", "node-3").assertSuccess();
+  }
+
+  private static void assertSeedPrecedesOtherMembers(LocalCluster cluster) throws IOException {
+    var connection = new ConnectionOptions();
+    LumenCommand.createCommandLine(connection)
+        .parseArgs("--seed=" + cluster.getNode("node-2").getAddress());
+    var members = cluster.getNodes().stream().map(LocalNode::getAddress).toList();
+    try (var admin = connection.connectAdminToMajority(members)) {
+      assertThat(new ObjectMapper().readTree(admin.getStatus()).path("name").asText())
+          .isEqualTo("node-2");
+    }
   }
 
   @Test

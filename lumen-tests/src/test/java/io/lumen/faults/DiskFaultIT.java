@@ -150,6 +150,23 @@ class DiskFaultIT extends ClusterTestBase {
   }
 
   @Test
+  void removalDoesNotCountAHomeWithAHungDisk() throws Exception {
+    startWithFsyncFaults();
+    startAndWait(cluster.addNode().name());
+    delayFsync("node-1", HANG_MILLIS);
+    writeKeys(1);
+    waitUntil(() -> runCommand("status").output().matches("(?s).*\nnode-1 [^\n]* DOWN .*"));
+
+    // On a loaded machine, the timeout may expire before the removal is final.
+    waitUntil(
+        () ->
+            runCommand("remove", "node-3", "--timeout=3s")
+                .assertFailure("no progress")
+                .errors()
+                .contains("replace or remove node-1"));
+  }
+
+  @Test
   void hungFsyncIsReportedAndSigtermStillStopsTheNode() throws Exception {
     startWithFsyncFaults();
     LocalNode node = cluster.getNode("node-1");

@@ -31,6 +31,14 @@ class MaintenanceIT extends ClusterTestBase {
     runCommand("maintenance", "node-3", "--end").assertSuccess();
     waitForMembers("node-0", "node-1", "node-2");
     assertEveryHomeHas(1);
+
+    cluster.killNodes("node-1");
+    waitUntil(
+        () ->
+            runCommand("remove", "node-3", "--timeout=3s")
+                .assertFailure("no progress")
+                .errors()
+                .contains("replace or remove node-1"));
   }
 
   private JsonNode getNodeStatus() throws Exception {

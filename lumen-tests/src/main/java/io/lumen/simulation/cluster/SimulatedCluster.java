@@ -137,7 +137,7 @@ public final class SimulatedCluster {
   }
 
   /** Starts a client process, and returns once it knows the ring. */
-  private Gateway addClient(RouterConfig config) {
+  Gateway addClient(RouterConfig config) {
     RemoteDirectory directory = startClient(config);
     waitUntil("the client knows a ring", () -> directory.getRing() != null);
     return clients.getLast();

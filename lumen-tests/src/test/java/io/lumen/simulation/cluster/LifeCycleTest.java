@@ -19,6 +19,7 @@ import io.lumen.ring.PartitionRange;
 import io.lumen.routing.LifeCycleException;
 import io.lumen.routing.PrecedingResets;
 import io.lumen.routing.Router;
+import io.lumen.routing.RouterConfig;
 import io.lumen.simulation.FrameRule;
 import io.lumen.storage.WriteResult;
 import java.nio.ByteBuffer;
@@ -476,6 +477,20 @@ class LifeCycleTest {
 
     assertThat(outcomes).containsExactly(Outcome.TIMEOUT);
     assertThat(readSequence()).isEqualTo(5);
+  }
+
+  @Test
+  void locateEndsAtAShortDeadline() {
+    long timeoutNanos = MILLISECONDS.toNanos(400);
+    gateway =
+        cluster.addClient(new RouterConfig(timeoutNanos, 0, 64 << 20, 8 << 20, 8 << 20, 3, 100));
+    cluster.getSimulation().runFor(MILLISECONDS.toNanos(1_000));
+    a.getProcess().pause();
+
+    var locations = startCall(router -> router.locate(KEY));
+    cluster.getSimulation().runFor(MILLISECONDS.toNanos(450));
+
+    assertThat(locations).isCompletedWithValueMatching(homes -> homes.size() == 3);
   }
 
   /** The role arrives just before the deadline, and a quorum only after it. */

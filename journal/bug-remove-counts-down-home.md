@@ -1,0 +1,11 @@
+# `remove` reported three copies that did not exist, or used a member that was cut off
+
+**Found by** an independent tester of the operator's tools (a model). The first two are gaps of [an earlier fix](bug-remove-returns-with-two-copies.md).
+
+| Bug | Cause | Fix | Test |
+|---|---|---|---|
+| `remove-counts-down-home`: exit 0 beside a home with a hung disk, or behind a partition | Only that home's own reply was checked. | It must also be neither `SUSPECT` nor `DOWN` to the seed. | `DiskFaultIT.removalDoesNotCountAHomeWithAHungDisk` |
+| `remove-of-evicted-node-skips-check`: exit 0 with two copies | An evicted node has no partitions in the ring, so none were checked. | All are checked, as for a repeated command. | `MaintenanceIT` |
+| `remove-uses-unreachable-member`: a timeout despite a healthy seed | The requests went to the ring's first member, which received no packet. | The operator's seeds come first, and a member that hears a majority is preferred. | `CommandLineIT.removalSucceedsOnlyWithThreeCopies` |
+
+Each script passed 3 of 3 runs, and each control 1, on a build in which a busy home did not count either.

@@ -1,0 +1,16 @@
+# After a log truncation, a restarted sink skipped records
+
+**Found by** an independent tester of the connectors (a model). After an unclean leader election while the connector was stopped, 100 of 150 new readings were skipped, and their offsets committed.
+
+**Cause.** A truncated log reuses offsets. Kafka's consumer detects that by the leader epoch of its position, but Connect neither commits an epoch nor seeks with one. The sink's replays lost it too.
+
+**Fix.** The cursor keeps the epoch of the highest delivered record, and the offset's metadata stores it. Every seek goes through `AssignedPartitions.requestSeek`: Connect seeks during one paused poll,
+and the sink then repeats the seek with the epoch. A replay that meets a later epoch at an old offset treats its records as new.
+
+**Rejected.** The offset's own epoch field would make Connect's `position` call in a rebalance wait for the leader. Seeking without Connect would leave its consumed offset beyond a dropped poll.
+
+**Limits.** An offset that an operator or 0.2.0 set has no epoch. A broker that loses its unflushed tail and keeps its epoch is invisible to every consumer.
+
+**Cost.** Each seek pauses the task for one poll of 5 ms.
+
+**Tests.** `SinkRebalanceTest.restartedTaskContinuesWhereTheLogWasTruncated` and `SinkIsolationTest.skipsNoRecordOfALogThatIsTruncatedDuringReplays` fail with the fix disabled. The script and its control passed 3 of 3 runs each.
