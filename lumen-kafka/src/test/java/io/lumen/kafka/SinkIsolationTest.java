@@ -282,7 +282,7 @@ class SinkIsolationTest {
         }
         case LATE -> {
           if (client.writes.reversed().stream()
-              .takeWhile(later -> later != write)
+              .takeWhile(later -> !later.equals(write))
               .anyMatch(later -> later.records().getKey(0)[0] == setIndex)) {
             completeWrite(write, Outcome.SAVED);
           }

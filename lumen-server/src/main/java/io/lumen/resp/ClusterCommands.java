@@ -16,8 +16,11 @@ import java.net.InetSocketAddress;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.UUID;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -46,7 +49,7 @@ final class ClusterCommands {
     InetAddress clientAddress = ((InetSocketAddress) channel.remoteAddress()).getAddress();
     int rackIndex = SlotMap.computeRackIndex(clientAddress, clientName);
     switch (arguments.getKeyword(0)) {
-      case "SLOTS" -> writeSlots(computeSlotRanges(self, rackIndex), writer);
+      case "SLOTS" -> writeSlots(selectSlotRanges(self, rackIndex), writer);
       case "NODES" -> writer.writeBulk(formatNodes(self, rackIndex));
       case "INFO" ->
           writer.writeBulk(ClusterInfo.formatInfo(directory.getRing(), summarySupplier.get()));
@@ -78,8 +81,13 @@ final class ClusterCommands {
         && !directory.isSuspected(member.diskId());
   }
 
-  private List<SlotRange> computeSlotRanges(Master self, int rackIndex) {
-    return SlotMap.computeRanges(requireRing(), rackIndex, this::isAvailable).stream()
+  private boolean mayBeAlive(Member member) {
+    return directory.findAddress(member.diskId()) != null && !directory.isDown(member.diskId());
+  }
+
+  private List<SlotRange> computeSlotRanges(
+      Master self, int rackIndex, Predicate<Member> isUsable) {
+    return SlotMap.computeRanges(requireRing(), rackIndex, isUsable).stream()
         .map(range -> new SlotRange(range.first(), range.last(), toMaster(range.master(), self)))
         .toList();
   }
@@ -93,12 +101,26 @@ final class ClusterCommands {
   }
 
   /** redis-py replaces its seeds with the nodes of a map, so a map of one node would strand it. */
-  private static void writeSlots(List<SlotRange> ranges, ReplyWriter writer) {
-    if (ranges.stream().map(range -> range.master().name()).distinct().count() == 1) {
+  private List<SlotRange> selectSlotRanges(Master self, int rackIndex) {
+    List<SlotRange> ranges = computeSlotRanges(self, rackIndex, this::isAvailable);
+    if (collectMasterNames(ranges).size() > 1) {
+      return ranges;
+    }
+    // The other homes may be only busy, or wrongly suspected.
+    ranges = computeSlotRanges(self, rackIndex, this::mayBeAlive);
+    if (collectMasterNames(ranges).size() == 1) {
       // At any error without this word, redis-py 4 does not ask its next seed.
       throw new LumenException(
           Outcome.UNAVAILABLE, "this node knows no partition with a quorum (CLUSTERDOWN)");
     }
+    return ranges;
+  }
+
+  private static Set<String> collectMasterNames(List<SlotRange> ranges) {
+    return ranges.stream().map(range -> range.master().name()).collect(Collectors.toSet());
+  }
+
+  private static void writeSlots(List<SlotRange> ranges, ReplyWriter writer) {
     writer.writeArrayHeader(ranges.size());
     for (SlotRange range : ranges) {
       Master master = range.master();
@@ -115,7 +137,7 @@ final class ClusterCommands {
    */
   private String formatNodes(Master self, int rackIndex) {
     Map<String, StringBuilder> linesByName = new LinkedHashMap<>();
-    for (SlotRange range : computeSlotRanges(self, rackIndex)) {
+    for (SlotRange range : computeSlotRanges(self, rackIndex, this::isAvailable)) {
       linesByName
           .computeIfAbsent(range.master().name(), name -> formatNode(range.master()))
           .append(" %d-%d".formatted(range.first(), range.last()));

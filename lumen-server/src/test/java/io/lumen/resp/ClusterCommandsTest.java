@@ -186,11 +186,19 @@ class ClusterCommandsTest {
   @Test
   void refusesASlotMapOfOneNode() {
     fixture.ring = createRing(3);
-    fixture.suspectedDiskIds.addAll(List.of(2L, 3L));
+    fixture.downDiskIds.addAll(List.of(2L, 3L));
 
     assertThat(client.call("CLUSTER", "SLOTS")).startsWith("-UNAVAILABLE").contains("CLUSTERDOWN");
 
-    fixture.suspectedDiskIds.remove(2L);
+    fixture.downDiskIds.remove(2L);
     assertThat(Set.copyOf(fetchMasters(client))).containsOnly(1L, 2L);
+  }
+
+  @Test
+  void namesSuspectedHomesIfTheMapWouldHaveOneNode() {
+    fixture.ring = createRing(3);
+    fixture.suspectedDiskIds.addAll(List.of(2L, 3L));
+
+    assertThat(Set.copyOf(fetchMasters(client))).containsOnly(1L, 2L, 3L);
   }
 }

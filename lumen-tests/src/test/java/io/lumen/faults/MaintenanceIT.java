@@ -33,6 +33,7 @@ class MaintenanceIT extends ClusterTestBase {
     assertEveryHomeHas(1);
 
     cluster.killNodes("node-1");
+    runCommand("remove", "node-3", "--timeout=5s").assertFailure("no progress");
     waitUntil(
         () ->
             runCommand("remove", "node-3", "--timeout=3s")
