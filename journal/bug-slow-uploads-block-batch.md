@@ -16,7 +16,11 @@ each waiter gets one trial, the smallest first: it is read into a reserve while 
 
 That costs up to half the input quota more, within the twice the quota that the resource plan already allows. A failed trial takes up to 0.5 s from the next waiter, and moves its request to the end of the queue.
 
-**Still open.** Complete requests that wait for a stalled replica set can fill the reserve too, and so can uploads that are fast at first. A request that needs over half of the free
+**Third fix.** Writes for a stalled replica set each got a trial, and then held the reserve. The first keys of a waiting RESP write are already parsed. If their group has waiters for the write quota,
+the write would only join those, so it gets just half of the reserve. Nothing is refused. The cost: beside slow uploads, a large write for a saturated set can now wait for the input quota, as in 0.2.0.
+The case with 100 senders of `requestsForAStalledSetBlockALargeBatch` failed before it. It was not run on processes.
+
+**Still open.** HTTP bodies are parsed only when they are complete. Such requests for a stalled replica set, large reads, and writes whose first keys mislead can fill the reserve too. Slow uploads [no longer do](bug-slow-uploads-fill-reserve.md). A request that needs over half of the free
 reserve waits as before. The memory is bounded and the keys are unknown until a request is read, so a complete remedy refuses valid requests or spills them to disk.
 Spilling was rejected by reasoning: it would block the event loop on a hung disk, and put values in files that erasure does not cover.
 

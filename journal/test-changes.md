@@ -699,7 +699,11 @@ A connection now [reads 64 KiB ahead](bug-synchronous-client-times-out-after-res
 
 `FullDiskCatchUpTest.fullNodeBesideAStoppedHomeNamesTheCauseAndVotesWhenSpaceReturns` was the expected failure of a bug that is now fixed, and `fullNodeVotesBesideAStoppedHome` replaces it.
 Its checks of the status and of the catch-up when space returns now run beside an unreachable home. The simulator's check of P9 is unchanged.
+
+## The reserve for input
+
 `IsolationTest.requestsForAStalledSetBlockALargeBatch` now requires [the batch to be read](bug-slow-uploads-block-batch.md) beside 100 senders. Its expected failure is a new case, whose requests begin with keys of another set.
+
 ## The forgotten joiner
 
 `OpenBugsTest.forgottenJoinerCannotBeRemovedDuringUpgrade` now restarts the seed. Its earlier steps [are fixed](bug-forgotten-joiner-not-removed.md), and are `OperatorReplyTest.removesLongDeadJoinerDuringAnUpgrade`.

@@ -21,6 +21,11 @@ public record GatewayLimits(
     return 2 * inputBytes + EXEMPT_INPUT_BYTES;
   }
 
+  /** Returns the bound on all input, including the one read that every connection is granted. */
+  public long getMaxTotalInputBytes() {
+    return getMaxInputBytes() + 2 * inputBytes;
+  }
+
   /** Returns the unsent bytes beyond which a connection is closed at once. */
   public long getMaxUnsentBytes() {
     return replyBytes / 4 * 5;

@@ -3,26 +3,35 @@ package io.lumen.gateway;
 import static io.lumen.gateway.Quota.SMALL_REQUEST_BYTES;
 
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.SequencedSet;
+import java.util.Set;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A node-wide limit on buffered input. At the limit sockets are not read, so the rest of a burst
  * waits in the clients.
  *
- * <p>A quarter of the limit is a pool for connections that hold little, and the rest a pool for the
- * others. Input is charged as it arrives, not as it is announced. Incomplete requests can so fill a
- * pool, and to prevent a deadlock one connection of each is exempt until its request is consumed.
+ * <p>A quarter of the limit is a pool for connections that hold and announce little, and the rest a
+ * pool for the others. Input is charged as it arrives, not as it is announced. Incomplete requests
+ * can so fill a pool, and to prevent a deadlock one connection of each is exempt until its request
+ * is consumed.
  *
  * <p>The exempt connection may be slow. The waiters for large input then get one <em>trial</em> for
  * each request, one at a time: they are read into a reserve for as long as their input arrives
- * fast. A fast request completes there, and a slow one takes little of it and waits again.
+ * fast. A fast request completes there, and a slow one takes little of it and waits again. Slow
+ * ones may keep half of the reserve: see {@link #selectSlowUploadsToCancel}. Requests that would
+ * then wait for their replica set get only half of it too.
  */
 final class InputQuota {
   /** The end of a read usually splits a command, and leaves a remainder of about this size. */
   private static final int MAX_REMAINDER_BYTES = 4 << 10;
+
+  /** The buffers of a request after one read of the smallest size, which can end a TLS record. */
+  private static final int MAX_FIRST_READ_BYTES = 32 << 10;
 
   /** Trials start when one connection has had the large pool's exemption for this many ticks. */
   private static final int SLOW_EXEMPTION_TICKS = 2;
@@ -55,6 +64,11 @@ final class InputQuota {
   private @Nullable Share trialShare;
   private int trialTickCount;
   private long trialInputBytes;
+  private long trialInputBytesAtLastTick;
+  private long largeRequestCount;
+
+  /** The small pool's charge for connections that left it while the large pool was full. */
+  private long overflowBytes;
 
   /** {@code resumeScheduler} schedules a call of {@link #resumeWaiters} in a task of its own. */
   InputQuota(long limitBytes, Runnable resumeScheduler) {
@@ -82,9 +96,42 @@ final class InputQuota {
     if (trialTickCount == MAX_TRIAL_TICKS
         || trialInputBytes < (long) trialTickCount * MIN_TRIAL_BYTES_PER_TICK) {
       trialShare = null;
+      share.isSlow = trialInputBytes - trialInputBytesAtLastTick < MIN_TRIAL_BYTES_PER_TICK;
       share.resume(); // It stops reading, and waits again.
     }
+    trialInputBytesAtLastTick = trialInputBytes;
     trialTickCount++;
+  }
+
+  /**
+   * Returns the slow waiters that exceed half of the reserve while another request needs it, and
+   * those whose overflow blocks small requests. There are none while the exemption changes often.
+   */
+  Set<Share> selectSlowUploadsToCancel() {
+    if (largePool.exemptTickCount < MAX_TRIAL_TICKS) {
+      return Set.of();
+    }
+    boolean isReserveNeeded =
+        trialShare != null || largePool.waiters.stream().anyMatch(waiter -> !waiter.hasHadTrial);
+    boolean isSmallPoolBlocked = isOverflowFull() && !smallPool.waiters.isEmpty();
+    Set<Share> selected = new HashSet<>();
+    long freeBytes = isReserveNeeded ? reserveLimitBytes / 2 : Long.MAX_VALUE;
+    for (Share waiter : largePool.waiters) {
+      if (!waiter.isSlow) {
+        continue;
+      }
+      if (waiter.reserveBytes > freeBytes
+          || (isSmallPoolBlocked && waiter.chargedPool == smallPool)) {
+        selected.add(waiter);
+      } else {
+        freeBytes -= waiter.reserveBytes;
+      }
+    }
+    return Set.copyOf(selected);
+  }
+
+  private boolean isOverflowFull() {
+    return overflowBytes >= 2 * smallPool.limitBytes;
   }
 
   boolean hasWaiters() {
@@ -97,7 +144,9 @@ final class InputQuota {
    */
   void resumeWaiters() {
     for (Pool pool : List.of(smallPool, largePool)) {
-      if (pool.exemptShare == null && !pool.waiters.isEmpty()) {
+      // Each exemption can add to the overflow, which the large pool's exemption drains.
+      boolean mayExempt = pool == largePool || !isOverflowFull();
+      if (mayExempt && pool.exemptShare == null && !pool.waiters.isEmpty()) {
         pool.exemptShare = pool.waiters.getFirst();
         pool.exemptTickCount = 0;
         pool.exemptShare.resume();
@@ -112,7 +161,7 @@ final class InputQuota {
     if (trialShare == null && largePool.exemptTickCount >= SLOW_EXEMPTION_TICKS) {
       largePool.waiters.stream()
           .filter(waiter -> !waiter.hasHadTrial && waiter.canGrowInReserve())
-          .min(Comparator.comparingLong(Share::getHeldBytes))
+          .max(Comparator.comparingLong(waiter -> waiter.requestIndex))
           .ifPresent(this::startTrial);
     }
   }
@@ -121,6 +170,7 @@ final class InputQuota {
     trialShare = share;
     trialTickCount = 0;
     trialInputBytes = 0;
+    trialInputBytesAtLastTick = 0;
     share.hasHadTrial = true;
     share.resume();
   }
@@ -132,8 +182,13 @@ final class InputQuota {
   /** One connection's input. */
   final class Share {
     private final Runnable onResume;
+    private final BooleanSupplier isSetBlocked;
     private Pool chargedPool = smallPool;
+    private Pool pool = smallPool;
     private long heldBytes;
+
+    /** Orders the large requests by their start. The latest is the least likely to be slow. */
+    private long requestIndex;
 
     /** The part of {@link #heldBytes} that is charged to the reserve, and not to a pool. */
     private long reserveBytes;
@@ -141,7 +196,11 @@ final class InputQuota {
     private boolean isWaiting;
     private boolean hasHadTrial;
 
-    Share(Runnable onResume) {
+    /** Whether the request's trial ended below the minimum rate. */
+    private boolean isSlow;
+
+    Share(Runnable onResume, BooleanSupplier isSetBlocked) {
+      this.isSetBlocked = isSetBlocked;
       this.onResume = onResume;
     }
 
@@ -153,32 +212,46 @@ final class InputQuota {
       trialInputBytes += trialShare == this ? byteCount : 0;
     }
 
-    void setHeldBytes(long byteCount) {
-      if (byteCount == heldBytes) {
+    /** {@code announcedBytes} is the expected size of the current request, or 0 if unknown. */
+    void setHeldBytes(long byteCount, long announcedBytes) {
+      Pool nextPool = byteCount == 0 ? smallPool : selectPool(Math.max(byteCount, announcedBytes));
+      if (byteCount == heldBytes && nextPool == pool) {
         return;
       }
       cancelWait();
-      if (isExempt() && (byteCount < heldBytes || selectPool(byteCount) != getPool())) {
+      if (isExempt() && (byteCount < heldBytes || nextPool != pool)) {
         getPool().exemptShare = null;
       }
-      chargedPool.usedBytes -= heldBytes - reserveBytes;
+      addCharge(reserveBytes - heldBytes);
       if (trialShare == this || byteCount < heldBytes) {
         setReserveBytes(Math.max(0, reserveBytes + byteCount - heldBytes));
       }
       if (byteCount < heldBytes) {
         hasHadTrial = false;
+        isSlow = false;
         endTrial();
       }
+      if (nextPool == largePool && (pool == smallPool || byteCount < heldBytes)) {
+        requestIndex = largeRequestCount++;
+      }
       heldBytes = byteCount;
+      pool = nextPool;
       // Otherwise any number of connections could grow through the small pool into the full one.
       if (getPool() == smallPool || largePool.hasRoom() || isExempt()) {
         chargedPool = getPool();
         setReserveBytes(0);
+      } else if (heldBytes <= MAX_FIRST_READ_BYTES) {
+        chargedPool = largePool;
       }
-      chargedPool.usedBytes += heldBytes - reserveBytes;
+      addCharge(heldBytes - reserveBytes);
       if (hasWaiters()) {
         resumeScheduler.run();
       }
+    }
+
+    private void addCharge(long byteCount) {
+      chargedPool.usedBytes += byteCount;
+      overflowBytes += chargedPool == pool ? 0 : byteCount;
     }
 
     private void setReserveBytes(long byteCount) {
@@ -188,7 +261,9 @@ final class InputQuota {
 
     /** A full buffer doubles at most. */
     private boolean canGrowInReserve() {
-      return usedReserveBytes + heldBytes <= reserveLimitBytes;
+      long requiredBytes = usedReserveBytes + heldBytes;
+      return requiredBytes <= reserveLimitBytes / 2
+          || (requiredBytes <= reserveLimitBytes && !isSetBlocked.getAsBoolean());
     }
 
     private boolean mayContinueTrial() {
@@ -211,6 +286,7 @@ final class InputQuota {
         return true;
       }
       if (!isWaiting) {
+        hasHadTrial &= trialShare != this; // A trial that lacks memory is repeated.
         endTrial();
         isWaiting = true;
         getPool().waiters.add(this);
@@ -221,7 +297,9 @@ final class InputQuota {
 
     /** Requests that wait for a stalled replica set can fill the pool and hold its exemption. */
     private boolean mayCompleteRemainder() {
-      return heldBytes <= MAX_REMAINDER_BYTES && smallPool.usedBytes < 2 * smallPool.limitBytes;
+      return pool == smallPool
+          && heldBytes <= MAX_REMAINDER_BYTES
+          && smallPool.usedBytes < 2 * smallPool.limitBytes;
     }
 
     boolean isWaiting() {
@@ -246,7 +324,7 @@ final class InputQuota {
     }
 
     private Pool getPool() {
-      return selectPool(heldBytes);
+      return pool;
     }
 
     private boolean isExempt() {
@@ -258,9 +336,17 @@ final class InputQuota {
       return getPool().usedBytes < getPool().limitBytes / 4;
     }
 
-    /** A connection that holds no input is always read, so the size of that read is the bound. */
+    /**
+     * A connection that holds no input is always read, so the size of that read is the bound. The
+     * same holds for the start of the next request, which the last read of a request includes.
+     */
     boolean hasRoomForLargeRead() {
-      return isExempt() || mayContinueTrial() || getPool().hasRoom();
+      if (heldBytes == 0) {
+        return smallPool.hasRoom() && largePool.hasRoom();
+      }
+      long totalLimitBytes = smallPool.limitBytes + largePool.limitBytes + reserveLimitBytes;
+      return pool.hasRoom()
+          || ((isExempt() || mayContinueTrial()) && getUsedBytes() - heldBytes < totalLimitBytes);
     }
   }
 }

@@ -67,6 +67,10 @@ public final class Quota {
     return isRoomAwaited && retainedBytes > smallLimitBytes;
   }
 
+  boolean hasWaiters(int setIndex) {
+    return !getGroup(setIndex).waiters.isEmpty();
+  }
+
   /** Resumes the waiters within their groups' limits, up to the first that finds no room. */
   void resumeWaiters() {
     while (true) {

@@ -13,6 +13,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.IntSupplier;
 import java.util.function.IntUnaryOperator;
 import java.util.function.Predicate;
 import org.slf4j.Logger;
@@ -68,7 +69,7 @@ public final class RecordGateway {
   /** The connections that wait for the rest of a request. */
   private final Set<Account> uploadingAccounts = new LinkedHashSet<>();
 
-  private int accountCount;
+  private final Set<Account> accounts = new LinkedHashSet<>();
   private long evictionCount;
   private long tickCount;
   private boolean isResumeScheduled;
@@ -136,7 +137,7 @@ public final class RecordGateway {
   @SuppressWarnings("FutureReturnValueIgnored") // The listener's future is the close future.
   public Account openAccount(Channel channel, Runnable onResume) {
     var account = new Account(channel, onResume);
-    accountCount++;
+    accounts.add(account);
     ReadSizer.forChannel(channel).setLargeReadCondition(account.input::hasRoomForLargeRead);
     channel.closeFuture().addListener(_ -> account.close());
     return account;
@@ -174,11 +175,24 @@ public final class RecordGateway {
     isTickScheduled = false;
     tickCount++;
     inputQuota.recordTick();
+    Set<InputQuota.Share> slowUploads = inputQuota.selectSlowUploadsToCancel();
+    if (!slowUploads.isEmpty()) {
+      accounts.stream()
+          .filter(account -> slowUploads.contains(account.input))
+          .toList()
+          .forEach(account -> account.uploadCanceller.run());
+    }
     uploadingAccounts.stream()
         .filter(Account::isBlockingUpload)
         .toList()
         .forEach(account -> account.uploadCanceller.run());
     scheduleResume();
+  }
+
+  private Optional<Account> findLargestInputWaiter() {
+    return accounts.stream()
+        .filter(account -> account.input.isWaiting())
+        .max(Comparator.comparingLong(account -> account.input.getHeldBytes()));
   }
 
   private void evictLargest(Predicate<Account> filter) {
@@ -204,6 +218,7 @@ public final class RecordGateway {
     private final Channel channel;
     private final ArrivalClock arrivalClock = new ArrivalClock(scheduler);
     private Runnable uploadCanceller = this::evict;
+    private IntSupplier replicaSetPredictor = () -> Quota.NO_SET;
     private boolean isUploading;
 
     /** The input that has arrived since tick {@link #progressTick}. */
@@ -223,7 +238,9 @@ public final class RecordGateway {
     private Account(Channel channel, Runnable onResume) {
       this.channel = channel;
       socket = socketQuota.new Share(channel);
-      input = inputQuota.new Share(onResume);
+      input =
+          inputQuota
+          .new Share(onResume, () -> writeQuota.hasWaiters(replicaSetPredictor.getAsInt()));
       writes = writeQuota.new Share(onResume);
       reads = replyQuota.new Share(onResume);
     }
@@ -241,6 +258,11 @@ public final class RecordGateway {
     /** Sets what answers a stalled upload with an error, and releases its input. */
     public void setUploadCanceller(Runnable canceller) {
       uploadCanceller = canceller;
+    }
+
+    /** {@code predictor} returns the set index of an incomplete write, or {@link Quota#NO_SET}. */
+    public void setReplicaSetPredictor(IntSupplier predictor) {
+      replicaSetPredictor = predictor;
     }
 
     /** Records a read from the socket, before its requests are executed. */
@@ -323,19 +345,33 @@ public final class RecordGateway {
       return input.isWaiting() || writes.isWaiting() || reads.isWaiting();
     }
 
-    /** Records the memory of the buffered input. The call may close the channel. */
+    /** Returns whether a buffer may be allocated before its input has arrived. */
+    public boolean mayPreallocate() {
+      return input.hasRoomForLargeRead();
+    }
+
+    /** Records the memory of the buffered input. The call may close any channel, this one too. */
     public void setInputBytes(long byteCount) {
+      setInputBytes(byteCount, 0);
+    }
+
+    /** The same, if the current request is expected to have {@code announcedBytes}. */
+    public void setInputBytes(long byteCount, long announcedBytes) {
       if (isClosed) {
         return;
       }
       boolean isGrowingWhilePaused =
           byteCount > Math.max(input.getHeldBytes(), Quota.SMALL_REQUEST_BYTES)
               && !channel.config().isAutoRead();
-      input.setHeldBytes(byteCount);
+      input.setHeldBytes(byteCount, announcedBytes);
       // Netty reads a socket to its end once the client has closed its side, paused or not.
-      long maxBytes = limits.getMaxInputBytes() + (long) accountCount * INPUT_BYTES_PER_CONNECTION;
+      long maxBytes =
+          limits.getMaxInputBytes() + (long) accounts.size() * INPUT_BYTES_PER_CONNECTION;
       if (isGrowingWhilePaused && inputQuota.getUsedBytes() > maxBytes) {
         evict();
+      }
+      while (!isClosed && inputQuota.getUsedBytes() > limits.getMaxTotalInputBytes()) {
+        findLargestInputWaiter().orElse(this).evict();
       }
     }
 
@@ -346,7 +382,7 @@ public final class RecordGateway {
     public void setPinnedInputBytes(long byteCount) {
       pinnedInputBytes = byteCount;
       if (isClosed) {
-        input.setHeldBytes(byteCount);
+        input.setHeldBytes(byteCount, 0);
       }
     }
 
@@ -408,9 +444,9 @@ public final class RecordGateway {
     private void close() {
       if (!isClosed) {
         isClosed = true;
-        accountCount--;
+        accounts.remove(this);
         socket.release();
-        input.setHeldBytes(pinnedInputBytes);
+        input.setHeldBytes(pinnedInputBytes, 0);
         setUnsentBytes(0);
         setUploading(false);
         writes.cancelWait();

@@ -50,6 +50,9 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   /** A body extends its deadline by one second for every 256 KiB. */
   private static final long NANOS_PER_BODY_BYTE = SECONDS.toNanos(1) / (256 << 10);
 
+  /** An ordinary head is not charged, so that a health check never waits for the input quota. */
+  private static final int MAX_UNCHARGED_HEAD_BYTES = 4 << 10;
+
   private enum State {
     IDLE(60),
     RECEIVING(10),
@@ -68,7 +71,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   /** The request that is being received. */
   private record Exchange(HttpRequest head, String path, Route route, RequestBody body) {}
 
-  /** What a response depends on. A request in flight keeps this instead of its uncharged head. */
+  /** What a response depends on. A request in flight keeps this instead of its head. */
   private record ResponseFormat(HttpVersion version, boolean isKeepAlive, boolean hasBody) {
     ResponseFormat(HttpRequest head) {
       this(
@@ -84,6 +87,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   private final RecordGateway.Account account;
   private final RequestAdmission admission = new RequestAdmission();
   private final InputQueue input;
+  private final RequestDecoder decoder = new RequestDecoder();
   private final Queue<Object> decodedInput = new ArrayDeque<>();
 
   /** A timer cannot be cancelled, so it reaches the connection only through this reference. */
@@ -97,6 +101,10 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   /** The memory of the current request's body, which its records take over until the response. */
   private int bodyCapacity;
 
+  /** The current request's head: its bytes so far, and their memory after decoding. */
+  private long headLength;
+
+  private long headMemoryBytes;
   private long writtenByteCount;
   private boolean isProcessing;
 
@@ -118,7 +126,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
 
   /** Adds the input queue, the HTTP codec and this handler to the channel's pipeline. */
   void addHandlers() {
-    channel.pipeline().addLast(input, new RequestDecoder(), new HttpResponseEncoder(), this);
+    channel.pipeline().addLast(input, decoder, new HttpResponseEncoder(), this);
   }
 
   @Override
@@ -143,13 +151,17 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
       } else if (state == State.IDLE) {
         enterState(State.RECEIVING);
       } else if (decodedInput.isEmpty()) {
-        input.decodeSlice(exchange == null ? 0 : exchange.body().getMissingBytes());
+        decodeSlice();
       } else {
         processMessage((HttpObject) decodedInput.remove());
       }
     }
     isProcessing = false;
-    account.setInputBytes(input.getCapacity() + bodyCapacity);
+    account.setInputBytes(
+        input.getCapacity()
+            + bodyCapacity
+            + Math.max(0, headMemoryBytes - MAX_UNCHARGED_HEAD_BYTES),
+        exchange == null ? 0 : exchange.body().getAnnouncedBytes());
     // Reading again after the end of the input would close the channel before the last response.
     boolean isReading =
         !hasInput() && !input.isShutDown() && (state == State.RESPONDING || account.requestRead());
@@ -158,6 +170,16 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     if (input.isShutDown() && state != State.RESPONDING) {
       channel.close();
     }
+  }
+
+  private void decodeSlice() {
+    if (exchange == null) {
+      headLength += input.decodeSlice(0);
+    } else {
+      input.decodeSlice(exchange.body().getMissingBytes());
+    }
+    // The charge must not fall before the response, which would end an exemption from the quota.
+    headMemoryBytes = Math.max(headMemoryBytes, headLength + decoder.getFieldOverheadBytes());
   }
 
   private boolean hasInput() {
@@ -225,7 +247,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
 
   private void receiveContent(Exchange current, HttpContent content) {
     deadlineNanos += content.content().readableBytes() * NANOS_PER_BODY_BYTE;
-    current.body().append(content.content());
+    current.body().append(content.content(), account.mayPreallocate());
     bodyCapacity = current.body().getCapacity();
     if (content instanceof LastHttpContent) {
       HttpRequest head = current.head();
@@ -271,6 +293,8 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
 
   private void releaseRequest() {
     bodyCapacity = 0;
+    headLength = 0;
+    headMemoryBytes = 0;
     account.setPinnedInputBytes(0);
     account.setInputBytes(input.getCapacity());
     account.writes.shrinkTo(0);

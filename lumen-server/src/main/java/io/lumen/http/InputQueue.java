@@ -48,17 +48,19 @@ final class InputQueue extends ChannelInboundHandlerAdapter {
   }
 
   /**
-   * Passes one slice to the decoder. The queue must not be empty.
+   * Passes one slice to the decoder, and returns its size. The queue must not be empty.
    *
    * @param bodyBytes how many of the next bytes are known to belong to a body
    */
-  void decodeSlice(long bodyBytes) {
+  int decodeSlice(long bodyBytes) {
     int sliceBytes = Math.clamp(bodyBytes, MIN_SLICE_BYTES, MAX_SLICE_BYTES);
     ByteBuf buffer = buffers.element();
     boolean isLastSlice = buffer.readableBytes() <= sliceBytes;
     capacity -= isLastSlice ? buffer.capacity() : 0;
     ByteBuf slice = isLastSlice ? buffers.remove() : buffer.readRetainedSlice(sliceBytes);
+    int byteCount = slice.readableBytes();
     Objects.requireNonNull(context).fireChannelRead(slice);
+    return byteCount;
   }
 
   void discardAll() {

@@ -27,11 +27,11 @@ final class RequestBody {
     expectedBytes = announcedBytes > 0 ? (int) announcedBytes : maxBytes;
   }
 
-  void append(ByteBuf content) {
+  void append(ByteBuf content, boolean mayPreallocate) {
     int length = content.readableBytes();
     int newSize = bytes.getSize() + length;
     checkSize(newSize);
-    if (newSize > getCapacity() && newSize < MAX_ANTICIPATED_BYTES) {
+    if (mayPreallocate && newSize > getCapacity() && newSize < MAX_ANTICIPATED_BYTES) {
       int capacity =
           Math.min(Math.min(expectedBytes, GROWTH_FACTOR * newSize), MAX_ANTICIPATED_BYTES);
       bytes.ensureSpace(capacity - bytes.getSize());
@@ -43,6 +43,10 @@ final class RequestBody {
   /** Returns how many bytes of the announced length are missing; 0 for a chunked body. */
   long getMissingBytes() {
     return Math.max(0, announcedBytes - bytes.getSize());
+  }
+
+  long getAnnouncedBytes() {
+    return announcedBytes;
   }
 
   int getCapacity() {

@@ -11,8 +11,14 @@ import io.netty.util.AsciiString;
  */
 final class RequestDecoder extends HttpRequestDecoder {
   private static final int MAX_FIELD_COUNT = 100;
+  private static final int FIELD_OVERHEAD_BYTES = 128;
 
   private int fieldCount;
+
+  /** Returns the memory of the latest request's fields, besides their text. */
+  int getFieldOverheadBytes() {
+    return fieldCount * FIELD_OVERHEAD_BYTES;
+  }
 
   @Override
   protected HttpMessage createMessage(String[] initialLine) throws Exception {

@@ -29,6 +29,9 @@ public final class ResourcePlan {
   /** Connections get a part of the memory above this size only; the fixed parts need the rest. */
   private static final long CONNECTION_FLOOR_BYTES = 416 * MIB;
 
+  /** About half of this is a connection's state outside the quotas, which need the other half. */
+  private static final int HEAP_BYTES_PER_CONNECTION = 26 * KIB;
+
   private static final int MIN_CONNECTION_COUNT = 256;
 
   /** The links to stalled co-replicas that are full at once: one for each other rack. */
@@ -85,7 +88,10 @@ public final class ResourcePlan {
             0,
             RouterConfig.DEFAULT.minRelaySetCount());
 
-    long connectionCount = (memoryBytes - CONNECTION_FLOOR_BYTES) / 5 / CONNECTION_BYTES;
+    long connectionCount =
+        Math.min(
+            (memoryBytes - CONNECTION_FLOOR_BYTES) / 5 / CONNECTION_BYTES,
+            heapBytes / HEAP_BYTES_PER_CONNECTION);
     descriptors =
         DescriptorBudget.forLimits(descriptorLimit, heapBytes)
             .limitClients(Math.clamp(connectionCount, MIN_CONNECTION_COUNT, Integer.MAX_VALUE));

@@ -217,7 +217,7 @@ final class CommandPipeline {
     return run;
   }
 
-  private static int computePartition(Arguments arguments, int keyIndex) {
+  static int computePartition(Arguments arguments, int keyIndex) {
     return Partitions.compute(
         arguments.getBuffer(), arguments.getOffset(keyIndex), arguments.getLength(keyIndex));
   }

@@ -98,6 +98,17 @@ final class RequestParser {
     return (int) payloadByteCount;
   }
 
+  /** Extrapolates the size of an incomplete request from its elements so far; otherwise 0. */
+  long estimateRequestBytes() {
+    if (!hasName || result != Result.INCOMPLETE) {
+      return 0;
+    }
+    // The name and the current element count as known.
+    long knownCount = arguments.getCount() + 2L;
+    long knownBytes = parsedByteCount + Math.max(0, bulkLength);
+    return knownBytes + knownBytes * (remainingCount - 1) / knownCount;
+  }
+
   /** Returns whether a request has begun and lacks input. */
   boolean isInsideRequest() {
     return remainingCount > 0;

@@ -100,6 +100,7 @@ final class RespConnection extends ChannelInboundHandlerAdapter {
     writer = new ReplyWriter(channel, account);
     session = new Session(service, writer, channel, sessionId);
     parser = new RequestParser(session::findRefusal);
+    account.setReplicaSetPredictor(this::predictSetIndex);
     pipeline = new CommandPipeline(service, account, processingScheduler);
   }
 
@@ -171,6 +172,16 @@ final class RespConnection extends ChannelInboundHandlerAdapter {
     parser.getArguments().clear();
   }
 
+  /** Uses the keys that have arrived so far. */
+  private int predictSetIndex() {
+    Arguments arguments = parser.getArguments();
+    return parser.getCommand().layout == Command.Layout.RECORDS && arguments.getCount() > 0
+        ? service.gateway.findSetIndex(
+            Math.ceilDiv(arguments.getCount(), 3),
+            index -> CommandPipeline.computePartition(arguments, 3 * index))
+        : Quota.NO_SET;
+  }
+
   private void cancelUpload() {
     if (closingError == null) {
       beginClosing("ERR Protocol error: " + RecordGateway.STALLED_UPLOAD_MESSAGE);
@@ -219,7 +230,9 @@ final class RespConnection extends ChannelInboundHandlerAdapter {
       writer.flush();
     }
     writer.updateAccount();
-    account.setInputBytes(input.getBytes().capacity() + parser.getArguments().getExcessBytes());
+    account.setInputBytes(
+        input.getBytes().capacity() + parser.getArguments().getExcessBytes(),
+        parser.estimateRequestBytes());
     isAwaitingInput = needsInput && account.requestRead();
     account.setAwaitingInput(isAwaitingInput);
     int maxInputBytes =

@@ -200,6 +200,22 @@ class RecordGatewayTest {
   }
 
   @Test
+  void closesTheLargestWaiterWhenTheInputExceedsItsMaximum() {
+    Reader smaller = new Reader(1, 0);
+    Reader larger = new Reader(1, 0);
+    Reader growing = new Reader(1, 0);
+    smaller.account.setInputBytes(MIB);
+    larger.account.setInputBytes(LIMIT_BYTES);
+    assertThat(smaller.account.requestRead()).isFalse();
+    assertThat(larger.account.requestRead()).isFalse();
+
+    growing.account.setInputBytes(limits.getMaxTotalInputBytes() - LIMIT_BYTES);
+
+    assertThat(larger.channel.isOpen()).isFalse();
+    assertThat(gateway.getEvictionCount()).isOne();
+  }
+
+  @Test
   void closesAConnectionWhoseInputGrowsAlthoughItIsPaused() {
     Reader paused = new Reader(1, 0);
     paused.channel.config().setAutoRead(false);

@@ -60,6 +60,32 @@ class RequestMemoryTest {
     assertReleased(client);
   }
 
+  @Test
+  void aBurstOfLargeBodiesHoldsOneReadEachAndDelaysNoSmallBody() {
+    String firstRead =
+        HttpFixture.encodePost("batchPut", " ".repeat(PADDING_BYTES)).substring(0, 16 << 10);
+    int clientCount = 200;
+    Stream.generate(fixture::connect).limit(clientCount).forEach(client -> client.send(firstRead));
+    Client small = fixture.connect();
+
+    small.send(HttpFixture.encodePost("batchPut", " ".repeat(50_000)).substring(0, 16 << 10));
+
+    assertThat(fixture.gateway.getBufferedByteCount())
+        .isLessThan(HttpFixture.MEMORY_BYTES + (long) clientCount * firstRead.length());
+    assertThat(small.config().isAutoRead()).isTrue();
+  }
+
+  @Test
+  void chargesALargeHeadUntilItsResponse() {
+    Client client = fixture.connect();
+
+    client.send("GET /v1/meters/k HTTP/1.1\r\n" + ("a: " + "b".repeat(70) + "\r\n").repeat(100));
+
+    assertThat(fixture.gateway.getBufferedByteCount()).isGreaterThan(12 << 10);
+    client.send("\r\n");
+    assertReleased(client);
+  }
+
   /** The router's objects for a short record are several times as large as its encoding. */
   @Test
   void chargesTheOverheadOfEachWrittenRecord() {

@@ -36,6 +36,13 @@ class ResourcePlanTest {
   }
 
   @Example
+  void smallHeapLimitsTheConnectionsOfALargeMachine() {
+    var plan = new ResourcePlan(Profile.SMALL, 0, 65_536 * MIB, 192 * MIB, 65_536);
+
+    assertThat(plan.descriptors.maxClientCount()).isBetween(7_000, 8_000);
+  }
+
+  @Example
   void keepsTheOperatorsTableLimitAndReportsTheExcess() {
     long plannedBytes = createPlan(1024, 0, 65_536).storage.memoryLimitBytes();
 

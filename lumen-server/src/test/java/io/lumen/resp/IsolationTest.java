@@ -131,10 +131,18 @@ class IsolationTest {
     private int sentBytes;
 
     Upload(String key, int recordCount) {
-      String record = encode(key, "1", LARGE_VALUE).substring("*3\r\n".length());
+      this(key, key, recordCount);
+    }
+
+    Upload(String firstHalfKey, String secondHalfKey, int recordCount) {
       request =
           "*%d\r\n$10\r\nMETER.MPUT\r\n".formatted(1 + 3 * recordCount)
-              + record.repeat(recordCount);
+              + encodeRecord(firstHalfKey).repeat(recordCount / 2)
+              + encodeRecord(secondHalfKey).repeat(recordCount - recordCount / 2);
+    }
+
+    private static String encodeRecord(String key) {
+      return encode(key, "1", LARGE_VALUE).substring("*3\r\n".length());
     }
 
     void sendBytes(int maxBytes) {
@@ -183,14 +191,17 @@ class IsolationTest {
   }
 
   /**
-   * An expected failure with 100 senders: if their batch is now read, require that, and update the
-   * known issue.
+   * An expected failure if the senders' first keys are of another set: if the batch is now read,
+   * require that, and update the known issue.
    */
-  @ParameterizedTest(name = "senderCount={0}, recordCount={1}")
-  @CsvSource({"4, 200, true", "100, 12, false"})
-  void requestsForAStalledSetBlockALargeBatch(int senderCount, int recordCount, boolean isRead) {
+  @ParameterizedTest(name = "senderCount={0}, recordCount={1}, firstHalfKey={2}")
+  @CsvSource({"4, 200, stalled, true", "100, 12, stalled, true", "100, 12, other, false"})
+  void requestsForAStalledSetBlockALargeBatch(
+      int senderCount, int recordCount, String firstHalfKey, boolean isRead) {
     List<Upload> uploads =
-        Stream.generate(() -> new Upload("stalled", recordCount)).limit(senderCount).toList();
+        Stream.generate(() -> new Upload(firstHalfKey, "stalled", recordCount))
+            .limit(senderCount)
+            .toList();
     runUploads(uploads, Integer.MAX_VALUE, 2 * senderCount);
     var batch = new Upload("healthy", 20);
 

@@ -1,0 +1,30 @@
+# A burst of batches on many connections exhausts the heap
+
+**Fixed.** An independent tester of the connectors (a model) found it. Release 0.2.0 has it too.
+
+**Symptom.** 5,000 connections that each sent one batch killed a node with `OutOfMemoryError`, and 1,000 did with the small profile.
+
+**Cause.** Every request began in the small pool. That pool's exemption ended when a buffer grew past 128 KiB, and went to the next waiter, so every connection reached 256 KiB.
+
+**Fix.** A request moves to the large pool as soon as its `Content-Length` or its first RESP arguments show its size, and waits there after one read.
+If requests of an underestimated size hold half the quota, the small pool grants no exemption until they drain. The large pool always has one, so there is no deadlock.
+
+The other paths had these gaps, now closed:
+
+- An HTTP body was preallocated at eight times its input also when the quota was full: 128 KiB for one TLS record.
+- The last read of an exempt request could include 128 KiB of the next one.
+- A decoded HTTP head, up to about 20 KiB, was not charged. Now all beyond 4 KiB is.
+- The first reads of all connections had no total bound. Beyond four times the quota plus 24 MiB, the largest waiters are closed.
+- The connection limit ignored the heap: the small profile allowed 15,139 connections on 191 MiB.
+
+Replies, writes and results already have quotas (checked by reading). Input is still charged just after each read, so the bound can be exceeded by one buffer.
+The HTTP decoder's line buffer and the text of trailers stay uncharged; only the connection limit bounds them.
+
+**Cost.** The small profile accepts about 7,500 connections. While the large pool is full, requests complete one at a time.
+
+**Tests.** `UploadBurstTest`, and new cases of `RequestMemoryTest`, `RecordGatewayTest` and `ResourcePlanTest`. Six cases failed on the old sources; that of `RecordGatewayTest` was not run there.
+The node survived the tester's script over HTTP, over RESP and with the small profile in each of three runs, on successive builds of the fix.
+With 6,500 connections that each sent a head of 12 KB and 16 KiB of a body, the small profile's live heap grew by 118 MiB, and by 129 MiB with TLS (one run each).
+
+**What failed.** The first version did not charge heads, and measured 41 KiB of heap for each such connection, or 55 KiB with TLS.
+In its run, at a load average above 100, 4 and 20 of 5,000 uploads got status 408 or a closed connection, and a burst over HTTPS ended in a socket error. The rule for stalled uploads is the probable cause; the second run had no such error.
