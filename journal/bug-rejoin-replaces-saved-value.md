@@ -17,7 +17,7 @@ during the joint epoch.
 the last one decide, also against a value that two old homes hold.
 
 **Cost.** A new home with records, as after a rejoin or a restart during its copy, compares each replica set once more, and both sides hash its
-records. The time was not measured. No format changes. The rule needs [feature level 3](bug-mixed-conflict-never-converges.md).
+records. The time was not measured. No format changes. The rule first needed feature level 3, and [now applies below it too](bug-old-coordinator-conflict-during-copy.md).
 
 **Limit**, by reading. If x is first written after that pull, the joiner is a home that lacks x, so y still wins, as the manual says of a timed-out write.
 

@@ -9,7 +9,7 @@
 **Fix.** A fetch also counts as restoring if its new records take half of its byte limit. A pull extrapolates its restored bytes from the positions that it has completed
 to all of the node's, up to the memory limit, and the minimum rate moves that amount in 8 minutes. The second part matters when every step is slow, as with a slow disk.
 
-**Checked.** Catch-up and copies do not depend on the first rule. Their minimum rates are unchanged.
+**Checked.** Catch-up and copies do not depend on the first rule. Their minimum rates were unchanged, which [was a bug](bug-slow-catch-up-exceeds-ten-minutes.md); its fix replaced the extrapolation.
 
 **Cost.** A home that has missed much takes more from live traffic: at most its memory limit in 8 minutes.
 

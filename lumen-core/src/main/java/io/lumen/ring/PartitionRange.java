@@ -1,7 +1,11 @@
 package io.lumen.ring;
 
+import io.lumen.protocol.ByteSink;
+import io.lumen.protocol.ByteSource;
 import io.lumen.protocol.Partitions;
 import io.lumen.protocol.Positions;
+import java.util.List;
+import java.util.stream.Stream;
 
 /** The consecutive partitions from {@code first} to {@code last}, inclusive. */
 public record PartitionRange(int first, int last) {
@@ -19,5 +23,21 @@ public record PartitionRange(int first, int last) {
   /** Returns the position after the last one of the range. */
   public long getEndPosition() {
     return Positions.getStart(last + 1);
+  }
+
+  public static ByteSink encodeRanges(ByteSink sink, List<PartitionRange> ranges) {
+    sink.putInt(ranges.size());
+    ranges.forEach(range -> sink.putShort(range.first()).putShort(range.last()));
+    return sink;
+  }
+
+  public static List<PartitionRange> decodeRanges(ByteSource source) {
+    List<PartitionRange> ranges =
+        Stream.generate(
+                () -> new PartitionRange(source.getUnsignedShort(), source.getUnsignedShort()))
+            .limit(source.getCount())
+            .toList();
+    ranges.forEach(it -> Positions.checkInterval(it.getStartPosition(), it.getEndPosition()));
+    return ranges;
   }
 }

@@ -129,6 +129,7 @@ final class PeerSession implements ConnectionHandler {
           links.createHello(isRolledBack, handlers.replicaReader().getVotingEpoch()).encode());
       remote = hello;
       call.caller().setDiskId(hello.diskId());
+      call.caller().setSupportedFeatureLevel(hello.versions().supportedFeatureLevel());
       if (isNode) {
         // Finishing other coordinators' writes comes before admitting more from clients.
         call.connection().prioritize();

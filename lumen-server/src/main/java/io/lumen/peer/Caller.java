@@ -6,6 +6,7 @@ import io.lumen.protocol.Frame;
 import io.lumen.protocol.FrameType;
 import io.lumen.protocol.Status;
 import io.lumen.protocol.TrafficClass;
+import io.lumen.protocol.Versions;
 import java.nio.ByteBuffer;
 import java.util.Map;
 
@@ -24,6 +25,7 @@ public final class Caller {
   private long unpacedReplyNanos;
   private Map<Long, Long> announcedRunIds = Map.of();
   private long diskId;
+  private int supportedFeatureLevel = Versions.CURRENT.supportedFeatureLevel();
 
   public Caller(NodeContext context, PeerLinks links, Connection connection) {
     this.context = context;
@@ -48,6 +50,15 @@ public final class Caller {
 
   public void setDiskId(long diskId) {
     this.diskId = diskId;
+  }
+
+  /** Returns the feature level in the caller's handshake. */
+  public int getSupportedFeatureLevel() {
+    return supportedFeatureLevel;
+  }
+
+  public void setSupportedFeatureLevel(int featureLevel) {
+    supportedFeatureLevel = featureLevel;
   }
 
   /**

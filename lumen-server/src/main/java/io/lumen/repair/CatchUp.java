@@ -18,6 +18,7 @@ import io.lumen.storage.Admission.Purpose;
 import io.lumen.storage.BackgroundBudget;
 import io.lumen.storage.BackgroundBudget.Priority;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
@@ -51,6 +52,9 @@ public final class CatchUp {
   /** Sources are used one after another, so that records cross once, unless one stalls. */
   private static final long NEXT_SOURCE_NANOS = TimeUnit.MILLISECONDS.toNanos(300);
 
+  /** At this {@link Pull#getSlowStepCount}, an unused source replaces the current one. */
+  private static final int MAX_SLOW_STEPS = 8;
+
   /** A source of a recovery is reported after this time without progress. */
   private static final long REPORT_SOURCE_NANOS = TimeUnit.SECONDS.toNanos(5);
 
@@ -67,6 +71,9 @@ public final class CatchUp {
   private int copiedEpoch;
   private int copyStepCount;
   private boolean isRetryScheduled;
+
+  /** The tasks run concurrently with one step size, so the largest replica set sets their rate. */
+  private long largestSetBytes;
 
   public CatchUp(
       NodeContext context,
@@ -125,6 +132,7 @@ public final class CatchUp {
   public void restart() {
     tasks.forEach(Task::cancel);
     tasks.clear();
+    setLargestSetBytes(0);
     Ring ring = context.currentRing.getRing();
     if (ring == null || !voting.isVerified()) {
       copiedEpoch = 0;
@@ -141,7 +149,7 @@ public final class CatchUp {
         boolean mustAdoptValues =
             !ReplicaSet.isOldHome(homeIndex)
                 && prefersOldHomes(set)
-                && (isRecovery || context.hasRecords(set));
+                && (isRecovery || context.hasRecords(set) || !supportsKeyedHash());
         tasks.add(mustAdoptValues ? new Task(set, findSources(set), 1, true, copy) : copy);
       }
       if (ReplicaSet.isOldHome(homeIndex) && !voting.isCaughtUp(set)) {
@@ -151,13 +159,22 @@ public final class CatchUp {
     resumeTasks();
   }
 
-  private boolean prefersOldHomes(ReplicaSet set) {
-    return context.currentRing.getFeatureLevel() >= Versions.KEYED_HASH_LEVEL
-        && set.homes().stream()
-                .limit(Ring.RACK_COUNT)
-                .filter(it -> it.transition() != Member.Transition.LOST)
-                .count()
-            >= ReplicaSet.QUORUM_SIZE;
+  private void setLargestSetBytes(long recordBytes) {
+    largestSetBytes = recordBytes;
+    budget.setMissingBytes(Math.min(recordBytes, context.store.getMemoryLimitBytes()));
+  }
+
+  /** If false, a coordinator may run release 0.2.0, which sends conflicts to new homes too. */
+  private boolean supportsKeyedHash() {
+    return context.currentRing.getFeatureLevel() >= Versions.KEYED_HASH_LEVEL;
+  }
+
+  private static boolean prefersOldHomes(ReplicaSet set) {
+    return set.homes().stream()
+            .limit(Ring.RACK_COUNT)
+            .filter(it -> it.transition() != Member.Transition.LOST)
+            .count()
+        >= ReplicaSet.QUORUM_SIZE;
   }
 
   private static int countRequiredCopySources(List<Member> sources, boolean isRecovery) {
@@ -221,6 +238,7 @@ public final class CatchUp {
 
     final List<Pull> pulls = new ArrayList<>();
     boolean isPulling = true;
+    boolean hasReplacedSource;
 
     /** The last time at which gossip had shown none of the sources. */
     long noGossipNanos = context.scheduler.getNanos();
@@ -235,7 +253,7 @@ public final class CatchUp {
         boolean isCopy,
         @Nullable Task nextCopy) {
       this.replicaSet = replicaSet;
-      this.sources = sources;
+      this.sources = new ArrayList<>(sources);
       this.requiredCount = requiredCount;
       this.isCopy = isCopy;
       this.nextCopy = nextCopy;
@@ -264,6 +282,7 @@ public final class CatchUp {
         context.committer.runWhenFlushed(0, this::finish);
         return;
       }
+      replaceSlowSource();
       if (pulls.size() < sources.size() && areAllCompleteOrStalled(NEXT_SOURCE_NANOS)) {
         long sourceDiskId = sources.get(pulls.size()).diskId();
         pulls.add(new Pull(context, replicaSet, links.getLink(sourceDiskId), this));
@@ -280,6 +299,27 @@ public final class CatchUp {
                 resumePulls();
               }
             });
+      }
+    }
+
+    /**
+     * Swaps a slow source with the last one, and discards its pull: the state is as if the sources
+     * had always had the new order. It happens once, because this node may be the slow one.
+     */
+    void replaceSlowSource() {
+      if (hasReplacedSource
+          || pulls.isEmpty()
+          || Math.max(pulls.size(), requiredCount) >= sources.size()) {
+        return;
+      }
+      Member unusedSource = sources.getLast();
+      if (pulls.getLast().getSlowStepCount() >= MAX_SLOW_STEPS
+          && !pulls.getLast().isComplete()
+          && isVoting(unusedSource)
+          && unusedSource.transition() != Member.Transition.EVICTING) {
+        hasReplacedSource = true;
+        pulls.removeLast().cancel();
+        Collections.swap(sources, pulls.size(), sources.size() - 1);
       }
     }
 
@@ -301,7 +341,7 @@ public final class CatchUp {
     /** A keyed pull fetches every differing value, whatever its receive time. */
     @Override
     public @Nullable KeyedHash createKeyedHash() {
-      return nextCopy == null ? null : KeyedHash.create(hashKeySource);
+      return nextCopy == null || !supportsKeyedHash() ? null : KeyedHash.create(hashKeySource);
     }
 
     @Override
@@ -330,6 +370,11 @@ public final class CatchUp {
     @Override
     public BackgroundBudget getBudget() {
       return budget;
+    }
+
+    @Override
+    public void onSourceMeasured(long recordBytes) {
+      setLargestSetBytes(Math.max(largestSetBytes, recordBytes));
     }
 
     @Override

@@ -2,6 +2,7 @@ package io.lumen.repair;
 
 import io.lumen.network.Link;
 import io.lumen.peer.NodeContext;
+import io.lumen.peer.StoreUsage;
 import io.lumen.protocol.ByteSink;
 import io.lumen.protocol.ByteSource;
 import io.lumen.protocol.ConflictRule;
@@ -54,6 +55,9 @@ final class Pull {
     Priority getPriority();
 
     BackgroundBudget getBudget();
+
+    /** Receives the record bytes of the source's replica set, once the pull finds missed writes. */
+    void onSourceMeasured(long recordBytes);
 
     /**
      * Returns whether an interval with equal digests is skipped. Digests omit receive times, and
@@ -142,10 +146,8 @@ final class Pull {
   private long costBytesPerListedRecord = BackgroundBudget.SCAN_COST_BYTES;
   private int maxFetchIntervalCount = 4 * MIN_FETCH_INTERVALS;
 
-  /** The positions that were found equal or were fetched. */
-  private long completedPositionCount;
-
-  private long restoredBytes;
+  private boolean hasRequestedSourceBytes;
+  private int slowStepCount;
 
   /** The commit that holds the records of the previous step. */
   private long previousStepCommit;
@@ -193,6 +195,11 @@ final class Pull {
   /** Returns whether the latest fetch showed that this node has missed writes. */
   boolean isRestoring() {
     return isRestoring;
+  }
+
+  /** Returns a count that each step above its target latency raises, and each other lowers. */
+  int getSlowStepCount() {
+    return slowStepCount;
   }
 
   /** Returns the time without progress, of which yielding to live traffic is no part. */
@@ -265,8 +272,8 @@ final class Pull {
     isYielding = true;
     BackgroundBudget budget = owner.getBudget();
     Priority priority = owner.getPriority();
-    if (owner.getPurpose() == Purpose.REPAIR) {
-      budget.setMissingBytes(estimateMissingBytes());
+    if (isRestoring && !hasRequestedSourceBytes && owner.getPurpose() != Purpose.ERASURE) {
+      requestSourceBytes();
     }
     long commit = budget.mustYield(priority) ? store.getPendingCommit() : previousStepCommit;
     previousStepCommit = store.getPendingCommit();
@@ -276,24 +283,31 @@ final class Pull {
         () -> {
           long batchingNanos = BATCHING_INTERVALS_PER_STEP * context.committer.getIntervalNanos();
           long latencyNanos = context.scheduler.getNanos() - startNanos;
+          boolean isSlow = budget.exceedsTargetLatency(priority, latencyNanos, batchingNanos);
+          slowStepCount = Math.max(0, slowStepCount + (isSlow ? 1 : -1));
           context.scheduler.schedule(
               budget.finishStep(priority, costBytes, latencyNanos, batchingNanos),
               () -> resume(continuation));
         });
   }
 
-  /** Extrapolates the restored bytes from the completed positions to all of this node's. */
-  private long estimateMissingBytes() {
-    if (restoredBytes == 0 || completedPositionCount == 0) {
-      return 0;
+  /** A source that is not caught up refuses, and is asked again after the next step. */
+  private void requestSourceBytes() {
+    if (!link.isEstablished()) {
+      return;
     }
-    double ownPositionCount =
-        context.currentRing.getOwnSets().stream()
-            .flatMap(set -> set.ranges().stream())
-            .mapToDouble(range -> (double) (range.getEndPosition() - range.getStartPosition()))
-            .sum();
-    long missingBytes = (long) (restoredBytes * ownPositionCount / completedPositionCount);
-    return Math.min(missingBytes, store.getMemoryLimitBytes());
+    hasRequestedSourceBytes = true;
+    link.send(
+        FrameType.GET_USAGE,
+        replicaSet.fence(),
+        PartitionRange.encodeRanges(new ByteSink(), replicaSet.ranges()).toBuffer(),
+        (_, reply) -> {
+          if (reply == null || reply.status() != Status.OK) {
+            hasRequestedSourceBytes = false;
+          } else if (!isCancelled) {
+            owner.onSourceMeasured(StoreUsage.decode(new ByteSource(reply.body())).recordBytes());
+          }
+        });
   }
 
   private void resume(Runnable continuation) {
@@ -377,8 +391,9 @@ final class Pull {
         Interval child =
             Interval.getChild(parent.interval.from(), parent.interval.to(), childIndex);
         if (!parent.isDiffering(childIndex)) {
-          completedPositionCount += child.to() - child.from();
-        } else if (child.to() - child.from() <= Positions.FANOUT
+          continue;
+        }
+        if (child.to() - child.from() <= Positions.FANOUT
             || store.countRecords(child.from(), child.to()) <= leafRecords) {
           intervalsToFetch.add(child);
         } else {
@@ -423,8 +438,6 @@ final class Pull {
         Interval child = Interval.getChild(from, end, childIndex);
         if (reply.getLong() != digests[childIndex] && child.from() < child.to()) {
           intervalsToFetch.add(child);
-        } else {
-          completedPositionCount += child.to() - child.from();
         }
       }
       if (end < to) {
@@ -469,19 +482,29 @@ final class Pull {
         }
         intervals.add(new Interval(from, end));
         int start = request.putLong(from).putLong(end).putInt(0).getSize();
-        store.visit(from, end, (buffer, offset, commit) -> appendVersion(request, buffer, offset));
+        boolean isResumed = from == incompletePosition;
+        store.visit(
+            from, end, (buffer, offset, _) -> appendVersion(request, buffer, offset, isResumed));
         request.getBuffer().putInt(start - Integer.BYTES, request.getSize() - start);
         listedCount += store.countRecords(from, end);
       }
       return listedCount;
     }
 
-    /** A source would send a value that {@code PREFER_STORED} rejects again in every reply. */
-    private void appendVersion(ByteSink request, ByteBuffer buffer, int offset) {
+    /**
+     * A source would send a value that {@code PREFER_STORED} rejects again in every reply. Without
+     * a keyed hash, it would omit a lower value that {@code PREFER_INCOMING} accepts.
+     *
+     * @param isResumed whether the request continues within a position, so that the source must
+     *     omit the listed records to advance
+     */
+    private void appendVersion(ByteSink request, ByteBuffer buffer, int offset, boolean isResumed) {
       int entryOffset = request.getSize();
       encoder.appendVersion(request, buffer, offset);
       if (conflictRule == ConflictRule.PREFER_STORED) {
         Records.setHighestCopyRank(request.getBuffer(), entryOffset);
+      } else if (conflictRule == ConflictRule.PREFER_INCOMING && keyedHash == null && !isResumed) {
+        Records.setLowestCopyRank(request.getBuffer(), entryOffset);
       }
     }
 
@@ -527,7 +550,6 @@ final class Pull {
         maxFetchIntervalCount =
             Math.clamp(2L * completedCount, MIN_FETCH_INTERVALS, RepairSource.MAX_INTERVALS);
       }
-      intervals.forEach(interval -> completedPositionCount += interval.to() - interval.from());
       for (int index = intervals.size() - 1; index >= completedCount; index--) {
         Interval interval = intervals.get(index);
         long from = index == completedCount ? reachedPosition : interval.from();
@@ -539,7 +561,6 @@ final class Pull {
         }
         if (from < interval.to()) {
           intervalsToFetch.addFirst(new Interval(from, interval.to()));
-          completedPositionCount -= interval.to() - from;
         }
       }
     }
@@ -579,7 +600,6 @@ final class Pull {
       hasRefusedStoredKey |= verdict == Verdict.FULL && store.hasRefusedStoredKey(batch);
     }
     long newBytes = store.getAppliedBytes() - appliedBytes;
-    restoredBytes += newBytes;
     isRestoring |= 2 * newBytes >= maxBytes;
     hasSkippedRecords = purpose.isRepair() && newBytes == 0;
     storeNanos = context.scheduler.getNanos();

@@ -7,6 +7,7 @@ import io.lumen.peer.EpochFence;
 import io.lumen.peer.NodeContext;
 import io.lumen.peer.VotingState;
 import io.lumen.protocol.ByteSink;
+import io.lumen.protocol.ConflictRule;
 import io.lumen.protocol.Frame;
 import io.lumen.protocol.FrameType;
 import io.lumen.protocol.Outcome;
@@ -105,7 +106,8 @@ public final class ReplicaWriter {
     }
     if (context.committer.isSaturated()
         || context.committer.isOpenCommitFull()
-        || context.store.admit(batch, getPurpose(frame.type())) == Admission.Verdict.BUSY) {
+        || context.store.admit(batch, getPurpose(frame.type()), selectConflictRule(call, frame))
+            == Admission.Verdict.BUSY) {
       return false;
     }
     boolean hasExceptions = writeUnsealedRecords(frame.type() != FrameType.WRITE_BACK) > 0;
@@ -182,6 +184,15 @@ public final class ReplicaWriter {
             results[index] = WriteResult.REFUSED;
           }
         });
+  }
+
+  /** A read by release 0.2.0 writes back a new home's value, also if that got CONFLICT. */
+  private ConflictRule selectConflictRule(Call call, Frame frame) {
+    return frame.type() == FrameType.WRITE_BACK
+            && call.caller().getSupportedFeatureLevel() < Versions.KEYED_HASH_LEVEL
+            && context.currentRing.getReplicaSet(batch.getPartition(0)).isMoving()
+        ? ConflictRule.PREFER_STORED
+        : ConflictRule.EARLIER_RECEIVE_TIME;
   }
 
   private static Admission.Purpose getPurpose(FrameType type) {

@@ -46,6 +46,9 @@ public final class BackgroundBudget {
    */
   private static final long FULL_REPAIR_NANOS = MINUTES.toNanos(8);
 
+  /** Steps achieve less than the minimum rate, so the bytes not stored yet count a quarter more. */
+  private static final int MARGIN_DIVISOR = 4;
+
   /** The cost of scanning a record twice and listing it once, for each of two sources. */
   private static final int COMPARISON_COST_BYTES = 2 * 3 * SCAN_COST_BYTES;
 
@@ -102,14 +105,20 @@ public final class BackgroundBudget {
     return stepBytes;
   }
 
-  /** Sets an estimate of the record bytes that the node has missed, for the minimum rate. */
+  /** Sets the record bytes that the node may have missed, for the minimum rate. */
   public void setMissingBytes(long byteCount) {
-    missingBytes = byteCount;
+    missingBytes = byteCount + Math.max(0, byteCount - recordBytes.getAsLong()) / MARGIN_DIVISOR;
   }
 
   /** Returns whether a step of this priority must yield to live traffic now. */
   public boolean mustYield(Priority priority) {
     return priority != Priority.URGENT && !liveTraffic.isIdle();
+  }
+
+  /** Returns whether a step was slow. The parameters are those of {@link #finishStep}. */
+  public boolean exceedsTargetLatency(Priority priority, long latencyNanos, long batchingNanos) {
+    return latencyNanos - batchingNanos
+        > (mustYield(priority) ? TARGET_LATENCY_NANOS : URGENT_TARGET_LATENCY_NANOS);
   }
 
   /**
@@ -128,8 +137,7 @@ public final class BackgroundBudget {
       setStepBytes(minRateStepBytes);
       return minRateDelayNanos;
     }
-    if (latencyNanos - batchingNanos
-        > (mustYield ? TARGET_LATENCY_NANOS : URGENT_TARGET_LATENCY_NANOS)) {
+    if (exceedsTargetLatency(priority, latencyNanos, batchingNanos)) {
       setStepBytes(Math.max(stepBytes / 2.0, Math.min(minRateStepBytes, 2.0 * stepBytes)));
       return mustYield ? Math.min(minRateDelayNanos, MAX_BACKOFF_FACTOR * latencyNanos) : 0;
     }

@@ -5,6 +5,7 @@ import io.lumen.peer.Call;
 import io.lumen.peer.NodeContext;
 import io.lumen.peer.PeerLinks;
 import io.lumen.peer.StartupCheck;
+import io.lumen.peer.StoreUsage;
 import io.lumen.peer.VotingState;
 import io.lumen.protocol.ByteSink;
 import io.lumen.protocol.ByteSource;
@@ -65,7 +66,7 @@ public final class CopyChecker {
    * outside the sender's ring, whose records a recovery may need.
    */
   public void handleGetUsage(Call call, Frame frame) {
-    List<PartitionRange> ranges = CopyRequest.decodeRanges(new ByteSource(frame.body()));
+    List<PartitionRange> ranges = PartitionRange.decodeRanges(new ByteSource(frame.body()));
     boolean isOutsideRing =
         context.currentRing.findSelf() == null && frame.epoch() == context.currentRing.getEpoch();
     if (context.currentRing.getRing() == null
@@ -165,7 +166,7 @@ public final class CopyChecker {
       estimatesByPart.add(estimates);
       ranges.addAll(part.ranges());
       sourceDiskIds.addAll(part.sourceDiskIds());
-      ByteBuffer body = CopyRequest.encodeRanges(new ByteSink(), part.ranges()).toBuffer();
+      ByteBuffer body = PartitionRange.encodeRanges(new ByteSink(), part.ranges()).toBuffer();
       for (long diskId : part.sourceDiskIds()) {
         links.call(
             diskId,

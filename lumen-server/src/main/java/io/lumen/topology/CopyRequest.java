@@ -2,7 +2,6 @@ package io.lumen.topology;
 
 import io.lumen.protocol.ByteSink;
 import io.lumen.protocol.ByteSource;
-import io.lumen.protocol.Positions;
 import io.lumen.ring.Member;
 import io.lumen.ring.PartitionRange;
 import io.lumen.ring.ReplicaSet;
@@ -35,7 +34,8 @@ record CopyRequest(List<Part> parts) {
 
   private static Part decodePart(ByteSource source) {
     return new Part(
-        Stream.generate(source::getLong).limit(source.getCount()).toList(), decodeRanges(source));
+        Stream.generate(source::getLong).limit(source.getCount()).toList(),
+        PartitionRange.decodeRanges(source));
   }
 
   ByteBuffer encode() {
@@ -43,24 +43,8 @@ record CopyRequest(List<Part> parts) {
     for (Part part : parts) {
       sink.putInt(part.sourceDiskIds().size());
       part.sourceDiskIds().forEach(sink::putLong);
-      encodeRanges(sink, part.ranges());
+      PartitionRange.encodeRanges(sink, part.ranges());
     }
     return sink.toBuffer();
-  }
-
-  static ByteSink encodeRanges(ByteSink sink, List<PartitionRange> ranges) {
-    sink.putInt(ranges.size());
-    ranges.forEach(range -> sink.putShort(range.first()).putShort(range.last()));
-    return sink;
-  }
-
-  static List<PartitionRange> decodeRanges(ByteSource source) {
-    List<PartitionRange> ranges =
-        Stream.generate(
-                () -> new PartitionRange(source.getUnsignedShort(), source.getUnsignedShort()))
-            .limit(source.getCount())
-            .toList();
-    ranges.forEach(it -> Positions.checkInterval(it.getStartPosition(), it.getEndPosition()));
-    return ranges;
   }
 }

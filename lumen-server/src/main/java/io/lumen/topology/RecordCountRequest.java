@@ -1,10 +1,12 @@
 package io.lumen.topology;
 
 import io.lumen.peer.PeerLinks;
+import io.lumen.peer.StoreUsage;
 import io.lumen.protocol.ByteSink;
 import io.lumen.protocol.ByteSource;
 import io.lumen.protocol.FrameType;
 import io.lumen.protocol.Status;
+import io.lumen.ring.PartitionRange;
 import io.lumen.ring.ReplicaSet;
 import java.util.OptionalLong;
 import java.util.function.Consumer;
@@ -19,7 +21,7 @@ public final class RecordCountRequest {
     links.call(
         diskId,
         FrameType.GET_USAGE,
-        CopyRequest.encodeRanges(new ByteSink(), set.ranges()).toBuffer(),
+        PartitionRange.encodeRanges(new ByteSink(), set.ranges()).toBuffer(),
         (_, reply) ->
             callback.accept(
                 reply != null && reply.status() == Status.OK

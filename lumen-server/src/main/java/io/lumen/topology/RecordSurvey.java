@@ -1,6 +1,7 @@
 package io.lumen.topology;
 
 import io.lumen.peer.PeerLinks;
+import io.lumen.peer.StoreUsage;
 import io.lumen.protocol.ByteSink;
 import io.lumen.protocol.ByteSource;
 import io.lumen.protocol.FrameType;
@@ -54,7 +55,7 @@ final class RecordSurvey {
     links.call(
         diskId,
         FrameType.GET_USAGE,
-        CopyRequest.encodeRanges(new ByteSink(), ALL_PARTITIONS).toBuffer(),
+        PartitionRange.encodeRanges(new ByteSink(), ALL_PARTITIONS).toBuffer(),
         (link, reply) -> {
           pendingDiskIds.remove(diskId);
           if (reply != null && reply.epoch() == epoch && surveyedEpoch == epoch) {

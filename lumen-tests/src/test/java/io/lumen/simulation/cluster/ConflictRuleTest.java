@@ -4,12 +4,18 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lumen.client.RecordList;
+import io.lumen.network.LinkOwner;
 import io.lumen.protocol.ByteSink;
 import io.lumen.protocol.ByteSource;
+import io.lumen.protocol.Fence;
+import io.lumen.protocol.Frame;
 import io.lumen.protocol.FrameType;
+import io.lumen.protocol.Hello;
 import io.lumen.protocol.KeyVersion;
 import io.lumen.protocol.Outcome;
+import io.lumen.protocol.Partitions;
 import io.lumen.protocol.Records;
+import io.lumen.protocol.Status;
 import io.lumen.protocol.Versions;
 import io.lumen.simulation.FrameRule;
 import java.nio.ByteBuffer;
@@ -154,6 +160,64 @@ class ConflictRuleTest extends RawRecordFixture {
 
     assertThat(exceptions.getUnsignedShort()).isZero();
     assertThat(exceptions.getUnsignedByte()).isEqualTo(expectedOutcome.ordinal());
+  }
+
+  @Test
+  void copyDuringAnUpgradeReplacesTheConflictsThatItsNewHomeGot() {
+    List<FrameRule> rules = beginJoinAtFeatureLevelTwo();
+    storeRecords(getNode(3), createEarlierConflicts());
+
+    new FrameHolds(cluster).release(rules);
+    cluster.waitUntilStable();
+    runForSeconds(60);
+
+    assertHomesHold(createRecords(keys, SEQUENCE, "saved"));
+  }
+
+  @Test
+  void writeBackOfAnOldCoordinatorReplacesNoValueInAJointEpoch() {
+    beginJoinAtFeatureLevelTwo();
+    keys = keys.subList(0, 1);
+    RecordList conflict = createEarlierConflicts();
+    ByteBuffer body =
+        new ByteSink().put(conflict.getBuffer(), 0, conflict.getByteCount()).toBuffer();
+    Fence fence = getRing().getReplicaSet(Partitions.compute(keys.getFirst())).fence();
+    LinkOwner oldClient =
+        new LinkOwner() {
+          @Override
+          public Hello getHello() {
+            return Hello.forClient(
+                0, Versions.CURRENT.withFeatureLevels(Versions.LIFE_CYCLE_LEVEL, 0));
+          }
+        };
+
+    Frame reply = sendToHome(oldClient, getNode(2), fence, FrameType.WRITE_BACK, body);
+
+    assertThat(reply.status()).isEqualTo(Status.OK);
+    assertNodeHolds(getNode(2), createRecords(keys, SEQUENCE, "saved"));
+  }
+
+  /** Keeps only the keys that move, and returns the rules that block their copy. */
+  private List<FrameRule> beginJoinAtFeatureLevelTwo() {
+    cluster = SimulatedCluster.startAtFeatureLevel(1, 3, Versions.LIFE_CYCLE_LEVEL);
+    client = cluster.addClient();
+    saveRecords(createRecords(keys, SEQUENCE, "saved"));
+    SimulatedNode joiner = cluster.addNode("rack-0");
+    List<FrameRule> rules =
+        new FrameHolds(cluster).drop(joiner, FrameType.GET_DIGESTS, FrameType.FETCH_RECORDS);
+    joiner.start();
+    waitUntilJoint();
+    runForSeconds(1);
+    keys = keys.stream().filter(key -> listHomes(key).contains(joiner)).toList();
+    return rules;
+  }
+
+  private RecordList createEarlierConflicts() {
+    RecordList conflicts = createRecords(keys, SEQUENCE, "rejected");
+    for (int index = 0; index < conflicts.size(); index++) {
+      Records.setRestoredReceiveTime(conflicts.getBuffer(), conflicts.getOffset(index), 1);
+    }
+    return conflicts;
   }
 
   private void beginRejoinWithoutCopy() {

@@ -68,13 +68,7 @@ class OpenBugsTest extends RawRecordFixture {
     assertBugShows(
         isControl -> {
           startClusterAtFeatureLevelTwo();
-          List<RecordList> byHash =
-              Stream.of("x", "y")
-                  .map(value -> createRecords(List.of(KEY), 1, value))
-                  .sorted(
-                      (left, right) ->
-                          Records.compareVersions(left.getBuffer(), 0, right.getBuffer(), 0))
-                  .toList();
+          List<RecordList> byHash = createConflictsOrderedByHash();
           List<RecordList> byTime = isControl ? byHash.reversed() : byHash;
           var holds = new FrameHolds(cluster);
           List<FrameRule> repairRules = holds.drop(getNode(0), FrameType.FETCH_RECORDS);
@@ -86,6 +80,32 @@ class OpenBugsTest extends RawRecordFixture {
           runForSeconds(120);
           return !listValues(readRecords(List.of(KEY))).equals(listValues(byHash.getLast()));
         });
+  }
+
+  /**
+   * Node 0 stands for a new home of release 0.2.0, whose copy has left it the conflicting value
+   * with the higher hash. In the control, that value is received in a later second.
+   */
+  @Test
+  void conflictThatAnOldReceiverKeptReplacesTheSavedValue() {
+    assertBugShows(
+        isControl -> {
+          startClusterAtFeatureLevelTwo();
+          List<RecordList> byHash = createConflictsOrderedByHash();
+          List.of(getNode(1), getNode(2)).forEach(home -> storeRecords(home, byHash.getFirst()));
+          runForSeconds(isControl ? 1 : 0);
+          storeRecords(getNode(0), byHash.getLast());
+
+          runForSeconds(120);
+          return listValues(readRecords(List.of(KEY))).equals(listValues(byHash.getLast()));
+        });
+  }
+
+  private static List<RecordList> createConflictsOrderedByHash() {
+    return Stream.of("x", "y")
+        .map(value -> createRecords(List.of(KEY), 1, value))
+        .sorted((left, right) -> Records.compareVersions(left.getBuffer(), 0, right.getBuffer(), 0))
+        .toList();
   }
 
   /**

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.lumen.client.RecordList;
 import io.lumen.network.Address;
 import io.lumen.network.Link;
+import io.lumen.network.LinkOwner;
 import io.lumen.protocol.ByteSink;
 import io.lumen.protocol.Fence;
 import io.lumen.protocol.Frame;
@@ -94,7 +95,12 @@ abstract class RawRecordFixture extends RingChangeFixture {
   /** Sends a frame with the fence of the first replica set, and returns the reply. */
   Frame sendToHome(SimulatedNode home, FrameType type, ByteBuffer body) {
     Fence fence = getRing().getReplicaSets().getFirst().fence();
-    Link link = createClientLink();
+    return sendToHome(LinkOwner.ANONYMOUS, home, fence, type, body);
+  }
+
+  Frame sendToHome(
+      LinkOwner sender, SimulatedNode home, Fence fence, FrameType type, ByteBuffer body) {
+    Link link = createClientLink(sender);
     client.thread().execute(() -> link.connect(home.getAddress()));
     assertWithinSeconds(1, link::isEstablished);
     var future = new CompletableFuture<Frame>();

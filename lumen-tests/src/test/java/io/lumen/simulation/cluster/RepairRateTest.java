@@ -21,9 +21,10 @@ class RepairRateTest extends RawRecordFixture {
   private static final int BATCH_SIZE = 100;
 
   /** With slow fsyncs every step exceeds its target latency, so repair gets the minimum rate. */
-  @ParameterizedTest(name = "fsyncMillis={0}")
-  @CsvSource({"1,90", "100,600"})
-  void homeConvergesInTime(int fsyncMillis, int timeoutSeconds) {
+  @ParameterizedTest(name = "fsyncMillis={0}, isRestarted={2}, hashTagCount={3}")
+  @CsvSource({"1,90,false,0", "100,600,false,0", "100,600,true,0", "100,600,false,3"})
+  void homeConvergesInTime(
+      int fsyncMillis, int timeoutSeconds, boolean isRestarted, int hashTagCount) {
     startCluster(3);
     for (SimulatedNode node : cluster.getNodes()) {
       node.kill();
@@ -35,20 +36,56 @@ class RepairRateTest extends RawRecordFixture {
     addMeters(1);
     runForSeconds(1);
     SimulatedNode absentNode = getNode(2);
-    saveRecordsWithout(absentNode);
+    saveRecordsWithout(absentNode, hashTagCount);
     absentNode
         .getDisk()
         .setFsyncLatency(MILLISECONDS.toNanos(fsyncMillis), MILLISECONDS.toNanos(fsyncMillis + 1));
+    if (isRestarted) {
+      absentNode.kill();
+      absentNode.start();
+      runForSeconds(1);
+    }
 
+    long sequence = 1;
     RecordStore store = absentNode.getNode().getStore();
     long deadlineNanos = cluster.getSimulation().getNanos() + SECONDS.toNanos(timeoutSeconds);
     while (store.getRecordCount() <= RECORD_COUNT
         && cluster.getSimulation().getNanos() < deadlineNanos) {
-      cluster.join(cluster.getRequests().read(absentNode.getGateway(), meters));
+      if (isRestarted) {
+        // A home that does not vote serves no reads, so only writes are its live traffic.
+        saveRecords(new RecordList().add(createKey(0), ++sequence, new byte[1]));
+      } else {
+        cluster.join(cluster.getRequests().read(absentNode.getGateway(), meters));
+      }
       cluster.getSimulation().runFor(MILLISECONDS.toNanos(200));
     }
 
     assertThat(store.getRecordCount()).isEqualTo(RECORD_COUNT + 1);
+  }
+
+  /** At the minimum rate of 64 KiB/s, the 4 MB would take a minute. */
+  @Test
+  void catchUpReplacesASlowFirstSource() {
+    startCluster(1, 3, ClusterSettings.FOR_LOAD);
+    int recordCount = 4000;
+    SimulatedNode home = getNode(2);
+    home.kill();
+    client = getNode(1).getGateway();
+    for (int startIndex = 0; startIndex < recordCount; startIndex += BATCH_SIZE) {
+      var records = new RecordList();
+      IntStream.range(startIndex, startIndex + BATCH_SIZE)
+          .forEach(index -> records.add(createKey(index), 1, new byte[960]));
+      saveRecords(records);
+    }
+    getNode(0).getDisk().setFsyncLatency(MILLISECONDS.toNanos(100), MILLISECONDS.toNanos(101));
+
+    home.start();
+    for (int sequence = 2; sequence < 750; sequence++) {
+      var unused = startWrite(new RecordList().add(createKey(0), sequence, new byte[1]));
+      cluster.getSimulation().runFor(MILLISECONDS.toNanos(20));
+    }
+
+    assertThat(home.getNode().getStore().getRecordCount()).isEqualTo(recordCount);
   }
 
   /** The commit buffer and 2 GB of missed records are both divided by {@code scaleDivisor}. */
@@ -92,7 +129,7 @@ class RepairRateTest extends RawRecordFixture {
     return (Meters.UNTRACKED_KEY_PREFIX + index).getBytes(UTF_8);
   }
 
-  private void saveRecordsWithout(SimulatedNode node) {
+  private void saveRecordsWithout(SimulatedNode node, int hashTagCount) {
     cluster
         .getNetwork()
         .partition(
@@ -103,7 +140,9 @@ class RepairRateTest extends RawRecordFixture {
     for (int start = 0; start < RECORD_COUNT; start += BATCH_SIZE) {
       var records = new RecordList();
       for (int index = start; index < start + BATCH_SIZE; index++) {
-        records.add(createKey(index), 1, new byte[4096]);
+        String hashTag = hashTagCount == 0 ? "" : "{" + index % hashTagCount + "}";
+        records.add(
+            (Meters.UNTRACKED_KEY_PREFIX + index + hashTag).getBytes(UTF_8), 1, new byte[4096]);
       }
       saveRecords(records);
     }

@@ -95,9 +95,12 @@ abstract class RingChangeFixture {
   }
 
   Link createClientLink() {
+    return createClientLink(LinkOwner.ANONYMOUS);
+  }
+
+  Link createClientLink(LinkOwner owner) {
     SimulatedThread thread = client.thread();
-    return new Link(
-        thread, thread.getProcess().createEndpoint(thread), LinkOwner.ANONYMOUS, Link.ANY_DISK);
+    return new Link(thread, thread.getProcess().createEndpoint(thread), owner, Link.ANY_DISK);
   }
 
   /** Returns the reply, or null if the connection has closed. */
