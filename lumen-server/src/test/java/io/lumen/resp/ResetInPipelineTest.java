@@ -65,6 +65,19 @@ class ResetInPipelineTest {
   }
 
   @Test
+  void aWriteKeepsItsArrivalTimeInTheReadAheadBuffer() {
+    for (int second = 0; second < 5; second++) {
+      client.send(
+          "METER.PUT live 1 v\r\n" + "PING\r\n".repeat(200) + "METER.PUT meter 9001 old\r\n");
+      assertThat(client.config().isAutoRead()).isTrue();
+      fixture.scheduler.advanceTime(SECONDS.toNanos(1));
+
+      assertThat(client.receiveAll()).endsWith("+PONG\r\n+SAVED\r\n");
+      assertThat(fixture.backend.lastArrivalNanos).isEqualTo(SECONDS.toNanos(second));
+    }
+  }
+
+  @Test
   void aWriteArrivesAfterTheResetThatPrecedesItInItsPipeline() {
     client.call("METER.PUT", "meter", "9000", "old");
     client.send("METER.RESET meter 0:9000\r\nMETER.PUT meter 1 new\r\n");

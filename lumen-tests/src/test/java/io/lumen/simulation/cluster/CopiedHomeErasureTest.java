@@ -85,6 +85,19 @@ class CopiedHomeErasureTest extends RawRecordFixture {
     assertThat(node.getDisk().containsBytes(DELETED_VALUE)).isFalse();
   }
 
+  @Test
+  void lateMoveSucceedsWithoutAnErasureBesideADeadHome() {
+    long originalDiskId = node.getDiskId();
+    coReplica.kill();
+    moveDirectory(node);
+    node.start();
+    runForSeconds(65);
+
+    restartAsMoved(node);
+
+    assertThat(node.getDiskId()).isEqualTo(originalDiskId);
+  }
+
   /** After 60 s, the erasure is still running. */
   @ParameterizedTest(name = "delaySeconds={0}")
   @ValueSource(ints = {60, 600})

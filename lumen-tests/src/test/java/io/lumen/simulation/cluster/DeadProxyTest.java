@@ -92,6 +92,19 @@ class DeadProxyTest extends RawRecordFixture {
     assertThat(cluster.join(startWrite(createRecord(valueBytes)))).containsExactly(Outcome.SAVED);
   }
 
+  @ParameterizedTest(name = "seed={0}")
+  @ValueSource(longs = {1, 2, 3, 4, 5, 6, 7, 8, 9, 10})
+  void writeIsSavedIfConnectionsStallAtAnyFrameType(long seed) {
+    startCluster(seed, 3, ClusterSettings.DEFAULT);
+    saveRecords(createRecord(1));
+
+    for (SimulatedNode node : cluster.getNodes()) {
+      stallConnection(client.getAddress(), node, type -> type != FrameType.HELLO);
+    }
+
+    assertThat(cluster.join(startWrite(createRecord(1)))).containsExactly(Outcome.SAVED);
+  }
+
   /** The first frame of each connection takes over 3 s. */
   @ParameterizedTest(name = "isUpload={0}")
   @ValueSource(booleans = {false, true})
@@ -143,10 +156,15 @@ class DeadProxyTest extends RawRecordFixture {
 
   /** Holds the next copy for {@code node}, and so all later frames of its connection. */
   private void stallConnection(Address source, SimulatedNode node) {
+    stallConnection(source, node, FrameType::isReplication);
+  }
+
+  private void stallConnection(
+      Address source, SimulatedNode node, Predicate<FrameType> typeFilter) {
     var heldFrame = new AtomicReference<Frame>();
     Predicate<Frame> filter =
         frame -> {
-          if (frame.type().isReplication()) {
+          if (typeFilter.test(frame.type())) {
             heldFrame.compareAndSet(null, frame.copy());
           }
           return frame.equals(heldFrame.get());

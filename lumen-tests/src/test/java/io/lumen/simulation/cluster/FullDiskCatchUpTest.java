@@ -128,7 +128,7 @@ class FullDiskCatchUpTest extends RawRecordFixture {
     cluster.getNetwork().partition(List.of(node.getAddress()), List.of(getNode(2).getAddress()));
 
     node.start();
-    runForSeconds(30);
+    assertThat(cluster.pollUntil(node::isVoting, SECONDS.toNanos(30))).isFalse();
     assertThat(node.getNode().getActivity()).startsWith("waiting for disk space");
 
     node.getDisk().setFull(false);
