@@ -48,3 +48,32 @@ packets kept the latency high, and the writes' credit decayed with their rate. N
 On processes, the storm hid any gain. The cost: at latencies above 100 ms, an overlapping read can wait for one more round trip, up to a fifth of the timeout.
 
 **Tests.** `ClientConnectTest.slowPollsOpenNoFurtherConnection` and `OverloadTest.smallReadsOfManyClientsDoNotStarveTheirSmallWrites`. `stress/many-clients-cpu-bound-nodes` stays as an expected failure.
+
+## A third attempt
+
+It removed wasted handshakes. **No change was kept**, because none raised the goodput clearly.
+
+- **A:** a node closes a peer-port connection without a TLS handshake if the client has already closed it.
+- **B:** a node runs at most four peer-port handshakes at once, the newest first. A slot is freed when its connection reaches the event loop, or after 2 s.
+- **L:** a client sends no hedged poll to a node whose router link has failed, or is 500 ms late.
+- **P:** once a client has a ring, each new source of its polls uses the router's link.
+- **S:** `SilentLinkChecker` is off. That only measures its cost: it would slow the failover behind a proxy.
+
+The table has the goodput in seconds 20 to 45. Each column is four concurrent runs, at load averages of about 150 to 730 on 32 cores.
+The script's phase with 4 clients was shortened from 20 to 7 s. No run had a wrong answer.
+
+| Change | 1 | 2 | 3 | 4 | 5 | 6 |
+|---|---|---|---|---|---|---|
+| None | 9% | 3% | 4%, 18% | 8%, 8% | 6%, 6% | 20% |
+| A | 13% | | | | | |
+| A, L | | 1% | | | | |
+| A, P | | 4% | | | | |
+| A, P, S | 41% | 4% | | | 4% | 34%, 17% |
+| A, B, P, S | 27% | | | | 2% | 26% |
+| P, only for hedges, and while the router's link is open | | | 3%, 2% | 3%, 5% | | |
+
+**Ending the storm is not enough.** With A, P and S, all five runs opened at most 6 connections in their last 10 s, against 7 to 1,058 without a change.
+Yet their goodput in those 10 s was 8 to 46%. In the one of column 5, the compilers still took 40% of the nodes' CPU, the heartbeat threads 11%, and the event loops only 43%.
+In every run, at least 600 connections were opened in the first 10 s, which is one from each client to each node.
+
+Not tried: a client that keeps to one home while all three are late. It must not slow the failover from a paused home.
