@@ -745,3 +745,7 @@ The review also covered the lines removed since 9c2ed910 from these files:
 
 Each known issue names a test that exists, and each expected failure has a known issue. The named tests do not show these parts: hundreds of clients in one JVM, pipelined HTTP after a reset,
 slow uploads, and `recover` with an evicted disk during an upgrade. `conflictThatAnOldReceiverKeptReplacesTheSavedValue` stores the result of the ring change instead of running it.
+
+## Scans without links to two homes
+
+`OpenBugsTest.scanFailsWithoutLinksToTwoHomes` was removed with its known issue. The behavior is unchanged: it is [a limit that breaks no promise](leads-core.md).
