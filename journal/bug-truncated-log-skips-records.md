@@ -14,3 +14,12 @@ and the sink then repeats the seek with the epoch. A replay that meets a later e
 **Cost.** Each seek pauses the task for one poll of 5 ms.
 
 **Tests.** `SinkRebalanceTest.restartedTaskContinuesWhereTheLogWasTruncated` and `SinkIsolationTest.skipsNoRecordOfALogThatIsTruncatedDuringReplays` fail with the fix disabled. The script and its control passed 3 of 3 runs each.
+
+## Two regressions of this fix
+
+A tester of the fix (a model) found both. Each test failed before its fix, and each script passed afterwards.
+
+| Bug | Cause | Fix | Test in `SinkRebalanceTest` |
+|---|---|---|---|
+| `recreated-topic-keeps-old-epoch`: the partition was never read again | A replay used the deleted topic's epoch. The developer had dismissed that as too rare. | The topic ID is fetched before each seek with an epoch. | `recreatedTopicGetsNoSeekWithTheOldEpoch` |
+| `filtered-records-cause-false-truncation`: a task with `auto.offset.reset=none` failed | The committed offset counts filtered records, which may have a later epoch. | The metadata has the end of the epoch's records, and a task starts there. | `restartedTaskValidatesNoOffsetBeyondItsLastRecord` |

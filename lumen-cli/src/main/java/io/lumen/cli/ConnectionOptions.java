@@ -7,8 +7,6 @@ import io.lumen.network.Address;
 import io.lumen.protocol.Frame;
 import io.lumen.protocol.FrameType;
 import io.lumen.protocol.Status;
-import io.lumen.ring.Member;
-import io.lumen.routing.Topology;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
@@ -72,22 +70,13 @@ public final class ConnectionOptions {
 
   private static boolean reachesMajority(AdminClient admin, Address seed) {
     return admin
-        .call(seed, FrameType.GET_TOPOLOGY, Frame.EMPTY_BODY)
+        .call(seed, FrameType.GET_STATUS, Frame.EMPTY_BODY)
         .thenApply(
             reply ->
-                reply.status() == Status.OK && hasLiveMajority(Topology.decode(reply.body(), null)))
+                reply.status() == Status.OK
+                    && VotingView.parseStatus(reply.decodeText()).isSeedInMajority())
         .exceptionally(_ -> false)
         .join();
-  }
-
-  private static boolean hasLiveMajority(Topology topology) {
-    List<Member> acceptors = topology.ring().getAcceptors();
-    long liveCount =
-        acceptors.stream()
-            .map(member -> topology.endpoints().get(member.diskId()))
-            .filter(endpoint -> endpoint != null && !endpoint.isSuspected())
-            .count();
-    return liveCount > acceptors.size() / 2;
   }
 
   /** Returns a client that tries {@code preferredSeeds} before those of the option. */

@@ -11,6 +11,7 @@ import io.lumen.ring.Ring;
 import io.lumen.routing.Topology;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import picocli.CommandLine.Command;
@@ -66,8 +67,10 @@ final class RemoveCommand implements Runnable {
   /** Returns an empty string if all three homes of each partition of {@code ranges} vote. */
   private String describeMissingCopies(AdminClient admin, List<PartitionRange> ranges) {
     Topology topology;
+    Set<String> votingNames;
     try {
-      topology = admin.getTopologyWithLiveness();
+      topology = admin.getTopology();
+      votingNames = VotingView.parseStatus(admin.getStatus()).votingNames();
     } catch (AdminClient.RefusedException e) {
       // Slow disks have not stored the final ring yet.
       return "the removal of %s is final, but %s".formatted(name, e.getMessage());
@@ -81,7 +84,10 @@ final class RemoveCommand implements Runnable {
         }
       }
     }
-    votesByName.values().removeIf(CompletableFuture::join);
+    // Neither suffices: a status lags behind a crash, and a home's reply ignores its problems.
+    votesByName
+        .entrySet()
+        .removeIf(it -> it.getValue().join() && votingNames.contains(it.getKey()));
     return votesByName.isEmpty()
         ? ""
         : "the removal of %s is final, but partitions have fewer than three copies; keep its directory, and start, replace or remove %s"
@@ -90,11 +96,6 @@ final class RemoveCommand implements Runnable {
 
   private CompletableFuture<Boolean> requestVotingState(
       AdminClient admin, Topology topology, Member home) {
-    // A home with a hung disk, or one that is cut off, still reports that it votes.
-    Topology.Endpoint endpoint = topology.endpoints().get(home.diskId());
-    if (endpoint == null || endpoint.isSuspected()) {
-      return CompletableFuture.completedFuture(false);
-    }
     return admin
         .callMember(topology, home, FrameType.GET_READINESS, Frame.EMPTY_BODY)
         .thenApply(reply -> reply.status() == Status.OK && reply.decodeText().isEmpty())

@@ -144,12 +144,7 @@ public final class AdminClient implements AutoCloseable {
     return "";
   }
 
-  /**
-   * As {@link #getTopology}, but a member that is only busy, slow or not voting is not suspected.
-   *
-   * @hidden
-   */
-  public Topology getTopologyWithLiveness() {
+  private Topology getTopologyWithLiveness() {
     ByteBuffer livenessRequest = new ByteSink().putBoolean(true).toBuffer();
     return Topology.decode(callSeeds(FrameType.GET_TOPOLOGY, livenessRequest).body(), null);
   }

@@ -27,6 +27,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.BiFunction;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
@@ -43,6 +44,8 @@ import java.util.stream.IntStream;
  * for a reset below {@link Versions#SEAL_LEVEL}.
  */
 public final class RecordLifeCycle {
+  private static final long ROLE_RETRY_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+
   /** A client whose ring lacks the feature level waits this long for a newer one. */
   private static final long REFRESH_TIMEOUT_NANOS = MILLISECONDS.toNanos(500);
 
@@ -467,6 +470,18 @@ public final class RecordLifeCycle {
 
   private CompletableFuture<Role> fetchRole(int partition, long deadlineNanos) {
     var role = new CompletableFuture<Role>();
+    requestRole(partition, role);
+    scheduler.schedule(
+        deadlineNanos - scheduler.getNanos(),
+        () -> role.completeExceptionally(new LumenException(Outcome.UNAVAILABLE)));
+    return role;
+  }
+
+  /** Repeats the request until {@code role} is complete, because a connection can lose it. */
+  private void requestRole(int partition, CompletableFuture<Role> role) {
+    if (role.isDone()) {
+      return;
+    }
     Ring ring = environment.directory().getRing();
     for (Member home : ring == null ? List.<Member>of() : ring.getReplicaSet(partition).homes()) {
       environment
@@ -482,10 +497,7 @@ public final class RecordLifeCycle {
                 }
               });
     }
-    scheduler.schedule(
-        deadlineNanos - scheduler.getNanos(),
-        () -> role.completeExceptionally(new LumenException(Outcome.UNAVAILABLE)));
-    return role;
+    scheduler.schedule(ROLE_RETRY_INTERVAL_NANOS, () -> requestRole(partition, role));
   }
 
   /** Returns the ID of the cluster whose generations this router reads, or 0 without a ring. */

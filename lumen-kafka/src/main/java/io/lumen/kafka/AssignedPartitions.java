@@ -99,10 +99,7 @@ final class AssignedPartitions {
   boolean startPartitions(long clusterId) {
     pendingStartOffsets.clear();
     Set<TopicPartition> assignment = context.assignment();
-    unvalidatedSeeks.keySet().removeIf(it -> !assignment.contains(it) || !backlogs.containsKey(it));
-    unvalidatedSeeks.forEach(leaderEpochs::seekWithEpoch);
-    unvalidatedSeeks.clear();
-    if (assignment.equals(backlogs.keySet())) {
+    if (assignment.equals(backlogs.keySet()) && unvalidatedSeeks.isEmpty()) {
       return true;
     }
     removePartitions(backlogs.keySet().stream().filter(it -> !assignment.contains(it)).toList());
@@ -110,9 +107,12 @@ final class AssignedPartitions {
       return false;
     }
     Set<TopicPartition> partitions = new HashSet<>(assignment);
-    partitions.removeAll(backlogs.keySet());
     try {
-      seekToStartOffsets(partitions, clusterId);
+      validateSeeks();
+      partitions.removeAll(backlogs.keySet());
+      if (!partitions.isEmpty()) {
+        seekToStartOffsets(partitions, clusterId);
+      }
       return true;
     } catch (ConnectException e) {
       throw e;
@@ -123,6 +123,16 @@ final class AssignedPartitions {
           e.toString());
       nextAttemptNanos = clock.getAsLong() + RETRY_INTERVAL_NANOS;
       return false;
+    }
+  }
+
+  private void validateSeeks() {
+    if (!unvalidatedSeeks.isEmpty()) {
+      // With a deleted topic's epoch, the consumer would ignore the new topic's leader.
+      removeRecreatedTopics();
+      unvalidatedSeeks.keySet().retainAll(backlogs.keySet());
+      unvalidatedSeeks.forEach(leaderEpochs::seekWithEpoch);
+      unvalidatedSeeks.clear();
     }
   }
 
@@ -138,7 +148,11 @@ final class AssignedPartitions {
       Uuid topicId = requireNonNull(topicIds.get(partition.topic()));
       OffsetAndMetadata committed = committedOffsets.get(partition);
       if (committed != null && isInScope(partition, committed, clusterId, topicId)) {
-        startOffsets.put(partition, committed.offset());
+        long offset = OffsetScope.parseStartOffset(committed);
+        if (offset < committed.offset()) {
+          unreadPartitions.add(partition); // The filtered records may have expired.
+        }
+        startOffsets.put(partition, offset);
         startEpochs.put(partition, OffsetScope.parseLeaderEpoch(committed));
       } else if (topicId.equals(Uuid.ZERO_UUID)) {
         startOffsets.put(partition, 0L);
@@ -146,12 +160,20 @@ final class AssignedPartitions {
         unreadPartitions.add(partition);
       }
     }
-    startOffsets.putAll(catalog.fetchEarliestOffsets(unreadPartitions));
+    catalog
+        .fetchEarliestOffsets(unreadPartitions)
+        .forEach(
+            (partition, offset) -> {
+              if (offset > startOffsets.getOrDefault(partition, -1L)) {
+                startOffsets.put(partition, offset);
+                startEpochs.remove(partition);
+              }
+            });
     startOffsets.forEach(
         (partition, offset) -> {
           var scope = new OffsetScope(clusterId, requireNonNull(topicIds.get(partition.topic())));
           int epoch = startEpochs.getOrDefault(partition, LeaderEpochs.UNKNOWN_EPOCH);
-          backlogs.put(partition, new PartitionBacklog(scope, epoch));
+          backlogs.put(partition, new PartitionBacklog(scope, new PartitionCursor(epoch, offset)));
           requestSeek(partition, offset);
         });
     pendingStartOffsets.putAll(startOffsets);

@@ -35,8 +35,13 @@ final class BatchWriter {
   /** At least the bytes that a record takes in a {@link RecordList} besides its key and value. */
   private static final int ENCODING_OVERHEAD_BYTES = 32;
 
+  private static final long MAX_REFUSAL_NANOS = Duration.ofSeconds(1).toNanos();
+
   private record Attempt(
-      PendingBatch batch, RecordList records, CompletableFuture<List<Outcome>> outcomes) {}
+      PendingBatch batch,
+      RecordList records,
+      long startNanos,
+      CompletableFuture<List<Outcome>> outcomes) {}
 
   /** A batch that is still in the window at {@code nanos} is stalled. */
   private record StallDeadline(PendingBatch batch, long nanos) {}
@@ -99,7 +104,9 @@ final class BatchWriter {
     batch.retainRecords(validRecords);
     if (!batch.isFinished()) {
       stallDeadlines.add(new StallDeadline(batch, clock.getAsLong() + stallTimeoutNanos));
-      var attempt = new Attempt(batch, encodedRecords, client.writeRecords(encodedRecords));
+      var attempt =
+          new Attempt(
+              batch, encodedRecords, clock.getAsLong(), client.writeRecords(encodedRecords));
       attempt.outcomes().whenComplete((outcomes, failure) -> completedAttempts.add(attempt));
     }
   }
@@ -145,7 +152,11 @@ final class BatchWriter {
 
   private void finishAttempt(Attempt attempt) {
     if (!attempt.batch().isFinished()) {
-      applyOutcomes(attempt.batch(), attempt.records(), getOutcomes(attempt));
+      applyOutcomes(
+          attempt.batch(),
+          attempt.records(),
+          getOutcomes(attempt),
+          clock.getAsLong() - attempt.startNanos());
     }
   }
 
@@ -170,7 +181,7 @@ final class BatchWriter {
   }
 
   private void applyOutcomes(
-      PendingBatch batch, RecordList encodedRecords, List<Outcome> outcomes) {
+      PendingBatch batch, RecordList encodedRecords, List<Outcome> outcomes, long attemptNanos) {
     List<PendingRecord> failedRecords = new ArrayList<>();
     boolean isRefusedForRoom = true;
     for (int index = 0; index < outcomes.size(); index++) {
@@ -198,6 +209,7 @@ final class BatchWriter {
       isRefusedForRoom &= outcome != Outcome.UNAVAILABLE;
     }
     batch.retainRecords(failedRecords);
+    batch.countFailure(attemptNanos < MAX_REFUSAL_NANOS && !outcomes.contains(Outcome.TIMEOUT));
     if (!batch.isFinished() && isRefusedForRoom) {
       metrics.countDeferredRecords(batch.evictRefusedRecords());
     }

@@ -15,7 +15,8 @@ import org.jspecify.annotations.Nullable;
  */
 record OffsetScope(long clusterId, Uuid topicId) {
   private static final Pattern METADATA =
-      Pattern.compile("lumen\\.cluster=([0-9a-f]{16}) topic=([\\w-]{22}) epoch=(-?\\d{1,9})");
+      Pattern.compile(
+          "lumen\\.cluster=([0-9a-f]{16}) topic=([\\w-]{22}) epoch=(-?\\d{1,9}) end=(\\d{1,18})");
 
   /** Returns null for an offset that an operator, or a sink before release 0.3.0, has set. */
   static @Nullable OffsetScope parseMetadata(OffsetAndMetadata offset) {
@@ -31,8 +32,18 @@ record OffsetScope(long clusterId, Uuid topicId) {
     return matcher.matches() ? Integer.parseInt(matcher.group(3)) : LeaderEpochs.UNKNOWN_EPOCH;
   }
 
-  OffsetAndMetadata createOffset(long offset, int leaderEpoch) {
+  /** Returns the highest offset up to the committed one for which the leader epoch is valid. */
+  static long parseStartOffset(OffsetAndMetadata offset) {
+    Matcher matcher = METADATA.matcher(offset.metadata());
+    return matcher.matches() && parseLeaderEpoch(offset) != LeaderEpochs.UNKNOWN_EPOCH
+        ? Math.min(offset.offset(), Long.parseLong(matcher.group(4)))
+        : offset.offset();
+  }
+
+  OffsetAndMetadata createOffset(long offset, int leaderEpoch, long epochEndOffset) {
     return new OffsetAndMetadata(
-        offset, "lumen.cluster=%016x topic=%s epoch=%s".formatted(clusterId, topicId, leaderEpoch));
+        offset,
+        "lumen.cluster=%016x topic=%s epoch=%s end=%s"
+            .formatted(clusterId, topicId, leaderEpoch, epochEndOffset));
   }
 }

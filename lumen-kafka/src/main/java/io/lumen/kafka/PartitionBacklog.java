@@ -16,8 +16,8 @@ final class PartitionBacklog {
   private final PartitionCursor cursor;
   private final OffsetScope scope;
 
-  PartitionBacklog(OffsetScope scope, int leaderEpoch) {
-    cursor = new PartitionCursor(leaderEpoch);
+  PartitionBacklog(OffsetScope scope, PartitionCursor cursor) {
+    this.cursor = cursor;
     this.scope = scope;
   }
 
@@ -51,6 +51,6 @@ final class PartitionBacklog {
     for (PendingBatch batch : batches) {
       offset = Math.min(offset, batch.getRecords().get(0).source().originalKafkaOffset());
     }
-    return scope.createOffset(offset, cursor.getLeaderEpoch());
+    return scope.createOffset(offset, cursor.getLeaderEpoch(), cursor.getEpochEndOffset());
   }
 }

@@ -50,12 +50,20 @@ final class PartitionCursor {
   /** The leader epoch of the highest delivered record, or at first that of the start offset. */
   private int leaderEpoch;
 
+  /** The offset after that record. A transformation may have dropped later ones, of any epoch. */
+  private long epochEndOffset;
+
   private boolean isReplaying;
   private long replayStartOffset;
   private long sliceStartNanos;
 
-  PartitionCursor(int leaderEpoch) {
+  PartitionCursor(int leaderEpoch, long startOffset) {
     this.leaderEpoch = leaderEpoch;
+    epochEndOffset = startOffset;
+  }
+
+  long getEpochEndOffset() {
+    return epochEndOffset;
   }
 
   int getLeaderEpoch() {
@@ -72,6 +80,7 @@ final class PartitionCursor {
     }
     if (lastOffset >= endOffset) {
       leaderEpoch = lastLeaderEpoch;
+      epochEndOffset = lastOffset + 1;
     }
   }
 

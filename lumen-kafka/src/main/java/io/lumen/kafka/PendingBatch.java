@@ -27,6 +27,7 @@ final class PendingBatch {
   private boolean isStalled;
   private long backoffNanos;
   private long retryNanos;
+  private int promptRefusalCount;
 
   PendingBatch(PartitionBacklog backlog, SinkBuffer buffer, List<PendingRecord> records) {
     this.backlog = backlog;
@@ -82,6 +83,13 @@ final class PendingBatch {
     }
   }
 
+  /**
+   * Counts consecutive prompt refusals: a full home refuses at once, and a stalled one does not.
+   */
+  void countFailure(boolean isPromptRefusal) {
+    promptRefusalCount = isPromptRefusal ? promptRefusalCount + 1 : 0;
+  }
+
   /** Sets the time of the next attempt, with exponential backoff. */
   void scheduleRetry(long nowNanos) {
     markStalled();
@@ -97,8 +105,8 @@ final class PendingBatch {
    * Call it when every record may have been refused for lack of room. Full nodes refuse new keys
    * for hours but take overwrites, so such records must not fill their replica set. Those of a
    * blocked batch are left in Kafka beyond a limit. Beyond twice that limit, so are those that were
-   * refused twice beside a blocked batch. At least one blocked record of the set stays, and its
-   * success starts the replay.
+   * promptly refused twice beside a blocked batch. At least one blocked record of the set stays,
+   * and its success starts the replay.
    *
    * @return the number of evicted records
    */
@@ -106,7 +114,9 @@ final class PendingBatch {
     int setIndex = buffer.getSetIndex(ringPartition);
     long blockedCount = buffer.getBlockedBatchCount(setIndex);
     long limitBytes = (isBlocked() ? 1 : 2) * buffer.getRefusedBytesLimit();
-    if (blockedCount == 0 || backoffNanos == 0 || buffer.getStalledBytes(setIndex) <= limitBytes) {
+    if (blockedCount == 0
+        || !(isBlocked() || promptRefusalCount >= 2)
+        || buffer.getStalledBytes(setIndex) <= limitBytes) {
       return 0;
     }
     int keptCount = isBlocked() && blockedCount == 1 ? 1 : 0;

@@ -2,6 +2,7 @@ package io.lumen.kafka;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.lumen.kafka.FakeSinkClient.Write;
 import io.lumen.protocol.Outcome;
@@ -47,7 +48,8 @@ class SinkIsolationTest {
     /** Has full tables: it refuses the records of {@link #isNewKey}, and stores the others. */
     FULL,
     /** Stores every record, but always has an unanswered write. */
-    LATE
+    LATE,
+    TIMING_OUT
   }
 
   private FakeTaskContext context;
@@ -156,6 +158,34 @@ class SinkIsolationTest {
         .as("the overwrites are at most a second behind")
         .isGreaterThan(endOffset - 1_000 / POLL_MILLIS * POLL_RECORDS / 2);
     assertCatchesUp();
+  }
+
+  @Test
+  void overwritesThatTimeOutBrieflyOnFullNodesAreRetried() {
+    assertOverwritesAreStoredAfterStall(50);
+  }
+
+  /** Expected to fail. */
+  @Test
+  void overwritesWaitForRoomAfterALongStallOfFullNodes() {
+    assertThatThrownBy(() -> assertOverwritesAreStoredAfterStall(500))
+        .hasMessageContaining("the first unstored overwrite");
+    assertCatchesUp();
+  }
+
+  private void assertOverwritesAreStoredAfterStall(int stallPollCount) {
+    Arrays.fill(healthBySet, Health.FULL);
+    runPolls(500, POLL_RECORDS / 10);
+    Arrays.fill(healthBySet, Health.TIMING_OUT);
+    runPolls(stallPollCount, POLL_RECORDS / 10);
+    int stallEndOffset = endOffset;
+
+    Arrays.fill(healthBySet, Health.FULL);
+    runPolls(1_000, POLL_RECORDS / 10);
+
+    assertThat(findFirstUnfinishedOffset(offset -> !isNewKey(offset)))
+        .as("the first unstored overwrite")
+        .isGreaterThanOrEqualTo(stallEndOffset);
   }
 
   @Test
@@ -287,6 +317,7 @@ class SinkIsolationTest {
             completeWrite(write, Outcome.SAVED);
           }
         }
+        case TIMING_OUT -> completeWrite(write, Outcome.TIMEOUT);
         case UNRESPONSIVE -> {}
         case FULL -> completeWrite(write, it -> isNewKey(it) ? refusalOutcome : Outcome.SAVED);
       }

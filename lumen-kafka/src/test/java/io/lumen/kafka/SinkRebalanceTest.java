@@ -144,6 +144,57 @@ class SinkRebalanceTest {
     assertThat(context.pausedPartitions).isEmpty();
   }
 
+  @ParameterizedTest
+  @CsvSource({"0, 100", "120, 120"})
+  void restartedTaskValidatesNoOffsetBeyondItsLastRecord(long earliestOffset, long expectedOffset) {
+    context.startEpoch(0);
+    pollNothing();
+    storeRecord(FIRST, 99);
+    context.startEpoch(100);
+    assertThat(commitOffset(FIRST, 150).get(FIRST).offset()).isEqualTo(150);
+    catalog.earliestOffset = earliestOffset;
+
+    startPipeline();
+
+    for (int poll = 0; poll < 2; poll++) {
+      pollNothing();
+      assertThat(context.seekOffsets).containsExactly(entry(FIRST, expectedOffset));
+    }
+  }
+
+  @Test
+  void recreatedTopicGetsNoSeekWithTheOldEpoch() {
+    context.startEpoch(0);
+    pollNothing();
+    storeRecord(FIRST, 99);
+    commitOffset(FIRST, 100);
+    startPipeline();
+    pollNothing();
+
+    catalog.topicId = new Uuid(2, 2);
+    pollNothing();
+
+    assertThat(context.seekOffsets).containsExactly(entry(FIRST, 0L));
+    assertThat(context.pausedPartitions).isEmpty();
+  }
+
+  /** Expected to fail: a decreasing epoch proves that the offsets from 100 have other records. */
+  @Test
+  void secondUncleanElectionSkipsRecords() {
+    context.startEpoch(0);
+    pollNothing();
+    storeRecord(FIRST, 99);
+    context.startEpoch(100);
+    storeRecord(FIRST, 149);
+
+    context.epochsByOffset.remove(100L);
+    storeRecord(FIRST, 150);
+
+    long committedOffset = commitOffset(FIRST, 151).get(FIRST).offset();
+    assertThatThrownBy(() -> assertThat(committedOffset).isLessThanOrEqualTo(100))
+        .isInstanceOf(AssertionError.class);
+  }
+
   private void pollNothing() {
     nowNanos += SECONDS.toNanos(1);
     pipeline.putRecords(List.of());

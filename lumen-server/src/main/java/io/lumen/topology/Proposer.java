@@ -1,5 +1,6 @@
 package io.lumen.topology;
 
+import io.lumen.network.Link;
 import io.lumen.peer.NodeContext;
 import io.lumen.peer.PeerLinks;
 import io.lumen.protocol.ByteSink;
@@ -121,7 +122,8 @@ final class Proposer {
         phase = null;
         long nowNanos = context.scheduler.getNanos();
         // A competitor's phases are as slow as those of this attempt.
-        long competitorNanos = highestBallot > ballot ? 2 * (nowNanos - attemptStartNanos) : 0;
+        long attemptNanos = Math.min(nowNanos - attemptStartNanos, Link.REQUEST_TIMEOUT_NANOS);
+        long competitorNanos = highestBallot > ballot ? 2 * attemptNanos : 0;
         busyUntilNanos = nowNanos + random.nextLong(MAX_BACKOFF_NANOS + competitorNanos);
       }
     }

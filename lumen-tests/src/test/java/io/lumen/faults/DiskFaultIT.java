@@ -155,7 +155,7 @@ class DiskFaultIT extends ClusterTestBase {
     startAndWait(cluster.addNode().name());
     delayFsync("node-1", HANG_MILLIS);
     writeKeys(1);
-    waitUntil(() -> runCommand("status").output().matches("(?s).*\nnode-1 [^\n]* DOWN .*"));
+    waitUntil(() -> runCommand("status").output().contains(Problem.DISK_STALLED.getRemedy()));
 
     // On a loaded machine, the timeout may expire before the removal is final.
     waitUntil(

@@ -493,6 +493,22 @@ class LifeCycleTest {
     assertThat(locations).isCompletedWithValueMatching(homes -> homes.size() == 3);
   }
 
+  @Test
+  void resetRepeatsARoleRequestThatItsConnectionsLost() {
+    writeReading(9);
+    List<FrameRule> rules =
+        cluster.getNodes().stream()
+            .flatMap(node -> holds.drop(node, FrameType.GET_ROLE).stream())
+            .toList();
+    CompletableFuture<Outcome> reset =
+        startCall(router -> router.getLifeCycle().resetKeyAsAdmin(KEY));
+    cluster.getSimulation().runFor(MILLISECONDS.toNanos(100));
+
+    holds.release(rules);
+
+    assertThat(cluster.join(reset)).isEqualTo(Outcome.SAVED);
+  }
+
   /** The role arrives just before the deadline, and a quorum only after it. */
   @Test
   void resetEndsAtItsDeadline() {
