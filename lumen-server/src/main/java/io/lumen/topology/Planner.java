@@ -259,13 +259,13 @@ final class Planner {
   }
 
   /**
-   * Without a Paxos quorum no other change can take out a member that is gone. So a forced recovery
-   * gives up all of those if no partition lacks a quorum, or if it can begin only without them.
+   * A recovery gives up all members that are gone if it can begin only without them. A forced one
+   * also does if no partition lacks a quorum: without a Paxos quorum, no other change removes them.
    */
   List<Member> findMembersToGiveUp(boolean isForced, Predicate<Member> hasRecords) {
     List<Member> lost = findLostMembers();
     List<Member> gone = ring.getMembers().stream().filter(it -> snapshot.isGone(it, 0)).toList();
-    if (!isForced || gone.size() == lost.size()) {
+    if ((lost.isEmpty() && !isForced) || gone.size() == lost.size()) {
       return lost;
     }
     Predicate<List<Member>> canBegin =

@@ -232,6 +232,30 @@ class EnvironmentIT extends ClusterTestBase {
     assertFullVolumeOverwritesSegments(mountPoint, copy);
   }
 
+  /** An expected failure: both failed overwrites are a known issue of the README. */
+  @Test
+  void reflinkCopyOfARunningNodeFailsItsOverwritesOnAFullVolume() throws Exception {
+    Path mountPoint = mountImage(Facility.XFS_IMAGES, "mkfs.xfs -q", "320m");
+    Path data = mountPoint.resolve("data");
+    openStore(data, false).close();
+    ByteBuffer content = ByteBuffer.wrap(overwriteSegments(data));
+    try (FileDisk disk = FileDisk.open(data, scheduler)) {
+      runProcess(createProcess("cp", "-r", "--reflink=always", data, mountPoint.resolve("copy")))
+          .assertSuccess();
+      fillVolume(mountPoint);
+      var write = new Disk.Write("segment-%016x.log".formatted(0), 0, content);
+
+      assertThatThrownBy(() -> disk.overwriteBlocks(write)).hasMessageContaining("No space left");
+    }
+    openStore(data, false).close();
+    assertThatThrownBy(() -> overwriteSegments(data)).hasMessageContaining("No space left");
+
+    Files.delete(mountPoint.resolve("filler"));
+    runProcess(createProcess("sync", "-f", mountPoint)).assertSuccess();
+    openStore(data, false).close();
+    assertFullVolumeOverwritesSegments(mountPoint, data);
+  }
+
   private void assertFullVolumeOverwritesSegments(Path mountPoint, Path data) throws Exception {
     fillVolume(mountPoint);
     assertThat(overwriteSegments(data))

@@ -116,6 +116,36 @@ class RecoveryOutcomeTest extends RingChangeFixture {
     assertAllMetersReadable();
   }
 
+  /** Six of nine nodes run, so Paxos has a quorum. A node's rack is its index modulo 3. */
+  @ParameterizedTest(name = "deadIndexes={0}, {1}, {2}")
+  @CsvSource({"0, 3, 1", "0, 3, 4", "0, 3, 7", "0, 6, 1", "0, 6, 4", "0, 6, 7"})
+  void unforcedRecoveryGivesUpADeadMemberThatWouldBlockIt(
+      int firstIndex, int secondIndex, int thirdIndex) {
+    startCluster(9);
+    addMeters(20);
+    runForSeconds(1);
+    List.of(firstIndex, secondIndex, thirdIndex).forEach(index -> getNode(index).kill());
+    runForSeconds(20);
+
+    assertThat(runCommand(getNode(2), FrameType.RECOVER, Frame.EMPTY_BODY).status())
+        .isEqualTo(Status.OK);
+
+    runForSeconds(3);
+    assertAllMetersReadable();
+    assertAllMetersWritable();
+  }
+
+  @Test
+  void unforcedRecoveryKeepsADeadMemberIfEveryPartitionHasAQuorum() {
+    startCluster(6);
+    int epoch = getRing().getEpoch();
+    getNode(3).kill();
+    runForSeconds(20);
+
+    assertThat(requestRecovery()).isEmpty();
+    assertThat(getRing().getEpoch()).isEqualTo(epoch);
+  }
+
   private String requestRecovery() {
     Frame reply = sendRequest(createClientLink(), getNode(0), FrameType.RECOVER, Frame.EMPTY_BODY);
     assertThat(reply.status()).isEqualTo(Status.OK);
