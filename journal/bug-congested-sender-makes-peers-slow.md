@@ -16,7 +16,7 @@ and a home whose drops are mostly marked does not report `SLOW_NETWORK`. The mar
 
 With the limit on one home's inbound link instead, only that home was `SLOW`: in 3 of 3 runs with the fix, and 2 of 2 without it.
 
-**Cost.** A home's slow link is not reported while most of its drops come from nodes whose other peers answer late too. The congested sender itself was `SLOW` in only 1 of the 6 runs.
+**Cost.** A home's slow link [is not reported](bug-delayed-probes-hide-slow-home.md) while most of its drops come from nodes whose other peers answer late too. The congested sender itself was `SLOW` in only 1 of the 6 runs.
 
 **Test.** `SlowStateLoadTest.senderWithACongestedUplinkMakesNoHomeSlow` fails without the fix.
 

@@ -39,4 +39,4 @@ locks: one dump had 297 in the class loader. Only threads that the clients share
 The fleet's run with 1,000 clients was not repeated.
 
 **Tests.** `ReloadingSupplierTest.stalledReadDoesNotBlockAnotherThread`, `ClientConnectTest.idleClientRunsFewTasks` and
-`RelayTest.clientPostponesItsSpareLinksAfterSlowHandshakes`.
+`RelayTest.clientPostponesItsSpareLinksAfterSlowHandshakes`. `stress/new-clients-collapse` is expected to fail.

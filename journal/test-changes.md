@@ -749,3 +749,11 @@ slow uploads, and `recover` with an evicted disk during an upgrade. `conflictTha
 ## Scans without links to two homes
 
 `OpenBugsTest.scanFailsWithoutLinksToTwoHomes` was removed with its known issue. The behavior is unchanged: it is [a limit that breaks no promise](leads-core.md).
+
+## The restored test of new clients
+
+`stress/new-clients-collapse` and `ramp_ms` of `Load.java` are restored, because [the bug](bug-new-clients-collapse.md) is still open. The reference load, which failed in most CI runs, is now only the control, with the same limits.
+The workload is unchanged. Any failed request in the first 45 s now shows the bug; before, that needed over 9,000 in seconds 25 to 45. Without the reference load, a busy machine gives that verdict too.
+
+At a load average of 100 to 440 on 32 cores, a first run had 159,236 failures, and reached the test's timeout in the read-back. The keys are now read back only if the verdict depends on it.
+A second run reported the bug after 296 s, with 217,692 failures. The control was not run.

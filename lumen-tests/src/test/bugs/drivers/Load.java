@@ -112,14 +112,21 @@ public class Load {
     List<Thread> threads = new ArrayList<>();
     for (int index = 0; index < clientCount; index++) {
       int clientIndex = index;
+      // With ramp_ms, the clients begin one after another, in random order, over that time.
+      long clientStartNanos =
+          startNanos + new SplittableRandom(index).nextLong(getInt("ramp_ms", 0) * 1_000_000L + 1);
       threads.add(
           Thread.startVirtualThread(
               () ->
                   runWriter(
-                      clients[clientIndex], clientIndex, clientCount, keysPerClient, startNanos)));
+                      clients[clientIndex],
+                      clientIndex,
+                      clientCount,
+                      keysPerClient,
+                      clientStartNanos)));
       threads.add(
           Thread.startVirtualThread(
-              () -> runReader(clients[clientIndex], clientIndex, clientCount, startNanos)));
+              () -> runReader(clients[clientIndex], clientIndex, clientCount, clientStartNanos)));
     }
     Thread reporter =
         Thread.ofPlatform()

@@ -253,6 +253,22 @@ class SlowStateLoadTest {
     assertNoNodeIsImpairedFor(RUN_SECONDS);
   }
 
+  /** An expected-to-fail test: it passes while this known issue exists. */
+  @Test
+  void delayedProbesHideSlowHome() {
+    startCluster(Senders.NODES);
+    monitored.stream.setWriteRate(0);
+    Gateway sender = monitored.nodes.get(1).getGateway();
+    startStream(sender, WRITES_PER_SECOND);
+
+    limitPath(sender, monitored.nodes.getLast(), 300_000);
+    monitored.cluster.getNetwork().setLinkBandwidth(subject.getAddress(), 100_000);
+
+    assertNoNodeIsImpairedFor(RUN_SECONDS);
+    limitPath(sender, monitored.nodes.getLast(), Bandwidth.UNLIMITED);
+    monitored.assertWithin(RUN_SECONDS, "it is SLOW", () -> isImpaired(subject));
+  }
+
   @Test
   void homeWithOverHalfTheSpeedIsSlowOnceCoReplicasKeepUp() {
     startCluster(Senders.DIRECT_CLIENTS);
