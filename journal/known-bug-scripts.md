@@ -1,0 +1,122 @@
+# The testers' scripts against the fixes
+
+Independent testers (models) wrote a script for each bug that they showed on the processes of 0.2.0. The scripts are not in this repository. Each exits with 0 if the
+behaviour is correct, 1 if its bug shows, and 2 if its harness fails. A verifier (a model) ran them against the tarball of commit 1641487c plus the fixes of
+the sink's leader epochs and of the Paxos timeout. Other tests shared the 32 cores, at load averages of about 70 to over 500.
+
+Of 102 scripts, 100 passed every run. `history/timed-out-write-survives-delete` shows a [known issue](../README.md#wrong-answers).
+`stress/many-clients-cpu-bound-nodes` and `stress/new-clients-collapse` were not run. A script shows one case of its bug, so a pass says nothing about other cases.
+
+**`stress/slow-rack-uplink-fails-requests` failed 3 of 9 runs**, with 22,428 to 37,329 failed requests and no wrong answer, at load averages of 266 to 408.
+It needs 8 idle CPUs, and the probable cause is their lack, as in [its earlier runs](bug-slow-rack-uplink-fails-requests.md). Nodes logged `SLOW_CPU` in each, but two had almost no failure outside the phase with the slow uplink.
+Three more runs, which the table omits, were pinned to 8 or 12 busy cores and measured the CPU time of the 75 nodes. The control had 30,000 failures once they got 1.6 CPUs in
+total, and none from 1.7 to 3.8 after its start. With the slow uplink, both runs had failures at about 2.5 CPUs. A fourth, unpinned run got 4 CPUs, and passed. So that fault seems to need more CPU in reserve. No run had an idle machine.
+
+**Adaptations.** For 13 scripts, the result and the runs are those of an adapted copy. The control of each copy passed once. Four copies were also run against 0.2.0, and
+showed their bugs: `erasure-exceeds-ten-minutes`, `deleted-value-stays-on-absent-home`, `unchecked-consumer-settings-lose-records` and `http-precondition-ignored`.
+Two failed runs of faulty first copies are not counted: one lacked a harness file, and the Jedis one read its replies outside the retry.
+
+| Script | Result | Runs | Adaptation |
+|---|---|---|---|
+| `backup/concatenated-exports` | Passed | 1 | |
+| `backup/csv-merged-keys` | Passed | 1 | |
+| `backup/import-read-role-unavailable` | Passed | 3 | |
+| `backup/import-role-not-retried` | Passed | 3 | |
+| `backup/non-utf8-argument` | Passed | 1 | |
+| `backup/restore-replaces-newer-reading` | Passed | 1 | |
+| `backup/silent-output-error` | Passed | 1 | |
+| `backup/zone-abbreviation` | Passed | 1 | |
+| `client/connect-first-seed-down` | Passed | 3 | |
+| `client/connect-high-latency` | Passed | 3 | |
+| `client/dead-io-thread-not-replaced` | Passed | 1 | |
+| `client/failed-add-writes-other-key` | Passed | 1 | |
+| `client/forbidden-batch-looks-retryable` | Passed | 3 | |
+| `client/null-argument-fails-other-calls` | Passed | 1 | |
+| `client/refused-delete-is-applied` | Passed | 1 | |
+| `client/reset-outlives-deadline` | Passed | 3 | |
+| `core/conflict-applied-during-join` | Passed | 1 | |
+| `core/duplicate-renews-receive-time` | Passed | 1 | |
+| `core/reset-keys-batch-timeout` | Passed | 3 | |
+| `disk/directory-lock-released` | Passed | 1 | |
+| `disk/erasure-exceeds-ten-minutes` | Passed | 1 | The delete names its sequence, which RESP now requires. The original exits with 2. |
+| `disk/failing-disk-never-evicted` | Passed | 3 | |
+| `disk/failing-joiner-never-aborted` | Passed | 1 | |
+| `disk/snapshot-discredits-intact-node` | Passed | 1 | |
+| `disk/stat-error-destroys-segment` | Passed | 1 | |
+| `gateway/aborted-batches-exhaust-heap` | Passed | 1 | |
+| `gateway/dbsize-without-quorum` | Passed | 1 | |
+| `gateway/pipelined-read-exhausts-heap` | Passed | 1 | |
+| `gateway/reset-key-slows-pipeline` | Passed | 3 | The reset names the key's version, which RESP now requires. The original exits with 2. |
+| `gateway/withheld-reply-evicts-client` | Passed | 3 | |
+| `history/check-history` | Passed, and once with `selftest` | 3 | Over RESP and HTTP, resets name the version and deletes the generation, and a reset that is rejected for another version counts as refused. Only Java deletes without a sequence. The original exits with 1. |
+| `history/deleted-value-stays-on-absent-home` | Passed, and once with `down` | 1 | The delete names its sequence, which RESP now requires. The original exits with 2. |
+| `history/false-superseded-in-pipeline` | Passed, and once with `pause` | 1 | The reset names the key's version, which RESP now requires. The original exits with 2. |
+| `history/late-copy-renews-receive-time` | Passed | 1 | |
+| `history/repeated-reset-erases-saved-writes` | Passed, and once with `http` | 1 | Both resets name the same version, as the manual now requires. The original exits with 2. |
+| `history/rolled-back-node-votes` | Passed, and once with `moved` and with `observers` | 1 | |
+| `history/superseded-after-reset` | Passed | 1 | The reset names the key's version, which RESP now requires. The original exits with 2. |
+| `history/timed-out-reset-erases-saved-writes` | Passed | 1 | The reset names the key's version, which RESP now requires. The original exits with 0, but tests nothing, because its reset is refused. |
+| `history/timed-out-write-survives-delete` | Fails: a known issue | 1 | It uses `lumen delete`, which cannot reach the isolated home. The original exits with 0, but tests nothing, because RESP refuses its deletes. |
+| `kafka/consumer-protocol-rebalance-kills-task` | Passed | 1 | |
+| `kafka/crash-replay-undoes-reset` | Passed | 1 | |
+| `kafka/deleted-dead-letter-topic-hangs-task` | Passed | 1 | |
+| `kafka/failed-transformation-loses-records` | Passed, and once with `log-only` and with `no-topic` | 1 | |
+| `kafka/fast-dead-letter-fails-task` | Passed | 1 | |
+| `kafka/pause-during-rebalance` | Passed | 1 | |
+| `kafka/pause-during-revocation-loses-records` | Passed | 1 | |
+| `kafka/pause-resume-stalls-task` | Passed, and once with `outage` | 1 | |
+| `kafka/recreated-cluster-not-noticed` | Passed | 3 | |
+| `kafka/recreated-topic-skips-records` | Passed, and once with `outage` | 1 | |
+| `kafka/refused-new-keys-block-overwrites` | Passed | 1 | |
+| `kafka/slow-restart-loses-metrics` | Passed | 3 | |
+| `kafka/unchecked-consumer-settings-lose-records` | Passed, and once with `auto-commit` | 1 | The REST call cannot see the worker's settings, so a task that fails with `Set consumer.override.` and has committed nothing also counts as a refusal. The original exits with 2. |
+| `operator/check-stop-ignores-broken-link` | Passed | 1 | |
+| `operator/check-stop-ignores-expired-certificates` | Passed | 1 | |
+| `operator/check-stop-ignores-full-home` | Passed | 1 | |
+| `operator/check-stop-ignores-slow-disk` | Passed | 1 | |
+| `operator/empty-data-directory-setting` | Passed | 3 | |
+| `operator/isolated-node-stays-ready` | Passed | 1 | |
+| `operator/issue-restores-revoked-token` | Passed | 1 | |
+| `operator/metrics-healthy-after-two-racks-fail` | Passed | 1 | |
+| `operator/reload-during-start-kills-node` | Passed | 1 | |
+| `operator/secret-rotation-fails-requests` | Passed, and once with `in-turn` | 3 | |
+| `operator/switch-inverts-setting` | Passed | 3 | |
+| `operator/total-outage-no-critical-alert` | Passed | 3 | |
+| `operator/untrusted-certificate-looks-healthy` | Passed | 1 | |
+| `operator/verify-repairs-into-deleted-segment` | Passed | 1 | |
+| `protocols/invalid-delete-swaps-replies` | Passed | 1 | |
+| `protocols/jedis-pipeline-fails-rolling-restart` | Passed | 3 | `JedisWriter` has the retry that docs/resp.md now prescribes. The original still exits with 1: the manual's claim was corrected, not the server. |
+| `protocols/one-node-slot-map-strands-client` | Passed | 3 | |
+| `protocols/resent-pipeline-deletes-new-reading` | Passed, and once with `cluster` | 1 | Each delete names its sequence. The original exits with 0, but tests nothing, because its deletes are refused. |
+| `protocols/scan-cursor-rounded-skips-keys` | Passed | 1 | |
+| `review/conflict-replaces-saved-value` | Passed | 1 | |
+| `review/http-precondition-ignored` | Passed | 3 | The delete and the reset have `Lumen-Sequence` and `Lumen-Version`, so that only the precondition can refuse them. The original exits with 0. |
+| `ring/abandoned-ring-still-serves` | Passed | 1 | |
+| `ring/aborted-removal-blocks-eviction` | Passed | 3 | |
+| `ring/blocked-replacement-prevents-eviction` | Passed | 3 | |
+| `ring/crash-loop-prevents-eviction` | Passed | 3 | |
+| `ring/gossip-split-never-heals` | Passed | 3 | |
+| `ring/hung-disk-replacement-refused` | Passed | 1 | |
+| `ring/init-creates-second-cluster` | Passed | 1 | |
+| `ring/init-serves-empty-ring` | Passed | 1 | |
+| `ring/join-completes-with-dead-homes` | Passed | 1 | |
+| `ring/new-node-joins-wrong-cluster` | Passed | 1 | |
+| `ring/one-broken-link-evicts-node` | Passed | 3 | |
+| `ring/recover-blocked-by-small-joiner` | Passed | 1 | |
+| `ring/recover-discards-surviving-records` | Passed | 1 | |
+| `ring/recover-reports-false-success` | Passed | 1 | |
+| `ring/recover-times-out-during-copy` | Passed | 3 | |
+| `ring/recovered-cluster-reports-abandoned` | Passed | 1 | |
+| `storage/equal-hash-keys-block-catch-up` | Passed | 1 | |
+| `storage/equal-hash-keys-lost` | Passed | 1 | |
+| `storage/full-xfs-blocks-move` | Passed | 3 | |
+| `storage/full-xfs-rename-crash` | Passed | 1 | |
+| `storage/larger-value-two-full-homes` | Passed | 3 | |
+| `storage/nearly-empty-table-full` | Passed | 3 | |
+| `storage/no-free-inode-crash` | Passed | 1 | |
+| `storage/repair-exceeds-ten-minutes` | Passed | 3 | |
+| `storage/restart-exceeds-memory-limit` | Passed | 3 | |
+| `storage/scrubbed-segment-recycled` | Passed | 1 | |
+| `stress/pause-in-each-burst-makes-node-slow` | Passed | 3 | |
+| `stress/recurring-pauses-evict-node` | Passed | 3 | |
+| `stress/slow-rack-uplink-fails-requests` | Passed 6, **failed 3** | 9 | |
