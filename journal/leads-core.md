@@ -12,4 +12,4 @@ Independent testers (models) left these leads on 0.2.0. An outcome without a lin
 | A node outside the ring keeps deleted values | Real, and [fixed](bug-aborted-joiner-keeps-deleted-value.md). |
 | A home that has lost an unflushed copy applies a write that gets `CONFLICT` | Real, but no promise is broken: that home lacks the value, as one that missed it does. [The earlier receive time](bug-conflict-replaces-saved-value.md) then decides. |
 | A node that had been paused answered 22 requests with `OVERLOADED` | Not traced. The tester's checker found no refused write applied, so no promise was broken. |
-| A Java client's scan needs links to two homes, although its reads and writes are forwarded | Real, but no bug: the manual of 0.2.0 says that a scan lists its keys at a quorum of homes, and its table of paths does not mention scans. The error is explicit. Forwarding a listing needs a new request type. The [manual](../docs/java-client.md) now states the limit. |
+| A Java client's scan needs links to two homes, although its reads and writes are forwarded | Real, and open. `KeyListing` has only the direct path, and forwarding needs a new request type; no fix was tried. The error is explicit. `OpenBugsTest.scanFailsWithoutLinksToTwoHomes` shows it. |

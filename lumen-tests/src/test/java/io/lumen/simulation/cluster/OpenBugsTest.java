@@ -11,6 +11,7 @@ import io.lumen.protocol.Frame;
 import io.lumen.protocol.FrameType;
 import io.lumen.protocol.Outcome;
 import io.lumen.protocol.Records;
+import io.lumen.ring.PartitionRange;
 import io.lumen.simulation.FrameRule;
 import io.lumen.simulation.NetworkConditions;
 import java.nio.ByteBuffer;
@@ -166,6 +167,27 @@ class OpenBugsTest extends RawRecordFixture {
           runForSeconds(30);
           client = lostHomes.getFirst().getGateway();
           return lostHomes.getFirst().isRunning() && readsSequenceBelow(2);
+        });
+  }
+
+  /** The client cannot reach two homes, and in the control one. Its writes are forwarded. */
+  @Test
+  void scanFailsWithoutLinksToTwoHomes() {
+    assertBugShows(
+        isControl -> {
+          startSeededCluster(3);
+          List<Address> blockedAddresses =
+              cluster.getNodes().stream()
+                  .limit(isControl ? 1 : 2)
+                  .map(SimulatedNode::getAddress)
+                  .toList();
+          cluster.getNetwork().partition(List.of(client.getAddress()), blockedAddresses);
+          runForSeconds(5);
+          saveRecords(createRecord(1, 1));
+
+          var partitions = new PartitionRange(0, 0);
+          return callRouter(
+              () -> client.router().scan(0, partitions, 1).handle((_, failure) -> failure != null));
         });
   }
 
