@@ -28,3 +28,12 @@ With 6,500 connections that each sent a head of 12 KB and 16 KiB of a body, the 
 
 **What failed.** The first version did not charge heads, and measured 41 KiB of heap for each such connection, or 55 KiB with TLS.
 In its run, at a load average above 100, 4 and 20 of 5,000 uploads got status 408 or a closed connection, and a burst over HTTPS ended in a socket error. The rule for stalled uploads is the probable cause; the second run had no such error.
+
+## Two regressions of this fix
+
+A tester of the fix (a model) found both. The tests are in `RecordGatewayTest`, and failed before these changes.
+
+| Bug | Cause | Fix | Test |
+|---|---|---|---|
+| `slow-chunked-uploads-block-small-requests`: an 11 kB batch waited for over 200 s | A full overflow withheld the small pool's exemption from every request. | Only requests of unknown size wait for it. The first attempt trusted every RESP estimate, and exceeded the limit of `UploadBurstTest`. | `smallRequestOfKnownSizePassesTheOverflowOfChunkedUploads` |
+| `stalled-upload-holds-exemption`: each upload that stalled after one packet stopped large batches for 20 s | Its announced size gave it the exemption, but the 2 s rule needed 12 KiB of input. | That rule applies to such an exemption. Each of these uploads still holds it for 2 s. | `cancelsAnExemptUploadThatStallsAfterItsFirstPacket` |

@@ -144,12 +144,11 @@ final class InputQuota {
    */
   void resumeWaiters() {
     for (Pool pool : List.of(smallPool, largePool)) {
-      // Each exemption can add to the overflow, which the large pool's exemption drains.
-      boolean mayExempt = pool == largePool || !isOverflowFull();
-      if (mayExempt && pool.exemptShare == null && !pool.waiters.isEmpty()) {
-        pool.exemptShare = pool.waiters.getFirst();
+      Share next = pool.exemptShare == null ? selectNextExemptShare(pool) : null;
+      if (next != null) {
+        pool.exemptShare = next;
         pool.exemptTickCount = 0;
-        pool.exemptShare.resume();
+        next.resume();
       }
       for (long expectedBytes = pool.usedBytes;
           expectedBytes < pool.limitBytes && !pool.waiters.isEmpty(); ) {
@@ -164,6 +163,15 @@ final class InputQuota {
           .max(Comparator.comparingLong(waiter -> waiter.requestIndex))
           .ifPresent(this::startTrial);
     }
+  }
+
+  /** A request of unknown size can add to the overflow, which the large pool's exemption drains. */
+  private @Nullable Share selectNextExemptShare(Pool pool) {
+    boolean mayExemptAny = pool == largePool || !isOverflowFull();
+    return pool.waiters.stream()
+        .filter(it -> mayExemptAny || it.isSizeKnown)
+        .findFirst()
+        .orElse(null);
   }
 
   private void startTrial(Share share) {
@@ -193,6 +201,8 @@ final class InputQuota {
     /** The part of {@link #heldBytes} that is charged to the reserve, and not to a pool. */
     private long reserveBytes;
 
+    private long firstAnnouncedBytes;
+    private boolean isSizeKnown;
     private boolean isWaiting;
     private boolean hasHadTrial;
 
@@ -214,6 +224,7 @@ final class InputQuota {
 
     /** {@code announcedBytes} is the expected size of the current request, or 0 if unknown. */
     void setHeldBytes(long byteCount, long announcedBytes) {
+      recordAnnouncedSize(announcedBytes);
       Pool nextPool = byteCount == 0 ? smallPool : selectPool(Math.max(byteCount, announcedBytes));
       if (byteCount == heldBytes && nextPool == pool) {
         return;
@@ -245,6 +256,20 @@ final class InputQuota {
       }
       addCharge(heldBytes - reserveBytes);
       if (hasWaiters()) {
+        resumeScheduler.run();
+      }
+    }
+
+    /** The size of a RESP request is an estimate, which is unknown again once it has doubled. */
+    private void recordAnnouncedSize(long announcedBytes) {
+      if (firstAnnouncedBytes == 0 || announcedBytes == 0) {
+        firstAnnouncedBytes = announcedBytes;
+      }
+      boolean isUnderestimated =
+          announcedBytes > Math.max(MAX_FIRST_READ_BYTES, 2 * firstAnnouncedBytes);
+      isSizeKnown = announcedBytes > 0 && !isUnderestimated;
+      if (isUnderestimated && smallPool.exemptShare == this && isOverflowFull()) {
+        smallPool.exemptShare = null;
         resumeScheduler.run();
       }
     }
@@ -304,6 +329,11 @@ final class InputQuota {
 
     boolean isWaiting() {
       return isWaiting;
+    }
+
+    /** Returns whether only its announced size has given it the large pool's exemption. */
+    boolean isExemptByAnnouncedSize() {
+      return largePool.exemptShare == this && heldBytes <= SMALL_REQUEST_BYTES;
     }
 
     /** Returns whether other connections wait for the memory or the exemption of this one. */

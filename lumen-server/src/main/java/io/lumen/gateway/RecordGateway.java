@@ -283,7 +283,9 @@ public final class RecordGateway {
         progressBytes = 0;
       }
       setUploading(
-          isAwaiting && input.getHeldBytes() - pinnedInputBytes > MIN_UPLOAD_PROGRESS_BYTES);
+          isAwaiting
+              && (input.getHeldBytes() - pinnedInputBytes > MIN_UPLOAD_PROGRESS_BYTES
+                  || input.isExemptByAnnouncedSize()));
     }
 
     private void setUploading(boolean isNowUploading) {

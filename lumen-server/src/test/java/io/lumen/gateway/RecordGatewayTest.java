@@ -200,6 +200,38 @@ class RecordGatewayTest {
   }
 
   @Test
+  void smallRequestOfKnownSizePassesTheOverflowOfChunkedUploads() {
+    new Reader(1, 0).account.setInputBytes(LIMIT_BYTES);
+    for (int count = 0; count < 40; count++) {
+      new Reader(1, 0).account.setInputBytes(MIB / 4);
+    }
+    RecordGateway.Account small = new Reader(1, 0).account;
+    small.setInputBytes(8 << 10, 16 << 10);
+    assertThat(small.requestRead()).isFalse();
+
+    scheduler.runTasks();
+
+    assertThat(small.requestRead()).isTrue();
+  }
+
+  @Test
+  void cancelsAnExemptUploadThatStallsAfterItsFirstPacket() {
+    new Reader(1, 0).account.setInputBytes(LIMIT_BYTES);
+    Reader stalled = new Reader(1, 0);
+    stalled.account.setUploadCanceller(stalled.channel::close);
+    for (Reader reader : List.of(stalled, new Reader(1, 0))) {
+      reader.account.setInputBytes(reader.equals(stalled) ? 2 << 10 : LIMIT_BYTES, 4 * MIB);
+      assertThat(reader.account.requestRead()).isFalse();
+    }
+    scheduler.runTasks();
+    stalled.account.setAwaitingInput(stalled.account.requestRead());
+
+    advanceTicks((int) (TimeUnit.SECONDS.toNanos(3) / RecordGateway.TICK_NANOS));
+
+    assertThat(stalled.channel.isOpen()).isFalse();
+  }
+
+  @Test
   void closesTheLargestWaiterWhenTheInputExceedsItsMaximum() {
     Reader smaller = new Reader(1, 0);
     Reader larger = new Reader(1, 0);
