@@ -37,3 +37,6 @@ A tester of the fix (a model) found both. The tests are in `RecordGatewayTest`, 
 |---|---|---|---|
 | `slow-chunked-uploads-block-small-requests`: an 11 kB batch waited for over 200 s | A full overflow withheld the small pool's exemption from every request. | Only requests of unknown size wait for it. The first attempt trusted every RESP estimate, and exceeded the limit of `UploadBurstTest`. | `smallRequestOfKnownSizePassesTheOverflowOfChunkedUploads` |
 | `stalled-upload-holds-exemption`: each upload that stalled after one packet stopped large batches for 20 s | Its announced size gave it the exemption, but the 2 s rule needed 12 KiB of input. | That rule applies to such an exemption. Each of these uploads still holds it for 2 s. | `cancelsAnExemptUploadThatStallsAfterItsFirstPacket` |
+
+The first script passed once on the final change. **The second bug is only reduced:** its script, with eight stalled uploads, passed once and failed once, with a latency of 21 s
+(`severalStalledUploadsDelayALargeBatch` is expected to fail). A fix to try: let a waiter read a few more KiB before it can get the exemption, so that stalled uploads are found concurrently.

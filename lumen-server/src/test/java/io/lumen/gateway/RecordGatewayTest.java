@@ -231,6 +231,33 @@ class RecordGatewayTest {
     assertThat(stalled.channel.isOpen()).isFalse();
   }
 
+  /** Expected to fail: each stalled upload holds the exemption for 2 s, one after another. */
+  @Test
+  void severalStalledUploadsDelayALargeBatch() {
+    new Reader(1, 0).account.setInputBytes(LIMIT_BYTES);
+    List<Reader> stalled = Stream.generate(() -> new Reader(1, 0)).limit(8).toList();
+    for (Reader reader : stalled) {
+      reader.account.setUploadCanceller(reader.channel::close);
+      reader.account.setInputBytes(2 << 10, 4 * MIB);
+      assertThat(reader.account.requestRead()).isFalse();
+    }
+    RecordGateway.Account batch = new Reader(1, 0).account;
+    batch.setInputBytes(LIMIT_BYTES, LIMIT_BYTES);
+
+    int tickCount = 0;
+    for (; tickCount < 1_000 && !batch.requestRead(); tickCount++) {
+      advanceTicks(1);
+      stalled.stream()
+          .filter(reader -> reader.channel.isOpen())
+          .forEach(reader -> reader.account.setAwaitingInput(reader.account.requestRead()));
+    }
+
+    assertThat(batch.requestRead()).isTrue();
+    assertThat(tickCount * RecordGateway.TICK_NANOS)
+        .as("the delay that shows the bug")
+        .isGreaterThan(TimeUnit.SECONDS.toNanos(10));
+  }
+
   @Test
   void closesTheLargestWaiterWhenTheInputExceedsItsMaximum() {
     Reader smaller = new Reader(1, 0);
