@@ -235,7 +235,7 @@ class RecordGatewayTest {
   @Test
   void severalStalledUploadsDelayALargeBatch() {
     new Reader(1, 0).account.setInputBytes(LIMIT_BYTES);
-    List<Reader> stalled = Stream.generate(() -> new Reader(1, 0)).limit(8).toList();
+    List<Reader> stalled = Stream.generate(() -> new Reader(1, 0)).limit(40).toList();
     for (Reader reader : stalled) {
       reader.account.setUploadCanceller(reader.channel::close);
       reader.account.setInputBytes(2 << 10, 4 * MIB);
