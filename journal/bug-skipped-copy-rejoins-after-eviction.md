@@ -9,4 +9,4 @@ The member was down during a recovery, and started on a copy of its directory du
 
 **Fix to try.** That of [the copy in a second recovery](bug-skipped-member-with-new-disk-id.md). Refusing the copy would also exclude the partitions of its origin, which a recovery may need.
 
-**Test.** None yet. A simulator test of these steps did not show the bug with seeds 1 to 10.
+**Test.** `ring/skipped-copy-rejoins-after-eviction`, the tester's script. A simulator test of these steps did not show the bug with seeds 1 to 10.
