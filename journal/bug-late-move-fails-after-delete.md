@@ -16,3 +16,4 @@ A copy that waits alone erases. If a second home is moved later, that one can de
 The script of the tester and its control were each correct in 6 of 6 runs.
 
 **Since replaced** by [a late move that accepts the commits of an erasure](bug-late-move-fails-beside-dead-home.md), which has no such cost. The test is now `twoCopiedHomesEraseBeforeTheirLateMove`.
+It fails with no commit marked, and with the erasure delayed.

@@ -20,3 +20,6 @@ would have made that durable. It now keeps them as its original would, and remov
 `erasureDoesNotHideThatTheOriginalHasRunSinceTheCopy` fails if witnesses get the marked numbers, and `ResetSealTest.copyKeepsASealOnlyForALateMove` if the copy removes its seals.
 
 **On processes.** The tester's script, that of the first fix and their controls each passed 3 of 3 runs. The script with an empty replacement and its control passed once.
+
+**Without the fix**, run by an independent reviewer (a model): with no commit marked, five of the eight cases of `CopiedHomeErasureTest` fail, among them those beside a dead, a copied and an empty home, and so does the `DamagedDirectoryTest` case.
+With the erasure delayed on every copy that can declare a move, four fail.

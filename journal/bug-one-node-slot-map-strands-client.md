@@ -12,3 +12,6 @@ its seeds with that map, and later failed for as long as that node was down.
 
 **Test.** `ClusterCommandsTest.refusesASlotMapOfOneNode` fails without the fix. The expected-to-fail script passed 3 of 3 runs, as did its control.
 The tester's own, with redis-py 8.1.0, ran once: 255 of 255 writes were saved while the node was down.
+
+**Checked again** by an independent reviewer (a model), after [the refusal was narrowed](bug-busy-homes-refuse-slot-map.md). The unit test fails without the refusal, but it only marks two homes as `DOWN`.
+`StatusCommandsIT.firstNodeAfterACrashOfAllNodesRefusesASlotMap` crashes all nodes and restarts one, and also fails without it. The tester's script passed once more, with 247 of 247 writes saved.

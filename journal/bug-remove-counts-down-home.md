@@ -14,7 +14,14 @@ Each script passed 3 of 3 runs, and each control 1, on a build in which a busy h
 
 | Bug | Cause | Fix | Test |
 |---|---|---|---|
-| `remove-counts-impaired-home`: exit 0 beside a home that does not vote but is not `DOWN` | The gossip state ignores a node's problems. | The command uses the `voting` field of the seed's status. | The `DiskFaultIT` case no longer waits for `DOWN`; it was not run on the earlier fix. |
-| `tcp-blocked-seed-fails-maintenance` | The selection ignored that the seed itself did not vote. | It uses the same status. | `VotingViewTest`, of the new class |
+| `remove-counts-impaired-home`: exit 0 beside a home that does not vote but is not `DOWN` | The gossip state ignores a node's problems. | The command uses the `voting` field of the seed's status. | The `DiskFaultIT` case no longer waits for `DOWN`. |
+| `tcp-blocked-seed-fails-maintenance` | The selection ignored that the seed itself did not vote. | It uses the same status. | `VotingViewTest`, `DiskFaultIT.ringCommandsSkipASeedWithAHungDisk` |
 
 Both scripts passed 3 of 3 runs, the first with each of its three faults.
+
+**Both tests passed without their fixes**, when an independent reviewer (a model) undid them.
+
+- `removalDoesNotCountAHomeWithAHungDisk` asserted the failure inside `waitUntil`, which ignores an `AssertionError`. So it repeated a command that had exited with 0, until the home was `DOWN`.
+  Now any success fails it, as it did in 3 of 3 runs without the fix. It detects the bug only if the removal is final before gossip suspects the home, so a very slow machine can miss it.
+- `VotingViewTest` does not reach the selection of a seed. The new case does, and without the fix it still selected the stalled seed after 2 minutes.
+  A hung disk stands in for blocked TCP: either seed hears a majority and does not vote. The case checks the selection, because `maintenance` succeeds through a seed with a hung disk.

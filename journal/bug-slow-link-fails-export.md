@@ -13,5 +13,7 @@ An export that cannot finish may fail later, because small pages still succeed: 
 instead of 40 s, and once after nearly 3 minutes. With no fault, in four alternating runs on a busy machine, a million records took 5.9 to 9.3 s to import (before: 6.3 to 9.4 s),
 and 2.8 to 4.1 s to export (3.0 to 5.8 s).
 
-**Tests.** `TransferWindowTest`, and [the import's test](bug-slow-link-fails-import.md). The script and its control passed 3 of 3 runs.
+**Tests.** `ExporterTest`, `TransferWindowTest`, and [the import's test](bug-slow-link-fails-import.md). The script and its control passed 3 of 3 runs.
 1,200 values of 60 kB took 122 s over the same link, in one run.
+
+When an independent reviewer (a model) undid the fix in `Exporter`, `TransferWindowTest` and `BackupIT` still passed. `ExporterTest` was added, and fails if a retry keeps its page size.

@@ -8,3 +8,4 @@
 A batch is never split, because the rows of one key are planned together; only its failed rows are repeated.
 
 **Test.** `ImporterTest.reducesItsParallelismAfterBatchesMissTheirDeadline`, which fails without the fix. The script and its control passed 3 of 3 runs.
+An independent reviewer (a model) undid the fix in `Importer`, and also saw that test fail.

@@ -757,3 +757,23 @@ The workload is unchanged. Any failed request in the first 45 s now shows the bu
 
 At a load average of 100 to 440 on 32 cores, a first run had 159,236 failures, and reached the test's timeout in the read-back. The keys are now read back only if the verdict depends on it.
 A second run reported the bug after 296 s, with 217,692 failures. The control was not run.
+
+## Review of the remaining changes since 0beeb8a
+
+An independent reviewer (a model) read the removed and changed lines of these files, at 15fd2269. No limit, timing, workload or seed was eased. One assertion had no effect.
+
+| Test | Verdict |
+|---|---|
+| `DiskFaultIT.removalDoesNotCountAHomeWithAHungDisk` | **Too weak: it passed [without its fix](bug-remove-counts-down-home.md).** `waitUntil` ignored its assertion that `remove` fails. Now any success fails it, and also `MaintenanceIT`, which had the same loop. Waiting for `DISK_STALLED` instead of `DOWN` is stricter. |
+| The rest of `DiskFaultIT` | Stricter. CI fails on a mount that should have worked, instead of skipping. |
+| `pipeline_races.py`, `test_interface.py` | Stricter. The commands and the seed are the same, and a hedge exempts no reply. The test no longer waits for a round without a hedge, which only served that exemption. |
+| `checker.py` | Stricter. No write may be reordered, and a full node is exempt only during a filling fault. |
+| `ReplicaSetComparisonTest` | Stricter. Every earlier case remains with the unkeyed hash. |
+| `SinkPipelineTest` | As strict. The replaced case required the bug of `fast-dead-letter-fails-task`. A dead letter that fails at once must still fail the task and prevent the commit. The pipeline does not read the setting that one case dropped. |
+| `SinkIsolationTest` | Stricter. The earlier property draws the same random numbers, and the latest edits add cases. Only the truncation property suspends the check of the committed offset. `overwritesWaitForRoomAfterALongStallOfFullNodes` is an expected failure, for one named assertion. |
+| `MonitoredCluster` | Stricter. It awaits the check's requests, and passes on its exceptions. |
+| `ExecutionsTest` | As strict. The holds follow the frame type that a copy now sends. In two cases the hold between `d` and `a` matches no frame, and it matched none at 0beeb8a either; it only excludes `a` as a source. |
+| `BackgroundLoad` | As strict: the timeout is still 120 s. |
+| `stress/new-clients-collapse` | Approved, from reading it. The load and the CPU limit are those of the deleted script, and its limit for failures is lower. The nodes no longer serve the reference load first, so a failure may also come from cold nodes or a busy machine. As a `race`, it cannot fail CI by either verdict. |
+
+`Exporter.scanPage` now takes the scan as a function, so that the new `ExporterTest` can fail it.

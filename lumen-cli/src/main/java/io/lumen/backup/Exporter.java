@@ -20,6 +20,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
@@ -117,7 +118,11 @@ public final class Exporter implements AutoCloseable {
     long clusterId = ClusterWriter.fetchClusterId(client);
     long cursor = 0;
     do {
-      ScanPage page = scanPage(client, cursor, range);
+      long pageCursor = cursor;
+      ScanPage page =
+          scanPage(
+              range,
+              count -> client.callRouter(router -> router.scanVersions(pageCursor, range, count)));
       RecordList records = page.records();
       writer.writePage(
           IntStream.range(0, records.size())
@@ -129,14 +134,14 @@ public final class Exporter implements AutoCloseable {
     finishedRangeCount.incrementAndGet();
   }
 
-  private ScanPage scanPage(LumenClient client, long cursor, PartitionRange range)
+  /** Calls {@code scanner} with the record count of each attempt, until one succeeds. */
+  ScanPage scanPage(PartitionRange range, IntFunction<ScanPage> scanner)
       throws InterruptedException {
     try (var request = window.openRequest()) {
       while (true) {
         int pageRecords = request.awaitAttempt();
         try {
-          ScanPage page =
-              client.callRouter(router -> router.scanVersions(cursor, range, pageRecords));
+          ScanPage page = scanner.apply(pageRecords);
           request.recordSuccess();
           return page;
         } catch (LumenException e) {

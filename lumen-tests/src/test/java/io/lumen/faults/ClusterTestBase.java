@@ -121,6 +121,20 @@ abstract class ClusterTestBase {
         });
   }
 
+  /**
+   * Asserts that every {@code remove} fails, and repeats it until it names {@code homeName}. On a
+   * loaded machine, its timeout may expire before the removal is final.
+   */
+  void assertRemovalReportsMissingHome(String removedName, String homeName) {
+    // waitUntil would ignore the AssertionError of a command that succeeds.
+    await()
+        .atMost(TIMEOUT)
+        .until(
+            () -> runCommand("remove", removedName, "--timeout=3s").assertFailure("").errors(),
+            errors ->
+                errors.contains("no progress") && errors.contains("replace or remove " + homeName));
+  }
+
   static void waitUntil(Callable<Boolean> condition) {
     await().atMost(TIMEOUT).ignoreExceptions().until(condition);
   }

@@ -7,11 +7,13 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.lumen.bench.NodeMetricsClient;
 import io.lumen.cli.Facility;
+import io.lumen.cli.SeedSelection;
 import io.lumen.client.Reading;
 import io.lumen.cluster.ClusterOptions;
 import io.lumen.cluster.LocalCluster;
 import io.lumen.cluster.LocalNode;
 import io.lumen.membership.Problem;
+import io.lumen.network.Address;
 import io.lumen.protocol.Limits;
 import io.lumen.protocol.Outcome;
 import java.io.IOException;
@@ -157,13 +159,22 @@ class DiskFaultIT extends ClusterTestBase {
     writeKeys(1);
     waitUntil(() -> runCommand("status").output().contains(Problem.DISK_STALLED.getRemedy()));
 
-    // On a loaded machine, the timeout may expire before the removal is final.
-    waitUntil(
-        () ->
-            runCommand("remove", "node-3", "--timeout=3s")
-                .assertFailure("no progress")
-                .errors()
-                .contains("replace or remove node-1"));
+    assertRemovalReportsMissingHome("node-3", "node-1");
+  }
+
+  /** Like a seed whose TCP is blocked, it hears a majority by gossip, but does not vote. */
+  @Test
+  void ringCommandsSkipASeedWithAHungDisk() throws Exception {
+    startWithFsyncFaults();
+    List<Address> seeds =
+        List.of(cluster.getNode("node-1").getAddress(), cluster.getNode("node-0").getAddress());
+    waitUntil(() -> SeedSelection.findSelectedName(seeds).equals("node-1"));
+
+    delayFsync("node-1", HANG_MILLIS);
+    writeKeys(1);
+    waitForLog(cluster.getNode("node-1"), "DISK_STALLED");
+
+    waitUntil(() -> SeedSelection.findSelectedName(seeds).equals("node-0"));
   }
 
   @Test

@@ -34,12 +34,7 @@ class MaintenanceIT extends ClusterTestBase {
 
     cluster.killNodes("node-1");
     runCommand("remove", "node-3", "--timeout=5s").assertFailure("no progress");
-    waitUntil(
-        () ->
-            runCommand("remove", "node-3", "--timeout=3s")
-                .assertFailure("no progress")
-                .errors()
-                .contains("replace or remove node-1"));
+    assertRemovalReportsMissingHome("node-3", "node-1");
   }
 
   private JsonNode getNodeStatus() throws Exception {

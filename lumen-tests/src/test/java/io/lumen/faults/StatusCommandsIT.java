@@ -1,6 +1,7 @@
 package io.lumen.faults;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.lumen.cli.CommandResult;
 import io.lumen.cluster.ClusterOptions;
@@ -10,6 +11,7 @@ import io.lumen.ring.Member;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import redis.clients.jedis.Jedis;
+import redis.clients.jedis.Protocol;
 
 /** What the command line, RESP and HTTP report while real nodes stop. */
 class StatusCommandsIT extends ClusterTestBase {
@@ -84,6 +86,20 @@ class StatusCommandsIT extends ClusterTestBase {
     runCommand("abort-change", "--timeout=30s", firstSeed).assertSuccess();
     runCommand("maintenance", "node-1", "--for=1h", firstSeed).assertSuccess();
     runCommand("remove", "node-3", firstSeed).assertSuccess();
+  }
+
+  @Test
+  void firstNodeAfterACrashOfAllNodesRefusesASlotMap() {
+    startCluster(3);
+    cluster.killNodes();
+    cluster.startNodes("node-0");
+    LocalNode node = cluster.getNode("node-0");
+    waitUntil(() -> fetchClusterInfo(node.name()).contains("cluster_known_nodes:3"));
+
+    try (var jedis = new Jedis(node.host(), node.respPort())) {
+      assertThatThrownBy(() -> jedis.sendCommand(Protocol.Command.CLUSTER, "SLOTS"))
+          .hasMessageContainingAll("UNAVAILABLE", "CLUSTERDOWN");
+    }
   }
 
   @Test
