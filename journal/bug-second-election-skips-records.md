@@ -1,11 +1,16 @@
 # After two unclean leader elections, the sink skips records
 
-**Open. Found by** a tester of [the truncation fix](bug-truncated-log-skips-records.md) (a model). Leader A has offsets 0 to 199. B, which has 0 to 99, becomes the leader and gets 100 to 149, which the sink reads.
+**Found by** a tester of [the truncation fix](bug-truncated-log-skips-records.md) (a model). Leader A has offsets 0 to 199. B, which has 0 to 99, becomes the leader and gets 100 to 149, which the sink reads.
 When A leads again, the sink continues at 150, and never stores A's records 100 to 149.
 
-**Cause,** by reading. Kafka's consumer validates its position in one round. A answers for B's epoch with the end of its own earlier one, 200, which is beyond the position.
+**Cause.** Kafka's consumer validates its position in one round. A answers for B's epoch with the end of its own earlier one, 200, which is beyond the position.
 
-**Fix to try.** Keep the offset at which the current epoch began, also in the metadata. Seek back to it if a record at or after that offset has a lower epoch, and after any rewind of the consumer,
-because A's log may end between 100 and 150. That needs the epoch of each run's first record too. There was no time for an attempt.
+**Fix.** The offset's metadata has the end offsets of the last 16 epochs (`EpochHistory`). A partition starts at the last of them that the leader's log contains, or else at the log's start.
+Before a commit, the task fetches each partition's leader epoch. If it has changed, and the log lacks the epoch of any leader since the last check, the partition starts again from its committed offset.
+The admin client cannot ask for an epoch's end, so a second consumer seeks beyond it and reads the `LogTruncationException`.
 
-**Test.** `SinkRebalanceTest.secondUncleanElectionSkipsRecords` is expected to fail.
+**Rejected.** Seeking back when a record has a lower epoch misses a first log that ends at or before the position, and an epoch whose records were all filtered or aborted.
+
+**Cost.** Two more requests for each commit, which waits up to 5 s for an unreachable leader. An epoch without records is not replicated, so clean elections can also repeat the records and dead letters since the committed offset.
+
+**Tests.** `SinkRebalanceTest.runningTaskRewindsAfterASecondUncleanElection`, `restartedTaskRewindsPastEveryLostEpoch` and the tests after them. With three brokers of Kafka 4.3.1, 50 of 210 records were missing before the fix, and none after it.

@@ -3,36 +3,68 @@ package io.lumen.kafka;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static java.util.stream.Collectors.toMap;
+import static java.util.stream.Collectors.toSet;
 
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeoutException;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.ListConsumerGroupOffsetsSpec;
+import org.apache.kafka.clients.admin.ListOffsetsOptions;
+import org.apache.kafka.clients.admin.ListOffsetsResult;
 import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.admin.TopicDescription;
+import org.apache.kafka.clients.consumer.Consumer;
+import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.clients.consumer.LogTruncationException;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.KafkaFuture;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.TopicPartitionInfo;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.errors.InterruptException;
+import org.apache.kafka.common.errors.RetriableException;
 import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
+import org.apache.kafka.common.serialization.ByteArrayDeserializer;
+import org.apache.kafka.common.utils.Utils;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
-/** Asks the brokers with Kafka's admin client. */
+/** Asks the brokers with Kafka's admin client, and for the end of an epoch with a consumer. */
 final class AdminTopicCatalog implements TopicCatalog, AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(AdminTopicCatalog.class);
+
   /** The longest that one request blocks the task. */
   private static final long TIMEOUT_SECONDS = 10;
 
+  /** Below {@link #TIMEOUT_SECONDS}, so that an unreachable leader fails only its partitions. */
+  private static final int LEADER_TIMEOUT_MILLIS = 5_000;
+
   private final Admin admin;
   private final String groupId;
+  private final Map<String, Object> consumerSettings;
+
+  /** Lives until the next {@link #fetchLeaderEpochs}, so that its metadata is no older. */
+  private @Nullable Consumer<?, ?> epochConsumer;
 
   AdminTopicCatalog(KafkaClientSettings clientSettings) {
     Map<String, Object> settings = clientSettings.getAdminSettings();
     groupId = requireNonNull(settings.get("group.id")).toString().trim();
+    consumerSettings = new HashMap<>(settings);
+    consumerSettings
+        .keySet()
+        .removeAll(
+            List.of("group.id", "group.instance.id", "group.protocol", "interceptor.classes"));
+    consumerSettings.put("client.id", settings.get("client.id") + "-epochs");
+    consumerSettings.put("auto.offset.reset", "none");
+    consumerSettings.put("allow.auto.create.topics", "false");
     admin = Admin.create(settings);
   }
 
@@ -71,7 +103,85 @@ final class AdminTopicCatalog implements TopicCatalog, AutoCloseable {
   }
 
   @Override
+  public Map<TopicPartition, Integer> fetchLeaderEpochs(Set<TopicPartition> partitions) {
+    closeEpochConsumer();
+    // A request for a partition without a leader would block the task until its timeout.
+    Map<TopicPartition, OffsetSpec> request = new HashMap<>();
+    admin
+        .describeTopics(partitions.stream().map(TopicPartition::topic).collect(toSet()))
+        .topicNameValues()
+        .forEach(
+            (topic, description) -> {
+              for (TopicPartitionInfo info : awaitPartitions(description)) {
+                var partition = new TopicPartition(topic, info.partition());
+                if (partitions.contains(partition)
+                    && info.leader() != null
+                    && !info.leader().isEmpty()) {
+                  request.put(partition, OffsetSpec.latest());
+                }
+              }
+            });
+    ListOffsetsResult result =
+        admin.listOffsets(request, new ListOffsetsOptions().timeoutMs(LEADER_TIMEOUT_MILLIS));
+    Map<TopicPartition, Integer> epochs = new HashMap<>();
+    for (TopicPartition partition : request.keySet()) {
+      try {
+        Optional<Integer> epoch = awaitResult(result.partitionResult(partition)).leaderEpoch();
+        epochs.put(partition, epoch.orElse(LeaderEpochs.UNKNOWN_EPOCH));
+      } catch (RetriableException e) {
+        LOG.warn(
+            "Cannot fetch the leader epoch, so the committed offset does not advance: partition={}, cause={}",
+            partition,
+            e.toString());
+      }
+    }
+    return epochs;
+  }
+
+  private static List<TopicPartitionInfo> awaitPartitions(
+      KafkaFuture<TopicDescription> description) {
+    try {
+      return awaitResult(description).partitions();
+    } catch (UnknownTopicOrPartitionException e) {
+      return List.of();
+    }
+  }
+
+  /** Kafka's API reveals the end of an epoch only as the truncation of a position beyond it. */
+  @Override
+  public EpochEnd fetchEpochEnd(TopicPartition partition, int maxEpoch) {
+    if (epochConsumer == null) {
+      epochConsumer =
+          new KafkaConsumer<>(
+              consumerSettings, new ByteArrayDeserializer(), new ByteArrayDeserializer());
+    }
+    Consumer<?, ?> consumer = epochConsumer;
+    Duration timeout = Duration.ofSeconds(TIMEOUT_SECONDS);
+    try {
+      consumer.assign(List.of(partition));
+      // Loads the metadata, without which the consumer validates no position.
+      consumer.endOffsets(List.of(partition), timeout);
+      consumer.seek(partition, new OffsetAndMetadata(Long.MAX_VALUE, Optional.of(maxEpoch), ""));
+      consumer.position(partition, timeout);
+    } catch (LogTruncationException e) {
+      OffsetAndMetadata end = e.divergentOffsets().get(partition);
+      if (end != null) {
+        return new EpochEnd(end.leaderEpoch().orElse(LeaderEpochs.UNKNOWN_EPOCH), end.offset());
+      }
+    }
+    throw new KafkaException(
+        "The leader of %s reported no end offset for the leader epoch %d"
+            .formatted(partition, maxEpoch));
+  }
+
+  private void closeEpochConsumer() {
+    Utils.closeQuietly(epochConsumer, "the consumer that fetches leader epochs");
+    epochConsumer = null;
+  }
+
+  @Override
   public void close() {
+    closeEpochConsumer();
     admin.close(Duration.ZERO);
   }
 

@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.LongSupplier;
+import java.util.stream.IntStream;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
@@ -25,7 +26,8 @@ import org.slf4j.LoggerFactory;
  *
  * <p>Invariant: a partition has a backlog only from a seek to a start offset that the brokers
  * supplied, and only for the topic ID of that time. The consumer's own position proves nothing:
- * Connect can omit {@code open} and drop a poll, and the position outlives a deleted topic.
+ * Connect can omit {@code open} and drop a poll, and the position outlives a deleted topic. It also
+ * survives an election of a leader whose log lacks its epoch, so a commit checks the epochs.
  */
 final class AssignedPartitions {
   private static final Logger LOG = LoggerFactory.getLogger(AssignedPartitions.class);
@@ -70,7 +72,7 @@ final class AssignedPartitions {
   /** Moves a started partition. Connect must know the offset, but its own seek omits the epoch. */
   void requestSeek(TopicPartition partition, long offset) {
     context.offset(partition, offset);
-    int epoch = requireNonNull(backlogs.get(partition)).getCursor().getLeaderEpoch();
+    int epoch = requireNonNull(backlogs.get(partition)).getCursor().getHistory().getLastEpoch();
     if (epoch != LeaderEpochs.UNKNOWN_EPOCH) {
       unvalidatedSeeks.put(partition, new OffsetAndMetadata(offset, Optional.of(epoch), ""));
     }
@@ -141,42 +143,45 @@ final class AssignedPartitions {
     Map<String, Uuid> topicIds = fetchTopicIds(partitions);
     Map<TopicPartition, OffsetAndMetadata> committedOffsets =
         catalog.fetchCommittedOffsets(partitions);
-    Map<TopicPartition, Long> startOffsets = new HashMap<>();
-    Map<TopicPartition, Integer> startEpochs = new HashMap<>();
+    Map<TopicPartition, Integer> currentEpochs = catalog.fetchLeaderEpochs(partitions);
+    Map<TopicPartition, EpochHistory> histories = new HashMap<>();
     Set<TopicPartition> unreadPartitions = new HashSet<>();
     for (TopicPartition partition : partitions) {
       Uuid topicId = requireNonNull(topicIds.get(partition.topic()));
       OffsetAndMetadata committed = committedOffsets.get(partition);
       if (committed != null && isInScope(partition, committed, clusterId, topicId)) {
-        long offset = OffsetScope.parseStartOffset(committed);
-        if (offset < committed.offset()) {
-          unreadPartitions.add(partition); // The filtered records may have expired.
+        EpochHistory history = OffsetScope.parseHistory(committed);
+        Integer currentEpoch = currentEpochs.get(partition);
+        if (currentEpoch != null && currentEpoch != LeaderEpochs.UNKNOWN_EPOCH) {
+          history.removeLostEpochs(currentEpoch, epoch -> catalog.fetchEpochEnd(partition, epoch));
         }
-        startOffsets.put(partition, offset);
-        startEpochs.put(partition, OffsetScope.parseLeaderEpoch(committed));
-      } else if (topicId.equals(Uuid.ZERO_UUID)) {
-        startOffsets.put(partition, 0L);
+        if (history.getEndOffset() < committed.offset()) {
+          unreadPartitions.add(partition); // The records from there may have expired.
+        }
+        histories.put(partition, history);
       } else {
-        unreadPartitions.add(partition);
+        histories.put(partition, new EpochHistory(0));
+        if (!topicId.equals(Uuid.ZERO_UUID)) {
+          unreadPartitions.add(partition);
+        }
       }
     }
     catalog
         .fetchEarliestOffsets(unreadPartitions)
         .forEach(
             (partition, offset) -> {
-              if (offset > startOffsets.getOrDefault(partition, -1L)) {
-                startOffsets.put(partition, offset);
-                startEpochs.remove(partition);
+              if (offset > requireNonNull(histories.get(partition)).getEndOffset()) {
+                histories.put(partition, new EpochHistory(offset));
               }
             });
-    startOffsets.forEach(
-        (partition, offset) -> {
+    histories.forEach(
+        (partition, history) -> {
           var scope = new OffsetScope(clusterId, requireNonNull(topicIds.get(partition.topic())));
-          int epoch = startEpochs.getOrDefault(partition, LeaderEpochs.UNKNOWN_EPOCH);
-          backlogs.put(partition, new PartitionBacklog(scope, new PartitionCursor(epoch, offset)));
-          requestSeek(partition, offset);
+          backlogs.put(
+              partition, new PartitionBacklog(scope, history, currentEpochs.get(partition)));
+          requestSeek(partition, history.getEndOffset());
+          pendingStartOffsets.put(partition, history.getEndOffset());
         });
-    pendingStartOffsets.putAll(startOffsets);
   }
 
   private static boolean isInScope(
@@ -203,25 +208,61 @@ final class AssignedPartitions {
       Map<TopicPartition, OffsetAndMetadata> consumedOffsets) {
     try {
       removeRecreatedTopics();
-    } catch (KafkaException e) {
-      LOG.warn("Cannot fetch the topic IDs, so no offset is committed: cause={}", e.toString());
-      return Map.of();
-    }
-    Map<TopicPartition, OffsetAndMetadata> offsets = new HashMap<>();
-    Set<TopicPartition> assignment = context.assignment();
-    for (TopicPartition partition : consumedOffsets.keySet()) {
-      PartitionBacklog backlog = backlogs.get(partition);
-      if (backlog != null) {
-        long consumedOffset = requireNonNull(consumedOffsets.get(partition)).offset();
-        offsets.put(
-            partition,
-            backlog.getCommittableOffset(
-                pendingStartOffsets.getOrDefault(partition, consumedOffset)));
-      } else if (assignment.contains(partition)) {
+      Set<TopicPartition> assignment = context.assignment();
+      if (consumedOffsets.keySet().stream()
+          .anyMatch(it -> assignment.contains(it) && !backlogs.containsKey(it))) {
         return Map.of();
       }
+      Map<TopicPartition, Integer> currentEpochs = catalog.fetchLeaderEpochs(backlogs.keySet());
+      Map<TopicPartition, OffsetAndMetadata> offsets = new HashMap<>();
+      consumedOffsets.forEach(
+          (partition, consumed) -> {
+            PartitionBacklog backlog = backlogs.get(partition);
+            if (backlog != null) {
+              long offset = pendingStartOffsets.getOrDefault(partition, consumed.offset());
+              Integer currentEpoch = currentEpochs.get(partition);
+              if (currentEpoch != null) {
+                checkElections(partition, backlog, offset, currentEpoch);
+              }
+              offsets.put(partition, backlog.getCommittableOffset(offset));
+            }
+          });
+      return offsets;
+    } catch (KafkaException e) {
+      LOG.warn(
+          "Cannot fetch the topic IDs or leader epochs, so no offset is committed: cause={}",
+          e.toString());
+      return Map.of();
     }
-    return offsets;
+  }
+
+  /**
+   * If the log contains the epoch of every leader since the last check, the consumer has detected
+   * each truncation. Otherwise the backlog is removed, so the partition starts again.
+   */
+  private void checkElections(
+      TopicPartition partition, PartitionBacklog backlog, long consumedOffset, int currentEpoch) {
+    Integer checkedEpoch = backlog.getCheckedLeaderEpoch();
+    if (checkedEpoch != null
+        && (checkedEpoch == currentEpoch
+            || containsEpochs(partition, checkedEpoch, currentEpoch))) {
+      backlog.updateCheckedOffset(consumedOffset, currentEpoch);
+      return;
+    }
+    LOG.info(
+        "The leader's log may have diverged, and is read again from the committed offset:"
+            + " partition={}, oldLeaderEpoch={}, newLeaderEpoch={}",
+        partition,
+        checkedEpoch,
+        currentEpoch);
+    backlogs.remove(partition);
+  }
+
+  private boolean containsEpochs(TopicPartition partition, int firstEpoch, int lastEpoch) {
+    return firstEpoch != LeaderEpochs.UNKNOWN_EPOCH
+        && firstEpoch < lastEpoch
+        && IntStream.rangeClosed(firstEpoch, lastEpoch)
+            .allMatch(epoch -> catalog.fetchEpochEnd(partition, epoch).epoch() == epoch);
   }
 
   /** The batches of a removed backlog are still retried, because Kafka no longer has them. */

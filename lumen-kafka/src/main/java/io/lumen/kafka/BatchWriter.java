@@ -61,6 +61,9 @@ final class BatchWriter {
       new PriorityQueue<>(
           (left, right) -> Long.signum(left.getRetryNanos() - right.getRetryNanos()));
 
+  /** When a stall of a replica set last ended. */
+  private long recoveryNanos;
+
   BatchWriter(
       SinkClient client,
       DeadLetterQueue deadLetters,
@@ -71,6 +74,7 @@ final class BatchWriter {
     this.deadLetters = deadLetters;
     this.metrics = metrics;
     this.clock = clock;
+    recoveryNanos = clock.getAsLong();
     stallTimeoutNanos = stallTimeout.toNanos();
     retryWarning = new RecordWarning("Retrying writes until they are acknowledged", clock);
   }
@@ -152,11 +156,7 @@ final class BatchWriter {
 
   private void finishAttempt(Attempt attempt) {
     if (!attempt.batch().isFinished()) {
-      applyOutcomes(
-          attempt.batch(),
-          attempt.records(),
-          getOutcomes(attempt),
-          clock.getAsLong() - attempt.startNanos());
+      applyOutcomes(attempt.batch(), attempt.records(), getOutcomes(attempt), attempt.startNanos());
     }
   }
 
@@ -181,7 +181,12 @@ final class BatchWriter {
   }
 
   private void applyOutcomes(
-      PendingBatch batch, RecordList encodedRecords, List<Outcome> outcomes, long attemptNanos) {
+      PendingBatch batch, RecordList encodedRecords, List<Outcome> outcomes, long startNanos) {
+    long nowNanos = clock.getAsLong();
+    if (batch.detectRecovery(outcomes)) {
+      recoveryNanos = nowNanos;
+    }
+    List<Outcome> failedOutcomes = new ArrayList<>();
     List<PendingRecord> failedRecords = new ArrayList<>();
     boolean isRefusedForRoom = true;
     for (int index = 0; index < outcomes.size(); index++) {
@@ -205,12 +210,18 @@ final class BatchWriter {
             record.source(), "outcome=" + outcome + " (" + outcome.getDescription() + ")");
       }
       failedRecords.add(record);
+      failedOutcomes.add(outcome);
       // Full homes cause TIMEOUT for a reset key, and for a key that only one of them stores.
       isRefusedForRoom &= outcome != Outcome.UNAVAILABLE;
     }
     batch.retainRecords(failedRecords);
-    batch.countFailure(attemptNanos < MAX_REFUSAL_NANOS && !outcomes.contains(Outcome.TIMEOUT));
-    if (!batch.isFinished() && isRefusedForRoom) {
+    boolean isPromptRefusal =
+        nowNanos - startNanos < MAX_REFUSAL_NANOS && !outcomes.contains(Outcome.TIMEOUT);
+    batch.countFailure(isPromptRefusal, failedOutcomes);
+    // An attempt from before the end of a stall is repeated: its records would miss the replay.
+    if (!batch.isFinished()
+        && isRefusedForRoom
+        && (isPromptRefusal || startNanos - recoveryNanos >= 0)) {
       metrics.countDeferredRecords(batch.evictRefusedRecords());
     }
     if (!batch.isFinished()) {

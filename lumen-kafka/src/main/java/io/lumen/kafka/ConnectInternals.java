@@ -1,7 +1,9 @@
 package io.lumen.kafka;
 
 import java.lang.reflect.Field;
+import java.lang.reflect.Method;
 import java.util.Map;
+import java.util.function.BooleanSupplier;
 import org.apache.kafka.clients.consumer.Consumer;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
@@ -43,6 +45,25 @@ final class ConnectInternals {
     };
   }
 
+  /**
+   * Returns a check whether a converter or transformation has failed beyond {@code
+   * errors.tolerance}. Before Kafka 4, Connect then drops the record and continues if the exception
+   * is retriable.
+   */
+  static BooleanSupplier createConversionFailureCheck(SinkTaskContext context) {
+    Object task = readField(context, "sinkTask");
+    Object operator =
+        readField(task, task.getClass().getSuperclass(), "retryWithToleranceOperator");
+    return () -> {
+      try {
+        Method method = operator.getClass().getMethod("withinToleranceLimits");
+        return !(Boolean) method.invoke(operator);
+      } catch (ReflectiveOperationException e) {
+        throw createUnsupportedException("call the method withinToleranceLimits", operator, e);
+      }
+    };
+  }
+
   /** Returns the record as it was consumed, before the converters and transformations. */
   @SuppressWarnings("unchecked") // Connect consumes with ByteArrayDeserializer.
   static ConsumerRecord<byte[], byte[]> getOriginalRecord(SinkRecord record) {
@@ -56,15 +77,24 @@ final class ConnectInternals {
   }
 
   private static Object readField(Object target, String fieldName) {
+    return readField(target, target.getClass(), fieldName);
+  }
+
+  private static Object readField(Object target, Class<?> declaringClass, String fieldName) {
     try {
-      Field field = target.getClass().getDeclaredField(fieldName);
+      Field field = declaringClass.getDeclaredField(fieldName);
       field.setAccessible(true);
       return field.get(target);
     } catch (ReflectiveOperationException e) {
-      throw new ConnectException(
-          "The Lumen sink does not support Kafka Connect %s: cannot read the field %s of %s"
-              .formatted(AppInfoParser.getVersion(), fieldName, target.getClass().getName()),
-          e);
+      throw createUnsupportedException("read the field " + fieldName, target, e);
     }
+  }
+
+  private static ConnectException createUnsupportedException(
+      String action, Object target, Exception cause) {
+    return new ConnectException(
+        "The Lumen sink does not support Kafka Connect %s: cannot %s of %s"
+            .formatted(AppInfoParser.getVersion(), action, target.getClass().getName()),
+        cause);
   }
 }

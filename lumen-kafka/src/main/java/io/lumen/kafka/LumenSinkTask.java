@@ -49,6 +49,7 @@ public final class LumenSinkTask extends SinkTask {
             config,
             context,
             ConnectInternals.createLeaderEpochs(context),
+            ConnectInternals.createConversionFailureCheck(context),
             addResource(new ConnectingClient(config.createClientOptions())),
             addResource(new AdminTopicCatalog(clientSettings)),
             config.getDeadLetterTopic().isEmpty()

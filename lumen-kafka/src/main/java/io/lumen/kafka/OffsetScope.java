@@ -10,13 +10,14 @@ import org.jspecify.annotations.Nullable;
  * The metadata of a committed offset: the records before it are those of this topic, and are stored
  * in this Lumen cluster.
  *
- * <p>The metadata also has the leader epoch. In the offset's own field, it would make Connect's
- * rebalance wait for the partition's leader, and would outlive a deleted topic.
+ * <p>The metadata also has the {@link EpochHistory}. In the offset's own field, an epoch would make
+ * Connect's rebalance wait for the partition's leader, and would outlive a deleted topic.
  */
 record OffsetScope(long clusterId, Uuid topicId) {
   private static final Pattern METADATA =
       Pattern.compile(
-          "lumen\\.cluster=([0-9a-f]{16}) topic=([\\w-]{22}) epoch=(-?\\d{1,9}) end=(\\d{1,18})");
+          "lumen\\.cluster=([0-9a-f]{16}) topic=([\\w-]{22}) epochs=(%s)"
+              .formatted(EpochHistory.FORMAT));
 
   /** Returns null for an offset that an operator, or a sink before release 0.3.0, has set. */
   static @Nullable OffsetScope parseMetadata(OffsetAndMetadata offset) {
@@ -27,23 +28,23 @@ record OffsetScope(long clusterId, Uuid topicId) {
         : null;
   }
 
-  static int parseLeaderEpoch(OffsetAndMetadata offset) {
+  /** Returns a history that ends at the highest offset, up to the committed one, with an epoch. */
+  static EpochHistory parseHistory(OffsetAndMetadata offset) {
     Matcher matcher = METADATA.matcher(offset.metadata());
-    return matcher.matches() ? Integer.parseInt(matcher.group(3)) : LeaderEpochs.UNKNOWN_EPOCH;
+    if (matcher.matches()) {
+      EpochHistory history = EpochHistory.parseEntries(matcher.group(3));
+      history.removeOffsetsFrom(offset.offset());
+      if (history.getLastEpoch() != LeaderEpochs.UNKNOWN_EPOCH) {
+        return history;
+      }
+    }
+    return new EpochHistory(offset.offset());
   }
 
-  /** Returns the highest offset up to the committed one for which the leader epoch is valid. */
-  static long parseStartOffset(OffsetAndMetadata offset) {
-    Matcher matcher = METADATA.matcher(offset.metadata());
-    return matcher.matches() && parseLeaderEpoch(offset) != LeaderEpochs.UNKNOWN_EPOCH
-        ? Math.min(offset.offset(), Long.parseLong(matcher.group(4)))
-        : offset.offset();
-  }
-
-  OffsetAndMetadata createOffset(long offset, int leaderEpoch, long epochEndOffset) {
+  OffsetAndMetadata createOffset(long offset, EpochHistory history) {
     return new OffsetAndMetadata(
         offset,
-        "lumen.cluster=%016x topic=%s epoch=%s end=%s"
-            .formatted(clusterId, topicId, leaderEpoch, epochEndOffset));
+        "lumen.cluster=%016x topic=%s epochs=%s"
+            .formatted(clusterId, topicId, history.formatEntries()));
   }
 }

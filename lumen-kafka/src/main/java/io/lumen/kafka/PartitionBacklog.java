@@ -4,6 +4,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The unacknowledged records of one assigned topic partition.
@@ -16,9 +17,21 @@ final class PartitionBacklog {
   private final PartitionCursor cursor;
   private final OffsetScope scope;
 
-  PartitionBacklog(OffsetScope scope, PartitionCursor cursor) {
-    this.cursor = cursor;
+  /** The leader epoch of the last check of the log, or null if it had no leader at the start. */
+  private @Nullable Integer checkedLeaderEpoch;
+
+  /** The committable offset at that check. */
+  private OffsetAndMetadata checkedOffset;
+
+  PartitionBacklog(OffsetScope scope, EpochHistory history, @Nullable Integer leaderEpoch) {
     this.scope = scope;
+    cursor = new PartitionCursor(history);
+    checkedLeaderEpoch = leaderEpoch;
+    checkedOffset = scope.createOffset(history.getEndOffset(), history);
+  }
+
+  @Nullable Integer getCheckedLeaderEpoch() {
+    return checkedLeaderEpoch;
   }
 
   OffsetScope getScope() {
@@ -43,14 +56,23 @@ final class PartitionBacklog {
   }
 
   /**
-   * Returns {@code consumedOffset}, or the offset of the first unacknowledged record if it is
-   * lower.
+   * Returns the offset of the last {@link #updateCheckedOffset}, at most {@code consumedOffset}.
    */
   OffsetAndMetadata getCommittableOffset(long consumedOffset) {
+    return new OffsetAndMetadata(
+        Math.min(consumedOffset, checkedOffset.offset()), checkedOffset.metadata());
+  }
+
+  /**
+   * Call it if the consumer has skipped no record of the log of {@code leaderEpoch}. Makes {@code
+   * consumedOffset} committable, or the offset of the first unacknowledged record if it is lower.
+   */
+  void updateCheckedOffset(long consumedOffset, int leaderEpoch) {
     long offset = Math.min(consumedOffset, cursor.getFirstSkippedOffset());
     for (PendingBatch batch : batches) {
       offset = Math.min(offset, batch.getRecords().get(0).source().originalKafkaOffset());
     }
-    return scope.createOffset(offset, cursor.getLeaderEpoch(), cursor.getEpochEndOffset());
+    checkedOffset = scope.createOffset(offset, cursor.getHistory());
+    checkedLeaderEpoch = leaderEpoch;
   }
 }

@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.OptionalLong;
 import java.util.function.IntPredicate;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 
 /**
  * Decides where a task reads one topic partition, and which of the records it writes. The records
@@ -33,6 +34,9 @@ final class PartitionCursor {
   /** The offsets of each replica set's evicted records. They are not yet in its gaps. */
   private final Map<Integer, LongSummaryStatistics> evictedOffsetsBySet = new HashMap<>();
 
+  /** The same for records whose last attempt may have failed because the replica set stalled. */
+  private final Map<Integer, LongSummaryStatistics> stalledOffsetsBySet = new HashMap<>();
+
   /** The replica sets that have records in this topic partition. */
   private final BitSet knownSets = new BitSet();
 
@@ -47,40 +51,32 @@ final class PartitionCursor {
   /** The offset after the highest delivered one. */
   private long endOffset;
 
-  /** The leader epoch of the highest delivered record, or at first that of the start offset. */
-  private int leaderEpoch;
-
-  /** The offset after that record. A transformation may have dropped later ones, of any epoch. */
-  private long epochEndOffset;
+  /** Ends with the highest delivered record, or at first with the start offset. */
+  private final EpochHistory history;
 
   private boolean isReplaying;
   private long replayStartOffset;
   private long sliceStartNanos;
 
-  PartitionCursor(int leaderEpoch, long startOffset) {
-    this.leaderEpoch = leaderEpoch;
-    epochEndOffset = startOffset;
+  PartitionCursor(EpochHistory history) {
+    this.history = history;
   }
 
-  long getEpochEndOffset() {
-    return epochEndOffset;
-  }
-
-  int getLeaderEpoch() {
-    return leaderEpoch;
+  EpochHistory getHistory() {
+    return history;
   }
 
   /** Call it before {@link #advanceTo} for the consecutive records of one poll. */
   void beginRun(long firstOffset, long lastOffset, int lastLeaderEpoch) {
-    if (firstOffset < position || (firstOffset < endOffset && lastLeaderEpoch > leaderEpoch)) {
+    if (firstOffset < position
+        || (firstOffset < endOffset && lastLeaderEpoch > history.getLastEpoch())) {
       // The log may have been truncated, so these may be other records than were delivered before.
       gapsBySet.values().forEach(gaps -> gaps.removeOffsetsFrom(firstOffset));
       replayedSets.clear();
       endOffset = firstOffset;
     }
     if (lastOffset >= endOffset) {
-      leaderEpoch = lastLeaderEpoch;
-      epochEndOffset = lastOffset + 1;
+      history.addRun(firstOffset, lastOffset, lastLeaderEpoch);
     }
   }
 
@@ -122,22 +118,29 @@ final class PartitionCursor {
   }
 
   /** Notes a record that was refused and has left the heap. */
-  void addEvictedOffset(int setIndex, long offset) {
-    evictedOffsetsBySet
+  void addEvictedOffset(int setIndex, long offset, boolean isPromptRefusal) {
+    (isPromptRefusal ? evictedOffsetsBySet : stalledOffsetsBySet)
         .computeIfAbsent(setIndex, unused -> new LongSummaryStatistics())
         .accept(offset);
   }
 
   /**
    * Adds evicted records to the gaps of each replica set that has no blocked batch. An earlier
-   * replay would only fill the set with refused records again.
+   * replay would only fill the set with refused records again. Those that a stall may have caused
+   * include overwrites, so they are also added once the set is in {@code recoveredSets}.
    */
-  void requeueEvictedOffsets(IntPredicate isSetBlocked) {
-    for (int setIndex : List.copyOf(evictedOffsetsBySet.keySet())) {
-      if (isSetBlocked.test(setIndex)) {
+  void requeueEvictedOffsets(IntPredicate isSetBlocked, BitSet recoveredSets) {
+    requeueOffsets(evictedOffsetsBySet, isSetBlocked.negate());
+    requeueOffsets(stalledOffsetsBySet, isSetBlocked.negate().or(recoveredSets::get));
+  }
+
+  private void requeueOffsets(
+      Map<Integer, LongSummaryStatistics> offsetsBySet, IntPredicate isSetReady) {
+    for (int setIndex : List.copyOf(offsetsBySet.keySet())) {
+      if (!isSetReady.test(setIndex)) {
         continue;
       }
-      LongSummaryStatistics offsets = requireNonNull(evictedOffsetsBySet.remove(setIndex));
+      LongSummaryStatistics offsets = requireNonNull(offsetsBySet.remove(setIndex));
       // After a rewind of the consumer, the records from endOffset on are delivered as new.
       if (offsets.getMin() < endOffset) {
         removeReplayedOffsets();
@@ -150,14 +153,16 @@ final class PartitionCursor {
   }
 
   boolean hasGaps() {
-    return !gapsBySet.isEmpty() || !evictedOffsetsBySet.isEmpty();
+    return !gapsBySet.isEmpty() || !evictedOffsetsBySet.isEmpty() || !stalledOffsetsBySet.isEmpty();
   }
 
   /** Returns {@link Long#MAX_VALUE} if no record is skipped or evicted. */
   long getFirstSkippedOffset() {
     return LongStream.concat(
             gapsBySet.values().stream().mapToLong(OffsetGaps::getFirstOffset),
-            evictedOffsetsBySet.values().stream().mapToLong(LongSummaryStatistics::getMin))
+            Stream.concat(
+                    evictedOffsetsBySet.values().stream(), stalledOffsetsBySet.values().stream())
+                .mapToLong(LongSummaryStatistics::getMin))
         .min()
         .orElse(Long.MAX_VALUE);
   }

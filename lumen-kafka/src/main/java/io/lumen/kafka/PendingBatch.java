@@ -3,6 +3,7 @@ package io.lumen.kafka;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.lumen.client.LumenClient;
+import io.lumen.protocol.Outcome;
 import java.util.List;
 
 /**
@@ -28,6 +29,9 @@ final class PendingBatch {
   private long backoffNanos;
   private long retryNanos;
   private int promptRefusalCount;
+
+  /** The outcome of each record in the last attempt, if at least two attempts have failed. */
+  private List<Outcome> lastOutcomes = List.of();
 
   PendingBatch(PartitionBacklog backlog, SinkBuffer buffer, List<PendingRecord> records) {
     this.backlog = backlog;
@@ -84,10 +88,31 @@ final class PendingBatch {
   }
 
   /**
-   * Counts consecutive prompt refusals: a full home refuses at once, and a stalled one does not.
+   * Call it before {@link #countFailure}. Returns whether a record that had failed repeatedly, and
+   * last without an answer of its homes, is now stored or refused. If so, marks its set recovered.
    */
-  void countFailure(boolean isPromptRefusal) {
+  boolean detectRecovery(List<Outcome> outcomes) {
+    for (int index = 0; index < lastOutcomes.size(); index++) {
+      if (isUnanswered(lastOutcomes.get(index)) && !isUnanswered(outcomes.get(index))) {
+        buffer.markRecovered(ringPartition);
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private static boolean isUnanswered(Outcome outcome) {
+    return outcome == Outcome.TIMEOUT || outcome == Outcome.UNAVAILABLE;
+  }
+
+  /**
+   * Counts consecutive prompt refusals: a full home refuses at once, and a stalled one does not.
+   *
+   * @param failedOutcomes the outcomes of the retained records
+   */
+  void countFailure(boolean isPromptRefusal, List<Outcome> failedOutcomes) {
     promptRefusalCount = isPromptRefusal ? promptRefusalCount + 1 : 0;
+    lastOutcomes = backoffNanos > 0 ? failedOutcomes : List.of();
   }
 
   /** Sets the time of the next attempt, with exponential backoff. */
@@ -125,9 +150,12 @@ final class PendingBatch {
       backlog
           .getCursor()
           .addEvictedOffset(
-              buffer.findSetIndex(record.key()), record.source().originalKafkaOffset());
+              buffer.findSetIndex(record.key()),
+              record.source().originalKafkaOffset(),
+              promptRefusalCount > 0);
     }
     retainRecords(List.copyOf(records.subList(0, keptCount)));
+    lastOutcomes = List.copyOf(lastOutcomes.subList(0, keptCount));
     return evictedRecords.size();
   }
 

@@ -21,6 +21,7 @@ final class SinkBuffer {
   private final long[] stalledBytesByPartition = new long[LumenClient.PARTITION_COUNT];
   private final long[] blockedCountByPartition = new long[LumenClient.PARTITION_COUNT];
   private final BitSet fullSets = new BitSet();
+  private final BitSet recoveredSets = new BitSet();
   private int[] setIndexes = new int[LumenClient.PARTITION_COUNT];
   private long[] stalledBytesBySet = new long[1];
   private long[] blockedCountBySet = new long[1];
@@ -75,6 +76,18 @@ final class SinkBuffer {
   /** Returns how many batches have failed so often that they have the maximum backoff. */
   long getBlockedBatchCount(int setIndex) {
     return blockedCountBySet[setIndex];
+  }
+
+  /** Notes that a stall of the replica set has ended. */
+  void markRecovered(int ringPartition) {
+    recoveredSets.set(setIndexes[ringPartition]);
+  }
+
+  /** Returns the replica sets that have recovered since the previous call. */
+  BitSet takeRecoveredSets() {
+    var sets = (BitSet) recoveredSets.clone();
+    recoveredSets.clear();
+    return sets;
   }
 
   long getStalledBytes(int setIndex) {

@@ -4,13 +4,16 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.connect.errors.ConnectException;
 import org.apache.kafka.connect.errors.DataException;
 import org.apache.kafka.connect.sink.ErrantRecordReporter;
 import org.apache.kafka.connect.sink.SinkRecord;
@@ -37,6 +40,7 @@ final class SinkPipeline {
 
   private final SinkTaskContext context;
   private final LeaderEpochs leaderEpochs;
+  private final BooleanSupplier hasConversionFailed;
   private final SinkClient client;
   private final LongSupplier clock;
   private final SinkMetrics metrics = new SinkMetrics();
@@ -50,10 +54,14 @@ final class SinkPipeline {
   /** Whether all topic partitions are paused, as they are until each has a start offset. */
   private boolean isPaused = true;
 
+  /** Whether {@link #sendRuns} has thrown, so that a delivered record may be in no batch. */
+  private boolean hasFailed;
+
   SinkPipeline(
       SinkConfig config,
       SinkTaskContext context,
       LeaderEpochs leaderEpochs,
+      BooleanSupplier hasConversionFailed,
       SinkClient client,
       TopicCatalog catalog,
       @Nullable ErrantRecordReporter reporter,
@@ -61,6 +69,7 @@ final class SinkPipeline {
       Duration stallTimeout) {
     this.context = context;
     this.leaderEpochs = leaderEpochs;
+    this.hasConversionFailed = hasConversionFailed;
     this.client = client;
     this.clock = clock;
     buffer = new SinkBuffer(config.getLong(SinkConfig.BUFFER_BYTES));
@@ -87,6 +96,25 @@ final class SinkPipeline {
 
   /** Sends the records of one poll, which may be none, and prepares the next poll. */
   void putRecords(Collection<SinkRecord> records) {
+    if (hasConversionFailed.getAsBoolean()) {
+      throw new ConnectException(
+          "Connect dropped a record after a RetriableException of a converter or transformation, although errors.tolerance=none. Its offset is not committed. Restart the task once the cause has ended; errors.log.enable=true logs it");
+    }
+    try {
+      sendRuns(records);
+    } catch (RuntimeException | Error e) {
+      hasFailed = true;
+      throw e;
+    }
+    writer.processOutcomes();
+    while (buffer.isWindowFull()) {
+      writer.waitForAttempt();
+    }
+    deadLetters.checkReports();
+    prepareNextPoll();
+  }
+
+  private void sendRuns(Collection<SinkRecord> records) {
     List<SinkRecord> run = new ArrayList<>(records.size());
     for (SinkRecord record : records) {
       if (!run.isEmpty() && !isSuccessor(record, run.get(run.size() - 1))) {
@@ -98,18 +126,14 @@ final class SinkPipeline {
     if (!run.isEmpty()) {
       sendRun(run);
     }
-    writer.processOutcomes();
-    while (buffer.isWindowFull()) {
-      writer.waitForAttempt();
-    }
-    deadLetters.checkReports();
-    prepareNextPoll();
   }
 
   Map<TopicPartition, OffsetAndMetadata> getCommittableOffsets(
       Map<TopicPartition, OffsetAndMetadata> consumedOffsets) {
     deadLetters.awaitReports();
-    return partitions.getCommittableOffsets(consumedOffsets);
+    return hasFailed || hasConversionFailed.getAsBoolean()
+        ? Map.of()
+        : partitions.getCommittableOffsets(consumedOffsets);
   }
 
   private static boolean isSuccessor(SinkRecord record, SinkRecord previous) {
@@ -183,12 +207,14 @@ final class SinkPipeline {
     }
     buffer.updateFullSets();
     boolean isStarted = isConnected && partitions.startPartitions(client.getClusterId());
+    BitSet recoveredSets = buffer.takeRecoveredSets();
     partitions
         .getBacklogs()
         .forEach(
             (partition, backlog) -> {
               PartitionCursor cursor = backlog.getCursor();
-              cursor.requeueEvictedOffsets(setIndex -> buffer.getBlockedBatchCount(setIndex) > 0);
+              cursor.requeueEvictedOffsets(
+                  setIndex -> buffer.getBlockedBatchCount(setIndex) > 0, recoveredSets);
               cursor
                   .planSeek(nowNanos, buffer.getFullSets())
                   .ifPresent(offset -> partitions.requestSeek(partition, offset));

@@ -9,6 +9,9 @@ import org.apache.kafka.common.Uuid;
 
 /** What a task asks the brokers. Each call blocks, and throws {@link KafkaException} on failure. */
 interface TopicCatalog {
+  /** A leader epoch of a log, and the offset after its last record. */
+  record EpochEnd(int epoch, long endOffset) {}
+
   /** Returns the ID of each topic, which is {@link Uuid#ZERO_UUID} if it does not exist. */
   Map<String, Uuid> fetchTopicIds(Set<String> topics);
 
@@ -16,4 +19,10 @@ interface TopicCatalog {
   Map<TopicPartition, OffsetAndMetadata> fetchCommittedOffsets(Set<TopicPartition> partitions);
 
   Map<TopicPartition, Long> fetchEarliestOffsets(Set<TopicPartition> partitions);
+
+  /** Returns the current leader epochs, without the partitions for which no leader answers. */
+  Map<TopicPartition, Integer> fetchLeaderEpochs(Set<TopicPartition> partitions);
+
+  /** Returns the highest epoch in the leader's log that is at most {@code maxEpoch}. */
+  EpochEnd fetchEpochEnd(TopicPartition partition, int maxEpoch);
 }

@@ -22,12 +22,23 @@ final class FakeTaskContext implements SinkTaskContext, LeaderEpochs {
   /** The leader epoch that begins at each offset of every topic partition. */
   final NavigableMap<Long, Integer> epochsByOffset = new TreeMap<>(Map.of(0L, UNKNOWN_EPOCH));
 
+  int leaderEpoch = UNKNOWN_EPOCH;
   long timeoutMillis;
 
   void startEpoch(long offset) {
-    int epoch = epochsByOffset.lastEntry().getValue() + 1;
     epochsByOffset.tailMap(offset).clear();
-    epochsByOffset.put(offset, epoch);
+    epochsByOffset.put(offset, ++leaderEpoch);
+  }
+
+  TopicCatalog.EpochEnd findEpochEnd(int maxEpoch) {
+    int epoch = UNKNOWN_EPOCH;
+    for (Map.Entry<Long, Integer> entry : epochsByOffset.entrySet()) {
+      if (entry.getValue() > maxEpoch) {
+        return new TopicCatalog.EpochEnd(epoch, entry.getKey());
+      }
+      epoch = entry.getValue();
+    }
+    return new TopicCatalog.EpochEnd(epoch, Long.MAX_VALUE);
   }
 
   @Override
@@ -37,12 +48,8 @@ final class FakeTaskContext implements SinkTaskContext, LeaderEpochs {
 
   @Override
   public void seekWithEpoch(TopicPartition partition, OffsetAndMetadata position) {
-    long offset =
-        epochsByOffset.entrySet().stream()
-            .filter(entry -> entry.getValue() > position.leaderEpoch().orElseThrow())
-            .mapToLong(Map.Entry::getKey)
-            .reduce(position.offset(), Math::min);
-    seekOffsets.put(partition, offset);
+    long endOffset = findEpochEnd(position.leaderEpoch().orElseThrow()).endOffset();
+    seekOffsets.put(partition, Math.min(position.offset(), endOffset));
   }
 
   @Override

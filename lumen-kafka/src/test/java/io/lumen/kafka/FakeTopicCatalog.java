@@ -16,6 +16,12 @@ final class FakeTopicCatalog implements TopicCatalog {
   Uuid topicId = new Uuid(1, 1);
   long earliestOffset;
   boolean isAvailable = true;
+  boolean hasLeader = true;
+  private final FakeTaskContext context;
+
+  FakeTopicCatalog(FakeTaskContext context) {
+    this.context = context;
+  }
 
   @Override
   public Map<String, Uuid> fetchTopicIds(Set<String> topics) {
@@ -34,5 +40,17 @@ final class FakeTopicCatalog implements TopicCatalog {
   @Override
   public Map<TopicPartition, Long> fetchEarliestOffsets(Set<TopicPartition> partitions) {
     return partitions.stream().collect(toMap(partition -> partition, _ -> earliestOffset));
+  }
+
+  @Override
+  public Map<TopicPartition, Integer> fetchLeaderEpochs(Set<TopicPartition> partitions) {
+    return hasLeader
+        ? partitions.stream().collect(toMap(partition -> partition, _ -> context.leaderEpoch))
+        : Map.of();
+  }
+
+  @Override
+  public EpochEnd fetchEpochEnd(TopicPartition partition, int maxEpoch) {
+    return context.findEpochEnd(maxEpoch);
   }
 }

@@ -36,8 +36,9 @@ class SinkHeapTest {
             config,
             context,
             context,
+            () -> false,
             new FakeSinkClient(SET_COUNT),
-            new FakeTopicCatalog(),
+            new FakeTopicCatalog(context),
             null,
             () -> 0,
             Duration.ZERO);

@@ -2,7 +2,6 @@ package io.lumen.kafka;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.lumen.kafka.FakeSinkClient.Write;
 import io.lumen.protocol.Outcome;
@@ -95,8 +94,9 @@ class SinkIsolationTest {
             config,
             context,
             context,
+            () -> false,
             client,
-            new FakeTopicCatalog(),
+            new FakeTopicCatalog(context),
             reporter,
             () -> MILLISECONDS.toNanos(nowMillis),
             Duration.ofNanos(1));
@@ -165,11 +165,12 @@ class SinkIsolationTest {
     assertOverwritesAreStoredAfterStall(50);
   }
 
-  /** Expected to fail. */
-  @Test
-  void overwritesWaitForRoomAfterALongStallOfFullNodes() {
-    assertThatThrownBy(() -> assertOverwritesAreStoredAfterStall(500))
-        .hasMessageContaining("the first unstored overwrite");
+  /** With TIMEOUT, the refused keys have been reset. */
+  @ParameterizedTest
+  @EnumSource(names = {"OVERLOADED", "TIMEOUT"})
+  void overwritesAreStoredAfterALongStallOfFullNodes(Outcome outcome) {
+    refusalOutcome = outcome;
+    assertOverwritesAreStoredAfterStall(500);
     assertCatchesUp();
   }
 

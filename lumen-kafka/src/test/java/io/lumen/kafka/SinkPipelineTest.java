@@ -67,7 +67,7 @@ class SinkPipelineTest {
   void resetState() {
     context = new FakeTaskContext();
     context.assignment.addAll(PARTITIONS);
-    catalog = new FakeTopicCatalog();
+    catalog = new FakeTopicCatalog(context);
     client = new FakeSinkClient(PARTITION_COUNT);
     writes = client.writes;
     consumedOffsets = new long[PARTITION_COUNT];
@@ -276,6 +276,7 @@ class SinkPipelineTest {
             new SinkConfig(settings),
             context,
             context,
+            () -> false,
             client,
             catalog,
             reporter,

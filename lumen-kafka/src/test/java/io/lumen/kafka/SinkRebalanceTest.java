@@ -12,6 +12,7 @@ import java.util.Map;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
+import org.apache.kafka.connect.errors.ConnectException;
 import org.apache.kafka.connect.sink.SinkRecord;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -25,16 +26,25 @@ class SinkRebalanceTest {
 
   private final FakeTaskContext context = new FakeTaskContext();
   private final FakeSinkClient client = new FakeSinkClient(1);
-  private final FakeTopicCatalog catalog = new FakeTopicCatalog();
+  private final FakeTopicCatalog catalog = new FakeTopicCatalog(context);
   private SinkPipeline pipeline;
   private long nowNanos;
+  private boolean hasConversionFailed;
 
   @BeforeEach
   void startPipeline() {
     var config = new SinkConfig(Map.of(SinkConfig.SEEDS, "unused:1"));
     pipeline =
         new SinkPipeline(
-            config, context, context, client, catalog, null, () -> nowNanos, Duration.ZERO);
+            config,
+            context,
+            context,
+            () -> hasConversionFailed,
+            client,
+            catalog,
+            null,
+            () -> nowNanos,
+            Duration.ZERO);
     context.assignment.add(FIRST);
     pipeline.resetPartitions(List.of(FIRST));
   }
@@ -178,21 +188,141 @@ class SinkRebalanceTest {
     assertThat(context.pausedPartitions).isEmpty();
   }
 
-  /** Expected to fail: a decreasing epoch proves that the offsets from 100 have other records. */
+  /** The first leader's log ends before, at or after the position, or has the next record. */
+  @ParameterizedTest
+  @CsvSource({"120, false", "150, false", "200, false", "200, true"})
+  void runningTaskRewindsAfterASecondUncleanElection(long firstLogEndOffset, boolean hasRecord) {
+    storeTwoEpochs();
+
+    context.epochsByOffset.remove(100L);
+    context.startEpoch(firstLogEndOffset);
+    if (hasRecord) {
+      storeRecord(FIRST, 150);
+    }
+    commitOffset(FIRST, hasRecord ? 151 : 150);
+
+    assertSeeksTo(100);
+    assertThat(commitOffset(FIRST, 100).get(FIRST).offset()).isEqualTo(100);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"120, 100", "200, 100", "50, 50"})
+  void restartedTaskRewindsPastEveryLostEpoch(long firstLogEndOffset, long expectedOffset) {
+    storeTwoEpochs();
+    context.startEpoch(150);
+    storeRecord(FIRST, 169);
+    commitOffset(FIRST, 170);
+
+    context.epochsByOffset.tailMap(100L).clear();
+    context.startEpoch(firstLogEndOffset);
+    startPipeline();
+
+    assertSeeksTo(expectedOffset);
+  }
+
   @Test
-  void secondUncleanElectionSkipsRecords() {
+  void taskRewindsPastALostEpochOfOnlyFilteredRecords() {
+    context.startEpoch(0);
+    pollNothing();
+    storeRecord(FIRST, 99);
+    context.startEpoch(100);
+    commitOffset(FIRST, 150);
+
+    context.epochsByOffset.remove(100L);
+    context.startEpoch(200);
+    storeRecord(FIRST, 199);
+    commitOffset(FIRST, 200);
+
+    assertSeeksTo(100);
+  }
+
+  @Test
+  void logWithoutAnyRememberedEpochIsReadFromItsStart() {
+    context.startEpoch(0);
+    pollNothing();
+    for (int offset = 100; offset <= 100 + EpochHistory.MAX_EPOCH_COUNT; offset++) {
+      context.startEpoch(offset);
+      storeRecord(FIRST, offset);
+      commitOffset(FIRST, offset + 1);
+    }
+
+    context.epochsByOffset.tailMap(100L).clear();
+    context.startEpoch(200);
+    catalog.earliestOffset = 7;
+    startPipeline();
+
+    assertSeeksTo(7);
+  }
+
+  @Test
+  void cleanElectionCausesNoSeek() {
+    storeTwoEpochs();
+    context.startEpoch(150);
+    storeRecord(FIRST, 150);
+
+    assertThat(commitOffset(FIRST, 151).get(FIRST).offset()).isEqualTo(151);
+    pollNothing();
+    assertThat(context.seekOffsets).isEmpty();
+  }
+
+  @Test
+  void partitionThatStartsWithoutALeaderCommitsNoProgressUntilItsEpochsAreChecked() {
+    storeTwoEpochs();
+    catalog.hasLeader = false;
+    startPipeline();
+    assertSeeksTo(150);
+
+    context.epochsByOffset.remove(100L);
+    context.startEpoch(200);
+    storeRecord(FIRST, 199);
+    assertThat(commitOffset(FIRST, 200).get(FIRST).offset()).isEqualTo(150);
+    catalog.hasLeader = true;
+    commitOffset(FIRST, 200);
+
+    assertSeeksTo(100);
+  }
+
+  /** Connect commits when it closes a failed task, with the consumed offset of the old log. */
+  @Test
+  void taskThatFailsAfterATruncationSkipsNoRecord() {
+    storeTwoEpochs();
+    context.startEpoch(50);
+    var recordWithoutKey = new SinkRecord(FIRST.topic(), 0, null, null, null, new byte[1], 50);
+    assertThatThrownBy(() -> pipeline.putRecords(List.of(recordWithoutKey)))
+        .isInstanceOf(ConnectException.class);
+    commitOffset(FIRST, 150);
+
+    startPipeline();
+
+    assertSeeksTo(50);
+  }
+
+  @Test
+  void recordThatConnectDroppedAfterAFailedConversionFailsTheTaskAndIsNotCommitted() {
+    pollNothing();
+    storeRecord(FIRST, 0);
+
+    hasConversionFailed = true;
+
+    assertThatThrownBy(() -> pollRecord(FIRST, 2)).hasMessageContaining("RetriableException");
+    assertThat(commitOffset(FIRST, 3)).isEmpty();
+  }
+
+  /** Commits the offsets below 100 with the leader epoch 0, and those below 150 with epoch 1. */
+  private void storeTwoEpochs() {
     context.startEpoch(0);
     pollNothing();
     storeRecord(FIRST, 99);
     context.startEpoch(100);
     storeRecord(FIRST, 149);
+    assertThat(commitOffset(FIRST, 150).get(FIRST).offset()).isEqualTo(150);
+    context.seekOffsets.clear();
+  }
 
-    context.epochsByOffset.remove(100L);
-    storeRecord(FIRST, 150);
-
-    long committedOffset = commitOffset(FIRST, 151).get(FIRST).offset();
-    assertThatThrownBy(() -> assertThat(committedOffset).isLessThanOrEqualTo(100))
-        .isInstanceOf(AssertionError.class);
+  private void assertSeeksTo(long expectedOffset) {
+    pollNothing();
+    pollNothing();
+    assertThat(context.seekOffsets).containsExactly(entry(FIRST, expectedOffset));
   }
 
   private void pollNothing() {
