@@ -163,6 +163,28 @@ final class InputQuota {
           .max(Comparator.comparingLong(waiter -> waiter.requestIndex))
           .ifPresent(this::startTrial);
     }
+    revokeUnusedExemption();
+  }
+
+  /**
+   * A waiter that only announces a large request may have stalled, which shows only when it is
+   * read. Once one has not used its exemption, the waiters that hold large input precede all such
+   * waiters. The call follows the start of a trial, because the next exemption postpones trials.
+   */
+  private void revokeUnusedExemption() {
+    Share exemptShare = largePool.exemptShare;
+    if (exemptShare == null
+        || !exemptShare.isExemptByAnnouncedSize()
+        || largePool.exemptTickCount < SLOW_EXEMPTION_TICKS) {
+      return;
+    }
+    List<Share> largeWaiters =
+        largePool.waiters.stream().filter(it -> it.heldBytes > SMALL_REQUEST_BYTES).toList();
+    if (!largeWaiters.isEmpty()) {
+      largeWaiters.reversed().forEach(largePool.waiters::addFirst);
+      largePool.exemptShare = null;
+      resumeScheduler.run();
+    }
   }
 
   /** A request of unknown size can add to the overflow, which the large pool's exemption drains. */

@@ -219,7 +219,7 @@ class RecordGatewayTest {
     new Reader(1, 0).account.setInputBytes(LIMIT_BYTES);
     Reader stalled = new Reader(1, 0);
     stalled.account.setUploadCanceller(stalled.channel::close);
-    for (Reader reader : List.of(stalled, new Reader(1, 0))) {
+    for (Reader reader : List.of(stalled, new Reader(1, 0), new Reader(1, 0))) {
       reader.account.setInputBytes(reader.equals(stalled) ? 2 << 10 : LIMIT_BYTES, 4 * MIB);
       assertThat(reader.account.requestRead()).isFalse();
     }
@@ -231,9 +231,8 @@ class RecordGatewayTest {
     assertThat(stalled.channel.isOpen()).isFalse();
   }
 
-  /** Expected to fail: each stalled upload holds the exemption for 2 s, one after another. */
   @Test
-  void severalStalledUploadsDelayALargeBatch() {
+  void severalStalledUploadsDelayALargeBatchByTwoTicksInTotal() {
     new Reader(1, 0).account.setInputBytes(LIMIT_BYTES);
     List<Reader> stalled = Stream.generate(() -> new Reader(1, 0)).limit(40).toList();
     for (Reader reader : stalled) {
@@ -253,9 +252,7 @@ class RecordGatewayTest {
     }
 
     assertThat(batch.requestRead()).isTrue();
-    assertThat(tickCount * RecordGateway.TICK_NANOS)
-        .as("the delay that shows the bug")
-        .isGreaterThan(TimeUnit.SECONDS.toNanos(10));
+    assertThat(tickCount).isEqualTo(2);
   }
 
   @Test

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lumen.gateway.RecordGateway;
 import io.lumen.resp.RespFixture.Client;
+import io.netty.channel.embedded.EmbeddedChannel;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
@@ -98,6 +99,64 @@ class UploadBurstTest {
     runUploads(Stream.concat(uploads.stream(), Stream.of(small)).toList(), READ_BYTES, 1_000);
 
     assertThat(small.reply).hasToString("*1\r\n+SAVED\r\n");
+  }
+
+  /** Each batch needs over 0.5 s, so the waiting ones get trials and are queued again. */
+  @Test
+  void stalledUploadsDoNotDelayBatchesOneAfterAnother() {
+    int stalledOffset = 100_000;
+    List<Upload> batches = createUploads(4, encodeBatch(0, 100));
+    runUploads(batches, 2 << 20, 1);
+    List<Upload> stalled = createUploads(20, encodeBatch(0, 50));
+
+    for (int tick = 0; tick < 32; tick++) {
+      stalled.forEach(upload -> upload.sendBytes(stalledOffset - upload.sentBytes));
+      runUploads(batches, 1 << 20, 1);
+    }
+
+    assertThat(batches).allMatch(upload -> upload.reply.toString().endsWith("+SAVED\r\n"));
+    assertThat(maxBufferedBytes).isLessThan(gateway.getLimits().getMaxInputBytes());
+  }
+
+  /** Expected to fail: a known issue in README.md. Each later upload has a trial of two ticks. */
+  @ParameterizedTest(name = "earlierCount={0}, laterCount={1}")
+  @CsvSource({"20, 20, false", "20, 0, true", "0, 20, true"})
+  void stalledUploadsBeforeAndAfterABatchDelayIt(
+      int earlierCount, int laterCount, boolean isAnswered) {
+    gateway.openAccount(new EmbeddedChannel(), () -> {}).setInputBytes(QUOTA_BYTES);
+    String request = encodeBatch(0, 10);
+    var batch = new Upload(request);
+    runUploads(createUploads(earlierCount, request), READ_BYTES, 1);
+    batch.sendBytes(READ_BYTES);
+    runUploads(createUploads(laterCount, request), READ_BYTES, 1);
+
+    runUploads(List.of(batch), 1 << 20, 32);
+
+    assertThat(batch.client.isOpen()).isTrue();
+    assertThat(batch.reply.toString().endsWith("+SAVED\r\n")).isEqualTo(isAnswered);
+  }
+
+  /** Expected to fail: a known issue in README.md. The control has no slow uploads. */
+  @ParameterizedTest(name = "slowUploadCount={0}, recordCount={1}, bytesPerTick={2}")
+  @CsvSource({
+    "4, 100, 8000000, false",
+    "0, 100, 8000000, true",
+    "4, 10, 64000, false",
+    "0, 10, 64000, true"
+  })
+  void slowUploadsDelayASlowOrVeryLargeBatch(
+      int slowUploadCount, int recordCount, int bytesPerTick, boolean isAnswered) {
+    List<Upload> uploads = createUploads(slowUploadCount, encodeBatch(0, 100));
+    runUploads(uploads, 2 << 20, 1);
+    var batch = new Upload(encodeBatch(0, recordCount));
+
+    for (int tick = 0; tick < 40; tick++) {
+      batch.sendBytes(bytesPerTick);
+      runUploads(uploads, READ_BYTES, 1);
+    }
+
+    assertThat(batch.client.isOpen()).isTrue();
+    assertThat(batch.reply.toString().endsWith("+SAVED\r\n")).isEqualTo(isAnswered);
   }
 
   @Test

@@ -253,6 +253,22 @@ class SlowStateLoadTest {
     assertNoNodeIsImpairedFor(RUN_SECONDS);
   }
 
+  /** Jitter delays a healthy home's own probes too, so those cannot show that its link is slow. */
+  @Test
+  void senderWithACongestedUplinkMakesNoHomeSlowUnderJitter() {
+    startCluster(Senders.NODES);
+    monitored.stream.setWriteRate(0);
+    Gateway sender = monitored.nodes.get(1).getGateway();
+    startStream(sender, WRITES_PER_SECOND);
+    var network = monitored.cluster.getNetwork();
+    network.setConditions(network.getConditions().withDelay(50_000, MILLISECONDS.toNanos(20)));
+
+    limitPath(sender, subject, 100_000);
+    limitPath(sender, monitored.nodes.getLast(), 300_000);
+
+    assertNoNodeIsImpairedFor(45);
+  }
+
   /** An expected-to-fail test: it passes while this known issue exists. */
   @Test
   void delayedProbesHideSlowHome() {
