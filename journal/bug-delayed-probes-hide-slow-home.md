@@ -17,9 +17,21 @@ Beside a congested sender, a healthy home was `SLOW` in 6 of 7 runs, and the fiv
 | An eighth of the rounds | 3 of 3, after 58 to 61 s | 0 of 3 |
 
 In the first row's runs, the slow home's own link was delayed for 6 to 59% of the time, and a healthy home's for at most 3%, at lags of up to 2 ms.
-In the second row's, the slow home only just exceeded the threshold, with 13, 13 and 18%. That variant was not run in the simulator, and is the one to try next.
+In the second row's, the slow home only just exceeded the threshold, with 13, 13 and 18%.
 
-**Why it is open.** No variant was shown to pass both scripts on an unpatched build. A busy but healthy home also has late probes, and lags of 3 to 10 ms were not measured.
+**Second attempt.** The variant with an eighth was rebuilt from this description, and run in the simulator for 150 s, once for each row. It finds the slow home, but also makes a healthy one `SLOW`:
+
+| Scenario | The home's own link counts as delayed | `SLOW` with the variant | Without it |
+|---|---|---|---|
+| The home's link is slow | 80 to 100% | After 30 s | No |
+| Congested sender | 0% | No | Not run |
+| Congested sender, and one-way delays of 0 to 20 ms | 14 to 74% | **After 30 s** | No |
+| Congested sender, and the third node pauses for 50 ms about every 200 ms | 0 to 33% | **After 90 s** | No |
+
+The healthy home's shares overlap the 6 to 59% of the slow home on processes, so no threshold separates them.
+Comparing the delays at the coordinator was rejected by argument: its two paths have the same limits in `delayedProbesHideSlowHome` and in `senderWithACongestedUplinkMakesNoHomeSlow`.
+
+**Why it is open.** Whatever delays the coordinator's probes can also delay those of a healthy home.
 The mark stays, because evicting a healthy node is worse.
 
-**Test.** `SlowStateLoadTest.delayedProbesHideSlowHome` passes while the bug exists.
+**Test.** `SlowStateLoadTest.delayedProbesHideSlowHome` passes while the bug exists. `senderWithACongestedUplinkMakesNoHomeSlowUnderJitter` has the third row's scenario.

@@ -22,5 +22,5 @@ that poll. A timer in its place would take a pause of the node for an empty sock
 under a quarter of its input pool is in use and its client takes the replies; the first draft lacked the second condition, and failed `ResourceLimitsTest.stopsReadingFromAClientThatDoesNotRead`.
 The tester's script, with 500 writes behind the `PING`, had 5 timeouts in one run before it. With it, that script and its control passed 3 of 3 runs each.
 
-**Still open** for larger pipelines and for pipelined HTTP. Once the receive window has closed, the rest of an old pipeline and a new pipeline both arrive one round trip after the node has caught up,
+**Still open** for larger pipelines and for pipelined HTTP (`HttpConnectionTest.aWriteInheritsTheAgeOfAnAnsweredPipeline`). Once the receive window has closed, the rest of an old pipeline and a new pipeline both arrive one round trip after the node has caught up,
 so no test of the socket, such as `FIONREAD`, tells them apart. Only reading without a bound would.

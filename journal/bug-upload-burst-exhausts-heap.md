@@ -38,5 +38,27 @@ A tester of the fix (a model) found both. The tests are in `RecordGatewayTest`, 
 | `slow-chunked-uploads-block-small-requests`: an 11 kB batch waited for over 200 s | A full overflow withheld the small pool's exemption from every request. | Only requests of unknown size wait for it. The first attempt trusted every RESP estimate, and exceeded the limit of `UploadBurstTest`. | `smallRequestOfKnownSizePassesTheOverflowOfChunkedUploads` |
 | `stalled-upload-holds-exemption`: each upload that stalled after one packet stopped large batches for 20 s | Its announced size gave it the exemption, but the 2 s rule needed 12 KiB of input. | That rule applies to such an exemption. Each of these uploads still holds it for 2 s. | `cancelsAnExemptUploadThatStallsAfterItsFirstPacket` |
 
-The first script passed once on the final change. **The second bug is only reduced:** its script, with eight stalled uploads, passed once and failed once, with a latency of 21 s
-(`severalStalledUploadsDelayALargeBatch` is expected to fail). A fix to try: let a waiter read a few more KiB before it can get the exemption, so that stalled uploads are found concurrently.
+The first script passed once on the final change. The second bug was only reduced: its script, with eight stalled uploads, passed once and failed once, with a latency of 21 s.
+
+## Several stalled uploads
+
+**Cause.** The exemption went to the waiters in their order, also to those that had only announced their size. Each stalled one held it for 2 s.
+
+**Fix.** If the exempt request holds at most 128 KiB after two ticks, it loses the exemption, and all waiters that hold more move to the front of the queue.
+Reading a few more KiB of every waiter was rejected by argument: it misses an upload that stalls later, and multiplies the memory of a burst.
+
+**Cost.** An upload below 256 to 512 KiB/s can lose its position in the queue until it holds 128 KiB.
+
+**Tests.** `RecordGatewayTest.severalStalledUploadsDelayALargeBatchByTwoTicksInTotal` took 73 ticks without the fix. `UploadBurstTest.stalledUploadsDoNotDelayBatchesOneAfterAnother` also failed.
+
+The tester's script was lost, and new ones did not reproduce its 21 s against a clean control, at load averages of 90 to 160 on 32 cores. In one, 40 clients sent batches of 3 MB to a small-profile node for 20 s:
+
+| Stalled uploads | Batches before the fix | With it | Highest latency before | With it |
+|---|---|---|---|---|
+| 40, three paired runs | 157, 409, 476 | 243, 513, 677 | 29, 16, 14 s | 14, 11, 9 s |
+| None, one run | 328 | 338 | 14 s | 20 s |
+
+In the first run with the fix, two batches had records that were not `SAVED`; one showed `OVERLOADED`. With 8 clients, or 4 paced batches, the builds did not differ.
+
+**Still open.** A request that has had only its first read needs a trial, and the latest waiter gets one first. So if earlier stalled uploads hold the exemption, each later one delays it by two ticks:
+`UploadBurstTest.stalledUploadsBeforeAndAfterABatchDelayIt`. Concurrent trials would need another bound on the reserve, and were not built.

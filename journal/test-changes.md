@@ -695,6 +695,12 @@ requires 80% instead of 40%. The same load with three slow homes is a new expect
 A connection now [reads 64 KiB ahead](bug-synchronous-client-times-out-after-reset.md). `ResetInPipelineTest.aWriteKeepsItsArrivalTimeBehindSlowCommands` and the expected failure
 `aPipelineInheritsTheAgeOfALargeAnsweredPipeline` need a paused socket, so they send 80 kB of `PING` instead of 1.2 kB. Their assertions are unchanged.
 
+## The exemption of a stalled upload
+
+A stalled upload now [loses the exemption](bug-upload-burst-exhausts-heap.md#several-stalled-uploads) to a large waiter. The expected failure `RecordGatewayTest.severalStalledUploadsDelayALargeBatch` became a regression test with the same workload.
+`cancelsAnExemptUploadThatStallsAfterItsFirstPacket` has a second large waiter, because the first no longer waits, and an upload is cancelled only while others wait. Its assertions are unchanged.
+Slow uploads and pipelined HTTP after a reset now have expected failures too.
+
 ## A full node beside a stopped home
 
 `FullDiskCatchUpTest.fullNodeBesideAStoppedHomeNamesTheCauseAndVotesWhenSpaceReturns` was the expected failure of a bug that is now fixed, and `fullNodeVotesBesideAStoppedHome` replaces it.
