@@ -11,6 +11,6 @@
 
 **Cost.** One `ioctl` for each segment at a start. The first start after a reflink copy or a snapshot reads and writes the whole log.
 
-**What remains.** Extents that become shared while the node runs, or that an original has no space to unshare, can [still fail a commit](bug-reflink-original-crash-loop.md) on a full volume.
+**What remains.** Extents that become shared while the node runs, or that an original has no space to unshare, can [still block a commit](bug-reflink-original-crash-loop.md) on a full volume.
 
 **Test.** `EnvironmentIT.reflinkCopyStartsOnlyOnceItsExtentsAreUnshared`, on XFS and btrfs, fails without the fix. The process test and its control each passed 3 of 3 runs.

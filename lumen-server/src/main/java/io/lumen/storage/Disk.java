@@ -88,11 +88,15 @@ public interface Disk extends AutoCloseable {
   /**
    * Writes and fsyncs asynchronously, then passes null or the failure to {@code completion}. The
    * caller keeps the buffers unchanged until then, and starts one commit at a time. It fails if a
-   * written file has been deleted, replaced or truncated.
+   * written file has been deleted, replaced or truncated. It waits for the space that an overwrite
+   * of shared extents needs.
    */
   void commit(List<Write> writes, Consumer<@Nullable Throwable> completion);
 
-  /** Runs blocking reads and directory changes without delaying the event loop or commits. */
+  /**
+   * Runs blocking reads and directory changes without delaying the event loop or commits. It
+   * repeats {@code operation} while an overwrite of shared extents in it lacks space.
+   */
   void runInBackground(Runnable operation, Consumer<@Nullable Throwable> completion);
 
   /** Releases the directory. No completion is reported afterwards. */

@@ -19,10 +19,13 @@ import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -230,6 +233,43 @@ class EnvironmentIT extends ClusterTestBase {
     openStore(copy, true).close();
     assertThat(copy.resolve("segment-%016x.log".formatted(0))).hasBinaryContent(content);
     assertFullVolumeOverwritesSegments(mountPoint, copy);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"XFS_IMAGES, mkfs.xfs -q", "BTRFS_IMAGES, mkfs.btrfs -q"})
+  void commitIntoSharedExtentsWaitsForSpace(Facility facility, String mkfsCommand)
+      throws Exception {
+    Path mountPoint = mountImage(facility, mkfsCommand, "320m");
+    Path data = mountPoint.resolve("data");
+    openStore(data, false).close();
+    byte[] expected = overwriteSegments(data);
+    Path copy = mountPoint.resolve("copy");
+    FileDisk.open(copy, scheduler).close(); // Disables copy-on-write on btrfs.
+    FileDisk disk = closeAfterTest(FileDisk.open(data, scheduler));
+    runProcess(createProcess("cp", "-rT", "--reflink=always", data, copy)).assertSuccess();
+    fillVolume(mountPoint);
+    String fileName = "segment-%016x.log".formatted(0);
+    var zeros = ByteBuffer.allocate(expected.length - Disk.BLOCK_BYTES);
+    List<Optional<Throwable>> completions = new ArrayList<>();
+
+    disk.commit(
+        List.of(new Disk.Write(fileName, Disk.BLOCK_BYTES, zeros)),
+        failure -> completions.add(Optional.ofNullable(failure)));
+    var isTimerExpired = new AtomicBoolean();
+    scheduler.schedule(TimeUnit.SECONDS.toNanos(1), () -> isTimerExpired.set(true));
+    scheduler.runUntil(isTimerExpired::get);
+    assertThat(completions).isEmpty();
+
+    runProcess(createProcess("rm", "-r", copy)).assertSuccess();
+    runProcess(createProcess("sync", "-f", mountPoint)).assertSuccess();
+    waitUntil(
+        () -> {
+          scheduler.runReadyTasks();
+          return !completions.isEmpty();
+        });
+    assertThat(completions).containsExactly(Optional.empty());
+    Arrays.fill(expected, Disk.BLOCK_BYTES, expected.length, (byte) 0);
+    assertThat(data.resolve(fileName)).hasBinaryContent(expected);
   }
 
   /** An expected failure: both failed overwrites are a known issue of the README. */
