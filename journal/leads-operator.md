@@ -49,4 +49,4 @@ Each test named below failed before its fix and passes now. The other outcomes a
 | A replacement takes 3 minutes for 10 MB beside slow disks | Probably the cause of the bug `slow-disk-blocks-replacement`. Not run separately. |
 | `check-stop` approves a stop although an idle link has 200 kbit/s | Not reproduced; the tester suspects the harness. The check measures no bandwidth. |
 | On full disks, the first write after a reset gets `TIMEOUT`, not `OVERLOADED` | Seen once, not investigated. `TIMEOUT` promises nothing, and both outcomes are retried. |
-| An export of mixed small and 64 KiB values exhausts a heap of 128 MiB | Not fixed. Pages are bounded in records, and 2,000 such values are 125 MiB. The export fails and keeps the earlier file; use a larger heap. |
+| An export of mixed small and 64 KiB values exhausts a heap of 128 MiB | [**Fixed**](bug-export-exhausts-small-heap.md). |

@@ -30,6 +30,12 @@ import picocli.CommandLine.Parameters;
 final class ExportCommand implements Callable<Integer> {
   private static final int MAX_PARALLELISM = 128;
 
+  /**
+   * Each parallel scan holds one page, for which a home lists at most 2 MiB of records. They are in
+   * the heap as the result, decoded and as text, and two of those buffers grow by copying.
+   */
+  private static final long HEAP_BYTES_PER_SCAN = 24 << 20;
+
   /** If standard output is redirected to a file, a rename onto its link would replace that file. */
   private static final Set<Path> STANDARD_OUTPUT_PATHS =
       Set.of(
@@ -66,8 +72,10 @@ final class ExportCommand implements Callable<Integer> {
       throw new CommandException("--json needs a FILE; for JSON records, use --format jsonl");
     }
     var encoder = new RecordEncoder(transfer.chooseFormat(file), isForSpreadsheet);
+    int scanCount =
+        Math.clamp(Runtime.getRuntime().maxMemory() / HEAP_BYTES_PER_SCAN, 1, parallelism);
     try (var exporter =
-        new Exporter(connection::connectClient, encoder, parallelism, transfer.retryTimeout)) {
+        new Exporter(connection::connectClient, encoder, scanCount, transfer.retryTimeout)) {
       long startNanos = System.nanoTime();
 
       TransferOptions.runWithProgress(
