@@ -21,7 +21,7 @@ Dropping the records and rejoining was rejected: the directory may hold the only
 **Tests.** `MissedRecoveryTest`: ordinary and forced recoveries, lost and evicted disks, and copies of each.
 
 **Not covered**, by reading:
-- If a node of 0.2.0 ends the recovery, evicted disks and copied directories are not refused.
+- If a node of 0.2.0 ends the recovery, evicted disks and copied directories are not refused. [A test](expected-failures.md#a-recovery-that-020-ends) now shows it for an evicted disk.
 - Dropping a partition is not durable until the log is cleaned. A member that dropped one shortly before a recovery, becomes its home again,
   and restarts before that cleaning, gets its old records back. Fixed since: `bug-restart-restores-dropped-partition.md`.
 

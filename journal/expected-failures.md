@@ -71,6 +71,12 @@ The class took 8 to 13 s on three shared cores.
 The repair rate was also measured once on processes, with the small profile, a limit of 3 GiB and five reads a second. A home had missed 500,000 records of 4 KiB.
 It had 3,165 after 61 s, and 21,331 after 91 s, when the run ended. The rate of those last 30 s is 1.5 GB in 10 minutes. The slower first minute was not traced.
 
+## A recovery that 0.2.0 ends
+
+The simulator cannot run 0.2.0. `OpenBugsTest.evictedDiskReplacesLaterWriteAfterAnOldNodeEndedTheRecovery` therefore recovers with this release, and then stores on every node
+the final ring as 0.2.0 builds it: with no entry for the recovery's end, and with the evicted member not lost. The evicted disk rejoins, and sequence 100 replaces the saved 500.
+The control keeps the ring of this release. The case was not run on processes of 0.2.0.
+
 ## An inherent limit
 
 Records that the Kafka sink leaves in their topic are lost when its retention ends. Lumen never acknowledged them, and the broker deletes them, as for any consumer.
@@ -80,5 +86,4 @@ That is no bug, so it moved from the known issues to [the sink's page](../docs/k
 
 | Part of a known issue | Why it has no test |
 |---|---|
-| A `recover` that a 0.2.0 node ends lets an evicted disk return | The cause is in the code of 0.2.0, which the simulator cannot run. Not attempted. |
 | Rare bursts of errors with no known cause | They were seen on many machines or on a busy host, and no trigger is known. Not attempted. |

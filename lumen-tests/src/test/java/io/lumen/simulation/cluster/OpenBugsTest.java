@@ -11,9 +11,14 @@ import io.lumen.protocol.Frame;
 import io.lumen.protocol.FrameType;
 import io.lumen.protocol.Outcome;
 import io.lumen.protocol.Records;
+import io.lumen.ring.Member;
 import io.lumen.ring.PartitionRange;
+import io.lumen.ring.Ring;
+import io.lumen.ring.RingCodec;
+import io.lumen.ring.RingMetadata;
 import io.lumen.simulation.FrameRule;
 import io.lumen.simulation.NetworkConditions;
+import io.lumen.storage.StorageConfig;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -141,6 +146,94 @@ class OpenBugsTest extends RawRecordFixture {
           client = getNode(0).getGateway();
           return readsSequenceBelow(105);
         });
+  }
+
+  /**
+   * The evicted disk has generation 1 of some keys, which the recovery has lost. In the control,
+   * the nodes keep the final ring of this release.
+   */
+  @Test
+  void evictedDiskReplacesLaterWriteAfterAnOldNodeEndedTheRecovery() {
+    assertBugShows(
+        isControl -> {
+          startCluster(seed, 6, new ClusterSettings(Duration.ofSeconds(40), false));
+          List<byte[]> keys = IntStream.range(0, 40).mapToObj(OpenBugsTest::createKey).toList();
+          saveRecords(createRecords(keys, 900, "before reset"));
+          for (byte[] key : keys) {
+            assertThat(callRouter(() -> client.router().getLifeCycle().resetKey(key)))
+                .isEqualTo(Outcome.SAVED);
+          }
+          runForSeconds(1);
+          saveRecords(createRecords(keys, 100, "after reset"));
+          SimulatedNode evictedNode = listHomesOfFirstSet().getFirst();
+          evictedNode.kill();
+          assertWithinSeconds(90, () -> getRing().isEvicted(evictedNode.getName()));
+          runForSeconds(3);
+          listHomesOfFirstSet().forEach(this::eraseAndRestart);
+          runForSeconds(20);
+          cluster.getOperator().recover();
+          assertWithinSeconds(60, cluster.getOperator()::isIdle);
+          runForSeconds(3);
+          restartWithRing(isControl ? getRing() : removeRecoveryRecord(getRing()));
+          client = cluster.getRunningNodes().getFirst().getGateway();
+          saveRecords(createRecords(keys, 500, "after recovery"));
+
+          evictedNode.start();
+          runForSeconds(60);
+          RecordList records = readRecords(keys);
+          return IntStream.range(0, keys.size())
+              .anyMatch(index -> records.getSequence(index) == 100);
+        });
+  }
+
+  private List<SimulatedNode> listHomesOfFirstSet() {
+    return getRing().getReplicaSets().getFirst().homes().stream().map(cluster::getNode).toList();
+  }
+
+  /**
+   * Returns the final ring of a recovery as release 0.2.0 proposes it: it has no entry for the end
+   * of the recovery, and an evicted member is not lost.
+   */
+  private static Ring removeRecoveryRecord(Ring ring) {
+    RingMetadata metadata = ring.getMetadata();
+    List<Member> formerMembers =
+        metadata.formerMembers().stream()
+            .map(
+                it ->
+                    ring.wasLost(it.diskId()) ? it.withTransition(Member.Transition.EVICTING) : it)
+            .toList();
+    return new Ring(
+        ring.getClusterId(),
+        ring.getEpoch(),
+        ring.getKind(),
+        new RingMetadata(
+            metadata.featureLevel(),
+            formerMembers,
+            metadata.backoffs(),
+            metadata.maintenanceWindows(),
+            metadata.forcedEpochs().stream().filter(it -> !it.isRecoveryEnd()).toList()),
+        ring.getMembers(),
+        ring.getArcs());
+  }
+
+  /** Replaces the stored ring of every running node, and restarts them all. */
+  private void restartWithRing(Ring ring) {
+    // The checkers assume one ring for each epoch.
+    cluster.getListeners().clear();
+    List<SimulatedNode> nodes = List.copyOf(cluster.getRunningNodes());
+    for (SimulatedNode node : nodes) {
+      node.getGateway()
+          .thread()
+          .execute(
+              () -> {
+                node.getContext().store.putMetadata("ring", RingCodec.encode(ring));
+                node.getContext().committer.requestCommit();
+              });
+    }
+    runForSeconds(1);
+    nodes.forEach(SimulatedNode::kill);
+    nodes.forEach(SimulatedNode::start);
+    runForSeconds(20);
   }
 
   /**
@@ -318,6 +411,65 @@ class OpenBugsTest extends RawRecordFixture {
           return runCommand(getNode(1), FrameType.REMOVE, name)
               .decodeText()
               .contains("no node named");
+        });
+  }
+
+  /** Two homes are silent for 10 s. In the control, the coordinator sends a write meanwhile. */
+  @Test
+  void idleCoordinatorTimesOutLongAfterTheLossOfAQuorum() {
+    assertBugShows(
+        isControl -> {
+          client = startClusterAndFindNonHome().getGateway();
+          saveRecords(createRecord(1, 1));
+          runForSeconds(1);
+          listHomes(KEY).subList(0, 2).forEach(home -> home.getProcess().pause());
+          if (isControl) {
+            writeRecords(createRecord(1, 1));
+          }
+          runForSeconds(10);
+
+          Outcome outcome = writeRecords(createRecord(2, 1)).getFirst();
+          assertThat(outcome).isIn(Outcome.TIMEOUT, Outcome.UNAVAILABLE);
+          return outcome == Outcome.TIMEOUT;
+        });
+  }
+
+  /**
+   * The joiner's slow copy advances in each of its two long runs. The second is its fifth run, and
+   * in the control its fourth.
+   */
+  @Test
+  void advancingCopyIsAbortedInTheFifthRunOfItsReceiver() {
+    assertBugShows(
+        isControl -> {
+          startSeededCluster(3);
+          List<byte[]> keys = IntStream.range(0, 3400).mapToObj(OpenBugsTest::createKey).toList();
+          for (int index = 0; index < keys.size(); index += 20) {
+            saveRecords(createRecords(keys.subList(index, index + 20), 1, "x".repeat(200)));
+          }
+          SimulatedNode joiner = cluster.addNode("rack-0");
+          // A fetch is limited to an eighth of the commit buffer: two records.
+          joiner.setStorageConfig(
+              new StorageConfig(64 << 20, 4 << 10, false, 4 << 10, 32 << 10, 256 << 10, false));
+          long delayNanos = MILLISECONDS.toNanos(100);
+          cluster
+              .getNetwork()
+              .setConditions(new NetworkConditions(delayNanos, delayNanos, 0, 0, 0));
+          joiner.start();
+          waitUntilJoint();
+          for (int runSeconds : isControl ? List.of(6, 6, 90) : List.of(6, 6, 6, 90)) {
+            runForSeconds(runSeconds);
+            joiner.kill();
+            joiner.start();
+          }
+          runForSeconds(30);
+          assertThat(getRing().getEpoch()).isEqualTo(2);
+          long recordCount = joiner.getNode().getStore().getRecordCount();
+          runForSeconds(15);
+          assertThat(joiner.getNode().getStore().getRecordCount()).isGreaterThan(recordCount);
+
+          runForSeconds(25);
+          return getRing().isStable() && getRing().findMember(joiner.getName()) == null;
         });
   }
 
