@@ -46,11 +46,6 @@ public record BackupRecord(
         true);
   }
 
-  BackupRecord markExported() {
-    return new BackupRecord(
-        reading, isTombstone, receiveTime, generation, clusterId, resetId, true);
-  }
-
   boolean isResetMarker() {
     return isTombstone && reading.sequence() == Records.ABSENT;
   }

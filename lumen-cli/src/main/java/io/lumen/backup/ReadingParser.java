@@ -90,11 +90,8 @@ public record ReadingParser(
         }
         totalsFilter.addSequence(record.reading().sequence());
         truncationCheck.addRow(row, record);
-        // In an export with receive times, a row without one was added to it, and is a new write.
-        boolean isExported =
-            truncationCheck.isExport() && !rows.hasHeaderColumn(Column.LUMEN_RECEIVED_AT);
         if (!record.isAbsentKey()) {
-          consumer.accept(isExported ? record.markExported() : record, lineNumber);
+          consumer.accept(record, lineNumber);
         }
       }
       if (source.isEmpty) {

@@ -21,11 +21,6 @@ final class TruncationCheck {
     isExport = hasExportHeader;
   }
 
-  /** Returns whether the header or a row so far has identified the file as an export. */
-  boolean isExport() {
-    return isExport;
-  }
-
   /** Checks a last row that no line end follows, before it is decoded. */
   void checkUnterminatedRow(Row row) {
     if (isExport

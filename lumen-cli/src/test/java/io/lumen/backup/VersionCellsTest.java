@@ -80,12 +80,40 @@ class VersionCellsTest {
         .containsExactly(true, false);
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          CSV   | key,sequence,value,key_encoding,value_encoding,lumen_export | 'k,'6,'v,apostrophe,apostrophe,end | b,6,v,,,
+          JSONL | {"key":"k","sequence":6,"value":"v","lumen_export":"end"} | {"key":"b","sequence":6,"value":"v"} | ``
+          """)
+  void rowWithoutAReceiveTimeIsANewWrite(
+      FileFormat format, String firstLine, String secondLine, String thirdLine) throws IOException {
+    String content = String.join("\n", firstLine, secondLine, thirdLine) + "\n";
+
+    assertThat(parseRecords(format, content)).hasSize(2).noneMatch(BackupRecord::isExported);
+  }
+
   @Test
-  void exportWithoutReceiveTimesKeepsItsChecksumAndIsNeverRestamped() throws IOException {
+  void rowsBelowAPlainHeaderAfterAnExportAreNewWrites() throws IOException {
+    var record = new BackupRecord(new Reading("key", 7, new byte[0]), false, 1000, 0, 0, 0, true);
+    String content = exportRecords(new RecordEncoder(FileFormat.CSV, true), List.of(record));
+
+    assertThat(parseRecords(FileFormat.CSV, content + "added,6,v\nkey,sequence,value\nk,6,v\n"))
+        .extracting(BackupRecord::isExported)
+        .containsExactly(true, false, false);
+  }
+
+  @Test
+  void exportWithoutReceiveTimesKeepsItsChecksumAndHasNewWrites() throws IOException {
     String content =
         "key,sequence,value,key_encoding,value_encoding,lumen_export\n007,1,-1.5,,,start\nk,2,'=A1,,apostrophe,end:2:7d4201f9\n";
 
-    assertThat(parseRecords(FileFormat.CSV, content)).hasSize(2).allMatch(BackupRecord::isExported);
+    assertThat(parseRecords(FileFormat.CSV, content))
+        .hasSize(2)
+        .noneMatch(BackupRecord::isExported);
     assertThat(parseRecords(FileFormat.CSV, "key,sequence,value,received_at\na,1,v,noon\n"))
         .hasSize(1)
         .noneMatch(BackupRecord::isExported);
