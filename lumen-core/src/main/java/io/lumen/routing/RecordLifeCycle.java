@@ -14,6 +14,7 @@ import io.lumen.protocol.KeyVersion;
 import io.lumen.protocol.Outcome;
 import io.lumen.protocol.Partitions;
 import io.lumen.protocol.Records;
+import io.lumen.protocol.ResetTimes;
 import io.lumen.protocol.Role;
 import io.lumen.protocol.SilenceFilter;
 import io.lumen.protocol.Status;
@@ -230,7 +231,7 @@ public final class RecordLifeCycle {
         deadlineNanos,
         (current, resetId) -> {
           if (current.equals(expected)) {
-            return startGeneration(key, current, OnNewerVersion.CANCEL, deadlineNanos)
+            return startGeneration(key, current, resetId, OnNewerVersion.CANCEL, deadlineNanos)
                 .thenApply(
                     outcome -> {
                       if (outcome == Outcome.CONFLICT) {
@@ -266,13 +267,13 @@ public final class RecordLifeCycle {
             });
   }
 
-  /** It starts again, within the deadline, if another reset or a cancellation came first. */
+  /** It starts again, within the deadline, if a cancellation came first. */
   private CompletableFuture<Outcome> resetCurrent(byte[] key, long deadlineNanos) {
     return replaceCurrent(
             key,
             deadlineNanos,
             (current, resetId) ->
-                startGeneration(key, current, OnNewerVersion.REPLACE, deadlineNanos))
+                startGeneration(key, current, resetId, OnNewerVersion.REPLACE, deadlineNanos))
         .thenCompose(
             outcome ->
                 outcome == Outcome.CONFLICT
@@ -286,8 +287,9 @@ public final class RecordLifeCycle {
     return outcome.isRefusal() ? Outcome.TIMEOUT : outcome;
   }
 
+  /** The outcome is CONFLICT only if a cancellation has ended the generation of {@code current}. */
   private CompletableFuture<Outcome> startGeneration(
-      byte[] key, KeyVersion current, OnNewerVersion policy, long deadlineNanos) {
+      byte[] key, KeyVersion current, long resetId, OnNewerVersion policy, long deadlineNanos) {
     if (current.generation() == Records.MAX_GENERATION) {
       throw new LifeCycleException(
           "the key has been reset %d times, which is the limit; use another key"
@@ -296,7 +298,36 @@ public final class RecordLifeCycle {
     RecordList marker =
         new RecordList().addTombstone(key, current.generation() + 1, Records.ABSENT);
     return runIfSealsSupported(
-        () -> generations.replaceWithMarker(current, marker, policy, deadlineNanos));
+            () -> generations.replaceWithMarker(current, marker, policy, deadlineNanos))
+        .thenCompose(
+            outcome ->
+                outcome == Outcome.CONFLICT
+                    ? verifyCancellation(key, resetId, deadlineNanos)
+                    : CompletableFuture.completedFuture(outcome));
+  }
+
+  /**
+   * A higher sequence in the next generation may also be a new meter's reading, after a reset whose
+   * reply was lost. A cancelled reset keeps {@code earlierResetId}, but a cancelled restore may
+   * not.
+   */
+  private CompletableFuture<Outcome> verifyCancellation(
+      byte[] key, long earlierResetId, long deadlineNanos) {
+    return operations
+        .read(new RecordList().addKey(key), deadlineNanos)
+        .thenApply(
+            read -> {
+              if (read.findFailure(0, 1) != null) {
+                return Outcome.TIMEOUT;
+              }
+              long resetId = read.records().getResetId(0);
+              if (resetId == earlierResetId) {
+                return Outcome.CONFLICT;
+              }
+              return ResetTimes.isAppliedReset(resetId, read.records().getReceiveTime(0))
+                  ? Outcome.SAVED
+                  : Outcome.TIMEOUT;
+            });
   }
 
   /**

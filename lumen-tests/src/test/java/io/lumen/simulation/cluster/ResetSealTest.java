@@ -332,6 +332,35 @@ class ResetSealTest {
     }
   }
 
+  /** The next home reports 1:105, as it would after a cancellation. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void resetWithALostReplyKeepsTheNextHigherSequence(boolean isNamed) {
+    Gateway client = cluster.addDirectClient();
+    List<FrameRule> rules =
+        cluster.getAddresses().stream()
+            .map(
+                home ->
+                    FrameRule.dropFrames(
+                        home, client.getAddress(), frame -> frame.type().isReply()))
+            .toList();
+    List<FrameRule> requests = holdFrames(List.of(client.getAddress()), FrameType.RESET);
+    CompletableFuture<Outcome> reset =
+        isNamed
+            ? startCall(client, router -> router.getLifeCycle().resetKey(key, FIRST_VERSION))
+            : startReset(client);
+    cluster.waitUntil("a reset is sent", () -> requests.stream().anyMatch(FrameRule::hasMatched));
+    rules.forEach(cluster.getNetwork()::addRule);
+    holds.release(requests);
+    runForMillis(100);
+    assertThat(readVersion(a)).isEqualTo(new KeyVersion(1, Records.ABSENT, false));
+    assertThat(writeReading(a, 105)).isEqualTo(Outcome.SAVED);
+    holds.release(rules);
+
+    assertThat(cluster.join(reset)).isEqualTo(Outcome.SAVED);
+    assertThat(readVersion(a)).isEqualTo(new KeyVersion(1, 105, false));
+  }
+
   /** Only A has sequence 9000. It is partitioned before its moved record reaches another home. */
   @Test
   void cancelledResetOfAKeyWithoutAReadingIsNotSaved() {
