@@ -3,10 +3,11 @@
 **Found by** an independent tester of the storage fixes (a model), on processes. An aborted removal had left records of other homes on a member.
 The member was down during a recovery, and started on a copy of its directory during its eviction. After it rejoined, 252 of 4,000 keys returned records from before the recovery.
 
-**Cause,** from reading. `Eligibility.hasMissedRecovery` admits the copy because its `EVICTING` origin is a member, and the adopted epoch hides the recovery from later checks. `CopyChecker` relies on `Eligibility`.
+**Cause.** `Eligibility.hasMissedRecovery` admits the copy because its `EVICTING` origin is a member, and the adopted epoch hides the recovery from later checks. `CopyChecker` relies on `Eligibility`.
 
-**Open.** This is a gap of [an earlier fix](bug-skipped-member-undoes-drop.md). No fix has been attempted, for lack of time.
+**Fix.** The copy [drops the recovered partitions](bug-skipped-member-with-new-disk-id.md) when it adopts that epoch.
+Refusing the copy would also exclude the partitions of its origin, which a recovery may need.
 
-**Fix to try.** That of [the copy in a second recovery](bug-skipped-member-with-new-disk-id.md). Refusing the copy would also exclude the partitions of its origin, which a recovery may need.
+**Test.** `SkippedMemberTest.copyThatStartsDuringTheEvictionOfItsOriginDropsTheRecords` fails without the fix. It replaces the tester's script.
 
-**Test.** `ring/skipped-copy-rejoins-after-eviction`, the tester's script. A simulator test of these steps did not show the bug with seeds 1 to 10.
+**On processes.** Without the fix, 157 of 4,000 keys returned the earlier record. With it, none did in 3 of 3 runs and the control.

@@ -3,13 +3,19 @@
 **Found by** an independent tester of the storage fixes (a model), on processes. An aborted removal had left records of other homes on a member.
 The member stalled in a recovery and was stopped. A second recovery merged its records over later saved writes.
 
-**Cause,** from reading. `PartitionDropper.onRingAdopted` assumes that a member that adopted the recovery epoch was merged.
+**Cause.** `PartitionDropper.onRingAdopted` assumes that a member that adopted the recovery epoch was merged.
 
-**Open.** This is a gap of [an earlier fix](bug-skipped-member-undoes-drop.md). No fix has been attempted, for lack of time.
+**Fix.** One invariant replaces the special cases of [an earlier fix](bug-skipped-member-undoes-drop.md): once a recovery has given up a partition's quorum,
+its earlier records count only on a disk that the recovery had to merge. `RecoveredPartitions` derives those partitions from the stored and the next ring.
+Every node drops them in the commit that stores the next ring, whatever its disk ID, and also outside the ring. Other partitions await a quorum's answer as usual.
 
-**Fix to try.** The invariant is that records that a completed recovery of their partition did not merge never count again.
-In `onRingAdopted`, test `hasRecoveredSince(previous.getEpoch())`, so that every non-home drops at the end of a recovery.
-That alone also makes a merged member drop without the answer of a quorum, which discards the last copy if the new homes fail just then.
-To avoid that, record the skipped disks and the recovered partitions in the final epoch, and drop only those.
+**Cost.** A member that is neither a home nor joining cannot tell whether it was merged. So it drops an aborted copy of a recovered partition at the final epoch,
+without a quorum's answer. Three live homes have then reported a durable copy.
 
-**Test.** `OpenBugsTest.memberSkippedAfterAdoptingARecoveryReplacesLaterWrites` is expected to fail.
+**Rejected.** Listing the skipped disks and the recovered partitions in the final epoch would be exact, but release 0.2.0 must decode and pass on the ring.
+
+**Limit,** from reading. An outdated copy keeps a partition of which its origin is a home in both rings, even if the origin left and regained it in between.
+
+**Tests.** `SkippedMemberTest.memberThatAdoptedTheRecoveryEpochDoesNotReplaceLaterWrites` fails without the fix. `RecoveredPartitionsTest` checks the selection.
+
+**On processes.** Without the fix, 470 of 4,000 keys returned the earlier record. With it, none did in 3 of 3 runs and the control.

@@ -31,7 +31,9 @@ So it kept its old records, and the second recovery merged them over the later w
 **Fix.** A member that adopts a ring after a recovery that it has missed drops the records of other homes at once, without awaiting their quorum.
 That alone failed if the member restarted 5 s later. Below level 3 it therefore stores the log position of the drop (`skipped-records`), and repeats the drop at each start until that position is retired.
 
-**Limits,** from reading. A member that stored the recovery's epoch before it failed counts as merged. Release 0.2.0 ignores the stored position and can complete a copy before it is retired.
+[A later fix](bug-skipped-member-adopted-recovery.md) has replaced this rule and that key.
+
+**Limit,** from reading. Release 0.2.0 ignores the stored position and can complete a copy before it is retired.
 If that node is upgraded again before it stores the final epoch, it drops the copy, and catches up from the other homes before it votes.
 
 **Test.** `DropLoggingTest.secondRecoveryDoesNotMergeTheRecordsThatTheFirstSkipped`. Neither case was run on processes.

@@ -259,6 +259,11 @@ public final class Ring {
                     && arc.range().last() >= range.first());
   }
 
+  /** Returns the partitions that changed homes after {@code sinceEpoch}. */
+  public List<PartitionRange> findChangedRanges(int sinceEpoch) {
+    return arcs.stream().filter(arc -> arc.changeEpoch() > sinceEpoch).map(Arc::range).toList();
+  }
+
   /** Returns whether a home must copy the replica set, and report, before this epoch can end. */
   public boolean mustCopy(ReplicaSet set, int homeIndex) {
     boolean isNewHome = set.isMoving() && (set.newHomeMask() & 1 << homeIndex) != 0;

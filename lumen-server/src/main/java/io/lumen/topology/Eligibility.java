@@ -119,7 +119,7 @@ public final class Eligibility {
    * Returns the member that wrote this directory's records: this disk, or the one of its name if
    * the directory was copied or damaged. Only damage leaves records without a stored ring.
    */
-  private static @Nullable Member findOrigin(NodeContext context, Ring next) {
+  static @Nullable Member findOrigin(NodeContext context, Ring next) {
     Member self = context.currentRing.findSelf();
     NodeInfo node = context.directory.getView().find(context.getDiskId());
     return self != null || node == null

@@ -14,6 +14,7 @@ import io.lumen.ring.PartitionRange;
 import io.lumen.ring.ReplicaSet;
 import io.lumen.ring.Ring;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -24,7 +25,7 @@ import java.util.concurrent.TimeUnit;
  *
  * <p>Invariant: records are dropped only when a quorum of their homes has just answered a request.
  * Until then a recovery may need them. Gossip is not sufficient evidence, because it shows a dead
- * node as ALIVE until the verdict. The only exception is {@link #dropSkippedRecords}.
+ * node as ALIVE until the verdict. The only exception is {@link RecoveredPartitions}.
  */
 final class PartitionDropper {
   private static final long POLL_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
@@ -32,7 +33,7 @@ final class PartitionDropper {
   /** No delete reaches a node outside the ring, so it keeps its records for a join only so long. */
   private static final long OUTSIDE_RETENTION_NANOS = TimeUnit.MINUTES.toNanos(3);
 
-  private static final String SKIPPED_RECORDS_KEY = "skipped-records";
+  private static final String SUPERSEDED_PARTITIONS_KEY = "superseded-partitions";
 
   private final NodeContext context;
   private final VotingState voting;
@@ -73,48 +74,52 @@ final class PartitionDropper {
     pollHomes();
   }
 
-  /** Call it after {@link #onRingChanged} if {@code ring} has replaced {@code previous}. */
-  void onRingAdopted(Ring previous, Ring ring) {
-    // A recovery that ends in the epoch after previous is one that this node has adopted.
-    if (ring.hasRecoveredSince(previous.getEpoch() + 1)) {
-      dropSkippedRecords(ring);
-    }
+  /** Call it before {@code next} is stored, so that no commit has that ring without the drop. */
+  void prepareAdoption(Ring next) {
+    Member origin = Eligibility.findOrigin(context, next);
+    dropSupersededRecords(
+        next, RecoveredPartitions.findSuperseded(context.currentRing.getRing(), next, origin));
   }
 
-  /**
-   * Call it after {@link #onRingChanged} for the stored ring: the replay may have undone a drop.
-   */
+  /** Call it before the stored ring takes effect: the replay may have undone a drop. */
   void onRingLoaded(Ring ring) {
-    byte[] value = context.store.getMetadata(SKIPPED_RECORDS_KEY);
-    if (value != null && ring.getFeatureLevel() < Versions.LOGGED_DROP_LEVEL) {
-      var source = new ByteSource(value);
-      if (source.getLong() == context.getDiskId()
-          && context.store.getLogStartPosition() < source.getLong()) {
-        dropSkippedRecords(ring);
-      }
-    }
+    dropSupersededRecords(ring, new BitSet());
   }
 
   /**
-   * Drops the records of other homes that a recovery did not merge because this member was DOWN.
-   * They could outrank later writes, so no further recovery may merge them.
+   * Drops {@code partitions} without the answer of a quorum, and repeats the earlier such drops
+   * that a replay can still undo. That holds for any disk ID, also outside the ring.
    *
    * <p>A new home loses no copy that it has reported, because no copy completes before the log has
    * retired the stored position.
    */
-  private void dropSkippedRecords(Ring ring) {
-    Member self = context.currentRing.findSelf();
-    if (self == null || self.isJoining()) {
-      return;
+  private void dropSupersededRecords(Ring ring, BitSet partitions) {
+    BitSet repeatedPartitions = loadUnretiredPartitions();
+    // Release 0.2.0 ignores the stored position, and may have completed a copy.
+    repeatedPartitions.stream()
+        .filter(it -> !ReplicaSet.isOldHome(ring.getReplicaSet(it).findHome(context.getDiskId())))
+        .forEach(partitions::set);
+    partitions.stream().forEach(partition -> dropPartition(partition, ring.getFeatureLevel()));
+    long endPosition =
+        ring.getFeatureLevel() < Versions.LOGGED_DROP_LEVEL && !partitions.isEmpty()
+            ? context.store.getUnloggedDropEnd()
+            : 0;
+    if (endPosition > 0 || !repeatedPartitions.isEmpty()) {
+      var value = new ByteSink().putLong(endPosition).putBytes(partitions.toByteArray());
+      context.store.putMetadata(SUPERSEDED_PARTITIONS_KEY, value.toArray());
     }
-    ring.getReplicaSets().stream()
-        .filter(set -> !ReplicaSet.isOldHome(set.findHome(self.diskId())))
-        .forEach(this::dropPartitions);
-    retainedSets.clear();
-    if (ring.getFeatureLevel() < Versions.LOGGED_DROP_LEVEL) {
-      var value = new ByteSink().putLong(self.diskId()).putLong(context.store.getUnloggedDropEnd());
-      context.store.putMetadata(SKIPPED_RECORDS_KEY, value.toArray());
+  }
+
+  /** Returns the superseded partitions of which the log may still have records. */
+  private BitSet loadUnretiredPartitions() {
+    byte[] value = context.store.getMetadata(SUPERSEDED_PARTITIONS_KEY);
+    if (value == null) {
+      return new BitSet();
     }
+    var source = new ByteSource(value);
+    return context.store.getLogStartPosition() < source.getLong()
+        ? BitSet.valueOf(source.getBytes())
+        : new BitSet();
   }
 
   private boolean canDrop() {
@@ -191,17 +196,19 @@ final class PartitionDropper {
   }
 
   private void dropPartitions(ReplicaSet set) {
-    // Release 0.2.0 ignores a logged drop. It can regain the partition without logging its records
-    // again, and the replay after the next upgrade would drop them.
-    boolean isRollbackExcluded =
-        context.currentRing.getFeatureLevel() >= Versions.LOGGED_DROP_LEVEL;
     for (PartitionRange range : set.ranges()) {
       for (int partition = range.first(); partition <= range.last(); partition++) {
-        context.store.dropPartition(partition);
-        if (isRollbackExcluded) {
-          context.store.logDrop(partition);
-        }
+        dropPartition(partition, context.currentRing.getFeatureLevel());
       }
+    }
+  }
+
+  private void dropPartition(int partition, int featureLevel) {
+    context.store.dropPartition(partition);
+    // Release 0.2.0 ignores a logged drop. It can regain the partition without logging its records
+    // again, and the replay after the next upgrade would drop them.
+    if (featureLevel >= Versions.LOGGED_DROP_LEVEL) {
+      context.store.logDrop(partition);
     }
   }
 }

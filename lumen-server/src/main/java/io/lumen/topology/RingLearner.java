@@ -117,8 +117,8 @@ public final class RingLearner {
     byte[] stored = context.store.getMetadata(METADATA_KEY);
     if (stored != null) {
       Ring ring = RingCodec.decode(new ByteSource(stored));
-      applyRing(ring);
       dropper.onRingLoaded(ring);
+      applyRing(ring);
     }
   }
 
@@ -132,14 +132,12 @@ public final class RingLearner {
         // The stored ring is the evidence for the refusal, so it stays for the next start.
         return;
       }
+      dropper.prepareAdoption(ring);
       context.store.putMetadata(METADATA_KEY, RingCodec.encode(ring));
       ringCommit = context.store.getPendingCommit();
       storingRacks.clear();
       context.committer.requestCommit();
       applyRing(ring);
-      if (current != null) {
-        dropper.onRingAdopted(current, ring);
-      }
     }
   }
 

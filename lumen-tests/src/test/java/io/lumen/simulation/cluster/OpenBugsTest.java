@@ -20,11 +20,9 @@ import io.lumen.simulation.FrameRule;
 import io.lumen.simulation.NetworkConditions;
 import io.lumen.storage.StorageConfig;
 import java.nio.ByteBuffer;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -42,88 +40,6 @@ class OpenBugsTest extends RawRecordFixture {
   private interface Scenario {
     /** Returns whether the bug shows. With {@code isControl}, the trigger is omitted. */
     boolean reproduceBug(boolean isControl);
-  }
-
-  /** In the control, the member stops before it adopts the epoch of the first recovery. */
-  @Test
-  void memberSkippedAfterAdoptingARecoveryReplacesLaterWrites() {
-    assertBugShows(
-        isControl -> {
-          SimulatedNode member = startClusterAndFindNonHome();
-          List<byte[]> keys = saveKeysAfterRecoveryWithout(member, !isControl);
-          runSecondRecoveryWith(member);
-          return readsSkippedRecord(keys);
-        });
-  }
-
-  /** In the control, the member keeps its disk ID. */
-  @Test
-  void copyOfASkippedMemberReplacesLaterWritesInARecovery() {
-    assertBugShows(
-        isControl -> {
-          SimulatedNode member = startClusterAndFindNonHome();
-          List<byte[]> keys = saveKeysAfterRecoveryWithout(member, false);
-          if (!isControl) {
-            member.getDisk().restoreAsCopy(member.getDisk().takeSnapshot());
-          }
-          runSecondRecoveryWith(member);
-          return readsSkippedRecord(keys);
-        });
-  }
-
-  private SimulatedNode startClusterAndFindNonHome() {
-    startCluster(seed, 6, new ClusterSettings(Duration.ofSeconds(90), false));
-    List<SimulatedNode> homes = listHomes(KEY);
-    return cluster.getNodes().stream().filter(it -> !homes.contains(it)).findFirst().orElseThrow();
-  }
-
-  /**
-   * Returns keys that are saved at sequence 500. The stopped {@code member} is no home of them, and
-   * has them at sequence 9000, as after an aborted removal.
-   */
-  private List<byte[]> saveKeysAfterRecoveryWithout(SimulatedNode member, boolean adoptsRecovery) {
-    List<SimulatedNode> homes = listHomes(KEY);
-    List<byte[]> keys =
-        IntStream.range(0, 100)
-            .mapToObj(OpenBugsTest::createKey)
-            .filter(key -> listHomes(key).containsAll(homes))
-            .toList();
-    storeRecords(member, createRecords(keys, 9000, "skipped"));
-    var holds = new FrameHolds(cluster);
-    List<FrameRule> rules = holds.drop(member, FrameType.FETCH_RECORDS);
-    if (!adoptsRecovery) {
-      member.kill();
-    }
-    homes.subList(0, 2).forEach(this::eraseAndRestart);
-    runForSeconds(20);
-    cluster.getOperator().recover();
-    if (adoptsRecovery) {
-      waitUntilJoint();
-      runForSeconds(3);
-      member.kill();
-    }
-    assertWithinSeconds(60, cluster.getOperator()::isIdle);
-    holds.release(rules);
-    runForSeconds(3);
-    client = homes.getLast().getGateway();
-    saveRecords(createRecords(keys, 500, "later"));
-    runForSeconds(1);
-    assertHomesHold(createRecords(keys, 500, "later"));
-    return keys;
-  }
-
-  private void runSecondRecoveryWith(SimulatedNode member) {
-    listHomes(KEY).subList(0, 2).forEach(this::eraseAndRestart);
-    member.start();
-    runForSeconds(20);
-    cluster.getOperator().recover();
-    assertWithinSeconds(60, cluster.getOperator()::isIdle);
-    runForSeconds(3);
-  }
-
-  private boolean readsSkippedRecord(List<byte[]> keys) {
-    RecordList records = readRecords(keys);
-    return IntStream.range(0, records.size()).anyMatch(index -> records.getSequence(index) == 9000);
   }
 
   /** A 0.2.0 client replicates a marker without a seal. In the control, all homes receive it. */
