@@ -138,6 +138,13 @@ final class AdminTopicCatalog implements TopicCatalog, AutoCloseable {
     return epochs;
   }
 
+  @Override
+  public int fetchPartitionCount(String topic) {
+    return awaitPartitions(
+            requireNonNull(admin.describeTopics(Set.of(topic)).topicNameValues().get(topic)))
+        .size();
+  }
+
   private static List<TopicPartitionInfo> awaitPartitions(
       KafkaFuture<TopicDescription> description) {
     try {

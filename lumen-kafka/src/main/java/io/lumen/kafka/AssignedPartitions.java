@@ -161,7 +161,7 @@ final class AssignedPartitions {
         histories.put(partition, history);
       } else {
         histories.put(partition, new EpochHistory(0));
-        if (!topicId.equals(Uuid.ZERO_UUID)) {
+        if (!isDeleted(partition, currentEpochs)) {
           unreadPartitions.add(partition);
         }
       }
@@ -182,6 +182,12 @@ final class AssignedPartitions {
           requestSeek(partition, history.getEndOffset());
           pendingStartOffsets.put(partition, history.getEndOffset());
         });
+  }
+
+  /** The assignment has the partitions of a deleted topic until the next rebalance. */
+  private boolean isDeleted(TopicPartition partition, Map<TopicPartition, Integer> currentEpochs) {
+    return !currentEpochs.containsKey(partition)
+        && partition.partition() >= catalog.fetchPartitionCount(partition.topic());
   }
 
   private static boolean isInScope(
@@ -214,6 +220,9 @@ final class AssignedPartitions {
         return Map.of();
       }
       Map<TopicPartition, Integer> currentEpochs = catalog.fetchLeaderEpochs(backlogs.keySet());
+      if (backlogs.keySet().stream().anyMatch(it -> isDeleted(it, currentEpochs))) {
+        return Map.of(); // A rebalance would retry the failing commit until its timeout.
+      }
       Map<TopicPartition, OffsetAndMetadata> offsets = new HashMap<>();
       consumedOffsets.forEach(
           (partition, consumed) -> {

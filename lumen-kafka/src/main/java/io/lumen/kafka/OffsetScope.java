@@ -28,15 +28,13 @@ record OffsetScope(long clusterId, Uuid topicId) {
         : null;
   }
 
-  /** Returns a history that ends at the highest offset, up to the committed one, with an epoch. */
+  /** Returns a history that ends at the committed offset, or before the last filtered records. */
   static EpochHistory parseHistory(OffsetAndMetadata offset) {
     Matcher matcher = METADATA.matcher(offset.metadata());
     if (matcher.matches()) {
       EpochHistory history = EpochHistory.parseEntries(matcher.group(3));
       history.removeOffsetsFrom(offset.offset());
-      if (history.getLastEpoch() != LeaderEpochs.UNKNOWN_EPOCH) {
-        return history;
-      }
+      return history;
     }
     return new EpochHistory(offset.offset());
   }

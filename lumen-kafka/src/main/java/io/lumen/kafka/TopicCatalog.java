@@ -20,6 +20,9 @@ interface TopicCatalog {
 
   Map<TopicPartition, Long> fetchEarliestOffsets(Set<TopicPartition> partitions);
 
+  /** Returns 0 if the topic does not exist. */
+  int fetchPartitionCount(String topic);
+
   /** Returns the current leader epochs, without the partitions for which no leader answers. */
   Map<TopicPartition, Integer> fetchLeaderEpochs(Set<TopicPartition> partitions);
 

@@ -17,6 +17,7 @@ final class FakeTopicCatalog implements TopicCatalog {
   long earliestOffset;
   boolean isAvailable = true;
   boolean hasLeader = true;
+  int partitionCount = Integer.MAX_VALUE;
   private final FakeTaskContext context;
 
   FakeTopicCatalog(FakeTaskContext context) {
@@ -39,14 +40,22 @@ final class FakeTopicCatalog implements TopicCatalog {
 
   @Override
   public Map<TopicPartition, Long> fetchEarliestOffsets(Set<TopicPartition> partitions) {
+    if (partitions.stream().anyMatch(partition -> partition.partition() >= partitionCount)) {
+      throw new TimeoutException("a partition does not exist");
+    }
     return partitions.stream().collect(toMap(partition -> partition, _ -> earliestOffset));
   }
 
   @Override
   public Map<TopicPartition, Integer> fetchLeaderEpochs(Set<TopicPartition> partitions) {
-    return hasLeader
-        ? partitions.stream().collect(toMap(partition -> partition, _ -> context.leaderEpoch))
-        : Map.of();
+    return partitions.stream()
+        .filter(partition -> hasLeader && partition.partition() < partitionCount)
+        .collect(toMap(partition -> partition, _ -> context.leaderEpoch));
+  }
+
+  @Override
+  public int fetchPartitionCount(String topic) {
+    return partitionCount;
   }
 
   @Override

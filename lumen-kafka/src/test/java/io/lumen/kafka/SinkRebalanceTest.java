@@ -308,6 +308,43 @@ class SinkRebalanceTest {
     assertThat(commitOffset(FIRST, 3)).isEmpty();
   }
 
+  @Test
+  void restartedTaskReadsATruncatedLogAgainIfEveryRecordWasFiltered() {
+    context.startEpoch(0);
+    catalog.earliestOffset = 7;
+    pollNothing();
+    pollNothing();
+    assertThat(commitOffset(FIRST, 350).get(FIRST).offset()).isEqualTo(350);
+
+    context.startEpoch(50);
+    startPipeline();
+
+    assertSeeksTo(7);
+  }
+
+  /** Expected to fail: an offset without an epoch does not identify the log that it refers to. */
+  @Test
+  void offsetWithoutAnEpochMissesATruncation() {
+    context.startEpoch(0);
+    catalog.committedOffsets.put(FIRST, new OffsetAndMetadata(340));
+    context.startEpoch(50);
+
+    assertThatThrownBy(() -> assertSeeksTo(50)).hasMessageContaining("readings-0=340");
+  }
+
+  @Test
+  void partitionThatARecreatedTopicLacksStopsNoOther() {
+    context.assignment.add(SECOND);
+    catalog.partitionCount = 1;
+    catalog.earliestOffset = 7;
+
+    pollNothing();
+
+    assertThat(context.seekOffsets).containsEntry(FIRST, 7L);
+    assertThat(commitOffset(SECOND, 0)).isEmpty();
+    assertThat(context.pausedPartitions).isEmpty();
+  }
+
   /** Commits the offsets below 100 with the leader epoch 0, and those below 150 with epoch 1. */
   private void storeTwoEpochs() {
     context.startEpoch(0);
