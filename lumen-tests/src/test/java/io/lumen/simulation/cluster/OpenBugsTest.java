@@ -20,9 +20,11 @@ import io.lumen.simulation.FrameRule;
 import io.lumen.simulation.NetworkConditions;
 import io.lumen.storage.StorageConfig;
 import java.nio.ByteBuffer;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -513,6 +515,12 @@ class OpenBugsTest extends RawRecordFixture {
 
   private static RecordList createRecord(long sequence, int valueBytes) {
     return new RecordList().add(KEY, sequence, new byte[valueBytes]);
+  }
+
+  private SimulatedNode startClusterAndFindNonHome() {
+    startCluster(seed, 6, new ClusterSettings(Duration.ofSeconds(90), false));
+    List<SimulatedNode> homes = listHomes(KEY);
+    return cluster.getNodes().stream().filter(it -> !homes.contains(it)).findFirst().orElseThrow();
   }
 
   private static byte[] createKey(int index) {
