@@ -6,7 +6,6 @@ import io.lumen.peer.PeerLinks;
 import io.lumen.protocol.Frame;
 import io.lumen.protocol.FrameType;
 import io.lumen.ring.Member;
-import io.lumen.ring.Ring;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -26,10 +25,10 @@ final class EpochConfirmation {
   private final Set<Long> confirmedDiskIds = new HashSet<>();
   private boolean hasReplied;
 
-  EpochConfirmation(Call call, Ring ring) {
+  EpochConfirmation(Call call, int epoch, List<Member> acceptors) {
     this.call = call;
-    epoch = ring.getEpoch();
-    acceptors = ring.getAcceptors();
+    this.epoch = epoch;
+    this.acceptors = acceptors;
   }
 
   void sendRequests(NodeContext context, PeerLinks links) {

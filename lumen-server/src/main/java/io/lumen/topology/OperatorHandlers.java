@@ -38,6 +38,9 @@ public final class OperatorHandlers {
   /** The joining and leaving members of the change whose abort was requested last. */
   private List<Member> abortedMembers = List.of();
 
+  /** The acceptors of that change if it is a recovery, and otherwise empty. */
+  private List<Member> abortedRecoveryAcceptors = List.of();
+
   OperatorHandlers(
       NodeContext context,
       PeerLinks links,
@@ -207,11 +210,19 @@ public final class OperatorHandlers {
       requests.registerAbort(jointEpoch);
       abortedMembers =
           ring.getMembers().stream().filter(it -> it.isJoining() || it.isLeaving()).toList();
+      abortedRecoveryAcceptors =
+          ring.getKind() == Ring.Kind.RECOVERY ? ring.getAcceptors() : List.of();
       replyWithWaitReason(call, ring);
     } else if (ring.getEpoch() == jointEpoch
         || (requests.isAbortRequested(jointEpoch)
             && abortedMembers.stream().noneMatch(member -> isTransitionFinal(member, ring)))) {
-      replyWhenRingIsStored(call, ring);
+      if (ring.getEpoch() == jointEpoch + 1 && !abortedRecoveryAcceptors.isEmpty()) {
+        // These acceptors chose the abort. The restored ring may have lost its own majority.
+        new EpochConfirmation(call, ring.getEpoch(), abortedRecoveryAcceptors)
+            .sendRequests(context, links);
+      } else {
+        replyWhenRingIsStored(call, ring);
+      }
     } else {
       call.refuse(
           "the ring change of epoch %d ended before it could be aborted: currentEpoch=%d"
@@ -233,7 +244,8 @@ public final class OperatorHandlers {
   /** Replies with success only if {@code ring} is durable in two racks, and is the latest. */
   private void replyWhenRingIsStored(Call call, Ring ring) {
     if (learner.checkRingStored()) {
-      new EpochConfirmation(call, ring).sendRequests(context, links);
+      new EpochConfirmation(call, ring.getEpoch(), ring.getAcceptors())
+          .sendRequests(context, links);
     } else {
       call.reply(Frame.encodeText("storing epoch %d in two racks".formatted(ring.getEpoch())));
     }
@@ -242,7 +254,8 @@ public final class OperatorHandlers {
   /** Takes a recovery one step further, and replies with what it is waiting for. */
   public void handleRecover(Call call, Frame frame) {
     var source = new ByteSource(frame.body());
-    int maxEpoch = source.hasRemaining() ? source.getInt() : Integer.MAX_VALUE;
+    boolean hasMaxEpoch = source.hasRemaining();
+    int maxEpoch = hasMaxEpoch ? source.getInt() : Integer.MAX_VALUE;
     Set<Long> liveDiskIds = new HashSet<>();
     while (source.hasRemaining()) {
       liveDiskIds.add(source.getLong());
@@ -253,7 +266,7 @@ public final class OperatorHandlers {
     } else if (learner.isAbandoned()) {
       call.refuse("the node holds an abandoned ring: epoch=" + ring.getEpoch());
     } else {
-      String failure = recovery.takeFailure(ring);
+      String failure = recovery.takeFailure(ring, hasMaxEpoch ? maxEpoch : 0);
       failure =
           failure.isEmpty() ? recovery.findUnacceptedLoss(ring, maxEpoch, liveDiskIds) : failure;
       if (failure.isEmpty()) {

@@ -85,12 +85,14 @@ final class RecoveryHandler {
 
   /**
    * Returns why the recovery of the latest step was aborted, once, or an empty string. A repetition
-   * would be likely to stall again, so the command fails.
+   * would be likely to stall again, so the command fails. An abort up to {@code startEpoch}
+   * preceded the command, and is ignored.
    */
-  String takeFailure(Ring ring) {
+  String takeFailure(Ring ring, int startEpoch) {
     int abortEpoch = awaitedEpoch + 1;
     awaitedEpoch = 0;
     return ring.getBackoffs().stream()
+        .filter(it -> it.epoch() > startEpoch)
         .filter(it -> it.epoch() == abortEpoch && it.scope() != ChangeBackoff.Scope.REJOIN)
         .map(
             it ->
