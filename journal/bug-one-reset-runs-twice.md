@@ -12,3 +12,4 @@ left it: a provisional one, or one from over 7 days before the reading. Then the
 **Places checked.** Both forms of the reset use it. A restore answers `TIMEOUT` there and plans again from a read, and `writeDeletion` already compared the IDs. **Cost:** one more read after such a reply.
 
 **Test.** `ResetSealTest.resetWithALostReplyKeepsTheNextHigherSequence`, for both forms.
+Both cases failed before the fix. The tester's scripts for both forms (`one-reset-runs-twice`, `applied-reset-reported-as-refused`) and their controls each passed 3 of 3 runs.

@@ -10,3 +10,4 @@ the exports of prereleases of 0.2.0, which had marks but no receive times. [The 
 No release wrote that format.
 
 **Tests.** `VersionCellsTest.rowWithoutAReceiveTimeIsANewWrite` and `rowsBelowAPlainHeaderAfterAnExportAreNewWrites`. The case for the prerelease's format now expects new writes.
+They failed before the fix. The tester's script and its control each passed 3 of 3 runs.

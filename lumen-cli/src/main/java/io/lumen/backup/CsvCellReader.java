@@ -33,15 +33,24 @@ final class CsvCellReader {
   CsvCellReader(Reader reader, char delimiter, long skippedLineCount, List<String> headerLabels)
       throws IOException {
     this.skippedLineCount = skippedLineCount;
-    boolean isPadded =
-        headerLabels.size() > 1
-            && headerLabels.stream().skip(1).allMatch(label -> label.startsWith(" "));
     parser =
         FileFormat.CSV_FACTORY
             .copy()
-            .configure(CsvParser.Feature.TRIM_SPACES, isPadded)
+            .configure(CsvParser.Feature.TRIM_SPACES, isPadded(headerLabels))
             .createParser(reader);
     parser.setSchema(CsvSchema.emptySchema().withColumnSeparator(delimiter));
+  }
+
+  private static boolean isPadded(List<String> labels) {
+    return labels.size() > 1 && labels.stream().skip(1).allMatch(label -> label.startsWith(" "));
+  }
+
+  /** Throws {@link IllegalArgumentException} if only a later header pads its columns. */
+  void checkPadding(List<String> labels) {
+    if (isPadded(labels) && !parser.isEnabled(CsvParser.Feature.TRIM_SPACES)) {
+      throw new IllegalArgumentException(
+          "this header has spaces after its delimiters, but the first has none; import the files separately");
+    }
   }
 
   /** Returns the first lines with their line ends, without consuming them. The last has none. */
@@ -66,12 +75,18 @@ final class CsvCellReader {
     }
   }
 
-  /** Throws {@link IllegalArgumentException} if a cell after the last column is not blank. */
-  static void checkWidth(List<String> cells, int columnCount) {
-    for (int index = columnCount; index < cells.size(); index++) {
+  /**
+   * Throws {@link IllegalArgumentException} if the row has more than {@code columnCount} cells, and
+   * one after {@code lastUsedIndex} is not blank: an unquoted delimiter may have shifted it there.
+   */
+  static void checkWidth(List<String> cells, int columnCount, int lastUsedIndex) {
+    if (cells.size() <= columnCount) {
+      return;
+    }
+    for (int index = Math.min(columnCount, lastUsedIndex + 1); index < cells.size(); index++) {
       if (!cells.get(index).isBlank()) {
         throw new IllegalArgumentException(
-            "the row has %d cells, but the header has %d; quote a cell that contains the delimiter"
+            "the row has %d cells, but the header has %d; quote a cell that contains the delimiter, or if all rows end with one, add it to the header"
                 .formatted(cells.size(), columnCount));
       }
     }

@@ -80,6 +80,7 @@ final class CsvRowParser implements RowParser {
         return toRow(cells);
       }
       // The first header is read here too.
+      cellReader.checkPadding(cells);
       columns = findColumns(cells);
       exportHeaderCount += hasHeaderColumn(Column.LUMEN_EXPORT) ? 1 : 0;
     }
@@ -111,13 +112,15 @@ final class CsvRowParser implements RowParser {
     for (int index = cells.size(); index < columns.length; index++) {
       row.lacksHeaderColumn |= columns[index] != null;
     }
+    int lastUsedIndex = 0;
     for (int index = 0; index < Math.min(cells.size(), columns.length); index++) {
       Column column = columns[index];
       if (column != null) {
         row.setCell(column, cells.get(index));
+        lastUsedIndex = index;
       }
     }
-    CsvCellReader.checkWidth(cells, columns.length);
+    CsvCellReader.checkWidth(cells, columns.length, lastUsedIndex);
     return row;
   }
 

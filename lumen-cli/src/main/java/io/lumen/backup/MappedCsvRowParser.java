@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import java.io.BufferedReader;
 import java.io.IOException;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -42,7 +43,9 @@ final class MappedCsvRowParser implements RowParser {
     for (List<String> cells = cellReader.readRow(); cells != null; cells = cellReader.readRow()) {
       if (isTotalsRow(cells)) {
         notices.accept(TotalsRowFilter.formatNotice(getLineNumber()));
-      } else if (!isHeader(cells)) {
+      } else if (isHeader(cells)) {
+        cellReader.checkPadding(cells);
+      } else {
         return toRow(cells);
       }
     }
@@ -50,7 +53,12 @@ final class MappedCsvRowParser implements RowParser {
   }
 
   private Row toRow(List<String> cells) {
-    CsvCellReader.checkWidth(cells, layout.columnCount());
+    if (cells.getFirst().startsWith("\uFEFF")) {
+      throw new IllegalArgumentException(
+          "the row starts with a byte order mark; import concatenated files separately");
+    }
+    CsvCellReader.checkWidth(
+        cells, layout.columnCount(), Collections.max(indexesBySelector.values()));
     Row row = mapping.createRow(getLineNumber(), selector -> getRequiredCell(cells, selector));
     String key = requireNonNull(row.findCell(Column.KEY));
     // A spreadsheet can add up integer sequences, but not times.

@@ -155,6 +155,21 @@ class ColumnMappingTest {
   }
 
   @Test
+  void rejectsShiftedCellsBeforeAnEmptyColumn() throws IOException {
+    assertThat(parseRecords("id/n/kWh", "", "id,n,kWh,flag\na,1,234.5,,\n")).hasSize(1);
+    assertThatThrownBy(() -> parseRecords("id/n/kWh", "", "id,n,kWh,flag\na,1,1,234.5,\n"))
+        .hasMessageContaining("line 2: the row has 5 cells");
+  }
+
+  @Test
+  void rejectsConcatenatedFilesThatWouldChangeAKey() {
+    assertThatThrownBy(() -> parseRecords("1/2/3", "", "\uFEFF7001;5;a\n\uFEFF7002;5;b\n"))
+        .hasMessageContaining("line 2: the row starts with a byte order mark");
+    assertThatThrownBy(() -> parseRecords("id/n/kWh", "", "n,id,kWh\n1,a,2\nn, id, kWh\n1, b, 2\n"))
+        .hasMessageContaining("line 3: this header has spaces");
+  }
+
+  @Test
   void rejectsAFileThatEndsInsideARow() {
     assertThatThrownBy(() -> parseRecords("1/2/3", "", "id,n,kWh,unit\na,1,0.2"))
         .hasMessageContaining("line 2: the file is truncated");

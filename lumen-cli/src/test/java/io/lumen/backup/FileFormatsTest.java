@@ -161,6 +161,10 @@ class FileFormatsTest {
         Arguments.of(FileFormat.CSV, HEADER + "a,1.000,v\n", "line 2: sequence"),
         Arguments.of(FileFormat.CSV, HEADER + "a,9223372036854775808,v\n", "line 2: sequence"),
         Arguments.of(FileFormat.CSV, HEADER + "a,1,1,5\n", "line 2: the row has 4 cells"),
+        Arguments.of(
+            FileFormat.CSV, "key,sequence,value,flag\na,1,1,5,\n", "line 2: the row has 5"),
+        Arguments.of(
+            FileFormat.CSV, HEADER + "sequence, key, value\n1, a, v\n", "line 2: this header"),
         Arguments.of(FileFormat.CSV, HEADER + "a,1\n", "line 2: value is missing"),
         Arguments.of(FileFormat.CSV, HEADER + ",1,v\n", "line 2: key must be 1 to 256"),
         Arguments.of(FileFormat.CSV, HEADER + "a,1,v\nb,1,é\n", "line 3: value is not valid text"),

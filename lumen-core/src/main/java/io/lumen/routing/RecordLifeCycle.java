@@ -172,12 +172,18 @@ public final class RecordLifeCycle {
 
   private CompletableFuture<Outcome> writeNamedDeletion(
       byte[] key, KeyVersion deletion, long resetId, long deadlineNanos) {
+    long startNanos = deadlineNanos - timeoutNanos;
     return writeTombstone(
         key,
         deletion,
         resetId,
         deadlineNanos,
-        (current, unused) -> judgeUnappliedDeletion(deletion, current));
+        // An attempt without a reply may have been applied before a concurrent reset.
+        (current, currentResetId) ->
+            current.sequence() <= deletion.sequence()
+                    && restamper.wasPendingAtReset(startNanos, ResetTimes.getMillis(currentResetId))
+                ? CompletableFuture.completedFuture(Outcome.TIMEOUT)
+                : judgeUnappliedDeletion(deletion, current));
   }
 
   /** If the tombstone is superseded, {@code onSuperseded} gets the stored version and reset ID. */

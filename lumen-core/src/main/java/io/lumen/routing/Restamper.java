@@ -251,7 +251,7 @@ final class Restamper {
    * Returns whether the key was reset while the write was queued or being retried. It then stays
    * TIMEOUT. Clocks that differ by any amount affect only the writes pending at one instant.
    */
-  private boolean wasPendingAtReset(long arrivalNanos, long resetMillis) {
+  boolean wasPendingAtReset(long arrivalNanos, long resetMillis) {
     long resetAgeMillis = scheduler.getUnixMillis() - resetMillis;
     long writeAgeMillis = TimeUnit.NANOSECONDS.toMillis(scheduler.getNanos() - arrivalNanos);
     // The rounding may include a write just after the reset, but omits none from before it.

@@ -337,20 +337,13 @@ class ResetSealTest {
   @ValueSource(booleans = {false, true})
   void resetWithALostReplyKeepsTheNextHigherSequence(boolean isNamed) {
     Gateway client = cluster.addDirectClient();
-    List<FrameRule> rules =
-        cluster.getAddresses().stream()
-            .map(
-                home ->
-                    FrameRule.dropFrames(
-                        home, client.getAddress(), frame -> frame.type().isReply()))
-            .toList();
     List<FrameRule> requests = holdFrames(List.of(client.getAddress()), FrameType.RESET);
     CompletableFuture<Outcome> reset =
         isNamed
             ? startCall(client, router -> router.getLifeCycle().resetKey(key, FIRST_VERSION))
             : startReset(client);
     cluster.waitUntil("a reset is sent", () -> requests.stream().anyMatch(FrameRule::hasMatched));
-    rules.forEach(cluster.getNetwork()::addRule);
+    List<FrameRule> rules = dropReplies(client);
     holds.release(requests);
     runForMillis(100);
     assertThat(readVersion(a)).isEqualTo(new KeyVersion(1, Records.ABSENT, false));
@@ -412,6 +405,36 @@ class ResetSealTest {
 
     assertThat(cluster.join(delete)).isEqualTo(Outcome.SAVED);
     assertThat(readVersion(a)).isEqualTo(new KeyVersion(1, 100, true));
+  }
+
+  @Test
+  void deleteThatWasAppliedBeforeAResetIsNotRefused() {
+    Gateway client = cluster.addDirectClient();
+    var deletion = new KeyVersion(0, 100, true);
+    Function<Router, CompletableFuture<Outcome>> request =
+        router -> router.getLifeCycle().deleteInGeneration(key, deletion);
+    cluster.join(startCall(client, router -> router.readEach(new RecordList().addKey(key))));
+    List<FrameRule> rules = dropReplies(client);
+    CompletableFuture<Outcome> delete = startCall(client, request);
+    runForMillis(50);
+    assertThat(readVersion(a)).isEqualTo(deletion);
+    assertThat(cluster.join(startReset(a))).isEqualTo(Outcome.SAVED);
+    holds.release(rules);
+    cluster.getNodes().forEach(node -> node.getProcess().resetConnections());
+
+    assertThat(cluster.join(delete)).isEqualTo(Outcome.TIMEOUT);
+    CompletableFuture<Outcome> retry = startCall(client, request);
+    runForMillis(1000);
+    assertThat(retry).isCompletedExceptionally();
+  }
+
+  private List<FrameRule> dropReplies(Gateway client) {
+    List<FrameRule> rules =
+        cluster.getAddresses().stream()
+            .map(home -> FrameRule.dropFrames(home, client.getAddress(), it -> it.type().isReply()))
+            .toList();
+    rules.forEach(cluster.getNetwork()::addRule);
+    return rules;
   }
 
   @Test
