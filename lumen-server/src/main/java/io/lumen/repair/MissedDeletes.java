@@ -29,6 +29,8 @@ import java.util.stream.IntStream;
  */
 final class MissedDeletes {
   private static final String METADATA_KEY = "covered-deletes";
+  private static final String SOURCE_EPOCHS_KEY = "covered-source-epochs";
+  private static final int INITIAL_EPOCH = 1;
   private static final Report NO_REPLY = new Report(-1, new BitSet());
 
   /** Two ring changes, of two epochs each, can replace both homes that have stored a delete. */
@@ -43,6 +45,9 @@ final class MissedDeletes {
   /** The commit of each source through which its deletes are covered, by disk ID. */
   private final Map<Long, Long> coveredCommits = new TreeMap<>();
 
+  /** The epoch of the last round that covered each source, by disk ID. */
+  private final Map<Long, Integer> sourceEpochs = new TreeMap<>();
+
   /** The last delete of each source with no failed pull in this round, by disk ID. */
   private Map<Long, Report> reports = new TreeMap<>();
 
@@ -51,6 +56,9 @@ final class MissedDeletes {
 
   /** The last delete of each such source for which the other values' erasure was requested. */
   private final Map<Long, Long> postponedCommits = new TreeMap<>();
+
+  /** The sources of this round whose ordinary pull has left an earlier value in the table. */
+  private final Set<Long> incompleteSourceIds = new TreeSet<>();
 
   /** The epoch of the last round that covered a source, or 0. */
   private int coveredEpoch;
@@ -66,6 +74,13 @@ final class MissedDeletes {
         coveredCommits.put(source.getLong(), source.getLong());
       }
     }
+    byte[] storedEpochs = context.store.getMetadata(SOURCE_EPOCHS_KEY);
+    if (storedEpochs != null) {
+      var source = new ByteSource(storedEpochs);
+      while (source.hasRemaining()) {
+        sourceEpochs.put(source.getLong(), source.getInt());
+      }
+    }
   }
 
   /** Call it before the round's first pull, whose requests then follow these on each link. */
@@ -73,6 +88,7 @@ final class MissedDeletes {
     Map<Long, Report> roundReports = new TreeMap<>();
     reports = roundReports;
     refusedSourceIds.clear();
+    incompleteSourceIds.clear();
     if (context.currentRing.getFeatureLevel() < Versions.LAST_DELETE_LEVEL) {
       return;
     }
@@ -126,8 +142,14 @@ final class MissedDeletes {
     refusedSourceIds.add(diskId);
   }
 
+  /** Reports that an ordinary pull from {@code diskId} had no space for a stored key's version. */
+  void recordIncompletePull(long diskId) {
+    incompleteSourceIds.add(diskId);
+  }
+
   void cancelRound() {
     reports.clear();
+    postponedCommits.clear();
   }
 
   void finishRound() {
@@ -136,7 +158,17 @@ final class MissedDeletes {
       return;
     }
     Ring ring = Objects.requireNonNull(context.currentRing.getRing());
-    reports.values().removeIf(report -> report.partitions().isEmpty());
+    List<Long> coveredSourceIds =
+        reports.keySet().stream()
+            .filter(diskId -> !refusedSourceIds.contains(diskId))
+            .filter(diskId -> !incompleteSourceIds.contains(diskId))
+            .toList();
+    reports
+        .entrySet()
+        .removeIf(it -> it.getValue().partitions().isEmpty() && !sharesChangedSet(it.getKey()));
+    incompleteSourceIds.stream()
+        .filter(diskId -> reports.getOrDefault(diskId, NO_REPLY).partitions().isEmpty())
+        .forEach(this::postponeCoverage);
     boolean mustErase = mayHaveLostSources();
     for (long diskId : refusedSourceIds) {
       Report report = reports.remove(diskId);
@@ -150,6 +182,33 @@ final class MissedDeletes {
     if (!reports.isEmpty() || coveredEpoch != ring.getEpoch()) {
       storeCoverage(ring);
     }
+    storeSourceEpochs(ring, coveredSourceIds);
+  }
+
+  /**
+   * Returns whether the homes of a set that this node shares with {@code diskId} have changed since
+   * that source was covered. A new home copies only current versions, so it reports no earlier
+   * delete. The joint epoch of a change keeps the old homes.
+   */
+  private boolean sharesChangedSet(long diskId) {
+    int sourceEpoch = sourceEpochs.getOrDefault(diskId, INITIAL_EPOCH);
+    return context.currentRing.getOwnSets().stream()
+        .filter(set -> ReplicaSet.isOldHome(set.findHome(context.getDiskId())))
+        .filter(set -> ReplicaSet.isOldHome(set.findHome(diskId)))
+        .anyMatch(set -> set.hasChangedSince(set.isMoving() ? sourceEpoch + 1 : sourceEpoch));
+  }
+
+  private void storeSourceEpochs(Ring ring, List<Long> diskIds) {
+    if (diskIds.stream()
+        .allMatch(diskId -> sourceEpochs.getOrDefault(diskId, INITIAL_EPOCH) == ring.getEpoch())) {
+      return;
+    }
+    diskIds.forEach(diskId -> sourceEpochs.put(diskId, ring.getEpoch()));
+    sourceEpochs.keySet().removeIf(diskId -> ring.findMember(diskId) == null);
+    var sink = new ByteSink();
+    sourceEpochs.forEach((diskId, epoch) -> sink.putLong(diskId).putInt(epoch));
+    context.store.putMetadata(SOURCE_EPOCHS_KEY, sink.toArray());
+    context.committer.requestCommit();
   }
 
   private boolean mayHaveLostSources() {
@@ -159,7 +218,7 @@ final class MissedDeletes {
 
   private void storeCoverage(Ring ring) {
     coveredEpoch = ring.getEpoch();
-    reports.forEach((diskId, report) -> coveredCommits.put(diskId, report.commit()));
+    reports.forEach((diskId, report) -> coveredCommits.merge(diskId, report.commit(), Math::max));
     postponedCommits.keySet().removeIf(diskId -> ring.findMember(diskId) == null);
     coveredCommits.keySet().removeIf(diskId -> ring.findMember(diskId) == null);
     var sink = new ByteSink().putInt(coveredEpoch);

@@ -302,14 +302,12 @@ public final class RecordStore implements AutoCloseable {
         result = WriteResult.REFUSED;
       }
       results[i] = result;
+      if (requiresErasure(batch, i, entry, result, isClientWrite)) {
+        eraser.requestErasure();
+        deleteCommits.recordDelete(batch.getPartition(i), commit);
+      }
       if (result == WriteResult.APPLIED
           || (!isClientWrite && table.outranksEntry(batch, i, entry, rule))) {
-        if (result == WriteResult.APPLIED
-            && (Records.isTombstone(batch.getBuffer(), batch.getOffset(i))
-                || hasOtherGeneration(batch, i, entry))) {
-          eraser.requestErasure();
-          deleteCommits.recordDelete(batch.getPartition(i), commit);
-        }
         table.store(batch, i, commit, receiveTime);
       } else {
         appendRun(batch, runStart, i, receiveTime);
@@ -575,6 +573,23 @@ public final class RecordStore implements AutoCloseable {
     return generation < storedGeneration
         || (generation > storedGeneration
             && !Records.isResetMarker(batch.getBuffer(), batch.getOffset(i)));
+  }
+
+  /**
+   * Returns whether record {@code i} deletes values that the log may still have. A client's delete
+   * does so also if a later reading supersedes it, because an overwrite erases nothing.
+   */
+  private boolean requiresErasure(
+      RecordBatch batch, int i, long entry, WriteResult result, boolean isClientWrite) {
+    boolean isTombstone = Records.isTombstone(batch.getBuffer(), batch.getOffset(i));
+    if (result == WriteResult.APPLIED) {
+      return isTombstone || hasOtherGeneration(batch, i, entry);
+    }
+    return isClientWrite
+        && isTombstone
+        && result == WriteResult.SUPERSEDED
+        && !Records.isResetMarker(batch.getBuffer(), batch.getOffset(i))
+        && !Records.isTombstone(table.getBuffer(entry), RecordTable.getOffset(entry));
   }
 
   private WriteResult classify(RecordBatch batch, int i, long entry) {

@@ -5,13 +5,19 @@ import static java.util.concurrent.TimeUnit.MINUTES;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.lumen.allocation.RingChanges;
 import io.lumen.client.RecordList;
 import io.lumen.protocol.FrameType;
 import io.lumen.protocol.Outcome;
+import io.lumen.protocol.Partitions;
+import io.lumen.ring.Member;
+import io.lumen.ring.Member.Transition;
+import io.lumen.ring.Ring;
 import io.lumen.simulation.FrameRule;
 import io.lumen.simulation.SimulatedDisk;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.junit.jupiter.api.Test;
@@ -26,7 +32,7 @@ class ErasureTest {
   private static final byte[] KEY = (Meters.UNTRACKED_KEY_PREFIX + "meter").getBytes(UTF_8);
   private static final byte[] VALUE = "a reading that must be erased".getBytes(UTF_8);
 
-  private final SimulatedCluster cluster = new SimulatedCluster(1, 3, ClusterSettings.DEFAULT);
+  private SimulatedCluster cluster = new SimulatedCluster(1, 3, ClusterSettings.DEFAULT);
 
   @ParameterizedTest(name = "isReset={0}, isKilled={1}")
   @CsvSource({"false,false", "false,true", "true,true"})
@@ -104,6 +110,60 @@ class ErasureTest {
     assertThat(findNodesWithValue()).isEmpty();
   }
 
+  @ParameterizedTest(name = "isHomeAbsent={0}")
+  @ValueSource(booleans = {false, true})
+  void supersededDeleteErasesTheEarlierValue(boolean isHomeAbsent) {
+    SimulatedNode lastNode = cluster.getNodes().getLast();
+    sendRequest(target -> target.writeRecord(new RecordList().add(KEY, 9, VALUE)));
+    sendRequest(target -> target.writeRecord(new RecordList().add(KEY, 10, new byte[1])));
+    cluster.getSimulation().runFor(SECONDS.toNanos(1));
+    if (isHomeAbsent) {
+      new FrameHolds(cluster).drop(lastNode, FrameType.REPLICATE);
+    }
+
+    sendRequest(
+        target -> target.writeRecord(new RecordList().addDeletion(KEY, 9)), Outcome.SUPERSEDED);
+    cluster.getSimulation().runFor(MINUTES.toNanos(10));
+
+    assertThat(findNodesWithValue()).isEmpty();
+    assertThat(isAnyNodeErasing()).isFalse();
+  }
+
+  @ParameterizedTest(name = "runSeconds={0}")
+  @ValueSource(ints = {1, 40})
+  void valueLeavesHomeWhoseCoReplicasMovedInOneRingChange(int runSeconds) {
+    cluster = new SimulatedCluster(1, 6, ClusterSettings.DEFAULT);
+    Ring ring = cluster.getRings().getLatest();
+    List<Member> homes = ring.getReplicaSet(Partitions.compute(KEY)).homes();
+    SimulatedNode absentNode = cluster.getNode(homes.getLast());
+    sendRequest(target -> target.writeRecord(new RecordList().add(KEY, 9, VALUE)));
+    cluster.getSimulation().runFor(SECONDS.toNanos(runSeconds));
+    absentNode.kill();
+    deleteAndRewriteKey();
+
+    Map<Long, Transition> removals =
+        Map.of(
+            homes.get(0).diskId(), Transition.REMOVING, homes.get(1).diskId(), Transition.REMOVING);
+    cluster
+        .getOperator()
+        .announceFirstRing(RingChanges.begin(ring, 2, Ring.Kind.JOINT, List.of(), removals));
+    cluster.waitUntil(
+        "the removal is final",
+        () -> cluster.getRings().getLatest().wasRemoved(homes.getFirst().diskId()));
+    assertThat(cluster.getRings().getLatest().getEpoch()).isEqualTo(3);
+    absentNode.start();
+    cluster.getSimulation().runFor(MINUTES.toNanos(10));
+
+    assertThat(absentNode.getDisk().containsBytes(VALUE)).isFalse();
+    absentNode.powerOff();
+    absentNode.start();
+    assertThat(
+            cluster.pollUntil(
+                absentNode.getNode().getStore()::isErasurePending, MINUTES.toNanos(1)))
+        .as("a further erasure without a ring change")
+        .isFalse();
+  }
+
   private void deleteAndRewriteKey() {
     sendRequest(target -> target.deleteCurrent(KEY));
     sendRequest(target -> target.writeRecord(new RecordList().add(KEY, 10, new byte[1])));
@@ -114,11 +174,16 @@ class ErasureTest {
   }
 
   private void sendRequest(Function<RouterTarget, CompletableFuture<Outcome>> request) {
-    Gateway gateway = cluster.getNodes().getFirst().getGateway();
+    sendRequest(request, Outcome.SAVED);
+  }
+
+  private void sendRequest(
+      Function<RouterTarget, CompletableFuture<Outcome>> request, Outcome expectedOutcome) {
+    Gateway gateway = cluster.getRunningNodes().getFirst().getGateway();
     CompletableFuture<Outcome> outcome =
         CompletableFuture.completedFuture(new RouterTarget(gateway.router()))
             .thenComposeAsync(request, gateway.thread()::execute);
-    assertThat(cluster.join(outcome)).isEqualTo(Outcome.SAVED);
+    assertThat(cluster.join(outcome)).isEqualTo(expectedOutcome);
   }
 
   private List<SimulatedNode> findNodesWithValue() {
