@@ -146,13 +146,17 @@ public final class RingChanges {
                 ? member.withTransition(Transition.REPLACED)
                 : member);
     if (joint.getKind() == Ring.Kind.RECOVERY) {
-      metadata.forcedEpochs.add(new ForcedEpoch(joint.getEpoch(), joint.getEpoch() + 1));
-      metadata.formerMembers.replaceAll(
-          it -> it.transition() == Transition.EVICTING ? it.withTransition(Transition.LOST) : it);
+      markRecoveryEnd(metadata, joint.getEpoch());
     }
     metadata.backoffs.removeIf(backoff -> isEndedByChange(backoff, joint));
     metadata.maintenanceWindows.removeIf(window -> !names.contains(window.name()));
     return buildStableRing(joint, remaining, metadata, true);
+  }
+
+  private static void markRecoveryEnd(MetadataBuilder metadata, int recoveryEpoch) {
+    metadata.forcedEpochs.add(new ForcedEpoch(recoveryEpoch, recoveryEpoch + 1));
+    metadata.formerMembers.replaceAll(
+        it -> it.transition() == Transition.EVICTING ? it.withTransition(Transition.LOST) : it);
   }
 
   /**

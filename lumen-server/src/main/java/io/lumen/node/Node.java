@@ -314,7 +314,11 @@ public final class Node implements StatusSource {
   }
 
   private void checkEligibility() {
-    if (Eligibility.isRolledBackBeforeReplacement(context, config.name(), config.address())) {
+    if (!ringLearner.isAbandoned()
+        && Eligibility.isRolledBackBeforeReplacement(context, config.name(), config.address())) {
+      if (!ringLearner.checkReplacedRecordsDropped()) {
+        return;
+      }
       replaceDiskId("a later disk ID was in use at this address");
     }
     String refusal =
@@ -527,6 +531,9 @@ public final class Node implements StatusSource {
     @Override
     public void onRollbackWitnessed(long witnessDiskId) {
       Ring ring = context.currentRing.getRing();
+      if (ring != null && ring.wasReplaced(context.getDiskId())) {
+        return; // checkEligibility stops this node, or first drops its records.
+      }
       Member witness = ring == null ? null : ring.findMember(witnessDiskId);
       replaceDiskId(
           "%s has seen a later commit than %d"

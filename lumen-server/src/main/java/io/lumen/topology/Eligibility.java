@@ -103,7 +103,8 @@ public final class Eligibility {
    */
   private static boolean hasMissedRecovery(NodeContext context, Ring next) {
     if (context.store.getRecordCount() == 0
-        || !next.hasRecoveredSince(context.currentRing.getEpoch())) {
+        || !(next.hasRecoveredSince(context.currentRing.getEpoch())
+            || hasUnmarkedRecovery(context.currentRing.getRing(), next))) {
       return false;
     }
     Member self = next.findMember(context.getDiskId());
@@ -113,6 +114,23 @@ public final class Eligibility {
     Member origin = findOrigin(context, next);
     Member laterOrigin = origin == null ? null : next.findMember(origin.diskId());
     return laterOrigin == null || laterOrigin.isJoining();
+  }
+
+  /**
+   * Returns whether a recovery has given up a member of {@code previous}, although release 0.2.0
+   * has not marked its end. That member is LOST, or REPLACED after a forced epoch.
+   */
+  private static boolean hasUnmarkedRecovery(@Nullable Ring previous, Ring next) {
+    if (previous == null) {
+      return false;
+    }
+    // A recovery in progress can still merge this disk's records.
+    boolean wasForced =
+        next.getKind() != Ring.Kind.RECOVERY
+            && next.getMetadata().forcedEpochs().stream()
+                .anyMatch(it -> it.epoch() > previous.getEpoch());
+    return previous.getMembers().stream()
+        .anyMatch(it -> next.wasLost(it.diskId()) || (wasForced && next.wasReplaced(it.diskId())));
   }
 
   /**

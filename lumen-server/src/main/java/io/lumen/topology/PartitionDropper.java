@@ -7,6 +7,7 @@ import io.lumen.protocol.ByteSink;
 import io.lumen.protocol.ByteSource;
 import io.lumen.protocol.Frame;
 import io.lumen.protocol.FrameType;
+import io.lumen.protocol.Partitions;
 import io.lumen.protocol.Status;
 import io.lumen.protocol.Versions;
 import io.lumen.ring.Member;
@@ -77,8 +78,26 @@ final class PartitionDropper {
   /** Call it before {@code next} is stored, so that no commit has that ring without the drop. */
   void prepareAdoption(Ring next) {
     Member origin = Eligibility.findOrigin(context, next);
+    Member self = next.findMember(context.getDiskId());
+    if (origin != null
+        && origin.diskId() != context.getDiskId()
+        && next.wasReplaced(origin.diskId())
+        && (self == null || self.isJoining())) {
+      dropReplacedRecords(next);
+      return;
+    }
     dropSupersededRecords(
         next, RecoveredPartitions.findSuperseded(context.currentRing.getRing(), next, origin));
+  }
+
+  /**
+   * Drops all records of a replaced disk, which is to join under another disk ID. Its replacement
+   * may have been a recovery of release 0.2.0, which the ring does not show.
+   */
+  void dropReplacedRecords(Ring ring) {
+    var partitions = new BitSet();
+    partitions.set(0, Partitions.COUNT);
+    dropSupersededRecords(ring, partitions);
   }
 
   /** Call it before the stored ring takes effect: the replay may have undone a drop. */

@@ -20,6 +20,7 @@ import io.lumen.routing.Topology;
 import java.nio.ByteBuffer;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -69,6 +70,11 @@ public final class RingLearner {
 
   private int confirmationRoundCount;
 
+  /** The replaced disk ID whose records this run has dropped, or 0, and the commit of that drop. */
+  private long droppedDiskId;
+
+  private long dropCommit;
+
   /** Why this disk must not adopt the cluster's ring, or null. */
   private @Nullable String adoptionRefusal;
 
@@ -110,6 +116,20 @@ public final class RingLearner {
   void tick(long nowNanos) {
     conflicts.tick(nowNanos);
     dropper.tick(nowNanos, isAbandoned());
+  }
+
+  /**
+   * Drops the records of this replaced disk, and returns whether that is durable. Only then may it
+   * take a new disk ID, which hides the origin of its records from later starts.
+   */
+  public boolean checkReplacedRecordsDropped() {
+    if (droppedDiskId != context.getDiskId()) {
+      droppedDiskId = context.getDiskId();
+      dropper.dropReplacedRecords(Objects.requireNonNull(context.currentRing.getRing()));
+      dropCommit = context.store.getPendingCommit();
+    }
+    voting.enableCommits();
+    return context.committer.getDurableCommit() >= dropCommit;
   }
 
   /** Puts the stored ring, if there is one, into effect. */

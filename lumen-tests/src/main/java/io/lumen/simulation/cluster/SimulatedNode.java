@@ -72,6 +72,7 @@ public final class SimulatedNode {
   private int supportedFeatureLevel = Versions.CURRENT.supportedFeatureLevel();
   private boolean isRetired;
   private boolean isUnrecordedReplacementAllowed;
+  private boolean isUnmarkedRecoveryAllowed;
   private long runSeed;
   private long connectionAttemptCount;
 
@@ -238,7 +239,8 @@ public final class SimulatedNode {
       origin = requireNonNullElse(getRing(), latest).findMember(name);
     }
     return getNode().getStore().getRecordCount() > 0
-        && latest.hasRecoveredSince(getContext().currentRing.getEpoch())
+        && (isUnmarkedRecoveryAllowed
+            || latest.hasRecoveredSince(getContext().currentRing.getEpoch()))
         && (origin == null || !isFullMember(latest, origin.diskId()));
   }
 
@@ -254,6 +256,11 @@ public final class SimulatedNode {
   private static boolean isFullMember(Ring ring, long diskId) {
     Member member = ring.findMember(diskId);
     return member != null && !member.isJoining();
+  }
+
+  /** Allows an exit after a recovery whose end the ring omits, as a ring of release 0.2.0 does. */
+  void allowUnmarkedRecovery() {
+    isUnmarkedRecoveryAllowed = true;
   }
 
   /** Allows an exit after a replacement that the ring omits, as a ring of release 0.1.0 does. */

@@ -61,6 +61,57 @@ class MissedRecoveryTest extends RingChangeFixture {
     assertReturnChangesNothing(returningNode, isCopy);
   }
 
+  /** The ring does not show that the replacement was a recovery, so the machine may rejoin. */
+  @ParameterizedTest(name = "isCopy={0}, isRestarted={1}")
+  @CsvSource({"false,false", "false,true", "true,false"})
+  void diskThatAnUnmarkedRecoveryReplacedRejoinsWithoutItsRecords(
+      boolean isCopy, boolean isRestarted) {
+    startCluster(9);
+    writeSecondGeneration();
+    List<SimulatedNode> homes = listFirstHomes();
+    SimulatedNode node = homes.getFirst();
+    long replacedDiskId = node.getDiskId();
+    SimulatedDisk.Snapshot snapshot = node.getDisk().takeSnapshot();
+    homes.forEach(this::eraseAndRestart);
+    recoverWithoutEndMark();
+
+    cluster
+        .getDurability()
+        .loseDisk(
+            node, isCopy ? disk -> disk.restoreAsCopy(snapshot) : disk -> disk.restore(snapshot));
+    node.start();
+    if (isRestarted) {
+      cluster.waitUntil("the disk ID is new", () -> node.getDiskId() != replacedDiskId);
+      node.powerOff();
+      node.start();
+    }
+    runForSeconds(60);
+
+    assertThat(readSequences()).containsOnly(NEW_SEQUENCE);
+    assertThat(cluster.isVotingInLatestRing(node)).isTrue();
+  }
+
+  /** With 9 nodes, the ring lists a lost member. With 6, it has a forced epoch. */
+  @ParameterizedTest(name = "nodeCount={0}")
+  @CsvSource({"9", "6"})
+  void evictedDiskDoesNotReplaceWritesAfterAnUnmarkedRecovery(int nodeCount) {
+    startCluster(1, nodeCount, new ClusterSettings(Duration.ofSeconds(40), false));
+    writeSecondGeneration();
+    SimulatedNode returningNode = listFirstHomes().getFirst();
+    returningNode.kill();
+    assertWithinSeconds(90, () -> getRing().isEvicted(returningNode.getName()));
+    runForSeconds(3);
+    List<SimulatedNode> homes = listFirstHomes();
+    homes.forEach(this::eraseAndRestart);
+    if (nodeCount == 9) {
+      homes.getLast().retire();
+    }
+    recoverWithoutEndMark();
+    returningNode.allowUnmarkedRecovery();
+
+    assertReturnChangesNothing(returningNode, false);
+  }
+
   @Test
   void copyOfDirectoryThatTookPartInRecoveryRejoins() {
     startCluster(3);
@@ -127,6 +178,18 @@ class MissedRecoveryTest extends RingChangeFixture {
     runForSeconds(60);
 
     assertThat(readSequences()).containsOnly(NEW_SEQUENCE);
+  }
+
+  private List<SimulatedNode> listFirstHomes() {
+    return getRing().getReplicaSets().getFirst().homes().stream().map(cluster::getNode).toList();
+  }
+
+  /** Release 0.2.0 does not mark the final epoch of a recovery. */
+  private void recoverWithoutEndMark() {
+    try (var _ = new MethodStub("io.lumen.allocation.RingChanges", "markRecoveryEnd", null)) {
+      recoverAndWrite();
+    }
+    assertThat(getRing().hasRecoveredSince(0)).isFalse();
   }
 
   private void writeSecondGeneration() {

@@ -74,7 +74,8 @@ class OpenBugsTest extends RawRecordFixture {
   void evictedDiskReplacesLaterWriteAfterAnOldNodeEndedTheRecovery() {
     assertBugShows(
         isControl -> {
-          startCluster(seed, 6, new ClusterSettings(Duration.ofSeconds(40), false));
+          // With 9 nodes, the recovery is not forced, so it looks like three replacements.
+          startCluster(seed, 9, new ClusterSettings(Duration.ofSeconds(40), false));
           List<byte[]> keys = IntStream.range(0, 40).mapToObj(OpenBugsTest::createKey).toList();
           saveRecords(createRecords(keys, 900, "before reset"));
           for (byte[] key : keys) {
