@@ -41,6 +41,7 @@ import io.lumen.routing.Router;
 import io.lumen.routing.RouterConfig;
 import io.lumen.routing.RouterEnvironment;
 import io.lumen.status.ClusterMonitor;
+import io.lumen.status.HomeUsage;
 import io.lumen.status.StatusSource;
 import io.lumen.storage.RecordStore;
 import io.lumen.storage.StorageListener;
@@ -57,7 +58,7 @@ import io.lumen.topology.StartupQuorum;
 import java.nio.ByteBuffer;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.OptionalLong;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -462,7 +463,7 @@ public final class Node implements StatusSource {
   }
 
   @Override
-  public void fetchRecordCount(long diskId, ReplicaSet set, Consumer<OptionalLong> callback) {
+  public void fetchHomeUsage(long diskId, ReplicaSet set, Consumer<Optional<HomeUsage>> callback) {
     RecordCountRequest.sendRequest(links, diskId, set, callback);
   }
 

@@ -7,7 +7,7 @@ import io.lumen.metrics.NodeStatistics;
 import io.lumen.ring.ReplicaSet;
 import io.lumen.routing.Directory;
 import io.lumen.storage.RecordStore;
-import java.util.OptionalLong;
+import java.util.Optional;
 import java.util.function.Consumer;
 
 /** What a node shows of itself to operators. Call it on the node's event loop, and only read. */
@@ -35,8 +35,8 @@ public interface StatusSource {
 
   DataPathReport createDataPathReport();
 
-  /** Asks a home for its record count in {@code set}, and calls back once on the event loop. */
-  void fetchRecordCount(long diskId, ReplicaSet set, Consumer<OptionalLong> callback);
+  /** Asks a home for its usage in {@code set}, and calls back once on the event loop. */
+  void fetchHomeUsage(long diskId, ReplicaSet set, Consumer<Optional<HomeUsage>> callback);
 
   /** Asks a node whether a peer answers it over TCP, and calls back once on the event loop. */
   void checkLink(long diskId, long peerDiskId, Consumer<Boolean> callback);

@@ -27,13 +27,11 @@ import org.jspecify.annotations.Nullable;
  * a quorum of homes that reach each other and can take every write that succeeds now.
  */
 public final class StopCheck implements JsonWriter {
-  private record Replica(int setIndex, long diskId) {}
-
   private record HomePair(long diskId, long peerDiskId) {}
 
   private final ClusterHealth health;
   private final Set<String> names;
-  private final Map<Replica, Long> recordCounts = new HashMap<>();
+  private final Map<Integer, HomeComparison> comparisonsBySetIndex = new HashMap<>();
   private final Set<HomePair> confirmedLinks = new HashSet<>();
   private final Map<Long, String> obstaclesByDiskId = new HashMap<>();
   private int affectedPartitionCount;
@@ -73,7 +71,7 @@ public final class StopCheck implements JsonWriter {
           ring.getReplicaSets().forEach(check::evaluateSet);
           callback.accept(check);
         };
-    check.checkLinks(source, () -> check.fetchRecordCounts(source, evaluation));
+    check.checkLinks(source, () -> check.compareHomes(source, evaluation));
   }
 
   public boolean isSafe() {
@@ -124,8 +122,8 @@ public final class StopCheck implements JsonWriter {
             && !confirmedLinks.contains(new HomePair(home.diskId(), other.diskId())));
   }
 
-  /** Fetches the counts of the sets that refuse new keys and lose a voter; normally of none. */
-  private void fetchRecordCounts(StatusSource source, Runnable completion) {
+  /** Compares the homes of the sets that refuse new keys and lose a voter; normally of none. */
+  private void compareHomes(StatusSource source, Runnable completion) {
     // Starts at 1, so that a synchronous callback cannot complete the loop.
     var pendingCount = new AtomicInteger(1);
     Runnable countDown =
@@ -135,18 +133,11 @@ public final class StopCheck implements JsonWriter {
           }
         };
     for (ReplicaSet set : health.listReplicaSets()) {
-      if (losesVoter(set) && !acceptsNewKeys(set)) {
-        for (NodeInfo home : listOldVoters(set)) {
-          pendingCount.incrementAndGet();
-          source.fetchRecordCount(
-              home.diskId(),
-              set,
-              count -> {
-                count.ifPresent(
-                    it -> recordCounts.put(new Replica(set.index(), home.diskId()), it));
-                countDown.run();
-              });
-        }
+      if (losesVoter(set) && !acceptsNewKeys(set) && !listOldVoters(set).isEmpty()) {
+        var comparison = new HomeComparison(source, health, set, listOldVoters(set));
+        comparisonsBySetIndex.put(set.index(), comparison);
+        pendingCount.incrementAndGet();
+        comparison.runRounds(countDown);
       }
     }
     countDown.run();
@@ -212,32 +203,12 @@ public final class StopCheck implements JsonWriter {
     return health.acceptsNewKeys(home) || !losesVoter(set) ? null : findMissingKeys(set, home);
   }
 
-  /**
-   * A full home refuses overwrites of the keys that it lacks. The home with the fewest records is
-   * never blocked by this rule, and its catch-up after a restart exceeds its memory limit.
-   */
   private @Nullable String findMissingKeys(ReplicaSet set, NodeInfo fullHome) {
-    Long ownCount = recordCounts.get(new Replica(set.index(), fullHome.diskId()));
-    long otherCount = Long.MAX_VALUE;
-    for (NodeInfo home : listOldVoters(set)) {
-      Long count = recordCounts.get(new Replica(set.index(), home.diskId()));
-      if (count == null) {
-        return "it is full, and whether it lacks keys is unknown: %s sent no record count"
-            .formatted(home.name());
-      }
-      otherCount = home.diskId() == fullHome.diskId() ? otherCount : Math.min(otherCount, count);
-    }
-    if (ownCount == null) {
-      return "it is full, and still joining";
-    }
-    if (ownCount >= otherCount) {
-      return null;
-    }
-    // A catch-up cannot exceed the disk, so such a node might not vote again after a restart.
-    return "it is full and lacks keys that the other homes hold; "
-        + (fullHome.problems().contains(Problem.DISK_FULL)
-            ? "free space on its disk first"
-            : "restart it first");
+    HomeComparison comparison = comparisonsBySetIndex.get(set.index());
+    return comparison != null
+            && listOldVoters(set).stream().anyMatch(it -> it.diskId() == fullHome.diskId())
+        ? comparison.findObstacle(fullHome)
+        : "it is full, and still joining";
   }
 
   private Optional<String> describeBrokenLink(ReplicaSet set, NodeInfo home, List<NodeInfo> homes) {

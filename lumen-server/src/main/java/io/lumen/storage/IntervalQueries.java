@@ -65,6 +65,14 @@ final class IntervalQueries {
     return recordCount;
   }
 
+  long countRecordBytes(long from, long to) {
+    long recordBytes = 0;
+    for (long position = from; findPart(position, to, true); position = part.end) {
+      recordBytes += part.recordBytes;
+    }
+    return recordBytes;
+  }
+
   /** Scans a sub-table that spans several children only once. */
   long[] computeChildDigests(long from, long to) {
     long[] starts = new long[Positions.FANOUT + 1];

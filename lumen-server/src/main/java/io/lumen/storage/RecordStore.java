@@ -379,6 +379,10 @@ public final class RecordStore implements AutoCloseable {
     return intervals.countRecords(from, to);
   }
 
+  public long countRecordBytes(long from, long to) {
+    return intervals.countRecordBytes(from, to);
+  }
+
   /**
    * Returns an end in {@code (from, to]} such that {@code [from, end)} is within both limits, or
    * holds only the records of one position if those alone exceed a limit.

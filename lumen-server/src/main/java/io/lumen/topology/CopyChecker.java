@@ -15,6 +15,7 @@ import io.lumen.protocol.Status;
 import io.lumen.ring.PartitionRange;
 import io.lumen.ring.ReplicaSet;
 import io.lumen.ring.Ring;
+import io.lumen.status.HomeUsage;
 import io.lumen.storage.RecordStore;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -66,7 +67,8 @@ public final class CopyChecker {
    * outside the sender's ring, whose records a recovery may need.
    */
   public void handleGetUsage(Call call, Frame frame) {
-    List<PartitionRange> ranges = PartitionRange.decodeRanges(new ByteSource(frame.body()));
+    var source = new ByteSource(frame.body());
+    List<PartitionRange> ranges = PartitionRange.decodeRanges(source);
     boolean isOutsideRing =
         context.currentRing.findSelf() == null && frame.epoch() == context.currentRing.getEpoch();
     if (context.currentRing.getRing() == null
@@ -77,7 +79,12 @@ public final class CopyChecker {
       call.reply(Status.NOT_VOTING); // A restarted home is no source until its catch-up.
       return;
     }
-    call.reply(StoreUsage.measure(context.store).scaleTo(countRecords(ranges)).encode());
+    ByteBuffer usage = StoreUsage.measure(context.store).scaleTo(countRecords(ranges)).encode();
+    var reply = new ByteSink().put(usage, 0, usage.remaining());
+    if (source.hasRemaining() && source.getBoolean()) {
+      HomeUsage.appendPartitions(reply, context.store, ranges);
+    }
+    call.reply(reply.toBuffer());
   }
 
   void tick() {

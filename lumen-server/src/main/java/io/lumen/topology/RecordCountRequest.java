@@ -8,24 +8,29 @@ import io.lumen.protocol.FrameType;
 import io.lumen.protocol.Status;
 import io.lumen.ring.PartitionRange;
 import io.lumen.ring.ReplicaSet;
-import java.util.OptionalLong;
+import io.lumen.status.HomeUsage;
+import java.util.Optional;
 import java.util.function.Consumer;
 
-/** Asks a home, with GET_USAGE, how many records of a replica set it holds. */
+/** Asks a home, with GET_USAGE, how many records it holds in each partition of a set. */
 public final class RecordCountRequest {
   private RecordCountRequest() {}
 
-  /** Calls back once, with an empty count if the home does not answer or is not caught up. */
+  /** Calls back once, with an empty result if the home does not answer or is not caught up. */
   public static void sendRequest(
-      PeerLinks links, long diskId, ReplicaSet set, Consumer<OptionalLong> callback) {
+      PeerLinks links, long diskId, ReplicaSet set, Consumer<Optional<HomeUsage>> callback) {
     links.call(
         diskId,
         FrameType.GET_USAGE,
-        PartitionRange.encodeRanges(new ByteSink(), set.ranges()).toBuffer(),
+        PartitionRange.encodeRanges(new ByteSink(), set.ranges()).putBoolean(true).toBuffer(),
         (_, reply) ->
             callback.accept(
                 reply != null && reply.status() == Status.OK
-                    ? OptionalLong.of(StoreUsage.decode(new ByteSource(reply.body())).recordCount())
-                    : OptionalLong.empty()));
+                    ? Optional.of(decodeReply(new ByteSource(reply.body())))
+                    : Optional.empty()));
+  }
+
+  private static HomeUsage decodeReply(ByteSource source) {
+    return new HomeUsage(StoreUsage.decode(source).recordCount(), source);
   }
 }

@@ -1,0 +1,127 @@
+package io.lumen.simulation.cluster;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.lumen.client.RecordList;
+import io.lumen.protocol.Frame;
+import io.lumen.protocol.FrameType;
+import io.lumen.protocol.Outcome;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** check-stop on three homes that are beyond their memory limit, so that repair adds nothing. */
+class FullHomeStopCheckTest extends RawRecordFixture {
+  private static final int KEY_COUNT = 600;
+  private static final int VALUE_BYTES = 2_000;
+  private static final long MEMORY_LIMIT_BYTES = 1 << 20;
+  private static final String SAFE = "\"safe\":true";
+
+  @BeforeEach
+  void fillHomes() {
+    startCluster(3);
+    for (int first = 0; first < KEY_COUNT; first += 50) {
+      saveRecords(createSizedRecords(first, 50, 1, VALUE_BYTES));
+    }
+    cluster.getNodes().forEach(node -> restartNode(node, MEMORY_LIMIT_BYTES));
+  }
+
+  @Test
+  void homesThatLackEquallyManyKeysNameARestartOrderThatEnds() {
+    for (int index = 0; index < 3; index++) {
+      storeOnOtherHomes(index, createSizedRecords(KEY_COUNT + 5 * index, 5, 1, VALUE_BYTES));
+    }
+
+    assertThat(cluster.getNodes())
+        .map(this::checkStop)
+        .allMatch(it -> it.contains("3 homes lack some") && it.contains("restart node-0 first"));
+    restartNode(getNode(0), MEMORY_LIMIT_BYTES);
+    assertThat(checkStop(getNode(1))).contains("2 homes lack some", "restart node-1 first");
+    restartNode(getNode(1), MEMORY_LIMIT_BYTES);
+    assertThat(checkStop(getNode(2))).contains(SAFE);
+    restartNode(getNode(2), MEMORY_LIMIT_BYTES);
+    assertThat(cluster.getNodes()).map(this::checkStop).allMatch(it -> it.contains(SAFE));
+  }
+
+  @Test
+  void homeWithSmallerValuesMustRestartFirst() {
+    storeOnOtherHomes(2, createSizedRecords(0, 5, 2, 2 * VALUE_BYTES));
+
+    assertThat(checkStop(getNode(1))).contains("node-2", "larger values", "restart it first");
+    assertThat(checkStop(getNode(2))).contains(SAFE);
+    restartNode(getNode(2), MEMORY_LIMIT_BYTES);
+    assertThat(checkStop(getNode(1))).contains(SAFE);
+  }
+
+  @Test
+  void homeThatAloneRefusesLargerValuesMustRestartFirst() {
+    cluster.getNodes().forEach(node -> restartNode(node, 64 << 20));
+    for (int index = 0; index < 150; index++) {
+      saveRecords(createSizedRecords(KEY_COUNT + index, 1, 1, 60_000));
+    }
+    restartNode(getNode(2), MEMORY_LIMIT_BYTES);
+    // At 60/64 of its limit, a table refuses new keys and takes larger values.
+    restartNode(getNode(1), getNode(1).getContext().store.getMemoryBytes() * 64 / 60);
+    assertThat(getNode(1).getContext().store.refusesNewKeys()).isTrue();
+    assertThat(writeRecords(createSizedRecords(0, 1, 2, VALUE_BYTES))).containsOnly(Outcome.SAVED);
+
+    assertThat(checkStop(getNode(1))).contains("node-2", "higher --memory-limit");
+    assertThat(checkStop(getNode(2))).contains(SAFE);
+  }
+
+  @Test
+  void recordThatOnlyOneHomeHoldsBlocksNoStop() {
+    storeRecords(getNode(0), createSizedRecords(KEY_COUNT, 5, 1, VALUE_BYTES));
+
+    assertThat(cluster.getNodes()).map(this::checkStop).allMatch(it -> it.contains(SAFE));
+  }
+
+  @Test
+  void overwritesInFlightBlockNoStop() {
+    for (int round = 0; round < 100; round++) {
+      // Each overwrite is smaller than the last, so it changes the record bytes and is admitted.
+      var write = startWrite(createSizedRecords(0, 50, 2 + round, VALUE_BYTES - round));
+      assertThat(checkStop(getNode(round % 3))).as("round %d", round).contains(SAFE);
+      assertThat(cluster.join(write)).containsOnly(Outcome.SAVED);
+    }
+  }
+
+  @Test
+  void deficitThatEndsDuringTheCheckBlocksNoStop() {
+    RecordList records = createSizedRecords(0, 5, 2, VALUE_BYTES - 1);
+    storeRecords(getNode(2), records);
+    client.thread().schedule(MILLISECONDS.toNanos(200), () -> startWrite(records));
+
+    assertThat(checkStop(getNode(1))).contains(SAFE);
+  }
+
+  private void storeOnOtherHomes(int omittedIndex, RecordList records) {
+    storeRecords(getNode((omittedIndex + 1) % 3), records);
+    storeRecords(getNode((omittedIndex + 2) % 3), records);
+  }
+
+  private void restartNode(SimulatedNode node, long memoryLimitBytes) {
+    node.restartWithMemoryLimit(memoryLimitBytes);
+    assertWithinSeconds(30, node::isVoting);
+    runForSeconds(15);
+  }
+
+  private String checkStop(SimulatedNode stopped) {
+    var body = Frame.encodeText(stopped.getName());
+    return sendRequest(createClientLink(), getNode(0), FrameType.CHECK_STOP, body).decodeText();
+  }
+
+  private static RecordList createSizedRecords(
+      int firstIndex, int count, long sequence, int valueBytes) {
+    List<byte[]> keys =
+        IntStream.range(firstIndex, firstIndex + count)
+            .mapToObj(index -> (Meters.UNTRACKED_KEY_PREFIX + index).getBytes(UTF_8))
+            .toList();
+    var records = new RecordList();
+    keys.forEach(key -> records.add(key, sequence, new byte[valueBytes]));
+    return records;
+  }
+}
