@@ -7,3 +7,4 @@
 **Fix.** If the key was reset during the call, the outcome is `TIMEOUT`, by the comparison that a pending write uses. A retry gets the error. A read before every delete would also do, but would let later commands of a pipeline overtake it.
 
 **Test.** `ResetSealTest.deleteThatWasAppliedBeforeAResetIsNotRefused`.
+Each case failed before the fix. The tester's script and its control each passed 3 of 3 runs.

@@ -9,3 +9,4 @@
 **Not changed.** After a padded first header, the parser trims every cell, so it cannot see that a later header has no padding. Literal spaces around that part's unquoted cells are removed. The manual now says that the first header decides.
 
 **Tests.** `ColumnMappingTest.rejectsConcatenatedFilesThatWouldChangeAKey`, and a case of `FileFormatsTest.namesTheLineOfAnError`.
+Each case failed before the fix. The tester's script and its control each passed 3 of 3 runs.

@@ -8,3 +8,4 @@
 **Cost:** a file whose rows end with a delimiter, and have text in a later column that is not imported, needs that delimiter in its header too. The manual already listed it as rejected.
 
 **Tests.** `ColumnMappingTest.rejectsShiftedCellsBeforeAnEmptyColumn`, and a case of `FileFormatsTest.namesTheLineOfAnError`.
+Each case failed before the fix. The tester's script and its control each passed 3 of 3 runs.

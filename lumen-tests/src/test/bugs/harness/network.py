@@ -31,18 +31,3 @@ def isolate_node(node):
 
 def heal_network():
     change_filter("flush chain ip faults input")
-
-
-def limit_bandwidth(rate, source="127.0.0.0/8", destinations=("127.0.0.0/8",)):
-    """Gives the packets from the source subnet to the destination subnets one shared rate, such as "4mbit"."""
-    run_program("ip", "link", "set", "lo", "mtu", "1500")
-    commands = ["qdisc add dev lo root handle 1: htb",
-                f"class add dev lo parent 1: classid 1:10 htb rate {rate} quantum 1500",
-                "qdisc add dev lo parent 1:10 bfifo limit 60000"]
-    commands += [f"filter add dev lo parent 1: protocol ip u32 match ip src {source} "
-                 f"match ip dst {destination} flowid 1:10" for destination in destinations]
-    run_program("tc", "-batch", "-", input_text="\n".join(commands) + "\n", error_type=UnsupportedError)
-
-
-def remove_bandwidth_limit():
-    run_program("tc", "qdisc", "del", "dev", "lo", "root")

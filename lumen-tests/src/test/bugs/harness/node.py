@@ -104,20 +104,3 @@ class Node:
 
     def is_ready(self):
         return self.send_request("GET", "/health/ready")[0] == 200
-
-    def destroy_disk(self):
-        self.kill()
-        shutil.rmtree(self.data_directory)
-
-    def get_home_names(self, key):
-        with self.open_client() as client:
-            return sorted(client.locate_key(key))
-
-    def get_metric(self, name):
-        """Returns the first sample of the metric, or None. The name may include the labels."""
-        lines = self.send_request("GET", "/metrics")[1].splitlines()
-        return next((int(float(line.split()[-1])) for line in lines if line.startswith((name + " ", name + "{"))), None)
-
-    def get_states(self):
-        """Returns the state of each ring member in this node's view, by name."""
-        return {entry["name"]: entry["state"] for entry in self.get_status().get("nodes", []) if entry["in_ring"]}

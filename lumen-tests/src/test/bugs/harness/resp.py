@@ -92,10 +92,6 @@ class RespClient:
                 batch = [record for record, outcome in zip(batch, outcomes) if outcome != "SAVED"]
                 time.sleep(0.1)
 
-    def locate_key(self, key):
-        """Returns the sequence at each home as text, by node name."""
-        return dict(self.execute_with_retry("METER.LOCATE", key))
-
 
 def split_batches(records):
     """Returns batches of at most 1,000 records and about 256 KiB, for values as large as the first."""
