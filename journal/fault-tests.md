@@ -189,3 +189,16 @@ Both 30-minute runs, with and without `--at-memory-limit`, had 0 violations, wit
 ## Commit f45c653
 
 Both 30-minute runs had 179 faults and 0 violations. The replicas were equal 16 and 30 s after the load.
+
+## Before release 0.3.0
+
+Each pair ran at the same time with the default seed, on 30 cores that other work kept at load averages of about 100 to 175. No run violated a rule other than `AVAILABILITY`.
+
+| Commit | Options | Operations | Successful writes, reads | Verdict |
+|---|---|---|---|---|
+| `15fd2269` | `--duration 30m` | 11.0 M | 83.6%, 80.5% | Passed |
+| `15fd2269` | `--duration 30m --at-memory-limit` | 11.0 M | 78.9%, 75.0% | **Failed** `AVAILABILITY`, which needs 80% |
+| `0beeb8a` (0.2.0) | `--duration 10m --at-memory-limit` | | 83.0%, 81.0% | Passed |
+| `5db9c09d` | The same | | 78.2%, 73.6% | **Failed** `AVAILABILITY` |
+
+Most of the difference followed kills of all nodes, [which now take longer beside a lost disk](bug-restart-waits-for-replaced-disk.md).

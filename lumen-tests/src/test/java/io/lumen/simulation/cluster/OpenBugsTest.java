@@ -305,6 +305,26 @@ class OpenBugsTest extends RawRecordFixture {
         });
   }
 
+  /** In the control, the third node keeps its disk. */
+  @Test
+  void restartOfAllNodesWaitsForAReplacedDisk() {
+    assertBugShows(
+        isControl -> {
+          startSeededCluster(3);
+          saveRecords(createRecord(1, 1));
+          cluster.getNodes().forEach(SimulatedNode::kill);
+          if (!isControl) {
+            getNode(2).getDisk().erase();
+          }
+          cluster.getNodes().forEach(SimulatedNode::start);
+          runForSeconds(7);
+          boolean isBlocked = !writeRecords(createRecord(2, 1)).contains(Outcome.SAVED);
+          runForSeconds(15);
+          saveRecords(createRecord(3, 1));
+          return isBlocked;
+        });
+  }
+
   /** The seed restarts 2 minutes after a joiner has died. The control has feature level 3. */
   @Test
   void forgottenJoinerCannotBeRemovedDuringUpgrade() {
