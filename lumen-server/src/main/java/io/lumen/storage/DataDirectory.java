@@ -80,7 +80,11 @@ final class DataDirectory {
       }
     }
     long logId = recovery.getLogId() == LogReader.ANY_LOG_ID ? createId() : recovery.getLogId();
-    identity = new Identity(nodeName, rack, diskId, logId, disk.getFingerprint(), damage, original);
+    List<Long> formerDiskIds =
+        stored != null ? stored.listFormerDiskIds(diskId) : wasEmpty ? List.of() : List.of(0L);
+    identity =
+        new Identity(
+            nodeName, rack, diskId, logId, disk.getFingerprint(), damage, original, formerDiskIds);
     if (!identity.equals(stored)) {
       identity.write(disk);
     }

@@ -6,6 +6,7 @@ import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  *     disk ID, and that therefore lost nothing that was acknowledged under it
  * @param original what a declared move would have kept, if the directory took this disk ID only
  *     because it is a copy of a cleanly stopped one
+ * @param formerDiskIds the directory's earlier disk IDs, newest first; 0 stands for a lost identity
  */
 record Identity(
     String nodeName,
@@ -23,12 +25,17 @@ record Identity(
     long logId,
     String fingerprint,
     List<LogRange> knownDamage,
-    @Nullable CleanStop original) {
+    @Nullable CleanStop original,
+    List<Long> formerDiskIds) {
   static final String FILE_NAME = "identity";
   static final int FORMAT_VERSION = 2;
 
   private static final int MAGIC = 0x4E4D554C; // "LUMN"
   private static final int MIN_BYTES = 3 * Integer.BYTES;
+  private static final int MAX_FORMER_DISK_ID_COUNT = 32;
+
+  /** Release 0.2.0 reads the bytes after the ranges as a clean stop. No log has this commit. */
+  private static final CleanStop NO_ORIGINAL = new CleanStop(0, -1);
 
   /** The log positions {@code [from, to)}. */
   record LogRange(long from, long to) {
@@ -67,7 +74,8 @@ record Identity(
         source.getLong(),
         source.getString(),
         readRanges(source),
-        source.hasRemaining() ? new CleanStop(source.getLong(), source.getLong()) : null);
+        readOriginal(source),
+        readFormerDiskIds(source));
   }
 
   void write(Disk disk) {
@@ -75,15 +83,47 @@ record Identity(
     sink.putString(nodeName).putString(rack).putLong(diskId).putLong(logId).putString(fingerprint);
     sink.putInt(knownDamage.size());
     knownDamage.forEach(range -> sink.putLong(range.from()).putLong(range.to()));
-    if (original != null) {
-      sink.putLong(original.diskId()).putLong(original.commit());
+    if (original != null || !formerDiskIds.isEmpty()) {
+      CleanStop stop = original == null ? NO_ORIGINAL : original;
+      sink.putLong(stop.diskId()).putLong(stop.commit());
     }
+    formerDiskIds.forEach(sink::putLong);
     sink.putInt(CommitHeader.computeChecksum(sink.getBuffer(), 0, sink.getSize()));
     disk.writeFile(FILE_NAME, sink.toArray());
   }
 
   Identity withDiskId(long newDiskId) {
-    return new Identity(nodeName, rack, newDiskId, logId, fingerprint, knownDamage, null);
+    return new Identity(
+        nodeName,
+        rack,
+        newDiskId,
+        logId,
+        fingerprint,
+        knownDamage,
+        null,
+        listFormerDiskIds(newDiskId));
+  }
+
+  /** Returns the former disk IDs of the identity that follows this one with {@code nextDiskId}. */
+  List<Long> listFormerDiskIds(long nextDiskId) {
+    return Stream.concat(Stream.of(diskId), formerDiskIds.stream())
+        .filter(it -> it != nextDiskId)
+        .limit(MAX_FORMER_DISK_ID_COUNT)
+        .toList();
+  }
+
+  private static @Nullable CleanStop readOriginal(ByteSource source) {
+    CleanStop stop =
+        source.hasRemaining() ? new CleanStop(source.getLong(), source.getLong()) : NO_ORIGINAL;
+    return stop.equals(NO_ORIGINAL) ? null : stop;
+  }
+
+  private static List<Long> readFormerDiskIds(ByteSource source) {
+    List<Long> diskIds = new ArrayList<>();
+    while (source.hasRemaining()) {
+      diskIds.add(source.getLong());
+    }
+    return List.copyOf(diskIds);
   }
 
   private static List<LogRange> readRanges(ByteSource source) {

@@ -7,6 +7,7 @@ import io.lumen.protocol.Positions;
 import io.lumen.protocol.RecordBatch;
 import io.lumen.protocol.Records;
 import java.util.BitSet;
+import java.util.List;
 import java.util.OptionalLong;
 import java.util.concurrent.TimeUnit;
 import java.util.random.RandomGenerator;
@@ -133,6 +134,11 @@ public final class RecordStore implements AutoCloseable {
 
   public long getDiskId() {
     return directory.getIdentity().diskId();
+  }
+
+  /** Returns this directory's earlier disk IDs, newest first; 0 stands for a lost identity. */
+  public List<Long> getFormerDiskIds() {
+    return directory.getIdentity().formerDiskIds();
   }
 
   /** Returns why {@link #open} took a new disk ID, naming the file, or null if it kept the ID. */

@@ -7,7 +7,6 @@ import io.lumen.peer.NodeContext;
 import io.lumen.peer.PeerLinks;
 import io.lumen.ring.Member;
 import io.lumen.ring.Ring;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Finds out whether a node outside the ring can never join it, and so should stop. */
@@ -81,7 +80,17 @@ public final class Eligibility {
     if (hasMissedRecovery(context, next)) {
       return MISSED_RECOVERY_CAUSE;
     }
-    return isReplacedWithoutRecord(context, next) ? REPLACED_CAUSE : null;
+    return isReplacedWithoutRecord(context, next) || isGivenUpWithoutRing(context, next)
+        ? REPLACED_CAUSE
+        : null;
+  }
+
+  /** Without a stored ring, a plain replacement looks like a recovery of release 0.2.0. */
+  private static boolean isGivenUpWithoutRing(NodeContext context, Ring next) {
+    long diskId = DirectoryOrigin.findDiskId(context, next);
+    return context.currentRing.getRing() == null
+        && context.store.getRecordCount() > 0
+        && (next.wasReplaced(diskId) || next.wasLost(diskId));
   }
 
   /** Release 0.1.0 kept no replaced disk among the former members. */
@@ -111,9 +120,15 @@ public final class Eligibility {
     if (self != null && !self.isJoining()) {
       return false;
     }
-    Member origin = findOrigin(context, next);
-    Member laterOrigin = origin == null ? null : next.findMember(origin.diskId());
-    return laterOrigin == null || laterOrigin.isJoining();
+    Member origin = DirectoryOrigin.findMember(context, next);
+    if (origin == null) {
+      return true;
+    }
+    Member laterOrigin = next.findMember(origin.diskId());
+    return laterOrigin == null
+        || laterOrigin.isJoining()
+        || (DirectoryOrigin.hasAbortedJoin(context, origin)
+            && RecoveredPartitions.hasMerged(context.currentRing.getRing(), next, origin));
   }
 
   /**
@@ -131,18 +146,6 @@ public final class Eligibility {
                 .anyMatch(it -> it.epoch() > previous.getEpoch());
     return previous.getMembers().stream()
         .anyMatch(it -> next.wasLost(it.diskId()) || (wasForced && next.wasReplaced(it.diskId())));
-  }
-
-  /**
-   * Returns the member that wrote this directory's records: this disk, or the one of its name if
-   * the directory was copied or damaged. Only damage leaves records without a stored ring.
-   */
-  static @Nullable Member findOrigin(NodeContext context, Ring next) {
-    Member self = context.currentRing.findSelf();
-    NodeInfo node = context.directory.getView().find(context.getDiskId());
-    return self != null || node == null
-        ? self
-        : Objects.requireNonNullElse(context.currentRing.getRing(), next).findMember(node.name());
   }
 
   /**

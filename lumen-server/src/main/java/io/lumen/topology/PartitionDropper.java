@@ -77,7 +77,7 @@ final class PartitionDropper {
 
   /** Call it before {@code next} is stored, so that no commit has that ring without the drop. */
   void prepareAdoption(Ring next) {
-    Member origin = Eligibility.findOrigin(context, next);
+    Member origin = DirectoryOrigin.findMember(context, next);
     Member self = next.findMember(context.getDiskId());
     if (origin != null
         && origin.diskId() != context.getDiskId()

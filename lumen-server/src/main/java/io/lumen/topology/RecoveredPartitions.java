@@ -57,6 +57,11 @@ final class RecoveredPartitions {
     return partitions;
   }
 
+  /** Returns whether a disk keeps a recovered partition only because {@code origin} was merged. */
+  static boolean hasMerged(@Nullable Ring previous, Ring next, Member origin) {
+    return !findSuperseded(previous, next, origin).equals(findSuperseded(previous, next, null));
+  }
+
   /** A recovery cannot end without the remaining homes of a partition, and the joining members. */
   private static boolean isMerged(
       Member origin, ReplicaSet earlierSet, ReplicaSet nextSet, boolean hasAdoptedRecovery) {

@@ -154,6 +154,7 @@ public final class RingLearner {
       }
       dropper.prepareAdoption(ring);
       context.store.putMetadata(METADATA_KEY, RingCodec.encode(ring));
+      DirectoryOrigin.recordJoin(context, ring);
       ringCommit = context.store.getPendingCommit();
       storingRacks.clear();
       context.committer.requestCommit();

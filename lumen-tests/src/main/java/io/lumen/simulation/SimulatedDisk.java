@@ -214,6 +214,19 @@ public final class SimulatedDisk {
     getFile(fileName).flipBit(offset, 0);
   }
 
+  /** Flips a bit of every occurrence of {@code bytes} in the files, and returns their number. */
+  public int corruptOccurrences(byte[] bytes) {
+    crash(1);
+    int count = 0;
+    for (SimulatedFile file : files.values()) {
+      for (long offset = file.findBytes(bytes); offset >= 0; offset = file.findBytes(bytes)) {
+        file.flipBit(offset, 0);
+        count++;
+      }
+    }
+    return count;
+  }
+
   public void deleteFile(String fileName) {
     killProcess();
     removeFile(fileName);

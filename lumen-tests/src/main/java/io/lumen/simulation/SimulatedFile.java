@@ -76,9 +76,14 @@ final class SimulatedFile {
   }
 
   boolean containsBytes(byte[] bytes) {
+    return findBytes(bytes) >= 0;
+  }
+
+  /** Returns the first offset of {@code bytes}, or -1. */
+  long findBytes(byte[] bytes) {
     byte[] content = new byte[(int) sizeBytes];
     read(0, ByteBuffer.wrap(content));
-    return new String(content, ISO_8859_1).contains(new String(bytes, ISO_8859_1));
+    return new String(content, ISO_8859_1).indexOf(new String(bytes, ISO_8859_1));
   }
 
   void sync() {

@@ -73,6 +73,7 @@ public final class SimulatedNode {
   private boolean isRetired;
   private boolean isUnrecordedReplacementAllowed;
   private boolean isUnmarkedRecoveryAllowed;
+  private boolean isForeignDirectoryAllowed;
   private long runSeed;
   private long connectionAttemptCount;
 
@@ -227,7 +228,9 @@ public final class SimulatedNode {
   private boolean isExcludedByLaterRing(String reason) {
     Ring latest = cluster.getRings().getLatest();
     return !isFullMember(latest, getDiskId())
-        && ((reason.contains("took no part in a recovery") && hasMissedRecovery(latest))
+        && ((reason.contains("took no part in a recovery")
+                && (isForeignDirectoryAllowed || hasMissedRecovery(latest)))
+            || (reason.contains("was replaced by another one") && isReplacedWithoutRing(latest))
             || (reason.contains("was replaced by another one") && isReplacedWithoutRecord(latest)));
   }
 
@@ -251,6 +254,17 @@ public final class SimulatedNode {
         && getContext().currentRing.findSelf() != null
         && latest.getMembers().stream()
             .anyMatch(it -> it.name().equals(name) && it.diskId() != getDiskId());
+  }
+
+  /** Returns whether damage has taken the stored ring from the directory of a replaced disk. */
+  private boolean isReplacedWithoutRing(Ring latest) {
+    return getRing() == null
+        && getNode().getStore().getFormerDiskIds().stream().anyMatch(latest::wasReplaced);
+  }
+
+  /** Allows an exit after a recovery, although the member of this node's name took part in it. */
+  void allowForeignDirectory() {
+    isForeignDirectoryAllowed = true;
   }
 
   private static boolean isFullMember(Ring ring, long diskId) {
