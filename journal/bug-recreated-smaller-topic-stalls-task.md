@@ -7,6 +7,6 @@
 **Fix.** A partition that does not exist starts at offset 0 without that request, as those of a deleted topic did. Nothing is committed until the rebalance has removed it:
 in a first attempt, Connect retried that partition's commit in the rebalance, and the task still stalled.
 
-**Limit.** A partition that exists, but has neither a leader nor a committed offset, still delays the task's start until it has a leader.
+A partition [without a leader](bug-filtered-leaderless-partition-pauses-task.md) now starts in the same way.
 
 **Test.** `SinkRebalanceTest.partitionThatARecreatedTopicLacksStopsNoOther`.

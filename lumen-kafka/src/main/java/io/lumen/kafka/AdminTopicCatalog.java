@@ -7,12 +7,15 @@ import static java.util.stream.Collectors.toSet;
 
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeoutException;
+import java.util.function.Function;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.ListConsumerGroupOffsetsSpec;
 import org.apache.kafka.clients.admin.ListOffsetsOptions;
@@ -51,11 +54,21 @@ final class AdminTopicCatalog implements TopicCatalog, AutoCloseable {
   private final String groupId;
   private final Map<String, Object> consumerSettings;
 
+  /**
+   * The partitions whose leader has not answered since a failed request. The admin's thread removes
+   * them.
+   */
+  private final Set<TopicPartition> unresponsivePartitions = ConcurrentHashMap.newKeySet();
+
   /** Lives until the next {@link #fetchLeaderEpochs}, so that its metadata is no older. */
   private @Nullable Consumer<?, ?> epochConsumer;
 
   AdminTopicCatalog(KafkaClientSettings clientSettings) {
-    Map<String, Object> settings = clientSettings.getAdminSettings();
+    this(clientSettings.getAdminSettings(), Admin::create);
+  }
+
+  AdminTopicCatalog(
+      Map<String, Object> settings, Function<Map<String, Object>, Admin> adminFactory) {
     groupId = requireNonNull(settings.get("group.id")).toString().trim();
     consumerSettings = new HashMap<>(settings);
     consumerSettings
@@ -65,7 +78,7 @@ final class AdminTopicCatalog implements TopicCatalog, AutoCloseable {
     consumerSettings.put("client.id", settings.get("client.id") + "-epochs");
     consumerSettings.put("auto.offset.reset", "none");
     consumerSettings.put("allow.auto.create.topics", "false");
-    admin = Admin.create(settings);
+    admin = adminFactory.apply(settings);
   }
 
   @Override
@@ -106,7 +119,7 @@ final class AdminTopicCatalog implements TopicCatalog, AutoCloseable {
   public Map<TopicPartition, Integer> fetchLeaderEpochs(Set<TopicPartition> partitions) {
     closeEpochConsumer();
     // A request for a partition without a leader would block the task until its timeout.
-    Map<TopicPartition, OffsetSpec> request = new HashMap<>();
+    Set<TopicPartition> partitionsWithLeader = new HashSet<>();
     admin
         .describeTopics(partitions.stream().map(TopicPartition::topic).collect(toSet()))
         .topicNameValues()
@@ -117,25 +130,51 @@ final class AdminTopicCatalog implements TopicCatalog, AutoCloseable {
                 if (partitions.contains(partition)
                     && info.leader() != null
                     && !info.leader().isEmpty()) {
-                  request.put(partition, OffsetSpec.latest());
+                  partitionsWithLeader.add(partition);
                 }
               }
             });
-    ListOffsetsResult result =
-        admin.listOffsets(request, new ListOffsetsOptions().timeoutMs(LEADER_TIMEOUT_MILLIS));
+    Set<TopicPartition> awaitedPartitions = new HashSet<>(partitionsWithLeader);
+    awaitedPartitions.removeAll(unresponsivePartitions);
+    ListOffsetsResult result = requestLatestOffsets(awaitedPartitions);
     Map<TopicPartition, Integer> epochs = new HashMap<>();
-    for (TopicPartition partition : request.keySet()) {
+    for (TopicPartition partition : awaitedPartitions) {
       try {
         Optional<Integer> epoch = awaitResult(result.partitionResult(partition)).leaderEpoch();
         epochs.put(partition, epoch.orElse(LeaderEpochs.UNKNOWN_EPOCH));
       } catch (RetriableException e) {
+        unresponsivePartitions.add(partition);
         LOG.warn(
-            "Cannot fetch the leader epoch, so the committed offset does not advance: partition={}, cause={}",
+            "Cannot fetch the leader epoch, so the committed offset may not advance: partition={}, cause={}",
             partition,
             e.toString());
       }
     }
+    partitionsWithLeader.removeAll(epochs.keySet());
+    probeLeaders(partitionsWithLeader);
     return epochs;
+  }
+
+  /** Does not block, so that an unreachable leader delays the task once, not in every commit. */
+  @SuppressWarnings("FutureReturnValueIgnored") // The next call repeats a failed probe.
+  private void probeLeaders(Set<TopicPartition> partitions) {
+    ListOffsetsResult result = requestLatestOffsets(partitions);
+    for (TopicPartition partition : partitions) {
+      result
+          .partitionResult(partition)
+          .whenComplete(
+              (offset, failure) -> {
+                if (failure == null) {
+                  unresponsivePartitions.remove(partition);
+                }
+              });
+    }
+  }
+
+  private ListOffsetsResult requestLatestOffsets(Set<TopicPartition> partitions) {
+    return admin.listOffsets(
+        partitions.stream().collect(toMap(it -> it, unused -> OffsetSpec.latest())),
+        new ListOffsetsOptions().timeoutMs(LEADER_TIMEOUT_MILLIS));
   }
 
   @Override

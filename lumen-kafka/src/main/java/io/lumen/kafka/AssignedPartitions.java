@@ -11,7 +11,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.LongSupplier;
-import java.util.stream.IntStream;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
@@ -161,11 +160,11 @@ final class AssignedPartitions {
         histories.put(partition, history);
       } else {
         histories.put(partition, new EpochHistory(0));
-        if (!isDeleted(partition, currentEpochs)) {
-          unreadPartitions.add(partition);
-        }
+        unreadPartitions.add(partition);
       }
     }
+    // Only a leader answers. Without one, auto.offset.reset replaces an expired start offset.
+    unreadPartitions.retainAll(currentEpochs.keySet());
     catalog
         .fetchEarliestOffsets(unreadPartitions)
         .forEach(
@@ -231,7 +230,10 @@ final class AssignedPartitions {
               long offset = pendingStartOffsets.getOrDefault(partition, consumed.offset());
               Integer currentEpoch = currentEpochs.get(partition);
               if (currentEpoch != null) {
-                checkElections(partition, backlog, offset, currentEpoch);
+                checkElections(partition, backlog, currentEpoch);
+              }
+              if (backlogs.containsKey(partition)) {
+                backlog.updateCheckedOffset(offset);
               }
               offsets.put(partition, backlog.getCommittableOffset(offset));
             }
@@ -246,32 +248,25 @@ final class AssignedPartitions {
   }
 
   /**
-   * If the log contains the epoch of every leader since the last check, the consumer has detected
-   * each truncation. Otherwise the backlog is removed, so the partition starts again.
+   * If the log contains the epochs of the delivered records, the consumer has detected each
+   * truncation. Otherwise the backlog is removed, so the partition starts again. Other epochs prove
+   * nothing, because Kafka also removes an epoch without records after a clean election.
    */
   private void checkElections(
-      TopicPartition partition, PartitionBacklog backlog, long consumedOffset, int currentEpoch) {
-    Integer checkedEpoch = backlog.getCheckedLeaderEpoch();
-    if (checkedEpoch != null
-        && (checkedEpoch == currentEpoch
-            || containsEpochs(partition, checkedEpoch, currentEpoch))) {
-      backlog.updateCheckedOffset(consumedOffset, currentEpoch);
-      return;
+      TopicPartition partition, PartitionBacklog backlog, int currentEpoch) {
+    for (int epoch : backlog.getUncheckedEpochs(currentEpoch)) {
+      if (epoch != currentEpoch && catalog.fetchEpochEnd(partition, epoch).epoch() != epoch) {
+        LOG.info(
+            "The leader's log may have diverged, and is read again from the committed offset:"
+                + " partition={}, missingEpoch={}, leaderEpoch={}",
+            partition,
+            epoch,
+            currentEpoch);
+        backlogs.remove(partition);
+        return;
+      }
     }
-    LOG.info(
-        "The leader's log may have diverged, and is read again from the committed offset:"
-            + " partition={}, oldLeaderEpoch={}, newLeaderEpoch={}",
-        partition,
-        checkedEpoch,
-        currentEpoch);
-    backlogs.remove(partition);
-  }
-
-  private boolean containsEpochs(TopicPartition partition, int firstEpoch, int lastEpoch) {
-    return firstEpoch != LeaderEpochs.UNKNOWN_EPOCH
-        && firstEpoch < lastEpoch
-        && IntStream.rangeClosed(firstEpoch, lastEpoch)
-            .allMatch(epoch -> catalog.fetchEpochEnd(partition, epoch).epoch() == epoch);
+    backlog.markEpochsChecked(currentEpoch);
   }
 
   /** The batches of a removed backlog are still retried, because Kafka no longer has them. */

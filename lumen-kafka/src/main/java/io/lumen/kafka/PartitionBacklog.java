@@ -2,6 +2,7 @@ package io.lumen.kafka;
 
 import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.jspecify.annotations.Nullable;
@@ -20,7 +21,10 @@ final class PartitionBacklog {
   /** The leader epoch of the last check of the log, or null if it had no leader at the start. */
   private @Nullable Integer checkedLeaderEpoch;
 
-  /** The committable offset at that check. */
+  /** The epochs of the last record before that check, and of the runs delivered since. */
+  private final Set<Integer> deliveredEpochs = new HashSet<>();
+
+  /** The last committable offset below which the consumer has skipped no record. */
   private OffsetAndMetadata checkedOffset;
 
   PartitionBacklog(OffsetScope scope, EpochHistory history, @Nullable Integer leaderEpoch) {
@@ -28,10 +32,26 @@ final class PartitionBacklog {
     cursor = new PartitionCursor(history);
     checkedLeaderEpoch = leaderEpoch;
     checkedOffset = scope.createOffset(history.getEndOffset(), history);
+    addDeliveredEpoch(history.getLastEpoch());
   }
 
-  @Nullable Integer getCheckedLeaderEpoch() {
-    return checkedLeaderEpoch;
+  void addDeliveredEpoch(int epoch) {
+    if (epoch != LeaderEpochs.UNKNOWN_EPOCH) {
+      deliveredEpochs.add(epoch);
+    }
+  }
+
+  /** Returns the epochs that the log of the leader of {@code leaderEpoch} must contain. */
+  Set<Integer> getUncheckedEpochs(int leaderEpoch) {
+    return deliveredEpochs.size() > 1 || !Objects.equals(checkedLeaderEpoch, leaderEpoch)
+        ? Set.copyOf(deliveredEpochs)
+        : Set.of();
+  }
+
+  /** Call it if the log contains all {@link #getUncheckedEpochs} of {@code leaderEpoch}. */
+  void markEpochsChecked(int leaderEpoch) {
+    checkedLeaderEpoch = leaderEpoch;
+    deliveredEpochs.retainAll(Set.of(cursor.getHistory().getLastEpoch()));
   }
 
   OffsetScope getScope() {
@@ -64,15 +84,18 @@ final class PartitionBacklog {
   }
 
   /**
-   * Call it if the consumer has skipped no record of the log of {@code leaderEpoch}. Makes {@code
-   * consumedOffset} committable, or the offset of the first unacknowledged record if it is lower.
+   * Makes {@code consumedOffset} committable, or the offset of the first unacknowledged record if
+   * it is lower. Does nothing while a change of the epoch is unchecked, because a partition's start
+   * validates only the last epoch.
    */
-  void updateCheckedOffset(long consumedOffset, int leaderEpoch) {
+  void updateCheckedOffset(long consumedOffset) {
+    if (deliveredEpochs.size() > 1) {
+      return;
+    }
     long offset = Math.min(consumedOffset, cursor.getFirstSkippedOffset());
     for (PendingBatch batch : batches) {
       offset = Math.min(offset, batch.getRecords().get(0).source().originalKafkaOffset());
     }
     checkedOffset = scope.createOffset(offset, cursor.getHistory());
-    checkedLeaderEpoch = leaderEpoch;
   }
 }

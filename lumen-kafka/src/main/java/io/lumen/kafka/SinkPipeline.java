@@ -156,10 +156,11 @@ final class SinkPipeline {
       return; // The seek to the partition's start offset delivers these records again.
     }
     SinkRecord last = records.get(records.size() - 1);
+    int lastEpoch = leaderEpochs.getEpoch(last);
+    backlog.addDeliveredEpoch(lastEpoch);
     backlog
         .getCursor()
-        .beginRun(
-            first.originalKafkaOffset(), last.originalKafkaOffset(), leaderEpochs.getEpoch(last));
+        .beginRun(first.originalKafkaOffset(), last.originalKafkaOffset(), lastEpoch);
     Map<Integer, List<PendingRecord>> recordsBySet = new HashMap<>();
     for (SinkRecord record : records) {
       collectRecord(record, backlog.getCursor(), recordsBySet);

@@ -3,6 +3,7 @@ package io.lumen.kafka;
 import static java.util.stream.Collectors.toMap;
 
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
@@ -16,7 +17,7 @@ final class FakeTopicCatalog implements TopicCatalog {
   Uuid topicId = new Uuid(1, 1);
   long earliestOffset;
   boolean isAvailable = true;
-  boolean hasLeader = true;
+  final Set<TopicPartition> leaderlessPartitions = new HashSet<>();
   int partitionCount = Integer.MAX_VALUE;
   private final FakeTaskContext context;
 
@@ -40,8 +41,8 @@ final class FakeTopicCatalog implements TopicCatalog {
 
   @Override
   public Map<TopicPartition, Long> fetchEarliestOffsets(Set<TopicPartition> partitions) {
-    if (partitions.stream().anyMatch(partition -> partition.partition() >= partitionCount)) {
-      throw new TimeoutException("a partition does not exist");
+    if (partitions.stream().anyMatch(partition -> !hasLeader(partition))) {
+      throw new TimeoutException("a partition has no leader: " + partitions);
     }
     return partitions.stream().collect(toMap(partition -> partition, _ -> earliestOffset));
   }
@@ -49,8 +50,12 @@ final class FakeTopicCatalog implements TopicCatalog {
   @Override
   public Map<TopicPartition, Integer> fetchLeaderEpochs(Set<TopicPartition> partitions) {
     return partitions.stream()
-        .filter(partition -> hasLeader && partition.partition() < partitionCount)
+        .filter(this::hasLeader)
         .collect(toMap(partition -> partition, _ -> context.leaderEpoch));
+  }
+
+  private boolean hasLeader(TopicPartition partition) {
+    return !leaderlessPartitions.contains(partition) && partition.partition() < partitionCount;
   }
 
   @Override
