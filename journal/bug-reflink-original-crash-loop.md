@@ -6,14 +6,14 @@ After `cp -a` of a running node's directory, the volume was filled. A commit of 
 **Cause.** An overwrite of a shared extent needs new blocks. [Only a start unshares extents](bug-reflink-copy-crash-loop.md), and only as far as the space allows.
 Every failed commit stopped the node.
 
-**Fix.** If a direct write lacks space and its file shares extents, `FileDisk` logs the file and the remedy, and repeats the whole commit or zeroing every 250 ms.
+**Fix.** If a direct write lacks space, [whatever its extents](bug-deleted-snapshot-stops-blocked-node.md), `FileDisk` logs the file and the remedy, and repeats the whole commit or zeroing every 250 ms.
 The commit stays in flight, so nothing in it is acknowledged. It has blocks of its own, so a partial attempt touches no earlier commit, and a crash leaves a torn tail.
 A failed fsync, and every other error, still stops the node.
 
 **Cost.** Until there is space, the node has a hung disk: it reports `DISK_STALLED`, and its peers treat it as any such node. Nothing changes for a write that succeeds.
 
 **What remains.** Overwrites cannot be guaranteed. Another process can share the extents of a volume that is already full. No block is then writable, and deleting a segment frees none.
-By reading, a start that must itself overwrite a shared block still fails, and so does a write whose copy is deleted between its failure and the check of the extents.
+By reading, a start that must itself overwrite a shared block still fails.
 
 **Rejected, by reasoning.**
 

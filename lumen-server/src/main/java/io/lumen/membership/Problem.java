@@ -37,7 +37,7 @@ public enum Problem {
   DISK_STALLED(
       Effect.STALLED,
       "a write or fsync of its log does not return",
-      "check the volume and the kernel log, or replace the disk"),
+      "check the volume's free space and the kernel log, or replace the disk"),
   DISK_FULL(
       Effect.REFUSES_NEW_KEYS,
       "its disk is full, so it refuses new keys",

@@ -247,6 +247,33 @@ class EnvironmentIT extends ClusterTestBase {
     FileDisk.open(copy, scheduler).close(); // Disables copy-on-write on btrfs.
     FileDisk disk = closeAfterTest(FileDisk.open(data, scheduler));
     runProcess(createProcess("cp", "-rT", "--reflink=always", data, copy)).assertSuccess();
+
+    assertCommitWaitsForSpace(disk, data, expected, copy);
+  }
+
+  /** btrfs copies a block on its first write after a snapshot, although FIEMAP shows no sharing. */
+  @Test
+  void commitAfterADeletedSnapshotWaitsForSpace() throws Exception {
+    Path mountPoint = mountImage(Facility.BTRFS_IMAGES, "mkfs.btrfs -q", "320m");
+    Path data = mountPoint.resolve("data");
+    openStore(data, false).close();
+    byte[] expected = overwriteSegments(data);
+    FileDisk disk = closeAfterTest(FileDisk.open(data, scheduler));
+    Path snapshot = mountPoint.resolve("snapshot");
+    runProcess(createProcess("btrfs", "subvolume", "snapshot", "-r", mountPoint, snapshot))
+        .assertSuccess();
+    runProcess(createProcess("btrfs", "subvolume", "delete", "-c", snapshot)).assertSuccess();
+    // This wakes the cleaner, which otherwise runs every 30 s.
+    runProcess(createProcess("btrfs", "filesystem", "sync", mountPoint)).assertSuccess();
+    runProcess(createProcess("btrfs", "subvolume", "sync", mountPoint)).assertSuccess();
+
+    assertCommitWaitsForSpace(disk, data, expected, mountPoint.resolve("filler"));
+  }
+
+  /** Fills the volume, and expects a commit to complete only once {@code deletedPath} is gone. */
+  private void assertCommitWaitsForSpace(
+      FileDisk disk, Path data, byte[] expected, Path deletedPath) throws Exception {
+    Path mountPoint = data.getParent();
     fillVolume(mountPoint);
     String fileName = "segment-%016x.log".formatted(0);
     var zeros = ByteBuffer.allocate(expected.length - Disk.BLOCK_BYTES);
@@ -260,7 +287,7 @@ class EnvironmentIT extends ClusterTestBase {
     scheduler.runUntil(isTimerExpired::get);
     assertThat(completions).isEmpty();
 
-    runProcess(createProcess("rm", "-r", copy)).assertSuccess();
+    runProcess(createProcess("rm", "-r", deletedPath)).assertSuccess();
     runProcess(createProcess("sync", "-f", mountPoint)).assertSuccess();
     waitUntil(
         () -> {
