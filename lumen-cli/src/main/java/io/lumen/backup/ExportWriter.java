@@ -1,5 +1,6 @@
 package io.lumen.backup;
 
+import io.lumen.client.Reading;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -14,6 +15,11 @@ import org.jspecify.annotations.Nullable;
  * Thread-safe.
  */
 final class ExportWriter {
+  /**
+   * The size of keys and values that ends a chunk. Escapes can make its text several times larger.
+   */
+  private static final int CHUNK_BYTES = 128 << 10;
+
   private final RecordEncoder encoder;
   private final OutputStream output;
   private final ExportTotals totals = new ExportTotals();
@@ -25,15 +31,30 @@ final class ExportWriter {
     this.output = output;
   }
 
-  /** Encodes the page outside the lock, and appends it. */
+  /** Appends {@code page} in chunks, between which other threads may append theirs. */
   void writePage(List<BackupRecord> page) throws IOException {
-    var pageTotals = new ExportTotals();
-    page.forEach(pageTotals::addRecord);
+    int startIndex = 0;
+    int chunkBytes = 0;
+    for (int index = 0; index < page.size(); index++) {
+      Reading reading = page.get(index).reading();
+      chunkBytes += reading.key().length + reading.value().length;
+      if (chunkBytes >= CHUNK_BYTES || index == page.size() - 1) {
+        writeChunk(page.subList(startIndex, index + 1));
+        startIndex = index + 1;
+        chunkBytes = 0;
+      }
+    }
+  }
+
+  /** Encodes {@code chunk} outside the lock, and appends it. */
+  private void writeChunk(List<BackupRecord> chunk) throws IOException {
+    var chunkTotals = new ExportTotals();
+    chunk.forEach(chunkTotals::addRecord);
     var lines = new ByteArrayOutputStream();
-    encoder.writeRecords(page.subList(takeMarkedRows(page), page.size()), "", lines);
+    encoder.writeRecords(chunk.subList(takeMarkedRows(chunk), chunk.size()), "", lines);
     synchronized (this) {
       lines.writeTo(output);
-      totals.addTotals(pageTotals);
+      totals.addTotals(chunkTotals);
     }
   }
 

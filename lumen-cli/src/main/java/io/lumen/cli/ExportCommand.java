@@ -32,7 +32,7 @@ final class ExportCommand implements Callable<Integer> {
 
   /**
    * Each parallel scan holds one page, for which a home lists at most 2 MiB of records. They are in
-   * the heap as the result, decoded and as text, and two of those buffers grow by copying.
+   * the heap as the result, whose buffer grows by copying, and decoded.
    */
   private static final long HEAP_BYTES_PER_SCAN = 24 << 20;
 

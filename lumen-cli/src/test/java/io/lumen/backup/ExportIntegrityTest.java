@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
+import java.util.stream.IntStream;
 import net.jqwik.api.Arbitrary;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
@@ -63,6 +64,32 @@ class ExportIntegrityTest {
     List<Reading> readings = new ArrayList<>();
     parseInto(format, content.getBytes(UTF_8), readings);
     return readings;
+  }
+
+  /** Each write is the content of one text buffer. Escapes double the size of these values. */
+  @ParameterizedTest
+  @EnumSource(FileFormat.class)
+  void buffersOnlyAPartOfALargePageAsText(FileFormat format) throws IOException {
+    byte[] value = "\"".repeat(65_536).getBytes(UTF_8);
+    List<Reading> readings =
+        IntStream.range(0, 31).mapToObj(index -> new Reading("k" + index, 1, value)).toList();
+    List<Integer> writeSizes = new ArrayList<>();
+    var output =
+        new ByteArrayOutputStream() {
+          @Override
+          public synchronized void write(byte[] bytes, int offset, int length) {
+            writeSizes.add(length);
+            super.write(bytes, offset, length);
+          }
+        };
+    var writer = new ExportWriter(new RecordEncoder(format, false), output);
+
+    writer.writePage(FileFormatsTest.toRecords(readings));
+    writer.writeEnd();
+
+    assertThat(Collections.max(writeSizes)).isLessThan(512 << 10);
+    assertThat(parseText(format, output.toString(UTF_8)))
+        .containsExactlyInAnyOrderElementsOf(readings);
   }
 
   @Provide
