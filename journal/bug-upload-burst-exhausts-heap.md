@@ -60,5 +60,20 @@ The tester's script was lost, and new ones did not reproduce its 21 s against a 
 
 In the first run with the fix, two batches had records that were not `SAVED`; one showed `OVERLOADED`. With 8 clients, or 4 paced batches, the builds did not differ.
 
+An independent tester (a model) then ran 32 concurrent pairs of 30 to 90 s, with the small profile, at a load average of about 45. Completed requests, before and with this fix:
+
+| Load | Result |
+|---|---|
+| Batches beside uploads that stall below 128 KiB | 21 and 50, 16 and 56, 28 and 48 (chunked), 31 and 51, 39 and 64 (TLS) |
+| Batches beside uploads that stall at 200 KB | 17 and 14: no gain |
+| 51 unpaced clients | 422 and 411; with TLS 445 and 468 |
+| 48 clients at 500 KB/s | 382 and 566 |
+| **Worse:** 150 KB at 15 KB/s beside batches | 33 and 24, 29 and 25, 29 and 26; with TLS 12 and 13. The batches gained: 111 and 149. |
+| **Worse:** 200 KB at 20 KB/s beside chunked batches | 8 and 5, 22 and 22, 24 and 20, 9 and 6 |
+
+So very slow uploads just above 128 KiB pay for the fix. At 15 KB/s their median latency rose from 10-12 s to 13-15 s, and the highest from 21-24 s to 26-41 s. None of them got an error.
+Other slow, advancing uploads got status 408 or a closed connection in both builds, 16 and 13 times. A high round-trip time and the default profile were not tested.
+With the later [exemption for the oldest request](bug-healthy-uploads-starve-at-input-quota.md), the uploads at 15 KB/s rose from 35 to 47 in three pairs, and their highest latency fell from 26 to 17 s.
+
 **Still open.** A request that has had only its first read needs a trial, and the latest waiter gets one first. So if earlier stalled uploads hold the exemption, each later one delays it by two ticks:
 `UploadBurstTest.stalledUploadsBeforeAndAfterABatchDelayIt`. Concurrent trials would need another bound on the reserve, and were not built.

@@ -39,6 +39,10 @@ final class InputQuota {
   private static final int MAX_TRIAL_TICKS = 8;
   private static final int MIN_TRIAL_BYTES_PER_TICK = 128 << 10;
 
+  /** The queue rotates whenever the pool has room, so its order would starve some requests. */
+  private static final Comparator<Share> EXEMPTION_ORDER =
+      Comparator.comparingLong(share -> share.exemptionIndex);
+
   /** The connections of one size class. */
   private static final class Pool {
     final long limitBytes;
@@ -181,6 +185,11 @@ final class InputQuota {
     List<Share> largeWaiters =
         largePool.waiters.stream().filter(it -> it.heldBytes > SMALL_REQUEST_BYTES).toList();
     if (!largeWaiters.isEmpty()) {
+      largePool.waiters.stream()
+          .filter(it -> it.heldBytes <= SMALL_REQUEST_BYTES)
+          .sorted(EXEMPTION_ORDER)
+          .forEachOrdered(it -> it.exemptionIndex = largeRequestCount++);
+      exemptShare.exemptionIndex = largeRequestCount++;
       largeWaiters.reversed().forEach(largePool.waiters::addFirst);
       largePool.exemptShare = null;
       resumeScheduler.run();
@@ -189,7 +198,10 @@ final class InputQuota {
 
   /** A request of unknown size can add to the overflow, which the large pool's exemption drains. */
   private @Nullable Share selectNextExemptShare(Pool pool) {
-    boolean mayExemptAny = pool == largePool || !isOverflowFull();
+    if (pool == largePool) {
+      return pool.waiters.stream().min(EXEMPTION_ORDER).orElse(null);
+    }
+    boolean mayExemptAny = !isOverflowFull();
     return pool.waiters.stream()
         .filter(it -> mayExemptAny || it.isSizeKnown)
         .findFirst()
@@ -219,6 +231,9 @@ final class InputQuota {
 
     /** Orders the large requests by their start. The latest is the least likely to be slow. */
     private long requestIndex;
+
+    /** Equals {@link #requestIndex} until a revocation moves the request behind all others. */
+    private long exemptionIndex;
 
     /** The part of {@link #heldBytes} that is charged to the reserve, and not to a pool. */
     private long reserveBytes;
@@ -266,6 +281,7 @@ final class InputQuota {
       }
       if (nextPool == largePool && (pool == smallPool || byteCount < heldBytes)) {
         requestIndex = largeRequestCount++;
+        exemptionIndex = requestIndex;
       }
       heldBytes = byteCount;
       pool = nextPool;

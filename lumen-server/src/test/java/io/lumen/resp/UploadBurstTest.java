@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.lumen.gateway.RecordGateway;
 import io.lumen.resp.RespFixture.Client;
 import io.netty.channel.embedded.EmbeddedChannel;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
@@ -157,6 +158,33 @@ class UploadBurstTest {
 
     assertThat(batch.client.isOpen()).isTrue();
     assertThat(batch.reply.toString().endsWith("+SAVED\r\n")).isEqualTo(isAnswered);
+  }
+
+  /**
+   * Each client sends its next batch when it has a reply. A batch takes about 4 ticks to upload,
+   * and waits for at most one of each other client.
+   */
+  @Test
+  void laterBatchesStarveNoClient() {
+    int clientCount = 30;
+    String request = encodeBatch(0, 17);
+    List<Upload> uploads = new ArrayList<>(createUploads(clientCount, request));
+    int[] startTicks = new int[clientCount];
+    int maxLatencyTicks = 0;
+    for (int tick = 0; tick < 200; tick++) {
+      runUploads(uploads, 250_000, 1);
+      for (int index = 0; index < clientCount; index++) {
+        Upload upload = uploads.get(index);
+        assertThat(upload.client.isOpen()).isTrue();
+        maxLatencyTicks = Math.max(maxLatencyTicks, tick - startTicks[index]);
+        if (upload.reply.toString().endsWith("+SAVED\r\n")) {
+          uploads.set(index, new Upload(request));
+          startTicks[index] = tick;
+        }
+      }
+    }
+
+    assertThat(maxLatencyTicks).isLessThan(4 * clientCount);
   }
 
   @Test
