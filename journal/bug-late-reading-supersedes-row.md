@@ -5,6 +5,6 @@
 **No rule can store that row.** [A lagging standby](bug-lagging-standby-undoes-reset.md) exports the old meter's reading with the same generation, times and order of sequences.
 The loss was that the import dropped it silently. It has since [become a conflict](bug-imported-tombstone-undoes-reset.md), and `lumen put` stores it. `RestoreModelTest` now checks that no short history drops it silently.
 
-**Remains.** For a reset by 0.2.0, the row can still be superseded: `RestoreOrderTest.rowIsSupersededIfItsResetIsOldOrHasNoTime`.
+**A reset by 0.2.0** [also gives a conflict](bug-cancelled-reset-drops-imported-row.md).
 
 **Runs.** A variant of the process test that runs `lumen put` after a reported conflict passed 3 of 3 runs, as did the control. It passes on 9c2ed910 too, so it shows the remedy, and no fix.

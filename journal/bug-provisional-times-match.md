@@ -26,6 +26,6 @@ The rule would be: report `CONFLICT` unless the order of the two meters is prove
 | `rowOfALaggingStandbyReplacesTheNewReading`: a higher row with the same reset | Every update of a reset key in a one-way standby |
 | `duplicateResetWithAHigherGenerationErasesTheNewReading`: a later reset with a higher generation | A one-way standby's import of a second replacement, and the manual's remedy for a conflict |
 | `rowIsSupersededIfItsResetIsOldOrHasNoTime`: a lower row with an old reset, or one by 0.2.0 | Every key that was ever reset, in a restore while meters write |
-| Its case "late reading": a higher row without the stored reset | An old backup's import into its own cluster, after a reset by 0.2.0 |
+| Its case "late reading", [since fixed at this cost](bug-cancelled-reset-drops-imported-row.md): a higher row without the stored reset | An old backup's import into its own cluster, after a reset by 0.2.0 |
 
 A bit for "imported, and not written since" would exempt the one-way standby. But each failback would then report every reset key, and the last two rows would be unchanged.

@@ -155,7 +155,8 @@ final class RestorePlan {
 
   /**
    * Returns whether the version at {@code index} is a higher one that does not show the stored
-   * reset, but may have been received after it. It can then be the old meter's or the new one's.
+   * reset, but may have been received after it. It can then be the old meter's or the new one's. A
+   * stored reset without a time may have been cancelled, unless its marker is the stored version.
    */
   static boolean isRestoredVersionUnordered(RecordList versions, RecordList stored, int index) {
     long resetMillis = stored.getResetMillis(index);
@@ -164,7 +165,8 @@ final class RestorePlan {
         && isHigher(versions, index, stored, index)
         && (ResetTimes.isClockTime(resetMillis)
             ? SECONDS.toMillis(receiveTime + 1) > resetMillis
-            : receiveTime > stored.getReceiveTime(index));
+            : getSequence(stored, index) != Records.ABSENT
+                || receiveTime > stored.getReceiveTime(index));
   }
 
   /**
@@ -192,8 +194,15 @@ final class RestorePlan {
     long storedMillis =
         ResetTimes.resolveResetMillis(
             stored.getResetMillis(storedIndex), storedGeneration, clusterId);
-    return (storedGeneration > 0 && versions.getResetMillis(index) == storedMillis)
+    long resetMillis = versions.getResetMillis(index);
+    // An identifier denotes a cancelled reset or one by 0.2.0, and neither has a clock time.
+    boolean isOtherReset =
+        resetMillis != 0
+            && !ResetTimes.isClockTime(resetMillis)
+            && ResetTimes.isClockTime(storedMillis);
+    return (storedGeneration > 0 && resetMillis == storedMillis)
         || (!hasResetTime(index)
+            && !isOtherReset
             && versions.getGeneration(index) == storedGeneration
             && getReceiveTime(versions, index) >= stored.getReceiveTime(storedIndex));
   }

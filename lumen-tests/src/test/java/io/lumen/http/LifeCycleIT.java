@@ -250,7 +250,9 @@ class LifeCycleIT {
             directory.resolve("two-exports.csv"),
             "key,sequence,value,lumen_received_at,lumen_generation\nb-twice,9000,old,1000,\nb-twice,5,new,2000,1:00000000000000aa\n");
 
-    runCommand(cluster, Role.ADMIN, "import", file).assertSuccess();
+    // The reset has no time, so it may have been cancelled.
+    assertThat(runCommand(cluster, Role.ADMIN, "import", file).output())
+        .contains("1 saved, 0 superseded by a higher sequence, 1 in conflict");
 
     assertThat(client.get("b-twice").orElseThrow().sequence()).isEqualTo(5);
   }
@@ -272,8 +274,8 @@ class LifeCycleIT {
         Files.writeString(
             directory.resolve("live.csv"),
             "key,sequence,value,lumen_received_at,lumen_generation\n"
-                + "b-live,9000,old,1000,\n".repeat(40_000)
-                + "b-live,5,new,2000,1:00000000000000aa:1500000\n");
+                + "b-live,9000,old,1700001000,\n".repeat(40_000)
+                + "b-live,5,new,1700002000,1:00000000000000aa:1700001500000\n");
 
     runCommand(cluster, Role.ADMIN, "import", file).assertSuccess();
 
@@ -300,7 +302,7 @@ class LifeCycleIT {
   @Test
   void rowsWithoutAResetTimeReplaceALateReadingAndAdmitABacklog() throws IOException {
     client.put("b-early", 5, VALUE);
-    importEarlyAndLateKeys(10, "1700000000,1:00000000000000aa");
+    importEarlyAndLateKeys(10, "1700000000,1:00000000000000aa").assertSuccess();
     var backlog =
         new RecordList()
             .add("b-early".getBytes(UTF_8), 20, VALUE)
@@ -309,14 +311,15 @@ class LifeCycleIT {
     backlog.setTimestamp(1, 1_600_000_000_000L);
     assertThat(client.putAllAsync(backlog).join()).containsOnly(Outcome.SAVED);
 
-    importEarlyAndLateKeys(100, "1700000000,1:00000000000000aa");
-    importEarlyAndLateKeys(9000, "1500000000,1:00000000000000bb");
+    importEarlyAndLateKeys(100, "1700000000,1:00000000000000aa").assertSuccess();
+    assertThat(importEarlyAndLateKeys(9000, "1500000000,1:00000000000000bb").output())
+        .contains("2 in conflict");
 
     assertThat(client.get("b-early").orElseThrow().sequence()).isEqualTo(100);
     assertThat(client.get("b-late").orElseThrow().sequence()).isEqualTo(100);
   }
 
-  private static void importEarlyAndLateKeys(long sequence, String versionCells)
+  private static CommandResult importEarlyAndLateKeys(long sequence, String versionCells)
       throws IOException {
     String cells = ",%d,v,%s\n".formatted(sequence, versionCells);
     Path file =
@@ -326,7 +329,7 @@ class LifeCycleIT {
                 + cells
                 + "b-late"
                 + cells);
-    runCommand(cluster, Role.ADMIN, "import", file).assertSuccess();
+    return runCommand(cluster, Role.ADMIN, "import", file);
   }
 
   @Test

@@ -584,16 +584,21 @@ class LifeCycleTest {
     var rows = new RecordList();
     for (int generation = 0; generation < 3; generation++) {
       rows.copyRecord(
-          generation, createReading(generation, generation == 2 ? 5 : 9000, 1000 + generation), 0);
+          generation,
+          createReading(generation, generation == 2 ? 5 : 9000, 100_000 + 10 * generation),
+          0);
     }
-    rows.copyRecord(3, createReading(2, 8, 2000), 0);
+    rows.copyRecord(3, createReading(2, 8, 200_000), 0);
     IntToLongFunction resetTimes =
-        index -> (hasResetTimes && index > 0 ? 999_500 : 0) + 1000L * rows.getGeneration(index);
+        index ->
+            (hasResetTimes && index > 0 ? 99_999_500 : 0) + 10_000L * rows.getGeneration(index);
     RecordList batch = rows.copyWithResetTimes(new int[] {0, 1, 2}, resetTimes);
+    // A reset without a time may have been cancelled.
+    Outcome higherRowOutcome = hasResetTimes ? Outcome.SUPERSEDED : Outcome.CONFLICT;
 
     for (int attempt = 0; attempt < 2; attempt++) {
       Outcome[] outcomes = callRouter(router -> router.getLifeCycle().restoreVersions(batch));
-      assertThat(outcomes).containsOnly(Outcome.SUPERSEDED);
+      assertThat(outcomes).containsExactly(higherRowOutcome, higherRowOutcome, Outcome.SUPERSEDED);
       assertThat(readSequence()).isEqualTo(6);
       assertThat(readKey().getReceiveTime(0)).isEqualTo(receiveTime);
     }

@@ -83,15 +83,22 @@ class RestoreOrderTest {
           stored second, count 1      | 2:100 20 10500         | 1:500 20 none          | CONFLICT   | 2:100          | 10500
           future time, count 1        | 2:100 20 10500         | 1:500 3000000000 none  | CONFLICT   | 2:100          | 10500
           0.2.0, failback             | 1:101 30 none          | 1:500 20 own           | SAVED      | 1:500          | none
-          0.2.0, other reset          | 1:3 30 none            | 1:9000 20 other        | SUPERSEDED | 1:3            | none
+          0.2.0, other reset          | 1:3 30 none            | 1:9000 20 other        | CONFLICT   | 1:3            | none
           0.2.0, later marker         | 0:9000 9 none          | 1:-1:deleted 10 other  | SAVED      | 1:-1:deleted   | other
           0.2.0, later lower row      | 0:500 15 none          | 1:101 20 other         | CONFLICT   | 1:500          | other-1@a
           0.2.0, stored tombstone     | 0:9000:deleted 30 none | 1:1 20 other           | CONFLICT   | 1:9000:deleted | other-1@a
           0.2.0, lower tombstone      | 0:1:deleted 30 none    | 1:5 20 other           | SAVED      | 1:5            | other
-          0.2.0, provisional, old row | 1:500 15 other-1@a     | 0:9000 9 none          | SUPERSEDED | 1:500          | other-1@a
+          0.2.0, provisional, old row | 1:500 15 other-1@a     | 0:9000 9 none          | CONFLICT   | 1:500          | other-1@a
           future reset, lower row     | 0:9000 9 none          | 1:5 20 3000000000000   | CONFLICT   | 0:9000         | none
           0.2.0, later higher row     | 0:50 15 none           | 1:101 20 other         | SAVED      | 1:101          | other
           0.2.0, earlier lower row    | 0:500 30 none          | 1:101 20 other         | SUPERSEDED | 1:500          | other
+          0.2.0, late reading         | 1:101 30 none          | 0:500 20 none          | CONFLICT   | 1:101          | none
+          0.2.0, row before marker    | 1:-1:deleted 30 none   | 0:500 20 none          | SUPERSEDED | 1:-1:deleted   | none
+          cancelled, higher row       | 1:6 30 none            | 0:100 20 none          | CONFLICT   | 1:6            | none
+          cancelled, lower row        | 1:6 30 none            | 0:5 20 none            | SUPERSEDED | 1:6            | none
+          cancelled twice             | 2:6 30 none            | 1:100 20 own           | CONFLICT   | 2:6            | none
+          cancelled, then imported    | 1:6 30 other           | 0:100 20 none          | CONFLICT   | 1:6            | other
+          cancelled in the exporter   | 1:5 20 10500           | 1:9000 30 other        | CONFLICT   | 1:5            | 10500
           """)
   void restoreKeepsTheStoredVersionUnlessTheTimesProveTheOrder(
       String name, String stored, String row, Outcome outcome, String version, String resetTime) {
@@ -115,7 +122,6 @@ class RestoreOrderTest {
           """
           lag of over 7 days     | 0:9000 604811 none | 1:5 20 10500
           0.2.0, lagging standby | 0:9000 30 none     | 1:5 20 other
-          0.2.0, late reading    | 1:101 30 none      | 0:500 20 none
           """)
   void rowIsSupersededIfItsResetIsOldOrHasNoTime(String name, String stored, String row) {
     assertThat(restoreVersion(stored)).isEqualTo(Outcome.SAVED);
