@@ -9,5 +9,5 @@ the exports of prereleases of 0.2.0, which had marks but no receive times. [The 
 **Fix.** The rule is deleted. As the manual says, a row with neither cell is a new write. **Cost:** the rows of such a prerelease's export are new writes, like those of 0.1.0.
 No release wrote that format.
 
-**Tests.** `VersionCellsTest.rowWithoutAReceiveTimeIsANewWrite` and `rowsBelowAPlainHeaderAfterAnExportAreNewWrites`. The case for the prerelease's format now expects new writes.
+**Tests.** `VersionCellsTest.lineAddedToAJsonLinesExportIsANewWrite` and `rowsBelowAPlainHeaderAfterAnExportAreNewWrites`. An export with marks but no receive times [is now rejected](bug-trimmed-export-undoes-reset.md).
 They failed before the fix. The tester's script and its control each passed 3 of 3 runs.

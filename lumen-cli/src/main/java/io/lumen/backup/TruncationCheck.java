@@ -39,6 +39,14 @@ final class TruncationCheck {
     }
     isExport = true;
     String mark = Row.trim(cell);
+    if (!mark.isEmpty() && record.receiveTime() == BackupRecord.NO_RECEIVE_TIME) {
+      throw new IllegalArgumentException(
+          ("the row has the export mark %s but no %s, so the export cannot be ordered against resets;"
+                  + " restore the receive times, or delete its %s column or fields to import the"
+                  + " rows without one as new writes, which can undo a reset")
+              .formatted(
+                  Row.quote(mark), Column.LUMEN_RECEIVED_AT.label, Column.LUMEN_EXPORT.label));
+    }
     switch (mark) {
       case "" -> {}
       case ExportTotals.START_MARK -> startMarkCount++;

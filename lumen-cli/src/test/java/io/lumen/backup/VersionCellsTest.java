@@ -86,14 +86,29 @@ class VersionCellsTest {
       quoteCharacter = '`',
       textBlock =
           """
-          CSV   | key,sequence,value,key_encoding,value_encoding,lumen_export | 'k,'6,'v,apostrophe,apostrophe,end | b,6,v,,,
-          JSONL | {"key":"k","sequence":6,"value":"v","lumen_export":"end"} | {"key":"b","sequence":6,"value":"v"} | ``
+          CSV   | key,sequence,value,lumen_export | k,6,v,end | ``
+          CSV   | key,sequence,value,lumen_export,lumen_received_at | k,6,v,start, | b,6,v,end,
+          CSV   | key,sequence,value,lumen_export,lumen_generation | k,6,v,end,1:0000000000000001 | ``
+          JSONL | `` | {"key":"k","sequence":6,"value":"v","lumen_export":"end"} | ``
           """)
-  void rowWithoutAReceiveTimeIsANewWrite(
-      FileFormat format, String firstLine, String secondLine, String thirdLine) throws IOException {
+  void rejectsAnExportWhoseReceiveTimesWereDeleted(
+      FileFormat format, String firstLine, String secondLine, String thirdLine) {
     String content = String.join("\n", firstLine, secondLine, thirdLine) + "\n";
 
-    assertThat(parseRecords(format, content)).hasSize(2).noneMatch(BackupRecord::isExported);
+    assertThatThrownBy(() -> parseRecords(format, content))
+        .hasMessageContainingAll("line 2: ", "no lumen_received_at", "delete its lumen_export");
+  }
+
+  @Test
+  void lineAddedToAJsonLinesExportIsANewWrite() throws IOException {
+    var record = new BackupRecord(new Reading("key", 7, new byte[0]), false, 1000, 0, 0, 0, true);
+    String content = exportRecords(new RecordEncoder(FileFormat.JSONL, true), List.of(record));
+
+    assertThat(
+            parseRecords(
+                FileFormat.JSONL, content + "{\"key\":\"b\",\"sequence\":6,\"value\":\"v\"}\n"))
+        .extracting(BackupRecord::isExported)
+        .containsExactly(true, false);
   }
 
   @Test
@@ -107,9 +122,9 @@ class VersionCellsTest {
   }
 
   @Test
-  void exportWithoutReceiveTimesKeepsItsChecksumAndHasNewWrites() throws IOException {
+  void exportWithoutReceiveTimesAndMarksHasNewWrites() throws IOException {
     String content =
-        "key,sequence,value,key_encoding,value_encoding,lumen_export\n007,1,-1.5,,,start\nk,2,'=A1,,apostrophe,end:2:7d4201f9\n";
+        "key,sequence,value,key_encoding,value_encoding\n007,1,-1.5,,\nk,2,'=A1,,apostrophe\n";
 
     assertThat(parseRecords(FileFormat.CSV, content))
         .hasSize(2)
