@@ -42,7 +42,17 @@ final class CsvCellReader {
   }
 
   private static boolean isPadded(List<String> labels) {
-    return labels.size() > 1 && labels.stream().skip(1).allMatch(label -> label.startsWith(" "));
+    // A delimiter at the end of the header adds a blank label.
+    return labels.stream().skip(1).anyMatch(label -> label.startsWith(" "))
+        && labels.stream().skip(1).allMatch(label -> label.startsWith(" ") || label.isBlank());
+  }
+
+  /** Throws {@link IllegalArgumentException} if the first cell starts with a byte order mark. */
+  static void checkNoByteOrderMark(List<String> cells) {
+    if (cells.getFirst().startsWith("\uFEFF")) {
+      throw new IllegalArgumentException(
+          "the row starts with a byte order mark; remove it, or import concatenated files separately");
+    }
   }
 
   /** Throws {@link IllegalArgumentException} if only a later header pads its columns. */

@@ -120,6 +120,10 @@ final class CsvRowParser implements RowParser {
         lastUsedIndex = index;
       }
     }
+    // An export writes a key that starts with U+FEFF as text, with an empty key_encoding.
+    if (!"".equals(row.findCell(Column.KEY_ENCODING))) {
+      CsvCellReader.checkNoByteOrderMark(cells);
+    }
     CsvCellReader.checkWidth(cells, columns.length, lastUsedIndex);
     return row;
   }

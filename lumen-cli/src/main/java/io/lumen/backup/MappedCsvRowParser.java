@@ -53,10 +53,7 @@ final class MappedCsvRowParser implements RowParser {
   }
 
   private Row toRow(List<String> cells) {
-    if (cells.getFirst().startsWith("\uFEFF")) {
-      throw new IllegalArgumentException(
-          "the row starts with a byte order mark; import concatenated files separately");
-    }
+    CsvCellReader.checkNoByteOrderMark(cells);
     CsvCellReader.checkWidth(
         cells, layout.columnCount(), Collections.max(indexesBySelector.values()));
     Row row = mapping.createRow(getLineNumber(), selector -> getRequiredCell(cells, selector));

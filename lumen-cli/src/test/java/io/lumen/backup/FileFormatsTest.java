@@ -130,12 +130,31 @@ class FileFormatsTest {
         "\"Sequence\";\"KEY \";Note;Value\n\n1.0;007;x;é\n;;;\n9007199254740993;m2;;",
         "sep=;\rMeters\r\rkey;sequence;value;\r007;1;é;\rm2;9007199254740993;;\r",
         "key, sequence, value\n007, 1, é\nkey, sequence, value\nm2, 9007199254740993, \n",
+        "sequence, key, value, note,\r\n1, 007, é, ok,\r\n9007199254740993, m2, , ok,\r\n",
         "key\tsequence\tvalue\n007\t1\té\nm2\t9007199254740993\t\n"
       })
   void readsCsvAsSpreadsheetsSaveIt(String content) throws IOException {
     assertThat(parse(FileFormat.CSV, content.getBytes(UTF_8))).isEqualTo(EXPECTED);
     assertThat(parse(FileFormat.CSV, content.replace("\uFEFF", "").getBytes(UTF_16)))
         .isEqualTo(EXPECTED);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        HEADER + "\uFEFFa,1,v\n",
+        "key,sequence,value,key_encoding\n\uFEFF'a,1,v,apostrophe\n"
+      })
+  void rejectsAByteOrderMarkBeforeARecord(String content) {
+    assertThatThrownBy(() -> parse(FileFormat.CSV, content.getBytes(UTF_8)))
+        .hasMessageContaining("line 2: the row starts with a byte order mark");
+  }
+
+  @Test
+  void exportedKeyMayStartWithAByteOrderMark() throws IOException {
+    List<Reading> readings = List.of(createReading("\uFEFFa", 1, "v"));
+
+    assertThat(parse(FileFormat.CSV, encode(FileFormat.CSV, readings))).isEqualTo(readings);
   }
 
   @Test
@@ -165,6 +184,8 @@ class FileFormatsTest {
             FileFormat.CSV, "key,sequence,value,flag\na,1,1,5,\n", "line 2: the row has 5"),
         Arguments.of(
             FileFormat.CSV, HEADER + "sequence, key, value\n1, a, v\n", "line 2: this header"),
+        Arguments.of(
+            FileFormat.CSV, HEADER + "sequence, key, value,\n1, a, v,\n", "line 2: this header"),
         Arguments.of(FileFormat.CSV, HEADER + "a,1\n", "line 2: value is missing"),
         Arguments.of(FileFormat.CSV, HEADER + ",1,v\n", "line 2: key must be 1 to 256"),
         Arguments.of(FileFormat.CSV, HEADER + "a,1,v\nb,1,é\n", "line 3: value is not valid text"),
