@@ -6,8 +6,8 @@ a sequence above the old one, and `lumen reset` reset the key again. Only the un
 **Cause.** The next home reported the key's present version. A higher sequence in the next generation is also what a cancellation leaves, and `resetCurrent` starts again after one.
 For the same reason, a reset that names its version could report an error although it had been applied.
 
-**Fix.** After such a reply, `RecordLifeCycle.verifyCancellation` reads the key. The same reset ID as before proves a cancellation. Another ID proves a reset, unless a cancelled import can have
-left it: a provisional one, or one from over 7 days before the reading. Then the outcome is `TIMEOUT`. The tester's remedy, any other ID, would have answered `SAVED` for a reading that such an import kept.
+**Fix.** After such a reply, `RecordLifeCycle.verifyCancellation` reads the key. The same reset ID as before proves a cancellation. An exact reset time from at most one timeout before the call proves a reset.
+An import can have left any other ID, so the outcome is then `TIMEOUT`. The tester's remedy, any other ID, would have answered `SAVED` for a reading that such an import kept.
 
 **Places checked.** Both forms of the reset use it. A restore answers `TIMEOUT` there and plans again from a read, and `writeDeletion` already compared the IDs. **Cost:** one more read after such a reply.
 

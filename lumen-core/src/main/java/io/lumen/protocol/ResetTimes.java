@@ -60,15 +60,6 @@ public final class ResetTimes {
         : Records.getResetId(marker, 0);
   }
 
-  /**
-   * Returns whether a version with {@code resetId} and {@code receiveSeconds} cannot have taken
-   * that ID from {@link #computeInheritedId}, so that the reset has erased the version before it.
-   */
-  public static boolean isAppliedReset(long resetId, long receiveSeconds) {
-    return getOrigin(resetId) == 0
-        && isWithinLag(getMillis(resetId), TimeUnit.SECONDS.toMillis(receiveSeconds));
-  }
-
   /** Returns the time that a home would store for a restored version, or 0 if that has none. */
   public static long resolveReceiveSeconds(long receiveTime) {
     return receiveTime == 0

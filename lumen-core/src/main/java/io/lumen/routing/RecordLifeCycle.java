@@ -314,8 +314,8 @@ public final class RecordLifeCycle {
 
   /**
    * A higher sequence in the next generation may also be a new meter's reading, after a reset whose
-   * reply was lost. A cancelled reset keeps {@code earlierResetId}, but a cancelled restore may
-   * not.
+   * reply was lost. A cancelled reset keeps {@code earlierResetId}, unless an import has given the
+   * key another reset time.
    */
   private CompletableFuture<Outcome> verifyCancellation(
       byte[] key, long earlierResetId, long deadlineNanos) {
@@ -327,10 +327,16 @@ public final class RecordLifeCycle {
                 return Outcome.TIMEOUT;
               }
               long resetId = read.records().getResetId(0);
-              if (resetId == earlierResetId) {
+              long resetMillis = ResetTimes.getMillis(resetId);
+              if (resetId == earlierResetId
+                  || (ResetTimes.getOrigin(earlierResetId) != 0
+                      && ResetTimes.getMillis(earlierResetId)
+                          == ResetTimes.computeProvisionalMillis(resetMillis))) {
                 return Outcome.CONFLICT;
               }
-              return ResetTimes.isAppliedReset(resetId, read.records().getReceiveTime(0))
+              // A call that overlaps this one may have begun its reset one timeout earlier.
+              return ResetTimes.getOrigin(resetId) == 0
+                      && restamper.wasPendingAtReset(deadlineNanos - 2 * timeoutNanos, resetMillis)
                   ? Outcome.SAVED
                   : Outcome.TIMEOUT;
             });

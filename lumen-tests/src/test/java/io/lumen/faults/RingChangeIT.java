@@ -2,6 +2,7 @@ package io.lumen.faults;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
 
 import io.lumen.bench.LoadRun;
 import io.lumen.client.LumenException;
@@ -114,6 +115,8 @@ class RingChangeIT extends ClusterTestBase {
   void evictsADeadNodeAndLetsItRejoin() {
     startCluster(4, "--eviction-delay=5s");
     writeKeys(1);
+    // SAVED promises two copies, and an eviction does not repair a home that missed the third.
+    await().atMost(TIMEOUT).untilAsserted(() -> assertEveryHomeHas(1));
     BackgroundLoad load = startLoad();
 
     cluster.killNodes("node-3");

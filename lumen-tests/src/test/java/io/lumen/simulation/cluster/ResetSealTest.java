@@ -15,6 +15,7 @@ import io.lumen.protocol.KeyVersion;
 import io.lumen.protocol.Outcome;
 import io.lumen.protocol.RecordBatch;
 import io.lumen.protocol.Records;
+import io.lumen.protocol.ResetTimes;
 import io.lumen.routing.ReadResult;
 import io.lumen.routing.Router;
 import io.lumen.simulation.FrameRule;
@@ -332,6 +333,28 @@ class ResetSealTest {
     }
   }
 
+  /** An import stores 1:105 with the exact time of the reset that 1:100 had provisionally. */
+  @Test
+  void resetThatAnImportCancelsIsNotSaved() {
+    runForMillis(1000);
+    long resetMillis = cluster.getSimulation().getUnixMillis();
+    long provisionalId = ResetTimes.encodeId(ResetTimes.computeProvisionalMillis(resetMillis), 1);
+    key = createKey(1);
+    cluster.getNodes().forEach(node -> storeReading(node, 1, 100, provisionalId));
+    runForMillis(1000);
+    List<FrameRule> rules = holdFrames(cluster.getAddresses(), FrameType.SEAL);
+    var expected = new KeyVersion(1, 100, false);
+    CompletableFuture<Outcome> reset =
+        startCall(a.getGateway(), router -> router.getLifeCycle().resetKey(key, expected));
+    cluster.waitUntil("a seal is sent", () -> rules.stream().anyMatch(FrameRule::hasMatched));
+    cluster.getNodes().forEach(node -> storeReading(node, 1, 105, resetMillis));
+    holds.release(rules);
+    runForMillis(1000);
+
+    assertThat(reset).isCompletedExceptionally();
+    assertThat(readVersion(a)).isEqualTo(new KeyVersion(2, 105, false));
+  }
+
   /** The next home reports 1:105, as it would after a cancellation. */
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
@@ -605,8 +628,13 @@ class ResetSealTest {
 
   /** Stores a reading as repair would. */
   private void storeReading(SimulatedNode node, int generation, long sequence) {
-    RecordList record = new RecordList().add(key, sequence, VALUE);
-    Records.setGeneration(record.getBuffer(), 0, generation);
+    storeReading(node, generation, sequence, 0);
+  }
+
+  private void storeReading(SimulatedNode node, int generation, long sequence, long resetId) {
+    RecordList reading = new RecordList().add(key, sequence, VALUE);
+    Records.setGeneration(reading.getBuffer(), 0, generation);
+    RecordList record = reading.copyWithResetTimes(index -> resetId);
     var batch = new RecordBatch();
     batch.wrapPrefix(record.getBuffer(), 0, record.getByteCount(), 0);
     node.getNode().getStore().write(batch, false, new WriteResult[1]);
