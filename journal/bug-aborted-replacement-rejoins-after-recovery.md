@@ -13,3 +13,6 @@ After an aborted join, it is refused if a missed recovery has merged its origin.
 **Limit,** from reading. A copy that waits outside the ring can fetch newer versions with the deletes. Without a join, these still count as its origin's records.
 
 **Test.** `DirectoryOriginTest.abortedReplacementOfTheSurvivorIsRefused` fails without the fix, for an empty directory and for a copy.
+
+**On processes.** An independent tester of the recovery fixes (a model) reproduced it before the fix: 425 to 795 of 4,000 keys returned the earlier record.
+With the fix, the directory was refused with exit code 3 in 3 of 3 runs of that script. All keys kept the later record, also in the control, where an empty directory joined.

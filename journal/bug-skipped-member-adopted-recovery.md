@@ -14,7 +14,7 @@ without a quorum's answer. Three live homes have then reported a durable copy.
 
 **Rejected.** Listing the skipped disks and the recovered partitions in the final epoch would be exact, but release 0.2.0 must decode and pass on the ring.
 
-**Limit,** from reading. An outdated copy keeps a partition of which its origin is a home in both rings, even if the origin left and regained it in between.
+An outdated copy whose origin had left and regained a partition was [fixed separately](bug-copy-keeps-regained-partitions.md).
 
 **Tests.** `SkippedMemberTest.memberThatAdoptedTheRecoveryEpochDoesNotReplaceLaterWrites` fails without the fix. `RecoveredPartitionsTest` checks the selection.
 

@@ -125,10 +125,14 @@ public final class Eligibility {
       return true;
     }
     Member laterOrigin = next.findMember(origin.diskId());
+    Ring stored = context.currentRing.getRing();
     return laterOrigin == null
         || laterOrigin.isJoining()
         || (DirectoryOrigin.hasAbortedJoin(context, origin)
-            && RecoveredPartitions.hasMerged(context.currentRing.getRing(), next, origin));
+            && RecoveredPartitions.hasMerged(stored, next, origin))
+        || (stored != null
+            && origin.diskId() != context.getDiskId()
+            && RecoveredPartitions.hasUnprovenMerge(stored, next, origin));
   }
 
   /**

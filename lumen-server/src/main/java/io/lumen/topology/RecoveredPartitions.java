@@ -30,19 +30,14 @@ final class RecoveredPartitions {
    */
   static BitSet findSuperseded(@Nullable Ring previous, Ring next, @Nullable Member origin) {
     int previousEpoch = previous == null ? 0 : previous.getEpoch();
-    List<ForcedEpoch> ends =
-        next.getMetadata().forcedEpochs().stream()
-            .filter(it -> it.isRecoveryEnd() && it.epoch() > previousEpoch)
-            .toList();
+    List<ForcedEpoch> ends = listRecoveryEnds(next, previousEpoch);
     var partitions = new BitSet(Partitions.COUNT);
     if (ends.isEmpty()) {
       return partitions;
     }
     int recoveryEpoch = ends.getLast().parentEpoch();
     boolean hasAdoptedRecovery = recoveryEpoch == previousEpoch;
-    // A change takes two epochs, so one missed epoch adds no home that previous does not name.
-    boolean areHomesKnown =
-        previous != null && findParentEpoch(next, recoveryEpoch) <= previousEpoch + 1;
+    boolean areHomesKnown = previous != null && areHomesKnown(previous, next, recoveryEpoch);
     Ring earlier = Objects.requireNonNullElse(previous, next);
     // The final epoch of a recovery changes each partition that has lost a home.
     for (PartitionRange range : next.findChangedRanges(ends.getFirst().parentEpoch())) {
@@ -59,7 +54,45 @@ final class RecoveredPartitions {
 
   /** Returns whether a disk keeps a recovered partition only because {@code origin} was merged. */
   static boolean hasMerged(@Nullable Ring previous, Ring next, Member origin) {
-    return !findSuperseded(previous, next, origin).equals(findSuperseded(previous, next, null));
+    return !findMerged(previous, next, origin).isEmpty();
+  }
+
+  /**
+   * Returns whether a copy of the directory of {@code origin} would keep a recovered partition that
+   * {@code origin} may have dropped before the recovery, and regained since. Unlike the original
+   * directory, a copy can have missed both changes.
+   */
+  static boolean hasUnprovenMerge(Ring previous, Ring next, Member origin) {
+    BitSet merged = findMerged(previous, next, origin);
+    if (merged.isEmpty()) {
+      return false;
+    }
+    int recoveryEpoch = listRecoveryEnds(next, previous.getEpoch()).getLast().parentEpoch();
+    return recoveryEpoch != previous.getEpoch()
+        && !(areHomesKnown(previous, next, recoveryEpoch)
+            && merged.stream().allMatch(it -> isOldAndNewHome(origin, previous.getReplicaSet(it))));
+  }
+
+  private static BitSet findMerged(@Nullable Ring previous, Ring next, Member origin) {
+    BitSet partitions = findSuperseded(previous, next, null);
+    partitions.andNot(findSuperseded(previous, next, origin));
+    return partitions;
+  }
+
+  private static List<ForcedEpoch> listRecoveryEnds(Ring ring, int sinceEpoch) {
+    return ring.getMetadata().forcedEpochs().stream()
+        .filter(it -> it.isRecoveryEnd() && it.epoch() > sinceEpoch)
+        .toList();
+  }
+
+  /** A change takes two epochs, so one missed epoch adds no home that {@code previous} lacks. */
+  private static boolean areHomesKnown(Ring previous, Ring next, int recoveryEpoch) {
+    return findParentEpoch(next, recoveryEpoch) <= previous.getEpoch() + 1;
+  }
+
+  private static boolean isOldAndNewHome(Member member, ReplicaSet set) {
+    int homeIndex = set.findHome(member.diskId());
+    return ReplicaSet.isOldHome(homeIndex) && (set.newHomeMask() & 1 << homeIndex) != 0;
   }
 
   /** A recovery cannot end without the remaining homes of a partition, and the joining members. */

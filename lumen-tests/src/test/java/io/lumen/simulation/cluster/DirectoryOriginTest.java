@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lumen.client.RecordList;
 import io.lumen.protocol.ByteSink;
+import io.lumen.protocol.Frame;
 import io.lumen.protocol.FrameType;
 import io.lumen.ring.Member;
 import io.lumen.simulation.FrameRule;
@@ -168,6 +169,78 @@ class DirectoryOriginTest extends RawRecordFixture {
 
     assertWithinSeconds(90, () -> cluster.isVotingInLatestRing(node));
     assertHomesHold(LOST_RECORDS);
+  }
+
+  /** The copy's stored ring is the joint epoch of a removal that was aborted. */
+  @Test
+  void copyOfANewHomeIsRefusedAfterItsOriginHasRegainedThePartition() {
+    startCluster(4);
+    SimulatedNode node = getNode(0);
+    List<FrameRule> rules = stallCopies(node);
+    sendRequest(
+        createClientLink(), getNode(1), FrameType.REMOVE, Frame.encodeText(getNode(3).getName()));
+    waitUntilJoint();
+    runForSeconds(1);
+    storeRecords(node, LOST_RECORDS);
+    SimulatedDisk.Snapshot snapshot = node.getDisk().takeSnapshot();
+    runCommand(
+        getNode(1), FrameType.ABORT_CHANGE, new ByteSink().putInt(getRing().getEpoch()).toBuffer());
+    new FrameHolds(cluster).release(rules);
+
+    assertCopyRefusedAfterRecovery(node, snapshot);
+  }
+
+  /** The copy's stored ring precedes the join in which its origin has dropped the partitions. */
+  @Test
+  void copyOfAnOldHomeIsRefusedAfterItsOriginHasRegainedThePartition() {
+    startCluster(3);
+    SimulatedNode node = getNode(0);
+    saveRecords(LOST_RECORDS);
+    SimulatedDisk.Snapshot snapshot = node.getDisk().takeSnapshot();
+    cluster.addNode(node.getRack()).start();
+    waitUntilJoint();
+    cluster.waitUntilStable();
+
+    assertCopyRefusedAfterRecovery(node, snapshot);
+  }
+
+  @Test
+  void copyOfAPermanentHomeRejoinsAfterARecovery() {
+    startCluster(3);
+    SimulatedNode node = getNode(0);
+    saveRecords(createRecords(KEYS, 100, "earlier"));
+    SimulatedDisk.Snapshot snapshot = node.getDisk().takeSnapshot();
+    recoverFromSurvivor(node);
+
+    cluster.getDurability().loseDisk(node, disk -> disk.restoreAsCopy(snapshot));
+    node.start();
+
+    assertWithinSeconds(90, () -> cluster.isVotingInLatestRing(node));
+    assertHomesHold(LATER_RECORDS);
+  }
+
+  /** Recovers the partitions of node 3, moves them to {@code node}, and starts it on the copy. */
+  private void assertCopyRefusedAfterRecovery(SimulatedNode node, SimulatedDisk.Snapshot snapshot) {
+    SimulatedNode home = getNode(3);
+    List<byte[]> keys = KEYS.stream().filter(it -> listHomes(it).contains(home)).toList();
+    assertThat(keys).isNotEmpty();
+    runForSeconds(3);
+    listHomes(keys.getFirst()).forEach(this::eraseAndRestart);
+    runRecovery();
+    client = getNode(1).getGateway();
+    RecordList expected = createRecords(keys, 500, "later");
+    saveRecords(expected);
+    cluster.getOperator().remove(home);
+    assertWithinSeconds(60, cluster.getOperator()::isIdle);
+
+    cluster.getDurability().loseDisk(node, disk -> disk.restoreAsCopy(snapshot));
+    node.allowForeignDirectory();
+    node.start();
+    runForSeconds(40);
+
+    assertThat(listValues(readRecords(keys))).isEqualTo(listValues(expected));
+    assertThat(node.isRetired()).as("the node has exited").isTrue();
+    assertNodeHolds(node, LOST_RECORDS);
   }
 
   private static void damageStoredRings(SimulatedDisk disk, boolean isIdentityLost) {
