@@ -8,7 +8,8 @@ All homes of the copied partition then lost their disks. The member returned, an
 **Fix.** A node drops only [the recovered partitions](bug-skipped-member-adopted-recovery.md) at once.
 
 **Open limit.** If the node has missed two or more epochs before the last recovery, its stored ring may not name the homes that were given up.
-It then drops every partition of other homes that the recovery or a later epoch has changed. That can still be a last copy if all three homes are lost afterwards.
+Maintenance epochs count too, and a damaged directory without a stored ring is affected after any earlier recovery (an independent tester, a model, by reading).
+The node then drops every partition of other homes that the recovery or a later epoch has changed. That can still be a last copy if all three homes are lost afterwards.
 Comparing only the homes of the two rings was rejected: the partitions of a lost joiner can return to their earlier home, and stale records would then replace saved writes.
 
 **Tests.** `SkippedMemberTest.memberKeepsTheLastCopyOfAPartitionThatWasNotRecovered` fails without the fix.

@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.lumen.allocation.RingChanges;
 import io.lumen.client.RecordList;
 import io.lumen.network.Address;
 import io.lumen.protocol.Frame;
@@ -23,6 +24,7 @@ import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -102,6 +104,53 @@ class OpenBugsTest extends RawRecordFixture {
           RecordList records = readRecords(keys);
           return IntStream.range(0, keys.size())
               .anyMatch(index -> records.getSequence(index) == 100);
+        });
+  }
+
+  /**
+   * A skipped member stores the joint epoch of a removal as release 0.2.0 does, without a durable
+   * drop, and restarts. In the control, it first adopts the recovery's end under this release.
+   */
+  @Test
+  void upgradeReloadsTheRecordsThatARecoverySuperseded() {
+    assertBugShows(
+        isControl -> {
+          cluster = SimulatedCluster.startAtFeatureLevel(seed, 6, 2);
+          client = cluster.addClient();
+          runForSeconds(1);
+          List<SimulatedNode> homes = listHomes(KEY);
+          SimulatedNode member =
+              cluster.getNodes().stream()
+                  .filter(it -> it != homes.getFirst())
+                  .filter(it -> it.getRack().equals(homes.getFirst().getRack()))
+                  .findFirst()
+                  .orElseThrow();
+          storeRecords(member, createRecord(9000, 1));
+          isolateNodes(List.of(member));
+          homes.subList(0, 2).forEach(this::eraseAndRestart);
+          runForSeconds(20);
+          cluster.getOperator().recover();
+          assertWithinSeconds(60, cluster.getOperator()::isIdle);
+          runForSeconds(3);
+          client = homes.getLast().getGateway();
+          saveRecords(createRecord(500, 1));
+
+          Ring removal =
+              RingChanges.begin(
+                  getRing(),
+                  getRing().getEpoch() + 1,
+                  Ring.Kind.JOINT,
+                  List.of(),
+                  Map.of(homes.getFirst().getDiskId(), Member.Transition.REMOVING));
+          if (isControl) {
+            cluster.getNetwork().heal();
+            runForSeconds(10);
+          }
+          restartWithRing(removal);
+          cluster.getNetwork().heal();
+          runForSeconds(60);
+          client = member.getGateway();
+          return readRecords(List.of(KEY)).getSequence(0) == 9000;
         });
   }
 
