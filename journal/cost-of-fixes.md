@@ -48,3 +48,19 @@ The same cases on 0beeb8a and 04902763, with no error. The client's CPU includes
 | RESP, 300,000 writes/s | Writes per server CPU-second, thousands | 149, 190, 172 | 150, 173, 159 |
 | | Write p50, ms | 7.8, 5.4, 5.6 | 9.4, 8.7, 8.7 |
 | | Write p99, ms | 1,384, 8.8, 10.9 | 17.2, 12.1, 13.8 |
+
+## Release 0.3.0
+
+The same cases on 0beeb8a and 8dc6d6c6, with no error. The host withheld CPU time from the last two runs of 8dc6d6c6 (steal of up to 1.04 cores, against at most 0.02), so their CPU figures may be too high.
+
+| Case | Figure | 0beeb8a | 8dc6d6c6 |
+|---|---|---|---|
+| Java, 1 M writes/s | Writes per server CPU-second, thousands | 571, 614, 567 | 526, 435, 388 |
+| | Client cores | 2.67, 1.98, 2.11 | 2.83, 3.54, 5.14 |
+| | Write p50, ms | 6.1, 6.4, 6.9 | 12.5, 13.8, 13.8 |
+| | Write p99, ms | 9.6, 10.2, 10.8 | 20.0, 25.0, 25.6 |
+| RESP, 300,000 writes/s | Writes per server CPU-second, thousands | 159, 180, 180 | 162, 122, 144 |
+| | Write p50, ms | 6.6, 5.7, 5.8 | 8.8, 10.3, 9.6 |
+| | Write p99, ms | 1,106, 9.4, 9.6 | 13.1, 20.9, 14.8 |
+
+The changelog gives the medians.

@@ -571,3 +571,8 @@ missing test, and the gap in `docs/formats.md`, have since been fixed.
 - **The expected exit code in `test_interface.py` (`40cc4e4`).** The test of a node without credentials off
   loopback expects 2 instead of 1, and is as strict as before: it requires exactly that code, and
   `credentials` in the message. `docs/configuration.md` gives 2 for a wrong setting.
+
+## Before release 0.3.0
+
+An independent tester of the core (a model) checked 15fd2269 with three checkers, each of which detected its planted violations. 492,000 operations of all kinds on up to 30 nodes, and 7.1 M writes
+under overload, had no violation. 289,000 operations with racing resets, deletes and imports showed [a repeated reset](bug-one-reset-runs-twice.md) and [a misreported delete](bug-applied-delete-reported-as-refused.md).

@@ -308,7 +308,7 @@ public final class RecordLifeCycle {
         .thenCompose(
             outcome ->
                 outcome == Outcome.CONFLICT
-                    ? verifyCancellation(key, resetId, deadlineNanos)
+                    ? verifyCancellation(key, resetId, policy, deadlineNanos)
                     : CompletableFuture.completedFuture(outcome));
   }
 
@@ -318,7 +318,7 @@ public final class RecordLifeCycle {
    * key another reset time.
    */
   private CompletableFuture<Outcome> verifyCancellation(
-      byte[] key, long earlierResetId, long deadlineNanos) {
+      byte[] key, long earlierResetId, OnNewerVersion policy, long deadlineNanos) {
     return operations
         .read(new RecordList().addKey(key), deadlineNanos)
         .thenApply(
@@ -334,9 +334,13 @@ public final class RecordLifeCycle {
                           == ResetTimes.computeProvisionalMillis(resetMillis))) {
                 return Outcome.CONFLICT;
               }
-              // A call that overlaps this one may have begun its reset one timeout earlier.
+              // An overlapping call may have begun its reset one timeout earlier, but so may
+              // another
+              // cluster. A reset that names its version is safe to repeat, so it gets TIMEOUT then.
+              long earliestNanos =
+                  deadlineNanos - (policy == OnNewerVersion.REPLACE ? 2 : 1) * timeoutNanos;
               return ResetTimes.getOrigin(resetId) == 0
-                      && restamper.wasPendingAtReset(deadlineNanos - 2 * timeoutNanos, resetMillis)
+                      && restamper.wasPendingAtReset(earliestNanos, resetMillis)
                   ? Outcome.SAVED
                   : Outcome.TIMEOUT;
             });

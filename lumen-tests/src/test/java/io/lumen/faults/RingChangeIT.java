@@ -95,7 +95,7 @@ class RingChangeIT extends ClusterTestBase {
   @Test
   void joinsAndRemovesConcurrentlyUnderLoad() {
     startCluster(6);
-    writeKeys(1);
+    writeKeysToEveryHome(1);
     BackgroundLoad load = startLoad();
 
     Stream.of(
@@ -114,19 +114,23 @@ class RingChangeIT extends ClusterTestBase {
   @Test
   void evictsADeadNodeAndLetsItRejoin() {
     startCluster(4, "--eviction-delay=5s");
-    writeKeys(1);
-    // SAVED promises two copies, and an eviction does not repair a home that missed the third.
-    await().atMost(TIMEOUT).untilAsserted(() -> assertEveryHomeHas(1));
+    writeKeysToEveryHome(1);
     BackgroundLoad load = startLoad();
 
     cluster.killNodes("node-3");
     waitForMembers("node-0", "node-1", "node-2");
     assertEveryHomeHas(1);
-    writeKeys(2);
+    writeKeysToEveryHome(2);
     startAndWait("node-3");
 
     waitForMembers("node-0", "node-1", "node-2", "node-3");
     assertEveryHomeHas(2);
     assertThat(load.stopAndVerify()).as("failed requests").isZero();
+  }
+
+  /** SAVED promises two copies, and a ring change does not repair a home that missed the third. */
+  private void writeKeysToEveryHome(long sequence) {
+    writeKeys(sequence);
+    await().atMost(TIMEOUT).untilAsserted(() -> assertEveryHomeHas(sequence));
   }
 }

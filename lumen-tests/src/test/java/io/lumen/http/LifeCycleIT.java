@@ -251,7 +251,7 @@ class LifeCycleIT {
             "key,sequence,value,lumen_received_at,lumen_generation\nb-twice,9000,old,1000,\nb-twice,5,new,2000,1:00000000000000aa\n");
 
     // The reset has no time, so it may have been cancelled.
-    assertThat(runCommand(cluster, Role.ADMIN, "import", file).output())
+    assertThat(runCommand(cluster, Role.ADMIN, "import", file).assertFailure("CONFLICT").output())
         .contains("1 saved, 0 superseded by a higher sequence, 1 in conflict");
 
     assertThat(client.get("b-twice").orElseThrow().sequence()).isEqualTo(5);
@@ -312,7 +312,10 @@ class LifeCycleIT {
     assertThat(client.putAllAsync(backlog).join()).containsOnly(Outcome.SAVED);
 
     importEarlyAndLateKeys(100, "1700000000,1:00000000000000aa").assertSuccess();
-    assertThat(importEarlyAndLateKeys(9000, "1500000000,1:00000000000000bb").output())
+    assertThat(
+            importEarlyAndLateKeys(9000, "1500000000,1:00000000000000bb")
+                .assertFailure("CONFLICT")
+                .output())
         .contains("2 in conflict");
 
     assertThat(client.get("b-early").orElseThrow().sequence()).isEqualTo(100);

@@ -355,6 +355,38 @@ class ResetSealTest {
     assertThat(readVersion(a)).isEqualTo(new KeyVersion(2, 105, false));
   }
 
+  @Test
+  void namedResetIsNotSavedByAnImportedReset() {
+    assertThat(resetDuringImport(true, 1000)).isEqualTo(Outcome.TIMEOUT);
+  }
+
+  /** Expected to fail: a known issue. In the control, the imported reset is a minute old. */
+  @Test
+  void resetIsSavedByAnImportedResetOfTheLastSeconds() {
+    assertThat(resetDuringImport(false, 60_000)).isEqualTo(Outcome.TIMEOUT);
+    assertThat(resetDuringImport(false, 1000)).isEqualTo(Outcome.SAVED);
+  }
+
+  /** An import stores 1:105 between the read of 0:100 and the reset, which erases nothing. */
+  private Outcome resetDuringImport(boolean isNamed, int importedResetAgeMillis) {
+    key = createKey(importedResetAgeMillis);
+    long resetMillis = cluster.getSimulation().getUnixMillis();
+    Gateway client = cluster.addDirectClient();
+    writeReading(a, 100);
+    runForMillis(importedResetAgeMillis);
+    List<FrameRule> rules = holdFrames(List.of(client.getAddress()), FrameType.RESET);
+    CompletableFuture<Outcome> reset =
+        isNamed
+            ? startCall(client, router -> router.getLifeCycle().resetKey(key, FIRST_VERSION))
+            : startReset(client);
+    cluster.waitUntil("a reset is sent", () -> rules.stream().anyMatch(FrameRule::hasMatched));
+    cluster.getNodes().forEach(node -> storeReading(node, 1, 105, resetMillis));
+    holds.release(rules);
+    Outcome outcome = cluster.join(reset);
+    assertThat(readVersion(a)).isEqualTo(new KeyVersion(1, 105, false));
+    return outcome;
+  }
+
   /** The next home reports 1:105, as it would after a cancellation. */
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
