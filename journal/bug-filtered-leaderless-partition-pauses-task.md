@@ -6,6 +6,6 @@
 
 **Fix.** The task omits that request for a partition without a reachable leader. If its start offset has expired, the consumer applies `auto.offset.reset`.
 
-**Cost.** With `auto.offset.reset=none`, an expired start offset then fails the task, until a restart.
+**Cost.** With `auto.offset.reset=none`, an expired start offset then fails the task, [also after a restart](bug-leaderless-start-commits-expired-offset.md).
 
 **Test.** `SinkRebalanceTest.leaderlessPartitionStopsNoOther` failed before.

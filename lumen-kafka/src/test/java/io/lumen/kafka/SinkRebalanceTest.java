@@ -327,6 +327,28 @@ class SinkRebalanceTest {
     assertThat(commitOffset(FIRST, 1).get(FIRST).offset()).isEqualTo(1);
   }
 
+  /** Expected to fail without a leader: the start offset is not checked against the log start. */
+  @ParameterizedTest
+  @CsvSource({"true, 1000", "false, 10"})
+  void leaderlessStartCommitsAnExpiredOffset(boolean hasLeader, long expectedOffset) {
+    context.startEpoch(0);
+    pollNothing();
+    storeRecord(FIRST, 9);
+    assertThat(commitOffset(FIRST, 1000).get(FIRST).offset()).isEqualTo(1000);
+    catalog.earliestOffset = 1000;
+    if (!hasLeader) {
+      catalog.leaderlessPartitions.add(FIRST);
+    }
+
+    startPipeline();
+    assertSeeksTo(expectedOffset);
+    assertThat(commitOffset(FIRST, expectedOffset).get(FIRST).offset()).isEqualTo(expectedOffset);
+
+    catalog.leaderlessPartitions.clear();
+    startPipeline();
+    assertSeeksTo(expectedOffset);
+  }
+
   @Test
   void partitionThatStartsWithoutALeaderCommitsNoProgressUntilItsEpochsAreChecked() {
     storeTwoEpochs();
