@@ -93,7 +93,13 @@ class FullHomeStopCheckTest extends RawRecordFixture {
   void deficitThatEndsDuringTheCheckBlocksNoStop() {
     RecordList records = createSizedRecords(0, 5, 2, VALUE_BYTES - 1);
     storeRecords(getNode(2), records);
-    client.thread().schedule(MILLISECONDS.toNanos(200), () -> startWrite(records));
+    client
+        .thread()
+        .schedule(
+            MILLISECONDS.toNanos(200),
+            () -> {
+              var _ = startWrite(records);
+            });
 
     assertThat(checkStop(getNode(1))).contains(SAFE);
   }
