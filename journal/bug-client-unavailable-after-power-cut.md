@@ -10,6 +10,8 @@
 - At 0.871152 s, all five nodes lose power. These three have restarted by 3.65 s, and the last node by 5.31 s.
 - client-0 gets `UNAVAILABLE` for that key until the run ends at 11.15 s, while client-1 and the nodes read and write it. Requests of client-0 for some other keys succeed.
 
-**Suspected cause, not confirmed:** the power cut interrupts the handshakes of client-0 with all three homes. Its connections stay half-open, and it neither replaces them in time nor forwards the request through node-0, which it reaches. The trace does not name the sender of a `HELLO` or show the state of a `Link`, so this is an inference from the timing.
+**Cause:** the power cut interrupts the handshakes of client-0 with all three homes, and leaves their connections half-open. `Link.expire` closes a pending handshake only after `REQUEST_TIMEOUT_NANOS`, 10 s, here at about 10.9 s. Between nodes, a connection from the restarted node replaces such a handshake (`HANDSHAKE_PRECEDENCE_NANOS`), but no node connects to a client. The trace does not name the sender of a `HELLO`, so the evidence is the timing and the experiment below. Why the client does not forward the read through node-0, which it reaches, was not examined.
 
-**Fix:** none was attempted before the release. The checker is unchanged. The next step is a directed test that cuts the power of three homes between a client's `HELLO` and its response.
+**Experiment, not landed:** with a handshake timeout of 3 s in `Link.expire` as the only change to 8dc6d6c6, the seed passes, and the same read returns its value at 9.275507 s. A shorter timeout also ends the slow handshakes of overloaded nodes, which already time out when 200 clients start, and that effect was not measured.
+
+**Next step:** a directed test that cuts the power of three homes between a client's `HELLO` and its response. The checker is unchanged.
