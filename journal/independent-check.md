@@ -576,3 +576,7 @@ missing test, and the gap in `docs/formats.md`, have since been fixed.
 
 An independent tester of the core (a model) checked 15fd2269 with three checkers, each of which detected its planted violations. 492,000 operations of all kinds on up to 30 nodes, and 7.1 M writes
 under overload, had no violation. 289,000 operations with racing resets, deletes and imports showed [a repeated reset](bug-one-reset-runs-twice.md) and [a misreported delete](bug-applied-delete-reported-as-refused.md).
+
+A new tester (a model) then checked d931d88c under faults: 412,000 operations in five runs with conflicts, deletes, resets, restores and recoveries, 115,000 in recovery and upgrade runs, and 8.8 M under overload.
+None showed a loss or a wrong value. It did not cover scale, flow control, detection times, full disks, power loss or the relayed path.
+**One lead was not followed:** in one run, after a recovery, 11 keys had a receive time up to 2 s after their acknowledgement. The surviving home had been paused during those writes, and probably kept its own later time.
