@@ -5,6 +5,7 @@ import io.lumen.membership.NodeState;
 import io.lumen.network.Address;
 import io.lumen.peer.NodeContext;
 import io.lumen.peer.PeerLinks;
+import io.lumen.protocol.Versions;
 import io.lumen.ring.Member;
 import io.lumen.ring.Ring;
 import org.jspecify.annotations.Nullable;
@@ -140,7 +141,7 @@ public final class Eligibility {
    * has not marked its end. That member is LOST, or REPLACED after a forced epoch.
    */
   private static boolean hasUnmarkedRecovery(@Nullable Ring previous, Ring next) {
-    if (previous == null) {
+    if (previous == null || !precedesRecoveryMarks(previous)) {
       return false;
     }
     // A recovery in progress can still merge this disk's records.
@@ -150,6 +151,11 @@ public final class Eligibility {
                 .anyMatch(it -> it.epoch() > previous.getEpoch());
     return previous.getMembers().stream()
         .anyMatch(it -> next.wasLost(it.diskId()) || (wasForced && next.wasReplaced(it.diskId())));
+  }
+
+  /** Returns whether release 0.2.0 can have ended a recovery after the ring {@code stored}. */
+  static boolean precedesRecoveryMarks(@Nullable Ring stored) {
+    return stored == null || stored.getFeatureLevel() < Versions.LOGGED_DROP_LEVEL;
   }
 
   /**

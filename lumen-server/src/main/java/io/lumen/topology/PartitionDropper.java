@@ -35,6 +35,7 @@ final class PartitionDropper {
   private static final long OUTSIDE_RETENTION_NANOS = TimeUnit.MINUTES.toNanos(3);
 
   private static final String SUPERSEDED_PARTITIONS_KEY = "superseded-partitions";
+  private static final String PLAIN_REPLACEMENT_KEY = "plain-replacement";
 
   private final NodeContext context;
   private final VotingState voting;
@@ -79,7 +80,16 @@ final class PartitionDropper {
   void prepareAdoption(Ring next) {
     Member origin = DirectoryOrigin.findMember(context, next);
     Member self = next.findMember(context.getDiskId());
-    if (origin != null
+    boolean mayHaveMissedRecovery =
+        Eligibility.precedesRecoveryMarks(context.currentRing.getRing());
+    if (!mayHaveMissedRecovery
+        && context.currentRing.findSelf() != null
+        && next.wasReplaced(context.getDiskId())) {
+      context.store.putMetadata(
+          PLAIN_REPLACEMENT_KEY, new ByteSink().putLong(context.getDiskId()).toArray());
+    }
+    if (mayHaveMissedRecovery
+        && origin != null
         && origin.diskId() != context.getDiskId()
         && next.wasReplaced(origin.diskId())
         && (self == null || self.isJoining())) {
@@ -92,9 +102,14 @@ final class PartitionDropper {
 
   /**
    * Drops all records of a replaced disk, which is to join under another disk ID. Its replacement
-   * may have been a recovery of release 0.2.0, which the ring does not show.
+   * may have been a recovery of release 0.2.0, which the ring does not show. A disk that was still
+   * a member at feature level 3 keeps them, because they may be the last copy.
    */
   void dropReplacedRecords(Ring ring) {
+    byte[] value = context.store.getMetadata(PLAIN_REPLACEMENT_KEY);
+    if (value != null && new ByteSource(value).getLong() == context.getDiskId()) {
+      return;
+    }
     var partitions = new BitSet();
     partitions.set(0, Partitions.COUNT);
     dropSupersededRecords(ring, partitions);

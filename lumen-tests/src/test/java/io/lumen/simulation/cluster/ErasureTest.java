@@ -164,6 +164,17 @@ class ErasureTest {
         .isFalse();
   }
 
+  /** Expected to fail: a known issue. */
+  @Test
+  void joinRewritesTheLogsWithoutAnyDelete() {
+    sendRequest(target -> target.writeRecord(new RecordList().add(KEY, 9, VALUE)));
+    assertThat(cluster.pollUntil(this::isAnyNodeErasing, MINUTES.toNanos(3))).isFalse();
+
+    cluster.addNode("rack-0").start();
+
+    assertThat(cluster.pollUntil(this::isAnyNodeErasing, MINUTES.toNanos(3))).isTrue();
+  }
+
   private void deleteAndRewriteKey() {
     sendRequest(target -> target.deleteCurrent(KEY));
     sendRequest(target -> target.writeRecord(new RecordList().add(KEY, 10, new byte[1])));

@@ -46,6 +46,27 @@ class FullHomeStopCheckTest extends RawRecordFixture {
     assertThat(cluster.getNodes()).map(this::checkStop).allMatch(it -> it.contains(SAFE));
   }
 
+  /** Expected to fail: a known issue. Each of two full homes lacks keys of another replica set. */
+  @Test
+  void homesOfTwoReplicaSetsNameEachOther() {
+    startCluster(4);
+    for (int first = 0; first < KEY_COUNT; first += 50) {
+      saveRecords(createSizedRecords(first, 50, 1, VALUE_BYTES));
+    }
+    List.of(1, 2).forEach(index -> restartNode(getNode(index), MEMORY_LIMIT_BYTES));
+    assertThat(checkStop(getNode(1))).contains(SAFE);
+
+    for (int index = KEY_COUNT; index < KEY_COUNT + 20; index++) {
+      RecordList record = createSizedRecords(index, 1, 1, VALUE_BYTES);
+      List<SimulatedNode> homes = listHomes(record.getKey(0));
+      SimulatedNode omitted = getNode(homes.contains(getNode(0)) ? 1 : 2);
+      homes.stream().filter(it -> !it.equals(omitted)).forEach(it -> storeRecords(it, record));
+    }
+
+    assertThat(checkStop(getNode(1))).contains("node-2", "restart it first");
+    assertThat(checkStop(getNode(2))).contains("node-1", "restart it first");
+  }
+
   @Test
   void homeWithSmallerValuesMustRestartFirst() {
     storeOnOtherHomes(2, createSizedRecords(0, 5, 2, 2 * VALUE_BYTES));

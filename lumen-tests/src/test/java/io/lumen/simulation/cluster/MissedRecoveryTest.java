@@ -4,8 +4,11 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lumen.client.RecordList;
+import io.lumen.protocol.ByteSink;
+import io.lumen.protocol.FrameType;
 import io.lumen.protocol.Outcome;
 import io.lumen.ring.Ring;
+import io.lumen.simulation.FrameRule;
 import io.lumen.simulation.SimulatedDisk;
 import io.lumen.storage.StorageConfig;
 import java.time.Duration;
@@ -79,13 +82,15 @@ class MissedRecoveryTest extends RingChangeFixture {
         .getDurability()
         .loseDisk(
             node, isCopy ? disk -> disk.restoreAsCopy(snapshot) : disk -> disk.restore(snapshot));
-    node.start();
-    if (isRestarted) {
-      cluster.waitUntil("the disk ID is new", () -> node.getDiskId() != replacedDiskId);
-      node.powerOff();
+    try (var _ = stubRingOfPreviousRelease()) {
       node.start();
+      if (isRestarted) {
+        cluster.waitUntil("the disk ID is new", () -> node.getDiskId() != replacedDiskId);
+        node.powerOff();
+        node.start();
+      }
+      runForSeconds(60);
     }
-    runForSeconds(60);
 
     assertThat(readSequences()).containsOnly(NEW_SEQUENCE);
     assertThat(cluster.isVotingInLatestRing(node)).isTrue();
@@ -109,7 +114,81 @@ class MissedRecoveryTest extends RingChangeFixture {
     recoverWithoutEndMark();
     returningNode.allowUnmarkedRecovery();
 
-    assertReturnChangesNothing(returningNode, false);
+    try (var _ = stubRingOfPreviousRelease()) {
+      assertReturnChangesNothing(returningNode, false);
+    }
+  }
+
+  @ParameterizedTest(name = "isCopy={0}")
+  @CsvSource({"false", "true"})
+  void replacedDirectoryKeepsItsRecordsIfNoRecoveryCanBeMissing(boolean isCopy) {
+    startCluster(3);
+    writeKeys(900);
+    runForSeconds(1);
+    SimulatedNode node = listFirstHomes().getFirst();
+    long replacedDiskId = node.getDiskId();
+    SimulatedDisk.Snapshot snapshot = node.getDisk().takeSnapshot();
+    eraseAndRestart(node);
+    runForSeconds(30);
+
+    cluster
+        .getDurability()
+        .loseDisk(
+            node, isCopy ? disk -> disk.restoreAsCopy(snapshot) : disk -> disk.restore(snapshot));
+    node.start();
+    cluster.waitUntil(
+        "the directory knows its replacement, and has a new disk ID",
+        () ->
+            node.getDiskId() != replacedDiskId
+                && node.getRing() != null
+                && node.getRing().wasReplaced(replacedDiskId));
+
+    assertThat(node.getNode().getStore().getRecordCount()).isEqualTo(KEYS.size());
+  }
+
+  @Test
+  void evictedDiskRejoinsAfterAnAbortedRecoveryAndAReplacement() {
+    startCluster(1, 4, new ClusterSettings(Duration.ofSeconds(40), false));
+    writeKeys(900);
+    SimulatedNode evictedNode = getNode(3);
+    evictedNode.kill();
+    assertWithinSeconds(90, () -> getRing().isEvicted(evictedNode.getName()));
+    runForSeconds(3);
+    List<SimulatedNode> lostNodes = List.of(getNode(1), getNode(2));
+    lostNodes.forEach(SimulatedNode::kill);
+    List<SimulatedDisk.Snapshot> snapshots =
+        lostNodes.stream().map(it -> it.getDisk().takeSnapshot()).toList();
+    lostNodes.forEach(this::eraseAndRestart);
+    runForSeconds(20);
+    var holds = new FrameHolds(cluster);
+    List<FrameRule> rules = holds.drop(getNode(0), FrameType.FETCH_RECORDS);
+    for (int step = 0; step < 5; step++) {
+      cluster.getOperator().requestRecoveryStep(getNode(0));
+      runForSeconds(1);
+    }
+    assertThat(getRing().getKind()).isEqualTo(Ring.Kind.RECOVERY);
+    runCommand(
+        getNode(0), FrameType.ABORT_CHANGE, new ByteSink().putInt(getRing().getEpoch()).toBuffer());
+    for (int index = 0; index < lostNodes.size(); index++) {
+      lostNodes.get(index).kill();
+      lostNodes.get(index).getDisk().restore(snapshots.get(index));
+      lostNodes.get(index).start();
+    }
+    assertWithinSeconds(60, () -> getRing().isStable());
+    holds.release(rules);
+    runForSeconds(30);
+    eraseAndRestart(getNode(1));
+    runForSeconds(60);
+    assertThat(getRing().hasRecoveredSince(0)).isFalse();
+
+    evictedNode.start();
+
+    assertWithinSeconds(120, () -> cluster.isVotingInLatestRing(evictedNode));
+  }
+
+  /** A directory that missed a recovery of release 0.2.0 has a ring below feature level 3. */
+  private static MethodStub stubRingOfPreviousRelease() {
+    return new MethodStub("io.lumen.topology.Eligibility", "precedesRecoveryMarks", 1);
   }
 
   @Test
