@@ -11,6 +11,9 @@ and the outcome of a named reset. The 13 adapted copies were written again by a 
 Three scripts did not pass under that load, and passed when they were run once more: two whose Java program ended early, one of them with a `TIMEOUT`, and `secret-rotation-fails-requests`,
 in which 142 of 143,600 writes timed out. A lack of CPU is the probable cause, but that was not shown.
 
+The 99 scripts outside `stress/` ran again on 3e0cef5b, at load averages of about 60 to 75. 97 passed, `timed-out-write-survives-delete` showed its known issue, and **`secret-rotation-fails-requests` failed again**:
+79 of 36,800 writes timed out. Whether the rotation or the load caused that is unknown.
+
 ## Earlier runs
 
 For the third and fourth columns, a verifier (a model) ran the scripts against the tarball of commit 1641487c plus the fixes of

@@ -806,3 +806,7 @@ Two independent testers (models), who wrote none of these changes, read them.
 - `RingChangeIT.evictsADeadNodeAndLetsItRejoin`, as above.
 - Both cases of `PowerCutIT`. On 32 cores, one failed at the same time, because its loop device stayed attached. The probable cause is that other programs had copied its mounts into their namespaces.
 - `RollingUpgradeIT`: the 100 requests of one short RESP load timed out. The cause is unknown.
+
+## Stubs in MissedRecoveryTest
+
+An independent tester (a model) found the two cases that stub `precedesRecoveryMarks` slightly less strict than before: they would pass if it wrongly returned false at feature level 2. A case with a real ring of that level is missing.
