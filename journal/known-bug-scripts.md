@@ -12,7 +12,7 @@ Three scripts did not pass under that load, and passed when they were run once m
 in which 142 of 143,600 writes timed out. A lack of CPU is the probable cause, but that was not shown.
 
 The 99 scripts outside `stress/` ran again on 3e0cef5b, at load averages of about 60 to 75. 97 passed, `timed-out-write-survives-delete` showed its known issue, and **`secret-rotation-fails-requests` failed again**:
-79 of 36,800 writes timed out. Whether the rotation or the load caused that is unknown.
+79 of 36,800 writes timed out. A further run had 120 timeouts, and one more was stopped before its verdict. Whether the rotation or the load caused that is unknown.
 
 ## Earlier runs
 
