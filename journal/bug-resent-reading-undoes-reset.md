@@ -24,7 +24,7 @@ The argument holds for each narrower rule, because each has a legitimate history
 
 | Rule | Legitimate history that it breaks |
 |---|---|
-| Refuse an exact repeat of the replaced version | An operator resets the wrong key, and writes its reading back. So does [the remedy for a conflict](../docs/backup.md#conflicts-of-reset-keys). The rule would also keep a hash of a value whose erasure is promised. |
+| Refuse an exact repeat of the replaced version | An operator resets the wrong key, and writes its reading back. So does [the remedy for a conflict](../docs/operations/backup.md#conflicts-of-reset-keys). The rule would also keep a hash of a value whose erasure is promised. |
 | Refuse sequences near the replaced one | A meter at 100 sends a wrong 110, and is reset. It continues with 101. |
 | Let a lower sequence replace a suspected repeat | The new meter jumps to 9000, and its 2 arrives late. A confirmed reading would be lost, against P3. |
 | Refuse only for a time after the reset | The first two histories happen within that time, and a resend can come after it. |

@@ -1,7 +1,7 @@
 # Expected-to-fail tests of open bugs
 
 Independent testers (models) showed each bug of 0.2.0 with a script, on 13 harnesses that repeated each other. The scripts of the bugs
-that stayed open are now in `lumen-tests/src/test/bugs`, on one harness. [The manual](../docs/testing.md#open-bugs) says how to run them.
+that stayed open are now in `lumen-tests/src/test/bugs`, on one harness. [The manual](../docs/internals/testing.md#open-bugs) says how to run them.
 
 ## No failure by chance
 
@@ -80,7 +80,7 @@ The control keeps the ring of this release. The case was not run on processes of
 ## An inherent limit
 
 Records that the Kafka sink leaves in their topic are lost when its retention ends. Lumen never acknowledged them, and the broker deletes them, as for any consumer.
-That is no bug, so it moved from the known issues to [the sink's page](../docs/kafka.md).
+That is no bug, so it moved from the known issues to [the sink's page](../docs/clients/kafka.md).
 
 ## Not covered
 

@@ -1,11 +1,11 @@
 # Earlier figures of large clusters
 
-The manual had these at commit 5b291d2. Each is one run; [scale](../docs/scale.md) describes the machines.
+The manual had these at commit 5b291d2. Each is one run; [scale](../docs/internals/scale.md) describes the machines.
 
 ## 300 one-core machines
 
 40 M meters, 2.7 M writes/s and 400,000 reads/s, with TLS, default settings, no JVM options and no
-ramp-up, at commit 6bc3477. Nodes start as in [operations](../docs/operations.md#deploy-on-three-racks). Each of 20
+ramp-up, at commit 6bc3477. Nodes start as in [operations](../docs/operations/cluster.md#deploy-on-three-racks). Each of 20
 four-core load machines runs this command with the row's option, and `lumen bench-merge` adds up their
 histograms:
 
@@ -30,7 +30,7 @@ and errors count from the first second. **Bold figures miss their goal.**
 | HTTP batches at arbitrary nodes (`--protocol http`) | 177 | **307** | **289** | 250 | 0 |
 
 - A call completes with its slowest record, so a batch of mixed keys waits for the slowest replica set.
-  Sharding gives each client an arc of the ring, as the [Kafka partitioner](../docs/kafka.md) does.
+  Sharding gives each client an arc of the ring, as the [Kafka partitioner](../docs/clients/kafka.md) does.
 - The sharded prototype, which measures the latency limit, had a write p99 of 7.5 ms on the median load machine (6.4 to
   19.6). Lumen had 12.2 ms (8.6 to 17.8), which is **1.6 times** as much; the goal is 1.25 times.
 - Except with 990 and 1,000 clients, at least 98% of a row's errors are from one load machine.

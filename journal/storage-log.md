@@ -2,7 +2,7 @@
 
 The log must write at most 1.3 times the record bytes, stay bounded, and never make a power cut look
 like a lost disk. Command, hardware and caveats are in [storage-engine.md](storage-engine.md); the
-layout is in [docs/formats.md](../docs/formats.md).
+layout is in [docs/formats.md](../docs/internals/formats.md).
 
 ## Decisions
 

@@ -1,4 +1,4 @@
-# Prometheus alert rules for Lumen; docs/monitoring.md says what to do about each.
+# Prometheus alert rules for Lumen; docs/operations/monitoring.md says what to do about each.
 # Scrape each cluster as one job whose name begins with "lumen". Every node reports its own view of
 # the cluster, so cluster-wide rules take the median over the nodes: one isolated node raises none.
 groups:

@@ -16,7 +16,7 @@ def flatten_reply(reply: object) -> str:
     return reply.decode() if isinstance(reply, bytes) else str(reply)
 
 
-redis.RedisCluster.__deepcopy__ = lambda self, memo: self  # As in docs/resp.md.
+redis.RedisCluster.__deepcopy__ = lambda self, memo: self  # As in docs/clients/resp.md.
 client_class = redis.RedisCluster if sys.argv[1] == "cluster" else redis.Redis
 client = client_class(host="127.0.0.1", port=int(sys.argv[2]), client_name=sys.argv[3])
 for line in sys.stdin:

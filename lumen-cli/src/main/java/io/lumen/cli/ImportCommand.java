@@ -130,7 +130,7 @@ final class ImportCommand implements Callable<Integer> {
       throw new CommandException(
           "CONFLICT: the sequence is already stored with a different value; first on lines "
               + summary.firstConflictLines()
-              + ". For a reset key, it can also mean that the times do not show which reading is the new meter's. The stored one was kept; see docs/backup.md.");
+              + ". For a reset key, it can also mean that the times do not show which reading is the new meter's. The stored one was kept; see docs/operations/backup.md.");
     }
   }
 }

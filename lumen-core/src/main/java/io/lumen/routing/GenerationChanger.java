@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Has one home of a key after another propose a reset, until one reports the decision. Every reset
- * and restore raises a generation through this class. See docs/life-cycle.md.
+ * and restore raises a generation through this class. See docs/clients/versions.md.
  *
  * <p>Invariant: a request names only a version that a home held before the caller got its answer.
  * So however late it runs, it erases no write that began after that answer.

@@ -30,7 +30,7 @@ import org.apache.kafka.connect.errors.DataException;
 final class BatchWriter {
   static final String REWIND_ADVICE =
       "The new cluster lacks readings whose offsets are committed, so rewind the connector instead"
-          + " of only restarting it; see 'After a restore' in docs/kafka.md";
+          + " of only restarting it; see 'After a restore' in docs/clients/kafka.md";
 
   /** At least the bytes that a record takes in a {@link RecordList} besides its key and value. */
   private static final int ENCODING_OVERHEAD_BYTES = 32;

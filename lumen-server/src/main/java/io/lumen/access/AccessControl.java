@@ -17,7 +17,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A node's credentials, and what they make of each port; docs/security.md describes it.
+ * A node's credentials, and what they make of each port; docs/operations/security.md describes it.
  * Thread-safe.
  */
 public final class AccessControl {

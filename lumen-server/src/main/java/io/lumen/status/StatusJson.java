@@ -26,7 +26,7 @@ import java.util.Objects;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
-/** The surveyed cluster, as the JSON of {@code /v1/status}; see docs/http.md. */
+/** The surveyed cluster, as the JSON of {@code /v1/status}; see docs/clients/http.md. */
 public final class StatusJson {
   /** Shorter names first, so that node-2 precedes node-10. */
   private static final Comparator<NodeInfo> NAME_ORDER =

@@ -55,7 +55,7 @@ class ClientJarIT {
         exportedTypes.stream().map(type -> type.getName().replace('.', '/')).toList();
 
     assertThat(paths).contains("io/lumen/client/LumenClient");
-    assertThat(Files.readString(CHECKOUT.resolve("docs/java-client.md")))
+    assertThat(Files.readString(CHECKOUT.resolve("docs/clients/java.md")))
         .contains(exportedTypes.stream().map(type -> "`" + type.getSimpleName() + "`").toList());
     assertThat(listEntries("-sources"))
         .containsAll(paths.stream().map(path -> path + ".java").toList());

@@ -7,7 +7,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.regex.Pattern;
 
-/** The first Java program of {@code docs/java-client.md}. */
+/** The first Java program of {@code docs/clients/java.md}. */
 final class ManualExample {
   private static final Pattern JAVA_BLOCK = Pattern.compile("```java\n(.*?)```", Pattern.DOTALL);
   private static final String SEED_LITERAL = "\"127.0.0.1:7400\"";
@@ -16,7 +16,7 @@ final class ManualExample {
 
   /** Writes the program, with a Java expression in place of the argument of {@code connect}. */
   static Path writeSource(Path outputDirectory, String connectArgument) throws IOException {
-    Path page = Path.of(System.getProperty("lumen.checkout"), "docs/java-client.md");
+    Path page = Path.of(System.getProperty("lumen.checkout"), "docs/clients/java.md");
     String source =
         JAVA_BLOCK.matcher(Files.readString(page)).results().findFirst().orElseThrow().group(1);
     assertThat(source).containsOnlyOnce(SEED_LITERAL);

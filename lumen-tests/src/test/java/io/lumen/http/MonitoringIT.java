@@ -101,7 +101,7 @@ class MonitoringIT {
         findMatches(
             "\\b(lumen|process)_\\w+", Files.readString(ALERTS) + Files.readString(DASHBOARD));
     assertThat(used).isNotEmpty().isSubsetOf(findMatches("(?m)^\\w+", metrics));
-    assertThat(Files.readString(Path.of("../docs/monitoring.md")))
+    assertThat(Files.readString(Path.of("../docs/operations/monitoring.md")))
         .contains(findMatches("(?<=# TYPE lumen_)\\w+", metrics))
         .contains(findMatches("(?<=alert: )\\w+", Files.readString(ALERTS)));
   }

@@ -240,7 +240,7 @@ class StockClientsIT {
 
   /** Returns the code under the heading, with this cluster's port and a key of its own. */
   private static String readExample(String heading) throws IOException {
-    String manual = Files.readString(Path.of("../docs/resp.md"));
+    String manual = Files.readString(Path.of("../docs/clients/resp.md"));
     return findGroup("### " + heading + "\n.*?```\\w+\n(.*?)```", manual)
         .replace("7401", Integer.toString(port))
         .replace("meter-1", "example-" + heading);

@@ -26,7 +26,7 @@ class TlsExamplesIT {
   @Test
   void everyExampleSavesAReading() throws Exception {
     String manual =
-        Files.readString(Path.of(System.getProperty("lumen.checkout"), "docs/tls-clients.md"));
+        Files.readString(Path.of(System.getProperty("lumen.checkout"), "docs/clients/tls.md"));
     List<MatchResult> examples = CODE_BLOCK.matcher(manual).results().toList();
     assertThat(examples).hasSize(7);
     ClientScripts.installNodeRedis();

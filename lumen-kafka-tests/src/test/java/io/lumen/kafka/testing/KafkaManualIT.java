@@ -16,7 +16,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/** The inline code of docs/kafka.md. */
+/** The inline code of docs/clients/kafka.md. */
 class KafkaManualIT {
   /** The cases are those of {@code LumenPartitionerTest}. */
   @ParameterizedTest
@@ -48,7 +48,7 @@ class KafkaManualIT {
 
   private static List<String> findInManual(String regex) throws IOException {
     String manual =
-        Files.readString(Path.of(System.getProperty("lumen.checkout"), "docs/kafka.md"));
+        Files.readString(Path.of(System.getProperty("lumen.checkout"), "docs/clients/kafka.md"));
     return Pattern.compile(regex).matcher(manual).results().map(match -> match.group(1)).toList();
   }
 }

@@ -83,7 +83,7 @@ abstract class KafkaTestBase {
 
   /** Returns the connector settings of the manual, with this cluster's addresses and a token. */
   Map<String, String> readManualSettings(String tokenFileName) throws IOException {
-    String manual = Files.readString(CHECKOUT.resolve("docs/kafka.md"));
+    String manual = Files.readString(CHECKOUT.resolve("docs/clients/kafka.md"));
     String json = JSON_BLOCK.matcher(manual).results().findFirst().orElseThrow().group(1);
     Map<String, String> settings = new ObjectMapper().readValue(json, new TypeReference<>() {});
     Path credentials = Files.createTempDirectory(directory, "client");

@@ -32,7 +32,7 @@ import org.junit.jupiter.api.Test;
 
 /**
  * The expected-to-fail tests of the README's known issues that the simulator can show. Each passes
- * while its bug exists. docs/testing.md describes the convention.
+ * while its bug exists. docs/internals/testing.md describes the convention.
  */
 class OpenBugsTest extends RawRecordFixture {
   private static final int MAX_SEED = 10;
