@@ -3,7 +3,6 @@ package io.lumen.backup;
 import io.lumen.client.Reading;
 import io.lumen.client.RecordList;
 import io.lumen.protocol.Records;
-import io.lumen.protocol.ResetTimes;
 import java.nio.ByteBuffer;
 import java.util.HexFormat;
 
@@ -13,14 +12,14 @@ import java.util.HexFormat;
  * @param reading has no value unless the row is live, and the sequence -1 in a reset marker
  * @param receiveTime in Unix seconds, or {@link #NO_RECEIVE_TIME}
  * @param clusterId the cluster that counted {@code generation}; 0 for generation 0
- * @param resetId the {@linkplain ResetTimes ID} of the key's latest reset, or 0 if unknown
+ * @param resetId the ID of the key's latest reset, or 0 if unknown
  * @param isExported whether it is a row of an export, which does not count as a new write
  */
 public record BackupRecord(
     Reading reading,
     boolean isTombstone,
     long receiveTime,
-    int generation,
+    long generation,
     long clusterId,
     long resetId,
     boolean isExported) {
@@ -34,7 +33,7 @@ public record BackupRecord(
   static BackupRecord fromVersion(RecordList versions, int index, long clusterId) {
     ByteBuffer buffer = versions.getBuffer();
     int offset = versions.getOffset(index);
-    int generation = versions.getGeneration(index);
+    long generation = versions.getGeneration(index);
     return new BackupRecord(
         new Reading(
             versions.getKey(index), Records.getSequence(buffer, offset), versions.getValue(index)),
@@ -42,7 +41,7 @@ public record BackupRecord(
         versions.getReceiveTime(index),
         generation,
         generation == 0 ? 0 : clusterId,
-        versions.getResetId(index),
+        0,
         true);
   }
 
@@ -60,38 +59,23 @@ public record BackupRecord(
     return isResetMarker() ? RESET_LABEL : DELETED_LABEL;
   }
 
-  /**
-   * Returns the cell {@code GENERATION:CLUSTER_ID[:RESET_AT[:ORIGIN]]}, which is empty for
-   * generation 0.
-   */
   String formatGeneration() {
-    int origin = ResetTimes.getOrigin(resetId);
-    String suffix =
-        (resetId == 0 ? "" : ":" + ResetTimes.getMillis(resetId))
-            + (origin == 0 ? "" : ":%04x".formatted(origin));
-    return generation == 0 ? "" : generation + ":" + HexFormat.of().toHexDigits(clusterId) + suffix;
+    return generation == 0 ? "" : generation + ":" + HexFormat.of().toHexDigits(clusterId);
   }
 
-  /** Returns the reset ID by which an import recognizes the row's reset. */
-  long resolveResetId() {
-    return ResetTimes.resolveResetMillis(resetId, generation, clusterId);
-  }
-
-  /** Returns a number that is higher for a later reset of the key. */
   long getResetRank() {
-    long resetMillis = ResetTimes.getMillis(resetId);
-    return ResetTimes.isClockTime(resetMillis) ? resetMillis : generation;
+    return generation;
   }
 
-  /** Adds the version to write, in {@code targetGeneration}. */
-  void addTo(RecordList versions, int targetGeneration) {
+  /** Adds the version to write. */
+  void addTo(RecordList versions) {
     if (isTombstone) {
-      versions.addTombstone(reading.key(), targetGeneration, reading.sequence());
+      versions.addTombstone(reading.key(), generation, reading.sequence());
     } else {
-      versions.add(reading.key(), reading.sequence(), reading.value());
+      versions.add(reading.key(), generation, reading.sequence(), reading.value());
     }
     int offset = versions.getOffset(versions.size() - 1);
-    Records.setGeneration(versions.getBuffer(), offset, targetGeneration);
+
     if (receiveTime != NO_RECEIVE_TIME) {
       Records.setRestoredReceiveTime(versions.getBuffer(), offset, receiveTime);
     }

@@ -115,7 +115,7 @@ public final class Exporter implements AutoCloseable {
 
   private void exportRange(LumenClient client, PartitionRange range, ExportWriter writer)
       throws IOException, InterruptedException {
-    long clusterId = ClusterWriter.fetchClusterId(client);
+    long clusterId = client.getClusterId();
     long cursor = 0;
     do {
       long pageCursor = cursor;

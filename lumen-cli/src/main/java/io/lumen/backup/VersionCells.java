@@ -2,7 +2,6 @@ package io.lumen.backup;
 
 import io.lumen.client.Reading;
 import io.lumen.protocol.Records;
-import io.lumen.protocol.ResetTimes;
 import io.lumen.protocol.SilenceFilter;
 import java.util.HexFormat;
 import java.util.Objects;
@@ -48,19 +47,17 @@ final class VersionCells {
           "%s must be GENERATION:CLUSTER_ID[:RESET_AT[:ORIGIN]], with a generation from 1 to %d, but is %s"
               .formatted(
                   Column.LUMEN_GENERATION.label,
-                  Records.MAX_GENERATION,
+                  io.lumen.protocol.Generations.MAX,
                   Row.quote(generationCell)));
     }
     long clusterId = HexFormat.fromHexDigitsToLong(generation.group(2));
-    long resetMillis = generation.group(3) == null ? 0 : Long.parseLong(generation.group(3));
-    int origin = generation.group(4) == null ? 0 : HexFormat.fromHexDigits(generation.group(4));
     return new BackupRecord(
         reading,
         isTombstone,
         receiveTime,
         Integer.parseInt(generation.group(1)),
         clusterId,
-        ResetTimes.encodeId(resetMillis, origin),
+        0,
         true);
   }
 

@@ -86,6 +86,7 @@ final class MeterLedger {
       case SUPERSEDED ->
           sequence >= fields[base + SENT] ? "SUPERSEDED, but no higher sequence was sent" : null;
       case CONFLICT -> "CONFLICT, but no other value was sent";
+      case STALE_GENERATION -> "STALE_GENERATION, but no higher generation was sent";
       case TIMEOUT -> null;
       case UNAVAILABLE, OVERLOADED -> {
         if (sequence <= Math.abs(fields[base + REFUSED])) {

@@ -60,9 +60,8 @@ final class ImportCommand implements Callable<Integer> {
         new ReadingParser(sourceName, transfer.chooseFormat(file), charset, columns.toMapping());
     try (InputStream input = isStandardInput ? System.in : Files.newInputStream(file);
         LumenClient client = connection.connectClient()) {
-      var writer = new ClusterWriter(client, transfer.retryTimeout);
-      var importer =
-          new Importer(writer::writeRecords, writer::isApplicable, transfer.retryTimeout);
+      var writer = new ClusterWriter(client);
+      var importer = new Importer(writer::writeRecords, _ -> true, transfer.retryTimeout);
       String total =
           TransferOptions.isStream(file) ? "" : " of %,d".formatted(checkFile(parser, importer));
 

@@ -5,8 +5,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import io.lumen.client.LumenException;
-import io.lumen.protocol.Outcome;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Supplier;
@@ -39,14 +37,6 @@ public final class Output {
   /** Prints the result, in the form that {@code --json} selects. */
   public void printResult(JsonNode json, Supplier<String> text) {
     command.commandLine().getOut().println(isJson ? json.toString() : text.get());
-  }
-
-  /** Prints the outcome of a write, and throws {@link LumenException} unless it is acknowledged. */
-  void reportOutcome(Outcome outcome) {
-    printResult(createObject().put("outcome", outcome.name()), outcome::name);
-    if (!outcome.isAcknowledged()) {
-      throw new LumenException(outcome);
-    }
   }
 
   public void printProgress(String message) {

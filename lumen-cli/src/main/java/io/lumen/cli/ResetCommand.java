@@ -1,8 +1,8 @@
 package io.lumen.cli;
 
 import io.lumen.client.LumenClient;
+import io.lumen.protocol.Generations;
 import io.lumen.protocol.Outcome;
-import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Parameters;
@@ -10,23 +10,35 @@ import picocli.CommandLine.Parameters;
 @Command(
     name = "reset",
     description = {
-      "Forget a key's reading and sequence, so that any sequence is saved next.",
-      "Needs the admin role. Stop the old writer first, and repeat a reset that timed out."
+      "Raise a key to a new generation. That erases its reading, and refuses older generations.",
+      "Its writer must name the generation from then on. Repeating a reset changes nothing."
     },
-    footer = {"%nExample:", "  lumen reset meter-1"})
-final class ResetCommand implements Callable<Integer> {
+    footer = {"%nExample:", "  lumen reset meter-1 $(date +%%s%%3N)"})
+final class ResetCommand implements Runnable {
   @Mixin ConnectionOptions connection;
   @Mixin Output output;
 
-  @Parameters(paramLabel = "KEY", description = "1 to 256 bytes. A key can be reset 31 times.")
+  @Parameters(index = "0", paramLabel = "KEY", description = "1 to 256 bytes.")
   String key;
 
+  @Parameters(
+      index = "1",
+      paramLabel = "GENERATION",
+      description = "The time of the meter swap, in Unix milliseconds.")
+  long generation;
+
   @Override
-  public Integer call() {
+  public void run() {
+    Generations.checkReset(generation);
     try (LumenClient client = connection.connectClient()) {
-      client.reset(key);
+      Outcome outcome = client.reset(key, generation);
+      WriteReport.printOutcome(
+          output,
+          client,
+          key,
+          outcome,
+          Output.createObject(),
+          outcome == Outcome.SAVED ? "OK" : outcome.name());
     }
-    output.printResult(Output.createObject().put("outcome", Outcome.SAVED.name()), () -> "OK");
-    return 0;
   }
 }

@@ -26,11 +26,6 @@ record ClientTarget(LumenClient client, Executor listingThreads) implements Life
   }
 
   @Override
-  public CompletableFuture<Outcome> resetKey(byte[] key) {
-    return client.resetAsync(key).thenApply(_ -> Outcome.SAVED);
-  }
-
-  @Override
   public CompletableFuture<RecordList> readKeys(RecordList keys) {
     return client.getAllAsync(keys);
   }

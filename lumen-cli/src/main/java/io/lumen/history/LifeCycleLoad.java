@@ -46,8 +46,6 @@ public final class LifeCycleLoad {
 
     CompletableFuture<Outcome> deleteCurrent(byte[] key);
 
-    CompletableFuture<Outcome> resetKey(byte[] key);
-
     CompletableFuture<RecordList> readKeys(RecordList keys);
 
     /** The future has the sequence of each listed key. */
@@ -127,13 +125,9 @@ public final class LifeCycleLoad {
       recordMutation(
           createOperation(Kind.DELETE, key, sequence, 0),
           target.writeRecord(new RecordList().addDeletion(keyBytes, sequence)));
-    } else if (percentile < 91) {
+    } else {
       recordMutation(
           createOperation(Kind.DELETE, key, Records.ABSENT, 0), target.deleteCurrent(keyBytes));
-    } else {
-      lastSequences[keyIndex] = 0;
-      recordMutation(
-          createOperation(Kind.RESET, key, Records.ABSENT, 0), target.resetKey(keyBytes));
     }
   }
 

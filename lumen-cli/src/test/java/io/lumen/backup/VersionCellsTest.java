@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.lumen.client.Reading;
 import io.lumen.protocol.Records;
-import io.lumen.protocol.ResetTimes;
 import io.lumen.protocol.SilenceFilter;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
@@ -150,7 +149,7 @@ class VersionCellsTest {
   }
 
   private static BackupRecord drawRecord(SplittableRandom random) {
-    int generation = random.nextBoolean() ? 0 : random.nextInt(Records.MAX_GENERATION) + 1;
+    int generation = random.nextBoolean() ? 0 : random.nextInt(31) + 1;
     boolean isTombstone = random.nextBoolean();
     long sequence = random.nextLong(isTombstone && generation > 0 ? Records.ABSENT : 0, 2);
     var reading = new Reading("key", sequence, new byte[isTombstone ? 0 : random.nextInt(2)]);
@@ -161,10 +160,7 @@ class VersionCellsTest {
         receiveTime,
         generation,
         generation == 0 ? 0 : random.nextLong(),
-        generation == 0 || random.nextBoolean()
-            ? 0
-            : ResetTimes.encodeId(
-                random.nextLong(1L << 42), random.nextBoolean() ? 0 : random.nextInt(1 << 16)),
+        0,
         true);
   }
 

@@ -1,5 +1,6 @@
 package io.lumen.client;
 
+import io.lumen.protocol.KeyVersion;
 import io.lumen.protocol.Records;
 import java.util.List;
 import java.util.function.BiConsumer;
@@ -21,8 +22,8 @@ final class BatchEncoder {
   }
 
   /**
-   * Returns the records as a writer sends them: a read's result is copied without its generations
-   * and receive times.
+   * Returns the records as a writer sends them: a read's result is copied without its receive
+   * times.
    *
    * @throws IllegalArgumentException for a key with no reading, from a list of keys or a result
    */
@@ -39,17 +40,21 @@ final class BatchEncoder {
   }
 
   private static boolean isCallerWrite(RecordList records, int index) {
-    return Records.getSequence(records.getBuffer(), records.getOffset(index)) >= 0
-        && records.getReceiveTime(index) == 0
-        && records.getGeneration(index) == 0;
+    return records.getReceiveTime(index) == 0
+        && (records.getSequence(index) != Records.ABSENT
+            || Records.isTombstone(records.getBuffer(), records.getOffset(index)));
   }
 
   private static void copyWrite(RecordList source, int index, RecordList target) {
-    int offset = source.getOffset(index);
-    if (isCallerWrite(source, index) && Records.isTombstone(source.getBuffer(), offset)) {
-      target.addDeletion(source.getKey(index), Records.getSequence(source.getBuffer(), offset));
+    KeyVersion version = source.getVersion(index);
+    if (isCallerWrite(source, index) && source.getSequence(index) == Records.ABSENT) {
+      target.addTombstone(source.getKey(index), version.generation(), version.sequence());
     } else {
-      target.add(source.getKey(index), source.getSequence(index), source.getValue(index));
+      target.add(
+          source.getKey(index),
+          version.generation(),
+          source.getSequence(index),
+          source.getValue(index));
     }
   }
 

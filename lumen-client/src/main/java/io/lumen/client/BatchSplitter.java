@@ -26,9 +26,9 @@ final class BatchSplitter {
   static final int MAX_PARTS_IN_FLIGHT = 4;
   static final int MAX_PART_BYTES = Limits.MAX_REQUEST_BYTES / MAX_PARTS_IN_FLIGHT;
 
-  /** Writes one part of a batch that the caller submitted at {@code arrivalNanos}. */
+  /** Writes one part of a batch. */
   interface PartWriter {
-    CompletableFuture<Outcome[]> writePart(RecordList part, long arrivalNanos);
+    CompletableFuture<Outcome[]> writePart(RecordList part);
   }
 
   private final Executor executor;
@@ -56,10 +56,8 @@ final class BatchSplitter {
     return fitsOnePart(records) && !unstartedParts.containsAnyKey(records);
   }
 
-  CompletableFuture<Outcome[]> writeRecords(
-      RecordList records, @Nullable BatchKeyIndex keyIndex, long arrivalNanos) {
-    return writeRecords(
-        records, keyIndex, IntStream.range(0, records.size()).toArray(), arrivalNanos);
+  CompletableFuture<Outcome[]> writeRecords(RecordList records, @Nullable BatchKeyIndex keyIndex) {
+    return writeRecords(records, keyIndex, IntStream.range(0, records.size()).toArray());
   }
 
   /**
@@ -67,7 +65,7 @@ final class BatchSplitter {
    * them.
    */
   CompletableFuture<Outcome[]> writeRecords(
-      RecordList records, @Nullable BatchKeyIndex keyIndex, int[] indexes, long arrivalNanos) {
+      RecordList records, @Nullable BatchKeyIndex keyIndex, int[] indexes) {
     var outcomes = new Outcome[indexes.length];
     Arrays.fill(outcomes, Outcome.OVERLOADED);
     List<UnstartedParts.Part> parts =
@@ -76,7 +74,7 @@ final class BatchSplitter {
     Function<UnstartedParts.Part, CompletableFuture<Void>> operation =
         part -> {
           int offset = Arrays.binarySearch(indexes, part.indexes[0]);
-          return writeWhenReady(records, part, arrivalNanos)
+          return writeWhenReady(records, part)
               .thenAccept(result -> System.arraycopy(result, 0, outcomes, offset, result.length));
         };
     return runParts(parts, operation)
@@ -86,25 +84,22 @@ final class BatchSplitter {
 
   /** A call that needs no splitting waits for one timeout at most, and then has no outcomes. */
   private CompletableFuture<Outcome[]> writeWhenReady(
-      RecordList records, UnstartedParts.Part part, long arrivalNanos) {
+      RecordList records, UnstartedParts.Part part) {
     CompletableFuture<Boolean> readiness = part.createReadyFuture().thenApply(unused -> true);
     if (readiness.isDone()) {
-      return writePart(records, part, arrivalNanos);
+      return writePart(records, part);
     } else if (fitsOnePart(records)) {
       timeoutExecutor.execute(() -> readiness.complete(false));
     }
     return readiness.thenComposeAsync(
         isReady ->
-            isReady
-                ? writePart(records, part, arrivalNanos)
-                : CompletableFuture.completedFuture(new Outcome[0]),
+            isReady ? writePart(records, part) : CompletableFuture.completedFuture(new Outcome[0]),
         executor);
   }
 
-  private CompletableFuture<Outcome[]> writePart(
-      RecordList records, UnstartedParts.Part part, long arrivalNanos) {
+  private CompletableFuture<Outcome[]> writePart(RecordList records, UnstartedParts.Part part) {
     unstartedParts.removePart(part);
-    return writer.writePart(records.copyRecords(part.indexes), arrivalNanos);
+    return writer.writePart(records.copyRecords(part.indexes));
   }
 
   /** The successors of a part that was not written must still wait for its predecessors. */

@@ -87,9 +87,7 @@ final class ClientWorker {
     var router =
         Router.forClient(
             scheduler, eventLoop.getNetwork(), directory, config, new SplittableRandom());
-    BatchSplitter.PartWriter writer =
-        (part, arrivalNanos) ->
-            router.write(part, new Outcome[part.size()], arrivalNanos, scheduler.getNanos(), null);
+    BatchSplitter.PartWriter writer = router::write;
     Executor timeoutExecutor = task -> scheduler.schedule(config.timeoutNanos(), task);
     return new State(
         directory,

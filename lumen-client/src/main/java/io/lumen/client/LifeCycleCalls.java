@@ -1,67 +1,77 @@
 package io.lumen.client;
 
+import io.lumen.protocol.Generations;
+import io.lumen.protocol.KeyVersion;
 import io.lumen.protocol.Outcome;
+import io.lumen.protocol.Versions;
 import io.lumen.routing.LifeCycleException;
 import io.lumen.routing.RecordLifeCycle;
+import io.lumen.routing.RecordLifeCycle.Deletion;
 import io.lumen.routing.Router;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Function;
+import java.util.stream.IntStream;
 
-/** Starts deletes and resets, and reports their failures in the types of the public API. */
+/** Starts writes with generations, and deletes; failures have the types of the public API. */
 final class LifeCycleCalls {
   private LifeCycleCalls() {}
 
-  static CompletableFuture<Outcome> deleteCurrent(RequestSubmitter submitter, byte[] key) {
-    return submitMutation(submitter, lifeCycle -> lifeCycle.deleteCurrent(key))
+  /** Checks the whole call before it is split, so that a refused one has written nothing. */
+  static CompletableFuture<List<Outcome>> writeRecords(
+      RequestSubmitter submitter, RecordList records) {
+    long maxGeneration = records.findMaxGeneration();
+    if (maxGeneration == 0) {
+      return submitter.submitWrite(records);
+    }
+    Generations.checkClock(maxGeneration, System.currentTimeMillis());
+    if (submitter.getRing().getFeatureLevel() >= Versions.GENERATION_LEVEL
+        || !RecordLifeCycle.needsGenerationLevel(records)) {
+      return translateRefusal(submitter.submitWrite(records));
+    }
+    RecordList copy = records.copyRecords(IntStream.range(0, records.size()).toArray());
+    return translateRefusal(
+        submitter
+            .submitQuery(router -> router.getLifeCycle().refreshFeatureLevel())
+            .thenCompose(unused -> submitter.submitWrite(copy)));
+  }
+
+  /** If the key cannot be read, the result has that outcome, and no sequence. */
+  static CompletableFuture<Deletion> deleteCurrent(RequestSubmitter submitter, byte[] key) {
+    return translateRefusal(
+            submitter.submitQuery(
+                router ->
+                    router
+                        .getLifeCycle()
+                        .deleteCurrent(key)
+                        .thenApply(deletion -> checkNotRefused(deletion, router))))
         .exceptionallyCompose(
             failure ->
                 LumenException.unwrap(failure) instanceof LumenException e
-                    ? CompletableFuture.completedFuture(e.getOutcome())
+                    ? CompletableFuture.completedFuture(
+                        new Deletion(KeyVersion.NEVER_WRITTEN, e.getOutcome()))
                     : CompletableFuture.failedFuture(failure));
   }
 
-  static CompletableFuture<Void> resetKey(RequestSubmitter submitter, byte[] key) {
-    return submitMutation(submitter, lifeCycle -> lifeCycle.resetKeyAsAdmin(key))
-        .thenAccept(outcome -> {});
+  /**
+   * Only a refusal fails the query, whose failure may be replaced by a connection error, which
+   * promises that nothing was written.
+   */
+  private static Deletion checkNotRefused(Deletion deletion, Router router) {
+    if (!deletion.outcome().isRefusal()) {
+      return deletion;
+    }
+    String refusalReason = router.getRefusalReason();
+    throw refusalReason == null
+        ? new LumenException(deletion.outcome())
+        : new AdminClient.RefusedException(refusalReason);
   }
 
-  static <T> CompletableFuture<T> translateRefusal(CompletableFuture<T> future) {
+  private static <T> CompletableFuture<T> translateRefusal(CompletableFuture<T> future) {
     return future.exceptionallyCompose(
         failure ->
             CompletableFuture.failedFuture(
                 LumenException.unwrap(failure) instanceof LifeCycleException refusal
                     ? new AdminClient.RefusedException(String.valueOf(refusal.getMessage()))
                     : failure));
-  }
-
-  /**
-   * The future fails unless the outcome is acknowledged. Only a refusal fails the query, whose
-   * failure may be replaced by a connection error, which promises that nothing was written.
-   */
-  private static CompletableFuture<Outcome> submitMutation(
-      RequestSubmitter submitter, Function<RecordLifeCycle, CompletableFuture<Outcome>> mutation) {
-    return translateRefusal(
-            submitter.submitQuery(
-                router ->
-                    mutation
-                        .apply(router.getLifeCycle())
-                        .thenApply(outcome -> checkNotRefused(outcome, router))))
-        .thenApply(
-            outcome -> {
-              if (!outcome.isAcknowledged()) {
-                throw new LumenException(outcome);
-              }
-              return outcome;
-            });
-  }
-
-  private static Outcome checkNotRefused(Outcome outcome, Router router) {
-    String refusalReason = router.getRefusalReason();
-    if (outcome.isRefusal() && refusalReason != null) {
-      throw new AdminClient.RefusedException(refusalReason);
-    } else if (outcome.isRefusal()) {
-      throw new LumenException(outcome);
-    }
-    return outcome;
   }
 }

@@ -1,5 +1,6 @@
 package io.lumen.client;
 
+import io.lumen.protocol.KeyVersion;
 import io.lumen.protocol.Limits;
 import io.lumen.protocol.Outcome;
 import io.lumen.protocol.Partitions;
@@ -8,6 +9,7 @@ import io.lumen.protocol.SilenceFilter;
 import io.lumen.ring.PartitionRange;
 import io.lumen.ring.Ring;
 import io.lumen.routing.ReadResult;
+import io.lumen.routing.RecordLifeCycle;
 import io.lumen.routing.Router;
 import java.time.Duration;
 import java.util.Collections;
@@ -104,15 +106,37 @@ public final class LumenClient implements AutoCloseable {
     return ClientEventLoop.await(() -> putAsync(key, sequence, value));
   }
 
-  /** Writes one reading. The arrays are copied before this returns. */
-  public CompletableFuture<Outcome> putAsync(byte[] key, long sequence, byte[] value) {
-    var records = new RecordList(1, Records.HEADER_BYTES + key.length + value.length);
-    return submitter
-        .submitWrite(records.add(key, sequence, value))
-        .thenApply(results -> results.get(0));
+  /** Writes one reading of a generation, under the UTF-8 encoding of {@code key}. */
+  public Outcome put(String key, long generation, long sequence, byte[] value) {
+    return put(Limits.encodeText("key", key), generation, sequence, value);
   }
 
-  /** Writes readings, not atomically, and returns the outcome of each. */
+  /**
+   * Writes one reading of a generation. A higher generation outranks every sequence of a lower one.
+   *
+   * @param generation 0, or the Unix milliseconds at which the meter's sequence restarted
+   */
+  public Outcome put(byte[] key, long generation, long sequence, byte[] value) {
+    return ClientEventLoop.await(() -> putAsync(key, generation, sequence, value));
+  }
+
+  /** Writes one reading of generation 0. The arrays are copied before this returns. */
+  public CompletableFuture<Outcome> putAsync(byte[] key, long sequence, byte[] value) {
+    return putAsync(key, 0, sequence, value);
+  }
+
+  /** Writes one reading of a generation. The arrays are copied before this returns. */
+  public CompletableFuture<Outcome> putAsync(
+      byte[] key, long generation, long sequence, byte[] value) {
+    var records = new RecordList(1, Records.computeSize(key.length, generation, value.length));
+    return writeRecord(records.add(key, generation, sequence, value));
+  }
+
+  private CompletableFuture<Outcome> writeRecord(RecordList record) {
+    return LifeCycleCalls.writeRecords(submitter, record).thenApply(outcomes -> outcomes.get(0));
+  }
+
+  /** Writes readings of generation 0, not atomically, and returns the outcome of each. */
   public List<Outcome> putAll(List<Reading> readings) {
     return ClientEventLoop.await(() -> putAllAsync(readings));
   }
@@ -122,11 +146,11 @@ public final class LumenClient implements AutoCloseable {
     return submitter.submitWrite(BatchEncoder.encodeReadings(readings));
   }
 
-  /** Writes encoded readings and deletions. The list can be reused as soon as this returns. */
+  /**
+   * Writes encoded readings, deletions and resets. The list can be reused as soon as this returns.
+   */
   public CompletableFuture<List<Outcome>> putAllAsync(RecordList records) {
-    CompletableFuture<List<Outcome>> outcomes =
-        submitter.submitWrite(BatchEncoder.prepareWrite(records));
-    return records.hasDeletion() ? LifeCycleCalls.translateRefusal(outcomes) : outcomes;
+    return LifeCycleCalls.writeRecords(submitter, BatchEncoder.prepareWrite(records));
   }
 
   /** Deletes the current reading under the UTF-8 encoding of {@code key}. */
@@ -134,7 +158,10 @@ public final class LumenClient implements AutoCloseable {
     return delete(Limits.encodeText("key", key));
   }
 
-  /** Deletes the current reading. A key that has none is {@code SAVED}, and stays unchanged. */
+  /**
+   * Reads the key, and deletes up to that version. A key that has no sequence is {@code SAVED}, and
+   * stays unchanged.
+   */
   public Outcome delete(byte[] key) {
     return ClientEventLoop.await(() -> deleteAsync(key));
   }
@@ -145,42 +172,83 @@ public final class LumenClient implements AutoCloseable {
   }
 
   /**
-   * Deletes the readings up to {@code sequence}. Writes up to it are then {@code SUPERSEDED}, and a
-   * higher one brings the key back.
+   * Deletes the readings up to {@code sequence} of generation 0. Writes up to it are then {@code
+   * SUPERSEDED}, and a higher one brings the key back.
    */
   public Outcome delete(byte[] key, long sequence) {
     return ClientEventLoop.await(() -> deleteAsync(key, sequence));
   }
 
+  /** Deletes the readings up to a version under the UTF-8 encoding of {@code key}. */
+  public Outcome delete(String key, long generation, long sequence) {
+    return delete(Limits.encodeText("key", key), generation, sequence);
+  }
+
+  /** Deletes the readings up to {@code sequence} of {@code generation}, and those of lower ones. */
+  public Outcome delete(byte[] key, long generation, long sequence) {
+    return ClientEventLoop.await(() -> deleteAsync(key, generation, sequence));
+  }
+
+  /**
+   * As {@link #delete(byte[])}, with the version that it read.
+   *
+   * @hidden
+   */
+  @SuppressWarnings("InvalidBlockTag") // Error Prone does not know the standard hidden tag.
+  public RecordLifeCycle.Deletion deleteCurrent(byte[] key) {
+    return ClientEventLoop.await(() -> LifeCycleCalls.deleteCurrent(submitter, copyKey(key)));
+  }
+
   /** Starts {@link #delete(byte[])}. */
   public CompletableFuture<Outcome> deleteAsync(byte[] key) {
-    return LifeCycleCalls.deleteCurrent(submitter, copyKey(key));
+    return LifeCycleCalls.deleteCurrent(submitter, copyKey(key))
+        .thenApply(RecordLifeCycle.Deletion::outcome);
   }
 
   /** Starts {@link #delete(byte[], long)}. For batches, see {@link RecordList#addDeletion}. */
   public CompletableFuture<Outcome> deleteAsync(byte[] key, long sequence) {
-    return putAllAsync(new RecordList().addDeletion(key, sequence))
-        .thenApply(results -> results.get(0));
+    return deleteAsync(key, 0, sequence);
+  }
+
+  /** Starts {@link #delete(byte[], long, long)}. */
+  public CompletableFuture<Outcome> deleteAsync(byte[] key, long generation, long sequence) {
+    return writeRecord(new RecordList().addDeletion(key, generation, sequence));
   }
 
   /** Resets the UTF-8 encoding of {@code key}. */
-  public void reset(String key) {
-    reset(Limits.encodeText("key", key));
+  public Outcome reset(String key, long generation) {
+    return reset(Limits.encodeText("key", key), generation);
   }
 
   /**
-   * Forgets the key's reading and sequence, so that the next write is saved whatever its sequence.
-   * It needs the admin role, and works 31 times for each key. Stop the old writer first.
+   * Raises the key to {@code generation}. That erases its reading, and makes writes of lower
+   * generations {@code STALE_GENERATION}. A repeated call is {@code SAVED}, and changes nothing.
    *
-   * @throws LumenException if it fails; repeat it after a {@code TIMEOUT}
+   * @param generation a time in Unix milliseconds; use the same one in every retry
    */
-  public void reset(byte[] key) {
-    ClientEventLoop.await(() -> resetAsync(key));
+  public Outcome reset(byte[] key, long generation) {
+    return ClientEventLoop.await(() -> resetAsync(key, generation));
   }
 
-  /** Starts {@link #reset(byte[])}. */
-  public CompletableFuture<Void> resetAsync(byte[] key) {
-    return LifeCycleCalls.resetKey(submitter, copyKey(key));
+  /** Starts {@link #reset(byte[], long)}. For batches, see {@link RecordList#addReset}. */
+  public CompletableFuture<Outcome> resetAsync(byte[] key, long generation) {
+    return writeRecord(new RecordList().addReset(key, generation))
+        .thenApply(RecordLifeCycle::convertResetOutcome);
+  }
+
+  /** Returns the version under the UTF-8 encoding of {@code key}. */
+  public KeyVersion getVersion(String key) {
+    return getVersion(Limits.encodeText("key", key));
+  }
+
+  /** Returns the key's version, also if it is deleted, reset or was never written. */
+  public KeyVersion getVersion(byte[] key) {
+    return ClientEventLoop.await(() -> getVersionAsync(key));
+  }
+
+  /** Starts {@link #getVersion(byte[])}. For batches, see {@link RecordList#getVersion}. */
+  public CompletableFuture<KeyVersion> getVersionAsync(byte[] key) {
+    return getAllAsync(new RecordList().addKey(key)).thenApply(records -> records.getVersion(0));
   }
 
   private static byte[] copyKey(byte[] key) {
@@ -296,12 +364,9 @@ public final class LumenClient implements AutoCloseable {
     int maxPartCount = Math.min(MAX_SILENT_PARTS, submitter.getMaxQueryCount());
     return new ParallelScan(
             (cursor, part) ->
-                LifeCycleCalls.translateRefusal(
-                    submitter.submitQuery(
-                        router ->
-                            router
-                                .getLifeCycle()
-                                .scanSilent(cursor, part, SILENT_PAGE_KEYS, filter))))
+                submitter.submitQuery(
+                    router ->
+                        router.getLifeCycle().scanSilent(cursor, part, SILENT_PAGE_KEYS, filter)))
         .streamPages(partitions, Math.min(2 * setCount, maxPartCount))
         .flatMap(
             page -> IntStream.range(0, page.size()).mapToObj(index -> new SilentKey(page, index)));

@@ -51,7 +51,7 @@ final class RequestSubmitter {
     }
     AssignedWrite write = assignWorkers(records);
     return write
-        .startCalls(records.size(), startNanos)
+        .startCalls(records.size())
         .whenComplete((outcomes, failure) -> affinity.releaseKeys(write.assignment()))
         .thenApply(
             outcomes -> {
@@ -188,9 +188,9 @@ final class RequestSubmitter {
 
   /** A write as one call for each worker that has some of its keys. */
   private record AssignedWrite(KeyAffinity.Assignment assignment, List<AdmittedCall> calls) {
-    CompletableFuture<Outcome[]> startCalls(int recordCount, long arrivalNanos) {
+    CompletableFuture<Outcome[]> startCalls(int recordCount) {
       if (calls.size() == 1) {
-        return calls.get(0).startWrite(recordCount, arrivalNanos);
+        return calls.get(0).startWrite(recordCount);
       }
       var outcomes = new Outcome[recordCount];
       var futures = new CompletableFuture<?>[calls.size()];
@@ -198,7 +198,7 @@ final class RequestSubmitter {
         AdmittedCall call = calls.get(callIndex);
         int[] indexes = Objects.requireNonNull(call.indexes);
         futures[callIndex] =
-            call.startWrite(indexes.length, arrivalNanos)
+            call.startWrite(indexes.length)
                 .thenAccept(result -> scatterOutcomes(result, indexes, outcomes));
       }
       return CompletableFuture.allOf(futures).thenApply(unused -> outcomes);
@@ -262,22 +262,19 @@ final class RequestSubmitter {
               });
     }
 
-    CompletableFuture<Outcome[]> startWrite(int recordCount, long arrivalNanos) {
+    CompletableFuture<Outcome[]> startWrite(int recordCount) {
       return start(
-          state -> writeRecords(state, arrivalNanos),
-          cause -> repeatOutcome(recordCount, Outcome.TIMEOUT));
+          state -> writeRecords(state), cause -> repeatOutcome(recordCount, Outcome.TIMEOUT));
     }
 
-    private CompletableFuture<Outcome[]> writeRecords(ClientWorker.State state, long arrivalNanos) {
+    private CompletableFuture<Outcome[]> writeRecords(ClientWorker.State state) {
       RecordList records = Objects.requireNonNull(snapshot);
       if (indexes != null && indexes.length < records.size()) {
-        return state.splitter().writeRecords(records, keyIndex, indexes, arrivalNanos);
+        return state.splitter().writeRecords(records, keyIndex, indexes);
       }
       return state.splitter().canWriteDirectly(records)
-          ? state
-              .router()
-              .write(records, new Outcome[records.size()], arrivalNanos, startNanos, this::onShrunk)
-          : state.splitter().writeRecords(records, keyIndex, arrivalNanos);
+          ? state.router().write(records, new Outcome[records.size()], startNanos, this::onShrunk)
+          : state.splitter().writeRecords(records, keyIndex);
     }
 
     CompletableFuture<ReadResult> readKeys(ClientWorker.State state) {

@@ -16,7 +16,7 @@ class BatchEncoderTest {
     RecordList prepared = BatchEncoder.prepareWrite(records);
 
     assertThat(prepared.getReceiveTime(0)).isZero();
-    assertThat(prepared.hasDeletion()).isTrue();
+    assertThat(prepared.getVersion(1).isDeleted()).isTrue();
     assertThat(prepared.getReading(1)).isNull();
     assertThat(Records.getSequence(prepared.getBuffer(), prepared.getOffset(1))).isEqualTo(6);
   }

@@ -23,7 +23,6 @@ import org.junit.jupiter.api.Test;
 class BatchSplitterTest {
   private static final Outcome[] OUTCOMES = Outcome.values();
   private static final int FAILURE_INTERVAL = 7;
-  private static final long ARRIVAL_NANOS = 123;
 
   /** Answers the parts in a random order. A key encodes its index in the batch. */
   private static final class FakeRouter {
@@ -35,10 +34,7 @@ class BatchSplitterTest {
         new BatchSplitter(
             tasks::add,
             timeoutTasks::add,
-            (records, arrivalNanos) -> {
-              assertThat(arrivalNanos).isEqualTo(ARRIVAL_NANOS);
-              return startPart(records, this::writePart);
-            },
+            records -> startPart(records, this::writePart),
             keys -> startPart(keys, this::readPart));
     byte[] value = new byte[1];
     int inFlightCount;
@@ -100,8 +96,7 @@ class BatchSplitterTest {
     }
     var router = new FakeRouter();
 
-    Outcome[] outcomes =
-        router.runTasks(router.splitter.writeRecords(records, null, ARRIVAL_NANOS), seed);
+    Outcome[] outcomes = router.runTasks(router.splitter.writeRecords(records, null), seed);
 
     assertThat(List.of(outcomes))
         .isEqualTo(IntStream.range(0, count).mapToObj(BatchSplitterTest::selectOutcome).toList());
@@ -125,18 +120,17 @@ class BatchSplitterTest {
   void aWriteStartsAfterTheUnstartedPartsWithItsKeys(@ForAll boolean isExpired, @ForAll long seed) {
     var router = new FakeRouter();
     BatchSplitter splitter = router.splitter;
-    var batch =
-        splitter.writeRecords(createWrites(IntStream.range(0, 70_000)), null, ARRIVAL_NANOS);
+    var batch = splitter.writeRecords(createWrites(IntStream.range(0, 70_000)), null);
     RecordList secondRecords = createWrites(IntStream.of(66_000, 90_000));
     RecordList thirdRecords = createWrites(IntStream.of(90_000));
     assertThat(splitter.canWriteDirectly(createWrites(IntStream.of(0, 90_000)))).isTrue();
     assertThat(splitter.canWriteDirectly(secondRecords)).isFalse();
-    var second = splitter.writeRecords(secondRecords, null, ARRIVAL_NANOS);
+    var second = splitter.writeRecords(secondRecords, null);
     if (isExpired) {
       router.timeoutTasks.forEach(Runnable::run);
     }
     assertThat(splitter.canWriteDirectly(thirdRecords)).isFalse();
-    var third = splitter.writeRecords(thirdRecords, null, ARRIVAL_NANOS);
+    var third = splitter.writeRecords(thirdRecords, null);
 
     router.runTasks(CompletableFuture.allOf(batch, second, third), seed);
 
@@ -158,7 +152,7 @@ class BatchSplitterTest {
               IntStream.range(call * 99_000, call * 99_000 + BatchKeyIndex.MIN_RECORD_COUNT));
       BatchKeyIndex keyIndex =
           (indexedMask & 1 << call) == 0 ? null : BatchKeyIndex.createIfLarge(records);
-      writes[call] = router.splitter.writeRecords(records, keyIndex, ARRIVAL_NANOS);
+      writes[call] = router.splitter.writeRecords(records, keyIndex);
     }
     RecordList sharedKey = createWrites(IntStream.of(150_000));
     assertThat(router.splitter.canWriteDirectly(createWrites(IntStream.of(0, 300_000)))).isTrue();
@@ -176,11 +170,8 @@ class BatchSplitterTest {
     router.batchCount = 2;
     RecordList repeated =
         createWrites(IntStream.generate(() -> 89_000).limit(BatchKeyIndex.MIN_RECORD_COUNT));
-    var first =
-        router.splitter.writeRecords(createWrites(IntStream.range(0, 90_000)), null, ARRIVAL_NANOS);
-    var second =
-        router.splitter.writeRecords(
-            repeated, BatchKeyIndex.createIfLarge(repeated), ARRIVAL_NANOS);
+    var first = router.splitter.writeRecords(createWrites(IntStream.range(0, 90_000)), null);
+    var second = router.splitter.writeRecords(repeated, BatchKeyIndex.createIfLarge(repeated));
 
     router.runTasks(CompletableFuture.allOf(first, second), 1);
 
@@ -191,8 +182,7 @@ class BatchSplitterTest {
   void aWriteDuringALargeBatchAllocatesNothingForEachOfItsRecords() {
     var router = new FakeRouter();
     RecordList records = createWrites(IntStream.range(0, 1_000_000));
-    var batch =
-        router.splitter.writeRecords(records, BatchKeyIndex.createIfLarge(records), ARRIVAL_NANOS);
+    var batch = router.splitter.writeRecords(records, BatchKeyIndex.createIfLarge(records));
     ThreadMXBean threads = ManagementFactory.getPlatformMXBean(ThreadMXBean.class);
     long initialBytes = threads.getCurrentThreadAllocatedBytes();
 
@@ -209,7 +199,7 @@ class BatchSplitterTest {
     RecordList records = createWrites(IntStream.range(0, 70_000));
     int[] indexes = IntStream.range(0, 14_000).map(index -> 5 * index).toArray();
 
-    var future = router.splitter.writeRecords(records, null, indexes, ARRIVAL_NANOS);
+    var future = router.splitter.writeRecords(records, null, indexes);
 
     assertThat(List.of(router.runTasks(future, 1)))
         .isEqualTo(IntStream.of(indexes).mapToObj(BatchSplitterTest::selectOutcome).toList());

@@ -2,10 +2,11 @@ package io.lumen.client;
 
 import io.lumen.protocol.ByteSink;
 import io.lumen.protocol.Frame;
+import io.lumen.protocol.Generations;
+import io.lumen.protocol.KeyVersion;
 import io.lumen.protocol.Limits;
 import io.lumen.protocol.RecordBatch;
 import io.lumen.protocol.Records;
-import io.lumen.protocol.WriteTimestamp;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.time.Instant;
@@ -13,8 +14,6 @@ import java.util.Arrays;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.IntPredicate;
-import java.util.function.IntToLongFunction;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,10 +35,6 @@ public final class RecordList {
   private ByteSink bytes;
   private int[] offsets;
   private int size;
-  private boolean hasDeletion;
-
-  /** By index, or null if no record has one. Snapshots share it, so {@link #clear} drops it. */
-  private @Nullable WriteTimestamp @Nullable [] timestamps;
 
   /** Creates an empty list. */
   public RecordList() {
@@ -63,8 +58,6 @@ public final class RecordList {
     bytes = origin.bytes.share();
     offsets = origin.offsets;
     size = origin.size;
-    hasDeletion = origin.hasDeletion;
-    timestamps = origin.timestamps;
   }
 
   /**
@@ -96,12 +89,17 @@ public final class RecordList {
     bytes.ensureSpace(byteCount);
   }
 
-  /** Adds a record to write, copying the key and the value. */
+  /** Adds a record of generation 0 to write, copying the key and the value. */
   public RecordList add(byte[] key, long sequence, byte[] value) {
-    return add(wrap(key), 0, key.length, sequence, wrap(value), 0, value.length);
+    return add(key, 0, sequence, value);
   }
 
-  /** Adds a record to write, copying it from ranges of little-endian buffers. */
+  /** Adds a record to write, copying the key and the value. */
+  public RecordList add(byte[] key, long generation, long sequence, byte[] value) {
+    return add(wrap(key), 0, key.length, generation, sequence, wrap(value), 0, value.length);
+  }
+
+  /** Adds a record of generation 0 to write, copying it from ranges of little-endian buffers. */
   public RecordList add(
       ByteBuffer key,
       int keyOffset,
@@ -110,34 +108,57 @@ public final class RecordList {
       ByteBuffer value,
       int valueOffset,
       int valueLength) {
+    return add(key, keyOffset, keyLength, 0, sequence, value, valueOffset, valueLength);
+  }
+
+  /** Adds a record to write, copying it from ranges of little-endian buffers. */
+  public RecordList add(
+      ByteBuffer key,
+      int keyOffset,
+      int keyLength,
+      long generation,
+      long sequence,
+      ByteBuffer value,
+      int valueOffset,
+      int valueLength) {
+    Generations.checkRange(generation);
     Limits.checkSequence(sequence);
     if (value.order() != ByteOrder.LITTLE_ENDIAN) {
       throw new IllegalArgumentException("value buffer must be little-endian");
     }
     checkRange("key", key, keyOffset, keyLength);
     checkRange("value", value, valueOffset, valueLength);
-    reserveRecord(keyLength, valueLength);
+    reserveRecord(keyLength, generation, valueLength);
     Records.append(bytes, key, keyOffset, keyLength, sequence, value, valueOffset, valueLength);
+    if (generation != 0) {
+      Records.setLastGeneration(bytes, offsets[size - 1], generation);
+    }
     return this;
   }
 
-  /**
-   * Adds a deletion to write: it removes the readings of {@code key} up to {@code sequence}. Like a
-   * deleted key in a result, its element has no reading.
-   */
+  /** Adds a deletion in generation 0. */
   public RecordList addDeletion(byte[] key, long sequence) {
-    Limits.checkSequence(sequence);
-    return addTombstone(key, 0, sequence);
+    return addDeletion(key, 0, sequence);
   }
 
   /**
-   * Returns whether a deletion or a tombstone was added to this list, or to the one it is a copy
-   * of.
-   *
-   * @hidden
+   * Adds a deletion to write: it removes the readings of {@code key} up to this version. Like a
+   * deleted key in a result, its element has no reading.
    */
-  public boolean hasDeletion() {
-    return hasDeletion;
+  public RecordList addDeletion(byte[] key, long generation, long sequence) {
+    Limits.checkSequence(sequence);
+    return addTombstone(key, generation, sequence);
+  }
+
+  /**
+   * Adds a reset to write: it removes the readings of lower generations. Its outcome is {@code
+   * SUPERSEDED} if {@code generation} already has a sequence, which stays.
+   *
+   * @param generation a time in Unix milliseconds
+   */
+  public RecordList addReset(byte[] key, long generation) {
+    Generations.checkReset(generation);
+    return addTombstone(key, generation, Records.ABSENT);
   }
 
   /**
@@ -145,11 +166,13 @@ public final class RecordList {
    *
    * @hidden
    */
-  public RecordList addTombstone(byte[] key, int generation, long sequence) {
-    addKey(key);
-    Records.setTombstone(getBuffer(), getOffset(size - 1), sequence);
-    Records.setGeneration(getBuffer(), getOffset(size - 1), generation);
-    hasDeletion = true;
+  public RecordList addTombstone(byte[] key, long generation, long sequence) {
+    Generations.checkRange(generation);
+    reserveRecord(key.length, generation, 0);
+    ByteBuffer source = wrap(key);
+    Records.append(bytes, source, 0, key.length, Records.ABSENT, source, 0, 0);
+    Records.setTombstone(getBuffer(), offsets[size - 1], sequence);
+    Records.setLastGeneration(bytes, offsets[size - 1], generation);
     return this;
   }
 
@@ -161,7 +184,7 @@ public final class RecordList {
   /** Adds a key to read, copying it from a range of a buffer. */
   public RecordList addKey(ByteBuffer key, int keyOffset, int keyLength) {
     checkRange("key", key, keyOffset, keyLength);
-    reserveRecord(keyLength, 0);
+    reserveRecord(keyLength, 0, 0);
     Records.append(bytes, key, keyOffset, keyLength, Records.ABSENT, Frame.EMPTY_BODY, 0, 0);
     return this;
   }
@@ -175,10 +198,10 @@ public final class RecordList {
   }
 
   /** Counts a record, so the caller must have checked everything else that can fail. */
-  private void reserveRecord(int keyLength, int valueLength) {
+  private void reserveRecord(int keyLength, long generation, int valueLength) {
     Limits.checkKeyLength(keyLength);
     Limits.checkValueLength(valueLength);
-    bytes.ensureSpace(Records.HEADER_BYTES + keyLength + valueLength);
+    bytes.ensureSpace(Records.computeSize(keyLength, generation, valueLength));
     if (size == offsets.length) {
       offsets = Arrays.copyOf(offsets, 2 * size);
     }
@@ -194,8 +217,6 @@ public final class RecordList {
   public void clear() {
     detachFromSnapshots(getByteCount());
     size = 0;
-    hasDeletion = false;
-    timestamps = null;
     bytes.clear();
   }
 
@@ -206,8 +227,6 @@ public final class RecordList {
   public void release() {
     detachFromSnapshots(0);
     size = 0;
-    hasDeletion = false;
-    timestamps = null;
     bytes.release();
   }
 
@@ -251,31 +270,27 @@ public final class RecordList {
     return Records.getReceiveTime(getBuffer(), getOffset(index));
   }
 
-  /**
-   * Returns the generation of the version at {@code index}.
-   *
-   * @hidden
-   */
-  public int getGeneration(int index) {
+  /** Returns the generation at {@code index}, also of a deleted or reset key. */
+  public long getGeneration(int index) {
     return Records.getGeneration(getBuffer(), getOffset(index));
   }
 
-  /**
-   * Returns {@link Records#getResetMillis} of the version at {@code index}.
-   *
-   * @hidden
-   */
-  public long getResetMillis(int index) {
-    return Records.getResetMillis(getBuffer(), getOffset(index));
+  /** Returns the version at {@code index}, also of a key that has no reading. */
+  public KeyVersion getVersion(int index) {
+    return KeyVersion.fromRecord(getBuffer(), getOffset(index));
   }
 
   /**
-   * Returns {@link Records#getResetId} of the version at {@code index}.
+   * Returns the highest generation, or 0 if the list is empty.
    *
    * @hidden
    */
-  public long getResetId(int index) {
-    return Records.getResetId(getBuffer(), getOffset(index));
+  public long findMaxGeneration() {
+    long maxGeneration = 0;
+    for (int index = 0; index < size; index++) {
+      maxGeneration = Math.max(maxGeneration, getGeneration(index));
+    }
+    return maxGeneration;
   }
 
   /** Returns a copy of the value at {@code index}. */
@@ -328,61 +343,12 @@ public final class RecordList {
   }
 
   /**
-   * As {@link #set}, for a record of another list, with its timestamp.
-   *
-   * @hidden
-   */
-  public void copyRecord(int index, RecordList source, int sourceIndex) {
-    set(index, source.getBuffer(), source.getOffset(sourceIndex));
-    storeTimestamp(index, source.getTimestamp(sourceIndex));
-  }
-
-  /**
-   * Gives the record at {@code index} a {@link WriteTimestamp}.
-   *
-   * @hidden
-   */
-  public void setTimestamp(int index, long unixMillis) {
-    storeTimestamp(index, new WriteTimestamp(unixMillis));
-  }
-
-  /**
-   * Returns whether a finished write took the record at {@code index} for one from before a reset.
-   *
-   * @hidden
-   */
-  public boolean isBeforeReset(int index) {
-    WriteTimestamp timestamp = getTimestamp(index);
-    return timestamp != null && timestamp.isBeforeReset();
-  }
-
-  private void storeTimestamp(int index, @Nullable WriteTimestamp timestamp) {
-    if (timestamp == null) {
-      return;
-    } else if (timestamps == null) {
-      timestamps = new WriteTimestamp[offsets.length];
-    } else if (index >= timestamps.length) {
-      timestamps = Arrays.copyOf(timestamps, offsets.length);
-    }
-    timestamps[index] = timestamp;
-  }
-
-  /**
-   * Returns the timestamp of the record at {@code index}, if it has one.
-   *
-   * @hidden
-   */
-  public @Nullable WriteTimestamp getTimestamp(int index) {
-    return timestamps == null || index >= timestamps.length ? null : timestamps[index];
-  }
-
-  /**
    * Adds the version entry of an encoded record.
    *
    * @hidden
    */
   public void addVersion(ByteBuffer source, int offset) {
-    reserveRecord(Records.getKeyLength(source, offset), 0);
+    reserveRecord(Records.getKeyLength(source, offset), Records.getGeneration(source, offset), 0);
     Records.appendVersion(bytes, source, offset);
   }
 
@@ -425,36 +391,9 @@ public final class RecordList {
   public RecordList copyRecords(int[] indexes) {
     var copy = new RecordList(indexes.length, sumSizes(indexes));
     for (int index : indexes) {
-      copy.copyRecord(copy.size, this, index);
+      copy.set(copy.size, getBuffer(), getOffset(index));
     }
-    copy.hasDeletion = hasDeletion;
     return copy;
-  }
-
-  /**
-   * As {@link #copyRecords}, with the reset ID that the function returns for each index.
-   *
-   * @hidden
-   */
-  public RecordList copyWithResetTimes(int[] indexes, IntToLongFunction resetIdByIndex) {
-    var copy = new RecordList(indexes.length, sumSizes(indexes) + indexes.length * Long.BYTES);
-    for (int index : indexes) {
-      copy.storeTimestamp(copy.size, getTimestamp(index));
-      copy.offsets[copy.size++] = copy.bytes.getSize();
-      Records.appendWithResetTime(
-          copy.bytes, getBuffer(), getOffset(index), resetIdByIndex.applyAsLong(index));
-    }
-    copy.hasDeletion = hasDeletion;
-    return copy;
-  }
-
-  /**
-   * The same, for all records.
-   *
-   * @hidden
-   */
-  public RecordList copyWithResetTimes(IntToLongFunction resetIdByIndex) {
-    return copyWithResetTimes(IntStream.range(0, size).toArray(), resetIdByIndex);
   }
 
   private int sumSizes(int[] indexes) {

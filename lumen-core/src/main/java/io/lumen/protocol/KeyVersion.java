@@ -6,23 +6,33 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /**
- * The version of a key without its value, in the order of {@link Records#compareIgnoringValues}. A
- * reset names the one that it replaces. A key never returns to an earlier one.
+ * The version of a key without its value, ordered by generation, sequence and deletion. A key never
+ * returns to a lower one. Its text is {@code G:42}, {@code G:42:deleted} or {@code G:none}.
  *
- * @param sequence {@link Records#ABSENT} if the key was never written, or was just reset
+ * @param generation 0, or the Unix milliseconds at which the meter's sequence restarted
+ * @param sequence -1 if the key was never written, or was just reset
  * @param isDeleted whether the readings up to {@code sequence} are deleted
  */
-public record KeyVersion(int generation, long sequence, boolean isDeleted)
+@SuppressWarnings("InvalidBlockTag") // Error Prone does not know the standard hidden tag.
+public record KeyVersion(long generation, long sequence, boolean isDeleted)
     implements Comparable<KeyVersion> {
+  /** The version of a key that has no record. */
   public static final KeyVersion NEVER_WRITTEN = new KeyVersion(0, Records.ABSENT, false);
 
-  private static final Pattern TEXT = Pattern.compile("(\\d{1,2}):(?:none|(\\d{1,19})(:deleted)?)");
+  private static final Pattern TEXT =
+      Pattern.compile("(\\d{1,13}):(?:none|(\\d{1,19})(:deleted)?)");
+  private static final Pattern WRITTEN_TEXT = Pattern.compile("(?:(\\d{1,13}):)?\\+?0*(\\d{1,19})");
   private static final int MAX_QUOTED_LENGTH = 64;
   private static final Comparator<KeyVersion> ORDER =
-      Comparator.comparingInt(KeyVersion::generation)
+      Comparator.comparingLong(KeyVersion::generation)
           .thenComparingLong(KeyVersion::sequence)
           .thenComparing(KeyVersion::isDeleted);
 
+  /**
+   * Returns the version of an encoded record.
+   *
+   * @hidden
+   */
   public static KeyVersion fromRecord(ByteBuffer buffer, int offset) {
     return new KeyVersion(
         Records.getGeneration(buffer, offset),
@@ -30,47 +40,42 @@ public record KeyVersion(int generation, long sequence, boolean isDeleted)
         Records.isTombstone(buffer, offset) && !Records.isResetMarker(buffer, offset));
   }
 
-  public static KeyVersion decode(ByteSource source) {
-    return new KeyVersion(source.getUnsignedByte(), source.getLong(), source.getBoolean());
-  }
-
-  public ByteSink encode(ByteSink sink) {
-    return sink.putByte(generation).putLong(sequence).putBoolean(isDeleted);
-  }
-
   /** Parses the result of {@link #toString}, or throws {@link IllegalArgumentException}. */
   public static KeyVersion parseText(String parameter, String text) {
     Matcher matcher = TEXT.matcher(text);
     if (matcher.matches()) {
-      int generation = Integer.parseInt(matcher.group(1));
+      long generation = Long.parseLong(matcher.group(1));
       boolean hasSequence = matcher.group(2) != null;
       long sequence = hasSequence ? Long.parseUnsignedLong(matcher.group(2)) : Records.ABSENT;
-      if (generation <= Records.MAX_GENERATION && (sequence >= 0 || !hasSequence)) {
+      if (generation <= Generations.MAX && (sequence >= 0 || !hasSequence)) {
         return new KeyVersion(generation, sequence, matcher.group(3) != null);
       }
     }
     throw new IllegalArgumentException(
         "%s must be a key's version, such as 0:9000, but is '%s'"
-            .formatted(parameter, text.substring(0, Math.min(text.length(), MAX_QUOTED_LENGTH))));
+            .formatted(parameter, truncateText(text)));
   }
 
   /**
-   * Parses {@code GENERATION:SEQUENCE} as the version that a delete stores, or throws {@link
-   * IllegalArgumentException}.
+   * Parses the version that a writer names: {@code GENERATION:SEQUENCE}, or a plain sequence for
+   * generation 0. Other text throws {@link IllegalArgumentException}.
    */
-  public static KeyVersion parseDeletion(String parameter, String text) {
-    KeyVersion version = parseText(parameter, text);
-    if (version.sequence == Records.ABSENT) {
-      throw new IllegalArgumentException(
-          "%s must have a sequence, but is '%s'".formatted(parameter, text));
+  public static KeyVersion parseWritten(String parameter, String text) {
+    Matcher matcher = WRITTEN_TEXT.matcher(text);
+    if (matcher.matches()) {
+      long generation = matcher.group(1) == null ? 0 : Long.parseLong(matcher.group(1));
+      long sequence = Long.parseUnsignedLong(matcher.group(2));
+      if (generation <= Generations.MAX && sequence >= 0) {
+        return new KeyVersion(generation, sequence, false);
+      }
     }
-    return new KeyVersion(version.generation, version.sequence, true);
+    throw new IllegalArgumentException(
+        "%s must be SEQUENCE or GENERATION:SEQUENCE, with a sequence of 0 to %d and a generation in Unix milliseconds, but is '%s'"
+            .formatted(parameter, Long.MAX_VALUE, truncateText(text)));
   }
 
-  /** Returns whether only a reset can have led from {@code earlier} to this version. */
-  public boolean isResetSince(KeyVersion earlier) {
-    return generation > earlier.generation
-        && (sequence == Records.ABSENT || sequence < earlier.sequence);
+  private static String truncateText(String text) {
+    return text.substring(0, Math.min(text.length(), MAX_QUOTED_LENGTH));
   }
 
   @Override

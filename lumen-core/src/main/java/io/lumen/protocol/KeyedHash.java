@@ -33,18 +33,25 @@ public final class KeyedHash implements VersionEncoder {
     return sink.putLong(firstSeed).putLong(secondSeed);
   }
 
-  /** Covers every byte of the record but its receive time and its reset time. */
+  /** Covers the key, the version and the value, whatever their encoding. */
   public long hashRecord(ByteBuffer buffer, int offset) {
-    if (Records.hasResetTime(buffer, offset)) {
-      var copy = new ByteSink(Records.getSize(buffer, offset));
-      Records.appendWithResetTime(copy, buffer, offset, 0);
-      return hashRecord(copy.getBuffer(), 0);
+    int size = Records.getSize(buffer, offset);
+    if (Records.hasTrailer(buffer.getInt(offset))) {
+      var copy = new ByteSink(size);
+      Records.appendWithGeneration(copy, buffer, offset, Records.getGeneration(buffer, offset));
+      return hashEncoding(copy.getBuffer(), 0, copy.getSize());
     }
-    int contentBytes = Records.getSize(buffer, offset) - Records.HEADER_BYTES;
+    return hashEncoding(buffer, offset, size);
+  }
+
+  private long hashEncoding(ByteBuffer buffer, int offset, int size) {
     return hasher.hashLongLongToLong(
         hasher.hashBytesToLong(buffer, offset, Records.RECEIVE_TIME_OFFSET, Records.BUFFER_ACCESS),
         hasher.hashBytesToLong(
-            buffer, offset + Records.HEADER_BYTES, contentBytes, Records.BUFFER_ACCESS));
+            buffer,
+            offset + Records.HEADER_BYTES,
+            size - Records.HEADER_BYTES,
+            Records.BUFFER_ACCESS));
   }
 
   /** Returns the value hash field of the record's keyed version entry. */

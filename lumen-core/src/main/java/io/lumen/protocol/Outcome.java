@@ -1,13 +1,13 @@
 package io.lumen.protocol;
 
 /**
- * The result of writing one record. The last three are also the ways in which a read fails.
- * Ordinals are wire codes: append only.
+ * The result of writing one record. {@link #UNAVAILABLE}, {@link #OVERLOADED} and {@link #TIMEOUT}
+ * are also the ways in which a read fails.
  */
 public enum Outcome {
   /** This sequence or a higher one is durable on two homes. A duplicate is saved too. */
   SAVED("durable on 2 home replicas"),
-  /** As {@link #SAVED}, but a higher sequence was already stored. */
+  /** As {@link #SAVED}, but a higher sequence of this generation was already stored. */
   SUPERSEDED("a higher sequence is already stored"),
   /** This sequence is already stored with a different value. */
   CONFLICT("this sequence is already stored with a different value"),
@@ -16,7 +16,10 @@ public enum Outcome {
   /** Over capacity, or out of memory or disk space. The write was not applied anywhere. */
   OVERLOADED("over capacity, or out of memory or disk space"),
   /** Unknown: the write may appear later or never. It is safe to retry. */
-  TIMEOUT("no quorum answered before the deadline; it is safe to retry");
+  TIMEOUT("no quorum answered before the deadline; it is safe to retry"),
+
+  /** The key has a higher generation, so this version is never read again. Do not relabel it. */
+  STALE_GENERATION("the key has a higher generation");
 
   private final String description;
 

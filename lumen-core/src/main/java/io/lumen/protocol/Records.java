@@ -16,11 +16,12 @@ import java.util.Objects;
  * 12  int64  value hash, computed once by the encoder
  * 20  uint32 receive time in Unix seconds, or 0 if unknown
  * 24  key bytes, then value bytes
- *     int64  reset ID (see ResetTimes), if the key length field is the length XOR 256
+ *     int64  trailer, if the key length field is the length XOR 256
  * </pre>
  *
- * <p>The <em>reset time</em> is that of the key's latest reset. Only a record above generation 0
- * has one, from {@link Versions#SEAL_LEVEL} on. It is no part of a version, or of a version entry.
+ * <p>If the descriptor's generation is 0, the <em>trailer</em> has the generation in bits 0 to 42;
+ * its other bits are reserved for the writer's time. Otherwise it is a reset time of release 0.3.0,
+ * which is ignored. An encoder uses it only for a generation above {@link Generations#MAX_COUNT}.
  *
  * <p>Versions are ordered by generation, sequence, tombstone and value hash. The receive time is no
  * part of a version, so equal versions may differ in their bytes; {@link #compareCopies} decides
@@ -34,9 +35,9 @@ import java.util.Objects;
  */
 public final class Records {
   public static final int HEADER_BYTES = 24;
-  public static final int RESET_TIME_BYTES = Long.BYTES;
+  public static final int TRAILER_BYTES = Long.BYTES;
   public static final int MAX_BYTES =
-      HEADER_BYTES + Limits.MAX_KEY_BYTES + Limits.MAX_VALUE_BYTES + RESET_TIME_BYTES;
+      HEADER_BYTES + Limits.MAX_KEY_BYTES + Limits.MAX_VALUE_BYTES + TRAILER_BYTES;
 
   /** The sequence of a key that was never written; lower than every real sequence. */
   public static final long ABSENT = -1;
@@ -49,22 +50,13 @@ public final class Records {
   private static final int VALUE_LENGTH_BITS = 17;
 
   /** Keys have 1 to 256 bytes, so this bit of the key length field minus 1 is free. */
-  private static final int RESET_TIME_FLAG = 1 << (KEY_LENGTH_BITS - 1);
+  private static final int TRAILER_FLAG = 1 << (KEY_LENGTH_BITS - 1);
 
   private static final int VALUE_LENGTH_MASK = ((1 << VALUE_LENGTH_BITS) - 1) << KEY_LENGTH_BITS;
 
-  /** The descriptor's bits from this one on are the tombstone flag and the generation. */
-  public static final int LIFE_CYCLE_SHIFT = KEY_LENGTH_BITS + VALUE_LENGTH_BITS;
-
-  private static final int TOMBSTONE_FLAG = 1 << LIFE_CYCLE_SHIFT;
-  private static final int GENERATION_SHIFT = LIFE_CYCLE_SHIFT + 1;
-  public static final int MAX_GENERATION = -1 >>> GENERATION_SHIFT;
-
-  /**
-   * The outcome code, after those of {@link Outcome}, of a client's record whose generation is not
-   * the stored one. It never reaches a caller.
-   */
-  public static final int GENERATION_MISMATCH_CODE = 6;
+  private static final int TOMBSTONE_FLAG = 1 << (KEY_LENGTH_BITS + VALUE_LENGTH_BITS);
+  private static final int GENERATION_SHIFT = KEY_LENGTH_BITS + VALUE_LENGTH_BITS + 1;
+  private static final int GENERATION_MASK = -1 << GENERATION_SHIFT;
 
   /**
    * The receive time of a client's record that a home must store as 0. In a client's write, 0 asks
@@ -100,7 +92,7 @@ public final class Records {
   }
 
   public static int decodeKeyLength(int descriptor) {
-    return ((descriptor - 1) & (RESET_TIME_FLAG - 1)) + 1;
+    return ((descriptor - 1) & (TRAILER_FLAG - 1)) + 1;
   }
 
   public static int getValueLength(ByteBuffer buffer, int offset) {
@@ -109,44 +101,62 @@ public final class Records {
 
   /** Returns the encoded size, header included. */
   public static int getSize(ByteBuffer buffer, int offset) {
-    return getValueEnd(buffer, offset) + (hasResetTime(buffer, offset) ? RESET_TIME_BYTES : 0);
+    int descriptor = buffer.getInt(offset);
+    return decodeValueEnd(descriptor) + (hasTrailer(descriptor) ? TRAILER_BYTES : 0);
+  }
+
+  /** Returns the encoded size of a record with these fields. */
+  public static int computeSize(int keyLength, long generation, int valueLength) {
+    return HEADER_BYTES + keyLength + valueLength + (needsTrailer(generation) ? TRAILER_BYTES : 0);
+  }
+
+  private static boolean needsTrailer(long generation) {
+    return generation > Generations.MAX_COUNT;
   }
 
   /** Returns the distance from the start of the record to the end of its value. */
   public static int getValueEnd(ByteBuffer buffer, int offset) {
-    return HEADER_BYTES + getKeyLength(buffer, offset) + getValueLength(buffer, offset);
+    return decodeValueEnd(buffer.getInt(offset));
   }
 
-  public static boolean hasResetTime(ByteBuffer buffer, int offset) {
-    return ((buffer.getInt(offset) - 1) & RESET_TIME_FLAG) != 0;
+  public static int decodeValueEnd(int descriptor) {
+    return HEADER_BYTES
+        + decodeKeyLength(descriptor)
+        + ((descriptor & VALUE_LENGTH_MASK) >>> KEY_LENGTH_BITS);
   }
 
-  /** Returns the Unix milliseconds of the key's latest reset, or 0 if the record has none. */
-  public static long getResetMillis(ByteBuffer buffer, int offset) {
-    return ResetTimes.getMillis(getResetId(buffer, offset));
+  static boolean hasTrailer(int descriptor) {
+    return ((descriptor - 1) & TRAILER_FLAG) != 0;
   }
 
-  /** Returns the {@linkplain ResetTimes reset ID}, which each write of the generation copies. */
-  public static long getResetId(ByteBuffer buffer, int offset) {
-    return hasResetTime(buffer, offset) ? buffer.getLong(offset + getValueEnd(buffer, offset)) : 0;
+  /** Returns whether the generation is in the trailer, so that the descriptor does not show it. */
+  public static boolean hasGenerationTrailer(int descriptor) {
+    return hasTrailer(descriptor) && (descriptor & GENERATION_MASK) == 0;
   }
 
-  public static int getGeneration(ByteBuffer buffer, int offset) {
-    return buffer.getInt(offset) >>> GENERATION_SHIFT;
+  public static long getGeneration(ByteBuffer buffer, int offset) {
+    int descriptor = buffer.getInt(offset);
+    return decodeGeneration(
+        descriptor,
+        hasGenerationTrailer(descriptor) ? buffer.getLong(offset + decodeValueEnd(descriptor)) : 0);
+  }
+
+  /** {@code trailer} must be 0 unless {@link #hasGenerationTrailer}. */
+  public static long decodeGeneration(int descriptor, long trailer) {
+    return descriptor >>> GENERATION_SHIFT | (trailer & Generations.MAX);
   }
 
   /** Returns whether the record is a tombstone, which includes a reset marker. */
   public static boolean isTombstone(ByteBuffer buffer, int offset) {
-    return (buffer.getInt(offset) & TOMBSTONE_FLAG) != 0;
+    return decodeTombstone(buffer.getInt(offset));
+  }
+
+  public static boolean decodeTombstone(int descriptor) {
+    return (descriptor & TOMBSTONE_FLAG) != 0;
   }
 
   public static boolean isResetMarker(ByteBuffer buffer, int offset) {
     return isTombstone(buffer, offset) && getSequence(buffer, offset) == ABSENT;
-  }
-
-  /** Returns whether the record is a tombstone or has a generation above 0. */
-  public static boolean hasLifeCycleBits(ByteBuffer buffer, int offset) {
-    return buffer.getInt(offset) >>> LIFE_CYCLE_SHIFT != 0;
   }
 
   /** Returns the Unix seconds at which a home first stored the version, or 0 if unknown. */
@@ -337,21 +347,23 @@ public final class Records {
   /** Orders by generation, sequence and tombstone. Unequal versions that tie here conflict. */
   public static int compareIgnoringValues(
       ByteBuffer left, int leftOffset, ByteBuffer right, int rightOffset) {
-    int order = getGeneration(left, leftOffset) - getGeneration(right, rightOffset);
-    return order != 0 ? order : compareWithinGeneration(left, leftOffset, right, rightOffset);
-  }
-
-  /** Orders by sequence and tombstone. */
-  public static int compareWithinGeneration(
-      ByteBuffer left, int leftOffset, ByteBuffer right, int rightOffset) {
-    int order = Long.compare(getSequence(left, leftOffset), getSequence(right, rightOffset));
+    int order = compareGenerations(left, leftOffset, right, rightOffset);
+    if (order == 0) {
+      order = Long.compare(getSequence(left, leftOffset), getSequence(right, rightOffset));
+    }
     return order != 0
         ? order
         : Boolean.compare(isTombstone(left, leftOffset), isTombstone(right, rightOffset));
   }
 
+  public static int compareGenerations(
+      ByteBuffer left, int leftOffset, ByteBuffer right, int rightOffset) {
+    return Long.compare(getGeneration(left, leftOffset), getGeneration(right, rightOffset));
+  }
+
   /**
-   * Encodes a live record from ranges of little-endian buffers. The caller has checked the limits.
+   * Encodes a live record of generation 0 from ranges of little-endian buffers. The caller has
+   * checked the limits.
    */
   public static void append(
       ByteSink sink,
@@ -377,11 +389,11 @@ public final class Records {
    * Appends a tombstone for the record's key; with the sequence {@link #ABSENT}, a reset marker.
    */
   public static void appendTombstone(
-      ByteSink sink, ByteBuffer buffer, int offset, int generation, long sequence) {
+      ByteSink sink, ByteBuffer buffer, int offset, long generation, long sequence) {
     int start = sink.getSize();
     appendAbsent(sink, buffer, offset);
     setTombstone(sink.getBuffer(), start, sequence);
-    setGeneration(sink.getBuffer(), start, generation);
+    setLastGeneration(sink, start, generation);
   }
 
   /** Turns a key to look up into a tombstone with {@code sequence}. */
@@ -390,11 +402,17 @@ public final class Records {
     buffer.putLong(offset + SEQUENCE_OFFSET, sequence);
   }
 
-  /** Replaces the record's generation with one of 0 to {@link #MAX_GENERATION}. */
-  public static void setGeneration(ByteBuffer buffer, int offset, int generation) {
-    Objects.checkIndex(generation, MAX_GENERATION + 1);
-    int otherBits = buffer.getInt(offset) & ~(MAX_GENERATION << GENERATION_SHIFT);
-    buffer.putInt(offset, otherBits | generation << GENERATION_SHIFT);
+  /**
+   * Gives the record at {@code offset} a generation. It must be the last one of {@code sink}, and
+   * have generation 0 and no trailer.
+   */
+  public static void setLastGeneration(ByteSink sink, int offset, long generation) {
+    int descriptor = sink.getBuffer().getInt(offset);
+    if (needsTrailer(generation)) {
+      sink.putLong(generation).getBuffer().putInt(offset, descriptor ^ TRAILER_FLAG);
+    } else {
+      sink.getBuffer().putInt(offset, descriptor | (int) generation << GENERATION_SHIFT);
+    }
   }
 
   /** Appends a copy of the record. */
@@ -402,37 +420,42 @@ public final class Records {
     sink.put(buffer, offset, getSize(buffer, offset));
   }
 
-  /** Appends a copy of the record with the reset ID {@code resetId}, or with none for 0. */
-  public static void appendWithResetTime(
-      ByteSink sink, ByteBuffer buffer, int offset, long resetId) {
-    sink.putInt(getPlainDescriptor(buffer, offset) ^ (resetId == 0 ? 0 : RESET_TIME_FLAG));
+  /** Appends a copy of the record that has {@code generation}, in its shortest encoding. */
+  public static void appendWithGeneration(
+      ByteSink sink, ByteBuffer buffer, int offset, long generation) {
+    int start = sink.getSize();
+    sink.putInt(clearTrailerFlag(buffer.getInt(offset)) & ~GENERATION_MASK);
     sink.put(buffer, offset + SEQUENCE_OFFSET, getValueEnd(buffer, offset) - SEQUENCE_OFFSET);
-    if (resetId != 0) {
-      sink.putLong(resetId);
-    }
+    setLastGeneration(sink, start, generation);
   }
 
   /** Copies the record with only the first {@code valueLength} bytes of its longer value. */
   public static ByteBuffer copyTruncated(ByteBuffer buffer, int offset, int valueLength) {
     int valueEnd = getValueEnd(buffer, offset);
     int prefixBytes = HEADER_BYTES + getKeyLength(buffer, offset) + valueLength;
-    var sink = new ByteSink(prefixBytes + RESET_TIME_BYTES);
+    var sink = new ByteSink(prefixBytes + TRAILER_BYTES);
     sink.putInt((buffer.getInt(offset) & ~VALUE_LENGTH_MASK) | valueLength << KEY_LENGTH_BITS);
     sink.put(buffer, offset + SEQUENCE_OFFSET, prefixBytes - SEQUENCE_OFFSET);
     sink.put(buffer, offset + valueEnd, getSize(buffer, offset) - valueEnd);
     return sink.toBuffer();
   }
 
-  /** Returns the descriptor that the record would have without a reset time. */
-  private static int getPlainDescriptor(ByteBuffer buffer, int offset) {
-    return buffer.getInt(offset) ^ (hasResetTime(buffer, offset) ? RESET_TIME_FLAG : 0);
+  private static int clearTrailerFlag(int descriptor) {
+    return descriptor ^ (hasTrailer(descriptor) ? TRAILER_FLAG : 0);
   }
 
   /** Appends the record's version entry. */
   public static void appendVersion(ByteSink sink, ByteBuffer buffer, int offset) {
-    int keyLength = getKeyLength(buffer, offset);
-    sink.putInt(getPlainDescriptor(buffer, offset) & ~VALUE_LENGTH_MASK);
-    sink.put(buffer, offset + SEQUENCE_OFFSET, HEADER_BYTES - SEQUENCE_OFFSET + keyLength);
+    int descriptor = buffer.getInt(offset);
+    boolean keepsTrailer = hasGenerationTrailer(descriptor);
+    sink.putInt((keepsTrailer ? descriptor : clearTrailerFlag(descriptor)) & ~VALUE_LENGTH_MASK);
+    sink.put(
+        buffer,
+        offset + SEQUENCE_OFFSET,
+        HEADER_BYTES - SEQUENCE_OFFSET + decodeKeyLength(descriptor));
+    if (keepsTrailer) {
+      sink.putLong(buffer.getLong(offset + decodeValueEnd(descriptor)));
+    }
   }
 
   /** Appends the version entry that stands for "no version of this record's key". */
@@ -450,32 +473,31 @@ public final class Records {
     if (limit - offset < HEADER_BYTES) {
       throw new ProtocolException("Truncated record header: remainingBytes=" + (limit - offset));
     }
-    int valueLength = getValueLength(buffer, offset);
-    long sequence = getSequence(buffer, offset);
     int size = getSize(buffer, offset);
-    if ((hasResetTime(buffer, offset) && getGeneration(buffer, offset) == 0)
-        || valueLength > Limits.MAX_VALUE_BYTES
-        || (hasLifeCycleBits(buffer, offset)
-            ? !hasValidLifeCycle(buffer, offset)
-            : sequence < minSequence)
-        || size > limit - offset) {
+    if (size > limit - offset
+        || getValueLength(buffer, offset) > Limits.MAX_VALUE_BYTES
+        || !hasValidVersion(buffer, offset, minSequence)) {
       throw new ProtocolException(
-          "Malformed record: keyLength=%d, valueLength=%d, sequence=%d, generation=%d, isTombstone=%b, remainingBytes=%d"
+          "Malformed record: descriptor=0x%08x, keyLength=%d, valueLength=%d, sequence=%d, remainingBytes=%d"
               .formatted(
-                  buffer.getInt(offset) & ((1 << KEY_LENGTH_BITS) - 1),
-                  valueLength,
-                  sequence,
-                  getGeneration(buffer, offset),
-                  isTombstone(buffer, offset),
+                  buffer.getInt(offset),
+                  getKeyLength(buffer, offset),
+                  getValueLength(buffer, offset),
+                  getSequence(buffer, offset),
                   limit - offset));
     }
     return size;
   }
 
-  private static boolean hasValidLifeCycle(ByteBuffer buffer, int offset) {
+  /** Returns whether the descriptor is that of a record which only a real sequence makes valid. */
+  static boolean requiresSequence(int descriptor) {
+    return hasTrailer(descriptor) || (descriptor & GENERATION_MASK) != 0;
+  }
+
+  private static boolean hasValidVersion(ByteBuffer buffer, int offset, long minSequence) {
     long sequence = getSequence(buffer, offset);
     if (!isTombstone(buffer, offset)) {
-      return sequence >= 0;
+      return sequence >= (requiresSequence(buffer.getInt(offset)) ? 0 : minSequence);
     }
     return getValueLength(buffer, offset) == 0
         && getValueHash(buffer, offset) == 0

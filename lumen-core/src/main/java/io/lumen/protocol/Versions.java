@@ -8,11 +8,11 @@ package io.lumen.protocol;
  */
 public record Versions(
     int lowestProtocol, int highestProtocol, int supportedFeatureLevel, int requiredFeatureLevel) {
-  /** The feature level from which there are tombstones, generations and silent listings. */
+  /** The feature level of release 0.2.0. */
   public static final int LIFE_CYCLE_LEVEL = 2;
 
-  /** The feature level from which a reset seals its key first, and records keep its time. */
-  public static final int SEAL_LEVEL = 3;
+  /** The feature level from which a client's write raises a key's generation, also to a time. */
+  public static final int GENERATION_LEVEL = 4;
 
   /** The feature level from which repair and verification use a {@link KeyedHash}. */
   public static final int KEYED_HASH_LEVEL = 3;
@@ -39,7 +39,7 @@ public record Versions(
   public static final int VALUE_LIMIT_LEVEL = 3;
 
   /** This release. Raise the feature level with each stored or wire feature that is added. */
-  public static final Versions CURRENT = new Versions(3, 3, SEAL_LEVEL, 0);
+  public static final Versions CURRENT = new Versions(3, 3, GENERATION_LEVEL, 0);
 
   /** Release 0.1.0, which sends no range. */
   public static final Versions PROTOCOL_1 = new Versions(1, 1, 1, 0);
@@ -50,21 +50,6 @@ public record Versions(
         source.getUnsignedByte(),
         source.getUnsignedShort(),
         source.getUnsignedShort());
-  }
-
-  /** Explains the refusal of an operation that needs {@link #LIFE_CYCLE_LEVEL}. */
-  public static String describeMissingLifeCycle(int featureLevel) {
-    return describeMissingLevel("delete and silent need", LIFE_CYCLE_LEVEL, featureLevel);
-  }
-
-  /** Explains the refusal of an operation that needs {@link #SEAL_LEVEL}. */
-  public static String describeMissingSeals(int featureLevel) {
-    return describeMissingLevel("a reset, also by an import, needs", SEAL_LEVEL, featureLevel);
-  }
-
-  private static String describeMissingLevel(String subject, int requiredLevel, int featureLevel) {
-    return "%s feature level %d, but the cluster has level %d; it rises once every node is upgraded and running"
-        .formatted(subject, requiredLevel, featureLevel);
   }
 
   public ByteSink encode(ByteSink sink) {

@@ -11,9 +11,11 @@ import io.lumen.protocol.ByteSink;
 import io.lumen.protocol.ByteSource;
 import io.lumen.protocol.FrameType;
 import io.lumen.protocol.ProtocolException;
+import io.lumen.protocol.Versions;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.IntSupplier;
 import java.util.random.RandomGenerator;
 
 /**
@@ -40,6 +42,7 @@ public final class MetricsReporter implements RequestMetrics {
   private final Scheduler scheduler;
   private final LinkPool links;
   private final RandomGenerator random;
+  private final IntSupplier featureLevel;
   private final ByteSink entries = new ByteSink();
 
   /** For each event, the offset of the count of its last entry, or 0 if it has none. */
@@ -51,7 +54,9 @@ public final class MetricsReporter implements RequestMetrics {
   /** Until a request has been answered, the nodes may be overloaded. */
   private long intervalNanos = SECONDS.toNanos(1);
 
-  public MetricsReporter(Scheduler scheduler, LinkPool links, RandomGenerator random) {
+  public MetricsReporter(
+      Scheduler scheduler, LinkPool links, RandomGenerator random, IntSupplier featureLevel) {
+    this.featureLevel = featureLevel;
     this.scheduler = scheduler;
     this.links = links;
     this.random = random;
@@ -73,6 +78,9 @@ public final class MetricsReporter implements RequestMetrics {
 
   @Override
   public void recordEvents(Event event, long count, int latencyMicros) {
+    if (event == Event.STALE_GENERATION && featureLevel.getAsInt() < Versions.GENERATION_LEVEL) {
+      return; // A node of release 0.3.0 would close the connection.
+    }
     if (latencyMicros > 0) {
       intervalNanos =
           Math.min(INTERVAL_PER_LATENCY * MICROSECONDS.toNanos(latencyMicros), MAX_INTERVAL_NANOS);

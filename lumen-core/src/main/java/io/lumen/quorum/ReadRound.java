@@ -193,10 +193,11 @@ public final class ReadRound extends Round {
       if (outcome.isAcknowledged() || outcome == Outcome.CONFLICT) {
         listener.onRecord(keyIndexes[index], records.getBuffer(), recordOffsets[index]);
       }
+      hasEndedGeneration |= outcome == Outcome.STALE_GENERATION;
     }
 
     @Override
-    public void onGenerationMismatch(int index) {
+    public void onUndecided(int index) {
       hasEndedGeneration = true;
     }
 

@@ -4,7 +4,7 @@ import io.lumen.protocol.Outcome;
 
 /** Counts what the data path does. A node keeps the counts, and a client reports them to a node. */
 public interface RequestMetrics {
-  /** The first six are the outcomes of a write. Ordinals are wire codes: append only. */
+  /** Ordinals are wire codes: append only. */
   enum Event {
     SAVED,
     SUPERSEDED,
@@ -22,12 +22,15 @@ public interface RequestMetrics {
     /** A home was not sent its copy of a record, or did not store it. */
     DROPPED_COPY,
     /** A byte of records was sent to a home over the network. */
-    REPLICATED_BYTE;
+    REPLICATED_BYTE,
+
+    /** Nodes know it from {@link io.lumen.protocol.Versions#GENERATION_LEVEL} on. */
+    STALE_GENERATION;
 
     private static final Event[] EVENTS = values();
 
     public static Event forWrite(Outcome outcome) {
-      return EVENTS[outcome.ordinal()];
+      return outcome == Outcome.STALE_GENERATION ? STALE_GENERATION : EVENTS[outcome.ordinal()];
     }
   }
 

@@ -5,8 +5,8 @@ import io.lumen.protocol.Fence;
 import io.lumen.protocol.Frame;
 import io.lumen.protocol.FrameType;
 import io.lumen.protocol.Outcome;
+import io.lumen.protocol.OutcomeCodes;
 import io.lumen.protocol.ProtocolException;
-import io.lumen.protocol.Records;
 import io.lumen.protocol.Status;
 import io.lumen.ring.ReplicaSet;
 import java.nio.ByteBuffer;
@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * Counts the homes that report each record of a batch, or a higher version, as durable. A vote
  * lists its exceptions: pairs of an int16 index and an outcome byte. A record that a home had no
  * room for is listed as OVERLOADED, and has no vote from that home. Nor has one that is listed with
- * {@link Records#GENERATION_MISMATCH_CODE}.
+ * {@link OutcomeCodes#UNDECIDED}.
  */
 public final class WriteRound extends Round {
   /** Receives the outcomes of a batch. An outcome may be repeated. */
@@ -28,13 +28,11 @@ public final class WriteRound extends Round {
     void onOutcome(int index, Outcome outcome);
 
     /**
-     * Only a read can decide the record: it lacks the vote of a home with another generation, or of
-     * a new home from which it was withheld.
+     * Only a read can decide the record: it lacks the vote of a home that gave no verdict, or of a
+     * new home from which it was withheld.
      */
-    default void onGenerationMismatch(int index) {}
+    default void onUndecided(int index) {}
   }
-
-  private static final Outcome[] OUTCOMES = Outcome.values();
 
   private final OutcomeListener listener;
   private final RequestMetrics metrics;
@@ -52,10 +50,10 @@ public final class WriteRound extends Round {
   /** The homes that have answered, and stored the records that they had room for, or may have. */
   private int appliedMask;
 
-  /** For each record, its outcome so far, and the homes with no room or another generation. */
-  private record Exceptions(Outcome[] outcomes, byte[] fullMasks, byte[] mismatchMasks) {
-    int getMismatchMask(int index) {
-      return mismatchMasks[index];
+  /** For each record, its outcome so far, and the homes with no room or no verdict. */
+  private record Exceptions(Outcome[] outcomes, byte[] fullMasks, byte[] undecidedMasks) {
+    int getUndecidedMask(int index) {
+      return undecidedMasks[index];
     }
   }
 
@@ -96,18 +94,19 @@ public final class WriteRound extends Round {
       int index = getRecordIndex(homeIndex, source.getUnsignedShort());
       int code = source.getUnsignedByte();
       if (deferredCopies != null
-          && (code == Outcome.CONFLICT.ordinal() || code == Records.GENERATION_MISMATCH_CODE)) {
+          && (code == OutcomeCodes.encodeOutcome(Outcome.CONFLICT)
+              || code == OutcomeCodes.UNDECIDED)) {
         deferredCopies.withholdRecord(index);
       }
-      if (code == Records.GENERATION_MISMATCH_CODE) {
-        exceptions.mismatchMasks()[index] |= (byte) (1 << homeIndex);
+      if (code == OutcomeCodes.UNDECIDED) {
+        exceptions.undecidedMasks()[index] |= (byte) (1 << homeIndex);
         continue;
       }
-      Outcome outcome = ByteSource.toEnum(OUTCOMES, code);
+      Outcome outcome = OutcomeCodes.decodeOutcome(code);
       if (outcome == Outcome.OVERLOADED) {
         exceptions.fullMasks()[index] |= (byte) (1 << homeIndex);
         homes.requestProbe(homeIndex);
-      } else if (exceptions.outcomes()[index] != Outcome.SUPERSEDED
+      } else if (getPrecedence(outcome) > getPrecedence(exceptions.outcomes()[index])
           && !mayBeOvertaken(homeIndex, outcome)) {
         exceptions.outcomes()[index] = outcome;
       }
@@ -119,7 +118,18 @@ public final class WriteRound extends Round {
    * acknowledged before this write is on an old quorum, which reports it.
    */
   private static boolean mayBeOvertaken(int homeIndex, Outcome outcome) {
-    return outcome == Outcome.SUPERSEDED && !ReplicaSet.isOldHome(homeIndex);
+    return (outcome == Outcome.SUPERSEDED || outcome == Outcome.STALE_GENERATION)
+        && !ReplicaSet.isOldHome(homeIndex);
+  }
+
+  /** The voter with the highest version decides a record's outcome. */
+  private static int getPrecedence(Outcome outcome) {
+    return switch (outcome) {
+      case STALE_GENERATION -> 3;
+      case SUPERSEDED -> 2;
+      case CONFLICT -> 1;
+      default -> 0;
+    };
   }
 
   /** Converts an index in the frame that a home got to an index in this write. */
@@ -150,11 +160,11 @@ public final class WriteRound extends Round {
     clearPending(copies.homeMask & ~copies.sendRecords());
     BitSet withheldIndexes = copies.getWithheldIndexes();
     if (exceptions != null) {
-      byte[] mismatchMasks = exceptions.mismatchMasks();
-      withheldIndexes.stream().forEach(index -> mismatchMasks[index] |= (byte) copies.homeMask);
+      byte[] undecidedMasks = exceptions.undecidedMasks();
+      withheldIndexes.stream().forEach(index -> undecidedMasks[index] |= (byte) copies.homeMask);
     }
     if (copies.getSentCount() == 0 && !homes.isQuorum(voteMask)) {
-      withheldIndexes.stream().forEach(listener::onGenerationMismatch);
+      withheldIndexes.stream().forEach(listener::onUndecided);
       end(Result.COMPLETE);
     }
   }
@@ -196,10 +206,10 @@ public final class WriteRound extends Round {
     for (int index = 0; index < recordCount; index++) {
       int fullMask = exceptions.fullMasks()[index];
       boolean isApplied = (appliedMask & ~fullMask) != 0;
-      if (hasQuorumWithRoom(mask & ~exceptions.getMismatchMask(index), fullMask)) {
+      if (hasQuorumWithRoom(mask & ~exceptions.getUndecidedMask(index), fullMask)) {
         listener.onOutcome(index, exceptions.outcomes()[index]);
       } else if (hasQuorumWithRoom(mask, fullMask)) {
-        listener.onGenerationMismatch(index);
+        listener.onUndecided(index);
       } else if (isOverwrite && (mask & ~fullMask) != 0) {
         // The key exists, so the homes that lack it, such as those of a ring change, must add it.
         // Only a vote shows that: a home that does not vote lists no refusals.

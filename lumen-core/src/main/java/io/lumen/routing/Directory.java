@@ -9,6 +9,12 @@ public interface Directory {
   /** Returns the newest known ring, or null before there is one. */
   @Nullable Ring getRing();
 
+  /** Returns the feature level of the newest known ring, or 0 before there is one. */
+  default int getFeatureLevel() {
+    Ring ring = getRing();
+    return ring == null ? 0 : ring.getFeatureLevel();
+  }
+
   @Nullable Address findAddress(long diskId);
 
   /** Returns whether another home would be a better coordinator than this node. */

@@ -3,6 +3,7 @@ package io.lumen.routing;
 import io.lumen.client.RecordList;
 import io.lumen.protocol.ByteSink;
 import io.lumen.protocol.Outcome;
+import io.lumen.protocol.OutcomeCodes;
 import io.lumen.protocol.Records;
 import java.util.BitSet;
 import org.jspecify.annotations.Nullable;
@@ -29,7 +30,6 @@ public final class ForwardedAnswer {
   }
 
   /** Returns a body with the results that no earlier one has. The caller releases it. */
-  @SuppressWarnings("EnumOrdinal") // Ordinals are the wire codes.
   public ByteSink takeResults() {
     if (takenIndexes == null
         && isComplete()
@@ -50,9 +50,9 @@ public final class ForwardedAnswer {
         takenCount++;
         outcome = request.findForwardedOutcome(index);
       }
-      int code = outcome == null ? ForwardedReply.OMITTED : outcome.ordinal();
-      boolean isMismatch = outcome == Outcome.TIMEOUT && request.isMismatch(index);
-      body.getBuffer().put(index, (byte) (isMismatch ? Records.GENERATION_MISMATCH_CODE : code));
+      int code = outcome == null ? ForwardedReply.OMITTED : OutcomeCodes.encodeOutcome(outcome);
+      boolean isUndecided = outcome == Outcome.TIMEOUT && request.isUndecided(index);
+      body.getBuffer().put(index, (byte) (isUndecided ? OutcomeCodes.UNDECIDED : code));
       if (outcome == Outcome.SAVED && records != null) {
         Records.appendCopy(body, records.getBuffer(), records.getOffset(index));
       }

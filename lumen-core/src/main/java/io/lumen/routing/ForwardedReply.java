@@ -2,14 +2,14 @@ package io.lumen.routing;
 
 import io.lumen.protocol.ByteSource;
 import io.lumen.protocol.Outcome;
-import io.lumen.protocol.Records;
+import io.lumen.protocol.OutcomeCodes;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The body of a reply to a forwarded or relayed frame: one byte for each record of the frame, and
  * for a read then the record of each key whose byte is SAVED. The byte is an {@link Outcome},
- * {@link Records#GENERATION_MISMATCH_CODE} or {@link #OMITTED}. The only reply to a write whose
- * records are all SAVED is empty.
+ * {@link OutcomeCodes#UNDECIDED} or {@link #OMITTED}. The only reply to a write whose records are
+ * all SAVED is empty.
  */
 final class ForwardedReply {
   /**
@@ -17,19 +17,17 @@ final class ForwardedReply {
    */
   static final int OMITTED = 0xFF;
 
-  private static final Outcome[] OUTCOMES = Outcome.values();
-
   private ForwardedReply() {}
 
-  /** Reads the bytes of {@code count} records. An omitted or mismatched one has null. */
+  /** Reads the bytes of {@code count} records. An omitted or undecided one has null. */
   static @Nullable Outcome[] decodeOutcomes(ByteSource source, int count) {
     @Nullable Outcome[] outcomes = new Outcome[count];
     for (int index = 0; index < count; index++) {
       int code = source.getUnsignedByte();
       outcomes[index] =
-          code == OMITTED || code == Records.GENERATION_MISMATCH_CODE
+          code == OMITTED || code == OutcomeCodes.UNDECIDED
               ? null
-              : ByteSource.toEnum(OUTCOMES, code);
+              : OutcomeCodes.decodeOutcome(code);
     }
     return outcomes;
   }

@@ -1,6 +1,6 @@
 package io.lumen.routing;
 
-/** A delete, reset or silent listing was refused before anything was written. */
+/** A write needs a feature level that the cluster lacks. Nothing was written. */
 public final class LifeCycleException extends RuntimeException {
   private static final long serialVersionUID = 1;
 

@@ -1,15 +1,18 @@
 package io.lumen.routing;
 
 import io.lumen.client.RecordList;
+import io.lumen.protocol.Outcome;
 import java.util.concurrent.CompletableFuture;
 
 /**
- * The operations of a {@link Router} from which deletes, resets and silent listings are composed.
- * They carry every version unchanged, and are not counted in the request metrics.
+ * The operations of a {@link Router} from which deletes and silent listings are composed. Reads are
+ * not counted in the request metrics.
  */
 interface PlainOperations {
-  /** The future has the finished request, with its outcomes and generation mismatches. */
-  CompletableFuture<Request.Write> write(RecordList records, long deadlineNanos);
+  /**
+   * Writes as {@link Router#write} does, with {@code deadlineNanos}. It is counted in the metrics.
+   */
+  CompletableFuture<Outcome[]> write(RecordList records, long deadlineNanos);
 
   /** Reads completely: a returned version, tombstones included, is durable on a quorum. */
   CompletableFuture<ReadResult> read(RecordList keys, long deadlineNanos);

@@ -50,6 +50,6 @@ public record ReadResult(RecordList records, Map<Integer, LumenException> failur
     if (failure != null) {
       throw failure;
     }
-    return KeyVersion.fromRecord(records.getBuffer(), records.getOffset(index));
+    return records.getVersion(index);
   }
 }

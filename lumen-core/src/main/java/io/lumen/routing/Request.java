@@ -8,6 +8,7 @@ import io.lumen.protocol.ValueLimits;
 import io.lumen.quorum.RequestMetrics;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.function.IntConsumer;
@@ -89,8 +90,10 @@ abstract sealed class Request {
   /** An attempt with the record is about to be sent. */
   void markSent(int index) {}
 
-  /** Returns whether the record has ended with a generation mismatch. */
-  boolean isMismatch(int index) {
+  /**
+   * Returns whether the record has ended without a verdict, which its sender must get by a read.
+   */
+  boolean isUndecided(int index) {
     return false;
   }
 
@@ -133,7 +136,7 @@ abstract sealed class Request {
     int[] indexes = IntStream.range(0, recordCount).filter(it -> !finishedFlags[it]).toArray();
     var copy = new RecordList(recordCount, Arrays.stream(indexes).map(this::getRecordSize).sum());
     for (int index : indexes) {
-      copy.copyRecord(index, records, index);
+      copy.set(index, records.getBuffer(), records.getOffset(index));
     }
     records = copy;
     retainedCount = remainingCount;
@@ -162,27 +165,18 @@ abstract sealed class Request {
   static final class Write extends Request {
     private static final Outcome[] OUTCOMES = Outcome.values();
 
-    /** Since when it may have waited in a gateway, before {@link #startNanos}. */
-    long arrivalNanos = startNanos;
-
-    /** Overrides {@link #arrivalNanos} for some keys. It is null outside a gateway. */
-    @Nullable PrecedingResets precedingResets;
-
     /** Null unless the {@link WriteSequencer} orders it. */
     @Nullable Order order;
 
-    /** If set, it takes the index of each mismatched record, and must finish that record. */
-    @Nullable IntConsumer mismatchListener;
+    /** Takes the index of each undecided record. It is null for another router's request. */
+    @Nullable IntConsumer undecidedListener;
 
     private final Outcome[] outcomes;
-
-    /** By index, or null while all are 0. */
-    private byte @Nullable [] generations;
 
     /** Until this is set, every outcome is SAVED, which so costs no reference store per record. */
     private boolean hasOtherOutcomes;
 
-    private @Nullable Mismatches mismatches;
+    private @Nullable BitSet undecidedIndexes;
 
     Write(
         RecordList records, Outcome[] outcomes, Origin origin, long startNanos, long timeoutNanos) {
@@ -208,35 +202,6 @@ abstract sealed class Request {
       }
     }
 
-    void copyArrival(Write origin) {
-      arrivalNanos = origin.arrivalNanos;
-      precedingResets = origin.precedingResets;
-    }
-
-    /** Returns the arrival time for the key at {@code index} of {@code keys}. */
-    long resolveArrivalNanos(RecordList keys, int index) {
-      return precedingResets == null
-          ? arrivalNanos
-          : precedingResets.resolveArrivalNanos(keys, index, arrivalNanos);
-    }
-
-    /** Returns false for another router's request, and for a step of a restamp or a reset. */
-    boolean isCallerWrite() {
-      return mismatchListener != null;
-    }
-
-    /** Returns the generation in which an acknowledged record got its outcome. */
-    int getGeneration(int index) {
-      return generations == null ? 0 : generations[index];
-    }
-
-    void setGeneration(int index, int generation) {
-      if (generations == null) {
-        generations = new byte[recordCount];
-      }
-      generations[index] = (byte) generation;
-    }
-
     @Override
     void finishRecord(int index, Outcome verdict) {
       Outcome outcome = order == null ? verdict : order.finishRecord(index, verdict);
@@ -248,21 +213,18 @@ abstract sealed class Request {
       countRecord(index);
     }
 
-    /** Ends a record for the caller's {@link Restamper}, with TIMEOUT unless that decides it. */
-    void finishMismatch(int index) {
-      if (mismatchListener != null) {
-        mismatchListener.accept(index);
+    /** Passes a record that only a read can decide to its resolver, or ends it for its sender. */
+    void markUndecided(int index) {
+      if (undecidedListener != null) {
+        markIndeterminate(index);
+        undecidedListener.accept(index);
         return;
       }
-      if (mismatches == null) {
-        mismatches = new Mismatches(recordCount);
+      if (undecidedIndexes == null) {
+        undecidedIndexes = new BitSet();
       }
-      mismatches.addRecord(getRecords(), index);
+      undecidedIndexes.set(index);
       finishRecord(index, Outcome.TIMEOUT);
-    }
-
-    @Nullable Mismatches getMismatches() {
-      return mismatches;
     }
 
     Outcome[] getOutcomes() {
@@ -270,8 +232,8 @@ abstract sealed class Request {
     }
 
     @Override
-    boolean isMismatch(int index) {
-      return mismatches != null && mismatches.containsRequestIndex(index);
+    boolean isUndecided(int index) {
+      return undecidedIndexes != null && undecidedIndexes.get(index);
     }
 
     boolean isAllSaved() {
@@ -350,7 +312,7 @@ abstract sealed class Request {
         int valueLength = Records.getValueLength(records.getBuffer(), records.getOffset(index));
         ValueLimits.setLimit(keys.getBuffer(), keys.getOffset(index), valueLength + 1);
       }
-      int resultBytes = records.getByteCount() + records.size() * (1 + Records.RESET_TIME_BYTES);
+      int resultBytes = records.getByteCount() + records.size() * (1 + Records.TRAILER_BYTES);
       return new Read(keys, Origin.CALLER, startNanos, timeoutNanos, resultBytes, resultBytes);
     }
 

@@ -23,7 +23,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
 import java.util.function.IntSupplier;
-import java.util.function.IntUnaryOperator;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
@@ -53,7 +52,7 @@ public final class Router {
   private final RouterConfig config;
   private final Dispatcher dispatcher;
   private final RequestShrinker shrinker;
-  private final PlainOperations plainOperations = new UncountedOperations();
+  private final PlainOperations plainOperations = new InternalOperations();
   private final RecordLifeCycle lifeCycle;
   private final WriteSequencer sequencer;
   private final ResultQuota relayedResultQuota;
@@ -92,8 +91,8 @@ public final class Router {
   }
 
   /**
-   * Writes readings and deletions; the future has one outcome for each. It fails only with a {@link
-   * LifeCycleException}, if the cluster does not support deletions yet.
+   * Writes readings, deletions and reset markers unchanged; the future has one outcome for each. It
+   * fails, and nothing is sent, if {@link RecordLifeCycle#checkGeneration} refuses a record.
    */
   public CompletableFuture<Outcome[]> write(RecordList records) {
     return write(records, new Outcome[records.size()]);
@@ -101,54 +100,27 @@ public final class Router {
 
   /** As {@link #write(RecordList)}, into the first elements of the caller's {@code outcomes}. */
   public CompletableFuture<Outcome[]> write(RecordList records, Outcome[] outcomes) {
-    long nowNanos = scheduler.getNanos();
-    return write(records, outcomes, nowNanos, nowNanos, null);
+    return write(records, outcomes, scheduler.getNanos(), null);
   }
 
   /**
    * The same, with a deadline that runs from {@code startNanos}.
    *
-   * @param arrivalNanos since when the records have waited in the client
    * @param shrinkListener if it is called, {@code records} is no longer read, and the request has
    *     only this many bytes
    */
   public CompletableFuture<Outcome[]> write(
       RecordList records,
       Outcome[] outcomes,
-      long arrivalNanos,
       long startNanos,
       @Nullable IntConsumer shrinkListener) {
-    Request.Write request = createWrite(records, outcomes, startNanos);
-    request.arrivalNanos = arrivalNanos;
-    return submitWrite(request, shrinkListener, () -> outcomes);
-  }
-
-  /**
-   * As {@link #write(RecordList, Outcome[])}, but the future tells, by index, the generation in
-   * which an acknowledged record got its outcome.
-   *
-   * @param arrivalNanos since when the request may have waited in a gateway
-   */
-  public CompletableFuture<IntUnaryOperator> writeAndFindResets(
-      RecordList records, Outcome[] outcomes, long arrivalNanos, @Nullable PrecedingResets resets) {
-    Request.Write request = createWrite(records, outcomes, scheduler.getNanos());
-    request.precedingResets = resets;
-    request.arrivalNanos = arrivalNanos;
-    return submitWrite(request, null, () -> request::getGeneration);
-  }
-
-  private Request.Write createWrite(RecordList records, Outcome[] outcomes, long startNanos) {
-    return new Request.Write(
-        records, outcomes, Request.Origin.CALLER, startNanos, config.timeoutNanos());
-  }
-
-  private <T> CompletableFuture<T> submitWrite(
-      Request.Write request, @Nullable IntConsumer shrinkListener, Supplier<T> result) {
-    request.mismatchListener =
-        new RestampQueue(scheduler, lifeCycle.getRestamper(), dispatcher, request);
-    return request.getRecords().hasDeletion()
-        ? lifeCycle.runIfSupported(() -> submitOwn(request, shrinkListener, result))
-        : submitOwn(request, shrinkListener, result);
+    var request =
+        new Request.Write(
+            records, outcomes, Request.Origin.CALLER, startNanos, config.timeoutNanos());
+    request.undecidedListener =
+        new UndecidedRecords(environment, plainOperations, dispatcher, request);
+    return lifeCycle.runIfWritable(
+        records, () -> submitOwn(request, shrinkListener, () -> outcomes));
   }
 
   /** Reads the keys; the result has a record for each, with sequence -1 if it has no reading. */
@@ -369,7 +341,7 @@ public final class Router {
     } else {
       unflushedCount++;
       environment.pacer().requestFlush();
-      if (request instanceof Request.Write write && write.isCallerWrite()) {
+      if (request instanceof Request.Write write && write.origin == Request.Origin.CALLER) {
         sequencer.addRequest(write);
       }
       dispatcher.addRequest(request);
@@ -391,17 +363,11 @@ public final class Router {
     }
   }
 
-  private final class UncountedOperations implements PlainOperations {
+  private final class InternalOperations implements PlainOperations {
     @Override
-    public CompletableFuture<Request.Write> write(RecordList records, long deadlineNanos) {
-      long nowNanos = scheduler.getNanos();
-      return submitUncounted(
-          new Request.Write(
-              records,
-              new Outcome[records.size()],
-              Request.Origin.CALLER,
-              nowNanos,
-              deadlineNanos - nowNanos));
+    public CompletableFuture<Outcome[]> write(RecordList records, long deadlineNanos) {
+      return Router.this.write(
+          records, new Outcome[records.size()], deadlineNanos - config.timeoutNanos(), null);
     }
 
     @Override
@@ -435,8 +401,8 @@ public final class Router {
       return query.result();
     }
 
-    private <R extends Request> CompletableFuture<R> submitUncounted(R request) {
-      var future = new CompletableFuture<R>();
+    private CompletableFuture<Request.Read> submitUncounted(Request.Read request) {
+      var future = new CompletableFuture<Request.Read>();
       submit(request, REQUEST_OVERHEAD_BYTES, null, () -> future.complete(request));
       return future;
     }

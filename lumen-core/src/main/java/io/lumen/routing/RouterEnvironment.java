@@ -31,6 +31,10 @@ public record RouterEnvironment(
     LongSupplier localDiskId) {
   private static final long LINK_EXPIRY_INTERVAL_NANOS = SECONDS.toNanos(1);
 
+  int getFeatureLevel() {
+    return directory.getFeatureLevel();
+  }
+
   boolean isNode() {
     return localDiskId.getAsLong() != 0;
   }
@@ -50,7 +54,7 @@ public record RouterEnvironment(
         directory,
         links,
         Pacer.forClient(scheduler, config.lingerNanos()),
-        new MetricsReporter(scheduler, links, random),
+        new MetricsReporter(scheduler, links, random, directory::getFeatureLevel),
         random,
         () -> 0);
   }

@@ -3,8 +3,8 @@ package io.lumen.routing;
 import io.lumen.protocol.ByteSource;
 import io.lumen.protocol.FrameType;
 import io.lumen.protocol.Outcome;
+import io.lumen.protocol.OutcomeCodes;
 import io.lumen.protocol.RecordBatch;
-import io.lumen.protocol.Records;
 import io.lumen.quorum.HomeGroup;
 import io.lumen.quorum.WriteRound;
 import java.nio.ByteBuffer;
@@ -83,9 +83,9 @@ final class WriteBatch extends Batch {
     }
 
     @Override
-    public void onGenerationMismatch(int index) {
+    public void onUndecided(int index) {
       if (takeRequest(getSlot(index)) instanceof Request.Write request) {
-        request.finishMismatch(getIndex(getSlot(index)));
+        request.markUndecided(getIndex(getSlot(index)));
       }
     }
 
@@ -104,8 +104,8 @@ final class WriteBatch extends Batch {
             case UNAVAILABLE, OVERLOADED, TIMEOUT -> deliverFailure(index, outcome);
             default -> finishSlot(getSlot(index), outcome);
           }
-        } else if (body.get(codesOffset + index) == Records.GENERATION_MISMATCH_CODE) {
-          onGenerationMismatch(index);
+        } else if (body.get(codesOffset + index) == OutcomeCodes.UNDECIDED) {
+          onUndecided(index);
         }
       }
     }

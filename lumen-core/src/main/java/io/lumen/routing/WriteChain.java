@@ -17,14 +17,14 @@ import org.jspecify.annotations.Nullable;
  * <p>Invariant: a write is sent only when each earlier one is finished, or can be <em>judged</em>
  * without its homes' verdict. That takes a <em>cover</em>: a read, or an earlier write that ends as
  * SAVED, which was sent after that write's call. Either bounds every version acknowledged before
- * the call. A write also waits for the earlier ones that are not below it. So the first unfinished
- * write never waits.
+ * the call. A write also waits for the earlier ones that are not below it, or have another
+ * generation. So the first unfinished write never waits.
  */
 final class WriteChain implements KeyTable.Owner {
   /** A read covers at least this part of the held writes, so a hot key has few reads in flight. */
   private static final int READS_PER_ROUND_TRIP = 16;
 
-  /** Concurrent reads of a sealed key would use up the budget for the retries of its restamping. */
+  /** Concurrent reads of a sealed key would use up the budget for its retries. */
   private static final int MIN_WRITES_PER_CONCURRENT_READ = 16;
 
   /** One record of a request. */
@@ -74,28 +74,25 @@ final class WriteChain implements KeyTable.Owner {
       }
     }
 
-    /**
-     * Returns the outcome that it would have had if no later write had been sent. A record with a
-     * timestamp keeps its homes' verdict, because it may precede a reset, and then was never
-     * stored.
-     */
+    /** Returns the outcome that it would have had if no later write had been sent. */
     Outcome finishWrite(Outcome outcome) {
       RecordList records = request.getRecords();
       Outcome result = outcome;
-      if (outcome == Outcome.SUPERSEDED
-          && serial < maxSentSerial
-          && records.getTimestamp(index) == null) {
+      if (outcome == Outcome.SUPERSEDED && serial < maxSentSerial) {
         result = impliedOutcome == null ? Outcome.SAVED : impliedOutcome;
       }
       isFinished = true;
       if (!isHeld) {
         verdict = outcome;
         finalOutcome = result;
-        if (heldCount > 0 && !records.isBeforeReset(index)) {
+        if (heldCount > 0) {
           copy = new RecordList(1, request.getRecordSize(index));
-          copy.copyRecord(0, records, index);
+          copy.set(0, records.getBuffer(), records.getOffset(index));
         }
-        isLastWriteRejected = result == Outcome.SUPERSEDED || result == Outcome.CONFLICT;
+        isLastWriteRejected =
+            result == Outcome.SUPERSEDED
+                || result == Outcome.CONFLICT
+                || result == Outcome.STALE_GENERATION;
       }
       setHeld(false);
       expiryOutcome =
@@ -116,6 +113,11 @@ final class WriteChain implements KeyTable.Owner {
       } else if (order == 0 && impliedOutcome == null && hasValueOf(earlier.getCopy())) {
         impliedOutcome = Outcome.CONFLICT;
       }
+    }
+
+    private boolean hasGenerationOf(Entry other) {
+      return request.getRecords().getGeneration(index)
+          == other.request.getRecords().getGeneration(other.index);
     }
 
     private boolean hasValueOf(RecordList other) {
@@ -237,7 +239,7 @@ final class WriteChain implements KeyTable.Owner {
     return entries.isEmpty();
   }
 
-  /** Returns whether the last verdict was SUPERSEDED or CONFLICT, which covers no other write. */
+  /** Returns whether the last verdict rejected its write, and so covers no other write. */
   boolean isLastWriteRejected() {
     return isLastWriteRejected;
   }
@@ -269,6 +271,7 @@ final class WriteChain implements KeyTable.Owner {
     private @Nullable Entry highest;
 
     private int comparedCount;
+    private boolean hasSeveralGenerations;
 
     /** Returns whether {@code entry} and all later ones stay held and unchanged. */
     boolean canEndAt(Entry entry, long nowNanos) {
@@ -321,15 +324,20 @@ final class WriteChain implements KeyTable.Owner {
             highestRejected = entry;
           }
         }
-        case TIMEOUT -> {}
+        case TIMEOUT, STALE_GENERATION -> {}
       }
     }
 
     private void sendIfIndependent(Entry entry, Request.Sink sink) {
       while (comparedCount < keptCount) {
-        highest = selectHigher(highest, entries.get(comparedCount++));
+        Entry earlier = entries.get(comparedCount++);
+        hasSeveralGenerations |= highest != null && !earlier.hasGenerationOf(highest);
+        highest = selectHigher(highest, earlier);
       }
-      if (highest == null || entry.isIndependentOf(highest)) {
+      if (highest == null
+          || (!hasSeveralGenerations
+              && entry.hasGenerationOf(highest)
+              && entry.isIndependentOf(highest))) {
         entry.setHeld(false);
         maxSentSerial = Math.max(maxSentSerial, entry.serial);
         sink.addRecord(entry.request, entry.index);
@@ -337,10 +345,9 @@ final class WriteChain implements KeyTable.Owner {
     }
   }
 
-  /** Ignores generations, because a write takes the current one. */
   private static int compareRecords(
       RecordList left, int leftIndex, RecordList right, int rightIndex) {
-    return Records.compareWithinGeneration(
+    return Records.compareIgnoringValues(
         left.getBuffer(),
         left.getOffset(leftIndex),
         right.getBuffer(),

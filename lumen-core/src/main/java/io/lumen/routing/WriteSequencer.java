@@ -13,8 +13,8 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Keeps a router's own writes of each key in the order of their calls, through hedges, retries and
- * restamping. A key's only unanswered write is sent at once; several form a {@link WriteChain}.
+ * Keeps a router's own writes of each key in the order of their calls, through hedges and retries.
+ * A key's only unanswered write is sent at once; several form a {@link WriteChain}.
  */
 final class WriteSequencer {
   /** Bounds the memory of the reads, and keeps a stalled replica set from delaying the others. */

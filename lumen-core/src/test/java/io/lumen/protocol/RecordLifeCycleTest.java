@@ -14,13 +14,14 @@ class RecordLifeCycleTest {
   @Test
   void ordersByGenerationThenSequenceThenTombstone() {
     List<ByteBuffer> ascending = new ArrayList<>();
-    for (int generation : new int[] {0, 1, 16, Records.MAX_GENERATION}) {
+    for (long generation : new long[] {0, 1, 16, 31, 32, 33, 1L << 32, Generations.MAX}) {
       ascending.add(
           generation == 0
               ? createLive(0, Records.ABSENT, 0)
               : createTombstone(generation, Records.ABSENT));
       for (long sequence : new long[] {0, 1, Long.MAX_VALUE}) {
-        ascending.add(createLive(generation, sequence, Limits.MAX_VALUE_BYTES - generation));
+        ascending.add(
+            createLive(generation, sequence, Limits.MAX_VALUE_BYTES - (int) (generation % 100)));
         ascending.add(createTombstone(generation, sequence));
       }
     }
@@ -42,6 +43,7 @@ class RecordLifeCycleTest {
   void rejectsAnInvalidRecordAfterAValidOneWithTheSameDescriptor() {
     assertMalformed(createTombstone(0, 1), createTombstone(0, Records.ABSENT));
     assertMalformed(createTombstone(1, 1), createTombstone(1, -2));
+    assertMalformed(createLive(32, 1, 0), createLive(32, Records.ABSENT, 0));
     assertMalformed(createLive(1, 1, 0), createLive(1, Records.ABSENT, 0));
     assertMalformed(
         createTombstone(0, 1), createTombstone(0, 1).putLong(Records.VALUE_HASH_OFFSET, 1));
@@ -55,38 +57,90 @@ class RecordLifeCycleTest {
   }
 
   @Test
-  void batchReportsTombstonesAndGenerations() {
+  void batchReportsTombstones() {
     var batch = new RecordBatch();
-    for (ByteBuffer record : List.of(createLive(1, 1, 5), createTombstone(0, 1))) {
-      batch.wrapRecords(concatenate(createLive(0, 1, 5), record, createLive(0, 1, 5)));
-      assertThat(batch.hasLifeCycleBits()).isTrue();
-    }
-    assertThat(batch.wrapRecords(createLive(0, 1, 5)).hasLifeCycleBits()).isFalse();
+    ByteBuffer live = createLive(32, 1, 5);
+    assertThat(batch.wrapRecords(concatenate(live, createTombstone(0, 1), live)).hasTombstone())
+        .isTrue();
+    assertThat(batch.wrapRecords(live).hasTombstone()).isFalse();
   }
 
+  /** Release 0.3.0 stored the time in a trailer, beside a generation in the descriptor. */
   @Test
   void resetTimeChangesNeitherKeyNorValueNorVersion() {
     KeyedHash hash = KeyedHash.create(new SplittableRandom(1));
     for (int keyLength = 1; keyLength <= Limits.MAX_KEY_BYTES; keyLength++) {
       byte[] value = new byte[keyLength % 2 == 0 ? Limits.MAX_VALUE_BYTES : keyLength - 1];
-      RecordList plain = new RecordList().add(new byte[keyLength], 1, value);
-      assertMalformed(plain.copyWithResetTimes(index -> 7).getBuffer());
-      Records.setGeneration(plain.getBuffer(), 0, 1);
-      RecordList timed = plain.copyWithResetTimes(index -> 7);
+      RecordList plain = new RecordList().add(new byte[keyLength], 1, 1, value);
+      ByteBuffer timed =
+          new ByteSink().put(plain.getBuffer(), 0, plain.getByteCount()).putLong(7000).toBuffer();
+      timed.putInt(0, timed.getInt(0) ^ 256);
 
-      assertThat(Records.checkRecord(timed.getBuffer(), 0, timed.getByteCount(), 0))
+      assertThat(Records.checkRecord(timed, 0, timed.limit(), 0))
           .isEqualTo(plain.getByteCount() + Long.BYTES)
           .isLessThanOrEqualTo(Records.MAX_BYTES);
-      assertThat(timed.getResetMillis(0)).isEqualTo(7);
-      assertThat(timed.getReading(0)).isEqualTo(plain.getReading(0));
-      assertThat(Records.isDuplicate(timed.getBuffer(), 0, plain.getBuffer(), 0)).isTrue();
-      assertThat(hash.hashRecord(timed.getBuffer(), 0))
-          .isEqualTo(hash.hashRecord(plain.getBuffer(), 0));
+      assertThat(Records.getGeneration(timed, 0)).isEqualTo(1);
+      assertThat(Records.copyValue(timed, 0)).isEqualTo(value);
+      assertThat(Records.isDuplicate(timed, 0, plain.getBuffer(), 0)).isTrue();
+      assertThat(hash.hashRecord(timed, 0)).isEqualTo(hash.hashRecord(plain.getBuffer(), 0));
       var entries = new RecordList();
-      entries.addVersion(timed.getBuffer(), 0);
+      entries.addVersion(timed, 0);
       assertThat(Records.getSize(entries.getBuffer(), 0))
           .isEqualTo(entries.getByteCount())
           .isEqualTo(Records.HEADER_BYTES + keyLength);
+    }
+  }
+
+  @Test
+  void generationInTheTrailerSurvivesEveryCopyAndChangesTheKeyedHash() {
+    KeyedHash hash = KeyedHash.create(new SplittableRandom(1));
+    for (int keyLength = 1; keyLength <= Limits.MAX_KEY_BYTES; keyLength++) {
+      var records =
+          new RecordList()
+              .add(new byte[keyLength], Generations.MAX, 1, new byte[9])
+              .add(new byte[keyLength], Generations.MAX - 1, 1, new byte[9]);
+      ByteBuffer buffer = records.getBuffer();
+      var entries = new RecordList();
+      entries.addVersion(buffer, 0);
+
+      assertThat(records.getKey(0)).hasSize(keyLength);
+      assertThat(records.getValue(0)).hasSize(9);
+      assertThat(entries.getVersion(0)).isEqualTo(new KeyVersion(Generations.MAX, 1, false));
+      assertThat(Records.getGeneration(Records.copyTruncated(buffer, 0, 2), 0))
+          .isEqualTo(Generations.MAX);
+      assertThat(hash.hashRecord(buffer, 0))
+          .isNotEqualTo(hash.hashRecord(buffer, records.getOffset(1)));
+    }
+  }
+
+  @Test
+  void reservedTrailerBitsAreNoPartOfTheVersion() {
+    ByteBuffer plain = createLive(32, 1, 5);
+    ByteBuffer marked = createLive(32, 1, 5);
+    marked.putLong(marked.limit() - Long.BYTES, 32 | ~Generations.MAX);
+    KeyedHash hash = KeyedHash.create(new SplittableRandom(1));
+
+    assertThat(Records.isDuplicate(plain, 0, marked, 0)).isTrue();
+    assertThat(hash.hashRecord(marked, 0)).isEqualTo(hash.hashRecord(plain, 0));
+  }
+
+  @Test
+  void writtenVersionIsASequenceWithAnOptionalGeneration() {
+    assertThat(KeyVersion.parseWritten("version", "42")).isEqualTo(new KeyVersion(0, 42, false));
+    assertThat(KeyVersion.parseWritten("version", "1799539200000:9223372036854775807"))
+        .isEqualTo(new KeyVersion(1799539200000L, Long.MAX_VALUE, false));
+    for (String text :
+        List.of(
+            "",
+            ":1",
+            "1:",
+            "-1",
+            "1:none",
+            "1:2:deleted",
+            "9223372036854775808",
+            "9999999999999:1")) {
+      assertThatThrownBy(() -> KeyVersion.parseWritten("version", text))
+          .hasMessageContaining("GENERATION:SEQUENCE");
     }
   }
 
@@ -117,16 +171,16 @@ class RecordLifeCycleTest {
     return sink.toBuffer();
   }
 
-  private static ByteBuffer createLive(int generation, long sequence, int valueLength) {
+  private static ByteBuffer createLive(long generation, long sequence, int valueLength) {
     var sink = new ByteSink();
     ByteBuffer key = ByteBuffer.allocate(Limits.MAX_KEY_BYTES);
     ByteBuffer value = ByteBuffer.allocate(valueLength);
     Records.append(sink, key, 0, key.limit(), sequence, value, 0, valueLength);
-    Records.setGeneration(sink.getBuffer(), 0, generation);
+    Records.setLastGeneration(sink, 0, generation);
     return sink.toBuffer();
   }
 
-  private static ByteBuffer createTombstone(int generation, long sequence) {
+  private static ByteBuffer createTombstone(long generation, long sequence) {
     var sink = new ByteSink();
     Records.appendTombstone(sink, createLive(0, 0, 5), 0, generation, sequence);
     return sink.toBuffer();

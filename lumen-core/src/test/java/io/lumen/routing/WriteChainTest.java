@@ -52,7 +52,11 @@ class WriteChainTest {
   }
 
   private void addWrite(long sequence, int valueBytes) {
-    RecordList records = new RecordList().add(KEY, sequence, new byte[valueBytes]);
+    addWrite(0, sequence, valueBytes);
+  }
+
+  private void addWrite(long generation, long sequence, int valueBytes) {
+    RecordList records = new RecordList().add(KEY, generation, sequence, new byte[valueBytes]);
     var request = new Request.Write(records, new Outcome[1], Request.Origin.CALLER, 0, 1);
     request.order = new EntryOrder();
     requests.add(request);
@@ -101,18 +105,21 @@ class WriteChainTest {
     assertThat(finishWrite(1, SUPERSEDED)).isEmpty();
   }
 
-  /** The first record of sequence 2 precedes a reset, and another poll has stored 9. */
   @Test
-  void aRecordWithATimestampKeepsItsVerdict() {
-    addWrites(2, 2, 3);
-    requests.forEach(request -> request.getRecords().setTimestamp(0, 1));
+  void aWriteWaitsForEveryEarlierOneOfAnotherGeneration() {
+    addWrite(0, 1, VALUE_BYTES);
+    addWrite(32, 1, VALUE_BYTES);
+    addWrite(32, 2, VALUE_BYTES);
+    addWrite(0, 9, VALUE_BYTES);
     chain.finishRead(chain.startRead(), new RecordList().addKey(KEY));
-    assertThat(releaseWrites()).containsExactly(2);
 
-    assertThat(finishWrite(0, SUPERSEDED)).containsExactly(1);
-    finishWrite(1, SUPERSEDED);
-
-    assertThat(outcomesByPosition).isEqualTo(Map.of(0, SUPERSEDED, 1, SUPERSEDED));
+    assertThat(releaseWrites()).isEmpty();
+    assertThat(finishWrite(0, SAVED)).containsExactly(1, 2);
+    assertThat(finishWrite(2, SAVED)).isEmpty();
+    assertThat(finishWrite(1, SUPERSEDED)).containsExactly(3);
+    finishWrite(3, Outcome.STALE_GENERATION);
+    assertThat(outcomesByPosition)
+        .isEqualTo(Map.of(0, SAVED, 1, SAVED, 2, SAVED, 3, Outcome.STALE_GENERATION));
   }
 
   /** Another writer's version arrives between the read and the first write. */

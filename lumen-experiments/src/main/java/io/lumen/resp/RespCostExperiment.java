@@ -10,12 +10,10 @@ import io.lumen.gateway.Backend;
 import io.lumen.gateway.GatewayLimits;
 import io.lumen.gateway.RecordGateway;
 import io.lumen.network.NettyScheduler;
-import io.lumen.protocol.KeyVersion;
 import io.lumen.protocol.Outcome;
 import io.lumen.protocol.SilenceFilter;
 import io.lumen.ring.PartitionRange;
 import io.lumen.routing.Directory;
-import io.lumen.routing.PrecedingResets;
 import io.lumen.routing.ReadResult;
 import io.lumen.status.ClusterSummary;
 import io.netty.buffer.ByteBuf;
@@ -29,7 +27,6 @@ import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.IntUnaryOperator;
 
 /**
  * Measures the thread CPU time and allocation of the RESP layer alone, for each pipelined METER.PUT
@@ -126,11 +123,13 @@ public final class RespCostExperiment implements Backend {
   }
 
   @Override
-  public CompletableFuture<IntUnaryOperator> write(
-      RecordList records, Outcome[] outcomes, long arrivalNanos, PrecedingResets resets) {
+  public void checkGeneration(long generation) {}
+
+  @Override
+  public CompletableFuture<Outcome[]> write(RecordList records, Outcome[] outcomes) {
     Arrays.fill(outcomes, 0, records.size(), Outcome.SAVED);
-    var future = new CompletableFuture<IntUnaryOperator>();
-    completions.add(() -> future.complete(_ -> 0));
+    var future = new CompletableFuture<Outcome[]>();
+    completions.add(() -> future.complete(outcomes));
     return future;
   }
 
@@ -146,16 +145,6 @@ public final class RespCostExperiment implements Backend {
 
   @Override
   public CompletableFuture<List<Location>> locate(byte[] key) {
-    throw new UnsupportedOperationException("The experiment only writes");
-  }
-
-  @Override
-  public CompletableFuture<Outcome> deleteKey(byte[] key, KeyVersion deletion) {
-    throw new UnsupportedOperationException("The experiment only writes");
-  }
-
-  @Override
-  public CompletableFuture<Outcome> resetKey(byte[] key, KeyVersion expected) {
     throw new UnsupportedOperationException("The experiment only writes");
   }
 

@@ -95,10 +95,6 @@ final class BatchWriter {
         } else {
           encodedRecords.add(record.key(), record.sequence(), record.value());
         }
-        Long unixMillis = record.source().timestamp();
-        if (unixMillis != null && unixMillis > 0) {
-          encodedRecords.setTimestamp(validRecords.size(), unixMillis);
-        }
         validRecords.add(record);
       } catch (IllegalArgumentException e) {
         metrics.countInvalidRecord();
@@ -171,15 +167,6 @@ final class BatchWriter {
     }
   }
 
-  /** Usually a replay, but a slow clock looks the same, so the record is kept where possible. */
-  private void reportRecordBeforeReset(PendingRecord record) {
-    metrics.countRecordBeforeReset();
-    String message =
-        "The record is older than the reset of its key: sequence=%d, timestamp=%d"
-            .formatted(record.sequence(), record.source().timestamp());
-    deadLetters.reportSupersededRecord(record.source(), new DataException(message));
-  }
-
   private void applyOutcomes(
       PendingBatch batch, RecordList encodedRecords, List<Outcome> outcomes, long startNanos) {
     long nowNanos = clock.getAsLong();
@@ -194,12 +181,10 @@ final class BatchWriter {
       metrics.countOutcome(outcome);
       PendingRecord record = batch.getRecords().get(index);
       if (outcome.isAcknowledged()) {
-        if (encodedRecords.isBeforeReset(index)) {
-          reportRecordBeforeReset(record);
-        }
+
         continue;
       }
-      if (outcome == Outcome.CONFLICT) {
+      if (outcome == Outcome.CONFLICT || outcome == Outcome.STALE_GENERATION) {
         String message =
             "%s %s: sequence=%d".formatted(outcome, outcome.getDescription(), record.sequence());
         deadLetters.reportRecord(record.source(), new DataException(message));

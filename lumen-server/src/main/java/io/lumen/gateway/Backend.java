@@ -9,25 +9,23 @@ import io.lumen.protocol.SilenceFilter;
 import io.lumen.ring.PartitionRange;
 import io.lumen.ring.Ring;
 import io.lumen.routing.Directory;
-import io.lumen.routing.PrecedingResets;
 import io.lumen.routing.ReadResult;
+import io.lumen.routing.RecordLifeCycle;
 import io.lumen.routing.Router;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.IntUnaryOperator;
 import java.util.function.Supplier;
 
 /** The {@link Router} operations that the ports use; tests complete them in any order. */
 public interface Backend {
   /**
-   * Puts the records' outcomes at the start of {@code outcomes}. The future tells, by index, the
-   * generation in which an acknowledged record got its outcome. The writes of one key get their
-   * outcomes in the order of the calls.
-   *
-   * @param arrivalNanos since when the request may have waited behind others of its connection
+   * Puts the records' outcomes at the start of {@code outcomes}. The writes of one key get their
+   * outcomes in the order of the calls. Each generation has passed {@link #checkGeneration}.
    */
-  CompletableFuture<IntUnaryOperator> write(
-      RecordList records, Outcome[] outcomes, long arrivalNanos, PrecedingResets resets);
+  CompletableFuture<Outcome[]> write(RecordList records, Outcome[] outcomes);
+
+  /** See {@link io.lumen.routing.RecordLifeCycle#checkGeneration}. */
+  void checkGeneration(long generation);
 
   CompletableFuture<ReadResult> readEach(RecordList keys);
 
@@ -40,11 +38,21 @@ public interface Backend {
    */
   int findSetIndex(int partition);
 
-  /** Deletes the readings up to the sequence of {@code deletion}, in its generation. */
-  CompletableFuture<Outcome> deleteKey(byte[] key, KeyVersion deletion);
+  /** Deletes the readings up to the generation and sequence of {@code version}. */
+  default CompletableFuture<Outcome> deleteKey(byte[] key, KeyVersion version) {
+    checkGeneration(version.generation());
+    return write(
+            new RecordList().addDeletion(key, version.generation(), version.sequence()),
+            new Outcome[1])
+        .thenApply(outcomes -> outcomes[0]);
+  }
 
-  /** Resets the key if it has the version {@code expected}. */
-  CompletableFuture<Outcome> resetKey(byte[] key, KeyVersion expected);
+  /** Raises the key to {@code generation}. */
+  default CompletableFuture<Outcome> resetKey(byte[] key, long generation) {
+    checkGeneration(generation);
+    return write(new RecordList().addReset(key, generation), new Outcome[1])
+        .thenApply(outcomes -> RecordLifeCycle.convertResetOutcome(outcomes[0]));
+  }
 
   CompletableFuture<ScanPage> scanSilent(
       long cursor, PartitionRange partitions, int count, SilenceFilter filter);
@@ -67,9 +75,13 @@ public interface Backend {
     }
 
     @Override
-    public CompletableFuture<IntUnaryOperator> write(
-        RecordList records, Outcome[] outcomes, long arrivalNanos, PrecedingResets resets) {
-      return router.writeAndFindResets(records, outcomes, arrivalNanos, resets);
+    public CompletableFuture<Outcome[]> write(RecordList records, Outcome[] outcomes) {
+      return router.write(records, outcomes);
+    }
+
+    @Override
+    public void checkGeneration(long generation) {
+      router.getLifeCycle().checkGeneration(generation);
     }
 
     @Override
@@ -85,16 +97,6 @@ public interface Backend {
     @Override
     public CompletableFuture<List<Location>> locate(byte[] key) {
       return router.locate(key);
-    }
-
-    @Override
-    public CompletableFuture<Outcome> deleteKey(byte[] key, KeyVersion deletion) {
-      return router.getLifeCycle().deleteInGeneration(key, deletion);
-    }
-
-    @Override
-    public CompletableFuture<Outcome> resetKey(byte[] key, KeyVersion expected) {
-      return router.getLifeCycle().resetKey(key, expected);
     }
 
     @Override

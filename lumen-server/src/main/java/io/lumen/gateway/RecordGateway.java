@@ -2,16 +2,12 @@ package io.lumen.gateway;
 
 import io.lumen.network.ReadSizer;
 import io.lumen.network.Scheduler;
-import io.lumen.protocol.KeyVersion;
-import io.lumen.protocol.Outcome;
 import io.lumen.protocol.Records;
-import io.lumen.routing.PrecedingResets;
 import io.netty.channel.Channel;
 import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.Optional;
 import java.util.Set;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.IntSupplier;
 import java.util.function.IntUnaryOperator;
@@ -211,12 +207,10 @@ public final class RecordGateway {
     /** For the results of reads: see {@link #computeResultBytes}. */
     public final Quota.Share reads;
 
-    public final PrecedingResets precedingResets = new PrecedingResets();
-
     private final InputQuota.Share input;
     private final SocketQuota.Share socket;
     private final Channel channel;
-    private final ArrivalClock arrivalClock = new ArrivalClock(scheduler);
+
     private Runnable uploadCanceller = this::evict;
     private IntSupplier replicaSetPredictor = () -> Quota.NO_SET;
     private boolean isUploading;
@@ -267,7 +261,6 @@ public final class RecordGateway {
 
     /** Records a read from the socket, before its requests are executed. */
     public void recordInput(int byteCount) {
-      arrivalClock.recordInput(byteCount);
       input.recordInput(byteCount);
       progressBytes += byteCount;
     }
@@ -277,7 +270,6 @@ public final class RecordGateway {
      * follows {@link #setInputBytes}.
      */
     public void setAwaitingInput(boolean isAwaiting) {
-      arrivalClock.setAwaitingInput(isAwaiting);
       if (!isUploading || progressBytes >= MIN_UPLOAD_PROGRESS_BYTES) {
         progressTick = tickCount;
         progressBytes = 0;
@@ -301,27 +293,8 @@ public final class RecordGateway {
       return tickCount - progressTick > SLOW_READER_TICKS && input.blocksWaiters();
     }
 
-    /** Returns the {@code arrivalNanos} of {@link Backend#write} for the current request. */
-    public long getArrivalNanos() {
-      return arrivalClock.getArrivalNanos();
-    }
-
-    /** As {@link Backend#resetKey}. It records a success in {@link #precedingResets}. */
-    public CompletableFuture<Outcome> resetKey(byte[] key, KeyVersion expected) {
-      return backend
-          .resetKey(key, expected)
-          .thenApply(
-              outcome -> {
-                if (outcome == Outcome.SAVED) {
-                  precedingResets.recordReset(key, getArrivalNanos(), scheduler.getNanos());
-                }
-                return outcome;
-              });
-    }
-
     /** Resumes or pauses the reading of the socket. The call may close the channel. */
     public void setReading(boolean isReading) {
-      arrivalClock.setReading(isReading);
       channel.config().setAutoRead(isReading);
       chargeSocket();
     }

@@ -23,8 +23,9 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A node's HTTP port; docs/clients/http.md describes it. It runs on the node's event loop, apart from one
- * worker thread that exists only while there are metrics to format or large JSON bodies to convert.
+ * A node's HTTP port; docs/clients/http.md describes it. It runs on the node's event loop, apart
+ * from one worker thread that exists only while there are metrics to format or large JSON bodies to
+ * convert.
  */
 public final class HttpService {
   private final RecordGateway gateway;

@@ -154,10 +154,7 @@ final class RecordApi {
     new Query(request.head()).checkAllTaken();
     String parameter = "header " + SEQUENCE_HEADER;
     String text = getRequiredHeader(request, SEQUENCE_HEADER);
-    KeyVersion deletion =
-        text.contains(":")
-            ? KeyVersion.parseDeletion(parameter, text)
-            : new KeyVersion(0, RecordJson.parseNonNegative(parameter, text), true);
+    KeyVersion deletion = KeyVersion.parseWritten(parameter, text);
     byte[] key = decodeKey(request);
     return reserveResult(request, 1, backend.findSetIndex(Partitions.compute(key)))
         .thenCompose(_ -> backend.deleteKey(key, deletion))
@@ -166,19 +163,20 @@ final class RecordApi {
 
   private CompletableFuture<Response> resetRecord(Request request) {
     new Query(request.head()).checkAllTaken();
-    KeyVersion expected =
-        KeyVersion.parseText(
-            "header " + VERSION_HEADER, getRequiredHeader(request, VERSION_HEADER));
+    long generation =
+        RecordJson.parseNonNegative(
+            "header Lumen-Generation",
+            getRequiredHeader(request, AsciiString.cached("Lumen-Generation")));
     byte[] keyAndSuffix = decodeKey(request);
     byte[] key = Arrays.copyOf(keyAndSuffix, keyAndSuffix.length - RESET_SUFFIX.length());
     return reserveResult(request, 1, backend.findSetIndex(Partitions.compute(key)))
-        .thenCompose(_ -> request.account().resetKey(key, expected))
+        .thenCompose(_ -> backend.resetKey(key, generation))
         .thenApply(Response::forOutcome);
   }
 
   private CompletableFuture<Outcome[]> writeAndRelease(Request request, RecordList records) {
     var outcomes = new Outcome[records.size()];
-    long arrivalNanos = request.account().getArrivalNanos();
+
     return request
         .admission()
         .acquire(
@@ -186,8 +184,7 @@ final class RecordApi {
             RecordGateway.computeWriteBytes(records.size(), records.getByteCount())
                 + REQUEST_OVERHEAD_BYTES,
             findSetIndex(records))
-        .thenCompose(
-            _ -> backend.write(records, outcomes, arrivalNanos, request.account().precedingResets))
+        .thenCompose(_ -> backend.write(records, outcomes))
         .thenApply(_ -> outcomes)
         .whenComplete((_, _) -> records.release());
   }

@@ -79,7 +79,7 @@ final class Response {
     HttpResponseStatus status =
         switch (outcome) {
           case SAVED, SUPERSEDED -> HttpResponseStatus.OK;
-          case CONFLICT -> HttpResponseStatus.CONFLICT;
+          case CONFLICT, STALE_GENERATION -> HttpResponseStatus.CONFLICT;
           case UNAVAILABLE -> HttpResponseStatus.SERVICE_UNAVAILABLE;
           case OVERLOADED -> HttpResponseStatus.TOO_MANY_REQUESTS;
           case TIMEOUT -> HttpResponseStatus.GATEWAY_TIMEOUT;

@@ -29,7 +29,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * One node's gossip membership and failure detection; docs/internals/failure-detection.md describes both.
+ * One node's gossip membership and failure detection; docs/internals/failure-detection.md describes
+ * both.
  *
  * <p>{@link #start} and {@link #onDatagram} run on the heartbeat thread, which owns all state. The
  * other public methods are thread-safe.

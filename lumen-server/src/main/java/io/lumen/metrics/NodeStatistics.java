@@ -64,6 +64,7 @@ public final class NodeStatistics implements RequestMetrics {
         writeCounts[event.ordinal()] += count;
         recordLatency(writeLatencyMicros, latencyMicros, count);
       }
+      case STALE_GENERATION -> writeCounts[Outcome.STALE_GENERATION.ordinal()] += count;
       case UNAVAILABLE, OVERLOADED, TIMEOUT -> writeCounts[event.ordinal()] += count;
       case READ -> {
         readCount += count;

@@ -30,8 +30,8 @@ import io.lumen.repair.RepairSource;
 import io.lumen.replication.ForwardedRequests;
 import io.lumen.replication.ReplicaReader;
 import io.lumen.replication.ReplicaWriter;
-import io.lumen.replication.ResetProposer;
 import io.lumen.replication.SealAcceptor;
+import io.lumen.replication.SealResolver;
 import io.lumen.replication.SilentLister;
 import io.lumen.ring.Member;
 import io.lumen.ring.ReplicaSet;
@@ -196,8 +196,7 @@ public final class Node implements StatusSource {
             new ReplicaReader(
                 context, voting, epochFence, routerConfig.maxQueuedBytes(), repair::onGap),
             new SilentLister(context, voting, epochFence, routerConfig.maxQueuedBytes()),
-            new ResetProposer(
-                context, links.getPool(), sealAcceptor, routerConfig.maxQueuedBytes()),
+            new SealResolver(context, links.getPool(), sealAcceptor, routerConfig.maxQueuedBytes()),
             sealAcceptor,
             new RepairSource(context, voting, epochFence),
             ringLearner,
@@ -288,7 +287,7 @@ public final class Node implements StatusSource {
     long nowNanos = scheduler.getNanos();
     long lagNanos = health.recordTick();
     healthChecks.onTick(isVoting(), lagNanos);
-    router.getLifeCycle().recordTick(config.profile().tickNanos, lagNanos);
+
     if (lagNanos > PAUSE_NANOS) {
       repair.onGap();
     }
@@ -299,7 +298,7 @@ public final class Node implements StatusSource {
     verifyDisk();
     ringChanger.tick(nowNanos);
     repair.tick(nowNanos);
-    handlers.resetProposer().resolveAbandonedSeals(nowNanos);
+    handlers.sealResolver().resolveAbandonedSeals(nowNanos);
     if (lifecycle.getPhase() != NodePhase.STOPPING) {
       checkEligibility();
     }

@@ -12,8 +12,8 @@ import io.lumen.replication.Acknowledgements;
 import io.lumen.replication.ForwardedRequests;
 import io.lumen.replication.ReplicaReader;
 import io.lumen.replication.ReplicaWriter;
-import io.lumen.replication.ResetProposer;
 import io.lumen.replication.SealAcceptor;
+import io.lumen.replication.SealResolver;
 import io.lumen.replication.SilentLister;
 import io.lumen.status.StatusSource;
 import io.lumen.topology.Acceptor;
@@ -27,7 +27,7 @@ record RequestHandlers(
     ReplicaWriter replicaWriter,
     ReplicaReader replicaReader,
     SilentLister silentLister,
-    ResetProposer resetProposer,
+    SealResolver sealResolver,
     SealAcceptor sealAcceptor,
     RepairSource repairSource,
     RingLearner ringLearner,
@@ -52,7 +52,8 @@ record RequestHandlers(
       case PROBE -> replicaReader.handleProbe(call, frame);
       case LIST_VERSIONS, LIST_KEYED_VERSIONS -> replicaReader.handleListVersions(call, frame);
       case LIST_SILENT -> silentLister.handleListSilent(call, frame);
-      case RESET -> resetProposer.handleReset(call, frame);
+      case RESET ->
+          call.refuse("a reset must name its generation; upgrade this client, and every node");
       case SEAL -> sealAcceptor.handleSeal(call, frame);
       case GET_ROLE ->
           call.reply(new ByteSink(1).putByte(call.connection().getRole().ordinal()).toBuffer());

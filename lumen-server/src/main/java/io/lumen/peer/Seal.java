@@ -3,7 +3,6 @@ package io.lumen.peer;
 import io.lumen.protocol.ByteSink;
 import io.lumen.protocol.ByteSource;
 import io.lumen.protocol.KeyVersion;
-import io.lumen.protocol.ResetRequest;
 
 /**
  * One home's Paxos state for the decision on how a generation of a key ends.
@@ -39,11 +38,11 @@ public record Seal(long promisedBallot, Proposal proposal, KeyVersion sealedVers
   }
 
   public static Seal decode(ByteSource source) {
-    return new Seal(source.getLong(), Proposal.decode(source), KeyVersion.decode(source));
+    return new Seal(source.getLong(), Proposal.decode(source), ResetRequest.decodeVersion(source));
   }
 
   public ByteSink encode(ByteSink sink) {
-    return sealedVersion.encode(proposal.encode(sink.putLong(promisedBallot)));
+    return ResetRequest.encodeVersion(sealedVersion, proposal.encode(sink.putLong(promisedBallot)));
   }
 
   public ResetRequest getRequest() {

@@ -19,8 +19,8 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The keys that this home has sealed for a reset. They are stored in the metadata. A seal ends when
- * the home stores a later generation of its key.
+ * The keys that this home has sealed for a reset of release 0.3.0. They are stored in the metadata.
+ * A seal ends when the home stores a later generation of its key.
  *
  * <p>Invariants: until then, the home votes for no version above {@link Seal#sealedVersion}, so a
  * sealed quorum knows every version of the generation that is ever acknowledged or read. Seals are
@@ -51,10 +51,6 @@ public final class Seals {
 
   private static ByteBuffer sliceKey(Seal seal) {
     return sliceKey(seal.getRequest().marker(), 0);
-  }
-
-  public int getCount() {
-    return sealsByKey.size();
   }
 
   /** Returns the seals, of which some may have ended. */

@@ -43,7 +43,7 @@ public final class ForwardedRequests {
 
   public void handleWrite(Call call, Frame frame) {
     batch.wrapRecords(frame.body());
-    if (LifeCycleGuard.checkRole(call, batch) && admit(call, frame, batch, true)) {
+    if (admit(call, frame, batch, true)) {
       serve(call, frame, batch, 0);
     }
   }

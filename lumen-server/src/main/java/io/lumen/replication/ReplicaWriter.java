@@ -7,12 +7,12 @@ import io.lumen.peer.EpochFence;
 import io.lumen.peer.NodeContext;
 import io.lumen.peer.VotingState;
 import io.lumen.protocol.ByteSink;
-import io.lumen.protocol.ConflictRule;
 import io.lumen.protocol.Frame;
 import io.lumen.protocol.FrameType;
+import io.lumen.protocol.Generations;
 import io.lumen.protocol.Outcome;
+import io.lumen.protocol.OutcomeCodes;
 import io.lumen.protocol.RecordBatch;
-import io.lumen.protocol.Records;
 import io.lumen.protocol.Status;
 import io.lumen.protocol.Versions;
 import io.lumen.ring.ReplicaSet;
@@ -43,6 +43,7 @@ public final class ReplicaWriter {
   private final WriteResult[] results = new WriteResult[RecordBatch.MAX_RECORDS];
   private final ArrayDeque<WaitingWrite> waitingWrites = new ArrayDeque<>();
   private final BitSet sealedIndexes = new BitSet();
+  private final GenerationLog generationLog = new GenerationLog();
   private long waitingBytes;
 
   private record WaitingWrite(
@@ -100,24 +101,21 @@ public final class ReplicaWriter {
       call.replyPaced(status == Status.OK ? Status.UNAVAILABLE : status);
       return true;
     }
-    if (!LifeCycleGuard.checkRole(call, batch)
-        || !LifeCycleGuard.checkFeatureLevel(call, batch, context.currentRing.getFeatureLevel())) {
-      return true;
-    }
+
     if (context.committer.isSaturated()
         || context.committer.isOpenCommitFull()
-        || context.store.admit(batch, getPurpose(frame.type()), selectConflictRule(call, frame))
-            == Admission.Verdict.BUSY) {
+        || context.store.admit(batch, getPurpose(frame.type())) == Admission.Verdict.BUSY) {
       return false;
     }
-    boolean hasExceptions = writeUnsealedRecords(frame.type() != FrameType.WRITE_BACK) > 0;
-    LifeCycleGuard.logResets(batch, results);
+    boolean isClientWrite = frame.type() != FrameType.WRITE_BACK;
+    boolean hasExceptions = writeUnsealedRecords(isClientWrite) > 0;
+    generationLog.logResets(batch, results);
     context.statistics.replicaWriteCount += batch.getCount();
     ReplicaSet set = context.currentRing.getReplicaSet(batch.getPartition(0));
     context.copyCounts.recordCopies(set, batch.getCount());
     if (voting.tryVote(set)) {
       // A duplicate or superseded record waits too: the stored version may not be durable yet.
-      ByteBuffer exceptions = hasExceptions ? encodeExceptions() : Frame.EMPTY_BODY;
+      ByteBuffer exceptions = hasExceptions ? encodeExceptions(isClientWrite) : Frame.EMPTY_BODY;
       acknowledgements.add(context.committer, call, context.store.getPendingCommit(), exceptions);
     } else {
       // The reply renews credit, so it too waits for the disk.
@@ -127,72 +125,21 @@ public final class ReplicaWriter {
     return true;
   }
 
-  /**
-   * Writes the admitted records that no seal blocks, and returns the number of exceptions. A
-   * client's blocked record is a mismatch, which its router repeats in the generation that follows.
-   */
+  /** Writes the admitted records that no seal blocks, and returns the number of exceptions. */
   private int writeUnsealedRecords(boolean isClientWrite) {
     sealedIndexes.clear();
     context.seals.markBlockedWrites(batch, sealedIndexes);
     context.store.refuseAdmitted(sealedIndexes);
+    context.store.setGenerationLimit(
+        hasGenerationLevel() ? Generations.computeLimit(context.scheduler.getUnixMillis()) : 0);
     int exceptionCount = context.store.writeAdmitted(batch, isClientWrite, results);
-    if (isClientWrite && !sealedIndexes.isEmpty()) {
-      sealedIndexes.stream().forEach(index -> results[index] = WriteResult.GENERATION_MISMATCH);
-    } else if (!isClientWrite && exceptionCount > 0) {
-      if (context.currentRing.getFeatureLevel() >= Versions.SEAL_LEVEL) {
-        markEndedGenerations();
-      } else {
-        markRejectedValues();
-      }
-    }
     context.seals.removeEndedSeals(batch);
     return exceptionCount;
   }
 
-  /**
-   * A later generation is no vote for a write-back: the reset may have been chosen by homes that
-   * never saw its version, which must then never be read.
-   */
-  private void markEndedGenerations() {
-    context.store.lookUp(
-        batch,
-        (index, buffer, offset, commit) -> {
-          if (buffer != null
-              && results[index] == WriteResult.SUPERSEDED
-              && Records.getGeneration(buffer, offset)
-                  > Records.getGeneration(batch.getBuffer(), batch.getOffset(index))) {
-            results[index] = WriteResult.GENERATION_MISMATCH;
-          }
-        });
-  }
-
-  /**
-   * An old home that keeps another value is no vote for a write-back. A coordinator of release
-   * 0.2.0 selects by value hash, and would return a value that got CONFLICT.
-   */
-  private void markRejectedValues() {
-    ReplicaSet set = context.currentRing.getReplicaSet(batch.getPartition(0));
-    if (!ReplicaSet.isOldHome(set.findHome(context.getDiskId()))) {
-      return;
-    }
-    context.store.lookUp(
-        batch,
-        (index, buffer, offset, commit) -> {
-          if (buffer != null
-              && results[index] == WriteResult.CONFLICT
-              && !Records.isDuplicate(buffer, offset, batch.getBuffer(), batch.getOffset(index))) {
-            results[index] = WriteResult.REFUSED;
-          }
-        });
-  }
-
-  /** A read by release 0.2.0 writes back a new home's value, also if that got CONFLICT. */
-  private ConflictRule selectConflictRule(Call call, Frame frame) {
-    return frame.type() == FrameType.WRITE_BACK
-            && call.caller().getSupportedFeatureLevel() < Versions.KEYED_HASH_LEVEL
-            && context.currentRing.getReplicaSet(batch.getPartition(0)).isMoving()
-        ? ConflictRule.PREFER_STORED
-        : ConflictRule.EARLIER_RECEIVE_TIME;
+  /** Below this level, coordinators of release 0.3.0 guess a key's generation, starting at 0. */
+  private boolean hasGenerationLevel() {
+    return context.currentRing.getFeatureLevel() >= Versions.GENERATION_LEVEL;
   }
 
   private static Admission.Purpose getPurpose(FrameType type) {
@@ -205,21 +152,35 @@ public final class ReplicaWriter {
   }
 
   /** See {@link io.lumen.quorum.WriteRound}. */
-  private ByteBuffer encodeExceptions() {
+  private ByteBuffer encodeExceptions(boolean isClientWrite) {
     var sink = new ByteSink();
     for (int index = 0; index < batch.getCount(); index++) {
-      int code =
-          switch (results[index]) {
-            case APPLIED, DUPLICATE -> Outcome.SAVED.ordinal();
-            case SUPERSEDED -> Outcome.SUPERSEDED.ordinal();
-            case CONFLICT -> Outcome.CONFLICT.ordinal();
-            case REFUSED -> Outcome.OVERLOADED.ordinal();
-            case GENERATION_MISMATCH -> Records.GENERATION_MISMATCH_CODE;
-          };
-      if (code != Outcome.SAVED.ordinal()) {
-        sink.putShort(index).putByte(code);
+      WriteResult result = results[index];
+      boolean isUndecided =
+          (isClientWrite && sealedIndexes.get(index))
+              || (!hasGenerationLevel()
+                  && (result == WriteResult.STALE_GENERATION
+                      || result == WriteResult.GENERATION_ABOVE_LIMIT));
+      if (isUndecided) {
+        sink.putShort(index).putByte(OutcomeCodes.UNDECIDED);
+      } else if (getOutcome(result) != Outcome.SAVED) {
+        sink.putShort(index).putByte(OutcomeCodes.encodeOutcome(getOutcome(result)));
+      }
+      if (!isUndecided && result == WriteResult.GENERATION_ABOVE_LIMIT) {
+        generationLog.logRefusedGeneration(
+            batch.getBuffer(), batch.getOffset(index), context.scheduler.getUnixMillis());
       }
     }
     return sink.toBuffer();
+  }
+
+  private static Outcome getOutcome(WriteResult result) {
+    return switch (result) {
+      case APPLIED, DUPLICATE -> Outcome.SAVED;
+      case SUPERSEDED -> Outcome.SUPERSEDED;
+      case CONFLICT -> Outcome.CONFLICT;
+      case STALE_GENERATION -> Outcome.STALE_GENERATION;
+      case REFUSED, GENERATION_ABOVE_LIMIT -> Outcome.OVERLOADED;
+    };
   }
 }

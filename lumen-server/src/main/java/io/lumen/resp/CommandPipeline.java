@@ -209,7 +209,7 @@ final class CommandPipeline {
       run = scratch.takeRun();
       run.isWrite = isWrite;
       run.group = group;
-      run.arrivalNanos = account.getArrivalNanos();
+
       run.readGroup = readGroup;
       openRuns.add(run);
     }
@@ -330,7 +330,7 @@ final class CommandPipeline {
               ? run.readGroup >= firstUnfinishedReadGroup
               : run.isRepeated && hasEarlierWrite;
       if (run.state == Run.State.WAITING && !isBlocked) {
-        run.start(gateway.getBackend(), account.precedingResets, onProgress);
+        run.start(gateway.getBackend(), onProgress);
       }
       if (run.isWrite) {
         hasEarlierWrite = true;

@@ -2,7 +2,7 @@ package io.lumen.resp;
 
 import io.lumen.client.RecordList;
 import io.lumen.gateway.Backend;
-import io.lumen.gateway.RecordGateway;
+import io.lumen.protocol.Generations;
 import io.lumen.protocol.KeyVersion;
 import io.lumen.protocol.Outcome;
 import java.util.concurrent.CompletableFuture;
@@ -14,11 +14,7 @@ final class LifeCycleCommands {
 
   static CompletableFuture<Consumer<ReplyWriter>> startDelete(
       Arguments arguments, Backend backend) {
-    String text = arguments.getText(1);
-    KeyVersion deletion =
-        text.contains(":")
-            ? KeyVersion.parseDeletion("sequence", text)
-            : new KeyVersion(0, arguments.parseNumber(1, "sequence", Long.MAX_VALUE), true);
+    KeyVersion deletion = KeyVersion.parseWritten("version", arguments.getText(1));
     return backend
         .deleteKey(arguments.copyBytes(0), deletion)
         .thenApply(outcome -> writer -> Run.writeOutcome(outcome, writer));
@@ -36,10 +32,9 @@ final class LifeCycleCommands {
             });
   }
 
-  static CompletableFuture<Consumer<ReplyWriter>> startReset(
-      Arguments arguments, RecordGateway.Account account) {
-    return account
-        .resetKey(arguments.copyBytes(0), KeyVersion.parseText("version", arguments.getText(1)))
+  static CompletableFuture<Consumer<ReplyWriter>> startReset(Arguments arguments, Backend backend) {
+    return backend
+        .resetKey(arguments.copyBytes(0), arguments.parseNumber(1, "generation", Generations.MAX))
         .thenApply(
             outcome ->
                 outcome == Outcome.SAVED

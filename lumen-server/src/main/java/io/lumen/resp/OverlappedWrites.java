@@ -48,12 +48,12 @@ final class OverlappedWrites {
   }
 
   /** Copies an acknowledged write if it is the newest of a key that is registered. */
-  void recordWrite(int keyHash, RecordList records, int index, int generation) {
+  void recordWrite(int keyHash, RecordList records, int index) {
     Entry entry = entriesByKeyHash.get(keyHash);
     if (entry == null) {
       return;
     }
-    Records.setGeneration(records.getBuffer(), records.getOffset(index), generation);
+
     ByteBuffer key = ByteBuffer.wrap(records.getKey(index));
     RecordList newest = entry.newestWritesByKey.computeIfAbsent(key, _ -> new RecordList(1, 0));
     if (newest.size() == 0 || compareVersions(newest, records, index) < 0) {

@@ -35,7 +35,7 @@ final class QueryCommands {
               .thenApply(locations -> writer -> writeLocations(locations, writer));
       case METER_DELETE -> LifeCycleCommands.startDelete(arguments, backend);
       case METER_VERSION -> LifeCycleCommands.startVersionRead(arguments, backend);
-      case METER_RESET -> LifeCycleCommands.startReset(arguments, account);
+      case METER_RESET -> LifeCycleCommands.startReset(arguments, backend);
       case DBSIZE -> backend.countKeys().thenApply(count -> writer -> writer.writeInteger(count));
       default -> startScan(command, arguments, backend, gateway.getLimits().maxResultBytes());
     };

@@ -6,10 +6,8 @@ import io.lumen.gateway.Backend;
 import io.lumen.gateway.Failures;
 import io.lumen.protocol.Outcome;
 import io.lumen.protocol.Records;
-import io.lumen.routing.PrecedingResets;
 import io.lumen.routing.ReadResult;
 import java.util.Objects;
-import java.util.function.IntUnaryOperator;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.agrona.collections.IntArrayList;
 import org.jspecify.annotations.Nullable;
@@ -37,18 +35,12 @@ final class Run {
   /** What the run holds of the gateway's quota for writes or for reads. */
   long reservedByteCount;
 
-  /** See {@link Backend#write}. */
-  long arrivalNanos;
-
   State state = State.WAITING;
 
   /** Whether this read had a result that it cannot merge, and so follows the earlier writes. */
   boolean isRepeated;
 
   private Outcome[] outcomes = {};
-
-  /** The generation of each acknowledged record of this finished write, by index. */
-  private IntUnaryOperator generationByIndex = _ -> 0;
 
   private @Nullable ReadResult result;
   private int repliedCount;
@@ -61,24 +53,21 @@ final class Run {
   private @Nullable Int2ObjectHashMap<RecordList> newerWritesByIndex;
 
   /** Sends the request. {@code onEnd} may run before this returns. */
-  void start(Backend backend, PrecedingResets resets, Runnable onEnd) {
+  void start(Backend backend, Runnable onEnd) {
     state = State.RUNNING;
     if (isWrite) {
       if (outcomes.length < records.size()) {
         outcomes = new Outcome[2 * Integer.highestOneBit(records.size())];
       }
-      Failures.requireSuccess(
-          backend
-              .write(records, outcomes, arrivalNanos, resets)
-              .thenAccept(generations -> finishWrite(generations, onEnd)));
+      Failures.requireSuccess(backend.write(records, outcomes).thenAccept(_ -> finishWrite(onEnd)));
     } else {
       Failures.requireSuccess(
           backend.readEach(records).thenAccept(read -> finishRead(read, onEnd)));
     }
   }
 
-  private void finishWrite(IntUnaryOperator generations, Runnable onEnd) {
-    generationByIndex = generations;
+  private void finishWrite(Runnable onEnd) {
+
     state = State.DONE;
     onEnd.run();
   }
@@ -124,7 +113,7 @@ final class Run {
         mergedCount++;
         mergeRead(keyHash, index, writes);
       } else if (isWrite && outcomes[index].isAcknowledged()) {
-        writes.recordWrite(keyHash, records, index, generationByIndex.applyAsInt(index));
+        writes.recordWrite(keyHash, records, index);
       }
     }
   }
@@ -242,7 +231,7 @@ final class Run {
     isRepeated = false;
     overlapIndexes.clear();
     mergedCount = 0;
-    generationByIndex = _ -> 0;
+
     result = null;
     repliedCount = 0;
   }

@@ -2,6 +2,7 @@ package io.lumen.storage;
 
 import io.lumen.network.Scheduler;
 import io.lumen.protocol.ConflictRule;
+import io.lumen.protocol.Generations;
 import io.lumen.protocol.KeyedHash;
 import io.lumen.protocol.Positions;
 import io.lumen.protocol.RecordBatch;
@@ -48,6 +49,7 @@ public final class RecordStore implements AutoCloseable {
   private final LiveTraffic liveTraffic;
   private final LogScrubber scrubber;
   private final LateMove lateMove;
+  private long generationLimit = Generations.MAX;
   private long appliedBytes;
   private boolean isClosed;
 
@@ -253,6 +255,11 @@ public final class RecordStore implements AutoCloseable {
     return admission.hasRefusedStoredKey(batch);
   }
 
+  /** Sets the highest generation to which a client's write may raise a key. Copies are exempt. */
+  public void setGenerationLimit(long generation) {
+    generationLimit = generation;
+  }
+
   /** Refuses further records of the batch of the latest call of {@link #admit}. */
   public void refuseAdmitted(BitSet indexes) {
     admission.refuseRecords(indexes);
@@ -271,9 +278,9 @@ public final class RecordStore implements AutoCloseable {
    * Keeps the higher of the stored and the given copy of each key; see {@link
    * Records#compareCopies}. The caller has checked the capacity.
    *
-   * @param isClientWrite whether a stored version that conflicts or has another generation stays,
-   *     and the stored copies get the current time as their receive time. The batch itself never
-   *     changes.
+   * @param isClientWrite whether a stored version that conflicts stays, the generation limit
+   *     applies, and the stored copies get the current time as their receive time. The batch itself
+   *     never changes.
    * @param results receives the result of each record
    * @return the number of results other than {@code APPLIED} and {@code DUPLICATE}
    */
@@ -302,8 +309,8 @@ public final class RecordStore implements AutoCloseable {
       }
       long entry = table.findEntryAfterOverwrite(batch, i);
       WriteResult result = entry == Entries.NONE ? WriteResult.APPLIED : classify(batch, i, entry);
-      if (isClientWrite && hasOtherGeneration(batch, i, entry)) {
-        result = WriteResult.GENERATION_MISMATCH;
+      if (isClientWrite && exceedsGenerationLimit(batch, i, entry)) {
+        result = WriteResult.GENERATION_ABOVE_LIMIT;
       } else if (isClientWrite && entry == Entries.NONE && table.isPositionFull(batch, i)) {
         result = WriteResult.REFUSED;
       }
@@ -573,16 +580,17 @@ public final class RecordStore implements AutoCloseable {
     return getUncommittedBytes() > 0 || metadata.isDirty() || !drops.isEmpty();
   }
 
-  /** Only a reset marker may raise a key's generation; an absent key has generation 0. */
-  private boolean hasOtherGeneration(RecordBatch batch, int i, long entry) {
-    int storedGeneration =
-        entry == Entries.NONE
-            ? 0
-            : Records.getGeneration(table.getBuffer(entry), RecordTable.getOffset(entry));
-    int generation = Records.getGeneration(batch.getBuffer(), batch.getOffset(i));
-    return generation < storedGeneration
-        || (generation > storedGeneration
-            && !Records.isResetMarker(batch.getBuffer(), batch.getOffset(i)));
+  private boolean exceedsGenerationLimit(RecordBatch batch, int i, long entry) {
+    return Records.getGeneration(batch.getBuffer(), batch.getOffset(i)) > generationLimit
+        && (entry == Entries.NONE || compareGenerations(batch, i, entry) > 0);
+  }
+
+  private int compareGenerations(RecordBatch batch, int i, long entry) {
+    return Records.compareGenerations(
+        batch.getBuffer(),
+        batch.getOffset(i),
+        table.getBuffer(entry),
+        RecordTable.getOffset(entry));
   }
 
   /**
@@ -593,7 +601,7 @@ public final class RecordStore implements AutoCloseable {
       RecordBatch batch, int i, long entry, WriteResult result, boolean isClientWrite) {
     boolean isTombstone = Records.isTombstone(batch.getBuffer(), batch.getOffset(i));
     if (result == WriteResult.APPLIED) {
-      return isTombstone || hasOtherGeneration(batch, i, entry);
+      return isTombstone || (entry != Entries.NONE && compareGenerations(batch, i, entry) > 0);
     }
     return isClientWrite
         && isTombstone
@@ -604,8 +612,12 @@ public final class RecordStore implements AutoCloseable {
 
   private WriteResult classify(RecordBatch batch, int i, long entry) {
     int order = table.compareIgnoringValues(batch, i, entry);
-    if (order != 0) {
-      return order > 0 ? WriteResult.APPLIED : WriteResult.SUPERSEDED;
+    if (order > 0) {
+      return WriteResult.APPLIED;
+    } else if (order < 0) {
+      return compareGenerations(batch, i, entry) < 0
+          ? WriteResult.STALE_GENERATION
+          : WriteResult.SUPERSEDED;
     }
     return table.isDuplicate(batch, i, entry) ? WriteResult.DUPLICATE : WriteResult.CONFLICT;
   }

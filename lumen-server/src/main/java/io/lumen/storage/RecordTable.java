@@ -41,14 +41,16 @@ final class RecordTable {
   static long computeDigest(long keyHash, ByteBuffer buffer, int offset) {
     return computeDigest(
         keyHash,
-        buffer.getInt(offset),
+        Records.getGeneration(buffer, offset),
+        Records.isTombstone(buffer, offset),
         Records.getSequence(buffer, offset),
         Records.getValueHash(buffer, offset));
   }
 
   /** Keys and values have one hash function; the rotation keeps the two from commuting. */
-  static long computeDigest(long keyHash, int descriptor, long sequence, long valueHash) {
-    long lifeCycle = (descriptor >>> Records.LIFE_CYCLE_SHIFT) * 0xD1B54A32D192ED03L;
+  static long computeDigest(
+      long keyHash, long generation, boolean isTombstone, long sequence, long valueHash) {
+    long lifeCycle = (generation << 1 | (isTombstone ? 1 : 0)) * 0xD1B54A32D192ED03L;
     return mixBits(
         keyHash + lifeCycle + sequence * 0x9E3779B97F4A7C15L + Long.rotateLeft(valueHash, 32));
   }

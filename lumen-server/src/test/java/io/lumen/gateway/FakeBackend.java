@@ -10,11 +10,9 @@ import io.lumen.client.RecordList;
 import io.lumen.client.ScanPage;
 import io.lumen.protocol.KeyVersion;
 import io.lumen.protocol.Outcome;
-import io.lumen.protocol.Records;
 import io.lumen.protocol.SilenceFilter;
 import io.lumen.ring.Member;
 import io.lumen.ring.PartitionRange;
-import io.lumen.routing.PrecedingResets;
 import io.lumen.routing.ReadResult;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -26,7 +24,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.IntUnaryOperator;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -45,8 +42,6 @@ public final class FakeBackend implements Backend {
 
   public final Map<String, Reading> readingsByKey = new TreeMap<>();
 
-  public long lastArrivalNanos;
-
   /** If set, every request fails with this exception. */
   public @Nullable RuntimeException injectedFailure;
 
@@ -64,19 +59,17 @@ public final class FakeBackend implements Backend {
   }
 
   @Override
-  public CompletableFuture<IntUnaryOperator> write(
-      RecordList records, Outcome[] outcomes, long arrivalNanos, PrecedingResets resets) {
-    if (records.size() > 0) {
-      lastArrivalNanos = resets.resolveArrivalNanos(records, 0, arrivalNanos);
-    }
-    CompletableFuture<IntUnaryOperator> written =
+  public void checkGeneration(long checkedGeneration) {}
+
+  @Override
+  public CompletableFuture<Outcome[]> write(RecordList records, Outcome[] outcomes) {
+    CompletableFuture<Outcome[]> written =
         defer(
             () -> {
               for (int index = 0; index < records.size(); index++) {
                 outcomes[index] = apply(records, index);
               }
-              int metGeneration = generation;
-              return _ -> metGeneration;
+              return outcomes;
             });
     Runnable request = pendingRequests.getLast();
     Set<String> keys = new HashSet<>();
@@ -146,8 +139,7 @@ public final class FakeBackend implements Backend {
             if (stored == null) {
               records.addKey(keys.getKey(index));
             } else {
-              records.add(stored.key(), stored.sequence(), stored.value());
-              Records.setGeneration(records.getBuffer(), records.getOffset(index), generation);
+              records.add(stored.key(), generation, stored.sequence(), stored.value());
             }
             if (key.equals(UNAVAILABLE_KEY)) {
               failures.put(index, new LumenException(Outcome.UNAVAILABLE));
@@ -199,7 +191,7 @@ public final class FakeBackend implements Backend {
   }
 
   @Override
-  public CompletableFuture<Outcome> resetKey(byte[] key, KeyVersion expected) {
+  public CompletableFuture<Outcome> resetKey(byte[] key, long newGeneration) {
     return deleteKey(key, new KeyVersion(0, Long.MAX_VALUE, true));
   }
 

@@ -121,37 +121,6 @@ class HttpConnectionTest {
   }
 
   @Test
-  void aPipelinedWriteKeepsItsArrivalTime() {
-    Client client = fixture.connect();
-    fixture.scheduler.advanceTime(TimeUnit.SECONDS.toNanos(6));
-
-    client.send("GET /v1/meters/k HTTP/1.1\r\n\r\n");
-    fixture.scheduler.runTasks();
-    client.send("PUT /v1/meters/k HTTP/1.1\r\nLumen-Sequence: 1\r\nContent-Length: 1\r\n\r\nv");
-    fixture.scheduler.advanceTime(TimeUnit.SECONDS.toNanos(4));
-    client.receiveAll();
-
-    assertThat(fixture.backend.lastArrivalNanos).isEqualTo(TimeUnit.SECONDS.toNanos(6));
-  }
-
-  /** Expected to fail: a known issue in README.md. The correct arrival time is always 1 s. */
-  @ParameterizedTest(name = "pipelineLength={0}")
-  @CsvSource({"1, 1", "2, 0"})
-  void aWriteInheritsTheAgeOfAnAnsweredPipeline(int pipelineLength, int expectedArrivalSeconds) {
-    Client client = fixture.connect();
-    client.send("GET /v1/meters/k HTTP/1.1\r\n\r\n".repeat(pipelineLength));
-    fixture.scheduler.advanceTime(TimeUnit.SECONDS.toNanos(1));
-    assertThat(client.receiveAll().split("HTTP/1.1 404")).hasSize(1 + pipelineLength);
-
-    client.send("PUT /v1/meters/k HTTP/1.1\r\nLumen-Sequence: 1\r\nContent-Length: 1\r\n\r\nv");
-    client.receiveAll();
-
-    assertThat(fixture.backend.readingsByKey).containsKey("k");
-    assertThat(fixture.backend.lastArrivalNanos)
-        .isEqualTo(TimeUnit.SECONDS.toNanos(expectedArrivalSeconds));
-  }
-
-  @Test
   void refusesAStalledUploadThatBlocksAnother() {
     String request = HttpFixture.encodePost("batchPut", " ".repeat(HttpFixture.MEMORY_BYTES));
     Client stalled = fixture.connect();

@@ -10,7 +10,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 import static org.junit.jupiter.api.Timeout.ThreadMode.SEPARATE_THREAD;
 
-import io.lumen.backup.ClusterWriter;
 import io.lumen.client.ClientStatistics;
 import io.lumen.client.KeyResult;
 import io.lumen.client.LumenClient;
@@ -30,7 +29,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.FutureTask;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -176,28 +174,8 @@ class JavaClientIT extends ClusterTestBase {
     assertThatIllegalArgumentException().isThrownBy(() -> client.get(key));
     assertThatIllegalArgumentException().isThrownBy(() -> client.delete(key));
     assertThatIllegalArgumentException().isThrownBy(() -> client.delete(key, 1));
-    assertThatIllegalArgumentException().isThrownBy(() -> client.reset(key));
+    assertThatIllegalArgumentException().isThrownBy(() -> client.reset(key, 1_700_000_000_000L));
     assertThatIllegalArgumentException().isThrownBy(() -> new Reading(key, 1, new byte[0]));
-  }
-
-  @Test
-  void importRetriesItsRoleLookup() throws Exception {
-    startCluster(3);
-    var options = cluster.getClientOptions().withTimeout(Duration.ofSeconds(2));
-    LumenClient importer =
-        closeAfterTest(
-            await()
-                .atMost(TIMEOUT)
-                .ignoreExceptions()
-                .until(() -> LumenClient.connect(options), _ -> true));
-    cluster.pauseNodes("node-0", "node-1", "node-2");
-    var writer = new FutureTask<>(() -> new ClusterWriter(importer, TIMEOUT));
-
-    boolean hasEndedDuringPause = Thread.ofPlatform().start(writer).join(Duration.ofSeconds(3));
-    cluster.resumeNodes("node-0", "node-1", "node-2");
-
-    assertThat(hasEndedDuringPause).isFalse();
-    assertThat(writer).succeedsWithin(TIMEOUT);
   }
 
   @Test

@@ -20,7 +20,6 @@ import io.lumen.cluster.LocalNode;
 import io.lumen.credentials.CredentialsWriter;
 import io.lumen.http.NodeHttpClient.Reply;
 import io.lumen.protocol.Outcome;
-import io.lumen.protocol.Records;
 import io.lumen.protocol.Role;
 import io.lumen.security.CredentialFiles;
 import io.lumen.security.Credentials;
@@ -83,7 +82,7 @@ class LifeCycleIT {
     try (LumenClient writer = connectClient(Role.WRITE);
         LumenClient reader = connectClient(Role.READ)) {
       writer.put(key, 9, VALUE);
-      assertThatThrownBy(() -> writer.reset(key))
+      assertThatThrownBy(() -> writer.reset(key, 1_700_000_000_000L))
           .isInstanceOf(AdminClient.RefusedException.class)
           .hasMessageContaining("role ADMIN");
       assertThatThrownBy(() -> reader.delete(key)).hasMessageContaining("role WRITE");
@@ -95,7 +94,7 @@ class LifeCycleIT {
 
       assertThat(writer.delete(key)).isEqualTo(Outcome.SAVED);
       assertThat(reader.get(key)).isEmpty();
-      client.reset(key);
+      client.reset(key, 1_700_000_000_000L);
       RecordList batch = new RecordList().add(key, 1, VALUE).addDeletion(key, 1).add(key, 2, VALUE);
       assertThat(writer.putAllAsync(batch).join()).containsOnly(Outcome.SAVED);
       assertThat(reader.get(key)).contains(new Reading(key, 2, VALUE));
@@ -138,7 +137,7 @@ class LifeCycleIT {
     assertThat(sendResp(Role.ADMIN, "METER.RESET resp 0:9:deleted")).isEqualTo("OK");
     assertThat(sendResp(Role.READ, "METER.GET resp")).isEqualTo("[1, w]");
 
-    IntStream.range(1, Records.MAX_GENERATION).forEach(_ -> client.reset("resp"));
+    IntStream.range(1, 31).forEach(_ -> client.reset("resp", 1_700_000_000_000L));
     assertThatThrownBy(() -> sendResp(Role.ADMIN, "METER.RESET resp 31:none"))
         .hasMessageStartingWith("ERR the key has been reset 31 times");
   }
@@ -202,7 +201,7 @@ class LifeCycleIT {
 
     runCommand(cluster, Role.WRITE, "reset", "cli").assertFailure("role ADMIN");
     var replay = new RecordList().add("cli".getBytes(UTF_8), 9000, VALUE);
-    replay.setTimestamp(0, System.currentTimeMillis() - 1);
+
     assertThat(runCommand(cluster, Role.ADMIN, "reset", "cli").output()).isEqualTo("OK\n");
     assertThat(client.put("cli", 1, VALUE)).isEqualTo(Outcome.SAVED);
     assertThat(client.putAllAsync(replay).join()).containsExactly(Outcome.SUPERSEDED);
@@ -217,8 +216,8 @@ class LifeCycleIT {
     Path after = directory.resolve("after.jsonl");
     runCommand(cluster, Role.WRITE, "import", before).assertSuccess();
     client.delete("b-deleted");
-    client.reset("b-reset");
-    client.reset("b-renewed");
+    client.reset("b-reset", 1_700_000_000_000L);
+    client.reset("b-renewed", 1_700_000_000_000L);
     client.put("b-renewed", 1, VALUE);
     runCommand(cluster, Role.READ, "export", after).assertSuccess();
 
@@ -298,30 +297,6 @@ class LifeCycleIT {
     assertThat(client.get("b-between").orElseThrow().sequence()).isEqualTo(7);
   }
 
-  /** Release 0.2.0 stored no reset time. The key b-early has a reading before the first import. */
-  @Test
-  void rowsWithoutAResetTimeReplaceALateReadingAndAdmitABacklog() throws IOException {
-    client.put("b-early", 5, VALUE);
-    importEarlyAndLateKeys(10, "1700000000,1:00000000000000aa").assertSuccess();
-    var backlog =
-        new RecordList()
-            .add("b-early".getBytes(UTF_8), 20, VALUE)
-            .add("b-late".getBytes(UTF_8), 20, VALUE);
-    backlog.setTimestamp(0, 1_600_000_000_000L);
-    backlog.setTimestamp(1, 1_600_000_000_000L);
-    assertThat(client.putAllAsync(backlog).join()).containsOnly(Outcome.SAVED);
-
-    importEarlyAndLateKeys(100, "1700000000,1:00000000000000aa").assertSuccess();
-    assertThat(
-            importEarlyAndLateKeys(9000, "1500000000,1:00000000000000bb")
-                .assertFailure("CONFLICT")
-                .output())
-        .contains("2 in conflict");
-
-    assertThat(client.get("b-early").orElseThrow().sequence()).isEqualTo(100);
-    assertThat(client.get("b-late").orElseThrow().sequence()).isEqualTo(100);
-  }
-
   private static CommandResult importEarlyAndLateKeys(long sequence, String versionCells)
       throws IOException {
     String cells = ",%d,v,%s\n".formatted(sequence, versionCells);
@@ -337,7 +312,7 @@ class LifeCycleIT {
 
   @Test
   void deleteOfAResetKeyNamesItsGeneration() throws Exception {
-    client.reset("named");
+    client.reset("named", 1_700_000_000_000L);
     client.put("named", 1, VALUE);
     assertThatThrownBy(() -> sendResp(Role.WRITE, "METER.DELETE named 9"))
         .hasMessageContaining("as 1:9");
@@ -358,7 +333,7 @@ class LifeCycleIT {
     var row = new BackupRecord(new Reading("retried", 9000, VALUE), false, -1, 0, 0, 0, false);
     try (LocalCluster target = startCluster("retry");
         LumenClient targetClient = LumenClient.connect(target.getClientOptions())) {
-      var writer = new ClusterWriter(targetClient, LocalCluster.DEFAULT_TIMEOUT);
+      var writer = new ClusterWriter(targetClient);
       target.stopNodes("node-1", "node-2");
       assertThat(writer.writeRecords(List.of(row))).noneMatch(Outcome::isAcknowledged);
       target.startNodes("node-1", "node-2");

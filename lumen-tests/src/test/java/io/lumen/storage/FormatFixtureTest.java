@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.tuple;
 
 import io.lumen.cli.CommandResult;
 import io.lumen.client.RecordList;
+import io.lumen.protocol.ByteSink;
 import io.lumen.protocol.ByteSource;
 import io.lumen.protocol.Positions;
 import io.lumen.protocol.Records;
@@ -173,8 +174,9 @@ class FormatFixtureTest {
   }
 
   private static Version decodeVersion(RecordList records, int generation) {
-    Records.setGeneration(records.getBuffer(), records.getOffset(0), generation);
-    return Version.decode(records.getBuffer(), records.getOffset(0));
+    var sink = new ByteSink();
+    Records.appendWithGeneration(sink, records.getBuffer(), records.getOffset(0), generation);
+    return Version.decode(sink.toBuffer(), 0);
   }
 
   private List<Version> createExpectedVersions() {

@@ -5,6 +5,7 @@ import static io.lumen.storage.TestRecords.createVersion;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lumen.protocol.ByteSink;
+import io.lumen.protocol.Generations;
 import io.lumen.protocol.Partitions;
 import io.lumen.protocol.Positions;
 import io.lumen.protocol.RecordBatch;
@@ -27,9 +28,9 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Generations, tombstones and receive times in the table, the digests and the log. */
 class StoredLifeCycleTest {
   private record Fields(
-      String key, int generation, long sequence, boolean isTombstone, int valueSeed, long time) {
+      String key, long generation, long sequence, boolean isTombstone, int valueSeed, long time) {
     static final Comparator<Fields> ORDER_IGNORING_VALUES =
-        Comparator.comparingInt(Fields::generation)
+        Comparator.comparingLong(Fields::generation)
             .thenComparingLong(Fields::sequence)
             .thenComparing(Fields::isTombstone);
 
@@ -39,13 +40,13 @@ class StoredLifeCycleTest {
 
     ByteBuffer encode() {
       ByteBuffer record = createVersion(key, sequence, 500, valueSeed).encoded();
+      var sink = new ByteSink();
       if (isTombstone) {
-        var sink = new ByteSink();
         Records.appendTombstone(sink, record, 0, generation, sequence);
-        record = sink.toBuffer();
+      } else {
+        Records.appendWithGeneration(sink, record, 0, generation);
       }
-      Records.setGeneration(record, 0, generation);
-      return record.putInt(Records.RECEIVE_TIME_OFFSET, (int) time);
+      return sink.toBuffer().putInt(Records.RECEIVE_TIME_OFFSET, (int) time);
     }
   }
 
@@ -81,7 +82,7 @@ class StoredLifeCycleTest {
   void digestCoversGenerationAndTombstone() {
     var harness = new StoreHarness(1);
     List<Long> digests = new ArrayList<>();
-    for (int generation = 0; generation <= Records.MAX_GENERATION; generation++) {
+    for (int generation = 0; generation <= 2 * Generations.MAX_COUNT; generation++) {
       for (boolean isTombstone : new boolean[] {false, true}) {
         write(harness, List.of(new Fields("key", generation, 1, isTombstone, 0, 0)), false);
         digests.add(harness.store.getDigest(0, Positions.END));
@@ -92,12 +93,12 @@ class StoredLifeCycleTest {
 
   /** The range of keys moves with the sequences, so that cleaning has silent keys to copy. */
   private static Fields drawFields(RandomGenerator random, int maxSequence) {
-    int generation = random.nextInt(100) == 0 ? random.nextInt(1, 3) : 0;
+    int generation = random.nextInt(20) == 0 ? random.nextInt(1, 3) : 0;
     boolean isMarker = generation > 0 && random.nextBoolean();
     int meter = maxSequence + random.nextInt(40);
     return new Fields(
         "meter-" + meter,
-        generation + meter % 30,
+        generation + meter % 60,
         isMarker ? Records.ABSENT : maxSequence - random.nextInt(2),
         isMarker || random.nextInt(5) == 0,
         random.nextInt(2),
@@ -106,10 +107,8 @@ class StoredLifeCycleTest {
 
   private WriteResult applyToModel(Fields record, boolean isClientWrite, long time) {
     Fields stored = model.get(record.key());
-    int storedGeneration = stored == null ? 0 : stored.generation();
-    boolean isReset = record.sequence() == Records.ABSENT && record.generation() > storedGeneration;
-    if (isClientWrite && record.generation() != storedGeneration && !isReset) {
-      return WriteResult.GENERATION_MISMATCH;
+    if (stored != null && record.generation() < stored.generation()) {
+      return WriteResult.STALE_GENERATION;
     }
     int order = stored == null ? 1 : Fields.ORDER_IGNORING_VALUES.compare(record, stored);
     int valueOrder = order == 0 ? Long.compare(getValueHash(record), getValueHash(stored)) : 0;

@@ -62,6 +62,6 @@ record JavaStoreClient(LumenClient client) implements StoreClient {
 
   @Override
   public void resetKey(byte[] key) {
-    client.reset(key);
+    client.reset(key, System.currentTimeMillis());
   }
 }

@@ -204,7 +204,7 @@ class KafkaSinkIT extends KafkaTestBase {
     startConnector("replay", settings);
     broker.waitUntilCommitted("replay", broker.fetchEndOffsets("replay"));
     try (LumenClient client = LumenClient.connect(cluster.getClientOptions())) {
-      client.reset("replaced");
+      client.reset("replaced", 1_700_000_000_000L);
     }
 
     worker.rewindConnector("replay");

@@ -24,12 +24,7 @@ record RouterTarget(Router router) implements LifeCycleLoad.Target {
 
   @Override
   public CompletableFuture<Outcome> deleteCurrent(byte[] key) {
-    return router.getLifeCycle().deleteCurrent(key);
-  }
-
-  @Override
-  public CompletableFuture<Outcome> resetKey(byte[] key) {
-    return router.getLifeCycle().resetKey(key);
+    return router.getLifeCycle().deleteCurrent(key).thenApply(deletion -> deletion.outcome());
   }
 
   @Override

@@ -11,7 +11,6 @@ import io.lumen.protocol.Fence;
 import io.lumen.protocol.Frame;
 import io.lumen.protocol.FrameType;
 import io.lumen.protocol.Hello;
-import io.lumen.protocol.KeyVersion;
 import io.lumen.protocol.Outcome;
 import io.lumen.protocol.Partitions;
 import io.lumen.protocol.Records;
@@ -21,7 +20,6 @@ import io.lumen.simulation.FrameRule;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -56,35 +54,6 @@ class ConflictRuleTest extends RawRecordFixture {
     RecordList expected = createRecords(keys, SEQUENCE, "saved");
     assertThat(listValues(readRecords(keys))).isEqualTo(listValues(expected));
     assertThat(getRing().isStable()).isFalse();
-    assertNodeHolds(getNode(2), expected);
-  }
-
-  @Test
-  void cancelledResetKeepsTheValueOfTheOldHomes() {
-    beginRejoinWithoutCopy();
-    keys = keys.subList(0, 1);
-    var holds = new FrameHolds(cluster);
-    List<FrameRule> rules =
-        holds.hold(cluster.getAddresses(), cluster.getAddresses(), FrameType.REPLICATE);
-    var version = new KeyVersion(0, SEQUENCE, false);
-    var reset = new CompletableFuture<CompletableFuture<Outcome>>();
-    client
-        .thread()
-        .execute(
-            () ->
-                reset.complete(client.router().getLifeCycle().resetKey(keys.getFirst(), version)));
-    cluster.waitUntil("a seal is sent", () -> rules.stream().anyMatch(FrameRule::hasMatched));
-    RecordList rejected = createRecords(keys, SEQUENCE + 1, "rejected");
-    Records.setRestoredReceiveTime(rejected.getBuffer(), 0, 1);
-    storeRecords(getNode(3), rejected);
-    RecordList expected = createRecords(keys, SEQUENCE + 1, "saved");
-    List.of(getNode(0), getNode(2)).forEach(node -> storeRecords(node, expected));
-
-    holds.release(rules);
-    runForSeconds(2);
-
-    RecordList stored = inspectRecord(getNode(2), keys.getFirst());
-    assertThat(Records.getGeneration(stored.getBuffer(), stored.getOffset(0))).isEqualTo(1);
     assertNodeHolds(getNode(2), expected);
   }
 

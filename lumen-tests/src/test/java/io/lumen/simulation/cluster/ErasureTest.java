@@ -47,9 +47,13 @@ class ErasureTest {
       new FrameHolds(cluster).drop(absentNode, FrameType.REPLICATE);
     }
 
-    sendRequest(target -> isReset ? target.resetKey(KEY) : target.deleteCurrent(KEY));
+    sendRequest(
+        target ->
+            isReset
+                ? target.writeRecord(new RecordList().addReset(KEY, 32))
+                : target.deleteCurrent(KEY));
     if (isReset) {
-      sendRequest(target -> target.writeRecord(new RecordList().add(KEY, 1, new byte[1])));
+      sendRequest(target -> target.writeRecord(new RecordList().add(KEY, 32, 1, new byte[1])));
     }
     cluster.getSimulation().runFor(MINUTES.toNanos(10));
     if (isKilled) {

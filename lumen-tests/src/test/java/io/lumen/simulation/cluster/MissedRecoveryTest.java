@@ -273,7 +273,9 @@ class MissedRecoveryTest extends RingChangeFixture {
 
   private void writeSecondGeneration() {
     writeKeys(900);
-    KEYS.forEach(key -> assertSaved(target -> target.resetKey(key)));
+    KEYS.forEach(
+        key ->
+            assertSaved(target -> target.writeRecord(new RecordList().addTombstone(key, 1, -1))));
     writeKeys(OLD_SEQUENCE);
     runForSeconds(3);
   }

@@ -81,8 +81,8 @@ class OpenBugsTest extends RawRecordFixture {
           List<byte[]> keys = IntStream.range(0, 40).mapToObj(OpenBugsTest::createKey).toList();
           saveRecords(createRecords(keys, 900, "before reset"));
           for (byte[] key : keys) {
-            assertThat(callRouter(() -> client.router().getLifeCycle().resetKey(key)))
-                .isEqualTo(Outcome.SAVED);
+            assertThat(writeRecords(new RecordList().addTombstone(key, 1, -1)))
+                .containsOnly(Outcome.SAVED);
           }
           runForSeconds(1);
           saveRecords(createRecords(keys, 100, "after reset"));

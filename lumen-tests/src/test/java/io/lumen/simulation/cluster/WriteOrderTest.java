@@ -30,12 +30,12 @@ class WriteOrderTest extends RawRecordFixture {
   private static final byte[] VALUE = {0};
 
   enum Trigger {
-    RESET_KEYS,
+    METER_SWAPS,
     PAUSES,
     CONNECTION_RESETS
   }
 
-  private record Version(long sequence, byte value) {}
+  private record Version(long generation, long sequence, byte value) {}
 
   private final Map<Integer, Version> versionsByKeyIndex = new HashMap<>();
 
@@ -51,20 +51,17 @@ class WriteOrderTest extends RawRecordFixture {
 
   private Outcome applyToModel(int keyIndex, Version version) {
     Version stored = versionsByKeyIndex.get(keyIndex);
-    if (stored == null || stored.sequence() < version.sequence()) {
+    if (stored != null && stored.generation() > version.generation()) {
+      return Outcome.STALE_GENERATION;
+    } else if (stored == null
+        || stored.generation() < version.generation()
+        || stored.sequence() < version.sequence()) {
       versionsByKeyIndex.put(keyIndex, version);
       return Outcome.SAVED;
     } else if (stored.sequence() > version.sequence()) {
       return Outcome.SUPERSEDED;
     }
     return stored.equals(version) ? Outcome.SAVED : Outcome.CONFLICT;
-  }
-
-  private void resetKey(byte[] key) {
-    saveRecords(new RecordList().add(key, 9000, VALUE));
-    assertThat(callRouter(() -> client.router().getLifeCycle().resetKey(key)))
-        .isEqualTo(Outcome.SAVED);
-    runForSeconds(1);
   }
 
   @ParameterizedTest
@@ -83,9 +80,7 @@ class WriteOrderTest extends RawRecordFixture {
   }
 
   private void compareWithSequentialExecution(Trigger trigger) {
-    if (trigger == Trigger.RESET_KEYS) {
-      IntStream.range(0, KEY_COUNT).forEach(keyIndex -> resetKey(createKey(keyIndex)));
-    }
+
     cluster
         .getNetwork()
         .setConditions(
@@ -107,11 +102,19 @@ class WriteOrderTest extends RawRecordFixture {
       for (int count = random.nextInt(12); count >= 0; count--) {
         int keyIndex = random.nextInt(KEY_COUNT);
         long sequence = step + random.nextLong(4);
+        long generation = 0;
+        if (trigger == Trigger.METER_SWAPS) {
+          // Around each swap, the readings of both meters alternate.
+          generation = 28 + sequence / 250;
+          sequence %= 250;
+        }
         // A home that missed the saved value keeps a conflicting one, so no value follows its
         // conflict.
-        int value = lastValues.merge(keyIndex + ":" + sequence, random.nextInt(2), Integer::sum);
-        var version = new Version(sequence, (byte) value);
-        records.add(createKey(keyIndex), version.sequence(), new byte[] {version.value()});
+        int value =
+            lastValues.merge(
+                keyIndex + ":" + generation + ":" + sequence, random.nextInt(2), Integer::sum);
+        var version = new Version(generation, sequence, (byte) value);
+        records.add(createKey(keyIndex), generation, sequence, new byte[] {version.value()});
         expected.add(applyToModel(keyIndex, version));
       }
       writes.add(startWrite(client, records));
@@ -232,24 +235,6 @@ class WriteOrderTest extends RawRecordFixture {
     assertThat(write).isCompleted();
     assertThat(write.join()).noneMatch(Outcome::isAcknowledged);
     assertThat(client.router().isIdle()).isTrue();
-  }
-
-  @Test
-  void reportsTheGenerationOfEachWrite() {
-    startCluster(3);
-    client = getNode(0).getGateway();
-    resetKey(KEY);
-    resetKey(KEY);
-    RecordList records = createRisingWrites(2).add(createKey(1), 1, VALUE);
-
-    var generations =
-        callRouter(
-            () ->
-                client
-                    .router()
-                    .writeAndFindResets(records, new Outcome[3], client.thread().getNanos(), null));
-
-    assertThat(IntStream.range(0, 3).map(generations)).containsExactly(2, 2, 0);
   }
 
   /** A forwarded write then takes so long that it counts as stalled, and is hedged. */

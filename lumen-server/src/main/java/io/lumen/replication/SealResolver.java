@@ -1,8 +1,8 @@
 package io.lumen.replication;
 
 import io.lumen.network.LinkPool;
-import io.lumen.peer.Call;
 import io.lumen.peer.NodeContext;
+import io.lumen.peer.ResetRequest;
 import io.lumen.peer.Seal;
 import io.lumen.peer.Seal.Decision;
 import io.lumen.peer.Seal.Proposal;
@@ -10,15 +10,11 @@ import io.lumen.peer.Seals;
 import io.lumen.protocol.ByteSink;
 import io.lumen.protocol.ByteSource;
 import io.lumen.protocol.ConflictRule;
-import io.lumen.protocol.Frame;
 import io.lumen.protocol.FrameType;
 import io.lumen.protocol.KeyVersion;
 import io.lumen.protocol.Outcome;
 import io.lumen.protocol.Records;
-import io.lumen.protocol.ResetRequest;
-import io.lumen.protocol.ResetTimes;
 import io.lumen.protocol.Status;
-import io.lumen.protocol.Versions;
 import io.lumen.quorum.Coordinator;
 import io.lumen.quorum.HomeGroup;
 import io.lumen.quorum.ListRound;
@@ -42,18 +38,15 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Decides how a generation of a key ends, by one Paxos instance among the key's homes. It does so
- * for a RESET frame, and for each abandoned seal of this home.
+ * Ends the seals that a reset of release 0.3.0 has abandoned on this home, by completing its Paxos
+ * instance among the key's homes. Dropping a seal instead could erase saved writes.
  *
  * <p>Invariant: a record of the next generation outranks all of this one, so it is written only
  * once a decision is chosen. A reset is proposed only if a sealed quorum holds nothing above the
  * version that its request names.
  */
-public final class ResetProposer {
-  private static final Logger LOG = LoggerFactory.getLogger(ResetProposer.class);
-
-  /** New requests are refused at this many attempts, or seals. Abandoned seals never are. */
-  private static final int MAX_PENDING_COUNT = 256;
+public final class SealResolver {
+  private static final Logger LOG = LoggerFactory.getLogger(SealResolver.class);
 
   private static final long ROUND_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(5);
   private static final long LINK_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
@@ -67,7 +60,7 @@ public final class ResetProposer {
   /** The highest ballot that this node has used or seen, for any key. */
   private long highestBallot;
 
-  public ResetProposer(
+  public SealResolver(
       NodeContext context, LinkPool links, SealAcceptor acceptor, long maxQueuedBytes) {
     this.context = context;
     this.links = links;
@@ -76,66 +69,20 @@ public final class ResetProposer {
         new Coordinator(context.scheduler, context.pacer, context.statistics, maxQueuedBytes, true);
   }
 
-  /** Makes one attempt. UNAVAILABLE means that it has failed; other errors, that none began. */
-  public void handleReset(Call call, Frame frame) {
-    var source = new ByteSource(frame.body());
-    boolean mayCancel = source.getBoolean();
-    ResetRequest request = ResetRequest.decode(source);
-    Status status = checkRequest(request);
-    if (status == Status.OK && !hasCapacity(request)) {
-      status = Status.OVERLOADED;
-    }
-    if (status != Status.OK) {
-      call.reply(status);
-      return;
-    }
-    new Attempt(stampMarker(request), mayCancel, call).prepare();
-  }
-
-  /** Homes keep the times of a write-back, so the proposer sets them. */
-  private ResetRequest stampMarker(ResetRequest request) {
-    long nowMillis = context.scheduler.getUnixMillis();
-    ByteBuffer marker =
-        request.isRestore() ? request.marker() : copyWithResetTime(request.marker(), nowMillis);
-    int markerTime = (int) Records.getReceiveTime(marker, 0);
-    marker.putInt(
-        Records.RECEIVE_TIME_OFFSET,
-        Records.resolveReceiveTime(markerTime, Records.encodeReceiveTime(nowMillis)));
-    return new ResetRequest(request.expected(), marker, request.isRestore());
-  }
-
-  private static ByteBuffer copyWithResetTime(ByteBuffer record, long resetId) {
-    var copy = new ByteSink();
-    Records.appendWithResetTime(copy, record, 0, resetId);
-    return copy.toBuffer();
-  }
-
   /** Completes or cancels each reset whose proposer has stopped. Call it periodically. */
   public void resolveAbandonedSeals(long nowNanos) {
     for (ResetRequest request : acceptor.findAbandonedRequests(nowNanos)) {
       if (checkRequest(request) == Status.OK) {
-        new Attempt(request, true, null).prepare();
+        new Attempt(request).prepare();
       }
     }
   }
 
   private Status checkRequest(ResetRequest request) {
-    if (context.currentRing.getFeatureLevel() < Versions.SEAL_LEVEL) {
-      return Status.UNKNOWN_EPOCH;
-    }
+
     return activeKeys.contains(Seals.sliceKey(request.marker(), 0))
         ? Status.OVERLOADED
         : acceptor.checkHome(context.currentRing.getEpoch(), 0, request);
-  }
-
-  /** A write-back may use the recovery reserve, so the limit on new keys is checked here. */
-  private boolean hasCapacity(ResetRequest request) {
-    boolean isNewKey =
-        request.expected().equals(KeyVersion.NEVER_WRITTEN)
-            && !hasNewerVersion(context.seals.copyStoredRecord(request.marker()), request);
-    return context.seals.findSeal(request.marker(), 0) != null
-        || (Math.max(activeKeys.size(), context.seals.getCount()) < MAX_PENDING_COUNT
-            && !(isNewKey && context.store.refusesNewKeys()));
   }
 
   private static @Nullable Proposal findAcceptedProposal(SortedMap<Integer, Vote> votes) {
@@ -163,14 +110,12 @@ public final class ResetProposer {
   /** One ballot. All its rounds have the homes and the fence of one ring. */
   private final class Attempt {
     private final ResetRequest request;
-    private final boolean mayCancel;
-    private final @Nullable Call call;
+
     private final HomeGroup homes;
 
-    Attempt(ResetRequest request, boolean mayCancel, @Nullable Call call) {
+    Attempt(ResetRequest request) {
       this.request = request;
-      this.mayCancel = mayCancel;
-      this.call = call;
+
       ReplicaSet set = context.currentRing.getReplicaSet(request.computePartition());
       set.homes().forEach(home -> links.openLink(home.diskId()));
       homes = new HomeGroup(context.scheduler, links, set, context.getDiskId(), context.pacer);
@@ -196,11 +141,8 @@ public final class ResetProposer {
         proposal = new Proposal(ballot, accepted.decision(), accepted.request());
       } else if (!hasNewerVersion(highest, request)) {
         proposal = new Proposal(ballot, Decision.RESET, request);
-      } else if (mayCancel) {
-        proposal = new Proposal(ballot, Decision.CANCEL, request);
       } else {
-        finish(highest);
-        return;
+        proposal = new Proposal(ballot, Decision.CANCEL, request);
       }
       ByteSink body = proposal.encode(new ByteSink());
       if (proposal.decision() == Decision.CANCEL) {
@@ -218,28 +160,22 @@ public final class ResetProposer {
     private ByteBuffer moveToNextGeneration(ByteBuffer record, ResetRequest cancelled) {
       LOG.info(
           "A reset was cancelled, because the key has a newer version: key={}, expected={}, stored={}",
-          LifeCycleGuard.escapeKey(Records.copyKey(record, 0)),
+          GenerationLog.escapeKey(Records.copyKey(record, 0)),
           request.expected(),
           KeyVersion.fromRecord(record, 0));
       if (Records.getSequence(record, 0) == Records.ABSENT) {
         Records.setTombstone(record, 0, Records.ABSENT);
       }
-      Records.setGeneration(record, 0, Records.getGeneration(cancelled.marker(), 0));
-      long inheritedId =
-          cancelled.isRestore()
-              ? ResetTimes.computeInheritedId(
-                  cancelled.marker(), record, 0, context.currentRing.getClusterId())
-              : 0;
-      return ResetTimes.getMillis(inheritedId) > Records.getResetMillis(record, 0)
-          ? copyWithResetTime(record, inheritedId)
-          : record;
+      var moved = new ByteSink();
+      Records.appendWithGeneration(moved, record, 0, Records.getGeneration(cancelled.marker(), 0));
+      return moved.toBuffer();
     }
 
     /** Passes on the votes if a quorum grants the SEAL frame; otherwise it ends the attempt. */
     private void collectVotes(ByteSink body, Consumer<SortedMap<Integer, Vote>> onGranted) {
       int homeMask = coordinator.findWritableMask(homes);
       if (!homes.isQuorum(homeMask)) {
-        finish(null);
+        finish();
         return;
       }
       SortedMap<Integer, Vote> votes = new TreeMap<>();
@@ -270,7 +206,7 @@ public final class ResetProposer {
                   && votes.values().stream().allMatch(Vote::isGranted)) {
                 onGranted.accept(votes);
               } else {
-                finish(null);
+                finish();
               }
             }
 
@@ -291,7 +227,7 @@ public final class ResetProposer {
         context.scheduler.schedule(LINK_POLL_NANOS, () -> watchOmittedHomes(homeMask, hasEnded));
       } else {
         hasEnded.set(true);
-        finish(null);
+        finish();
       }
     }
 
@@ -302,26 +238,16 @@ public final class ResetProposer {
     private void writeRecord(ByteBuffer record) {
       var listener =
           new WriteRound.OutcomeListener() {
-            private boolean isOnQuorum;
 
             @Override
-            public void onAllSaved() {
-              isOnQuorum = true;
-            }
+            public void onAllSaved() {}
 
             @Override
-            public void onOutcome(int index, Outcome outcome) {
-              isOnQuorum = outcome.isAcknowledged() || outcome == Outcome.CONFLICT;
-            }
-
-            @Override
-            public void onGenerationMismatch(int index) {
-              isOnQuorum = true; // A further reset has followed.
-            }
+            public void onOutcome(int index, Outcome outcome) {}
 
             @Override
             public void onEnd(Round.Result result) {
-              finish(isOnQuorum ? record : null);
+              finish();
             }
 
             @Override
@@ -330,18 +256,13 @@ public final class ResetProposer {
       long deadlineNanos = context.scheduler.getNanos() + ROUND_TIMEOUT_NANOS;
       if (!coordinator.writeBack(
           homes, homes.getReplicaSet().fence(), record, 1, deadlineNanos, listener)) {
-        finish(null);
+        finish();
       }
     }
 
-    /** Reports the version of {@code record}, or a failure if that is null. */
-    private void finish(@Nullable ByteBuffer record) {
+    /** A seal that remains is abandoned again after its delay. */
+    private void finish() {
       activeKeys.remove(Seals.sliceKey(request.marker(), 0));
-      if (call != null && record != null) {
-        call.reply(KeyVersion.fromRecord(record, 0).encode(new ByteSink()).toBuffer());
-      } else if (call != null) {
-        call.reply(Status.UNAVAILABLE);
-      }
     }
   }
 }

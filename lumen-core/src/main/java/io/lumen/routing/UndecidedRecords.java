@@ -1,0 +1,105 @@
+package io.lumen.routing;
+
+import io.lumen.client.RecordList;
+import io.lumen.network.Scheduler;
+import io.lumen.protocol.Outcome;
+import io.lumen.protocol.OutcomeCodes;
+import io.lumen.protocol.Records;
+import io.lumen.protocol.Versions;
+import java.nio.ByteBuffer;
+import java.util.BitSet;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.function.IntConsumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Resolves the records of one write that ended as {@link OutcomeCodes#UNDECIDED}: it reads their
+ * keys, and sends those that are above the stored version again, unchanged.
+ *
+ * <p>Invariant: a home may have applied the earlier attempt, so every failure is TIMEOUT.
+ */
+final class UndecidedRecords implements IntConsumer {
+  private final RouterEnvironment environment;
+  private final Scheduler scheduler;
+  private final PlainOperations operations;
+  private final Dispatcher dispatcher;
+  private final Request.Write request;
+  private @Nullable BitSet waitingIndexes;
+
+  UndecidedRecords(
+      RouterEnvironment environment,
+      PlainOperations operations,
+      Dispatcher dispatcher,
+      Request.Write request) {
+    this.environment = environment;
+    this.operations = operations;
+    this.dispatcher = dispatcher;
+    this.request = request;
+    scheduler = environment.scheduler();
+  }
+
+  /** Reads the record's key in a task of its own, because the dispatcher is not reentrant. */
+  @Override
+  public void accept(int index) {
+    if (waitingIndexes == null) {
+      waitingIndexes = new BitSet();
+      scheduler.execute(this::readWaitingKeys);
+    }
+    waitingIndexes.set(index);
+  }
+
+  /** Each replica set has its own read, so that a stalled one delays no other. */
+  private void readWaitingKeys() {
+    Map<Integer, BitSet> indexesBySet = new TreeMap<>();
+    for (int index : Objects.requireNonNull(waitingIndexes).stream().toArray()) {
+      int setIndex = dispatcher.getSetIndex(request.getRecords(), index);
+      indexesBySet.computeIfAbsent(setIndex, unused -> new BitSet()).set(index);
+    }
+    waitingIndexes = null;
+    indexesBySet.values().forEach(indexes -> readKeys(indexes.stream().toArray()));
+  }
+
+  @SuppressWarnings("FutureReturnValueIgnored") // The last stage only schedules a task.
+  private void readKeys(int[] indexes) {
+    operations
+        .readForComparison(request.getRecords().copyRecords(indexes), request.deadlineNanos)
+        .thenAccept(read -> scheduler.execute(() -> resolveRecords(indexes, read)));
+  }
+
+  private void resolveRecords(int[] indexes, ReadResult read) {
+    for (int readIndex = 0; readIndex < indexes.length; readIndex++) {
+      Outcome outcome =
+          read.failures().containsKey(readIndex)
+              ? Outcome.TIMEOUT
+              : findOutcome(indexes[readIndex], read.records(), readIndex);
+      if (outcome == null) {
+        dispatcher.addHeldRecord(request, indexes[readIndex]);
+      } else {
+        request.finishRecord(indexes[readIndex], outcome);
+      }
+    }
+    read.records().release();
+  }
+
+  /** Returns the outcome that the version on a quorum implies, or null to send the record again. */
+  private @Nullable Outcome findOutcome(int index, RecordList stored, int storedIndex) {
+    ByteBuffer buffer = request.getRecords().getBuffer();
+    int offset = request.getRecords().getOffset(index);
+    ByteBuffer storedBuffer = stored.getBuffer();
+    int storedOffset = stored.getOffset(storedIndex);
+    int generationOrder = Records.compareGenerations(buffer, offset, storedBuffer, storedOffset);
+    int order = Records.compareIgnoringValues(buffer, offset, storedBuffer, storedOffset);
+    if (order < 0) {
+      return generationOrder < 0 ? Outcome.STALE_GENERATION : Outcome.SUPERSEDED;
+    } else if (order == 0) {
+      return Records.isDuplicate(buffer, offset, storedBuffer, storedOffset)
+          ? Outcome.SAVED
+          : Outcome.CONFLICT;
+    }
+    boolean canBeStored =
+        generationOrder == 0 || environment.getFeatureLevel() >= Versions.GENERATION_LEVEL;
+    return canBeStored && scheduler.getNanos() - request.deadlineNanos < 0 ? null : Outcome.TIMEOUT;
+  }
+}

@@ -1,0 +1,55 @@
+package io.lumen.replication;
+
+import io.lumen.protocol.RecordBatch;
+import io.lumen.protocol.Records;
+import io.lumen.storage.WriteResult;
+import java.nio.ByteBuffer;
+import java.time.Instant;
+import java.util.concurrent.TimeUnit;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Logs the resets that a home applies, and the generations that are ahead of its clock. */
+final class GenerationLog {
+  private static final Logger LOG = LoggerFactory.getLogger(GenerationLog.class);
+  private static final long WARNING_INTERVAL_MILLIS = TimeUnit.MINUTES.toMillis(1);
+
+  private long lastWarningMillis;
+
+  void logResets(RecordBatch batch, WriteResult[] results) {
+    for (int index = 0; batch.hasTombstone() && index < batch.getCount(); index++) {
+      int offset = batch.getOffset(index);
+      if (results[index] == WriteResult.APPLIED
+          && Records.isResetMarker(batch.getBuffer(), offset)) {
+        LOG.info(
+            "A key was reset: key={}, generation={}",
+            escapeKey(Records.copyKey(batch.getBuffer(), offset)),
+            Records.getGeneration(batch.getBuffer(), offset));
+      }
+    }
+  }
+
+  /** Logs at most one warning a minute. */
+  void logRefusedGeneration(ByteBuffer buffer, int offset, long unixMillis) {
+    if (Math.abs(unixMillis - lastWarningMillis) >= WARNING_INTERVAL_MILLIS) {
+      lastWarningMillis = unixMillis;
+      LOG.warn(
+          "Refusing a generation that is over a day ahead; correct this clock or the writer's: key={}, generation={}, clock={}",
+          escapeKey(Records.copyKey(buffer, offset)),
+          Records.getGeneration(buffer, offset),
+          Instant.ofEpochMilli(unixMillis));
+    }
+  }
+
+  /** Percent-encodes the bytes that could end the log's line or field. */
+  static String escapeKey(byte[] key) {
+    var text = new StringBuilder();
+    for (byte next : key) {
+      text.append(
+          next > ' ' && next <= '~' && next != '%'
+              ? Character.toString(next)
+              : "%%%02X".formatted(next));
+    }
+    return text.toString();
+  }
+}
