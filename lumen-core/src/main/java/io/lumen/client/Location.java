@@ -1,5 +1,6 @@
 package io.lumen.client;
 
+import io.lumen.protocol.KeyVersion;
 import io.lumen.protocol.Records;
 import io.lumen.ring.Member;
 
@@ -8,10 +9,22 @@ import io.lumen.ring.Member;
  *
  * @param sequence -1 if the home holds no reading or is unreachable
  * @param deletedSequence the sequence up to which the home holds a deletion, or -1
+ * @param generation that of the home's reading, deletion or reset; 0 if it has none
  */
-public record Location(Member home, boolean isReachable, long sequence, long deletedSequence) {
-  /** Creates the location of a key that is not deleted. */
+public record Location(
+    Member home, boolean isReachable, long sequence, long deletedSequence, long generation) {
+  /** Creates the location of a key of generation 0. */
+  public Location(Member home, boolean isReachable, long sequence, long deletedSequence) {
+    this(home, isReachable, sequence, deletedSequence, 0);
+  }
+
+  /** Creates the location of a key of generation 0 that is not deleted. */
   public Location(Member home, boolean isReachable, long sequence) {
     this(home, isReachable, sequence, Records.ABSENT);
+  }
+
+  /** Returns the version that the home holds, or {@code 0:none} if it is unreachable. */
+  public KeyVersion getVersion() {
+    return new KeyVersion(generation, Math.max(sequence, deletedSequence), deletedSequence >= 0);
   }
 }

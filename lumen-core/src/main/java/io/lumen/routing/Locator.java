@@ -98,10 +98,10 @@ final class Locator {
     ByteBuffer body = reply.body();
     ReadRound.checkRecords(body, 1);
     highestReplyEpoch = Math.max(highestReplyEpoch, reply.epoch());
-    reportedVersions.add(KeyVersion.fromRecord(body, body.position()));
-    long sequence = Records.getSequence(body, body.position());
-    return Records.isTombstone(body, body.position())
-        ? new Location(home, true, Records.ABSENT, sequence)
-        : new Location(home, true, sequence);
+    KeyVersion version = KeyVersion.fromRecord(body, body.position());
+    reportedVersions.add(version);
+    return version.isDeleted()
+        ? new Location(home, true, Records.ABSENT, version.sequence(), version.generation())
+        : new Location(home, true, version.sequence(), Records.ABSENT, version.generation());
   }
 }

@@ -1,19 +1,26 @@
 package io.lumen.gateway;
 
 import io.lumen.client.Location;
+import io.lumen.client.LumenException;
 import io.lumen.client.RecordList;
 import io.lumen.client.ScanPage;
 import io.lumen.protocol.KeyVersion;
 import io.lumen.protocol.Outcome;
 import io.lumen.protocol.SilenceFilter;
+import io.lumen.protocol.ValueLimits;
 import io.lumen.ring.PartitionRange;
 import io.lumen.ring.Ring;
 import io.lumen.routing.Directory;
+import io.lumen.routing.LifeCycleException;
 import io.lumen.routing.ReadResult;
 import io.lumen.routing.RecordLifeCycle;
 import io.lumen.routing.Router;
+import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.function.Supplier;
 
 /** The {@link Router} operations that the ports use; tests complete them in any order. */
@@ -38,20 +45,59 @@ public interface Backend {
    */
   int findSetIndex(int partition);
 
-  /** Deletes the readings up to the generation and sequence of {@code version}. */
-  default CompletableFuture<Outcome> deleteKey(byte[] key, KeyVersion version) {
-    checkGeneration(version.generation());
-    return write(
-            new RecordList().addDeletion(key, version.generation(), version.sequence()),
-            new Outcome[1])
-        .thenApply(outcomes -> outcomes[0]);
+  /** Writes a list of one record. It throws what {@link #checkGeneration} throws. */
+  default CompletableFuture<WriteResult> writeRecord(RecordList record) {
+    checkGeneration(record.getGeneration(0));
+    return write(record, new Outcome[1])
+        .thenCompose(
+            outcomes ->
+                outcomes[0] == Outcome.STALE_GENERATION
+                    ? readHigherVersions(record, new int[] {0})
+                        .thenApply(versions -> new WriteResult(outcomes[0], versions.get(0)))
+                    : CompletableFuture.completedFuture(new WriteResult(outcomes[0], null)));
   }
 
-  /** Raises the key to {@code generation}. */
-  default CompletableFuture<Outcome> resetKey(byte[] key, long generation) {
-    checkGeneration(generation);
-    return write(new RecordList().addReset(key, generation), new Outcome[1])
-        .thenApply(outcomes -> RecordLifeCycle.convertResetOutcome(outcomes[0]));
+  /** Deletes the readings up to the generation and sequence of {@code version}. */
+  default CompletableFuture<WriteResult> deleteKey(byte[] key, KeyVersion version) {
+    return writeRecord(new RecordList().addDeletion(key, version.generation(), version.sequence()));
+  }
+
+  /** Raises the key to {@code generation}. A repeated reset is SAVED. */
+  default CompletableFuture<WriteResult> resetKey(byte[] key, long generation) {
+    return writeRecord(new RecordList().addReset(key, generation))
+        .thenApply(
+            result ->
+                new WriteResult(
+                    RecordLifeCycle.convertResetOutcome(result.outcome()), result.storedVersion()));
+  }
+
+  /**
+   * Returns by index the stored versions of the keys of the stale writes at {@code indexes}. It is
+   * one read of at most one byte of each value, so its memory is proportional to that of the
+   * writes. An index is absent if its read fails or finds no higher generation, as when only one
+   * home has that.
+   */
+  default CompletableFuture<Map<Integer, KeyVersion>> readHigherVersions(
+      RecordList records, int[] indexes) {
+    var keys = new RecordList();
+    for (int index : indexes) {
+      keys.addKey(records.getKey(index));
+      ValueLimits.setLimit(keys.getBuffer(), keys.getOffset(keys.size() - 1), 1);
+    }
+    return readEach(keys)
+        .thenApply(
+            read -> {
+              Map<Integer, KeyVersion> versionsByIndex = new HashMap<>();
+              for (int keyIndex = 0; keyIndex < indexes.length; keyIndex++) {
+                if (!read.failures().containsKey(keyIndex)
+                    && read.records().getGeneration(keyIndex)
+                        > records.getGeneration(indexes[keyIndex])) {
+                  versionsByIndex.put(indexes[keyIndex], read.getVersion(keyIndex));
+                }
+              }
+              read.records().release();
+              return versionsByIndex;
+            });
   }
 
   CompletableFuture<ScanPage> scanSilent(
@@ -76,7 +122,23 @@ public interface Backend {
 
     @Override
     public CompletableFuture<Outcome[]> write(RecordList records, Outcome[] outcomes) {
-      return router.write(records, outcomes);
+      return router
+          .write(records, outcomes)
+          .exceptionally(failure -> refuseWrites(failure, outcomes));
+    }
+
+    /**
+     * Makes all outcomes UNAVAILABLE if the router has refused a generation that had passed {@link
+     * #checkGeneration}: the clock was set back since, or the first ring has a lower feature level.
+     * Nothing was sent, and a retry fails only the request of that generation.
+     */
+    static Outcome[] refuseWrites(Throwable failure, Outcome[] outcomes) {
+      Throwable cause = LumenException.unwrap(failure);
+      if (!(cause instanceof IllegalArgumentException || cause instanceof LifeCycleException)) {
+        throw new CompletionException(cause);
+      }
+      Arrays.fill(outcomes, Outcome.UNAVAILABLE);
+      return outcomes;
     }
 
     @Override

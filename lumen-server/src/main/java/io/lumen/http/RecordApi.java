@@ -44,7 +44,7 @@ final class RecordApi {
   private static final String RECORD_PATH_PREFIX = "/v1/meters/";
   private static final AsciiString SEQUENCE_HEADER = AsciiString.of("Lumen-Sequence");
   private static final AsciiString RECEIVED_AT_HEADER = AsciiString.of("Lumen-Received-At");
-  private static final AsciiString VERSION_HEADER = AsciiString.of("Lumen-Version");
+  private static final AsciiString GENERATION_HEADER = AsciiString.of("Lumen-Generation");
   private static final String RESET_SUFFIX = ":reset";
   private static final int DEFAULT_SCAN_COUNT = 1_000;
   private static final long REQUEST_OVERHEAD_BYTES = 1 << 10;
@@ -70,7 +70,7 @@ final class RecordApi {
         new Route(GET, recordPath, Role.READ, 0, this::getRecord),
         new Route(PUT, recordPath, Role.WRITE, MAX_VALUE_BYTES, this::putRecord),
         new Route(HttpMethod.DELETE, recordPath, Role.WRITE, 0, this::deleteRecord),
-        new Route(POST, recordPath + RESET_SUFFIX, Role.ADMIN, 0, this::resetRecord),
+        new Route(POST, recordPath + RESET_SUFFIX, Role.WRITE, 0, this::resetRecord),
         new Route(GET, "/v1/meters:locate", Role.READ, 0, this::locateKey),
         new Route(GET, "/v1/meters:silent", Role.READ, 0, this::scanSilent),
         new Route(POST, "/v1/meters:batchGet", Role.READ, MAX_REQUEST_BYTES, this::getBatch),
@@ -83,10 +83,10 @@ final class RecordApi {
         .thenApply(
             records -> {
               long sequence = records.getSequence(0);
-              var version = KeyVersion.fromRecord(records.getBuffer(), records.getOffset(0));
+              KeyVersion version = records.getVersion(0);
               if (sequence == Records.ABSENT) {
                 return Response.createError(HttpResponseStatus.NOT_FOUND, "key has no reading")
-                    .setHeader(VERSION_HEADER, version);
+                    .setHeader(Response.VERSION_HEADER, version);
               }
               long receiveTime = records.getReceiveTime(0);
               ByteBuffer value = RecordJson.sliceValue(records, 0);
@@ -97,7 +97,7 @@ final class RecordApi {
                       HttpResponseStatus.OK, HttpHeaderValues.APPLICATION_OCTET_STREAM, content)
                   .setHeader(SEQUENCE_HEADER, sequence)
                   .setHeader(RECEIVED_AT_HEADER, receiveTime)
-                  .setHeader(VERSION_HEADER, version);
+                  .setHeader(Response.VERSION_HEADER, version);
             });
   }
 
@@ -116,67 +116,69 @@ final class RecordApi {
 
   private CompletableFuture<Response> putRecord(Request request) {
     new Query(request.head()).checkAllTaken();
-    long sequence = parseSequence(request);
+    KeyVersion version = parseVersion(request);
     byte[] key = decodeKey(request);
     ByteSink value = request.body();
     RecordList records =
-        RecordList.createPooled(1, Records.HEADER_BYTES + key.length + value.getSize())
+        RecordList.createPooled(
+                1, Records.computeSize(key.length, version.generation(), value.getSize()))
             .add(
                 ByteBuffer.wrap(key),
                 0,
                 key.length,
-                sequence,
+                version.generation(),
+                version.sequence(),
                 value.getBuffer(),
                 0,
                 value.getSize());
     value.release();
-    return writeAndRelease(request, records)
-        .thenApply(outcomes -> Response.forOutcome(outcomes[0]));
+    return writeAndRelease(request, records, backend::writeRecord).thenApply(Response::forResult);
   }
 
-  private static long parseSequence(Request request) {
-    String header = String.join(",", request.head().headers().getAll(SEQUENCE_HEADER));
-    return RecordJson.parseNonNegative("header Lumen-Sequence", header);
+  /** A Lumen-Generation header is refused, because ignoring it would write in generation 0. */
+  private static KeyVersion parseVersion(Request request) {
+    String usage = "send Lumen-Sequence: SEQUENCE or GENERATION:SEQUENCE";
+    if (request.head().headers().contains(GENERATION_HEADER)) {
+      throw new IllegalArgumentException(
+          "the header %s is only for a reset; %s".formatted(GENERATION_HEADER, usage));
+    }
+    return KeyVersion.parseWritten(
+        "header " + SEQUENCE_HEADER, getRequiredHeader(request, SEQUENCE_HEADER, usage));
   }
 
-  /** Returns a header that names what a delete or reset replaces, which makes it idempotent. */
-  private static String getRequiredHeader(Request request, AsciiString name) {
+  private static String getRequiredHeader(Request request, AsciiString name, String usage) {
     List<String> values = request.head().headers().getAll(name);
     if (values.isEmpty()) {
-      throw new IllegalArgumentException(
-          "the header %s is required; send the value that a GET of the key returns in it"
-              .formatted(name));
+      throw new IllegalArgumentException("the header %s is required; %s".formatted(name, usage));
     }
     return String.join(",", values);
   }
 
   private CompletableFuture<Response> deleteRecord(Request request) {
     new Query(request.head()).checkAllTaken();
-    String parameter = "header " + SEQUENCE_HEADER;
-    String text = getRequiredHeader(request, SEQUENCE_HEADER);
-    KeyVersion deletion = KeyVersion.parseWritten(parameter, text);
+    KeyVersion deletion = parseVersion(request);
     byte[] key = decodeKey(request);
     return reserveResult(request, 1, backend.findSetIndex(Partitions.compute(key)))
         .thenCompose(_ -> backend.deleteKey(key, deletion))
-        .thenApply(Response::forOutcome);
+        .thenApply(Response::forResult);
   }
 
   private CompletableFuture<Response> resetRecord(Request request) {
     new Query(request.head()).checkAllTaken();
+    String usage =
+        "send the time of the reset in Unix milliseconds, and then write with Lumen-Sequence: GENERATION:SEQUENCE";
     long generation =
         RecordJson.parseNonNegative(
-            "header Lumen-Generation",
-            getRequiredHeader(request, AsciiString.cached("Lumen-Generation")));
+            "header " + GENERATION_HEADER, getRequiredHeader(request, GENERATION_HEADER, usage));
     byte[] keyAndSuffix = decodeKey(request);
     byte[] key = Arrays.copyOf(keyAndSuffix, keyAndSuffix.length - RESET_SUFFIX.length());
     return reserveResult(request, 1, backend.findSetIndex(Partitions.compute(key)))
         .thenCompose(_ -> backend.resetKey(key, generation))
-        .thenApply(Response::forOutcome);
+        .thenApply(Response::forResult);
   }
 
-  private CompletableFuture<Outcome[]> writeAndRelease(Request request, RecordList records) {
-    var outcomes = new Outcome[records.size()];
-
+  private <T> CompletableFuture<T> writeAndRelease(
+      Request request, RecordList records, Function<RecordList, CompletableFuture<T>> write) {
     return request
         .admission()
         .acquire(
@@ -184,9 +186,19 @@ final class RecordApi {
             RecordGateway.computeWriteBytes(records.size(), records.getByteCount())
                 + REQUEST_OVERHEAD_BYTES,
             findSetIndex(records))
-        .thenCompose(_ -> backend.write(records, outcomes))
-        .thenApply(_ -> outcomes)
+        .thenCompose(_ -> write.apply(records))
         .whenComplete((_, _) -> records.release());
+  }
+
+  private CompletableFuture<Outcome[]> writeBatch(RecordList records) {
+    for (int index = 0; index < records.size(); index++) {
+      try {
+        backend.checkGeneration(records.getGeneration(index));
+      } catch (IllegalArgumentException e) {
+        throw RecordJson.createElementError("records", index, e);
+      }
+    }
+    return backend.write(records, new Outcome[records.size()]);
   }
 
   private CompletableFuture<RecordList> readRecords(Request request, RecordList keys) {
@@ -216,7 +228,7 @@ final class RecordApi {
 
   private CompletableFuture<Response> putBatch(Request request) {
     return parseBody(request, RecordJson::parseRecords)
-        .thenComposeAsync(records -> writeAndRelease(request, records), eventLoop)
+        .thenComposeAsync(records -> writeAndRelease(request, records, this::writeBatch), eventLoop)
         .thenApply(RecordApi::encodeOutcomes);
   }
 

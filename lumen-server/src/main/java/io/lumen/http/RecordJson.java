@@ -25,15 +25,17 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The JSON form of records. Sequences are written as strings, because a JavaScript number holds
- * only 53 bits. Every parse method throws {@link IllegalArgumentException} for invalid input.
+ * The JSON form of records. Sequences and generations are written as strings, because a JavaScript
+ * number holds only 53 bits. Every parse method throws {@link IllegalArgumentException} for invalid
+ * input.
  */
 final class RecordJson {
   private static final int EXPECTED_RECORD_COUNT = 128;
-  private static final int MAX_FIELD_OVERHEAD_BYTES = 72;
+  private static final int MAX_FIELD_OVERHEAD_BYTES = 80;
   private static final long QUOTES = SWARUtil.compilePattern((byte) '"');
   private static final SerializedString KEY = new SerializedString("key");
   private static final SerializedString KEY_BASE64 = new SerializedString("key_base64");
+  private static final SerializedString GENERATION = new SerializedString("generation");
   private static final SerializedString SEQUENCE = new SerializedString("sequence");
   private static final SerializedString VALUE_BASE64 = new SerializedString("value_base64");
   private static final SerializedString RECEIVED_AT = new SerializedString("received_at");
@@ -57,6 +59,9 @@ final class RecordJson {
   private final ByteSink body;
   private final RecordList records;
   private final boolean hasValues;
+
+  /** The key and value bytes of {@link #records}. */
+  private long payloadByteCount;
 
   private RecordJson(JsonParser parser, ByteSink body, boolean hasValues) {
     this.body = body;
@@ -116,16 +121,24 @@ final class RecordJson {
       }
       try {
         parseElement();
-        Limits.checkRequestSize(
-            records.size(), records.getByteCount() - (long) records.size() * Records.HEADER_BYTES);
+        int last = records.size() - 1;
+        payloadByteCount +=
+            Records.getValueEnd(records.getBuffer(), records.getOffset(last))
+                - Records.HEADER_BYTES;
+        Limits.checkRequestSize(records.size(), payloadByteCount);
       } catch (IllegalArgumentException e) {
-        throw new IllegalArgumentException(
-            "%s[%d]: %s".formatted(arrayName, records.size(), e.getMessage()), e);
+        throw createElementError(arrayName, records.size(), e);
       }
     }
     require(
         parser.nextToken() == JsonToken.END_OBJECT && parser.nextToken() == null, expectedShape);
     return records;
+  }
+
+  static IllegalArgumentException createElementError(
+      String arrayName, int index, IllegalArgumentException cause) {
+    return new IllegalArgumentException(
+        "%s[%d]: %s".formatted(arrayName, index, cause.getMessage()), cause);
   }
 
   private void parseElement() throws IOException {
@@ -138,12 +151,17 @@ final class RecordJson {
         hasValues ? "must be an object" : "must be a string or an object");
     byte[] key = null;
     byte[] value = null;
+    long generation = Records.ABSENT;
     long sequence = Records.ABSENT;
     for (String field = parser.nextFieldName(); field != null; field = parser.nextFieldName()) {
       parser.nextToken();
       switch (field) {
         case "key", "key_base64" -> key = readBytes(field, key);
         case "value", "value_base64" -> value = readBytes(field, value);
+        case "generation" -> {
+          require(generation == Records.ABSENT, "generation is given twice");
+          generation = parseNonNegative(field, parser.getText());
+        }
         case "sequence" -> {
           require(sequence == Records.ABSENT, "sequence is given twice");
           sequence = parseNonNegative(field, parser.getText());
@@ -160,7 +178,7 @@ final class RecordJson {
     } else if (value == null || sequence == Records.ABSENT) {
       throw new IllegalArgumentException("sequence, and value or value_base64, are required");
     } else {
-      records.add(key, sequence, value);
+      records.add(key, Math.max(0, generation), sequence, value);
     }
   }
 
@@ -240,6 +258,7 @@ final class RecordJson {
       } else {
         writeBase64(json, KEY_BASE64, ByteBuffer.wrap(key));
       }
+      writeGeneration(json, records.getGeneration(index));
       json.writeFieldName(SEQUENCE);
       json.writeString(Long.toString(sequence));
       if (hasValues) {
@@ -250,6 +269,14 @@ final class RecordJson {
       json.writeEndObject();
     }
     json.writeEndArray();
+  }
+
+  /** Omits generation 0, so that a node of release 0.3.0 accepts such a record in a write. */
+  private static void writeGeneration(JsonGenerator json, long generation) throws IOException {
+    if (generation != 0) {
+      json.writeFieldName(GENERATION);
+      json.writeString(Long.toString(generation));
+    }
   }
 
   private static boolean isAscii(byte[] bytes) {
@@ -275,6 +302,7 @@ final class RecordJson {
       json.writeStartObject();
       json.writeStringField("name", location.home().name());
       json.writeBooleanField("reachable", location.isReachable());
+      writeGeneration(json, location.generation());
       json.writeStringField("sequence", hasReading ? Long.toString(location.sequence()) : null);
       boolean isDeleted = location.isReachable() && location.deletedSequence() >= 0;
       json.writeStringField(

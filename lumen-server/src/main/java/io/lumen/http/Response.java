@@ -3,7 +3,9 @@ package io.lumen.http;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.lumen.client.LumenException;
+import io.lumen.gateway.WriteResult;
 import io.lumen.network.NettyScheduler;
+import io.lumen.protocol.KeyVersion;
 import io.lumen.protocol.Outcome;
 import io.lumen.routing.LifeCycleException;
 import io.lumen.status.JsonWriter;
@@ -21,6 +23,8 @@ import io.netty.util.AsciiString;
 
 /** One HTTP response, and the mapping from outcomes and failures to status codes. */
 final class Response {
+  static final AsciiString VERSION_HEADER = AsciiString.of("Lumen-Version");
+
   private static final int MAX_MESSAGE_CHARS = 400;
   private static final AsciiString CONTENT_TYPE_OPTIONS = AsciiString.of("x-content-type-options");
   private static final AsciiString NO_SNIFF = AsciiString.of("nosniff");
@@ -69,13 +73,15 @@ final class Response {
         status, JsonWriter.encodeObject(json -> json.writeStringField("error", text)));
   }
 
-  static Response forOutcome(Outcome outcome) {
-    return outcome == Outcome.SAVED
+  static Response forResult(WriteResult result) {
+    return result.outcome() == Outcome.SAVED
         ? createJson(SAVED_BODY)
-        : forOutcome(outcome, outcome + " " + outcome.getDescription());
+        : forResult(result, result.formatError());
   }
 
-  private static Response forOutcome(Outcome outcome, String message) {
+  private static Response forResult(WriteResult result, String message) {
+    Outcome outcome = result.outcome();
+    KeyVersion storedVersion = result.storedVersion();
     HttpResponseStatus status =
         switch (outcome) {
           case SAVED, SUPERSEDED -> HttpResponseStatus.OK;
@@ -91,7 +97,8 @@ final class Response {
             json.writeStringField("error", message);
           }
         };
-    return createJson(status, JsonWriter.encodeObject(body));
+    Response response = createJson(status, JsonWriter.encodeObject(body));
+    return storedVersion == null ? response : response.setHeader(VERSION_HEADER, storedVersion);
   }
 
   /** An exception that is neither a refusal nor invalid input is an invariant violation. */
@@ -100,7 +107,7 @@ final class Response {
     String message = String.valueOf(cause.getMessage());
     return switch (cause) {
       case HttpException refusal -> refusal.getResponse();
-      case LumenException failed -> forOutcome(failed.getOutcome(), message);
+      case LumenException failed -> forResult(new WriteResult(failed.getOutcome(), null), message);
       case LifeCycleException _ -> createError(HttpResponseStatus.CONFLICT, message);
       case IllegalArgumentException _ -> createError(HttpResponseStatus.BAD_REQUEST, message);
       default -> {

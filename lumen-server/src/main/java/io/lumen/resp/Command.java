@@ -18,12 +18,12 @@ enum Command {
   METER_MGET(Role.READ, Layout.KEYS, 1, Integer.MAX_VALUE),
   MGET(Role.READ, Layout.KEYS, 1, Integer.MAX_VALUE),
   EXISTS(Role.READ, Layout.KEYS, 1, Integer.MAX_VALUE),
-  METER_LOCATE(Role.READ, Layout.KEYS, 1, 1),
-  METER_SCAN(Role.READ, Layout.OPTIONS, 1, 6),
-  METER_SILENT(Role.READ, Layout.OPTIONS, 2, 9),
-  METER_DELETE(Role.WRITE, Layout.KEY_AND_SEQUENCE, 2, 2),
+  METER_LOCATE(Role.READ, Layout.KEYS, 1, 2),
+  METER_SCAN(Role.READ, Layout.OPTIONS, 1, 7),
+  METER_SILENT(Role.READ, Layout.OPTIONS, 2, 10),
+  METER_DELETE(Role.WRITE, Layout.KEY_AND_VERSION, 2, 2),
   METER_VERSION(Role.READ, Layout.KEYS, 1, 1),
-  METER_RESET(Role.ADMIN, Layout.KEY_AND_SEQUENCE, 2, 2),
+  METER_RESET(Role.WRITE, Layout.KEY_AND_VERSION, 2, 2),
   SCAN(Role.READ, Layout.OPTIONS, 1, 7),
   DBSIZE(Role.READ, Layout.OPTIONS, 0, 0),
   PING(Role.READ, Layout.OPTIONS, 0, 1),
@@ -45,11 +45,11 @@ enum Command {
 
   /** What the arguments after the name are. */
   enum Layout {
-    /** Triples of key, sequence and value. */
+    /** Triples of key, version and value. */
     RECORDS(3),
     KEYS(1),
-    /** One key, and a sequence or a version. */
-    KEY_AND_SEQUENCE(1),
+    /** One key, and a version or a generation. */
+    KEY_AND_VERSION(1),
     OPTIONS(1);
 
     final int argumentsPerRecord;
@@ -59,7 +59,7 @@ enum Command {
     }
   }
 
-  private static final int MAX_SEQUENCE_BYTES = 32;
+  static final int MAX_VERSION_BYTES = 48;
   private static final Command[] ALL = values();
 
   final Role requiredRole;
@@ -132,11 +132,14 @@ enum Command {
     }
   }
 
-  private String describeArguments() {
+  /** Returns the command's syntax as the end of an error message, or "". */
+  String describeArguments() {
     return switch (this) {
-      case METER_PUT, METER_MPUT -> "; a record is: key sequence value";
-      case METER_DELETE -> "; send METER.DELETE key sequence, with the sequence from METER.GET key";
-      case METER_RESET -> "; send METER.RESET key version, with the version from METER.VERSION key";
+      case METER_PUT, METER_MPUT -> "; a record is: key [generation:]sequence value";
+      case METER_DELETE ->
+          "; send METER.DELETE key [generation:]sequence, as from METER.VERSION key";
+      case METER_RESET ->
+          "; send METER.RESET key generation, with the time of the reset in Unix milliseconds, and then write generation:sequence";
       default -> "";
     };
   }
@@ -153,7 +156,7 @@ enum Command {
     } else if (layout == Layout.KEYS || index % 3 == 0) {
       Limits.checkKeyLength(length);
     } else if (index % 3 == 1) {
-      checkMaxLength(this == METER_RESET ? "version" : "sequence", length, MAX_SEQUENCE_BYTES);
+      checkMaxLength(this == METER_RESET ? "generation" : "version", length, MAX_VERSION_BYTES);
       return 0;
     } else {
       Limits.checkValueLength(length);

@@ -1,5 +1,6 @@
 package io.lumen.resp;
 
+import io.lumen.gateway.Backend;
 import io.lumen.gateway.Quota;
 import io.lumen.gateway.RecordGateway;
 import io.lumen.protocol.Partitions;
@@ -19,8 +20,7 @@ import org.jspecify.annotations.Nullable;
  * <p>Commands that arrive together form a <em>group</em>. A write waits for the earlier reads of
  * its key, which must not see it, and for nothing else: the router keeps the writes of a key in
  * order. A read does not wait, because {@link OverlappedWrites} adds the earlier writes to its
- * result. So waits form no chain, however hot a key is. Only a read whose result cannot be merged
- * is repeated after the earlier writes.
+ * result. So waits form no chain, however hot a key is.
  *
  * <p>Invariant: a run depends only on runs before it in {@link #sealedRuns}.
  */
@@ -90,15 +90,20 @@ final class CommandPipeline {
   }
 
   /**
-   * Parses the sequences for the next {@link #add}.
-   *
-   * @throws IllegalArgumentException if a sequence is invalid
+   * Parses the versions for the next {@link #add}. It throws {@link IllegalArgumentException} for
+   * an invalid one, and what {@link Backend#checkGeneration} throws, so that no run fails as a
+   * whole.
    */
-  void parseSequences(Command command, Arguments arguments) {
+  void parseVersions(Command command, Arguments arguments) {
+    scratch.generations.clear();
     scratch.sequences.clear();
     if (command.layout == Command.Layout.RECORDS) {
+      VersionParser parser = scratch.versionParser;
       for (int index = 1; index < arguments.getCount(); index += 3) {
-        scratch.sequences.addLong(arguments.parseNumber(index, "sequence", Long.MAX_VALUE));
+        parser.parseArgument(arguments, index);
+        gateway.getBackend().checkGeneration(parser.getGeneration());
+        scratch.generations.addLong(parser.getGeneration());
+        scratch.sequences.addLong(parser.getSequence());
       }
     }
   }
@@ -110,7 +115,11 @@ final class CommandPipeline {
     if (isFull()) {
       return false;
     }
-    int encodedByteCount = payloadByteCount + recordCount * Records.HEADER_BYTES;
+    int encodedByteCount = payloadByteCount;
+    for (int index = 0; index < recordCount; index++) {
+      encodedByteCount +=
+          Records.computeSize(0, isWrite ? scratch.generations.getLong(index) : 0, 0);
+    }
     sealGroupIfFull(isWrite, recordCount, encodedByteCount);
     hashKeys(arguments, isWrite);
     if (!isWrite && followsDeferredWrite()) {
@@ -129,6 +138,9 @@ final class CommandPipeline {
       return false;
     }
     run.records.ensureSpace(encodedByteCount);
+    if (command == Command.METER_MPUT) {
+      run.batchedIndexes.set(run.records.size(), run.records.size() + recordCount);
+    }
     for (int index = 0; index < recordCount; index++) {
       addRecord(run, arguments, index);
     }
@@ -209,7 +221,6 @@ final class CommandPipeline {
       run = scratch.takeRun();
       run.isWrite = isWrite;
       run.group = group;
-
       run.readGroup = readGroup;
       openRuns.add(run);
     }
@@ -269,6 +280,7 @@ final class CommandPipeline {
           input,
           arguments.getOffset(keyIndex),
           arguments.getLength(keyIndex),
+          scratch.generations.getLong(recordIndex),
           scratch.sequences.getLong(recordIndex),
           input,
           arguments.getOffset(keyIndex + 2),
@@ -323,18 +335,12 @@ final class CommandPipeline {
   private void startReadyRuns() {
     removeDoneRuns();
     firstUnfinishedReadGroup = group;
-    boolean hasEarlierWrite = false;
     for (Run run : sealedRuns) {
-      boolean isBlocked =
-          run.isWrite
-              ? run.readGroup >= firstUnfinishedReadGroup
-              : run.isRepeated && hasEarlierWrite;
+      boolean isBlocked = run.isWrite && run.readGroup >= firstUnfinishedReadGroup;
       if (run.state == Run.State.WAITING && !isBlocked) {
         run.start(gateway.getBackend(), onProgress);
       }
-      if (run.isWrite) {
-        hasEarlierWrite = true;
-      } else {
+      if (!run.isWrite) {
         firstUnfinishedReadGroup = Math.min(firstUnfinishedReadGroup, run.group);
       }
     }

@@ -17,7 +17,7 @@ final class LifeCycleCommands {
     KeyVersion deletion = KeyVersion.parseWritten("version", arguments.getText(1));
     return backend
         .deleteKey(arguments.copyBytes(0), deletion)
-        .thenApply(outcome -> writer -> Run.writeOutcome(outcome, writer));
+        .thenApply(result -> writer -> writer.writeResult(result));
   }
 
   static CompletableFuture<Consumer<ReplyWriter>> startVersionRead(
@@ -34,11 +34,22 @@ final class LifeCycleCommands {
 
   static CompletableFuture<Consumer<ReplyWriter>> startReset(Arguments arguments, Backend backend) {
     return backend
-        .resetKey(arguments.copyBytes(0), arguments.parseNumber(1, "generation", Generations.MAX))
+        .resetKey(arguments.copyBytes(0), parseResetGeneration(arguments))
         .thenApply(
-            outcome ->
-                outcome == Outcome.SAVED
+            result ->
+                result.outcome() == Outcome.SAVED
                     ? writer -> writer.writeSimple("OK")
-                    : writer -> Run.writeOutcome(outcome, writer));
+                    : writer -> writer.writeResult(result));
+  }
+
+  private static long parseResetGeneration(Arguments arguments) {
+    try {
+      long generation = arguments.parseNumber(1, "generation", Generations.MAX);
+      Generations.checkReset(generation);
+      return generation;
+    } catch (IllegalArgumentException e) {
+      throw new IllegalArgumentException(
+          e.getMessage() + Command.METER_RESET.describeArguments(), e);
+    }
   }
 }

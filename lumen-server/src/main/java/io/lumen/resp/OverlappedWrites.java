@@ -13,9 +13,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * Lets a read see the earlier writes of its connection although it ran concurrently with them.
  * Replies are written in order, so those writes have their outcomes by the read's reply, which is
- * the newest of the read's result and the acknowledged writes. The result covers all that was
- * acknowledged before the read began, and an acknowledged write is durable on a quorum, so no later
- * read returns less. See journal/resp-hot-keys.md.
+ * the highest version among the read's result, which may be a tombstone, and the acknowledged
+ * writes. The result covers all that was acknowledged before the read began, and an acknowledged
+ * write is durable on a quorum, so no later read returns less. See journal/resp-hot-keys.md.
  *
  * <p>It holds a value only while its key has a registered read, whose reservation covers that.
  */
@@ -29,14 +29,6 @@ final class OverlappedWrites {
   }
 
   private final Int2ObjectHashMap<Entry> entriesByKeyHash = new Int2ObjectHashMap<>();
-
-  /**
-   * Returns whether a read's result is a reading, whose version orders it and a concurrent write.
-   * Otherwise a delete or a reset may have removed that write.
-   */
-  static boolean isComparable(RecordList result, int index) {
-    return result.getSequence(index) != Records.ABSENT;
-  }
 
   boolean isEmpty() {
     return entriesByKeyHash.isEmpty();
@@ -72,9 +64,7 @@ final class OverlappedWrites {
       entriesByKeyHash.remove(keyHash);
     }
     RecordList newest = entry.newestWritesByKey.get(ByteBuffer.wrap(result.getKey(index)));
-    boolean isNewer =
-        newest != null && isComparable(result, index) && compareVersions(newest, result, index) > 0;
-    return isNewer ? newest : null;
+    return newest != null && compareVersions(newest, result, index) > 0 ? newest : null;
   }
 
   private static int compareVersions(RecordList newest, RecordList records, int index) {

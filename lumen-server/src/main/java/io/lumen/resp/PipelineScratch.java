@@ -10,10 +10,12 @@ final class PipelineScratch {
   private static final int MAX_SPARE_KEY_ORDERS = 16;
   private static final int MAX_SPARE_KEY_ORDER_CAPACITY = 4096;
 
-  /** The key hashes and sequences of the command that is being added. */
+  /** The key hashes and versions of the command that is being added. */
   final IntArrayList keyHashes = new IntArrayList();
 
+  final LongArrayList generations = new LongArrayList();
   final LongArrayList sequences = new LongArrayList();
+  final VersionParser versionParser = new VersionParser();
 
   /** The commands that are being added together. */
   final PutBatch puts = new PutBatch();

@@ -3,9 +3,11 @@ package io.lumen.resp;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import io.lumen.client.RecordList;
+import io.lumen.gateway.Backend;
 import io.lumen.protocol.Limits;
 import io.lumen.protocol.Partitions;
 import io.lumen.protocol.Records;
+import io.lumen.routing.LifeCycleException;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 
@@ -19,8 +21,6 @@ final class PutBatch {
 
   /** A batch ends at this size, which bounds by how much it can exceed the write budget. */
   private static final int MAX_ENCODED_BYTES = 16 << 10;
-
-  private static final int MAX_SEQUENCE_DIGITS = 19;
 
   private static final ByteBuffer PREFIX =
       ByteBuffer.wrap("*4\r\n$9\r\nMETER.PUT\r\n".getBytes(US_ASCII))
@@ -38,6 +38,8 @@ final class PutBatch {
   private final int[] keyOffsets = new int[MAX_COUNT];
   private final int[] keyLengths = new int[MAX_COUNT];
   private final int[] keyHashes = new int[MAX_COUNT];
+  private final VersionParser versionParser = new VersionParser();
+  private final long[] generations = new long[MAX_COUNT];
   private final long[] sequences = new long[MAX_COUNT];
   private final int[] valueOffsets = new int[MAX_COUNT];
   private final int[] valueLengths = new int[MAX_COUNT];
@@ -51,21 +53,33 @@ final class PutBatch {
 
   /**
    * Parses up to {@code maxCount} commands at the position of the little-endian {@code input},
-   * which it does not change; returns whether there is at least one.
+   * which it does not change; returns whether there is at least one. It stops before a command
+   * whose generation {@code backend} refuses.
    */
-  boolean parse(ByteBuffer input, int maxCount) {
+  boolean parse(ByteBuffer input, int maxCount, Backend backend) {
     count = 0;
     encodedByteCount = 0;
     int offset = input.position();
     while (count < maxCount
         && encodedByteCount < MAX_ENCODED_BYTES
-        && parseCommand(input, offset)) {
+        && parseCommand(input, offset)
+        && (generations[count] == 0 || isWritable(generations[count], backend))) {
       keyHashes[count] = (int) Records.hashKey(input, keyOffsets[count], keyLengths[count]);
-      encodedByteCount += Records.HEADER_BYTES + keyLengths[count] + valueLengths[count];
+      encodedByteCount +=
+          Records.computeSize(keyLengths[count], generations[count], valueLengths[count]);
       count++;
       offset = getBulkEnd();
     }
     return count > 0;
+  }
+
+  private static boolean isWritable(long generation, Backend backend) {
+    try {
+      backend.checkGeneration(generation);
+      return true;
+    } catch (IllegalArgumentException | LifeCycleException e) {
+      return false;
+    }
   }
 
   private boolean parseCommand(ByteBuffer input, int offset) {
@@ -78,13 +92,13 @@ final class PutBatch {
     }
     keyOffsets[count] = bulkOffset;
     keyLengths[count] = bulkLength;
-    if (!parseBulk(input, getBulkEnd(), 1, MAX_SEQUENCE_DIGITS)) {
+    if (!parseBulk(input, getBulkEnd(), 1, Command.MAX_VERSION_BYTES)
+        || !versionParser.tryParse(input, bulkOffset, bulkLength)
+        || !parseBulk(input, getBulkEnd(), 0, Limits.MAX_VALUE_BYTES)) {
       return false;
     }
-    sequences[count] = Arguments.parseDigits(input, bulkOffset, bulkLength);
-    if (sequences[count] < 0 || !parseBulk(input, getBulkEnd(), 0, Limits.MAX_VALUE_BYTES)) {
-      return false;
-    }
+    generations[count] = versionParser.getGeneration();
+    sequences[count] = versionParser.getSequence();
     valueOffsets[count] = bulkOffset;
     valueLengths[count] = bulkLength;
     return true;
@@ -140,6 +154,7 @@ final class PutBatch {
           input,
           keyOffsets[index],
           keyLengths[index],
+          generations[index],
           sequences[index],
           input,
           valueOffsets[index],

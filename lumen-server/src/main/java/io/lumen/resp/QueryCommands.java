@@ -23,22 +23,38 @@ import java.util.stream.IntStream;
 final class QueryCommands {
   private static final int DEFAULT_SCAN_COUNT = 500;
 
+  /** The option that replaces each sequence of a reply with the version of METER.VERSION. */
+  private static final String VERSIONS_OPTION = "VERSIONS";
+
   private QueryCommands() {}
 
   static CompletableFuture<Consumer<ReplyWriter>> start(
-      Command command, Arguments arguments, RecordGateway gateway, RecordGateway.Account account) {
+      Command command, Arguments arguments, RecordGateway gateway) {
     Backend backend = gateway.getBackend();
     return switch (command) {
-      case METER_LOCATE ->
-          backend
-              .locate(arguments.copyBytes(0))
-              .thenApply(locations -> writer -> writeLocations(locations, writer));
+      case METER_LOCATE -> startLocate(arguments, backend);
       case METER_DELETE -> LifeCycleCommands.startDelete(arguments, backend);
       case METER_VERSION -> LifeCycleCommands.startVersionRead(arguments, backend);
       case METER_RESET -> LifeCycleCommands.startReset(arguments, backend);
       case DBSIZE -> backend.countKeys().thenApply(count -> writer -> writer.writeInteger(count));
       default -> startScan(command, arguments, backend, gateway.getLimits().maxResultBytes());
     };
+  }
+
+  private static CompletableFuture<Consumer<ReplyWriter>> startLocate(
+      Arguments arguments, Backend backend) {
+    boolean hasVersions = arguments.getCount() > 1;
+    if (hasVersions && !arguments.getKeyword(1).equals(VERSIONS_OPTION)) {
+      throw refuseOption(arguments, 1);
+    }
+    return backend
+        .locate(arguments.copyBytes(0))
+        .thenApply(locations -> writer -> writeLocations(locations, hasVersions, writer));
+  }
+
+  private static IllegalArgumentException refuseOption(Arguments arguments, int index) {
+    return new IllegalArgumentException(
+        "syntax error: unknown option '%s'".formatted(arguments.abbreviate(index)));
   }
 
   private static CompletableFuture<Consumer<ReplyWriter>> startScan(
@@ -50,6 +66,7 @@ final class QueryCommands {
     int count = DEFAULT_SCAN_COUNT;
     Predicate<byte[]> filter = key -> true;
     byte[] pattern = null;
+    boolean isVersionsGiven = false;
     for (int index = isSilent ? 2 : 1; index < arguments.getCount(); index++) {
       String option = arguments.getKeyword(index);
       if (option.equals("COUNT")) {
@@ -65,19 +82,21 @@ final class QueryCommands {
         arguments.checkPresent(++index, "type");
         boolean isString = arguments.getKeyword(index).equals("STRING");
         filter = filter.and(key -> isString);
+      } else if (option.equals(VERSIONS_OPTION) && command != Command.SCAN) {
+        isVersionsGiven = true;
       } else {
-        throw new IllegalArgumentException(
-            "syntax error: unknown option '%s'".formatted(arguments.abbreviate(index)));
+        throw refuseOption(arguments, index);
       }
     }
     PartitionRange range = partitions;
     int pageCount = count;
+    boolean hasVersions = isVersionsGiven;
     if (isSilent) {
       long seconds = arguments.parseNumber(1, "seconds", SilenceFilter.MAX_SECONDS);
       var silence = new SilenceFilter(seconds, pattern);
       return ScanCursors.readPage(
               cursor, maxResultBytes, from -> backend.scanSilent(from, range, pageCount, silence))
-          .thenApply(page -> writer -> writeRecords(page, false, writer));
+          .thenApply(page -> writer -> writeRecords(page, hasVersions, false, writer));
     }
     Predicate<byte[]> keyFilter =
         pattern == null ? filter : filter.and(new GlobPattern(pattern)::matches);
@@ -86,17 +105,22 @@ final class QueryCommands {
         .thenApply(
             page ->
                 hasRecords
-                    ? writer -> writeRecords(page, true, writer)
+                    ? writer -> writeRecords(page, hasVersions, true, writer)
                     : writer -> writeKeys(page, keyFilter, writer));
   }
 
-  /** Writes the key, the sequence, and the value or else the receive time of each record. */
-  private static void writeRecords(ScanPage page, boolean hasValues, ReplyWriter writer) {
+  /** Writes each record's key, version or sequence, and value or receive time. */
+  private static void writeRecords(
+      ScanPage page, boolean hasVersions, boolean hasValues, ReplyWriter writer) {
     RecordList records = page.records();
     writer.writeArrayHeader(2).writeDecimal(page.cursor()).writeArrayHeader(records.size());
     for (int index = 0; index < records.size(); index++) {
       writer.writeArrayHeader(3).writeKey(records, index);
-      writer.writeDecimal(records.getSequence(index));
+      if (hasVersions) {
+        writer.writeBulk(records.getVersion(index).toString());
+      } else {
+        writer.writeDecimal(records.getSequence(index));
+      }
       if (hasValues) {
         writer.writeValue(records, index);
       } else {
@@ -115,12 +139,15 @@ final class QueryCommands {
     keys.forEach(writer::writeBulk);
   }
 
-  private static void writeLocations(List<Location> locations, ReplyWriter writer) {
+  private static void writeLocations(
+      List<Location> locations, boolean hasVersions, ReplyWriter writer) {
     writer.writeArrayHeader(locations.size());
     for (Location location : locations) {
       writer.writeArrayHeader(2).writeBulk(location.home().name());
       if (!location.isReachable()) {
         writer.writeBulk("UNREACHABLE");
+      } else if (hasVersions) {
+        writer.writeBulk(location.getVersion().toString());
       } else if (location.sequence() == Records.ABSENT) {
         writer.writeNull('$');
       } else {

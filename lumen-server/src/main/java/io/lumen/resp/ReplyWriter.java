@@ -5,8 +5,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.lumen.client.LumenException;
 import io.lumen.client.RecordList;
 import io.lumen.gateway.RecordGateway;
+import io.lumen.gateway.WriteResult;
 import io.lumen.protocol.Records;
-import io.lumen.routing.LifeCycleException;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import java.nio.ByteBuffer;
@@ -61,6 +61,15 @@ final class ReplyWriter {
     reserve(Long.BYTES).writeLong(SAVED);
   }
 
+  /** Writes an acknowledged outcome as a simple string, and any other as an error. */
+  void writeResult(WriteResult result) {
+    if (result.outcome().isAcknowledged()) {
+      writeSimple(result.outcome().name());
+    } else {
+      writeError(result.formatError());
+    }
+  }
+
   void writeSimple(String text) {
     writeLine('+', text);
   }
@@ -71,10 +80,6 @@ final class ReplyWriter {
 
   /** Writes the error for a failed Router call. Any other exception is an invariant violation. */
   void writeFailure(Throwable failure) {
-    if (LumenException.unwrap(failure) instanceof LifeCycleException refusal) {
-      writeError("ERR " + refusal.getMessage());
-      return;
-    }
     if (!(LumenException.unwrap(failure) instanceof LumenException cause)) {
       throw new IllegalStateException("A request failed without an outcome", failure);
     }

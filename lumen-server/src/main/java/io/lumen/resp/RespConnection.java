@@ -7,6 +7,7 @@ import io.lumen.gateway.RecordGateway;
 import io.lumen.protocol.Limits;
 import io.lumen.protocol.ProtocolException;
 import io.lumen.resp.RequestParser.Result;
+import io.lumen.routing.LifeCycleException;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
@@ -48,10 +49,7 @@ final class RespConnection extends ChannelInboundHandlerAdapter {
    */
   private static final int MIN_PAUSED_INPUT_BYTES = 1 << 10;
 
-  /**
-   * The same while memory is free. The arrival clock restarts only if no pause has left input in
-   * TCP.
-   */
+  /** The same while memory is free, because each pause and resumption is a system call. */
   private static final int MAX_READ_AHEAD_BYTES = 64 << 10;
 
   private static final int SESSION_COMMAND_COST = 256;
@@ -280,8 +278,8 @@ final class RespConnection extends ChannelInboundHandlerAdapter {
       }
       if (result == Result.COMMAND && parser.getCommand().isPipelined()) {
         try {
-          pipeline.parseSequences(parser.getCommand(), parser.getArguments());
-        } catch (IllegalArgumentException e) {
+          pipeline.parseVersions(parser.getCommand(), parser.getArguments());
+        } catch (IllegalArgumentException | LifeCycleException e) {
           parser.reject("ERR " + e.getMessage());
           continue;
         }
@@ -313,7 +311,7 @@ final class RespConnection extends ChannelInboundHandlerAdapter {
     // While the pipeline is not empty, no query is in flight.
     if (pipeline.isEmpty()
         || !parser.isBetweenRequests()
-        || !service.scratch.puts.parse(view, maxPutCount)
+        || !service.scratch.puts.parse(view, maxPutCount, service.gateway.getBackend())
         || !channel.isWritable()
         || session.findRefusal(Command.METER_PUT) != null) {
       return 0;
@@ -344,7 +342,7 @@ final class RespConnection extends ChannelInboundHandlerAdapter {
         return startQuery(command, Limits.MAX_REQUEST_RECORDS);
       }
       session.execute(command, parser.getArguments());
-    } catch (IllegalArgumentException e) {
+    } catch (IllegalArgumentException | LifeCycleException e) {
       writer.writeError("ERR " + e.getMessage());
     } catch (LumenException e) {
       writer.writeFailure(e);
@@ -362,8 +360,8 @@ final class RespConnection extends ChannelInboundHandlerAdapter {
     }
     CompletableFuture<Consumer<ReplyWriter>> query;
     try {
-      query = QueryCommands.start(command, parser.getArguments(), service.gateway, account);
-    } catch (IllegalArgumentException e) {
+      query = QueryCommands.start(command, parser.getArguments(), service.gateway);
+    } catch (IllegalArgumentException | LifeCycleException e) {
       account.reads.release(queryReservation);
       if (!queries.isEmpty()) {
         return false; // The error waits for the replies of the overlapped queries.

@@ -4,17 +4,22 @@ import io.lumen.client.LumenException;
 import io.lumen.client.RecordList;
 import io.lumen.gateway.Backend;
 import io.lumen.gateway.Failures;
+import io.lumen.gateway.WriteResult;
+import io.lumen.protocol.KeyVersion;
 import io.lumen.protocol.Outcome;
 import io.lumen.protocol.Records;
 import io.lumen.routing.ReadResult;
+import java.util.BitSet;
+import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.agrona.collections.IntArrayList;
 import org.jspecify.annotations.Nullable;
 
 /** The records of several commands that go to the Router as one request, and their replies. */
 final class Run {
-  /** WAITING to RUNNING to DONE. A read may return once from RUNNING to WAITING, to be repeated. */
+  /** WAITING to RUNNING to DONE. */
   enum State {
     WAITING,
     RUNNING,
@@ -25,6 +30,9 @@ final class Run {
 
   /** The indexes of the reads registered in {@link OverlappedWrites}, in ascending order. */
   final IntArrayList overlapIndexes = new IntArrayList();
+
+  /** The indexes of the records of METER.MPUTs, whose replies name no stored version. */
+  final BitSet batchedIndexes = new BitSet();
 
   boolean isWrite;
   long group;
@@ -37,10 +45,10 @@ final class Run {
 
   State state = State.WAITING;
 
-  /** Whether this read had a result that it cannot merge, and so follows the earlier writes. */
-  boolean isRepeated;
-
   private Outcome[] outcomes = {};
+
+  /** What the stale writes' errors name, by index. */
+  private Map<Integer, KeyVersion> storedVersionsByIndex = Map.of();
 
   private @Nullable ReadResult result;
   private int repliedCount;
@@ -59,28 +67,39 @@ final class Run {
       if (outcomes.length < records.size()) {
         outcomes = new Outcome[2 * Integer.highestOneBit(records.size())];
       }
-      Failures.requireSuccess(backend.write(records, outcomes).thenAccept(_ -> finishWrite(onEnd)));
+      Failures.requireSuccess(
+          backend
+              .write(records, outcomes)
+              .thenCompose(_ -> readStoredVersions(backend))
+              .thenAccept(versions -> finishWrite(versions, onEnd)));
     } else {
       Failures.requireSuccess(
           backend.readEach(records).thenAccept(read -> finishRead(read, onEnd)));
     }
   }
 
-  private void finishWrite(Runnable onEnd) {
+  /** Takes at most one read for the run, which keeps its reservation until then. */
+  private CompletableFuture<Map<Integer, KeyVersion>> readStoredVersions(Backend backend) {
+    var staleIndexes = new IntArrayList();
+    for (int index = 0; index < records.size(); index++) {
+      if (outcomes[index] == Outcome.STALE_GENERATION && !batchedIndexes.get(index)) {
+        staleIndexes.addInt(index);
+      }
+    }
+    return staleIndexes.isEmpty()
+        ? CompletableFuture.completedFuture(Map.of())
+        : backend.readHigherVersions(records, staleIndexes.toIntArray());
+  }
 
+  private void finishWrite(Map<Integer, KeyVersion> storedVersions, Runnable onEnd) {
+    storedVersionsByIndex = storedVersions;
     state = State.DONE;
     onEnd.run();
   }
 
   private void finishRead(ReadResult read, Runnable onEnd) {
-    if (isRepeated || isMergeable(read)) {
-      result = read;
-      state = State.DONE;
-    } else {
-      read.records().release();
-      isRepeated = true;
-      state = State.WAITING;
-    }
+    result = read;
+    state = State.DONE;
     onEnd.run();
   }
 
@@ -88,17 +107,6 @@ final class Run {
   long computeResultBytes() {
     return Objects.requireNonNull(result).records().getBuffer().capacity()
         + (long) overlapIndexes.size() * Records.MAX_BYTES;
-  }
-
-  private boolean isMergeable(ReadResult read) {
-    for (int position = 0; position < overlapIndexes.size(); position++) {
-      int index = overlapIndexes.getInt(position);
-      if (read.findFailure(index, index + 1) == null
-          && !OverlappedWrites.isComparable(read.records(), index)) {
-        return false;
-      }
-    }
-    return true;
   }
 
   /**
@@ -151,7 +159,7 @@ final class Run {
     repliedCount += recordCount;
     if (command == Command.METER_PUT) {
       for (int index = first; index < repliedCount; index++) {
-        writeOutcome(outcomes[index], writer);
+        writePutReply(index, writer);
       }
     } else if (command == Command.METER_MPUT) {
       // Failures are simple strings too: a nested error makes Lettuce drop the other elements.
@@ -170,13 +178,11 @@ final class Run {
     return repliedCount == records.size();
   }
 
-  static void writeOutcome(Outcome outcome, ReplyWriter writer) {
-    if (outcome == Outcome.SAVED) {
+  private void writePutReply(int index, ReplyWriter writer) {
+    if (outcomes[index] == Outcome.SAVED) {
       writer.writeSaved();
-    } else if (outcome.isAcknowledged()) {
-      writer.writeSimple(outcome.name());
     } else {
-      writer.writeError(outcome + " " + outcome.getDescription());
+      writer.writeResult(new WriteResult(outcomes[index], storedVersionsByIndex.get(index)));
     }
   }
 
@@ -192,7 +198,8 @@ final class Run {
     if (command == Command.EXISTS) {
       int existingCount = 0;
       for (int index = first; index < end; index++) {
-        existingCount += found.getSequence(index) == Records.ABSENT ? 0 : 1;
+        existingCount +=
+            findNewerWrite(index) != null || found.getSequence(index) != Records.ABSENT ? 1 : 0;
       }
       writer.writeInteger(existingCount);
       return;
@@ -228,7 +235,8 @@ final class Run {
     }
     reservedByteCount = 0;
     state = State.WAITING;
-    isRepeated = false;
+    batchedIndexes.clear();
+    storedVersionsByIndex = Map.of();
     overlapIndexes.clear();
     mergedCount = 0;
 

@@ -3,8 +3,8 @@ info:
   title: Lumen
   version: "1"
   description: >-
-    The latest reading of each meter. Any node serves any key. Sequences and cursors are decimal
-    strings, because a JavaScript number holds only 53 bits. A node without credentials needs no token.
+    The latest reading of each meter. Any node serves any key. Sequences, generations and cursors are
+    decimal strings, because a JavaScript number holds only 53 bits. A node without credentials needs no token.
   license: {name: Apache-2.0}
 servers:
   - url: /
@@ -43,7 +43,7 @@ paths:
         - name: Lumen-Sequence
           in: header
           required: true
-          schema: {$ref: "#/components/schemas/Decimal"}
+          schema: {$ref: "#/components/schemas/WrittenVersion"}
       requestBody:
         description: The raw value, 0 to 65,536 bytes.
         content:
@@ -55,32 +55,33 @@ paths:
         default: {$ref: "#/components/responses/Failure"}
     delete:
       operationId: deleteReading
-      summary: Delete one meter's readings up to a sequence
+      summary: Delete one meter's readings up to a version
       description: Writes up to that sequence are then SUPERSEDED, and a higher one brings the key back.
       parameters:
         - name: Lumen-Sequence
           in: header
           required: true
-          schema: {$ref: "#/components/schemas/Decimal"}
+          schema: {$ref: "#/components/schemas/WrittenVersion"}
       responses:
         "200": {$ref: "#/components/responses/Acknowledged"}
-        "409": {$ref: "#/components/responses/Refused"}
+        "409": {$ref: "#/components/responses/Conflict"}
         default: {$ref: "#/components/responses/Failure"}
   /v1/meters/{key}:reset:
     parameters:
       - {name: key, in: path, required: true, schema: {type: string}}
     post:
       operationId: resetMeter
-      summary: Forget one meter's reading and sequence
-      description: Needs the admin role. Stop the old writer first. A repeated request changes nothing.
+      summary: Raise one meter's generation, which removes its reading
+      description: Later writes must name that generation. A repeated request changes nothing.
       parameters:
-        - name: Lumen-Version
+        - name: Lumen-Generation
           in: header
           required: true
-          schema: {$ref: "#/components/schemas/Version"}
+          description: The time of the reset in Unix milliseconds; above 31.
+          schema: {$ref: "#/components/schemas/Generation"}
       responses:
         "200": {$ref: "#/components/responses/Acknowledged"}
-        "409": {$ref: "#/components/responses/Refused"}
+        "409": {$ref: "#/components/responses/Conflict"}
         default: {$ref: "#/components/responses/Failure"}
   /v1/meters:silent:
     get:
@@ -107,7 +108,6 @@ paths:
                   records:
                     type: array
                     items: {$ref: "#/components/schemas/SilentKey"}
-        "409": {$ref: "#/components/responses/Refused"}
         default: {$ref: "#/components/responses/Failure"}
   /v1/meters:batchPut:
     post:
@@ -138,6 +138,7 @@ paths:
                   outcomes:
                     type: array
                     items: {$ref: "#/components/schemas/Outcome"}
+        "409": {$ref: "#/components/responses/Conflict"}
         default: {$ref: "#/components/responses/Failure"}
   /v1/meters:batchGet:
     post:
@@ -221,6 +222,7 @@ paths:
                       properties:
                         name: {type: string}
                         reachable: {type: boolean}
+                        generation: {$ref: "#/components/schemas/Generation"}
                         sequence: {type: string, nullable: true}
                         deleted_sequence: {type: string, nullable: true}
         default: {$ref: "#/components/responses/Failure"}
@@ -290,11 +292,6 @@ components:
             required: [outcome]
             properties:
               outcome: {$ref: "#/components/schemas/Outcome"}
-    Refused:
-      description: The cluster's feature level is below 2, or the key has another version or has been reset 31 times.
-      content:
-        application/json:
-          schema: {$ref: "#/components/schemas/Error"}
     NotFound:
       description: The key was never written, or is deleted or reset.
       headers:
@@ -304,7 +301,13 @@ components:
         application/json:
           schema: {$ref: "#/components/schemas/Error"}
     Conflict:
-      description: This sequence is already stored with a different value.
+      description: >-
+        CONFLICT: this version is stored with a different value. STALE_GENERATION: the key has a
+        higher generation. With no outcome: a generation above 31 needs feature level 4.
+      headers:
+        Lumen-Version:
+          description: For STALE_GENERATION, the stored version, unless reading it failed.
+          schema: {$ref: "#/components/schemas/Version"}
       content:
         application/json:
           schema: {$ref: "#/components/schemas/Error"}
@@ -324,7 +327,17 @@ components:
       description: An integer from 0 to 2^63-1.
     Version:
       type: string
-      description: The version of a key, as a GET returns it. A reset names the one that it replaces.
+      description: GENERATION:SEQUENCE, GENERATION:SEQUENCE:deleted, or GENERATION:none.
+    WrittenVersion:
+      type: string
+      pattern: "^([0-9]{1,13}:)?[0-9]{1,19}$"
+      description: GENERATION:SEQUENCE, or a sequence for generation 0.
+    Generation:
+      type: string
+      pattern: "^[0-9]{1,13}$"
+      description: >-
+        The Unix milliseconds at which the meter's sequence restarted, at most one day ahead of the
+        node's clock. The default is 0, which responses omit.
     ReceiveTime:
       type: integer
       format: int64
@@ -336,11 +349,12 @@ components:
       properties:
         key: {type: string}
         key_base64: {type: string, format: byte}
+        generation: {$ref: "#/components/schemas/Generation"}
         sequence: {$ref: "#/components/schemas/Decimal"}
         received_at: {$ref: "#/components/schemas/ReceiveTime"}
     Outcome:
       type: string
-      enum: [SAVED, SUPERSEDED, CONFLICT, UNAVAILABLE, OVERLOADED, TIMEOUT]
+      enum: [SAVED, SUPERSEDED, CONFLICT, UNAVAILABLE, OVERLOADED, TIMEOUT, STALE_GENERATION]
     Error:
       type: object
       required: [error]
@@ -351,11 +365,12 @@ components:
       type: object
       description: >-
         Needs one of key and key_base64, and one of value and value_base64. Text is stored as UTF-8.
-        The sequence may also be a JSON integer. The received_at of a response is ignored.
+        The generation and the sequence may also be JSON integers. The received_at of a response is ignored.
       required: [sequence]
       properties:
         key: {type: string}
         key_base64: {type: string, format: byte}
+        generation: {$ref: "#/components/schemas/Generation"}
         sequence: {$ref: "#/components/schemas/Decimal"}
         value: {type: string}
         value_base64: {type: string, format: byte}
@@ -367,6 +382,7 @@ components:
       properties:
         key: {type: string}
         key_base64: {type: string, format: byte}
+        generation: {$ref: "#/components/schemas/Generation"}
         sequence: {$ref: "#/components/schemas/Decimal"}
         value_base64: {type: string, format: byte}
         received_at: {$ref: "#/components/schemas/ReceiveTime"}

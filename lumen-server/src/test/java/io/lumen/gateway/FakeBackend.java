@@ -8,11 +8,14 @@ import io.lumen.client.LumenException;
 import io.lumen.client.Reading;
 import io.lumen.client.RecordList;
 import io.lumen.client.ScanPage;
+import io.lumen.protocol.Generations;
 import io.lumen.protocol.KeyVersion;
 import io.lumen.protocol.Outcome;
 import io.lumen.protocol.SilenceFilter;
+import io.lumen.protocol.ValueLimits;
 import io.lumen.ring.Member;
 import io.lumen.ring.PartitionRange;
+import io.lumen.routing.LifeCycleException;
 import io.lumen.routing.ReadResult;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -21,6 +24,7 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -37,10 +41,18 @@ public final class FakeBackend implements Backend {
   /** The elements of {@link #pendingRequests} that are writes, oldest first, with their keys. */
   private final Map<Runnable, Set<String>> pendingWrites = new LinkedHashMap<>();
 
-  /** The generation of every record that a read returns or a write meets. */
-  public int generation;
+  /** The clock of {@link #checkGeneration}. */
+  private static final long UNIX_MILLIS = 1_800_000_000_000L;
 
+  public boolean hasGenerationLevel = true;
+
+  /** The keys that are neither deleted nor reset. */
   public final Map<String, Reading> readingsByKey = new TreeMap<>();
+
+  public final Map<String, KeyVersion> versionsByKey = new TreeMap<>();
+
+  /** The value bytes that all reads have returned. */
+  public long readValueByteCount;
 
   /** If set, every request fails with this exception. */
   public @Nullable RuntimeException injectedFailure;
@@ -59,7 +71,12 @@ public final class FakeBackend implements Backend {
   }
 
   @Override
-  public void checkGeneration(long checkedGeneration) {}
+  public void checkGeneration(long generation) {
+    Generations.checkClock(generation, UNIX_MILLIS);
+    if (generation > Generations.MAX_COUNT && !hasGenerationLevel) {
+      throw new LifeCycleException("generation needs feature level 4");
+    }
+  }
 
   @Override
   public CompletableFuture<Outcome[]> write(RecordList records, Outcome[] outcomes) {
@@ -112,19 +129,37 @@ public final class FakeBackend implements Backend {
   }
 
   private Outcome apply(RecordList records, int index) {
-    var reading =
-        new Reading(records.getKey(index), records.getSequence(index), records.getValue(index));
-    String key = new String(reading.key(), ISO_8859_1);
-    Reading stored = readingsByKey.get(key);
+    String key = new String(records.getKey(index), ISO_8859_1);
+    KeyVersion version = records.getVersion(index);
+    KeyVersion stored = versionsByKey.getOrDefault(key, KeyVersion.NEVER_WRITTEN);
+    Reading reading = records.getReading(index);
     if (key.equals(UNAVAILABLE_KEY)) {
       return Outcome.UNAVAILABLE;
-    } else if (stored == null || stored.sequence() < reading.sequence()) {
-      readingsByKey.put(key, reading);
-      return Outcome.SAVED;
-    } else if (stored.sequence() > reading.sequence()) {
+    } else if (version.generation() < stored.generation()) {
+      return Outcome.STALE_GENERATION;
+    } else if (version.compareTo(stored) < 0) {
       return Outcome.SUPERSEDED;
+    } else if (version.equals(stored)) {
+      return Objects.equals(reading, readingsByKey.get(key)) ? Outcome.SAVED : Outcome.CONFLICT;
     }
-    return Arrays.equals(stored.value(), reading.value()) ? Outcome.SAVED : Outcome.CONFLICT;
+    versionsByKey.put(key, version);
+    readingsByKey.compute(key, (_, _) -> reading);
+    return Outcome.SAVED;
+  }
+
+  private void addStoredRecord(String key, int valueLimit, RecordList records) {
+    byte[] keyBytes = key.getBytes(ISO_8859_1);
+    KeyVersion version = versionsByKey.get(key);
+    Reading reading = readingsByKey.get(key);
+    if (version == null) {
+      records.addKey(keyBytes);
+    } else if (reading == null) {
+      records.addTombstone(keyBytes, version.generation(), version.sequence());
+    } else {
+      byte[] value = Arrays.copyOf(reading.value(), Math.min(valueLimit, reading.value().length));
+      readValueByteCount += value.length;
+      records.add(keyBytes, version.generation(), version.sequence(), value);
+    }
   }
 
   @Override
@@ -135,12 +170,8 @@ public final class FakeBackend implements Backend {
           Map<Integer, LumenException> failures = new TreeMap<>();
           for (int index = 0; index < keys.size(); index++) {
             String key = new String(keys.getKey(index), ISO_8859_1);
-            Reading stored = readingsByKey.get(key);
-            if (stored == null) {
-              records.addKey(keys.getKey(index));
-            } else {
-              records.add(stored.key(), generation, stored.sequence(), stored.value());
-            }
+            addStoredRecord(
+                key, ValueLimits.getLimit(keys.getBuffer(), keys.getOffset(index)), records);
             if (key.equals(UNAVAILABLE_KEY)) {
               failures.put(index, new LumenException(Outcome.UNAVAILABLE));
             }
@@ -154,7 +185,7 @@ public final class FakeBackend implements Backend {
     return defer(
         () -> {
           var records = new RecordList();
-          readingsByKey.values().forEach(it -> records.add(it.key(), it.sequence(), it.value()));
+          readingsByKey.keySet().forEach(key -> addStoredRecord(key, Integer.MAX_VALUE, records));
           return new ScanPage(records, 0);
         });
   }
@@ -168,31 +199,9 @@ public final class FakeBackend implements Backend {
     return defer(
         () ->
             List.of(
-                new Location(new Member("a", "rack-0", 1), true, 7),
+                new Location(new Member("a", "rack-0", 1), true, 7, -1, 40),
                 new Location(new Member("b", "rack-1", 2), true, -1),
                 new Location(new Member("c", "rack-2", 3), false, -1)));
-  }
-
-  /** Keeps no tombstone. */
-  @Override
-  public CompletableFuture<Outcome> deleteKey(byte[] key, KeyVersion deletion) {
-    String name = new String(key, ISO_8859_1);
-    return defer(
-        () -> {
-          Reading stored = readingsByKey.get(name);
-          if (name.equals(UNAVAILABLE_KEY)) {
-            return Outcome.UNAVAILABLE;
-          } else if (stored != null && stored.sequence() > deletion.sequence()) {
-            return Outcome.SUPERSEDED;
-          }
-          readingsByKey.remove(name);
-          return Outcome.SAVED;
-        });
-  }
-
-  @Override
-  public CompletableFuture<Outcome> resetKey(byte[] key, long newGeneration) {
-    return deleteKey(key, new KeyVersion(0, Long.MAX_VALUE, true));
   }
 
   /** Every key is silent. */

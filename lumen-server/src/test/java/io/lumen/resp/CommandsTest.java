@@ -57,10 +57,26 @@ class CommandsTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"", "-1", "1.5", "9223372036854775808", "18446744073709551617", "1e3"})
-  void rejectsWholeBatchWithInvalidSequence(String sequence) {
+  @ValueSource(
+      strings = {
+        "",
+        "-1",
+        "1.5",
+        "9223372036854775808",
+        "18446744073709551617",
+        "1e3",
+        ":1",
+        "1:",
+        "1:2:3",
+        "-1:2",
+        "1:-2",
+        "40:none",
+        "40:1:deleted",
+        "8796093022208:1"
+      })
+  void rejectsWholeBatchWithInvalidVersion(String sequence) {
     assertThat(client.call("METER.MPUT", "a", "1", "v", "b", sequence, "v"))
-        .startsWith("-ERR sequence must be an integer from 0 to 9223372036854775807")
+        .startsWith("-ERR version must be SEQUENCE or GENERATION:SEQUENCE")
         .contains("'" + sequence + "'");
     assertThat(fixture.backend.readingsByKey).isEmpty();
   }
@@ -72,25 +88,28 @@ class CommandsTest {
         "METER.DELETE retired 5\r\nMETER.DELETE active 5\r\nMETER.DELETE x 5.0\r\nPING\r\n");
 
     assertThat(client.receiveAll())
-        .matches("\\+SAVED\r\n\\+SUPERSEDED\r\n-ERR sequence must[^\r]*\r\n\\+PONG\r\n");
+        .matches("\\+SAVED\r\n\\+SUPERSEDED\r\n-ERR version must[^\r]*\r\n\\+PONG\r\n");
   }
 
   @Test
-  void rejectsDeleteAndResetThatDoNotNameWhatTheyReplace() {
+  void rejectsDeleteAndResetThatLackAnArgument() {
     client.call("METER.PUT", "k", "5", "v");
 
-    assertThat(client.call("METER.DELETE", "k")).contains("send METER.DELETE key sequence");
-    assertThat(client.call("METER.RESET", "k")).contains("send METER.RESET key version");
+    assertThat(client.call("METER.DELETE", "k"))
+        .contains("send METER.DELETE key [generation:]sequence");
+    assertThat(client.call("METER.RESET", "k")).contains("send METER.RESET key generation");
     assertThat(client.call("METER.VERSION", "k")).isEqualTo("$3\r\n0:5\r\n");
     assertThat(client.call("METER.VERSION", "unavailable")).startsWith("-UNAVAILABLE");
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"", "5", "32:5", "0:-1", "0:9223372036854775808", "0:none:deleted"})
-  void rejectsResetWithInvalidVersion(String version) {
-    assertThat(client.call("METER.RESET", "k", version))
-        .startsWith("-ERR version must be")
-        .contains("'" + version + "'");
+  @ValueSource(
+      strings = {"", "0", "31", "0:9000", "32:5", "0:none", "0:9:deleted", "8796093022208"})
+  void rejectsResetWithInvalidGeneration(String generation) {
+    assertThat(client.call("METER.RESET", "k", generation))
+        .startsWith("-ERR ")
+        .contains(generation, "send METER.RESET key generation");
+    assertThat(fixture.backend.versionsByKey).isEmpty();
   }
 
   @Test

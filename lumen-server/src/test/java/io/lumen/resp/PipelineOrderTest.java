@@ -4,6 +4,7 @@ import static io.lumen.resp.RespFixture.encode;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lumen.gateway.FakeBackend;
+import io.lumen.protocol.Generations;
 import io.lumen.resp.RespFixture.Client;
 import java.util.List;
 import java.util.Random;
@@ -15,7 +16,7 @@ class PipelineOrderTest {
   private enum WriteOrder {
     PRESERVED,
 
-    /** All writes have one value, and SAVED and SUPERSEDED count as equal. */
+    /** All writes have one value and generation, and SAVED and SUPERSEDED count as equal. */
     RANDOM,
 
     /** A read of its keys follows each write. */
@@ -51,7 +52,6 @@ class PipelineOrderTest {
     }
 
     var fixture = new RespFixture(Authenticator.OPEN, random.nextBoolean() ? 4 << 20 : 256 << 20);
-    fixture.backend.generation = random.nextInt(5) / 4;
     Client client = fixture.connect();
     List<Runnable> pending = fixture.backend.pendingRequests;
     int maxPieceLength = 1 << random.nextInt(12);
@@ -71,9 +71,14 @@ class PipelineOrderTest {
       actual.append(client.receive());
     }
 
-    String superseded = allowsRaces ? "SAVED" : "SUPERSEDED";
-    assertThat(actual.toString().replace("SUPERSEDED", superseded))
-        .isEqualTo(expected.toString().replace("SUPERSEDED", superseded));
+    assertThat(normalizeReplies(actual, allowsRaces))
+        .isEqualTo(normalizeReplies(expected, allowsRaces));
+  }
+
+  /** A stale write's error names a version that is read after it, and so may be a later write's. */
+  private static String normalizeReplies(StringBuilder replies, boolean allowsRaces) {
+    String text = replies.toString().replaceAll("its version is \\d+:[:\\w]+", "its version is G");
+    return allowsRaces ? text.replace("SUPERSEDED", "SAVED") : text;
   }
 
   @Example
@@ -98,20 +103,22 @@ class PipelineOrderTest {
 
   @Example
   void answersAlternatingWritesAndReadsOfAResetKeyInTwoRoundTrips() {
-    assertThat(countRoundTrips("METER.PUT hot %d %<d\r\nGET hot\r\n", "+SAVED\r\n$3\r\n%d\r\n", 1))
+    assertThat(
+            countRoundTrips(
+                "METER.PUT hot 40:%d %<d\r\nGET hot\r\n",
+                "+SAVED\r\n$3\r\n%d\r\n", "METER.RESET hot 40"))
         .isEqualTo(2);
   }
 
   private static int countRoundTrips(String packetFormat, String replyFormat) {
-    return countRoundTrips(packetFormat, replyFormat, 0);
+    return countRoundTrips(packetFormat, replyFormat, "METER.PUT hot 1 v");
   }
 
   /** Sends 100 packets; both formats take the sequence. A round trip ends all started requests. */
-  private static int countRoundTrips(String packetFormat, String replyFormat, int generation) {
+  private static int countRoundTrips(String packetFormat, String replyFormat, String firstCommand) {
     var fixture = new RespFixture();
-    fixture.backend.generation = generation;
     Client client = fixture.connect();
-    client.call("METER.PUT", "hot", "1", "v");
+    client.call(firstCommand.split(" ", -1));
     var expected = new StringBuilder();
     for (int sequence = 100; sequence < 200; sequence++) {
       client.send(packetFormat.formatted(sequence));
@@ -130,15 +137,30 @@ class PipelineOrderTest {
   }
 
   @Example
-  void aReadDoesNotReturnAnOverlappedWriteThatAnotherClientHasDeleted() {
+  void aReadDoesNotReturnAnOverlappedWriteThatAnotherClientHasRemoved() {
+    for (String removal : List.of("METER.DELETE a 1\r\n", "METER.RESET a 40\r\n")) {
+      var fixture = new RespFixture();
+      Client client = fixture.connect();
+
+      client.send("METER.PUT a 1 v\r\nGET a\r\nEXISTS a\r\n");
+      fixture.backend.pendingRequests.removeFirst().run();
+      fixture.connect().send(removal);
+      fixture.backend.pendingRequests.removeLast().run();
+
+      assertThat(client.receiveAll()).isEqualTo("+SAVED\r\n$-1\r\n:0\r\n");
+    }
+  }
+
+  @Example
+  void aReadThatPassesTheFirstWriteOfItsKeyReturnsThatWrite() {
     var fixture = new RespFixture();
     Client client = fixture.connect();
 
-    client.send("METER.PUT a 1 v\r\nGET a\r\n");
-    fixture.backend.pendingRequests.removeFirst().run();
-    fixture.backend.readingsByKey.remove("a");
+    client.send("METER.PUT a 1 v\r\nGET a\r\nEXISTS a\r\n");
+    fixture.backend.pendingRequests.removeLast().run();
+    fixture.backend.pendingRequests.removeLast().run();
 
-    assertThat(client.receiveAll()).isEqualTo("+SAVED\r\n$-1\r\n");
+    assertThat(client.receive()).isEqualTo("+SAVED\r\n$1\r\nv\r\n:1\r\n");
   }
 
   @Example
@@ -201,21 +223,30 @@ class PipelineOrderTest {
       Random random, int keyCount, WriteOrder writeOrder, int index) {
     String key = "k" + random.nextInt(keyCount);
     String otherKey = "k" + random.nextInt(keyCount);
-    String sequence = Integer.toString(index / 10 + random.nextInt(3));
+    // The generations are 0, then counts, then values that need a trailer. The sequences restart.
+    int generation =
+        writeOrder == WriteOrder.RANDOM ? 40 : 12 * (index / 60 + random.nextInt(8) / 7);
+    String version =
+        (generation == 0 ? "" : generation + ":") + (index % 60 / 10 + random.nextInt(3));
     String value = "v" + random.nextInt(writeOrder == WriteOrder.RANDOM ? 1 : 2);
     String read =
         writeOrder == WriteOrder.PRESERVED_WITH_READS ? encode("EXISTS", key, otherKey) : "";
     return switch (random.nextInt(100) / 2) {
       case 0 -> "PING\r\n";
-      case 1 -> encode("METER.PUT", "k".repeat(257), sequence, value);
+      case 1 -> encode("METER.PUT", "k".repeat(257), version, value);
       case 2 -> encode("METER.SCAN", "0");
       case 3 -> encode("HELLO", random.nextBoolean() ? "2" : "3");
       case 4 -> encode("METER.PUT", key, "x", value);
-      case 5, 6, 7 -> encode("METER.MPUT", key, sequence, value, otherKey, sequence, value) + read;
+      case 5, 6, 7 -> encode("METER.MPUT", key, version, value, otherKey, version, value) + read;
       case 8, 9, 10 -> encode("METER.MGET", key, otherKey);
+      case 11 -> encode("METER.DELETE", key, version);
+      case 12 -> encode("METER.RESET", key, Integer.toString(generation));
+      case 13 -> encode("METER.VERSION", key);
+      case 14 -> encode("METER.PUT", key, Generations.MAX + ":1", value);
+      case 15 -> encode("EXISTS", key, otherKey);
       default ->
           random.nextBoolean()
-              ? encode("METER.PUT", key, sequence, value) + read
+              ? encode("METER.PUT", key, version, value) + read
               : encode("METER.GET", key);
     };
   }

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lumen.client.Reading;
 import io.lumen.client.RecordList;
+import io.lumen.gateway.FakeBackend;
 import io.lumen.protocol.Role;
 import io.lumen.resp.RespFixture.Client;
 import java.nio.ByteBuffer;
@@ -24,15 +25,17 @@ class PutBatchTest {
   void parsesTheLargestCommand() {
     String key = "k".repeat(256);
     String value = "v".repeat(65_536);
-    String command = encode("METER.PUT", key, Long.toString(Long.MAX_VALUE), value);
+    String command = encode("METER.PUT", key, "1700000000000:" + Long.MAX_VALUE, value);
     var input = ByteBuffer.wrap(command.getBytes(ISO_8859_1)).order(ByteOrder.LITTLE_ENDIAN);
     var puts = new PutBatch();
     var records = new RecordList();
 
-    assertThat(puts.parse(input, PutBatch.MAX_COUNT)).isTrue();
+    assertThat(puts.parse(input, PutBatch.MAX_COUNT, new FakeBackend())).isTrue();
     puts.consume(input, puts.getCount(), records);
 
     assertThat(input.hasRemaining()).isFalse();
+    assertThat(puts.getEncodedByteCount()).isEqualTo(records.getByteCount());
+    assertThat(records.getGeneration(0)).isEqualTo(1_700_000_000_000L);
     assertThat(records.getReading(0))
         .isEqualTo(
             new Reading(key.getBytes(ISO_8859_1), Long.MAX_VALUE, value.getBytes(ISO_8859_1)));
@@ -63,6 +66,7 @@ class PutBatchTest {
     assertThat(collectReplies(batched, input.toString()))
         .isEqualToIgnoringCase(collectReplies(single, input.toString().replace(".PUT", ".PUt")));
     assertThat(batched.backend.readingsByKey).isEqualTo(single.backend.readingsByKey);
+    assertThat(batched.backend.versionsByKey).isEqualTo(single.backend.versionsByKey);
   }
 
   private static String createCommand(Random random) {
@@ -70,9 +74,12 @@ class PutBatchTest {
         random.nextInt(4) == 0
             ? createText(random, 6)
             : Long.toUnsignedString(random.nextLong() >>> random.nextInt(64));
+    String generation =
+        random.nextBoolean() ? "" : (random.nextLong() >>> (19 + random.nextInt(45))) + ":";
     var command =
         new StringBuilder(
-            encode("METER.PUT", createText(random, 8), sequence, createText(random, 10)));
+            encode(
+                "METER.PUT", createText(random, 8), generation + sequence, createText(random, 10)));
     if (random.nextInt(4) == 0) {
       // The name stays intact. Counting from the end reaches the last terminator of a long command.
       int distance = random.nextInt(Math.min(command.length() - NAME_END, 48));

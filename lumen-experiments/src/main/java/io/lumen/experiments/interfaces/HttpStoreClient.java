@@ -104,7 +104,7 @@ record HttpStoreClient(LocalNode node) implements StoreClient {
   @Override
   public void resetKey(byte[] key) throws IOException {
     HttpURLConnection request = openRequest("POST", "/" + new String(key, US_ASCII) + ":reset");
-    request.setRequestProperty("Lumen-Version", "0:none");
+    request.setRequestProperty("Lumen-Generation", Long.toString(System.currentTimeMillis()));
     checkSaved(fetchJson(request).get("outcome"));
   }
 

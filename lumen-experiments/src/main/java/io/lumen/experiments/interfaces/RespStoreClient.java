@@ -103,7 +103,7 @@ final class RespStoreClient implements StoreClient {
 
   @Override
   public void resetKey(byte[] key) throws IOException {
-    sendCommand("METER.RESET", List.of(key, encodeText("0:none")));
+    sendCommand("METER.RESET", List.of(key, encodeText(System.currentTimeMillis())));
   }
 
   private List<?> sendScan(String name, Object... arguments) throws IOException {

@@ -1,0 +1,26 @@
+package io.lumen.gateway;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.lumen.protocol.Outcome;
+import io.lumen.routing.LifeCycleException;
+import java.util.List;
+import java.util.concurrent.CompletionException;
+import org.junit.jupiter.api.Test;
+
+class BackendTest {
+  @Test
+  void onlyARefusedGenerationMakesTheWritesOfAListUnavailable() {
+    for (Throwable refusal :
+        List.of(
+            new IllegalArgumentException("clock"),
+            new CompletionException(new LifeCycleException("feature level")))) {
+      assertThat(Backend.Routed.refuseWrites(refusal, new Outcome[2]))
+          .containsExactly(Outcome.UNAVAILABLE, Outcome.UNAVAILABLE);
+    }
+    var violation = new IllegalStateException("injected");
+    assertThatThrownBy(() -> Backend.Routed.refuseWrites(violation, new Outcome[2]))
+        .hasCause(violation);
+  }
+}
