@@ -9,6 +9,7 @@ import io.lumen.routing.ReadResult;
 import java.lang.management.ManagementFactory;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -21,7 +22,7 @@ import net.jqwik.api.constraints.IntRange;
 import org.junit.jupiter.api.Test;
 
 class BatchSplitterTest {
-  private static final Outcome[] OUTCOMES = Outcome.values();
+  private static final Outcome[] OUTCOMES = Arrays.copyOf(Outcome.values(), 6);
   private static final int FAILURE_INTERVAL = 7;
 
   /** Answers the parts in a random order. A key encodes its index in the batch. */

@@ -1,6 +1,5 @@
 package io.lumen.protocol;
 
-import java.time.Instant;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -50,9 +49,8 @@ public final class Generations {
   public static void checkClock(long generation, long unixMillis) {
     if (generation > computeLimit(unixMillis)) {
       throw new IllegalArgumentException(
-          "generation must be at most one day ahead of the clock (%s), but is %d (%s)"
-              .formatted(
-                  Instant.ofEpochMilli(unixMillis), generation, Instant.ofEpochMilli(generation)));
+          "generation must be at most one day ahead of the clock (%d Unix milliseconds), but is %d"
+              .formatted(unixMillis, generation));
     }
   }
 }

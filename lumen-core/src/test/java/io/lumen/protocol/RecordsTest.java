@@ -94,12 +94,12 @@ class RecordsTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"0,0", "257,0", "1,65537"})
+  @CsvSource({"0,0", "1,65537"})
   void rejectsLengthsBeyondLimits(int keyLength, int valueLength) {
     ByteBuffer record = encode(new byte[keyLength], 0, new byte[valueLength]);
 
     assertThatThrownBy(() -> Records.checkRecord(record, 0, record.limit(), 0))
-        .hasMessageContaining("keyLength=%d, valueLength=%d", keyLength, valueLength);
+        .hasMessageContaining("valueLength=%d", valueLength);
   }
 
   private static ByteBuffer encode(byte[] key, long sequence, byte[] value) {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.lumen.client.RecordList;
 import io.lumen.protocol.ByteSource;
 import io.lumen.protocol.Outcome;
+import io.lumen.protocol.OutcomeCodes;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -90,7 +91,7 @@ class ForwardedAnswerTest {
     for (int index = 0; index < count; index++) {
       int code = source.getUnsignedByte();
       if (code != ForwardedReply.OMITTED) {
-        assertThat(outcomes.put(index, Outcome.values()[code])).isNull();
+        assertThat(outcomes.put(index, OutcomeCodes.decodeOutcome(code))).isNull();
       }
     }
     assertThat(answer.hasNewResults()).isFalse();

@@ -4,7 +4,6 @@ import io.lumen.protocol.RecordBatch;
 import io.lumen.protocol.Records;
 import io.lumen.storage.WriteResult;
 import java.nio.ByteBuffer;
-import java.time.Instant;
 import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -34,10 +33,10 @@ final class GenerationLog {
     if (Math.abs(unixMillis - lastWarningMillis) >= WARNING_INTERVAL_MILLIS) {
       lastWarningMillis = unixMillis;
       LOG.warn(
-          "Refusing a generation that is over a day ahead; correct this clock or the writer's: key={}, generation={}, clock={}",
+          "Refusing a generation that is over a day ahead; correct this clock or the writer's: key={}, generation={}, clockMillis={}",
           escapeKey(Records.copyKey(buffer, offset)),
           Records.getGeneration(buffer, offset),
-          Instant.ofEpochMilli(unixMillis));
+          unixMillis);
     }
   }
 

@@ -56,7 +56,7 @@ class UsageTest {
           stats                                                    | Did you mean: lumen status
           cluster                                                  | Missing required subcommand
           status --seed nowhere                                    | address must be HOST:PORT
-          put meter-1 one 1                                        | 'one' is not a long
+          put meter-1 one 1                                        | VERSION must be SEQUENCE or GENERATION:SEQUENCE
           init --nodes 2                                           | --nodes must be at least 3
           recover                                                  | --accept-data-loss
           remove node-1 --timeout soon                             | but got 'soon'

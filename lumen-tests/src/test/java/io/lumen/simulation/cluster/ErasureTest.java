@@ -65,6 +65,26 @@ class ErasureTest {
     assertThat(findNodesWithValue()).isEmpty();
   }
 
+  /** The last home never sees the marker. Without {@code hasMarker}, no home does. */
+  @ParameterizedTest(name = "hasMarker={0}")
+  @ValueSource(booleans = {false, true})
+  void writeOfAHigherGenerationErasesTheOldValue(boolean hasMarker) {
+    sendRequest(target -> target.writeRecord(new RecordList().add(KEY, 9, VALUE)));
+    cluster.getSimulation().runFor(SECONDS.toNanos(1));
+    if (hasMarker) {
+      var holds = new FrameHolds(cluster);
+      var rules = holds.drop(cluster.getNodes().getLast(), FrameType.REPLICATE);
+      sendRequest(target -> target.writeRecord(new RecordList().addReset(KEY, 32)));
+      cluster.getSimulation().runFor(SECONDS.toNanos(1));
+      holds.release(rules);
+    }
+
+    sendRequest(target -> target.writeRecord(new RecordList().add(KEY, 32, 1, new byte[1])));
+    cluster.getSimulation().runFor(MINUTES.toNanos(10));
+
+    assertThat(findNodesWithValue()).isEmpty();
+  }
+
   @ParameterizedTest(name = "isKilled={0}")
   @ValueSource(booleans = {false, true})
   void valueLeavesHomeThatNeverSeesTheTombstone(boolean isKilled) {

@@ -1,0 +1,87 @@
+package io.lumen.simulation.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
+
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** A scripted execution must detect the removal of each rule of delete, reset and silent. */
+@SuppressWarnings("JUnitMethodInvoked") // The invoked test is what must detect the mutation.
+class LifeCycleMutationTest {
+  static Stream<Arguments> provideExecutions() {
+    ThrowingCallable basics =
+        () -> new LifeCycleTest().resetAcceptsAnySequenceAndDeleteOnlyAHigherOne("direct");
+    return Stream.of(
+        pairWith(Mutation.SILENT_WITHOUT_FINAL_FILTER, basics),
+        pairWith(
+            Mutation.NO_GENERATION_LIMIT,
+            () -> new GenerationTest().homeRefusesOnlyAClientsRiseAboveItsClock()),
+        pairWith(
+            Mutation.GENERATIONS_BELOW_FEATURE_LEVEL,
+            () ->
+                new GenerationTest()
+                    .resetAndLargeGenerationAreRefusedUntilTheFeatureLevelHasRisen()),
+        pairWith(
+            Mutation.UNDECIDED_IS_A_VOTE,
+            () -> new GenerationTest().readDecidesAWriteOfAResetKeyBelowLevelFour("direct")),
+        pairWith(
+            Mutation.WRITE_PASSES_OTHER_GENERATION,
+            () ->
+                new WriteOrderTest()
+                    .outcomesEqualSequentialExecution(WriteOrderTest.Trigger.METER_SWAPS)),
+        pairWith(
+            Mutation.SILENT_FROM_ONE_LIST,
+            () -> new LifeCycleTest().keyWhoseOldReadingIsOnOneHomeOnlyIsNotSilent()),
+        pairWith(
+            Mutation.SILENT_WITHOUT_TOMBSTONES,
+            () -> new LifeCycleTest().keyThatAListingOmitsAsDeletedStaysDeleted()),
+        pairWith(
+            Mutation.SILENT_BEFORE_FSYNC,
+            () -> new LifeCycleTest().listingWaitsUntilItsVersionsAreDurable()),
+        pairWith(
+            Mutation.ANY_RECEIVE_TIME,
+            () ->
+                IntStream.rangeClosed(2, 5)
+                    .forEach(
+                        value ->
+                            new LifeCycleTest()
+                                .keyWhoseSequenceGotASecondValueStaysSilent((byte) value))),
+        pairWith(Mutation.ANY_RECEIVE_TIME, () -> new LifeCycleTest().earliestReceiveTimeCounts()),
+        pairWith(
+            Mutation.RESET_OF_NEWER_VERSION,
+            () -> new AbandonedSealTest().abandonedResetErasesNoLaterWrite()),
+        pairWith(
+            Mutation.SEAL_BLOCKS_NO_WRITE,
+            () -> new AbandonedSealTest().acceptedResetErasesNoSavedWrite(false)),
+        pairWith(
+            Mutation.SEAL_IN_MEMORY_ONLY,
+            () -> new AbandonedSealTest().acceptedResetErasesNoSavedWrite(true)),
+        pairWith(
+            Mutation.SEAL_BLOCKS_NO_READ,
+            () -> new AbandonedSealTest().versionThatReachesSealedHomesIsNotRead()),
+        pairWith(
+            Mutation.CANCEL_WITHOUT_RECORD,
+            () -> new AbandonedSealTest().cancellationOfAKeyWithoutAReadingMovesTheReading()),
+        pairWith(
+            Mutation.SEAL_ROUND_OMITS_HOMES,
+            () -> new AbandonedSealTest().twoHomesDoNotWaitForThePausedThird()),
+        pairWith(
+            Mutation.SEAL_BLOCKS_NO_COPY, () -> new AbandonedSealTest().ringChangeWaitsForSeals()));
+  }
+
+  private static Arguments pairWith(Mutation mutation, ThrowingCallable execution) {
+    return Arguments.of(mutation, execution);
+  }
+
+  @ParameterizedTest(name = "{index}: {0}")
+  @MethodSource("provideExecutions")
+  void scriptDetects(Mutation mutation, ThrowingCallable execution) {
+    Throwable failure = mutation.applyDuring(() -> catchThrowable(execution));
+    assertThat(failure).isInstanceOf(AssertionError.class);
+  }
+}
