@@ -29,7 +29,7 @@ record CleanStopMarker(String fileName, long commit) {
 
   /** Returns the marker of a directory whose log {@code recovery} has replayed, or null. */
   static @Nullable CleanStopMarker findMarker(
-      Disk disk, Set<String> fileNames, LogRecovery recovery) {
+      ReadableDisk disk, Set<String> fileNames, LogRecovery recovery) {
     if (fileNames.contains(FILE_NAME)) {
       byte[] content = disk.readFile(FILE_NAME);
       return new CleanStopMarker(

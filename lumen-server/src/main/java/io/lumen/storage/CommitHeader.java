@@ -24,6 +24,11 @@ record CommitHeader(
     int payloadChecksum) {
   static final int BYTES = 56;
 
+  static final int UNCONVERTED_FORMAT = 2;
+
+  /** Has the layout of format 2; see {@link RecordStore#isConverted}. */
+  static final int CONVERTED_FORMAT = 3;
+
   private static final int MAGIC = 0x474F4C4C; // "LLOG"
   private static final int CHECKSUM_OFFSET = BYTES - Integer.BYTES;
 

@@ -41,6 +41,7 @@ final class CommitLog {
   /** The number that the open buffer will get. */
   private long openCommit;
 
+  private int formatVersion;
   private long startPosition;
 
   /** The end of the last durable commit. */
@@ -75,6 +76,7 @@ final class CommitLog {
     this.liveBytes = liveBytes;
     segments = recovery.getSegments();
     checkpoints = recovery.getCheckpoints();
+    formatVersion = recovery.getFormatVersion();
     startPosition = recovery.getStartPosition();
     endPosition = recovery.getEndPosition();
     durableEnd = endPosition;
@@ -96,6 +98,14 @@ final class CommitLog {
 
   void setListener(StorageListener listener) {
     this.listener = listener;
+  }
+
+  boolean isConverted() {
+    return formatVersion == CommitHeader.CONVERTED_FORMAT;
+  }
+
+  void markConverted() {
+    formatVersion = CommitHeader.CONVERTED_FORMAT;
   }
 
   CommitBuffer getOpenBuffer() {
@@ -204,7 +214,7 @@ final class CommitLog {
     sealedBuffer = buffer;
     waitingHeader =
         new CommitHeader(
-            Identity.FORMAT_VERSION,
+            formatVersion,
             logId,
             endPosition,
             openCommit++,

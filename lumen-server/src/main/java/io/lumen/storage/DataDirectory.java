@@ -29,7 +29,8 @@ final class DataDirectory {
       String nodeName,
       String rack,
       RandomGenerator random,
-      LogRecovery recovery) {
+      LogRecovery recovery,
+      MetadataTable metadata) {
     this.disk = disk;
     this.random = random;
     Map<String, Long> files = disk.listFiles();
@@ -53,7 +54,8 @@ final class DataDirectory {
       diskId = createId();
     } else {
       boolean isCopy = !disk.hasFingerprint(stored.fingerprint());
-      CleanStop move = findMove(stored, isCopy, isCleanlyStopped, recovery.getPublishedCommit());
+      long publishedCommit = LateMove.findLastUnmarkedCommit(metadata, recovery.getCommit());
+      CleanStop move = findMove(stored, isCopy, isCleanlyStopped, publishedCommit);
       if (config.isMovedDirectory() && isCopy && !isCleanlyStopped) {
         throw new StorageException(
             "The data directory is declared as moved, but its node was not stopped cleanly; start"
@@ -91,7 +93,7 @@ final class DataDirectory {
     if (marker != null) {
       marker.removeMarker(disk);
     }
-    recovery.prepareForAppending();
+    recovery.prepareForAppending(disk);
   }
 
   Identity getIdentity() {

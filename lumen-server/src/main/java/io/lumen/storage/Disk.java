@@ -2,7 +2,6 @@ package io.lumen.storage;
 
 import java.nio.ByteBuffer;
 import java.util.List;
-import java.util.SortedMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -12,15 +11,12 @@ import org.jspecify.annotations.Nullable;
  * <p>Blocking methods throw {@link StorageException}. Those that change the directory are atomic,
  * and durable when they return. Asynchronous methods report on the event loop.
  */
-public interface Disk extends AutoCloseable {
+public interface Disk extends ReadableDisk, AutoCloseable {
   /** The alignment of every offset and length in {@link #read} and {@link #commit}. */
   int BLOCK_BYTES = 4096;
 
   /** An overwrite of existing blocks with the remaining bytes of {@code data}. */
   record Write(String fileName, long offset, ByteBuffer data) {}
-
-  /** Returns the file's path, for messages. */
-  String getPath(String fileName);
 
   /** Returns a value that survives restarts, and differs in a file-level copy of the directory. */
   String getFingerprint();
@@ -30,17 +26,8 @@ public interface Disk extends AutoCloseable {
     return fingerprint.equals(getFingerprint());
   }
 
-  /**
-   * Returns the size in bytes of each of the store's files, by name. It throws rather than omit
-   * one.
-   */
-  SortedMap<String, Long> listFiles();
-
   /** Returns how many more bytes the file system could allocate. */
   long getUsableBytes();
-
-  /** Returns the whole content of a small file, from the device. */
-  byte[] readFile(String fileName);
 
   /**
    * Creates or replaces a small file.
@@ -78,9 +65,6 @@ public interface Disk extends AutoCloseable {
 
   /** Like {@link #zeroRange}, with the data of {@code write}. */
   void overwriteBlocks(Write write);
-
-  /** Fills the remaining bytes of {@code target} from the device. */
-  void read(String fileName, long offset, ByteBuffer target);
 
   /** Makes an earlier process's writes to the file durable. Only before the first commit. */
   void syncFile(String fileName);

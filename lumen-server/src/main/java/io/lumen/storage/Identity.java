@@ -48,15 +48,15 @@ record Identity(
   record CleanStop(long diskId, long commit) {}
 
   static void checkFormatVersion(int formatVersion, String path) {
-    if (formatVersion < Format1.VERSION || formatVersion > FORMAT_VERSION) {
+    if (formatVersion < Format1.VERSION || formatVersion > CommitHeader.CONVERTED_FORMAT) {
       throw new StorageException(
           "Unsupported format; run the release that wrote it: path=%s, formatVersion=%d, supported=%d to %d"
-              .formatted(path, formatVersion, Format1.VERSION, FORMAT_VERSION));
+              .formatted(path, formatVersion, Format1.VERSION, CommitHeader.CONVERTED_FORMAT));
     }
   }
 
   /** Returns the stored identity, or null if the file is damaged. */
-  static @Nullable Identity read(Disk disk) {
+  static @Nullable Identity read(ReadableDisk disk) {
     ByteBuffer buffer = ByteBuffer.wrap(disk.readFile(FILE_NAME)).order(ByteOrder.LITTLE_ENDIAN);
     int checksumOffset = buffer.capacity() - Integer.BYTES;
     if (buffer.capacity() < MIN_BYTES

@@ -35,6 +35,7 @@ public final class Libc {
   private static final int STATX_BLOCK_BYTES = 512;
   private static final int STATX_BYTES = 256;
   private static final long FS_IOC_GETVERSION = 0x80087601L;
+  private static final long FS_IOC_GETFLAGS = 0x80086601L;
   private static final long FS_IOC_SETFLAGS = 0x40086602L;
   private static final long FS_IOC_FIEMAP = 0xc020660bL;
   private static final int FIEMAP_HEADER_BYTES = 32;
@@ -45,6 +46,8 @@ public final class Libc {
   private static final int EXTENT_LENGTH_OFFSET = 16;
   private static final int EXTENT_FLAGS_OFFSET = 40;
   private static final int FIEMAP_EXTENT_SHARED = 0x2000;
+  private static final long FS_COMPR_FL = 0x4;
+  private static final long FS_NOCOMP_FL = 0x400;
   private static final long FS_NOCOW_FL = 0x800000;
   private static final long BTRFS_IOC_INO_LOOKUP = 0xd0009412L;
   private static final int INO_LOOKUP_BYTES = 4096;
@@ -211,12 +214,24 @@ public final class Libc {
     }
   }
 
-  /** Makes btrfs overwrite in place the files that are created in the directory from now on. */
+  /**
+   * Makes btrfs overwrite in place the files that are created in the directory from now on. It
+   * keeps the other attributes, except those of compression, which exclude that.
+   */
   static void disableCopyOnWrite(Path directory) throws IOException {
     try (Arena arena = Arena.ofConfined()) {
-      if (!callIoctl(directory, FS_IOC_SETFLAGS, arena.allocateFrom(JAVA_LONG, FS_NOCOW_FL))) {
-        throw new IOException(
-            "btrfs refused to disable copy-on-write; this user must own the directory");
+      MemorySegment argument = arena.allocate(JAVA_LONG);
+      if (!callIoctl(directory, FS_IOC_GETFLAGS, argument)) {
+        throw new IOException("btrfs refused to read the attributes of the directory");
+      }
+      long keptFlags = argument.get(JAVA_LONG, 0) & ~(FS_COMPR_FL | FS_NOCOMP_FL);
+      // The kernel refuses FS_NOCOW_FL in the call that clears a compression flag.
+      for (long flags : new long[] {keptFlags, keptFlags | FS_NOCOW_FL}) {
+        argument.set(JAVA_LONG, 0, flags);
+        if (!callIoctl(directory, FS_IOC_SETFLAGS, argument)) {
+          throw new IOException(
+              "btrfs refused to disable compression and copy-on-write (chattr -c -m +C); this user must own the directory");
+        }
       }
     }
   }

@@ -13,7 +13,7 @@ final class LogReader implements AutoCloseable {
 
   private static final int MAX_READ_AHEAD_BYTES = 4 << 20;
 
-  private final Disk disk;
+  private final ReadableDisk disk;
   private final Segments segments;
   private final Memory memory;
   private final int readAheadBytes;
@@ -22,7 +22,7 @@ final class LogReader implements AutoCloseable {
   private long windowStart;
   private long windowEnd;
 
-  LogReader(Disk disk, Segments segments, StorageConfig config, long logId) {
+  LogReader(ReadableDisk disk, Segments segments, StorageConfig config, long logId) {
     this.disk = disk;
     this.segments = segments;
     this.logId = logId;
@@ -114,7 +114,7 @@ final class LogReader implements AutoCloseable {
         || (logId != ANY_LOG_ID && header.logId() != logId)) {
       return null;
     }
-    if (header.formatVersion() != Identity.FORMAT_VERSION) {
+    if (header.formatVersion() != CommitHeader.CONVERTED_FORMAT) {
       String fileName = segments.getOverlapping(position, position + 1).getFirst().getFileName();
       Identity.checkFormatVersion(header.formatVersion(), disk.getPath(fileName));
     }

@@ -1,29 +1,24 @@
 package io.lumen.storage;
 
-import static io.lumen.storage.RecordTable.KEEP_RECEIVE_TIME;
-
-import io.lumen.protocol.RecordBatch;
 import io.lumen.storage.Identity.LogRange;
 import io.lumen.storage.Segments.Segment;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Rebuilds the tables from the log.
+ * Finds the live commits of the log, and its damage.
  *
  * <p>The last valid commit ends the log and names its start. A commit is written only after the
  * previous one is durable, so whatever is invalid before a valid header is damage. Only the commit
  * after the last valid one can be a torn tail.
  */
 final class LogRecovery {
-  private final Disk disk;
+  private final ReadableDisk disk;
   private final StorageConfig config;
-  private final RecordTable table;
-  private final MetadataTable metadata;
-  private final PartitionReclaimer reclaimer;
-  private final TableCompactor compactor;
+  private final BiConsumer<CommitHeader, ByteBuffer> commitConsumer;
   private final Segments segments;
   private final Checkpoints checkpoints;
   private final List<LogRange> damage = new ArrayList<>();
@@ -34,19 +29,14 @@ final class LogRecovery {
   private @Nullable CommitHeader lastCommit;
   private long logId;
 
+  /** {@code commitConsumer} receives each live commit and its payload, in log order. */
   LogRecovery(
-      Disk disk,
+      ReadableDisk disk,
       StorageConfig config,
-      RecordTable table,
-      MetadataTable metadata,
-      PartitionReclaimer reclaimer,
-      TableCompactor compactor) {
+      BiConsumer<CommitHeader, ByteBuffer> commitConsumer) {
     this.disk = disk;
     this.config = config;
-    this.table = table;
-    this.metadata = metadata;
-    this.reclaimer = reclaimer;
-    this.compactor = compactor;
+    this.commitConsumer = commitConsumer;
     segments = new Segments(disk.listFiles());
     checkpoints = new Checkpoints(config, segments.getTotalBytes());
   }
@@ -71,9 +61,10 @@ final class LogRecovery {
     return lastCommit == null ? 0 : lastCommit.commit();
   }
 
-  /** Returns the last commit that {@link LateMove} has not marked. */
-  long getPublishedCommit() {
-    return LateMove.findLastUnmarkedCommit(metadata, getCommit());
+  /** Returns the format in which the log continues. */
+  int getFormatVersion() {
+    return Math.max(
+        CommitHeader.UNCONVERTED_FORMAT, lastCommit == null ? 0 : lastCommit.formatVersion());
   }
 
   long getStartPosition() {
@@ -91,7 +82,6 @@ final class LogRecovery {
       logId = lastCommit == null ? expectedLogId : lastCommit.logId();
       laterHeaders.removeIf(
           header -> header.logId() != logId || header.position() <= getEndPosition());
-      RecordBatch batch = new RecordBatch();
       for (long position = getStartPosition(); position < getEndPosition(); ) {
         CommitHeader header = reader.findNextCommit(position, getEndPosition());
         if (header == null) {
@@ -102,8 +92,7 @@ final class LogRecovery {
         if (header.position() > position) {
           damage.add(new LogRange(position, header.position()));
         }
-        applyCommit(header, reader.getPayload(header), batch);
-        compactor.compactTable();
+        commitConsumer.accept(header, reader.getPayload(header));
         checkpoints.add(header);
         position = header.getEndPosition();
       }
@@ -154,23 +143,26 @@ final class LogRecovery {
    * Makes the last commit durable, erases the headers of lost commits, and deletes the segments
    * that appending could not reach.
    */
-  void prepareForAppending() {
+  void prepareForAppending(Disk writableDisk) {
     for (CommitHeader header : laterHeaders) {
       Segment segment = getSegmentAt(header.position());
-      disk.zeroRange(segment.getFileName(), header.position() - segment.start(), Disk.BLOCK_BYTES);
+      writableDisk.zeroRange(
+          segment.getFileName(), header.position() - segment.start(), Disk.BLOCK_BYTES);
     }
     long contiguousEnd = getContiguousEnd();
     for (Segment segment : segments.getAll().reversed()) {
       if (segment.start() >= contiguousEnd) {
-        disk.deleteFile(segment.getFileName());
+        writableDisk.deleteFile(segment.getFileName());
         segments.remove(segment);
       }
     }
     // A full disk takes overwrites only into allocated blocks.
-    segments.getOverlapping(0, Long.MAX_VALUE).forEach(it -> disk.allocateHoles(it.getFileName()));
+    segments
+        .getOverlapping(0, Long.MAX_VALUE)
+        .forEach(it -> writableDisk.allocateHoles(it.getFileName()));
     if (lastCommit != null) {
       for (Segment segment : segments.getOverlapping(lastCommit.position(), getEndPosition())) {
-        disk.syncFile(segment.getFileName());
+        writableDisk.syncFile(segment.getFileName());
       }
     }
   }
@@ -184,54 +176,5 @@ final class LogRecovery {
       }
     }
     return end;
-  }
-
-  private void applyCommit(CommitHeader header, ByteBuffer payload, RecordBatch batch) {
-    int offset = 0;
-    if (header.metadataBytes() > 0) {
-      metadata.replay(payload.slice(header.recordBytes(), header.metadataBytes()), header.commit());
-      for (var drop : PartitionDrops.readDrops(metadata, header.commit()).entrySet()) {
-        applyRecordRange(header, payload, offset, drop.getKey(), batch);
-        drop.getValue().stream().forEach(this::dropPartition);
-        offset = drop.getKey();
-      }
-    }
-    applyRecordRange(header, payload, offset, header.recordBytes(), batch);
-  }
-
-  private void dropPartition(int partition) {
-    PartitionIndex index = table.removePartition(partition);
-    if (index != null) {
-      reclaimer.freeIndex(index);
-    }
-  }
-
-  private void applyRecordRange(
-      CommitHeader header, ByteBuffer payload, int from, int to, RecordBatch batch) {
-    ByteBuffer records = payload.slice(from, to - from).order(payload.order());
-    if (header.formatVersion() == Format1.VERSION) {
-      Format1.convertRecords(records, converted -> applyRecords(converted, header.commit(), batch));
-    } else {
-      applyRecords(records, header.commit(), batch);
-    }
-  }
-
-  private void applyRecords(ByteBuffer records, long commit, RecordBatch batch) {
-    for (int offset = 0; offset < records.limit(); ) {
-      offset = batch.wrapPrefix(records, offset, records.limit(), 0);
-      for (int i = table.overwrite(batch, 0, commit, KEEP_RECEIVE_TIME);
-          i < batch.getCount();
-          i = table.overwrite(batch, i + 1, commit, KEEP_RECEIVE_TIME)) {
-        applyRecord(batch, i, commit);
-      }
-    }
-  }
-
-  /** A later record is lower only if release 0.2.0 or earlier dropped its partition in between. */
-  private void applyRecord(RecordBatch batch, int i, long commit) {
-    long entry = table.findEntry(batch, i);
-    if (entry == Entries.NONE || table.compareIgnoringValues(batch, i, entry) >= 0) {
-      table.store(batch, i, commit, KEEP_RECEIVE_TIME);
-    }
   }
 }

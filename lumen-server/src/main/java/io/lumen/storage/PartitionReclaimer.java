@@ -1,7 +1,6 @@
 package io.lumen.storage;
 
 import io.lumen.network.Scheduler;
-import io.lumen.protocol.Positions;
 import java.util.ArrayDeque;
 import java.util.concurrent.TimeUnit;
 
@@ -14,12 +13,7 @@ final class PartitionReclaimer {
   private final Scheduler eventLoop;
 
   /** A step is scheduled while this is not empty. */
-  private final ArrayDeque<PartitionIndex> indexes = new ArrayDeque<>();
-
-  /** The start of the current sub-table of the first index, relative to its partition. */
-  private long position;
-
-  private int slot;
+  private final ArrayDeque<IndexReleaser> releasers = new ArrayDeque<>();
 
   PartitionReclaimer(SlabAllocator allocator, Scheduler eventLoop) {
     this.allocator = allocator;
@@ -30,24 +24,16 @@ final class PartitionReclaimer {
     if (isIdle()) {
       eventLoop.schedule(STEP_DELAY_NANOS, this::runStep);
     }
-    indexes.addLast(index);
-  }
-
-  /** Frees the chunks of {@code index} before it returns. */
-  void freeIndex(PartitionIndex index) {
-    indexes.addLast(index);
-    while (!isIdle()) {
-      freeNextSlot();
-    }
+    releasers.addLast(new IndexReleaser(allocator, index));
   }
 
   boolean isIdle() {
-    return indexes.isEmpty();
+    return releasers.isEmpty();
   }
 
   /** Leaves the remaining chunks to {@link SlabAllocator#close}. */
   void close() {
-    indexes.clear();
+    releasers.clear();
   }
 
   private void runStep() {
@@ -55,26 +41,13 @@ final class PartitionReclaimer {
     for (int count = 0;
         count < STEP_SLOTS && !isIdle() && allocator.getMemoryBytes() > minMemoryBytes;
         count++) {
-      freeNextSlot();
+      releasers.getFirst().freeNextSlot();
+      if (releasers.getFirst().isComplete()) {
+        releasers.removeFirst();
+      }
     }
     if (!isIdle()) {
       eventLoop.schedule(STEP_DELAY_NANOS, this::runStep);
-    }
-  }
-
-  private void freeNextSlot() {
-    SubTable subTable = indexes.getFirst().getSubTable(position);
-    long entry = subTable.getEntry(slot++);
-    if (entry != Entries.NONE) {
-      allocator.free(Entries.getAddress(entry));
-    }
-    if (slot == subTable.getSlotCount()) {
-      allocator.free(subTable.getAddress());
-      slot = 0;
-      position = subTable.getEnd() % Positions.getStart(1);
-      if (position == 0) {
-        indexes.removeFirst();
-      }
     }
   }
 }

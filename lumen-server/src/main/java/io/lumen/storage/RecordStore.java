@@ -69,9 +69,16 @@ public final class RecordStore implements AutoCloseable {
     intervals = new IntervalQueries(table);
     reclaimer = new PartitionReclaimer(allocator, eventLoop);
     compactor = new TableCompactor(table, allocator, reclaimer, memoryLimitBytes, eventLoop);
-    LogRecovery recovery =
-        new LogRecovery(disk, plannedConfig, table, metadata, reclaimer, compactor);
-    directory = new DataDirectory(disk, plannedConfig, nodeName, rack, random, recovery);
+    var loader = new TableLoader(table, allocator, metadata, _ -> true);
+    var recovery =
+        new LogRecovery(
+            disk,
+            plannedConfig,
+            (header, payload) -> {
+              loader.applyCommit(header, payload);
+              compactor.compactTable();
+            });
+    directory = new DataDirectory(disk, plannedConfig, nodeName, rack, random, recovery, metadata);
     segments = recovery.getSegments();
     deleteCommits = new DeleteCommits(metadata);
     lateMove = new LateMove(metadata, recovery.getCommit(), directory.getIdentity().original());
@@ -151,6 +158,20 @@ public final class RecordStore implements AutoCloseable {
   /** Returns whether {@link #open} found neither an identity nor a log, as on a first start. */
   public boolean wasEmpty() {
     return directory.wasEmpty();
+  }
+
+  /**
+   * Returns whether the directory is converted: no recovery can have lowered the version of one of
+   * its keys, so its records may always be merged. The format of each commit records that.
+   */
+  public boolean isConverted() {
+    return log.isConverted();
+  }
+
+  /** Converts the directory with the next commit. Releases before 0.4.0 then refuse it. */
+  public void markConverted() {
+    log.markConverted();
+    metadata.markDirtyBefore(log.getOpenCommit());
   }
 
   /** Returns the original's disk ID, if a restart that declares a move would restore it. */

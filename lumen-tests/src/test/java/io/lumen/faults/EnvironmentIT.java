@@ -29,6 +29,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** File systems and network set-ups other than the usual ones. Mounting needs root. */
 class EnvironmentIT extends ClusterTestBase {
@@ -70,6 +71,19 @@ class EnvironmentIT extends ClusterTestBase {
     assertThat(original.hasFingerprint(fingerprint.replaceFirst("/.*", "")))
         .as("the fingerprint that earlier releases stored")
         .isTrue();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"+c", "+m"})
+  void btrfsCompressionIsDisabledAndOtherAttributesStay(String attribute) throws Exception {
+    Path mountPoint = mountImage(Facility.BTRFS_IMAGES, "mkfs.btrfs -q", "256m");
+    runProcess(createProcess("chattr", attribute, "+d", mountPoint)).assertSuccess();
+    Path data = mountPoint.resolve("data");
+
+    openStore(data, false).close();
+
+    String output = runProcess(createProcess("lsattr", "-d", data)).assertSuccess().output();
+    assertThat(output.substring(0, output.indexOf(' ')).replace("-", "")).isEqualTo("dC");
   }
 
   @Test

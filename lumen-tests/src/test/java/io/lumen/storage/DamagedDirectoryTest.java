@@ -307,13 +307,13 @@ class DamagedDirectoryTest {
     harness.store.close();
     try (Disk disk = harness.disk.open(harness)) {
       byte[] content = disk.readFile(Identity.FILE_NAME);
-      ByteBuffer buffer = ByteBuffer.wrap(content).order(ByteOrder.LITTLE_ENDIAN).putInt(4, 3);
+      ByteBuffer buffer = ByteBuffer.wrap(content).order(ByteOrder.LITTLE_ENDIAN).putInt(4, 4);
       int checksumOffset = content.length - Integer.BYTES;
       buffer.putInt(checksumOffset, CommitHeader.computeChecksum(buffer, 0, checksumOffset));
       disk.writeFile(Identity.FILE_NAME, content);
     }
 
-    assertThatThrownBy(harness::reopen).hasMessageContainingAll("identity", "formatVersion=3");
+    assertThatThrownBy(harness::reopen).hasMessageContainingAll("identity", "formatVersion=4");
   }
 
   @Test

@@ -3,12 +3,14 @@ package io.lumen.storage;
 import static io.lumen.storage.TestRecords.createVersion;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.tuple;
 
 import io.lumen.cli.CommandResult;
 import io.lumen.client.RecordList;
 import io.lumen.protocol.ByteSink;
 import io.lumen.protocol.ByteSource;
+import io.lumen.protocol.Partitions;
 import io.lumen.protocol.Positions;
 import io.lumen.protocol.Records;
 import io.lumen.ring.Member;
@@ -16,16 +18,24 @@ import io.lumen.ring.Ring;
 import io.lumen.ring.RingCodec;
 import io.lumen.simulation.BlockingScheduler;
 import io.lumen.storage.TestRecords.Version;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.Parameter;
 import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Opens a data directory of each released format. Never regenerate a fixture: a change that fails
@@ -146,6 +156,52 @@ class FormatFixtureTest {
       }
     }
     assertThat(copiedBytes).isGreaterThan(2 * recordBytes);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {100_000, DirectoryReader.DEFAULT_MEMORY_LIMIT_BYTES})
+  void readerYieldsEverythingAndChangesNoFile(long memoryLimitBytes) throws IOException {
+    Map<Path, ByteBuffer> files = readFiles();
+    List<Version> actual = new ArrayList<>();
+    try (var reader = DirectoryReader.open(directory, memoryLimitBytes)) {
+      assertThat(reader.isConverted()).isFalse();
+      assertThat(reader.findDamage()).isNull();
+      for (int partition = 0; partition < Partitions.COUNT; partition++) {
+        reader.visitPartition(
+            partition, (buffer, offset, _) -> actual.add(Version.decode(buffer, offset)));
+      }
+    }
+    assertThat(actual).containsExactlyInAnyOrderElementsOf(createExpectedVersions());
+    assertThat(readFiles()).isEqualTo(files);
+  }
+
+  @Test
+  void conversionSurvivesRestartsAndTheReaderShowsIt() {
+    try (RecordStore store = openStore(StorageConfig.SMALL)) {
+      assertThatThrownBy(() -> DirectoryReader.open(directory, 1 << 20))
+          .isInstanceOf(StorageException.class);
+      assertThat(store.isConverted()).isFalse();
+      store.markConverted();
+      store.startCommit();
+      scheduler.runUntil(() -> !store.isCommitInFlight());
+    }
+    try (var reader = DirectoryReader.open(directory, 1 << 20)) {
+      assertThat(reader.isConverted()).isTrue();
+    }
+    try (RecordStore store = openStore(StorageConfig.SMALL)) {
+      assertThat(store.isConverted()).isTrue();
+      assertContentIsComplete(store);
+    }
+  }
+
+  private Map<Path, ByteBuffer> readFiles() throws IOException {
+    Map<Path, ByteBuffer> contents = new HashMap<>();
+    try (Stream<Path> files = Files.list(directory)) {
+      for (Path file : files.toList()) {
+        contents.put(file, ByteBuffer.wrap(Files.readAllBytes(file)));
+      }
+    }
+    return contents;
   }
 
   private RecordStore openStore(StorageConfig config) {

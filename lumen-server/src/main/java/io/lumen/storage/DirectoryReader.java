@@ -1,0 +1,133 @@
+package io.lumen.storage;
+
+import io.lumen.protocol.Partitions;
+import io.lumen.protocol.Positions;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads the records that a stopped node would load, from a data directory of any released format.
+ * It changes no file. It replays the log once for each range of partitions that fits its memory
+ * limit; a single partition may exceed that limit.
+ */
+public final class DirectoryReader implements AutoCloseable {
+  public static final long DEFAULT_MEMORY_LIMIT_BYTES = 512L << 20;
+
+  private static final StorageConfig CONFIG = StorageConfig.SMALL;
+
+  private final ReadOnlyDisk disk;
+  private final long memoryLimitBytes;
+  private final long logId;
+  private final boolean isConverted;
+  private final @Nullable String damage;
+  private Pass pass;
+
+  private DirectoryReader(ReadOnlyDisk disk, long memoryLimitBytes) {
+    this.disk = disk;
+    this.memoryLimitBytes = memoryLimitBytes;
+    Set<String> fileNames = disk.listFiles().keySet();
+    if (new Segments(disk.listFiles()).isEmpty()) {
+      throw new StorageException(
+          "Not a node's data directory, because it has no segment-*.log file: path="
+              + disk.getPath(""));
+    }
+    Identity identity = fileNames.contains(Identity.FILE_NAME) ? Identity.read(disk) : null;
+    pass = new Pass(0);
+    try {
+      LogRecovery recovery =
+          pass.replayLog(identity == null ? LogReader.ANY_LOG_ID : identity.logId());
+      logId = recovery.getLogId();
+      isConverted = recovery.getFormatVersion() == CommitHeader.CONVERTED_FORMAT;
+      CleanStopMarker marker = CleanStopMarker.findMarker(disk, fileNames, recovery);
+      damage =
+          recovery.findNewDamage(
+              identity == null ? List.of() : identity.knownDamage(),
+              marker == null ? 0 : marker.commit());
+    } catch (RuntimeException e) {
+      pass.table.close();
+      throw e;
+    }
+  }
+
+  /**
+   * Locks the directory against the start of its node, and replays its log for the first time.
+   *
+   * @throws StorageException if a node uses it, or it is unreadable, of a later format, or no data
+   *     directory
+   */
+  public static DirectoryReader open(Path directory, long memoryLimitBytes) {
+    ReadOnlyDisk disk = ReadOnlyDisk.open(directory);
+    try {
+      return new DirectoryReader(disk, memoryLimitBytes);
+    } catch (RuntimeException e) {
+      disk.close();
+      throw e;
+    }
+  }
+
+  /** See {@link RecordStore#isConverted}. */
+  public boolean isConverted() {
+    return isConverted;
+  }
+
+  /** Describes the commits that are unreadable, whose records are omitted, or returns null. */
+  public @Nullable String findDamage() {
+    return damage;
+  }
+
+  /**
+   * Visits the partition's highest version of each key, tombstones and reset markers included, in
+   * the current record encoding. Ascending partitions need the fewest replays.
+   */
+  public void visitPartition(int partition, RecordVisitor visitor) {
+    if (!pass.isLoaded(partition)) {
+      pass.table.close();
+      pass = new Pass(partition);
+      pass.replayLog(logId);
+    }
+    new IntervalQueries(pass.table)
+        .visit(Positions.getStart(partition), Positions.getStart(partition + 1), 0, visitor);
+  }
+
+  @Override
+  public void close() {
+    try (disk) {
+      pass.table.close();
+    }
+  }
+
+  /** The partitions {@code [firstPartition, endPartition)}. The end falls while memory is short. */
+  private final class Pass {
+    final SlabAllocator allocator = new SlabAllocator(Memory.select(CONFIG), CONFIG.pageBytes());
+    final RecordTable table = new RecordTable(allocator);
+    final TableLoader loader =
+        new TableLoader(table, allocator, new MetadataTable(), this::isLoaded);
+    final int firstPartition;
+    int endPartition = Partitions.COUNT;
+
+    Pass(int firstPartition) {
+      this.firstPartition = firstPartition;
+    }
+
+    boolean isLoaded(int partition) {
+      return partition >= firstPartition && partition < endPartition;
+    }
+
+    LogRecovery replayLog(long expectedLogId) {
+      var recovery = new LogRecovery(disk, CONFIG, this::applyCommit);
+      recovery.replay(expectedLogId);
+      return recovery;
+    }
+
+    void applyCommit(CommitHeader header, ByteBuffer payload) {
+      loader.applyCommit(header, payload);
+      while (allocator.getAllocatedBytes() > memoryLimitBytes
+          && endPartition > firstPartition + 1) {
+        loader.dropPartition(--endPartition);
+      }
+    }
+  }
+}

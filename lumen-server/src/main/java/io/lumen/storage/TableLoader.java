@@ -1,0 +1,75 @@
+package io.lumen.storage;
+
+import static io.lumen.storage.RecordTable.KEEP_RECEIVE_TIME;
+
+import io.lumen.protocol.RecordBatch;
+import java.nio.ByteBuffer;
+import java.util.function.IntPredicate;
+
+/** Applies replayed commits of any format to the record table and the metadata. */
+final class TableLoader {
+  private final RecordTable table;
+  private final SlabAllocator allocator;
+  private final MetadataTable metadata;
+  private final IntPredicate isLoaded;
+  private final RecordBatch batch = new RecordBatch();
+
+  /** {@code isLoaded} selects the partitions whose records enter the table. */
+  TableLoader(
+      RecordTable table, SlabAllocator allocator, MetadataTable metadata, IntPredicate isLoaded) {
+    this.table = table;
+    this.allocator = allocator;
+    this.metadata = metadata;
+    this.isLoaded = isLoaded;
+  }
+
+  void applyCommit(CommitHeader header, ByteBuffer payload) {
+    int offset = 0;
+    if (header.metadataBytes() > 0) {
+      metadata.replay(payload.slice(header.recordBytes(), header.metadataBytes()), header.commit());
+      for (var drop : PartitionDrops.readDrops(metadata, header.commit()).entrySet()) {
+        applyRecordRange(header, payload, offset, drop.getKey());
+        drop.getValue().stream().forEach(this::dropPartition);
+        offset = drop.getKey();
+      }
+    }
+    applyRecordRange(header, payload, offset, header.recordBytes());
+  }
+
+  void dropPartition(int partition) {
+    PartitionIndex index = table.removePartition(partition);
+    if (index != null) {
+      new IndexReleaser(allocator, index).freeAllSlots();
+    }
+  }
+
+  private void applyRecordRange(CommitHeader header, ByteBuffer payload, int from, int to) {
+    ByteBuffer records = payload.slice(from, to - from).order(payload.order());
+    if (header.formatVersion() == Format1.VERSION) {
+      Format1.convertRecords(records, converted -> applyRecords(converted, header.commit()));
+    } else {
+      applyRecords(records, header.commit());
+    }
+  }
+
+  private void applyRecords(ByteBuffer records, long commit) {
+    for (int offset = 0; offset < records.limit(); ) {
+      offset = batch.wrapPrefix(records, offset, records.limit(), 0);
+      for (int i = table.overwrite(batch, 0, commit, KEEP_RECEIVE_TIME);
+          i < batch.getCount();
+          i = table.overwrite(batch, i + 1, commit, KEEP_RECEIVE_TIME)) {
+        if (isLoaded.test(batch.getPartition(i))) {
+          applyRecord(i, commit);
+        }
+      }
+    }
+  }
+
+  /** A later record is lower only if release 0.2.0 or earlier dropped its partition in between. */
+  private void applyRecord(int i, long commit) {
+    long entry = table.findEntry(batch, i);
+    if (entry == Entries.NONE || table.compareIgnoringValues(batch, i, entry) >= 0) {
+      table.store(batch, i, commit, KEEP_RECEIVE_TIME);
+    }
+  }
+}
