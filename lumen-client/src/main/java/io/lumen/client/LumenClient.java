@@ -1,11 +1,13 @@
 package io.lumen.client;
 
+import io.lumen.protocol.Generations;
 import io.lumen.protocol.KeyVersion;
 import io.lumen.protocol.Limits;
 import io.lumen.protocol.Outcome;
 import io.lumen.protocol.Partitions;
 import io.lumen.protocol.Records;
 import io.lumen.protocol.SilenceFilter;
+import io.lumen.protocol.Versions;
 import io.lumen.ring.PartitionRange;
 import io.lumen.ring.Ring;
 import io.lumen.routing.ReadResult;
@@ -94,6 +96,22 @@ public final class LumenClient implements AutoCloseable {
   @SuppressWarnings("InvalidBlockTag") // Error Prone does not know the standard hidden tag.
   public long getClusterId() {
     return submitter.getRing().getClusterId();
+  }
+
+  /**
+   * Returns whether the present ring's feature level permits {@code generation}. If not, a write
+   * with it fetches the ring, and is refused as a whole unless the level has risen.
+   *
+   * @throws IllegalArgumentException if {@code generation} is too far ahead of the clock
+   * @hidden
+   */
+  @SuppressWarnings("InvalidBlockTag") // Error Prone does not know the standard hidden tag.
+  public boolean isGenerationSupported(long generation) {
+    if (generation <= Generations.MAX_COUNT) {
+      return true;
+    }
+    Generations.checkClock(generation, System.currentTimeMillis());
+    return submitter.getRing().getFeatureLevel() >= Versions.GENERATION_LEVEL;
   }
 
   /** Writes one reading under the UTF-8 encoding of {@code key}. */
