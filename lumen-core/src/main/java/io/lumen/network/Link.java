@@ -32,10 +32,13 @@ public final class Link {
   public static final long REQUEST_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(10);
 
   /**
-   * An older handshake yields to a connection that the node opens. The node is running and has not
-   * answered, so the handshake probably reached a run that has since lost power.
+   * An older handshake has probably reached a paused node, or a run that has since lost power. So it
+   * yields to a connection that the node opens.
    */
-  private static final long HANDSHAKE_PRECEDENCE_NANOS = TimeUnit.SECONDS.toNanos(1);
+  private static final long LATE_HANDSHAKE_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+  /** The objects that a deferred call retains, beside its body. */
+  private static final int DEFERRED_CALL_OVERHEAD_BYTES = 1024;
 
   private static final long MAX_SILENCE_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
 
@@ -48,6 +51,8 @@ public final class Link {
 
   /** Calls that wait for the handshake. Each is told whether it has succeeded. */
   private final ArrayDeque<Consumer<Boolean>> deferredCalls = new ArrayDeque<>();
+
+  private long deferredBytes;
 
   /** Carries new requests. */
   private @Nullable LinkSession session;
@@ -188,6 +193,10 @@ public final class Link {
     return session == null || isEstablished() ? -1 : Math.max(0, nowNanos - session.startNanos);
   }
 
+  public boolean isHandshakeLate(long nowNanos) {
+    return getConnectingNanos(nowNanos) >= LATE_HANDSHAKE_NANOS;
+  }
+
   /** Returns whether the last connection or attempt failed, and none has been established since. */
   public boolean hasFailed() {
     return backoff.hasFailed();
@@ -222,9 +231,10 @@ public final class Link {
     return nowNanos - lastUseNanos;
   }
 
+  /** Returns the size of the unsent output, including the calls that wait for the handshake. */
   public long getQueuedBytes() {
     Connection connection = session == null ? null : session.getConnection();
-    return connection == null ? 0 : connection.getQueuedBytes();
+    return deferredBytes + (connection == null ? 0 : connection.getQueuedBytes());
   }
 
   /** Starts to connect, unless connected, connecting, or backing off after a failure. */
@@ -267,7 +277,7 @@ public final class Link {
   private boolean hasPrecedence(LinkSession own, Hello remote) {
     return own.address != null
         && own.getConnection() != null
-        && getConnectingNanos(scheduler.getNanos()) < HANDSHAKE_PRECEDENCE_NANOS
+        && !isHandshakeLate(scheduler.getNanos())
         && owner.getHello().diskId() < diskId
         && !isOtherRun(remote);
   }
@@ -344,11 +354,11 @@ public final class Link {
       scheduler.execute(() -> handler.onReply(this, null));
       return;
     }
-    lastUseNanos = scheduler.getNanos();
     if (session == null) {
       openSession(address);
     }
-    deferredCalls.add(
+    deferCall(
+        body.remaining(),
         isEstablished -> {
           if (isEstablished) {
             send(type, body, handler);
@@ -356,6 +366,29 @@ public final class Link {
             handler.onReply(this, null);
           }
         });
+  }
+
+  /** Tells {@code call} whether the present or the next attempt to connect has succeeded. */
+  void deferCall(int bodyBytes, Consumer<Boolean> call) {
+    lastUseNanos = scheduler.getNanos();
+    deferredBytes += bodyBytes + DEFERRED_CALL_OVERHEAD_BYTES;
+    deferredCalls.add(call);
+  }
+
+  boolean hasDeferredCalls() {
+    return !deferredCalls.isEmpty();
+  }
+
+  /** Returns the time until {@link #connect} makes another attempt. */
+  long getBackoffNanos(long nowNanos) {
+    return backoff.getRemainingNanos(nowNanos);
+  }
+
+  /** Returns whether a request waits for a node that does not appear to be stalled. */
+  boolean isAwaitingResponsiveNode(long nowNanos) {
+    return isEstablished()
+        ? isResponsive(nowNanos) && hasPendingRequests()
+        : hasDeferredCalls() && !isHandshakeLate(nowNanos);
   }
 
   /** Closes the connection if its handshake or its oldest request has timed out. */
@@ -373,17 +406,17 @@ public final class Link {
 
   /** Ends the present connection. Its requests fail in a later task. */
   public void close(String reason) {
-    if (session == null) {
-      return;
-    }
-    backoff.recordFailure(reason, scheduler.getNanos());
-    wasResponsiveAtClose = false;
-    if (!deferredCalls.isEmpty()) {
+    if (hasDeferredCalls()) {
       List<Consumer<Boolean>> failedCalls = List.copyOf(deferredCalls);
       deferredCalls.clear();
+      deferredBytes = 0;
       scheduler.execute(() -> failedCalls.forEach(call -> call.accept(false)));
     }
-    closeSessions();
+    if (session != null) {
+      backoff.recordFailure(reason, scheduler.getNanos());
+      wasResponsiveAtClose = false;
+      closeSessions();
+    }
   }
 
   private void closeSessions() {
@@ -441,6 +474,7 @@ public final class Link {
     while (session == established && !deferredCalls.isEmpty()) {
       deferredCalls.remove().accept(true);
     }
+    deferredBytes = hasDeferredCalls() ? deferredBytes : 0;
   }
 
   /** Called for every reply after the handshake, before its handler. */

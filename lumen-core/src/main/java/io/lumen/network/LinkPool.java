@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** The links of one client or node, by disk ID. They open on demand, and close when unused. */
@@ -61,6 +62,38 @@ public final class LinkPool {
   /** Sends a request, connecting first if necessary; {@code body} must stay unchanged. */
   public void call(long diskId, FrameType type, ByteBuffer body, ReplyHandler handler) {
     getLink(diskId).call(addresses.findAddress(diskId), type, body, handler);
+  }
+
+  /**
+   * Tells {@code call}, in a later task, whether the present or the next attempt to connect {@code
+   * link} has succeeded. The link must not be established. It connects once its backoff allows.
+   *
+   * @param bodyBytes counts in {@link Link#getQueuedBytes} until then
+   */
+  public void deferCall(Link link, int bodyBytes, Consumer<Boolean> call) {
+    if (!link.hasDeferredCalls()) {
+      scheduler.schedule(
+          link.getBackoffNanos(scheduler.getNanos()), () -> connectForDeferredCalls(link));
+    }
+    link.deferCall(bodyBytes, call);
+  }
+
+  private void connectForDeferredCalls(Link link) {
+    if (!link.hasDeferredCalls() || link.getConnectingNanos(scheduler.getNanos()) >= 0) {
+      return;
+    }
+    Address address = addresses.findAddress(link.getDiskId());
+    if (address == null) {
+      link.close("the node has no known address");
+    } else {
+      link.connect(address);
+    }
+  }
+
+  /** Returns whether a request waits for a node that does not appear to be stalled. */
+  public boolean isAwaitingResponsiveNode() {
+    long nowNanos = scheduler.getNanos();
+    return links.values().stream().anyMatch(it -> it.isAwaitingResponsiveNode(nowNanos));
   }
 
   /** Returns the established links whose node does not appear to be stalled. */

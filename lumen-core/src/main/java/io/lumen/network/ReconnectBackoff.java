@@ -26,7 +26,11 @@ final class ReconnectBackoff {
   }
 
   boolean allowsAttempt(long nowNanos) {
-    return !hasFailed() || nowNanos - lastFailureNanos >= delayNanos;
+    return getRemainingNanos(nowNanos) == 0;
+  }
+
+  long getRemainingNanos(long nowNanos) {
+    return hasFailed() ? Math.max(0, delayNanos - (nowNanos - lastFailureNanos)) : 0;
   }
 
   String getFailureReason() {

@@ -20,6 +20,7 @@ import io.lumen.ring.ReplicaSet;
 import io.lumen.ring.Ring;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -149,6 +150,11 @@ public final class HomeGroup {
 
   public Link getLink(int homeIndex) {
     return homes[homeIndex].link;
+  }
+
+  /** See {@link LinkPool#deferCall}. */
+  void deferCall(int homeIndex, int bodyBytes, Consumer<Boolean> call) {
+    links.deferCall(getLink(homeIndex), bodyBytes, call);
   }
 
   public boolean isQuorum(int mask) {

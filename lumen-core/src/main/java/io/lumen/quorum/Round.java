@@ -12,8 +12,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * One request to several homes, and the count of their votes.
  *
- * <p>Invariants: all copies but {@link DeferredCopies} are sent in one step. All are sent on
- * established connections, with the fence of the ring that chose the homes. No vote is carried into
+ * <p>Invariants: all copies whose votes count, but {@link DeferredCopies}, are sent in one step.
+ * All are sent on established connections, with the fence of the ring that chose the homes. No vote is carried into
  * another round. A vote does not count if another voter has admitted a different run of that disk,
  * because the disk may have been rolled back and have caught up from that voter before the request
  * arrived there.
@@ -81,7 +81,7 @@ public abstract class Round implements ReplyHandler {
 
   /** Returns the homes that have voted or still may. */
   public final int getPossibleMask() {
-    return (voteMask & ~discardedMask) | pendingMask;
+    return (voteMask | pendingMask) & ~discardedMask;
   }
 
   final int getPendingMask() {
@@ -90,6 +90,10 @@ public abstract class Round implements ReplyHandler {
 
   final void markSent(int homeIndex) {
     pendingMask |= 1 << homeIndex;
+  }
+
+  final void discardVote(int homeIndex) {
+    discardedMask |= 1 << homeIndex;
   }
 
   /** Expects no reply from the homes of {@code homeMask}. */

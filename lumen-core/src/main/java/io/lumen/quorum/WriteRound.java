@@ -50,6 +50,8 @@ public final class WriteRound extends Round {
   /** The homes that have answered, and stored the records that they had room for, or may have. */
   private int appliedMask;
 
+  private boolean hasRefusedRecord;
+
   /** For each record, its outcome so far, and the homes with no room or no verdict. */
   private record Exceptions(Outcome[] outcomes, byte[] fullMasks, byte[] undecidedMasks) {
     int getUndecidedMask(int index) {
@@ -105,6 +107,7 @@ public final class WriteRound extends Round {
       Outcome outcome = OutcomeCodes.decodeOutcome(code);
       if (outcome == Outcome.OVERLOADED) {
         exceptions.fullMasks()[index] |= (byte) (1 << homeIndex);
+        hasRefusedRecord = true;
         homes.requestProbe(homeIndex);
       } else if (getPrecedence(outcome) > getPrecedence(exceptions.outcomes()[index])
           && !mayBeOvertaken(homeIndex, outcome)) {
@@ -192,6 +195,11 @@ public final class WriteRound extends Round {
   @Override
   boolean mayHaveApplied() {
     return appliedMask != 0;
+  }
+
+  /** Returns whether the listener may have learned that a record is stored on no home. */
+  boolean mayHaveRefusedRecords() {
+    return isDone() && (hasRefusedRecord || !mayHaveApplied());
   }
 
   @Override

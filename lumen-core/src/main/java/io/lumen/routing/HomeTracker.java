@@ -32,7 +32,7 @@ final class HomeTracker {
   /** A preferred home that is paused accepts a connection, but never completes its handshake. */
   private static final long MAX_CONNECT_WAIT_NANOS = MILLISECONDS.toNanos(1500);
 
-  /** The first writes wait this long for the third home's connection, rather than skip it. */
+  /** Beside a full home, writes wait this long for the third home's connection or probe. */
   private static final long THIRD_HOME_WAIT_NANOS = MILLISECONDS.toNanos(250);
 
   private static final long REFUSAL_PENALTY_NANOS = SECONDS.toNanos(1);
@@ -64,14 +64,12 @@ final class HomeTracker {
   private long lastRefreshNanos;
   private long lastQuorumNanos;
   private long lastReachableNanos;
-  private long firstQuorumNanos;
 
   /** The time of the first refresh after the last gap. */
   private long resumeNanos;
 
   private long fallbackStartNanos;
 
-  private boolean hasSeenQuorum;
   private boolean hasReachedHome;
   private PathPolicy.Path path = PathPolicy.Path.RELAYED;
   private boolean hasStandbyLinks;
@@ -108,8 +106,6 @@ final class HomeTracker {
     boolean hasGap = nowNanos - lastRefreshNanos > MAX_REFRESH_GAP_NANOS;
     lastRefreshNanos = nowNanos;
     resumeNanos = hasGap ? nowNanos : resumeNanos;
-    firstQuorumNanos = hasSeenQuorum ? firstQuorumNanos : nowNanos;
-    hasSeenQuorum |= hasQuorum();
     hasReachedHome |= getTargetMask() != 0;
     if (hasGap || hasQuorum()) {
       lastQuorumNanos = nowNanos;
@@ -256,14 +252,6 @@ final class HomeTracker {
             : FALLBACK_DELAY_NANOS;
     return nowNanos - fallbackStartNanos < delayNanos
         || homes.isQuorum(homes.findCandidateMask(nowNanos));
-  }
-
-  /** The new home of a joint epoch is not waited for: it has yet to copy these partitions. */
-  boolean isAwaitingThirdHome(long nowNanos) {
-    return isAwaitingHomeWithRoom(nowNanos)
-        || (nowNanos - firstQuorumNanos < THIRD_HOME_WAIT_NANOS
-            && IntStream.range(0, Ring.RACK_COUNT)
-                .anyMatch(it -> homes.getLink(it).isOpening(nowNanos)));
   }
 
   /** Beside a full home, new keys would be refused without a home whose state is not yet known. */

@@ -274,7 +274,7 @@ public final class Router {
 
   private void pollDrained(CompletableFuture<Boolean> drained, long deadlineNanos) {
     boolean isDrained =
-        environment.links().findResponsiveLinks().stream().noneMatch(Link::hasPendingRequests);
+        !environment.links().isAwaitingResponsiveNode();
     if (isDrained || scheduler.getNanos() - deadlineNanos >= 0) {
       drained.complete(isDrained);
     } else {
