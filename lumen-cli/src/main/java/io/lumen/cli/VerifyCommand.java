@@ -5,6 +5,7 @@ import static java.util.stream.Collectors.joining;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.lumen.client.AdminClient;
+import io.lumen.protocol.KeyVersion;
 import io.lumen.verify.ClusterScrub;
 import io.lumen.verify.Verification;
 import io.lumen.verify.Verification.Difference;
@@ -91,13 +92,18 @@ final class VerifyCommand implements Callable<Integer> {
     result.differingPartitions().forEach(json.putArray("differing_partitions")::add);
     ArrayNode keys = json.putArray("differing_keys");
     for (Difference difference : result.examples()) {
-      ObjectNode sequences =
+      ObjectNode key =
           Output.putBytes(keys.addObject(), "key", difference.key())
-              .put("partition", difference.partition())
-              .putObject("sequences");
+              .put("partition", difference.partition());
+      ObjectNode sequences = key.putObject("sequences");
+      ObjectNode versions = key.putObject("versions");
       difference
-          .sequences()
-          .forEach((home, sequence) -> sequences.put(home.name(), sequence < 0 ? null : sequence));
+          .versions()
+          .forEach(
+              (home, version) -> {
+                sequences.put(home.name(), version.sequence() < 0 ? null : version.sequence());
+                versions.put(home.name(), version.toString());
+              });
     }
     ArrayNode homes = json.putArray("unreachable_homes");
     result
@@ -127,9 +133,13 @@ final class VerifyCommand implements Callable<Integer> {
     return String.join("\n", lines);
   }
 
+  private static String formatVersion(KeyVersion version) {
+    return version.equals(KeyVersion.NEVER_WRITTEN) ? "none" : version.toString();
+  }
+
   private static String formatDifference(Difference difference) {
-    return difference.sequences().entrySet().stream()
-        .map(it -> it.getKey().name() + " has " + (it.getValue() < 0 ? "none" : it.getValue()))
+    return difference.versions().entrySet().stream()
+        .map(it -> it.getKey().name() + " has " + formatVersion(it.getValue()))
         .collect(
             joining(
                 ", ",

@@ -6,12 +6,14 @@ import io.lumen.client.RecordList;
 import io.lumen.protocol.ByteSink;
 import io.lumen.protocol.ByteSource;
 import io.lumen.protocol.FrameType;
+import io.lumen.protocol.KeyVersion;
 import io.lumen.protocol.KeyedHash;
 import io.lumen.protocol.Partitions;
 import io.lumen.protocol.Positions;
 import io.lumen.protocol.RecordBatch;
 import io.lumen.protocol.Records;
 import io.lumen.ring.Member;
+import io.lumen.ring.PartitionRange;
 import io.lumen.ring.ReplicaSet;
 import io.lumen.ring.Ring;
 import io.lumen.verify.Verification.Difference;
@@ -27,26 +29,19 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Gatherers;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Compares the homes of one replica set while writes continue.
  *
- * <p>It descends the hash trees where the digests differ, and lists the keys of those leaves. A key
- * whose versions differ is only a suspect, because its write may be in flight. It is cleared once
- * every home holds at least the newest version that was listed; later writes do not raise that bar,
- * so a hot key is cleared too. A suspect that outlasts the settle time is a difference.
+ * <p>It compares digests page by page, and lists the keys of the intervals that differ. A key whose
+ * versions differ is only a suspect, because its write may be in flight. It is cleared once every
+ * home holds at least the newest version that was listed; later writes do not raise that bar, so a
+ * hot key is cleared too. A suspect that outlasts the settle time is a difference.
  *
- * <p>With a {@link KeyedHash}, the homes hash all their records instead, because a writer can
- * construct records that cancel in the stored digests, and values with equal hashes.
+ * <p>The homes hash all their records with a {@link KeyedHash}, because a writer can construct
+ * records that cancel in the stored digests, and values with equal hashes.
  */
 final class ReplicaSetComparison {
-  /**
-   * Above a partition, digests are stored. Within one they take a scan on the node's event loop.
-   */
-  private static final int MAX_STORED_INTERVALS = 256;
-
-  private static final int MAX_SCANNED_INTERVALS = 16;
   private static final int LIST_PAGE_RECORDS = 2000;
   private static final int MAX_SUSPECTS = 10_000;
   private static final Duration RECHECK_INTERVAL = Duration.ofMillis(50);
@@ -57,10 +52,6 @@ final class ReplicaSetComparison {
       return new Interval(
           Positions.getChildStart(from, to, firstIndex),
           Positions.getChildStart(from, to, lastIndex + 1));
-    }
-
-    boolean isWithinPartition() {
-      return Positions.getPartition(from) == Positions.getPartition(to - 1);
     }
   }
 
@@ -81,9 +72,7 @@ final class ReplicaSetComparison {
   private final ReplicaSet replicaSet;
   private final List<Member> homes;
   private final Duration settleTime;
-
-  /** Null while the cluster's feature level is too low. */
-  private final @Nullable KeyedHash keyedHash;
+  private final KeyedHash keyedHash;
 
   /** The newest version that was listed for each suspect key. */
   private final Map<ByteBuffer, Version> suspects = new LinkedHashMap<>();
@@ -92,10 +81,7 @@ final class ReplicaSetComparison {
   private boolean isComplete = true;
 
   ReplicaSetComparison(
-      HomeQueries queries,
-      ReplicaSet replicaSet,
-      Duration settleTime,
-      @Nullable KeyedHash keyedHash) {
+      HomeQueries queries, ReplicaSet replicaSet, Duration settleTime, KeyedHash keyedHash) {
     this.keyedHash = keyedHash;
     this.queries = queries;
     this.replicaSet = replicaSet;
@@ -113,16 +99,8 @@ final class ReplicaSetComparison {
   }
 
   void compareHomes() throws InterruptedException {
-    List<Interval> ranges =
-        replicaSet.ranges().stream()
-            .map(range -> new Interval(range.getStartPosition(), range.getEndPosition()))
-            .toList();
-    if (keyedHash == null) {
-      compareStoredDigests(ranges);
-    } else {
-      for (Interval range : ranges) {
-        compareKeyedDigests(range);
-      }
+    for (PartitionRange range : replicaSet.ranges()) {
+      compareKeyedDigests(new Interval(range.getStartPosition(), range.getEndPosition()));
     }
     resolveSuspects();
   }
@@ -144,55 +122,10 @@ final class ReplicaSetComparison {
     }
   }
 
-  private void compareStoredDigests(List<Interval> ranges) throws InterruptedException {
-    List<Interval> level = ranges;
-    List<Interval> partitions = new ArrayList<>();
-    while (!level.isEmpty()) {
-      level.stream().filter(Interval::isWithinPartition).forEach(partitions::add);
-      List<Interval> parents = level.stream().filter(it -> !it.isWithinPartition()).toList();
-      List<Interval> children = new ArrayList<>();
-      for (List<Interval> batch : splitList(parents, MAX_STORED_INTERVALS)) {
-        findDifferingChildren(batch)
-            .forEach(
-                (parent, indexes) ->
-                    indexes.forEach(index -> children.add(parent.getChildren(index, index))));
-      }
-      level = children;
-    }
-    for (List<Interval> batch : splitList(partitions, MAX_SCANNED_INTERVALS)) {
-      for (Map.Entry<Interval, List<Integer>> entry : findDifferingChildren(batch).entrySet()) {
-        compareKeys(entry.getKey(), entry.getValue());
-        if (!isComplete) {
-          return;
-        }
-      }
-    }
-  }
-
-  /** Sends the keyed form of the request, if there is a {@link #keyedHash}. */
+  /** Sends the keyed form of the request. */
   private Map<Member, ByteBuffer> askHomes(FrameType type, ByteBuffer body) {
-    return keyedHash == null
-        ? queries.askHomes(homes, type, body)
-        : queries.askHomes(
-            homes, type.getKeyedType(), keyedHash.encode(new ByteSink()).put(body).toBuffer());
-  }
-
-  /** Returns the intervals with a child whose digests differ, and the indexes of those children. */
-  private Map<Interval, List<Integer>> findDifferingChildren(List<Interval> intervals) {
-    var body = new ByteSink();
-    intervals.forEach(interval -> body.putLong(interval.from()).putLong(interval.to()));
-    List<ByteSource> replies =
-        askHomes(FrameType.GET_DIGESTS, body.toBuffer()).values().stream()
-            .map(ByteSource::new)
-            .toList();
-    Map<Interval, List<Integer>> differingChildren = new LinkedHashMap<>();
-    for (Interval interval : intervals) {
-      List<Integer> indexes = readDifferingIndexes(replies);
-      if (!indexes.isEmpty()) {
-        differingChildren.put(interval, indexes);
-      }
-    }
-    return differingChildren;
+    return queries.askHomes(
+        homes, type.getKeyedType(), keyedHash.encode(new ByteSink()).put(body).toBuffer());
   }
 
   /** Reads the digests of one interval's children from each reply. */
@@ -267,22 +200,24 @@ final class ReplicaSetComparison {
           .forEach(
               (home, reply) -> versionsByHome.put(home, decodeVersions(reply, 0, Positions.END)));
       for (ByteBuffer key : keys) {
-        Map<Member, Long> sequences = new LinkedHashMap<>();
+        Map<Member, KeyVersion> versions = new LinkedHashMap<>();
         Version newest = requireNonNull(suspects.get(key));
         Set<Version> newestValues = new HashSet<>();
         boolean isBehind = false;
         for (Map.Entry<Member, Map<ByteBuffer, Version>> entry : versionsByHome.entrySet()) {
           Version version = entry.getValue().get(key);
-          sequences.put(
+          versions.put(
               entry.getKey(),
-              version == null ? Records.ABSENT : Records.getSequence(version.entry(), 0));
+              version == null
+                  ? KeyVersion.NEVER_WRITTEN
+                  : KeyVersion.fromRecord(version.entry(), 0));
           isBehind |= version == null || Version.ORDER.compare(version, newest) < 0;
           if (version != null && Version.ORDER.compare(version, newest) == 0) {
             newestValues.add(version);
           }
         }
         if (isBehind || newestValues.size() > 1) {
-          remaining.add(new Difference(key.array(), Partitions.compute(key.array()), sequences));
+          remaining.add(new Difference(key.array(), Partitions.compute(key.array()), versions));
         } else {
           suspects.remove(key);
         }

@@ -1,5 +1,6 @@
 package io.lumen.verify;
 
+import io.lumen.protocol.KeyVersion;
 import io.lumen.ring.Member;
 import java.util.List;
 import java.util.Map;
@@ -20,8 +21,8 @@ public record Verification(
     List<Difference> examples,
     Map<Member, String> unreachableHomes,
     boolean isComplete) {
-  /** One key, and the sequence that each reachable home holds, or -1 if it holds none. */
-  public record Difference(byte[] key, int partition, Map<Member, Long> sequences) {}
+  /** One key, and the version that each reachable home holds. */
+  public record Difference(byte[] key, int partition, Map<Member, KeyVersion> versions) {}
 
   /** Returns whether every home was compared and none differs. */
   public boolean isEqual() {

@@ -2,7 +2,6 @@ package io.lumen.verify;
 
 import io.lumen.client.AdminClient;
 import io.lumen.protocol.KeyedHash;
-import io.lumen.protocol.Versions;
 import io.lumen.ring.Member;
 import io.lumen.ring.ReplicaSet;
 import io.lumen.routing.Topology;
@@ -19,7 +18,6 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.stream.Gatherers;
-import org.jspecify.annotations.Nullable;
 
 /** Compares the replicas of a whole cluster. It only reads, and none of its reads repairs. */
 public final class Verifier {
@@ -60,10 +58,7 @@ public final class Verifier {
     var queries =
         new HomeQueries((home, type, body) -> admin.callMember(topology, home, type, body));
     List<ReplicaSet> replicaSets = topology.ring().getReplicaSets();
-    KeyedHash keyedHash =
-        topology.ring().getFeatureLevel() < Versions.KEYED_HASH_LEVEL
-            ? null
-            : KeyedHash.create(new SecureRandom());
+    KeyedHash keyedHash = KeyedHash.create(new SecureRandom());
     Iterator<ReplicaSetComparison> comparisons =
         replicaSets.stream()
             .gather(
@@ -95,7 +90,7 @@ public final class Verifier {
   }
 
   private ReplicaSetComparison compareSet(
-      HomeQueries queries, ReplicaSet replicaSet, @Nullable KeyedHash keyedHash) {
+      HomeQueries queries, ReplicaSet replicaSet, KeyedHash keyedHash) {
     var comparison = new ReplicaSetComparison(queries, replicaSet, settleTime, keyedHash);
     try {
       comparison.compareHomes();

@@ -42,16 +42,20 @@ class ReplicaSetComparisonTest {
   private final List<FrameType> requestTypes = new ArrayList<>();
   private final HomeQueries queries = new HomeQueries(this::answerRequest);
   private Consumer<FrameType> beforeRequest = type -> {};
-  private KeyedHash keyedHash;
+  private final KeyedHash keyedHash = KeyedHash.create(new SplittableRandom(1));
 
   private static final class FakeHome {
     final NavigableMap<Long, ByteBuffer> recordsByPosition = new TreeMap<>();
     Status status = Status.OK;
 
     void put(String key, long sequence, String value) {
+      put(key, 0, sequence, value);
+    }
+
+    void put(String key, long generation, long sequence, String value) {
       ByteBuffer record =
           new RecordList(1, 64)
-              .add(key.getBytes(UTF_8), sequence, value.getBytes(UTF_8))
+              .add(key.getBytes(UTF_8), generation, sequence, value.getBytes(UTF_8))
               .getBuffer();
       recordsByPosition.put(computePosition(record, 0), record);
     }
@@ -59,22 +63,6 @@ class ReplicaSetComparisonTest {
     static long computePosition(ByteBuffer buffer, int offset) {
       return Positions.compute(
           Records.computePartition(buffer, offset), Records.hashKey(buffer, offset));
-    }
-
-    void appendDigests(ByteSink reply, long from, long to) {
-      for (int child = 0; child < Positions.FANOUT; child++) {
-        long start = Positions.getChildStart(from, to, child);
-        long digest = 0;
-        for (ByteBuffer record :
-            recordsByPosition
-                .subMap(start, Positions.getChildStart(from, to, child + 1))
-                .values()) {
-          digest +=
-              Records.hashKey(record, 0) * (2 * Records.getSequence(record, 0) + 1)
-                  ^ Records.getValueHash(record, 0);
-        }
-        reply.putLong(digest);
-      }
     }
 
     void appendKeyedDigests(ByteSink reply, KeyedHash hash, long from, long to) {
@@ -104,14 +92,9 @@ class ReplicaSetComparisonTest {
       VersionEncoder encoder = VersionEncoder.decode(type, request);
       var reply = new ByteSink();
       switch (type) {
-        case GET_DIGESTS -> {
-          while (request.hasRemaining()) {
-            appendDigests(reply, request.getLong(), request.getLong());
-          }
-        }
         case GET_KEYED_DIGESTS ->
             appendKeyedDigests(reply, (KeyedHash) encoder, request.getLong(), request.getLong());
-        case LIST_VERSIONS, LIST_KEYED_VERSIONS -> {
+        case LIST_KEYED_VERSIONS -> {
           long from = request.getLong();
           long to = request.getLong();
           long end = findEnd(from, to, request.getInt());
@@ -120,7 +103,7 @@ class ReplicaSetComparisonTest {
               .subMap(from, end)
               .forEach((position, record) -> encoder.appendVersion(reply, record, 0));
         }
-        case INSPECT, INSPECT_KEYED -> {
+        case INSPECT_KEYED -> {
           RecordBatch keys = new RecordBatch().wrapVersions(request.getRemainder());
           for (int index = 0; index < keys.getCount(); index++) {
             int offset = keys.getOffset(index);
@@ -162,7 +145,7 @@ class ReplicaSetComparisonTest {
 
   private static List<String> describeDifferences(ReplicaSetComparison comparison) {
     return comparison.getDifferences().stream()
-        .map(difference -> new String(difference.key(), UTF_8) + difference.sequences().values())
+        .map(difference -> new String(difference.key(), UTF_8) + difference.versions().values())
         .toList();
   }
 
@@ -171,7 +154,7 @@ class ReplicaSetComparisonTest {
     fillHomes(homes, "meter-", 5000);
 
     assertThat(compareHomes(Duration.ZERO).getDifferences()).isEmpty();
-    assertThat(requestTypes).containsOnly(FrameType.GET_DIGESTS).hasSize(6);
+    assertThat(requestTypes).containsOnly(FrameType.GET_KEYED_DIGESTS);
   }
 
   @Test
@@ -182,26 +165,12 @@ class ReplicaSetComparisonTest {
     homes.get(2).put("meter-8", 5, "other");
 
     assertThat(describeDifferences(compareHomes(Duration.ZERO)))
-        .containsExactlyInAnyOrder("extra[0, -1, -1]", "meter-7[5, 4, 5]", "meter-8[5, 5, 5]");
-    assertThat(requestTypes).filteredOn(FrameType.LIST_VERSIONS::equals).hasSize(9);
-  }
-
-  private void selectHash(boolean isKeyed) {
-    keyedHash = isKeyed ? KeyedHash.create(new SplittableRandom(1)) : null;
+        .containsExactlyInAnyOrder(
+            "extra[0:0, 0:none, 0:none]", "meter-7[0:5, 0:4, 0:5]", "meter-8[0:5, 0:5, 0:5]");
   }
 
   @Test
-  void keyedComparisonListsNoKeysOfEqualHomes() throws InterruptedException {
-    selectHash(true);
-    fillHomes(homes, "meter-", 5000);
-
-    assertThat(compareHomes(Duration.ZERO).getDifferences()).isEmpty();
-    assertThat(requestTypes).containsOnly(FrameType.GET_KEYED_DIGESTS);
-  }
-
-  @Test
-  void keyedComparisonAlsoFindsValuesWithEqualHashes() throws InterruptedException {
-    selectHash(true);
+  void findsValuesWithEqualHashes() throws InterruptedException {
     fillHomes(homes, "meter-", 5000);
     homes.get(0).put("extra", 0, "v");
     homes.get(1).put("meter-7", 4, "v");
@@ -210,7 +179,19 @@ class ReplicaSetComparisonTest {
     String key = new String(Records.copyKey(record, 0), UTF_8);
 
     assertThat(describeDifferences(compareHomes(Duration.ZERO)))
-        .containsExactlyInAnyOrder("extra[0, -1, -1]", "meter-7[5, 4, 5]", key + "[5, 5, 5]");
+        .containsExactlyInAnyOrder(
+            "extra[0:0, 0:none, 0:none]", "meter-7[0:5, 0:4, 0:5]", key + "[0:5, 0:5, 0:5]");
+  }
+
+  @Test
+  void findsVersionsThatDifferOnlyInALargeGeneration() throws InterruptedException {
+    for (FakeHome home : homes) {
+      IntStream.range(0, 5000).forEach(it -> home.put("meter-" + it, 1_700_000_000_000L, 5, "v"));
+    }
+    homes.get(1).put("meter-7", 1_700_000_000_001L, 5, "v");
+
+    assertThat(describeDifferences(compareHomes(Duration.ZERO)))
+        .containsExactly("meter-7[1700000000000:5, 1700000000001:5, 1700000000000:5]");
   }
 
   @ParameterizedTest
@@ -220,31 +201,27 @@ class ReplicaSetComparisonTest {
     homes.get(2).put("meter", 5, "second");
     beforeRequest =
         type -> {
-          if (type == FrameType.INSPECT) {
+          if (type == FrameType.INSPECT_KEYED) {
             homes.forEach(home -> home.put("meter", 5, winner));
           }
         };
 
     assertThat(compareHomes(Duration.ZERO).getDifferences()).isEmpty();
-    assertThat(requestTypes).contains(FrameType.INSPECT);
+    assertThat(requestTypes).contains(FrameType.INSPECT_KEYED);
   }
 
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void comparesPagesThatEndAtDifferentKeys(boolean isKeyed) throws InterruptedException {
-    selectHash(isKeyed);
+  @Test
+  void comparesPagesThatEndAtDifferentKeys() throws InterruptedException {
     fillHomes(homes, "{tag}", 9000);
     fillHomes(homes.subList(0, 2), "{tag}new-", 500);
 
     assertThat(describeDifferences(compareHomes(Duration.ZERO)))
         .hasSize(500)
-        .allMatch(text -> text.matches("\\{tag}new-\\d+\\[5, 5, -1]"));
+        .allMatch(text -> text.matches("\\{tag}new-\\d+\\[0:5, 0:5, 0:none]"));
   }
 
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void clearsKeyThatAlwaysHasWriteInFlight(boolean isKeyed) throws InterruptedException {
-    selectHash(isKeyed);
+  @Test
+  void clearsKeyThatAlwaysHasWriteInFlight() throws InterruptedException {
     beforeRequest =
         type -> {
           int sequence = 10 + requestTypes.size();
@@ -254,13 +231,11 @@ class ReplicaSetComparisonTest {
         };
 
     assertThat(compareHomes(Duration.ofMinutes(1)).getDifferences()).isEmpty();
-    assertThat(requestTypes).contains(isKeyed ? FrameType.INSPECT_KEYED : FrameType.INSPECT);
+    assertThat(requestTypes).contains(FrameType.INSPECT_KEYED);
   }
 
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void stopsEarlyWhenHomeIsEmpty(boolean isKeyed) throws InterruptedException {
-    selectHash(isKeyed);
+  @Test
+  void stopsEarlyWhenHomeIsEmpty() throws InterruptedException {
     fillHomes(homes.subList(0, 2), "meter-", 30_000);
 
     ReplicaSetComparison comparison = compareHomes(Duration.ZERO);
@@ -269,14 +244,13 @@ class ReplicaSetComparisonTest {
     assertThat(comparison.getDifferences()).hasSizeBetween(10_000, 12_000);
   }
 
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void comparesRemainingHomesWhenOneRefuses(boolean isKeyed) throws InterruptedException {
-    selectHash(isKeyed);
+  @Test
+  void comparesRemainingHomesWhenOneRefuses() throws InterruptedException {
     homes.get(0).status = Status.NOT_VOTING;
     homes.get(1).put("meter-1", 1, "v");
 
-    assertThat(describeDifferences(compareHomes(Duration.ZERO))).containsExactly("meter-1[1, -1]");
+    assertThat(describeDifferences(compareHomes(Duration.ZERO)))
+        .containsExactly("meter-1[0:1, 0:none]");
     assertThat(queries.getFailures()).containsOnlyKeys(MEMBERS.getFirst());
   }
 }

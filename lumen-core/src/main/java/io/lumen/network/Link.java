@@ -32,8 +32,8 @@ public final class Link {
   public static final long REQUEST_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(10);
 
   /**
-   * An older handshake has probably reached a paused node, or a run that has since lost power. So it
-   * yields to a connection that the node opens.
+   * An older handshake has probably reached a paused node, or a run that has since lost power. So
+   * it yields to a connection that the node opens.
    */
   private static final long LATE_HANDSHAKE_NANOS = TimeUnit.SECONDS.toNanos(1);
 

@@ -7,8 +7,8 @@ import java.util.BitSet;
 
 /**
  * The keys of one read for which a home has not reported a whole record. A vote lists them after
- * its records: an int16 index, and a boolean that is true if the home
- * abstains, and false if it has truncated the value.
+ * its records: an int16 index, and a boolean that is true if the home abstains, and false if it has
+ * truncated the value.
  */
 public final class ReadExceptions {
   private final byte[] abstentionMasks;

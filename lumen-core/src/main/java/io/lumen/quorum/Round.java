@@ -13,10 +13,10 @@ import org.jspecify.annotations.Nullable;
  * One request to several homes, and the count of their votes.
  *
  * <p>Invariants: all copies whose votes count, but {@link DeferredCopies}, are sent in one step.
- * All are sent on established connections, with the fence of the ring that chose the homes. No vote is carried into
- * another round. A vote does not count if another voter has admitted a different run of that disk,
- * because the disk may have been rolled back and have caught up from that voter before the request
- * arrived there.
+ * All are sent on established connections, with the fence of the ring that chose the homes. No vote
+ * is carried into another round. A vote does not count if another voter has admitted a different
+ * run of that disk, because the disk may have been rolled back and have caught up from that voter
+ * before the request arrived there.
  */
 public abstract class Round implements ReplyHandler {
   /** How a round ended. */

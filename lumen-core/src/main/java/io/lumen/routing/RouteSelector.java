@@ -91,7 +91,9 @@ final class RouteSelector {
     boolean prefersDirect =
         tracker.isDirect() && !kind.isRelayed() && (kind.isWrite() || !operation.isDisputed());
     if (prefersDirect && hasQuorum && !tracker.isCutOffFromLiveHome(nowNanos)) {
-      return kind.isWrite() && tracker.isAwaitingHomeWithRoom(nowNanos) ? NO_ROUTE : Operation.DIRECT;
+      return kind.isWrite() && tracker.isAwaitingHomeWithRoom(nowNanos)
+          ? NO_ROUTE
+          : Operation.DIRECT;
     } else if (prefersDirect && !hasQuorum && tracker.isAwaitingQuorum(nowNanos)) {
       return NO_ROUTE;
     }

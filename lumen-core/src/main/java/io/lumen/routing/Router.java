@@ -7,7 +7,6 @@ import io.lumen.client.Location;
 import io.lumen.client.LumenException;
 import io.lumen.client.RecordList;
 import io.lumen.client.ScanPage;
-import io.lumen.network.Link;
 import io.lumen.network.Network;
 import io.lumen.network.Pacer;
 import io.lumen.network.Scheduler;
@@ -273,8 +272,7 @@ public final class Router {
   }
 
   private void pollDrained(CompletableFuture<Boolean> drained, long deadlineNanos) {
-    boolean isDrained =
-        !environment.links().isAwaitingResponsiveNode();
+    boolean isDrained = !environment.links().isAwaitingResponsiveNode();
     if (isDrained || scheduler.getNanos() - deadlineNanos >= 0) {
       drained.complete(isDrained);
     } else {

@@ -9,7 +9,6 @@ import io.lumen.peer.PeerLinks;
 import io.lumen.peer.VotingState;
 import io.lumen.protocol.ConflictRule;
 import io.lumen.protocol.KeyedHash;
-import io.lumen.protocol.Versions;
 import io.lumen.ring.Member;
 import io.lumen.ring.PartitionRange;
 import io.lumen.ring.ReplicaSet;
@@ -149,7 +148,7 @@ public final class CatchUp {
         boolean mustAdoptValues =
             !ReplicaSet.isOldHome(homeIndex)
                 && prefersOldHomes(set)
-                && (isRecovery || context.hasRecords(set) || !supportsKeyedHash());
+                && (isRecovery || context.hasRecords(set));
         tasks.add(mustAdoptValues ? new Task(set, findSources(set), 1, true, copy) : copy);
       }
       if (ReplicaSet.isOldHome(homeIndex) && !voting.isCaughtUp(set)) {
@@ -162,11 +161,6 @@ public final class CatchUp {
   private void setLargestSetBytes(long recordBytes) {
     largestSetBytes = recordBytes;
     budget.setMissingBytes(Math.min(recordBytes, context.store.getMemoryLimitBytes()));
-  }
-
-  /** If false, a coordinator may run release 0.2.0, which sends conflicts to new homes too. */
-  private boolean supportsKeyedHash() {
-    return context.currentRing.getFeatureLevel() >= Versions.KEYED_HASH_LEVEL;
   }
 
   private static boolean prefersOldHomes(ReplicaSet set) {
@@ -274,10 +268,7 @@ public final class CatchUp {
       if (sources.stream().anyMatch(CatchUp.this::isVerifying)) {
         unverifiedNanos = context.scheduler.getNanos();
       }
-      // A copy may regain a dropped partition after a recovery that has skipped this node.
-      boolean isLogReady =
-          isCopy ? context.store.tryRetireUnloggedDrops() : context.tryPrepareForRecovery();
-      if (isLogReady && isComplete()) {
+      if (isComplete()) {
         cancel();
         context.committer.runWhenFlushed(0, this::finish);
         return;
@@ -341,7 +332,7 @@ public final class CatchUp {
     /** A keyed pull fetches every differing value, whatever its receive time. */
     @Override
     public @Nullable KeyedHash createKeyedHash() {
-      return nextCopy == null || !supportsKeyedHash() ? null : KeyedHash.create(hashKeySource);
+      return nextCopy == null ? null : KeyedHash.create(hashKeySource);
     }
 
     @Override

@@ -6,7 +6,6 @@ import io.lumen.protocol.ByteSink;
 import io.lumen.protocol.ByteSource;
 import io.lumen.protocol.FrameType;
 import io.lumen.protocol.Status;
-import io.lumen.protocol.Versions;
 import io.lumen.ring.PartitionRange;
 import io.lumen.ring.ReplicaSet;
 import io.lumen.ring.Ring;
@@ -89,9 +88,6 @@ final class MissedDeletes {
     reports = roundReports;
     refusedSourceIds.clear();
     incompleteSourceIds.clear();
-    if (context.currentRing.getFeatureLevel() < Versions.LAST_DELETE_LEVEL) {
-      return;
-    }
     for (long diskId : sourceDiskIds) {
       roundReports.put(diskId, NO_REPLY);
       links.call(

@@ -482,29 +482,19 @@ final class Pull {
         }
         intervals.add(new Interval(from, end));
         int start = request.putLong(from).putLong(end).putInt(0).getSize();
-        boolean isResumed = from == incompletePosition;
-        store.visit(
-            from, end, (buffer, offset, _) -> appendVersion(request, buffer, offset, isResumed));
+        store.visit(from, end, (buffer, offset, _) -> appendVersion(request, buffer, offset));
         request.getBuffer().putInt(start - Integer.BYTES, request.getSize() - start);
         listedCount += store.countRecords(from, end);
       }
       return listedCount;
     }
 
-    /**
-     * A source would send a value that {@code PREFER_STORED} rejects again in every reply. Without
-     * a keyed hash, it would omit a lower value that {@code PREFER_INCOMING} accepts.
-     *
-     * @param isResumed whether the request continues within a position, so that the source must
-     *     omit the listed records to advance
-     */
-    private void appendVersion(ByteSink request, ByteBuffer buffer, int offset, boolean isResumed) {
+    /** A source would send a value that {@code PREFER_STORED} rejects again in every reply. */
+    private void appendVersion(ByteSink request, ByteBuffer buffer, int offset) {
       int entryOffset = request.getSize();
       encoder.appendVersion(request, buffer, offset);
       if (conflictRule == ConflictRule.PREFER_STORED) {
         Records.setHighestCopyRank(request.getBuffer(), entryOffset);
-      } else if (conflictRule == ConflictRule.PREFER_INCOMING && keyedHash == null && !isResumed) {
-        Records.setLowestCopyRank(request.getBuffer(), entryOffset);
       }
     }
 

@@ -3,7 +3,6 @@ package io.lumen.repair;
 import io.lumen.membership.NodeInfo;
 import io.lumen.membership.NodeState;
 import io.lumen.peer.NodeContext;
-import io.lumen.protocol.Versions;
 import io.lumen.ring.Member;
 import io.lumen.ring.ReplicaSet;
 import io.lumen.ring.Ring;
@@ -37,29 +36,12 @@ final class RecoverySources {
     return member.isJoining() || set.findHome(member.diskId()) >= 0;
   }
 
-  /**
-   * Returns whether the merge may end without this member: it is no home, and it is DOWN, or runs a
-   * release that keeps no partitions of other homes. A joining member is optional only for the
-   * latter reason, and only if it replaces a member that is no home either.
-   */
+  /** Returns whether the merge may end without this member: it is DOWN, and not required. */
   static boolean isOptional(NodeContext context, ReplicaSet set, Member member) {
     NodeInfo node = context.directory.getView().find(member.diskId());
-    if (node == null || set.findHome(member.diskId()) >= 0) {
-      return false;
-    }
-    if (node.state() == NodeState.DOWN) {
-      return !member.isJoining()
-          && context.scheduler.getNanos() - node.stateSinceNanos() >= SKIP_DOWN_NANOS;
-    }
-    int level = node.report().supportedFeatureLevel();
-    return level >= Ring.INITIAL_FEATURE_LEVEL
-        && level <= Versions.LIFE_CYCLE_LEVEL
-        && (!member.isJoining() || replacesNonHome(context, set, member));
-  }
-
-  private static boolean replacesNonHome(NodeContext context, ReplicaSet set, Member joiner) {
-    Ring ring = context.currentRing.getRing();
-    Member predecessor = ring == null ? null : ring.findMember(joiner.name());
-    return predecessor != null && !isRequired(set, predecessor);
+    return node != null
+        && !isRequired(set, member)
+        && node.state() == NodeState.DOWN
+        && context.scheduler.getNanos() - node.stateSinceNanos() >= SKIP_DOWN_NANOS;
   }
 }

@@ -189,7 +189,6 @@ public final class RepairSource {
       if (!voting.isVerified() || !isSource) {
         status = Status.NOT_VOTING;
       } else if (context.committer.isSaturated()
-          || !context.tryPrepareForRecovery()
           || (isCopy && context.seals.blocksCopy(from, to))) {
         status = Status.OVERLOADED;
       }

@@ -14,7 +14,6 @@ import io.lumen.protocol.RecordBatch;
 import io.lumen.protocol.Records;
 import io.lumen.protocol.Status;
 import io.lumen.protocol.VersionEncoder;
-import io.lumen.protocol.Versions;
 import io.lumen.quorum.ProbeReply;
 import java.nio.ByteBuffer;
 import java.util.BitSet;
@@ -122,8 +121,7 @@ public final class ReplicaReader {
             context.store.refusesNewKeys(),
             call.connection().hasInputBacklog(),
             call.caller().countSenders(),
-            context.currentRing.getFeatureLevel() >= Versions.OVERWRITE_IN_PLACE_LEVEL
-                && context.store.mayRefuseLargerValues());
+            context.store.mayRefuseLargerValues());
     call.replyPaced(checkVoting(fenceStatus, partition), reply.encode());
   }
 

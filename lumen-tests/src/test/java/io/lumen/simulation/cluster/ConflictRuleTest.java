@@ -4,26 +4,14 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lumen.client.RecordList;
-import io.lumen.network.LinkOwner;
-import io.lumen.protocol.ByteSink;
-import io.lumen.protocol.ByteSource;
-import io.lumen.protocol.Fence;
-import io.lumen.protocol.Frame;
 import io.lumen.protocol.FrameType;
-import io.lumen.protocol.Hello;
 import io.lumen.protocol.Outcome;
-import io.lumen.protocol.Partitions;
-import io.lumen.protocol.Records;
-import io.lumen.protocol.Status;
 import io.lumen.protocol.Versions;
-import io.lumen.simulation.FrameRule;
-import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Which of two values of one sequence stays when a node returns, and during an upgrade. */
@@ -86,7 +74,7 @@ class ConflictRuleTest extends RawRecordFixture {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void earlierValueWinsAlsoBeforeTheFeatureLevelRises(boolean isRead) {
-    cluster = SimulatedCluster.startAtFeatureLevel(1, 3, Versions.LIFE_CYCLE_LEVEL);
+    cluster = SimulatedCluster.startAtFeatureLevel(1, 3, Versions.GENERATION_LEVEL - 1);
     client = cluster.addClient();
     RecordList earlier = createRecords(keys, SEQUENCE, "earlier");
     RecordList later = createRecords(keys, SEQUENCE, "later");
@@ -109,84 +97,6 @@ class ConflictRuleTest extends RawRecordFixture {
     runForSeconds(60);
 
     assertHomesHold(earlier);
-  }
-
-  /** The client's link stands for a coordinator of release 0.2.0, which selects by value hash. */
-  @ParameterizedTest
-  @CsvSource({"-10,CONFLICT", "10,OVERLOADED"})
-  void homeVotesOnlyForAWriteBackThatItStores(int receiveDelaySeconds, Outcome expectedOutcome) {
-    cluster = SimulatedCluster.startAtFeatureLevel(1, 3, Versions.LIFE_CYCLE_LEVEL);
-    client = cluster.addClient();
-    keys = keys.subList(0, 1);
-    storeRecords(getNode(0), createRecords(keys, SEQUENCE, "saved"));
-    RecordList stored = inspectRecord(getNode(0), keys.getFirst());
-    long receiveTime = Records.getReceiveTime(stored.getBuffer(), stored.getOffset(0));
-    RecordList other = createRecords(keys, SEQUENCE, "other");
-    ByteBuffer body = new ByteSink().put(other.getBuffer(), 0, other.getByteCount()).toBuffer();
-    body.putInt(Records.RECEIVE_TIME_OFFSET, (int) (receiveTime + receiveDelaySeconds));
-
-    var exceptions = new ByteSource(sendToHome(getNode(0), FrameType.WRITE_BACK, body).body());
-
-    assertThat(exceptions.getUnsignedShort()).isZero();
-    assertThat(exceptions.getUnsignedByte()).isEqualTo(expectedOutcome.ordinal());
-  }
-
-  @Test
-  void copyDuringAnUpgradeReplacesTheConflictsThatItsNewHomeGot() {
-    List<FrameRule> rules = beginJoinAtFeatureLevelTwo();
-    storeRecords(getNode(3), createEarlierConflicts());
-
-    new FrameHolds(cluster).release(rules);
-    cluster.waitUntilStable();
-    runForSeconds(60);
-
-    assertHomesHold(createRecords(keys, SEQUENCE, "saved"));
-  }
-
-  @Test
-  void writeBackOfAnOldCoordinatorReplacesNoValueInAJointEpoch() {
-    beginJoinAtFeatureLevelTwo();
-    keys = keys.subList(0, 1);
-    RecordList conflict = createEarlierConflicts();
-    ByteBuffer body =
-        new ByteSink().put(conflict.getBuffer(), 0, conflict.getByteCount()).toBuffer();
-    Fence fence = getRing().getReplicaSet(Partitions.compute(keys.getFirst())).fence();
-    LinkOwner oldClient =
-        new LinkOwner() {
-          @Override
-          public Hello getHello() {
-            return Hello.forClient(
-                0, Versions.CURRENT.withFeatureLevels(Versions.LIFE_CYCLE_LEVEL, 0));
-          }
-        };
-
-    Frame reply = sendToHome(oldClient, getNode(2), fence, FrameType.WRITE_BACK, body);
-
-    assertThat(reply.status()).isEqualTo(Status.OK);
-    assertNodeHolds(getNode(2), createRecords(keys, SEQUENCE, "saved"));
-  }
-
-  /** Keeps only the keys that move, and returns the rules that block their copy. */
-  private List<FrameRule> beginJoinAtFeatureLevelTwo() {
-    cluster = SimulatedCluster.startAtFeatureLevel(1, 3, Versions.LIFE_CYCLE_LEVEL);
-    client = cluster.addClient();
-    saveRecords(createRecords(keys, SEQUENCE, "saved"));
-    SimulatedNode joiner = cluster.addNode("rack-0");
-    List<FrameRule> rules =
-        new FrameHolds(cluster).drop(joiner, FrameType.GET_DIGESTS, FrameType.FETCH_RECORDS);
-    joiner.start();
-    waitUntilJoint();
-    runForSeconds(1);
-    keys = keys.stream().filter(key -> listHomes(key).contains(joiner)).toList();
-    return rules;
-  }
-
-  private RecordList createEarlierConflicts() {
-    RecordList conflicts = createRecords(keys, SEQUENCE, "rejected");
-    for (int index = 0; index < conflicts.size(); index++) {
-      Records.setRestoredReceiveTime(conflicts.getBuffer(), conflicts.getOffset(index), 1);
-    }
-    return conflicts;
   }
 
   private void beginRejoinWithoutCopy() {

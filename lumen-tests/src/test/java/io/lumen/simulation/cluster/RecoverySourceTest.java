@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.lumen.client.RecordList;
 import io.lumen.protocol.Frame;
 import io.lumen.protocol.FrameType;
-import io.lumen.protocol.Versions;
 import io.lumen.ring.Member;
 import io.lumen.ring.ReplicaSet;
 import io.lumen.ring.Ring;
@@ -175,28 +174,6 @@ class RecoverySourceTest extends RawRecordFixture {
     assertThat(reply).contains(expectedPart, "waits for " + member.getName() + ":", "stop it");
 
     member.kill();
-    cluster.getOperator().recover();
-
-    assertWithinSeconds(40, cluster.getOperator()::isIdle);
-    assertAllMetersReadable();
-  }
-
-  /** Release 0.2.0 refuses the pull of another home's partition. Held frames stand for that. */
-  @Test
-  void oldReplacementOfAnotherReplicaSetDoesNotBlockRecovery() {
-    cluster = SimulatedCluster.startAtFeatureLevel(1, 9, Versions.LIFE_CYCLE_LEVEL);
-    client = cluster.addClient();
-    addMeters(60);
-    runForSeconds(1);
-    List<SimulatedNode> homes =
-        getRing().getReplicaSets().getFirst().homes().stream().map(cluster::getNode).toList();
-    SimulatedNode oldNode = cluster.getNode(getRing().getReplicaSets().getLast().homes().getLast());
-    homes.forEach(home -> new FrameHolds(cluster).hold(home, oldNode, FrameType.FETCH_RECORDS));
-    // Otherwise an ordinary ring change would admit this replacement.
-    new FrameHolds(cluster).drop(oldNode, FrameType.CHECK_COPY);
-    List.of(homes.get(0), homes.get(1), oldNode).forEach(this::eraseAndRestart);
-    runForSeconds(5);
-
     cluster.getOperator().recover();
 
     assertWithinSeconds(40, cluster.getOperator()::isIdle);

@@ -84,7 +84,9 @@ class ThirdCopyTest extends RawRecordFixture {
   void drainWaitsForAQueuedCopy() {
     FrameRule rule = holdHandshake(getNode(2));
     assertThat(writeRecords(records)).containsOnly(Outcome.SAVED);
-    client.thread().schedule(MILLISECONDS.toNanos(400), () -> cluster.getNetwork().removeRule(rule));
+    client
+        .thread()
+        .schedule(MILLISECONDS.toNanos(400), () -> cluster.getNetwork().removeRule(rule));
 
     assertThat(callRouter(client.router()::drain)).isTrue();
 
@@ -119,7 +121,8 @@ class ThirdCopyTest extends RawRecordFixture {
     long storedBytes = getNode(2).getContext().store.getAppliedBytes();
 
     for (int index = 0; index < 2 * limitBytes / Limits.MAX_VALUE_BYTES; index++) {
-      var record = new RecordList().add(keys.getFirst(), 8 + index, new byte[Limits.MAX_VALUE_BYTES]);
+      var record =
+          new RecordList().add(keys.getFirst(), 8 + index, new byte[Limits.MAX_VALUE_BYTES]);
       assertThat(writeRecords(record)).containsOnly(Outcome.SAVED);
     }
     cluster.getNetwork().removeRule(rule);
@@ -145,7 +148,6 @@ class ThirdCopyTest extends RawRecordFixture {
 
     assertThat(getNode(2).getContext().store.getRecordCount()).isZero();
   }
-
 
   private FrameRule holdHandshake(SimulatedNode home) {
     return cluster
