@@ -109,6 +109,7 @@ final class StatusCommand implements Callable<Integer> {
 
   private static void addNotices(JsonNode status, List<String> lines) {
     for (JsonNode node : status.path("nodes")) {
+      addActivity(node, lines);
       if (node.hasNonNull("maintenance_until")) {
         lines.add(
             "%s is in maintenance until %s."
@@ -131,6 +132,27 @@ final class StatusCommand implements Callable<Integer> {
             "%1$s was evicted.\n  Remedy: repair and restart it, or run 'lumen remove %1$s'."
                 .formatted(formatText(node.path("name"))));
       }
+    }
+  }
+
+  /** Adds the progress of a catch-up or copy, or else why a live node is not ready. */
+  private static void addActivity(JsonNode node, List<String> lines) {
+    String name = formatText(node.path("name"));
+    int pendingCount = node.path("pending_partitions").asInt();
+    if (pendingCount > 0) {
+      int plannedCount = node.path("planned_partitions").asInt();
+      JsonNode seconds = node.path("remaining_seconds");
+      lines.add(
+          "%s: %s; %s%s."
+              .formatted(
+                  name,
+                  formatText(node.path("activity")),
+                  plannedCount == 0
+                      ? "%d partitions remain".formatted(pendingCount)
+                      : "%d%% done".formatted(100 * (plannedCount - pendingCount) / plannedCount),
+                  seconds.isNumber() ? ", about %d s left".formatted(seconds.asInt()) : ""));
+    } else if (node.hasNonNull("not_ready_reason") && node.path("responsive").asBoolean()) {
+      lines.add("%s is not ready: %s.".formatted(name, formatText(node.path("not_ready_reason"))));
     }
   }
 

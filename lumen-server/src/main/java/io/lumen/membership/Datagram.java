@@ -45,6 +45,7 @@ record Datagram(long clusterId, int epoch, long durableCommit, NodeRecord sender
   private static final int REPORT_ANSWER = 7;
   private static final int REPORT_ANSWER_WITH_DATA_PATH = 8;
   private static final int HEARTBEAT_WITH_VOTE_COUNT = 9;
+  private static final int REPORT_ANSWER_WITH_TIMING = 10;
 
   static Versions decodeVersions(ByteSource source) {
     int highest = source.getUnsignedByte();
@@ -121,8 +122,8 @@ record Datagram(long clusterId, int epoch, long durableCommit, NodeRecord sender
       case PROBE_REPORT -> new ProbeReport(source.getLong(), source.getEnum(Evidence.values()));
       case WRONG_CLUSTER -> new WrongCluster();
       case REPORT_REQUEST -> new ReportRequest(source.getLong());
-      case REPORT_ANSWER, REPORT_ANSWER_WITH_DATA_PATH ->
-          new ReportAnswer(source.getLong(), NodeReport.decode(source, type != REPORT_ANSWER));
+      case REPORT_ANSWER, REPORT_ANSWER_WITH_DATA_PATH, REPORT_ANSWER_WITH_TIMING ->
+          new ReportAnswer(source.getLong(), NodeReport.decode(source, type != REPORT_ANSWER, type == REPORT_ANSWER_WITH_TIMING));
       default -> throw new ProtocolException("Unknown message: type=" + type);
     };
   }
@@ -158,10 +159,16 @@ record Datagram(long clusterId, int epoch, long durableCommit, NodeRecord sender
       case WrongCluster _ -> sink.putByte(WRONG_CLUSTER);
       case ReportRequest request -> sink.putByte(REPORT_REQUEST).putLong(request.surveyId());
       case ReportAnswer answer -> {
-        boolean hasDataPath = answer.report().dataPath() != null;
-        sink.putByte(hasDataPath ? REPORT_ANSWER_WITH_DATA_PATH : REPORT_ANSWER);
+        sink.putByte(selectAnswerType(answer.report()));
         answer.report().encode(sink.putLong(answer.surveyId()));
       }
     }
+  }
+
+  private static int selectAnswerType(NodeReport report) {
+    if (report.timing() != null) {
+      return REPORT_ANSWER_WITH_TIMING;
+    }
+    return report.dataPath() != null ? REPORT_ANSWER_WITH_DATA_PATH : REPORT_ANSWER;
   }
 }

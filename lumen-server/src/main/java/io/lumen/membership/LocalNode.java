@@ -93,9 +93,13 @@ final class LocalNode {
         health.getEventLoopLagNanos(), health.getPendingCommitAgeNanos(), health.getQueuedBytes());
   }
 
-  OptionalLong readVoteCount() {
+  boolean hasFeatureLevel(int level) {
     Ring ring = state.ring();
-    return ring != null && ring.getFeatureLevel() >= Versions.VOTE_COUNT_LEVEL
+    return ring != null && ring.getFeatureLevel() >= level;
+  }
+
+  OptionalLong readVoteCount() {
+    return hasFeatureLevel(Versions.VOTE_COUNT_LEVEL)
         ? OptionalLong.of(health.getVoteCount())
         : OptionalLong.empty();
   }

@@ -47,6 +47,7 @@ public final class Membership {
   private final Scheduler scheduler;
   private final MembershipListener listener;
   private final ObserverClock clock;
+  private final PauseLog pauseLog;
   private final LocalNode localNode;
   private final NodeTable table;
   private final ClusterSelector clusterSelector;
@@ -91,6 +92,7 @@ public final class Membership {
     retentionEndNanos = scheduler.getNanos();
     joinerRetentionEndNanos = retentionEndNanos;
     clock = new ObserverClock(config, scheduler);
+    pauseLog = new PauseLog(config, scheduler);
     localNode = new LocalNode(config, health, name, rack, address, initial);
     table = new NodeTable(scheduler, listener);
     clusterSelector = new ClusterSelector(scheduler, table, address, seeds);
@@ -114,6 +116,7 @@ public final class Membership {
 
   public void start() {
     clusterSelector.start();
+    pauseLog.start();
     runTick();
     scheduler.repeat(config.heartbeatIntervalNanos(), this::runTick);
   }
@@ -189,6 +192,10 @@ public final class Membership {
 
   public LocalProblems getLocalProblems() {
     return localNode.getProblems();
+  }
+
+  public PauseReport createPauseReport() {
+    return pauseLog.createReport();
   }
 
   public MembershipView getView() {
@@ -270,6 +277,7 @@ public final class Membership {
   }
 
   private void runTick() {
+    pauseLog.recordHeartbeat();
     LoadReport load = localNode.readLoad();
     NodeRecord previous = localNode.getRecord();
     localNode.assessLoad(load, clock.getNanos());

@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param hasStarted whether it votes, and has kept up with its co-replicas since it began to
  * @param pausedDiskIds the nodes that it observes, whose kernel answers while they are silent
  * @param dataPath null if the asking or the answering node runs release 0.2.0
+ * @param timing null below feature level 4; it is sent only with a {@code dataPath}
  */
 public record NodeReport(
     boolean hasStarted,
@@ -22,7 +23,8 @@ public record NodeReport(
     Usage usage,
     ClusterTotals share,
     List<Long> pausedDiskIds,
-    @Nullable DataPathReport dataPath) {
+    @Nullable DataPathReport dataPath,
+    @Nullable TimingReport timing) {
   private static final int MAX_ACTIVITY_LENGTH = 180;
   private static final int MAX_ACTIVITY_BYTES = 2 * MAX_ACTIVITY_LENGTH;
   private static final int MAX_PAUSED_COUNT = 8;
@@ -43,12 +45,13 @@ public record NodeReport(
     pausedDiskIds = pausedDiskIds.stream().limit(MAX_PAUSED_COUNT).toList();
   }
 
-  NodeReport withoutDataPath() {
+  /** Returns the report without the parts that the asking node has not requested. */
+  NodeReport selectParts(boolean hasDataPath, boolean hasTiming) {
     return new NodeReport(
-        hasStarted, activity, pendingPartitionCount, usage, share, pausedDiskIds, null);
+        hasStarted, activity, pendingPartitionCount, usage, share, pausedDiskIds, hasDataPath ? dataPath : null, hasDataPath && hasTiming ? timing : null);
   }
 
-  static NodeReport decode(ByteSource source, boolean hasDataPath) {
+  static NodeReport decode(ByteSource source, boolean hasDataPath, boolean hasTiming) {
     return new NodeReport(
         source.getBoolean(),
         source.getString(),
@@ -61,7 +64,8 @@ public record NodeReport(
             source.getLong()),
         ClusterTotals.decode(source),
         Stream.generate(source::getLong).limit(source.getUnsignedByte()).toList(),
-        hasDataPath ? DataPathReport.decode(source) : null);
+        hasDataPath ? DataPathReport.decode(source) : null,
+ hasTiming ? TimingReport.decode(source) : null);
   }
 
   void encode(ByteSink sink) {
@@ -75,6 +79,9 @@ public record NodeReport(
     pausedDiskIds.forEach(sink::putLong);
     if (dataPath != null) {
       dataPath.encode(sink);
+    }
+    if (timing != null) {
+      timing.encode(sink);
     }
   }
 }

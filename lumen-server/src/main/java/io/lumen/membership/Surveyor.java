@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import io.lumen.membership.Message.ReportAnswer;
 import io.lumen.membership.Message.ReportRequest;
 import io.lumen.network.Scheduler;
+import io.lumen.protocol.Versions;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -28,6 +29,9 @@ final class Surveyor {
    * it never sets the bit, and returns any ID unchanged.
    */
   private static final long DATA_PATH_FLAG = 1L << 62;
+
+  /** The bit that also requests a {@link TimingReport}. It is set from feature level 4. */
+  private static final long TIMING_FLAG = 1L << 61;
 
   private final Scheduler scheduler;
   private final NodeTable table;
@@ -93,7 +97,8 @@ final class Surveyor {
     if (run != null) {
       throw new IllegalStateException("A survey is in progress: surveyId=" + run.id);
     }
-    var started = new Run(++lastSurveyId | DATA_PATH_FLAG, callback);
+    long timingFlag = localNode.hasFeatureLevel(Versions.GENERATION_LEVEL) ? TIMING_FLAG : 0;
+    var started = new Run(++lastSurveyId | DATA_PATH_FLAG | timingFlag, callback);
     run = started;
     table.getLivePeers().forEach(peer -> started.unansweredPeers.put(peer.record.diskId(), peer));
     startAttempt(started, ATTEMPT_COUNT);
@@ -150,13 +155,12 @@ final class Surveyor {
   private void answerRequests(NodeReport report) {
     pendingRequests.forEach(
         (requester, surveyId) -> {
-          boolean requestsDataPath = (surveyId & DATA_PATH_FLAG) != 0;
-          var answer =
-              new ReportAnswer(surveyId, requestsDataPath ? report : report.withoutDataPath());
           if (isLocal(requester)) {
-            onAnswer(requester, answer);
+            onAnswer(requester, new ReportAnswer(surveyId, report));
           } else {
-            outbox.send(requester.record.address(), answer);
+            NodeReport requested =
+                report.selectParts((surveyId & DATA_PATH_FLAG) != 0, (surveyId & TIMING_FLAG) != 0);
+            outbox.send(requester.record.address(), new ReportAnswer(surveyId, requested));
           }
         });
     pendingRequests.clear();

@@ -40,6 +40,7 @@ import io.lumen.routing.Directory;
 import io.lumen.routing.Router;
 import io.lumen.routing.RouterConfig;
 import io.lumen.routing.RouterEnvironment;
+import io.lumen.status.CatchUpProgress;
 import io.lumen.status.ClusterMonitor;
 import io.lumen.status.HomeUsage;
 import io.lumen.status.StatusSource;
@@ -467,8 +468,8 @@ public final class Node implements StatusSource {
   }
 
   @Override
-  public int getPendingPartitionCount() {
-    return catchUp.getPendingPartitionCount();
+  public CatchUpProgress getCatchUpProgress() {
+    return catchUp.getProgress();
   }
 
   @Override

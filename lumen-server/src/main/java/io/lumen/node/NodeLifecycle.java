@@ -6,6 +6,8 @@ import io.lumen.membership.TopologyReport;
 import io.lumen.peer.NodeContext;
 import io.lumen.peer.VotingState;
 import io.lumen.repair.CatchUp;
+import io.lumen.ring.Ring;
+import io.lumen.status.CatchUpProgress;
 import io.lumen.topology.BlockedRecovery;
 import io.lumen.topology.FeatureSupport;
 import io.lumen.topology.StartupQuorum;
@@ -125,22 +127,43 @@ final class NodeLifecycle {
   String describeActivity(String joinWaitReason) {
     return switch (phase) {
       case AWAITING_RING -> "waiting for a ring from the seeds, or for 'lumen init'";
-      case OUTSIDE_RING ->
-          "waiting for a ring change to admit this disk"
-              + (joinWaitReason.isEmpty() ? "" : ": " + joinWaitReason);
-      case VERIFYING ->
-          StartupQuorum.isMet(context)
-              ? "waiting for another home to confirm that this disk is current"
-              : "waiting to hear of a majority of the members";
-      case CATCHING_UP -> describeCopy();
+      case OUTSIDE_RING -> describeAdmission(joinWaitReason);
+      case VERIFYING -> describeVerification();
+      // A long pause revokes the verification, and catch-up begins only after the next one.
+      case CATCHING_UP ->
+          voting.isVerified() ? describeCopy("waiting to vote") : describeVerification();
       case AWAITING_FINAL_EPOCH -> "waiting for the ring change to become final";
-      case SERVING -> catchUp.getPendingPartitionCount() > 0 ? describeCopy() : "serving";
+      case SERVING -> describeCopy("serving");
       case STOPPING -> "stopping";
     };
   }
 
-  private String describeCopy() {
-    int partitionCount = catchUp.getPendingPartitionCount();
+  private String describeAdmission(String joinWaitReason) {
+    Ring ring = context.currentRing.getRing();
+    long diskId = context.getDiskId();
+    if (ring != null && ring.wasRemoved(diskId)) {
+      return "stopping, because it was removed";
+    }
+    if (ring != null && (ring.wasReplaced(diskId) || ring.wasLost(diskId))) {
+      return "not voting, because the ring has replaced this disk";
+    }
+    return "waiting for a ring change to admit this disk"
+        + (joinWaitReason.isEmpty() ? "" : ": " + joinWaitReason);
+  }
+
+  private String describeVerification() {
+    return StartupQuorum.isMet(context)
+        ? "waiting for another home to confirm that this disk is current"
+        : "waiting to hear of a majority of the members";
+  }
+
+  /** Returns {@code idleActivity} if nothing remains to be copied. */
+  private String describeCopy(String idleActivity) {
+    CatchUpProgress progress = catchUp.getProgress();
+    if (progress.getPendingPartitionCount() == 0) {
+      return idleActivity;
+    }
+    int partitionCount = progress.plannedPartitionCount();
     if (!catchUp.isOutOfCapacity()) {
       List<String> witnessNames = catchUp.findAwaitedWitnessNames();
       return "copying %d partitions".formatted(partitionCount)

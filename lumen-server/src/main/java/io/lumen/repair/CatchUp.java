@@ -13,13 +13,16 @@ import io.lumen.ring.Member;
 import io.lumen.ring.PartitionRange;
 import io.lumen.ring.ReplicaSet;
 import io.lumen.ring.Ring;
+import io.lumen.status.CatchUpProgress;
 import io.lumen.storage.Admission.Purpose;
 import io.lumen.storage.BackgroundBudget;
 import io.lumen.storage.BackgroundBudget.Priority;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.concurrent.TimeUnit;
@@ -67,6 +70,7 @@ public final class CatchUp {
   private final BackgroundBudget budget;
   private final RandomGenerator hashKeySource;
   private final List<Task> tasks = new ArrayList<>();
+  private int plannedPartitionCount;
   private int copiedEpoch;
   private int copyStepCount;
   private boolean isRetryScheduled;
@@ -99,13 +103,18 @@ public final class CatchUp {
     return copyStepCount;
   }
 
-  public int getPendingPartitionCount() {
-    return tasks.stream()
-        .map(task -> task.replicaSet)
-        .distinct()
-        .flatMap(set -> set.ranges().stream())
-        .mapToInt(PartitionRange::getSize)
-        .sum();
+  /** Returns the work since the last {@link #restart}, and the part of it that remains. */
+  public CatchUpProgress getProgress() {
+    Map<ReplicaSet, Double> pendingCounts = new LinkedHashMap<>();
+    tasks.forEach(task -> pendingCounts.merge(task.replicaSet, task.countPending(), Math::max));
+    double pendingCount = pendingCounts.values().stream().mapToDouble(it -> it).sum();
+    // A task whose pulls are complete may still wait for a witness, or for its commit.
+    return new CatchUpProgress(
+        plannedPartitionCount, tasks.isEmpty() ? 0 : Math.max(1, pendingCount));
+  }
+
+  private static int countPartitions(ReplicaSet set) {
+    return set.ranges().stream().mapToInt(PartitionRange::getSize).sum();
   }
 
   /** Returns whether a catch-up or a copy is waiting for memory or disk space. */
@@ -131,6 +140,7 @@ public final class CatchUp {
   public void restart() {
     tasks.forEach(Task::cancel);
     tasks.clear();
+    plannedPartitionCount = 0;
     setLargestSetBytes(0);
     Ring ring = context.currentRing.getRing();
     if (ring == null || !voting.isVerified()) {
@@ -155,6 +165,8 @@ public final class CatchUp {
         tasks.add(new Task(set, findSources(set), 1, false, null));
       }
     }
+    plannedPartitionCount =
+        tasks.stream().map(it -> it.replicaSet).distinct().mapToInt(CatchUp::countPartitions).sum();
     resumeTasks();
   }
 
@@ -234,6 +246,9 @@ public final class CatchUp {
     boolean isPulling = true;
     boolean hasReplacedSource;
 
+    /** Whether an earlier task has adopted the values of one source. */
+    boolean hasAdoptedValues;
+
     /** The last time at which gossip had shown none of the sources. */
     long noGossipNanos = context.scheduler.getNanos();
 
@@ -256,6 +271,16 @@ public final class CatchUp {
     void cancel() {
       isPulling = false;
       pulls.forEach(Pull::cancel);
+    }
+
+    /** Returns the remaining work, in partitions. Each required pull is one pass over them. */
+    double countPending() {
+      int adoptionCount = hasAdoptedValues ? 1 : 0;
+      List<Double> completedFractions = new ArrayList<>(Collections.nCopies(adoptionCount, 1.0));
+      pulls.forEach(pull -> completedFractions.add(pull.getCompletedFraction()));
+      int passCount = adoptionCount + requiredCount + (nextCopy == null ? 0 : nextCopy.requiredCount);
+      return countPartitions(replicaSet)
+          * (1 - PassWeights.computeCompletedFraction(context.store, completedFractions, passCount));
     }
 
     void resumePulls() {
@@ -446,6 +471,7 @@ public final class CatchUp {
         return;
       }
       if (nextCopy != null) {
+        nextCopy.hasAdoptedValues = true;
         tasks.add(nextCopy);
         nextCopy.resumePulls();
         return;

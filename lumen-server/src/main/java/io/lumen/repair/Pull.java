@@ -32,6 +32,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -146,6 +147,9 @@ final class Pull {
   private long costBytesPerListedRecord = BackgroundBudget.SCAN_COST_BYTES;
   private int maxFetchIntervalCount = 4 * MIN_FETCH_INTERVALS;
 
+  /** The positions in the queues before the request in flight took its intervals from them. */
+  private long positionCountBeforeRequest;
+
   private boolean hasRequestedSourceBytes;
   private int slowStepCount;
 
@@ -180,6 +184,22 @@ final class Pull {
 
   boolean isComplete() {
     return !isWaiting && !isCancelled && comparisons.isEmpty() && intervalsToFetch.isEmpty();
+  }
+
+  /** Returns the fraction of the replica set's positions, and so of its keys, that is complete. */
+  double getCompletedFraction() {
+    long positionCount =
+        replicaSet.ranges().stream()
+            .mapToLong(range -> range.getEndPosition() - range.getStartPosition())
+            .sum();
+    long pendingCount = isWaiting ? positionCountBeforeRequest : countQueuedPositions();
+    return 1 - (double) pendingCount / positionCount;
+  }
+
+  private long countQueuedPositions() {
+    return Stream.concat(comparisons.stream().map(it -> it.interval), intervalsToFetch.stream())
+        .mapToLong(interval -> interval.to() - interval.from())
+        .sum();
   }
 
   /** Returns whether the table or the disk was too full for the latest records. */
@@ -223,6 +243,7 @@ final class Pull {
     if (isOutOfCapacity && context.scheduler.getNanos() - storeNanos < FULL_RETRY_NANOS) {
       return;
     }
+    positionCountBeforeRequest = countQueuedPositions();
     boolean isFetch = comparisons.isEmpty() || intervalsToFetch.size() >= MIN_FETCH_INTERVALS;
     Exchange exchange = isFetch ? new RecordExchange() : createDigestExchange();
     long startNanos = context.scheduler.getNanos();

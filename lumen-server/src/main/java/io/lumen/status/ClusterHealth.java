@@ -146,9 +146,24 @@ public final class ClusterHealth {
     return canVote(node) && node.problems().stream().noneMatch(Problem::preventsReadiness);
   }
 
-  boolean isReady(NodeInfo node) {
+  /** Returns why the node is not ready, or null if it is. */
+  @Nullable String findNotReadyReason(NodeInfo node) {
     NodeReport report = findReport(node);
-    return isHealthy(node) && report != null && report.hasStarted() && hasAnyQuorum(node.diskId());
+    if (report == null || !isResponsive(node)) {
+      return "it does not answer";
+    }
+    for (Problem problem : node.problems()) {
+      if (problem.preventsReadiness()) {
+        return problem.getCause();
+      }
+    }
+    if (!report.hasStarted()) {
+      return report.activity();
+    }
+    if (!canVote(node)) {
+      return "gossip does not yet show that it votes";
+    }
+    return hasAnyQuorum(node.diskId()) ? null : "none of its partitions has a quorum";
   }
 
   private boolean hasAnyQuorum(long diskId) {
@@ -169,6 +184,15 @@ public final class ClusterHealth {
 
   boolean isAvailable(ReplicaSet set) {
     return isConnectedQuorum(set, findHomeMask(set, this::canVote), this::isLinkBroken);
+  }
+
+  boolean hasUnavailableKeys(ReplicaSet set) {
+    return !isAvailable(set) || hasUnreadableKeys(set);
+  }
+
+  /** Returns whether no quorum of the homes accepts new keys. */
+  boolean isFull(ReplicaSet set) {
+    return !set.isQuorum(findHomeMask(set, this::acceptsNewKeys));
   }
 
   /** A saved record that a home lacks and refuses is readable only from both other homes. */
@@ -282,12 +306,12 @@ public final class ClusterHealth {
     int availableCount = 0;
     int fullCount = 0;
     for (ReplicaSet set : listReplicaSets()) {
-      if (isAvailable(set) && !hasUnreadableKeys(set)) {
+      if (!hasUnavailableKeys(set)) {
         int count = countPartitions(set);
         int unhealthyMask = ReplicaSet.OLD_HOME_MASK & ~findHomeMask(set, this::isHealthy);
         availableCount += count;
         healthyCount += unhealthyMask == 0 ? count : 0;
-        fullCount += set.isQuorum(findHomeMask(set, this::acceptsNewKeys)) ? 0 : count;
+        fullCount += isFull(set) ? count : 0;
       }
     }
     return new PartitionCounts(

@@ -130,7 +130,8 @@ public final class ClusterMonitor {
   /** Asks every node, or joins the survey in progress, and calls back on the event loop. */
   public void surveyHealth(Consumer<ClusterHealth> callback) {
     if (surveyCallbacks.isEmpty()) {
-      node.getMembership().startSurvey(survey -> scheduler.execute(() -> adoptSurvey(survey)));
+      long startNanos = scheduler.getNanos();
+      node.getMembership().startSurvey(survey -> scheduler.execute(() -> adoptSurvey(survey, startNanos)));
     }
     surveyCallbacks.add(callback);
   }
@@ -178,11 +179,12 @@ public final class ClusterMonitor {
     return scheduler;
   }
 
-  private void adoptSurvey(Survey survey) {
+  private void adoptSurvey(Survey survey, long startNanos) {
     latestSurvey = survey;
     latestSurveyNanos = scheduler.getNanos();
     ClusterHealth health = createHealth(survey);
     eventLog.recordChanges(health);
+    eventLog.recordPauses(health, startNanos);
     List<Consumer<ClusterHealth>> callbacks = List.copyOf(surveyCallbacks);
     surveyCallbacks.clear();
     callbacks.forEach(callback -> callback.accept(health));

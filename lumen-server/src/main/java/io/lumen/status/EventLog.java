@@ -1,6 +1,12 @@
 package io.lumen.status;
 
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
 import io.lumen.membership.NodeInfo;
+import io.lumen.membership.NodeReport;
+import io.lumen.membership.PauseReport;
+import io.lumen.membership.TimingReport;
+import java.util.Locale;
 import io.lumen.membership.NodeState;
 import io.lumen.membership.Problem;
 import io.lumen.network.Scheduler;
@@ -17,7 +23,6 @@ import org.jspecify.annotations.Nullable;
 /** The latest changes of node states, problems and the ring, in words and with wall-clock times. */
 final class EventLog {
   private static final int MAX_EVENT_COUNT = 200;
-  private static final int MAX_LISTED_MEMBERS = 5;
 
   /**
    * One change.
@@ -35,8 +40,11 @@ final class EventLog {
 
   private record Condition(NodeState state, List<Problem> problems) {}
 
+  private record PauseCount(long runId, int value) {}
+
   private final Scheduler scheduler;
-  private final Deque<Event> events = new ArrayDeque<>();
+  private final List<Event> events = new ArrayList<>();
+  private final Map<Long, PauseCount> pauseCountsByDiskId = new HashMap<>();
   private Map<Long, Condition> conditionsByDiskId = Map.of();
   private @Nullable Ring ring;
 
@@ -54,7 +62,7 @@ final class EventLog {
     Ring newRing = health.getRing();
     if (newRing != null && (ring == null || ring.getEpoch() != newRing.getEpoch())) {
       addEvent(
-          "ring", null, null, "Epoch %d: %s".formatted(newRing.getEpoch(), describeRing(newRing)));
+          "ring", null, null, RingEvents.describeEpoch(ring, newRing, scheduler.getUnixMillis()));
       ring = newRing;
     }
     Map<Long, Condition> conditions = new HashMap<>();
@@ -106,57 +114,81 @@ final class EventLog {
     }
   }
 
-  private String describeRing(Ring newRing) {
-    List<String> changes = new ArrayList<>();
-    for (Member member : newRing.getMembers()) {
-      if (member.transition() != Member.Transition.NONE) {
-        changes.add(member.name() + " is being " + describeTransition(member));
+  /**
+   * Records the pauses that the nodes report for the first time.
+   *
+   * @param surveyStartNanos the time from which the reported ages count
+   */
+  void recordPauses(ClusterHealth health, long surveyStartNanos) {
+    long surveyUnixMillis =
+        scheduler.getUnixMillis() - NANOSECONDS.toMillis(scheduler.getNanos() - surveyStartNanos);
+    for (NodeInfo node : health.listNodes()) {
+      NodeReport report = health.findReport(node);
+      TimingReport timing = report == null ? null : report.timing();
+      if (timing != null && timing.pauses().totalCount() > 0) {
+        PauseCount known =
+            pauseCountsByDiskId.put(node.diskId(), new PauseCount(node.runId(), timing.pauses().totalCount()));
+        int knownCount = known != null && known.runId() == node.runId() ? known.value() : 0;
+        recordNewPauses(node, timing.pauses(), knownCount, surveyUnixMillis);
       }
-    }
-    if (ring != null && newRing.isStable()) {
-      addCompletedChanges(ring, newRing, changes);
-    }
-    if (changes.isEmpty()) {
-      return "the ring has %d members".formatted(newRing.getMembers().size());
-    }
-    int listedCount = Math.min(changes.size(), MAX_LISTED_MEMBERS);
-    return String.join(", ", changes.subList(0, listedCount))
-        + (listedCount < changes.size()
-            ? " and %d more".formatted(changes.size() - listedCount)
-            : "");
-  }
-
-  /** {@code oldRing} is the joint epoch, or an earlier one if that was too brief to be seen. */
-  private static void addCompletedChanges(Ring oldRing, Ring newRing, List<String> changes) {
-    for (Member former : newRing.getFormerMembers()) {
-      Member old = oldRing.findMember(former.diskId());
-      if (old != null && !old.isJoining()) {
-        changes.add(former.name() + " was " + describeTransition(former));
-      }
-    }
-    for (Member member : newRing.getMembers()) {
-      Member old = oldRing.findMember(member.diskId());
-      if (old == null || old.isJoining()) {
-        changes.add(member.name() + " was added");
-      }
-    }
-    if (changes.isEmpty() && !oldRing.isStable()) {
-      changes.add("the ring change was aborted");
     }
   }
 
-  private static String describeTransition(Member member) {
-    return switch (member.transition()) {
-      case NONE, JOINING -> "added";
-      case REMOVING -> "removed";
-      case EVICTING -> "evicted";
-      case LOST, REPLACED -> "replaced after the loss of its disk";
-    };
+  private void recordNewPauses(
+      NodeInfo node, PauseReport report, int knownCount, long surveyUnixMillis) {
+    List<PauseReport.Pause> pauses = report.latestPauses();
+    int newCount = Math.max(0, report.totalCount() - knownCount);
+    int unlistedCount = newCount - pauses.size();
+    for (int index = Math.max(0, -unlistedCount); index < pauses.size(); index++) {
+      PauseReport.Pause pause = pauses.get(index);
+      String text =
+          String.format(
+              Locale.ROOT,
+              "%s is BUSY: its process was paused for %.1f s%s",
+              node.name(),
+              pause.durationMillis() / 1e3,
+              index == 0 && unlistedCount > 0
+                  ? ", after %d earlier pauses".formatted(unlistedCount)
+                  : "");
+      long endUnixMillis = surveyUnixMillis - pause.ageMillis();
+      insertPause(node, endUnixMillis - pause.durationMillis(), endUnixMillis, text);
+    }
+  }
+
+  /** The exact beginning replaces the later time at which this node may have found the silence. */
+  private void insertPause(NodeInfo node, long startUnixMillis, long endUnixMillis, String text) {
+    List<Event> stateEvents =
+        events.stream()
+            .filter(it -> it.state() != null && it.diskId() == node.diskId())
+            .filter(it -> it.unixMillis() <= endUnixMillis)
+            .toList();
+    events.removeAll(
+        stateEvents.stream()
+            .filter(it -> it.unixMillis() >= startUnixMillis)
+            .filter(it -> it.state() == NodeState.BUSY || it.state() == NodeState.SUSPECT)
+            .toList());
+    insertEvent(new Event(startUnixMillis, "state", node.name(), node.diskId(), NodeState.BUSY, text));
+    // If this node found the silence, recordChanges records its end too.
+    if (stateEvents.isEmpty() || stateEvents.getLast().unixMillis() < startUnixMillis) {
+      NodeState state = stateEvents.isEmpty() ? NodeState.ALIVE : stateEvents.getLast().state();
+      String endText = "%s is %s: its process resumed".formatted(node.name(), state);
+      insertEvent(new Event(endUnixMillis, "state", node.name(), node.diskId(), state, endText));
+    }
+  }
+
+  /** Inserts a past event after the last one that is not later. */
+  private void insertEvent(Event event) {
+    int index = events.size();
+    while (index > 0 && events.get(index - 1).unixMillis() > event.unixMillis()) {
+      index--;
+    }
+    events.add(index, event);
+    dropOldestEvent();
   }
 
   private void addEvent(
       String kind, @Nullable NodeInfo node, @Nullable NodeState state, String text) {
-    events.addLast(
+    events.add(
         new Event(
             scheduler.getUnixMillis(),
             kind,
@@ -164,6 +196,10 @@ final class EventLog {
             node == null ? 0 : node.diskId(),
             state,
             text));
+    dropOldestEvent();
+  }
+
+  private void dropOldestEvent() {
     if (events.size() > MAX_EVENT_COUNT) {
       events.removeFirst();
     }

@@ -102,7 +102,7 @@ public final class NodeMetrics {
     addGauge(
         "pending_partitions",
         "Partitions still to catch up on or copy.",
-        node.getPendingPartitionCount());
+        node.getCatchUpProgress().getPendingPartitionCount());
   }
 
   private void addMembership(StatusSource node) {

@@ -4,6 +4,7 @@ import io.lumen.membership.ClusterTotals;
 import io.lumen.membership.NodeInfo;
 import io.lumen.membership.NodeReport;
 import io.lumen.membership.NodeState;
+import io.lumen.membership.TimingReport;
 import io.lumen.metrics.NodeStatistics;
 import io.lumen.network.Scheduler;
 import io.lumen.ring.PartitionRange;
@@ -26,6 +27,7 @@ final class NodeReporter {
   private final StatusSource node;
   private final Scheduler scheduler;
   private final Deque<Sample> samples = new ArrayDeque<>();
+  private final RemainingTimeEstimator estimator = new RemainingTimeEstimator();
 
   NodeReporter(StatusSource node, Scheduler scheduler) {
     this.node = node;
@@ -34,6 +36,7 @@ final class NodeReporter {
   }
 
   void recordSample() {
+    estimator.recordSample(node.getCatchUpProgress(), scheduler.getNanos());
     samples.addLast(createSample());
     if (samples.size() > SAMPLE_COUNT) {
       samples.removeFirst();
@@ -52,10 +55,11 @@ final class NodeReporter {
 
   NodeReport createReport(ClusterHealth health) {
     RecordStore store = node.getStore();
+    CatchUpProgress progress = node.getCatchUpProgress();
     return new NodeReport(
         node.hasStarted(),
         node.hasStarted() ? node.getActivity() : node.describeStartup(),
-        node.getPendingPartitionCount(),
+        progress.getPendingPartitionCount(),
         new NodeReport.Usage(
             store.getRecordCount(),
             store.getMemoryBytes(),
@@ -67,7 +71,11 @@ final class NodeReporter {
             .filter(peer -> peer.isSilent() && peer.state() == NodeState.BUSY)
             .map(NodeInfo::diskId)
             .toList(),
-        node.createDataPathReport());
+        node.createDataPathReport(),
+        new TimingReport(
+            progress.plannedPartitionCount(),
+            estimator.estimateRemainingSeconds(progress, scheduler.getNanos()),
+            node.getMembership().createPauseReport()));
   }
 
   /** The first healthy home of a replica set counts its records, or else the first voting one. */

@@ -32,6 +32,7 @@ public final class StatusHistory {
       List.of(
           new Counter("writes", statistics -> countWrites(statistics, true)),
           new Counter("failed_writes", statistics -> countWrites(statistics, false)),
+          new Counter("stale_writes", statistics -> statistics.getWriteCount(Outcome.STALE_GENERATION)),
           new Counter("replica_writes", statistics -> statistics.replicaWriteCount),
           new Counter("reads", statistics -> statistics.readCount),
           new Counter("failed_reads", statistics -> statistics.failedReadCount),
@@ -129,11 +130,11 @@ public final class StatusHistory {
     return interval.getValueAtPercentile(99);
   }
 
-  /** A CONFLICT is in neither count: it is the correct answer to a writer's mistake. */
+  /** CONFLICT and STALE_GENERATION are in neither count: they are correct answers to a writer. */
   static long countWrites(NodeStatistics statistics, boolean isAcknowledged) {
     return Arrays.stream(Outcome.values())
-        .filter(
-            outcome -> outcome != Outcome.CONFLICT && outcome.isAcknowledged() == isAcknowledged)
+        .filter(outcome -> outcome != Outcome.CONFLICT && outcome != Outcome.STALE_GENERATION)
+        .filter(outcome -> outcome.isAcknowledged() == isAcknowledged)
         .mapToLong(statistics::getWriteCount)
         .sum();
   }

@@ -7,6 +7,7 @@ import io.lumen.membership.ClusterTotals;
 import io.lumen.membership.NodeInfo;
 import io.lumen.membership.NodeReport;
 import io.lumen.membership.Problem;
+import io.lumen.membership.TimingReport;
 import io.lumen.metrics.Metric;
 import io.lumen.network.Scheduler;
 import io.lumen.protocol.Partitions;
@@ -16,6 +17,7 @@ import io.lumen.ring.ReplicaSet;
 import io.lumen.ring.Ring;
 import java.io.IOException;
 import java.time.Instant;
+import java.util.BitSet;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HexFormat;
@@ -23,6 +25,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -97,12 +100,13 @@ public final class StatusJson {
     json.writeStringField("ring_kind", ring == null ? null : ring.getKind().name());
     json.writeNumberField("moving_partitions", movingPartitionCount);
     json.writeStringField("name", node.getName());
+    json.writeStringField("disk_id", formatId(node.getStore().getDiskId()));
     json.writeBooleanField("voting", node.isVoting());
     json.writeBooleanField("ready", node.isReady());
     json.writeNumberField("time_ms", scheduler.getUnixMillis());
     json.writeStringField("activity", node.getActivity());
     json.writeNumberField("record_count", node.getStore().getRecordCount());
-    json.writeNumberField("pending_partitions", node.getPendingPartitionCount());
+    json.writeNumberField("pending_partitions", node.getCatchUpProgress().getPendingPartitionCount());
     writePartitions();
     writeTotals();
     json.writeObjectFieldStart("counters");
@@ -127,6 +131,24 @@ public final class StatusJson {
     }
     json.writeEndObject();
     json.writeNumberField("full_partitions", counts.fullCount());
+    writeRanges("unavailable_ranges", health::hasUnavailableKeys);
+    writeRanges("full_ranges", set -> !health.hasUnavailableKeys(set) && health.isFull(set));
+  }
+
+  /** Writes the partitions of the matching replica sets, as the fewest pairs of first and last. */
+  private void writeRanges(String field, Predicate<ReplicaSet> predicate) throws IOException {
+    var partitions = new BitSet();
+    health.listReplicaSets().stream()
+        .filter(predicate)
+        .flatMap(set -> set.ranges().stream())
+        .forEach(range -> partitions.set(range.first(), range.last() + 1));
+    json.writeArrayFieldStart(field);
+    for (int first = partitions.nextSetBit(0); first >= 0; ) {
+      int end = partitions.nextClearBit(first);
+      json.writeArray(new int[] {first, end - 1}, 0, 2);
+      first = partitions.nextSetBit(end);
+    }
+    json.writeEndArray();
   }
 
   private void writeTotals() throws IOException {
@@ -213,7 +235,9 @@ public final class StatusJson {
         "maintenance_until",
         maintenance == null ? null : Instant.ofEpochMilli(maintenance.endUnixMillis()).toString());
     json.writeBooleanField("responsive", health.isResponsive(info));
-    json.writeBooleanField("ready", health.isReady(info));
+    String notReadyReason = health.findNotReadyReason(info);
+    json.writeBooleanField("ready", notReadyReason == null);
+    json.writeStringField("not_ready_reason", notReadyReason);
     int partitionCount = partitionCounts.getOrDefault(info.diskId(), 0);
     json.writeNumberField("partition_count", partitionCount);
     json.writeNumberField("share", partitionCount / (double) Partitions.COUNT);
@@ -256,5 +280,9 @@ public final class StatusJson {
         json.writeNumberField(field.name(), field.reader().applyAsLong(report));
       }
     }
+    TimingReport timing = report == null ? null : report.timing();
+    int seconds = timing == null ? TimingReport.UNKNOWN_SECONDS : timing.remainingSeconds();
+    json.writeObjectField("planned_partitions", timing == null ? null : timing.plannedPartitionCount());
+    json.writeObjectField("remaining_seconds", seconds == TimingReport.UNKNOWN_SECONDS ? null : seconds);
   }
 }

@@ -49,8 +49,7 @@ public interface StatusSource {
             .noneMatch(Problem::preventsReadiness);
   }
 
-  /** Returns how many of its partitions this node still has to catch up on or copy. */
-  int getPendingPartitionCount();
+  CatchUpProgress getCatchUpProgress();
 
   /** Returns what the node is doing or waiting for, in words; "serving" when there is nothing. */
   String getActivity();

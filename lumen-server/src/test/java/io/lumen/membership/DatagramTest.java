@@ -162,7 +162,19 @@ class DatagramTest {
             pausedCount % 2 == 1
                 ? null
                 : new DataPathReport(
-                    random.nextBoolean(), random.longs(pausedCount).boxed().toList())));
+                    random.nextBoolean(), random.longs(pausedCount).boxed().toList()),
+            pausedCount % 4 == 0 ? createTiming(random, pausedCount) : null));
+  }
+
+  private static TimingReport createTiming(RandomGenerator random, int pauseCount) {
+    List<PauseReport.Pause> pauses =
+        Stream.generate(() -> new PauseReport.Pause(random.nextLong(), random.nextInt()))
+            .limit(Math.min(pauseCount, PauseReport.MAX_LISTED_COUNT))
+            .toList();
+    return new TimingReport(
+        random.nextInt(Partitions.COUNT + 1),
+        random.nextInt(),
+        new PauseReport(random.nextInt(), pauses));
   }
 
   private static SyncRequest createSyncRequest(RandomGenerator random) {
