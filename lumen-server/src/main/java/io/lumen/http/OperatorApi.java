@@ -63,6 +63,9 @@ final class OperatorApi {
         createFileRoute("/", "index.html", "text/html; charset=utf-8"),
         createFileRoute("/status.css", "status.css", "text/css; charset=utf-8"),
         createFileRoute("/status.js", "status.js", SCRIPT_TYPE),
+        createFileRoute("/api.js", "api.js", SCRIPT_TYPE),
+        createFileRoute("/lookup.js", "lookup.js", SCRIPT_TYPE),
+        createFileRoute("/notices.js", "notices.js", SCRIPT_TYPE),
         createFileRoute("/view.js", "view.js", SCRIPT_TYPE),
         createFileRoute("/graphics.js", "graphics.js", SCRIPT_TYPE),
         createFileRoute("/v1/openapi.yaml", "openapi.yaml", "application/yaml"));

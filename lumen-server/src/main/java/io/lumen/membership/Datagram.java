@@ -123,7 +123,9 @@ record Datagram(long clusterId, int epoch, long durableCommit, NodeRecord sender
       case WRONG_CLUSTER -> new WrongCluster();
       case REPORT_REQUEST -> new ReportRequest(source.getLong());
       case REPORT_ANSWER, REPORT_ANSWER_WITH_DATA_PATH, REPORT_ANSWER_WITH_TIMING ->
-          new ReportAnswer(source.getLong(), NodeReport.decode(source, type != REPORT_ANSWER, type == REPORT_ANSWER_WITH_TIMING));
+          new ReportAnswer(
+              source.getLong(),
+              NodeReport.decode(source, type != REPORT_ANSWER, type == REPORT_ANSWER_WITH_TIMING));
       default -> throw new ProtocolException("Unknown message: type=" + type);
     };
   }

@@ -48,7 +48,14 @@ public record NodeReport(
   /** Returns the report without the parts that the asking node has not requested. */
   NodeReport selectParts(boolean hasDataPath, boolean hasTiming) {
     return new NodeReport(
-        hasStarted, activity, pendingPartitionCount, usage, share, pausedDiskIds, hasDataPath ? dataPath : null, hasDataPath && hasTiming ? timing : null);
+        hasStarted,
+        activity,
+        pendingPartitionCount,
+        usage,
+        share,
+        pausedDiskIds,
+        hasDataPath ? dataPath : null,
+        hasDataPath && hasTiming ? timing : null);
   }
 
   static NodeReport decode(ByteSource source, boolean hasDataPath, boolean hasTiming) {
@@ -65,7 +72,7 @@ public record NodeReport(
         ClusterTotals.decode(source),
         Stream.generate(source::getLong).limit(source.getUnsignedByte()).toList(),
         hasDataPath ? DataPathReport.decode(source) : null,
- hasTiming ? TimingReport.decode(source) : null);
+        hasTiming ? TimingReport.decode(source) : null);
   }
 
   void encode(ByteSink sink) {

@@ -52,7 +52,8 @@ final class PauseLog {
                 gap ->
                     new PauseReport.Pause(
                         NANOSECONDS.toMillis(nowNanos - gap.endNanos()),
-                        Math.clamp(NANOSECONDS.toMillis(gap.durationNanos()), 0, Integer.MAX_VALUE)))
+                        Math.clamp(
+                            NANOSECONDS.toMillis(gap.durationNanos()), 0, Integer.MAX_VALUE)))
             .toList());
   }
 }

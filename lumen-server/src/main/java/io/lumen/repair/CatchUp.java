@@ -278,9 +278,11 @@ public final class CatchUp {
       int adoptionCount = hasAdoptedValues ? 1 : 0;
       List<Double> completedFractions = new ArrayList<>(Collections.nCopies(adoptionCount, 1.0));
       pulls.forEach(pull -> completedFractions.add(pull.getCompletedFraction()));
-      int passCount = adoptionCount + requiredCount + (nextCopy == null ? 0 : nextCopy.requiredCount);
+      int passCount =
+          adoptionCount + requiredCount + (nextCopy == null ? 0 : nextCopy.requiredCount);
       return countPartitions(replicaSet)
-          * (1 - PassWeights.computeCompletedFraction(context.store, completedFractions, passCount));
+          * (1
+              - PassWeights.computeCompletedFraction(context.store, completedFractions, passCount));
     }
 
     void resumePulls() {

@@ -131,7 +131,8 @@ public final class ClusterMonitor {
   public void surveyHealth(Consumer<ClusterHealth> callback) {
     if (surveyCallbacks.isEmpty()) {
       long startNanos = scheduler.getNanos();
-      node.getMembership().startSurvey(survey -> scheduler.execute(() -> adoptSurvey(survey, startNanos)));
+      node.getMembership()
+          .startSurvey(survey -> scheduler.execute(() -> adoptSurvey(survey, startNanos)));
     }
     surveyCallbacks.add(callback);
   }

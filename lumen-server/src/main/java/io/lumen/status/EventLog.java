@@ -4,19 +4,16 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.lumen.membership.NodeInfo;
 import io.lumen.membership.NodeReport;
-import io.lumen.membership.PauseReport;
-import io.lumen.membership.TimingReport;
-import java.util.Locale;
 import io.lumen.membership.NodeState;
+import io.lumen.membership.PauseReport;
 import io.lumen.membership.Problem;
+import io.lumen.membership.TimingReport;
 import io.lumen.network.Scheduler;
-import io.lumen.ring.Member;
 import io.lumen.ring.Ring;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -127,7 +124,8 @@ final class EventLog {
       TimingReport timing = report == null ? null : report.timing();
       if (timing != null && timing.pauses().totalCount() > 0) {
         PauseCount known =
-            pauseCountsByDiskId.put(node.diskId(), new PauseCount(node.runId(), timing.pauses().totalCount()));
+            pauseCountsByDiskId.put(
+                node.diskId(), new PauseCount(node.runId(), timing.pauses().totalCount()));
         int knownCount = known != null && known.runId() == node.runId() ? known.value() : 0;
         recordNewPauses(node, timing.pauses(), knownCount, surveyUnixMillis);
       }
@@ -167,7 +165,8 @@ final class EventLog {
             .filter(it -> it.unixMillis() >= startUnixMillis)
             .filter(it -> it.state() == NodeState.BUSY || it.state() == NodeState.SUSPECT)
             .toList());
-    insertEvent(new Event(startUnixMillis, "state", node.name(), node.diskId(), NodeState.BUSY, text));
+    insertEvent(
+        new Event(startUnixMillis, "state", node.name(), node.diskId(), NodeState.BUSY, text));
     // If this node found the silence, recordChanges records its end too.
     if (stateEvents.isEmpty() || stateEvents.getLast().unixMillis() < startUnixMillis) {
       NodeState state = stateEvents.isEmpty() ? NodeState.ALIVE : stateEvents.getLast().state();

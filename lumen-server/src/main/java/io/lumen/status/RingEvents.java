@@ -38,7 +38,9 @@ final class RingEvents {
         .formatted(
             newRing.getEpoch(),
             String.join(", ", changes.subList(0, listedCount)),
-            listedCount < changes.size() ? " and %d more".formatted(changes.size() - listedCount) : "");
+            listedCount < changes.size()
+                ? " and %d more".formatted(changes.size() - listedCount)
+                : "");
   }
 
   private static void addMaintenanceChanges(

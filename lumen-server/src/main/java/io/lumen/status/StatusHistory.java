@@ -32,7 +32,8 @@ public final class StatusHistory {
       List.of(
           new Counter("writes", statistics -> countWrites(statistics, true)),
           new Counter("failed_writes", statistics -> countWrites(statistics, false)),
-          new Counter("stale_writes", statistics -> statistics.getWriteCount(Outcome.STALE_GENERATION)),
+          new Counter(
+              "stale_writes", statistics -> statistics.getWriteCount(Outcome.STALE_GENERATION)),
           new Counter("replica_writes", statistics -> statistics.replicaWriteCount),
           new Counter("reads", statistics -> statistics.readCount),
           new Counter("failed_reads", statistics -> statistics.failedReadCount),

@@ -106,7 +106,8 @@ public final class StatusJson {
     json.writeNumberField("time_ms", scheduler.getUnixMillis());
     json.writeStringField("activity", node.getActivity());
     json.writeNumberField("record_count", node.getStore().getRecordCount());
-    json.writeNumberField("pending_partitions", node.getCatchUpProgress().getPendingPartitionCount());
+    json.writeNumberField(
+        "pending_partitions", node.getCatchUpProgress().getPendingPartitionCount());
     writePartitions();
     writeTotals();
     json.writeObjectFieldStart("counters");
@@ -282,7 +283,9 @@ public final class StatusJson {
     }
     TimingReport timing = report == null ? null : report.timing();
     int seconds = timing == null ? TimingReport.UNKNOWN_SECONDS : timing.remainingSeconds();
-    json.writeObjectField("planned_partitions", timing == null ? null : timing.plannedPartitionCount());
-    json.writeObjectField("remaining_seconds", seconds == TimingReport.UNKNOWN_SECONDS ? null : seconds);
+    json.writeObjectField(
+        "planned_partitions", timing == null ? null : timing.plannedPartitionCount());
+    json.writeObjectField(
+        "remaining_seconds", seconds == TimingReport.UNKNOWN_SECONDS ? null : seconds);
   }
 }

@@ -4,6 +4,9 @@ export const PARTITION_COUNT = 16384;
 const MAX_SEPARATED_SETS = 64;
 const MIN_ARC_PARTITIONS = 40;
 const MAX_PLOTTED_PHI = 12;
+
+/** A sample is due every second. One that is later follows a pause of the serving node. */
+const MAX_SAMPLE_INTERVAL_MILLIS = 2000;
 const compactNumber = new Intl.NumberFormat('en', { notation: 'compact', maximumSignificantDigits: 3 });
 const timeFormat = new Intl.DateTimeFormat('en',
   { month: 'short', day: 'numeric', hour: '2-digit', minute: '2-digit', second: '2-digit', hourCycle: 'h23' });
@@ -11,6 +14,8 @@ const timeFormat = new Intl.DateTimeFormat('en',
 export function formatNumber(value) {
   return value == null ? '–' : compactNumber.format(value);
 }
+
+export const formatCount = (count) => count.toLocaleString('en');
 
 export function formatDuration(millis) {
   return millis < 119500 ? `${Math.round(millis / 1000)} s` : `${Math.round(millis / 60000)} min`;
@@ -26,7 +31,7 @@ export function formatTime(unixMillis) {
 }
 
 /** Makes the parent's children equal to new ones. Unchanged nodes stay, and keep focus and selection. */
-export function patchChildren(parent, newChildren) {
+function patchChildren(parent, newChildren) {
   newChildren.forEach((next, index) => {
     const current = parent.childNodes[index];
     if (current === undefined) {
@@ -53,6 +58,10 @@ export function createElement(tag, attributes, ...children) {
   return fillElement(document.createElement(tag), attributes, children);
 }
 
+export function setContent(id, ...children) {
+  patchChildren(document.getElementById(id), [...createElement('div', {}, ...children).childNodes]);
+}
+
 function createShape(tag, attributes, ...children) {
   return fillElement(document.createElementNS('http://www.w3.org/2000/svg', tag), attributes, children);
 }
@@ -66,6 +75,8 @@ function createLine(points, className) {
   });
   return createShape('path', { class: `line ${className}`, d: commands.join('') });
 }
+
+const isLate = (samples, index) => samples[index].time - samples[index - 1]?.time > MAX_SAMPLE_INTERVAL_MILLIS;
 
 /** Returns the smallest of 1, 2, 4, 10, 20, ... that is at least value. */
 function roundUpAxis(value) {
@@ -86,7 +97,7 @@ export function createChart(title, unit, series, timeWindow) {
     createShape('text', { x: left - 5, y: toY(value) + 4, 'text-anchor': 'end' }, formatNumber(value)),
   ]);
   const lines = series.map(({ field, className }) =>
-    createLine(samples.map((sample) => [toX(sample.time), toY(sample[field])]), className));
+    createLine(samples.map((sample, index) => [toX(sample.time), isLate(samples, index) ? null : toY(sample[field])]), className));
   const latestValues = series.map(({ label, field, className }) =>
     createElement('span', { class: className },
       createElement('b', {}, formatNumber(samples.at(-1)?.[field])), label));
@@ -98,24 +109,48 @@ export function createChart(title, unit, series, timeWindow) {
       createShape('text', { x: right, y: 98, 'text-anchor': 'end' }, 'now')));
 }
 
-/** Returns one node's state as a background and its phi as a line. Its events override the samples. */
-export function createTimeline(diskId, stateEvents, { samples, endTime, endUnixMillis, millis }) {
-  const [width, height] = [300, 26];
-  const toX = (time) => width - ((endTime - time) / millis) * width;
+/** A node is ALIVE in a sample only with evidence: it serves the page, was heard, or answered a survey. */
+function findSampledState(node, sample) {
+  const peer = sample.peers[node.disk_id];
+  if (peer && peer.state !== 'ALIVE') return peer.state;
+  return node.serving || peer?.phi != null || sample.answeredDiskIds?.has(node.disk_id) ? 'ALIVE' : 'UNKNOWN';
+}
+
+/** Returns adjacent {state, start, end} for the whole window. An event of a fault overrides the samples. */
+function computeStateSpans(node, stateEvents, { samples, endTime, endUnixMillis, millis }) {
+  const changes = [
+    ...samples.map((sample, index) => ({
+      time: samples[index - 1]?.time ?? sample.time,
+      sampled: isLate(samples, index) ? 'UNKNOWN' : findSampledState(node, sample),
+    })),
+    ...stateEvents.map((event) => ({ time: endTime - (endUnixMillis - event.time_ms), reported: event.new_state })),
+  ].sort((left, right) => left.time - right.time);
   const spans = [];
-  for (const sample of samples) {
-    const event = stateEvents.findLast((each) => endUnixMillis - each.time_ms >= endTime - sample.time);
-    const state = event?.new_state ?? sample.peers[diskId]?.state ?? 'ALIVE';
-    if (spans.at(-1)?.state !== state) spans.push({ state, start: spans.at(-1)?.end ?? toX(sample.time - 1000) });
-    spans.at(-1).end = toX(sample.time);
+  let current = { time: -Infinity, sampled: 'UNKNOWN', reported: 'ALIVE' };
+  for (const change of [...changes, { time: endTime }]) {
+    const state = current.reported === 'ALIVE' ? current.sampled : current.reported;
+    const [start, end] = [Math.max(current.time, endTime - millis), Math.min(change.time, endTime)];
+    if (start < end) {
+      if (spans.at(-1)?.state !== state) spans.push({ state, start });
+      spans.at(-1).end = end;
+    }
+    current = { ...current, ...change };
   }
-  const points = samples.map((sample) => {
-    const phi = sample.peers[diskId]?.phi;
+  return spans;
+}
+
+/** Returns one node's state as a background and its phi as a line. */
+export function createTimeline(node, stateEvents, timeWindow) {
+  const [width, height] = [300, 26];
+  const { samples, endTime, millis } = timeWindow;
+  const toX = (time) => width - ((endTime - time) / millis) * width;
+  const points = samples.map((sample, index) => {
+    const phi = isLate(samples, index) ? null : sample.peers[node.disk_id]?.phi;
     return [toX(sample.time), phi == null ? null : height - 2 - Math.min(1, phi / MAX_PLOTTED_PHI) * (height - 4)];
   });
   return createShape('svg', { viewBox: `0 0 ${width} ${height}`, preserveAspectRatio: 'none' },
-    spans.map(({ state, start, end }) =>
-      createShape('rect', { class: state, x: start, width: Math.max(2, end - start), height })),
+    computeStateSpans(node, stateEvents, timeWindow).map(({ state, start, end }) =>
+      createShape('rect', { class: state, x: toX(start), width: Math.max(2, toX(end) - toX(start)), height })),
     createLine(points, ''));
 }
 
@@ -130,10 +165,11 @@ function describeArc(radius, start, end) {
 }
 
 /**
- * Returns one circle per rack, in which each arc has the color of its home's state. In a large ring
- * an arc is narrower than a pixel, so normal arcs merge into a background and the others are widened.
+ * Returns one circle per rack, in which each arc has the color of its home, or of its keys if those
+ * are unavailable or full and the home is ALIVE. In a large ring an arc is narrower than a pixel, so
+ * normal arcs merge into a background and the others are widened.
  */
-export function createRing(ring, nodesByDiskId, highlightedNodes) {
+export function createRing(ring, nodesByDiskId, highlightedNodes, impairedSets) {
   const isLarge = ring.replica_sets.length > MAX_SEPARATED_SETS;
   const isFiltered = highlightedNodes.size < nodesByDiskId.size;
   const backgroundClass = isFiltered ? 'ALIVE dimmed' : 'ALIVE';
@@ -150,7 +186,8 @@ export function createRing(ring, nodesByDiskId, highlightedNodes) {
   for (const set of ring.replica_sets) {
     set.homes.forEach((diskId, rackIndex) => {
       const node = nodesByDiskId.get(diskId);
-      const className = (node?.state ?? 'SUSPECT') + (highlightedNodes.has(node) ? '' : ' dimmed');
+      const color = node?.state === 'ALIVE' && impairedSets.has(set) ? 'IMPAIRED' : node?.color ?? 'SUSPECT';
+      const className = color + (highlightedNodes.has(node) ? '' : ' dimmed');
       if (!isLarge || className !== backgroundClass) addArcs(className, toRadius(rackIndex), set.ranges);
     });
     if (set.incoming_homes.length > 0) addArcs('moving', 145, set.ranges);

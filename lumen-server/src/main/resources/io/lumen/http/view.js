@@ -1,19 +1,21 @@
 // Renders the status page from the responses of /v1/status, /v1/ring and /v1/status/history.
 
 import {
-  PARTITION_COUNT, createChart, createElement, createRing, createTimeline, formatBytes, formatDuration, formatNumber,
-  formatTime, patchChildren,
+  PARTITION_COUNT, createChart, createElement, createRing, createTimeline, formatBytes, formatCount, formatDuration,
+  formatNumber, formatTime, setContent,
 } from './graphics.js';
+import { renderNotices } from './notices.js';
 
-// By rising urgency. EVICTED and REMOVED are the states of former members.
-const STATES = ['REMOVED', 'ALIVE', 'BUSY', 'SUSPECT', 'SLOW', 'EVICTED', 'DOWN'];
+// The colors of nodes, by rising urgency. EVICTED and REMOVED are the states of former members, and
+// NOT_READY and IMPAIRED refine the state ALIVE.
+const COLORS = ['REMOVED', 'ALIVE', 'NOT_READY', 'BUSY', 'SUSPECT', 'SLOW', 'EVICTED', 'IMPAIRED', 'DOWN'];
 const MAX_LABELED_TILES = 24;
 const MAX_TABLE_ROWS = 30;
-const MAX_LISTED_NAMES = 4;
 const CHARTS = [
   ['Writes', 'per second, this node', [
     { label: 'coordinated', field: 'writes_rate', className: 'series-0' },
     { label: 'as replica', field: 'replica_writes_rate', className: 'series-1' },
+    { label: 'stale', field: 'stale_writes_rate', className: 'series-2' },
     { label: 'failed', field: 'failed_writes_rate', className: 'failure' }]],
   ['Reads', 'per second, this node', [
     { label: 'coordinated', field: 'reads_rate', className: 'series-0' },
@@ -27,29 +29,40 @@ const CHARTS = [
     { label: 'records', field: 'repair_records_rate', className: 'series-1' }]],
 ];
 
-const setContent = (id, ...children) =>
-  patchChildren(document.getElementById(id), [...createElement('div', {}, ...children).childNodes]);
 const createBadge = (state, text = state) => createElement('span', { class: `badge ${state}` }, text);
 const countState = (nodes, state) => nodes.filter((node) => node.state === state).length;
-const formatCount = (count) => count.toLocaleString('en');
-
-function formatNames(names) {
-  const omittedCount = names.length - MAX_LISTED_NAMES;
-  return names.slice(0, MAX_LISTED_NAMES).join(', ') + (omittedCount > 0 ? ` and ${omittedCount} more` : '');
-}
+const computeUrgency = (node) => COLORS.indexOf(node.color);
+const isNotReady = (node) => node.state === 'ALIVE' && !node.ready;
 
 function describeRole(node) {
-  if (node.maintenance_until) return 'in maintenance';
   if (!node.in_ring) return node.reason ? '' : 'not in the ring';
   if (node.transition !== 'NONE') return node.transition.toLowerCase();
+  if (node.maintenance_until) return 'in maintenance';
   return node.voting || node.state === 'DOWN' ? '' : 'not voting';
 }
 
 function describeNode(node) {
   if (node.reason) return node.reason === 'EVICTED' ? 'its keys moved to other nodes; restart or remove it' : 'an operator removed it';
+  const evidence = isNotReady(node) ? node.not_ready_reason : node.evidence;
   const since = node.state === 'ALIVE' ? '' : ` (since ${formatTime(node.state_since_ms)})`;
-  const causes = node.problems.map((problem) => problem.cause).filter((cause) => cause !== node.evidence);
-  return [describeRole(node), ...causes, node.evidence + since].filter(Boolean).join('; ');
+  const causes = node.problems.map((problem) => problem.cause).filter((cause) => cause !== evidence);
+  const role = describeRole(node);
+  const until = role === 'in maintenance' ? ` until ${formatTime(Date.parse(node.maintenance_until))}` : '';
+  return [role + until, ...causes, `${isNotReady(node) ? 'not ready: ' : ''}${evidence}${since}`].filter(Boolean).join('; ');
+}
+
+/** Returns the replica sets whose keys are unavailable, or that refuse new keys. */
+function findImpairedSets(status, ring) {
+  const isImpaired = new Uint8Array(PARTITION_COUNT);
+  [...status.unavailable_ranges, ...status.full_ranges].forEach(([first, last]) => isImpaired.fill(1, first, last + 1));
+  return new Set(ring.replica_sets.filter((set) => set.ranges.some(([first]) => isImpaired[first])));
+}
+
+/** An ALIVE node is IMPAIRED if it has a fault, and some of its keys are unavailable or full. */
+function selectColor(node, impairedDiskIds) {
+  if (node.state !== 'ALIVE') return node.state;
+  if (impairedDiskIds.has(node.disk_id) && (!node.ready || node.problems.length > 0)) return 'IMPAIRED';
+  return node.ready ? 'ALIVE' : 'NOT_READY';
 }
 
 /** Returns the worst state of any key, as a text and the class of its color. */
@@ -82,16 +95,18 @@ export function renderUnknownState(text) {
 function renderOverview(status, nodes) {
   const { partitions, cluster } = status;
   const members = nodes.filter((node) => status.epoch === 0 || node.in_ring || node.state === 'EVICTED');
-  const abnormalStates = STATES.filter((state) => state !== 'ALIVE' && countState(members, state) > 0);
+  const abnormalStates = COLORS.filter((state) => state !== 'ALIVE' && countState(members, state) > 0);
+  const notReadyCount = members.filter(isNotReady).length;
   const createValue = (text, label, className = '') =>
     createElement('span', { class: className }, createElement('b', {}, text), label);
   const failedCount = cluster.failed_writes_per_second + cluster.failed_reads_per_second;
   renderHeadline(...describeKeys(status));
   setContent('summary', [
     `${formatCount(members.filter((node) => node.voting).length)} of ${formatCount(members.length)} nodes voting`,
+    ...notReadyCount > 0 ? [`${formatCount(notReadyCount)} not ready`] : [],
     ...abnormalStates.map((state) => `${formatCount(countState(members, state))} ${state.toLowerCase()}`),
   ].join(' · '));
-  document.getElementById('summary').className = abnormalStates.at(-1) ?? '';
+  document.getElementById('summary').className = abnormalStates.at(-1) ?? (notReadyCount > 0 ? 'NOT_READY' : '');
   setContent('identity', `Served by ${status.name} · cluster ${status.cluster_id ?? 'none'}`);
   setContent('totals',
     createValue(formatKeyCount(cluster), 'keys'),
@@ -103,62 +118,29 @@ function renderOverview(status, nodes) {
     createValue(formatCount(partitions.unavailable), 'unavailable', partitions.unavailable > 0 ? 'DOWN' : ''));
 }
 
-function countIncomingPartitions(ring, node) {
-  return ring.replica_sets.filter((set) => set.incoming_homes.includes(node.disk_id))
-    .flatMap((set) => set.ranges).reduce((sum, [first, last]) => sum + last - first + 1, 0);
-}
-
-/** Shows each problem with its remedy, and the progress of a ring change and of catch-ups. */
-function renderNotices(status, ring, nodesByDiskId) {
-  const createNotice = (subject, ...content) => createElement('p', {}, createElement('b', {}, `${subject}: `), ...content);
-  const problems = status.nodes.flatMap((node) => node.problems.map((problem) => ({ ...problem, name: node.name })));
-  const notices = [...Map.groupBy(problems, (problem) => problem.code).values()].map((group) =>
-    createNotice(formatNames(group.map((problem) => problem.name)), `${group[0].cause}. Remedy: ${group[0].remedy}.`));
-  if (status.epoch > 0 && status.ring_kind !== 'STABLE') {
-    const incoming = [...new Set(ring.replica_sets.flatMap((set) => set.incoming_homes))];
-    const copiedCount = incoming.filter((diskId) => nodesByDiskId.get(diskId)?.copied_epoch >= status.epoch).length;
-    const changing = status.nodes.filter((node) => node.in_ring && node.transition !== 'NONE');
-    notices.push(createNotice('Ring change', formatNames(changing.map((node) => `${node.name} ${describeRole(node)}`)),
-      `. ${formatCount(status.moving_partitions)} partitions move; `,
-      `${copiedCount} of ${incoming.length} new homes have their copy.`,
-      createElement('progress', { value: copiedCount, max: Math.max(1, incoming.length) })));
-  }
-  for (const node of status.nodes.filter((each) => each.activity && (each.pending_partitions > 0 || !each.voting))) {
-    // A voting node is caught up on its old partitions, so it copies only the incoming ones.
-    const totalCount = Math.max(node.pending_partitions,
-      (node.voting && countIncomingPartitions(ring, node)) || node.partition_count);
-    const doneCount = totalCount - node.pending_partitions;
-    notices.push(createNotice(node.name, node.activity, node.pending_partitions > 0 ? [
-      `; ${formatCount(doneCount)} of ${formatCount(totalCount)} partitions done.`,
-      createElement('progress', { value: doneCount, max: totalCount })] : []));
-  }
-  setContent('notices', notices);
-  document.getElementById('notices').hidden = notices.length === 0;
-}
-
 function createTile(node, isCompact, filter) {
+  const label = [node.state, describeRole(node) || (isNotReady(node) ? 'not ready' : '')].filter(Boolean).join(', ');
   const attributes = {
-    class: `tile ${node.state}${node.ready ? '' : ' not-ready'}`,
+    class: `tile ${node.color}`,
     title: `${node.name}: ${node.state}; ${describeNode(node)}`,
-    'aria-label': `${node.name}: ${node.state}`,
+    'aria-label': `${node.name}: ${label}`,
     'aria-pressed': node.name === filter,
     'data-name': node.name,
   };
-  const remark = describeRole(node) || (node.state === 'ALIVE' && !node.ready ? 'not ready' : '');
-  return isCompact
-    ? createElement('button', attributes, node.state === 'ALIVE' ? '' : node.state[0])
-    : createElement('button', attributes, createElement('span', {}, node.name),
-      createElement('span', {}, [node.state, remark].filter(Boolean).join(', ')));
+  if (!isCompact) return createElement('button', attributes, createElement('span', {}, node.name), createElement('span', {}, label));
+  if (node.color === 'ALIVE') return createElement('button', attributes);
+  return createElement('button', attributes, node.state === 'ALIVE' ? '!' : node.state[0]);
 }
 
 function renderRacks(nodes, filter) {
   const isCompact = nodes.length > MAX_LABELED_TILES;
   const racks = [...Map.groupBy(nodes, (node) => node.rack)].sort(([left], [right]) => left.localeCompare(right));
-  setContent('legend', STATES.filter((state) => countState(nodes, state) > 0)
-    .map((state) => createBadge(state, `${formatCount(countState(nodes, state))} ${state}`)));
+  const groups = Map.groupBy(nodes.toSorted((left, right) => computeUrgency(left) - computeUrgency(right)), (node) => node.color);
+  setContent('legend', [...groups].map(([color, group]) =>
+    createBadge(color, `${formatCount(group.length)} ${color.replace('_', ' ')}`)));
   setContent('racks', racks.map(([rack, members]) => createElement('div', {},
-    createElement('p', {}, rack,
-      createElement('span', { class: 'muted' }, ` · ${countState(members, 'ALIVE')} of ${members.length - countState(members, 'REMOVED')} alive`)),
+    createElement('p', {}, rack, createElement('span', { class: 'muted' },
+      ` · ${members.filter((node) => node.ready).length} of ${members.length - countState(members, 'REMOVED')} ready`)),
     createElement('div', { class: isCompact ? 'tiles compact' : 'tiles' },
       members.map((node) => createTile(node, isCompact, filter))))));
 }
@@ -177,14 +159,14 @@ function createRow(node, stateEvents, timeWindow) {
   const hasUsage = node.memory_bytes != null;
   return createElement('tr', {},
     createElement('td', { title: `${node.name}, disk ${node.disk_id}` }, node.name),
-    createElement('td', {}, createBadge(node.state)),
+    createElement('td', {}, createBadge(node.color, node.state)),
     createElement('td', {}, node.rack),
     createElement('td', { class: 'muted' }, node.address ?? ''),
     createCell('share', node.share ? `${(100 * node.share).toFixed(node.share < 0.1 ? 2 : 1)}%` : null),
     createCell('memory', hasUsage ? `${formatBytes(node.memory_bytes)} of ${formatBytes(node.memory_limit_bytes)}` : null),
     createCell('disk', hasUsage ? `${formatBytes(node.disk_bytes)}, ${formatBytes(node.disk_free_bytes)} free` : null),
     createCell('phi', node.phi?.toFixed(1)),
-    createElement('td', { class: 'timeline' }, node.reason ? '' : createTimeline(node.disk_id, stateEvents, timeWindow)),
+    createElement('td', { class: 'timeline' }, node.reason ? '' : createTimeline(node, stateEvents, timeWindow)),
     createElement('td', { class: 'evidence' }, describeNode(node)));
 }
 
@@ -192,7 +174,7 @@ function createRow(node, stateEvents, timeWindow) {
 function renderTable(status, matchingNodes, timeWindow, showsAllNodes) {
   const eventsByName = Map.groupBy(status.events.filter((event) => event.new_state), (event) => event.node);
   const isLong = matchingNodes.length > MAX_TABLE_ROWS;
-  const computePriority = (node) => 8 * STATES.indexOf(node.state)
+  const computePriority = (node) => 8 * computeUrgency(node)
     + 4 * (describeRole(node) !== '' || node.problems?.length > 0)
     + (isLong ? 2 * eventsByName.has(node.name) + (node.phi != null) : 0);
   const nodes = matchingNodes.toSorted((left, right) => computePriority(right) - computePriority(left))
@@ -202,66 +184,43 @@ function renderTable(status, matchingNodes, timeWindow, showsAllNodes) {
   setContent('timeline-heading', `State and phi, last ${formatDuration(timeWindow.millis)}`);
   setContent('node-count',
     `Showing ${formatCount(nodes.length)} of ${formatCount(matchingNodes.length)} nodes, problems first. `,
-    `Phi is known for the peers that ${status.name} observes directly.`);
+    `Phi is known for the peers that ${status.name} observes directly. `,
+    'A timeline is blank where this node has no evidence.');
   document.getElementById('show-all').hidden = nodes.length === matchingNodes.length;
 }
 
-const escapeNonAscii = (bytes) => Array.from(bytes, (byte) => (byte >= 0x20 && byte <= 0x7e && byte !== 0x5c
-  ? String.fromCharCode(byte) : `\\x${byte.toString(16).padStart(2, '0')}`)).join('');
-const escapeText = (text) => text.replace(/[\p{Cc}\p{Cf}\\]/gu, (match) => escapeNonAscii(new TextEncoder().encode(match)));
-
-/** Returns the value as `lumen get` prints it, with unprintable bytes and backslashes as \xNN. */
-function formatValue(bytes) {
-  try {
-    return escapeText(new TextDecoder('utf-8', { fatal: true, ignoreBOM: true }).decode(bytes));
-  } catch {
-    return escapeNonAscii(bytes);
-  }
-}
-
-const createKeyLine = (key, text) => createElement('p', {}, createElement('b', {}, `${escapeText(key)}: `), text);
-
-function describeHome(home) {
-  if (!home.reachable) return 'is unreachable';
-  return `has ${home.sequence ?? (home.deleted_sequence == null ? 'nothing' : `deleted up to ${home.deleted_sequence}`)}`;
-}
-
-export function renderPendingLookup(key) {
-  setContent('reading', createKeyLine(key, 'looking up…'));
-}
-
-/** Shows the settled promises of a key's quorum read and of its homes. */
-export function renderLookup(key, read, location) {
-  const { sequence, receivedAtMillis, value } = read.value ?? {};
-  const received = receivedAtMillis ? `, received ${formatTime(receivedAtMillis)}` : '';
-  const homes = location.value?.homes.map((home) => `${home.name} ${describeHome(home)}`);
-  setContent('reading',
-    createKeyLine(key, read.reason?.message ?? `sequence ${sequence}${received}`),
-    value ? createElement('pre', {}, formatValue(value)) : [],
-    createElement('p', { class: 'muted' }, homes?.join(' · ') ?? location.reason.message));
+/** Returns the words by which the filter finds a node: all that its tile and its row say, and its flags. */
+function createSearchText(node) {
+  return [node.name, node.rack, node.state, node.color, node.address, describeNode(node),
+    node.voting ? '' : 'not voting', node.ready ? '' : 'not ready', node.maintenance_until ? 'in maintenance' : '',
+    ...node.problems?.map((problem) => problem.code) ?? []].join(' ').toLowerCase();
 }
 
 /** A filter that equals a name selects that node alone, so that node-1 does not match node-10. */
 function filterNodes(nodes, filter) {
   const named = nodes.filter((node) => node.name === filter);
-  return named.length > 0 ? named : nodes.filter((node) =>
-    `${node.name} ${node.rack} ${node.state} ${node.address}`.toLowerCase().includes(filter.toLowerCase()));
+  if (named.length > 0) return named;
+  return filter === '' ? nodes : nodes.filter((node) => createSearchText(node).includes(filter.toLowerCase()));
 }
 
 export function renderPage(status, ring, samples, filter, showsAllNodes) {
   const names = new Set(status.nodes.map((node) => node.name));
   const formerNodes = status.former_nodes.filter((node) => !names.has(node.name));
-  const nodes = [...status.nodes, ...formerNodes.map((node) => ({ ...node, state: node.reason }))];
+  const impairedSets = findImpairedSets(status, ring);
+  const impairedDiskIds = new Set([...impairedSets].flatMap((set) => set.homes));
+  const nodes = [...status.nodes, ...formerNodes.map((node) => ({ ...node, state: node.reason }))]
+    .map((node) => ({ ...node, color: selectColor(node, impairedDiskIds), serving: node.disk_id === status.disk_id }));
   const nodesByDiskId = new Map(nodes.map((node) => [node.disk_id, node]));
   const matchingNodes = filterNodes(nodes, filter);
   const endTime = samples.at(-1)?.time ?? 0;
   const millis = Math.max(30000, endTime - (samples[0]?.time ?? 0));
-  const timeWindow = { samples, endTime, endUnixMillis: status.time_ms, millis };
+  const timeWindow = { samples, endTime, endUnixMillis: status.time_ms - (status.receiveTime - endTime), millis };
   const rackNames = ring.replica_sets[0]?.homes.map((diskId) => nodesByDiskId.get(diskId)?.rack);
   renderOverview(status, nodes);
   renderNotices(status, ring, nodesByDiskId);
-  setContent('ring', createRing(ring, nodesByDiskId, new Set(matchingNodes)));
+  setContent('ring', createRing(ring, nodesByDiskId, new Set(matchingNodes), impairedSets));
   setContent('ring-caption', rackNames ? `Homes from outside to inside: ${rackNames.join(', ')}.` : '',
+    impairedSets.size > 0 ? ' Light red marks the running homes of keys that are unavailable or full.' : '',
     status.moving_partitions > 0 ? ' Blue marks the partitions that move.' : '');
   renderRacks(nodes, filter);
   renderHistory(status.events);

@@ -54,7 +54,8 @@ class MixedReleaseStopCheckTest {
 
   private boolean checkStop(SimulatedNode stopped) {
     var usage = new NodeReport.Usage(0, 0, 0, 0, 0);
-    var report = new NodeReport(true, "serving", 0, usage, ClusterTotals.ZERO, List.of(), null, null);
+    var report =
+        new NodeReport(true, "serving", 0, usage, ClusterTotals.ZERO, List.of(), null, null);
     Map<Long, NodeReport> reports =
         cluster.getNodes().stream()
             .collect(Collectors.toMap(SimulatedNode::getDiskId, _ -> report));
