@@ -70,6 +70,10 @@ public record Hello(
         witnessedCommit);
   }
 
+  public Hello withVersions(Versions newVersions) {
+    return new Hello(clusterId, diskId, runId, recoveredCommit, isReceiverRolledBack, receiverDiskId, newVersions, votingEpoch, witnessed);
+  }
+
   public static Hello forClient(long clusterId) {
     return forClient(clusterId, Versions.CURRENT);
   }

@@ -8,6 +8,12 @@ package io.lumen.protocol;
  */
 public record Versions(
     int lowestProtocol, int highestProtocol, int supportedFeatureLevel, int requiredFeatureLevel) {
+  /** The feature level of release 0.3.0, the only earlier one that works with this release. */
+  public static final int PREVIOUS_RELEASE_LEVEL = 3;
+
+  /** The protocol of releases 0.2.0 and 0.3.0. Protocol 4 has the same frames. */
+  private static final int PREVIOUS_PROTOCOL = 3;
+
   /** The feature level of release 0.2.0. */
   public static final int LIFE_CYCLE_LEVEL = 2;
 
@@ -16,9 +22,6 @@ public record Versions(
 
   /** The feature level from which repair and verification use a {@link KeyedHash}. */
   public static final int KEYED_HASH_LEVEL = 3;
-
-  /** The feature level from which a ring lists the disks that became DOWN before they joined. */
-  public static final int ABSENT_JOINER_LEVEL = 3;
 
   /** The feature level from which a home asks its co-replicas for their last delete. */
   public static final int LAST_DELETE_LEVEL = 3;
@@ -29,17 +32,11 @@ public record Versions(
   /** The feature level from which the log records the drop of a partition. */
   public static final int LOGGED_DROP_LEVEL = 3;
 
-  /** The feature level from which a heartbeat carries the vote count of its sender. */
-  public static final int VOTE_COUNT_LEVEL = 3;
-
-  /** The feature level from which only a node that an operator has asked completes a recovery. */
-  public static final int REQUESTED_RECOVERY_LEVEL = 3;
-
   /** The feature level from which a home applies {@link ValueLimits} to its vote. */
   public static final int VALUE_LIMIT_LEVEL = 3;
 
   /** This release. Raise the feature level with each stored or wire feature that is added. */
-  public static final Versions CURRENT = new Versions(3, 3, GENERATION_LEVEL, 0);
+  public static final Versions CURRENT = new Versions(PREVIOUS_PROTOCOL, 4, GENERATION_LEVEL, 0);
 
   /** Release 0.1.0, which sends no range. */
   public static final Versions PROTOCOL_1 = new Versions(1, 1, 1, 0);
@@ -65,20 +62,32 @@ public record Versions(
     return new Versions(lowestProtocol, highestProtocol, supportedLevel, requiredLevel);
   }
 
+  /**
+   * Returns the range that this process offers to {@code other}. It includes protocol 3 only if the
+   * ring of either side has a level that excludes release 0.2.0 from the cluster.
+   */
+  public Versions restrictFor(Versions other) {
+    boolean hasLevel =
+        Math.max(requiredFeatureLevel, other.requiredFeatureLevel) >= PREVIOUS_RELEASE_LEVEL;
+    return hasLevel || lowestProtocol != PREVIOUS_PROTOCOL || highestProtocol == PREVIOUS_PROTOCOL
+        ? this
+        : withProtocols(PREVIOUS_PROTOCOL + 1, highestProtocol);
+  }
+
   public boolean isCompatibleWith(Versions other) {
     return !isTooOldFor(other) && !other.isTooOldFor(this);
   }
 
   public boolean isTooOldFor(Versions other) {
-    return highestProtocol < other.lowestProtocol
+    return highestProtocol < other.restrictFor(this).lowestProtocol
         || supportedFeatureLevel < other.requiredFeatureLevel;
   }
 
   /** Names the versions of two incompatible processes, and the one to upgrade. */
   public String describeMismatch(String ownName, Versions other, String otherName) {
     return isTooOldFor(other)
-        ? describeUpgrade(ownName, other, otherName)
-        : other.describeUpgrade(otherName, this, ownName);
+        ? describeUpgrade(ownName, other.restrictFor(this), otherName)
+        : other.describeUpgrade(otherName, restrictFor(other), ownName);
   }
 
   private String describeUpgrade(String ownName, Versions newer, String newerName) {

@@ -47,6 +47,7 @@ record Datagram(long clusterId, int epoch, long durableCommit, NodeRecord sender
   private static final int HEARTBEAT_WITH_VOTE_COUNT = 9;
   private static final int REPORT_ANSWER_WITH_TIMING = 10;
 
+  /** Decodes the header. It has no ring level, so only the handshake restricts the protocols. */
   static Versions decodeVersions(ByteSource source) {
     int highest = source.getUnsignedByte();
     if (highest == Versions.PROTOCOL_1.highestProtocol()) {
@@ -57,13 +58,23 @@ record Datagram(long clusterId, int epoch, long durableCommit, NodeRecord sender
     if (magic != MAGIC) {
       throw new ProtocolException("Not a gossip datagram: magic=%04x".formatted(magic));
     }
-    return Versions.CURRENT.withProtocols(lowest, highest);
+    return new Versions(lowest, highest, Versions.CURRENT.supportedFeatureLevel(), Versions.PREVIOUS_RELEASE_LEVEL);
   }
 
-  static ByteSink encodeVersions(ByteSink sink) {
-    return sink.putByte(Versions.CURRENT.highestProtocol())
-        .putByte(Versions.CURRENT.lowestProtocol())
-        .putShort(MAGIC);
+  /** Like {@link #decodeVersions}, but distinguishes release 0.2.0, which has the header of 0.3.0. */
+  static Versions decodeSenderVersions(ByteBuffer buffer) {
+    Versions versions = decodeVersions(new ByteSource(buffer));
+    if (versions.highestProtocol() == Versions.CURRENT.lowestProtocol()) {
+      int level = decode(buffer).sender().report().supportedFeatureLevel();
+      if (level < Versions.PREVIOUS_RELEASE_LEVEL) {
+        return versions.withFeatureLevels(level, 0);
+      }
+    }
+    return versions;
+  }
+
+  static ByteSink encodeVersions(ByteSink sink, Versions versions) {
+    return sink.putByte(versions.highestProtocol()).putByte(versions.lowestProtocol()).putShort(MAGIC);
   }
 
   /** Decodes a whole datagram, or throws {@link ProtocolException}. */
@@ -131,7 +142,7 @@ record Datagram(long clusterId, int epoch, long durableCommit, NodeRecord sender
   }
 
   void encode(ByteSink sink) {
-    encodeVersions(sink).putLong(clusterId).putInt(epoch).putLong(durableCommit);
+    encodeVersions(sink, Versions.CURRENT).putLong(clusterId).putInt(epoch).putLong(durableCommit);
     sender.encode(sink);
     switch (message) {
       case Heartbeat heartbeat -> {

@@ -99,9 +99,7 @@ final class LocalNode {
   }
 
   OptionalLong readVoteCount() {
-    return hasFeatureLevel(Versions.VOTE_COUNT_LEVEL)
-        ? OptionalLong.of(health.getVoteCount())
-        : OptionalLong.empty();
+    return OptionalLong.of(health.getVoteCount());
   }
 
   CopyReport readCopies(Peer peer) {

@@ -64,8 +64,6 @@ public final class Membership {
   private int highestNotifiedEpoch;
   private long retentionEndNanos;
 
-  /** Absent joiners are kept until then, because only a later feature level can record them. */
-  private long joinerRetentionEndNanos;
 
   /**
    * Creates the membership of one node, which sends nothing until it is started.
@@ -90,7 +88,6 @@ public final class Membership {
     this.scheduler = heartbeatLoop;
     this.listener = listener;
     retentionEndNanos = scheduler.getNanos();
-    joinerRetentionEndNanos = retentionEndNanos;
     clock = new ObserverClock(config, scheduler);
     pauseLog = new PauseLog(config, scheduler);
     localNode = new LocalNode(config, health, name, rack, address, initial);
@@ -296,44 +293,25 @@ public final class Membership {
     if (ring != null && !ring.isStable()) {
       retentionEndNanos = nowNanos + config.forgetAfterNanos() / 2;
     }
-    if (ring != null && ring.getFeatureLevel() < Versions.ABSENT_JOINER_LEVEL) {
-      joinerRetentionEndNanos = nowNanos + config.forgetAfterNanos() / 2;
-    }
     if (nowNanos - retentionEndNanos >= 0) {
-      boolean areJoinersRetained = nowNanos - joinerRetentionEndNanos < 0;
       table.forgetDownPeers(
           nowNanos - config.forgetAfterNanos(),
           peer ->
               !localNode.isRingMember(peer.record.diskId())
-                  && !isLocal(peer)
-                  && !(areJoinersRetained && isUnrecordedJoiner(peer.record)));
+                  && !isLocal(peer));
     }
   }
 
-  /**
-   * Only the last disk of a name counts, so a node that restarts with new disks adds no entries.
-   */
-  private boolean isUnrecordedJoiner(NodeRecord record) {
-    Ring ring = localNode.getState().ring();
-    return ring != null
-        && ring.getRacks().contains(record.rack())
-        && ring.getMetadata().formerMembers().stream()
-            .noneMatch(it -> it.diskId() == record.diskId())
-        && table.getPeers().values().stream()
-                .filter(it -> it.record.name().equals(record.name()))
-                .count()
-            == 1;
-  }
 
   private boolean admitVersions(Address source, ByteBuffer buffer) {
-    Versions versions = Datagram.decodeVersions(new ByteSource(buffer));
+    Versions versions = Datagram.decodeSenderVersions(buffer);
     if (Versions.CURRENT.isCompatibleWith(versions)) {
       return true;
     }
     // The reply lets the sender log the mismatch too, and is itself never answered.
     // A datagram of protocol 1 has no magic number, so its sender may not be a node at all.
     if (!versions.equals(Versions.PROTOCOL_1) && buffer.remaining() > Datagram.VERSION_BYTES) {
-      outbox.sendVersions(source);
+      outbox.sendVersions(source, Versions.CURRENT.restrictFor(versions));
     }
     if (versionLogLimiter.tryAcquire()) {
       LOG.warn(

@@ -1,4 +1,5 @@
 package io.lumen.membership;
+import io.lumen.protocol.Versions;
 
 import io.lumen.membership.Message.Origin;
 import io.lumen.membership.Message.Update;
@@ -63,8 +64,8 @@ final class Outbox {
   }
 
   /** Sends only this node's protocol versions, which a node of any release can report. */
-  void sendVersions(Address destination) {
-    Datagram.encodeVersions(sink.clear());
+  void sendVersions(Address destination, Versions versions) {
+    Datagram.encodeVersions(sink.clear(), versions);
     sentByteCount.addAndGet(sink.getSize());
     sender.send(destination, sink.toBuffer());
   }

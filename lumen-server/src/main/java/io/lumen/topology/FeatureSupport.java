@@ -1,4 +1,5 @@
 package io.lumen.topology;
+import io.lumen.protocol.Versions;
 
 import io.lumen.membership.NodeInfo;
 import io.lumen.membership.NodeState;
@@ -46,8 +47,11 @@ public final class FeatureSupport {
     return durableLevel;
   }
 
+  /** This release writes what release 0.2.0 misreads, so it allows no rollback below level 3. */
   public void onRingChanged(Ring ring) {
-    recordLevel(ring.getFeatureLevel());
+    boolean allowsRollback =
+        Math.max(writtenLevel, ring.getFeatureLevel()) >= Versions.PREVIOUS_RELEASE_LEVEL;
+    recordLevel(allowsRollback ? ring.getFeatureLevel() : context.getVersions().supportedFeatureLevel());
   }
 
   /** Records the highest level that all members support, unless one of them is down. */

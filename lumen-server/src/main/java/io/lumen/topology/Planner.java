@@ -72,8 +72,7 @@ final class Planner {
   /** A removal must find these disks after gossip has forgotten them. */
   private Optional<Ring> recordAbsentJoiners() {
     List<Member> joiners = snapshot.findDownJoiners(ABSENT_JOINER_DOWN_NANOS);
-    if (ring.getFeatureLevel() < Versions.ABSENT_JOINER_LEVEL
-        || ring.getAbsentJoiners().containsAll(joiners)) {
+    if (ring.getAbsentJoiners().containsAll(joiners)) {
       return Optional.empty();
     }
     // A full history drops the new entries, and the proposal would then repeat forever.

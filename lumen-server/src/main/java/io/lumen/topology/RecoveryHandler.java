@@ -149,8 +149,7 @@ final class RecoveryHandler {
     String waitReason = "";
     if (!awaitedNames.isEmpty()) {
       waitReason = "asking %s for records".formatted(String.join(", ", awaitedNames));
-    } else if (recovery.getFeatureLevel() >= Versions.REQUESTED_RECOVERY_LEVEL
-        && !requests.isRecoveryRequested(recovery.getEpoch())) {
+    } else if (!requests.isRecoveryRequested(recovery.getEpoch())) {
       waitReason =
           "epoch %d is a recovery; if no command runs, complete it with 'lumen recover --accept-data-loss', or run 'lumen abort-change'"
               .formatted(recovery.getEpoch());

@@ -77,8 +77,8 @@ class EnvironmentIT extends ClusterTestBase {
   @ValueSource(strings = {"+c", "+m"})
   void btrfsCompressionIsDisabledAndOtherAttributesStay(String attribute) throws Exception {
     Path mountPoint = mountImage(Facility.BTRFS_IMAGES, "mkfs.btrfs -q", "256m");
-    runProcess(createProcess("chattr", attribute, "+d", mountPoint)).assertSuccess();
-    Path data = mountPoint.resolve("data");
+    Path data = Files.createDirectory(mountPoint.resolve("data"));
+    runProcess(createProcess("chattr", attribute, "+d", data)).assertSuccess();
 
     openStore(data, false).close();
 

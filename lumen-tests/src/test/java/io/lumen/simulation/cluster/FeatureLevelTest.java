@@ -1,4 +1,5 @@
 package io.lumen.simulation.cluster;
+import org.junit.jupiter.params.provider.ValueSource;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -61,6 +62,23 @@ class FeatureLevelTest extends RingChangeFixture {
         .isInstanceOf(StorageException.class)
         .hasMessageContaining(
             "requiredFeatureLevel=%d, supportedFeatureLevel=%d", LEVEL + 1, LEVEL);
+  }
+
+  @ParameterizedTest(name = "level={0}")
+  @ValueSource(ints = {1, 2})
+  void clusterBelowLevel3ReachesThisLevelAndAllowsNoRollback(int level) {
+    cluster = SimulatedCluster.startAtFeatureLevel(1, 3, level);
+    client = cluster.addClient();
+    addMeters(20);
+    restartWithLevel(getNode(0), LEVEL);
+    runForSeconds(5);
+    assertThatThrownBy(() -> restartWithLevel(getNode(0), level)).isInstanceOf(StorageException.class);
+
+    cluster.getNodes().forEach(SimulatedNode::kill);
+    cluster.getNodes().forEach(node -> restartWithLevel(node, LEVEL));
+
+    assertWithinSeconds(30, () -> getRing().getFeatureLevel() == LEVEL && cluster.isStable());
+    assertAllMetersReadable();
   }
 
   @Test

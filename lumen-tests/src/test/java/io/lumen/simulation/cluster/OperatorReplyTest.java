@@ -104,8 +104,8 @@ class OperatorReplyTest extends RingChangeFixture {
   }
 
   @Test
-  void removesLongDeadJoinerDuringAnUpgrade() {
-    cluster = SimulatedCluster.startAtFeatureLevel(1, 3, Versions.LIFE_CYCLE_LEVEL);
+  void removesLongDeadJoinerThroughARestartedSeedBelowLevel3() {
+    cluster = SimulatedCluster.startAtFeatureLevel(1, 3, 2);
     client = cluster.addClient();
     addMeters(20);
     SimulatedNode joiner = cluster.addNode("rack-0");
@@ -114,6 +114,9 @@ class OperatorReplyTest extends RingChangeFixture {
     waitUntilJoint();
     joiner.kill();
     runForSeconds(120);
+    getNode(1).kill();
+    getNode(1).start();
+    runForSeconds(5);
 
     assertSuccess(runCommand(getNode(1), FrameType.REMOVE, Frame.encodeText(joiner.getName())));
 

@@ -1,4 +1,6 @@
 package io.lumen.simulation.cluster;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.ParameterizedTest;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -36,6 +38,10 @@ class ProtocolVersionTest extends RingChangeFixture {
   @BeforeEach
   void startProcesses() {
     startCluster(3);
+    startPeer();
+  }
+
+  private void startPeer() {
     ownAddress = cluster.createAddress("other-release");
     nodeAddress = getNode(0).getAddress();
     thread = cluster.getNetwork().startProcess(ownAddress).createThread("event-loop");
@@ -44,14 +50,42 @@ class ProtocolVersionTest extends RingChangeFixture {
 
   @Test
   void overlappingRangesConnect() {
-    assertThat(findConnectionFailure(Versions.CURRENT.withProtocols(3, 4))).isEmpty();
+    assertThat(findConnectionFailure(Versions.CURRENT.withProtocols(4, 5))).isEmpty();
   }
 
   @Test
   void laterClientReportsBothRanges() {
-    assertThat(findConnectionFailure(Versions.CURRENT.withProtocols(4, 5)))
-        .contains("the node supports version 3", "this process supports versions 4 to 5")
+    assertThat(findConnectionFailure(Versions.CURRENT.withProtocols(5, 6)))
+        .contains("the node supports versions 3 to 4", "this process supports versions 5 to 6")
         .endsWith("upgrade the node");
+  }
+
+  @ParameterizedTest(name = "ringLevel={0}, peerLevel={1}, peerRingLevel={2}")
+  @CsvSource({
+    "2, 2, 0, protocol version mismatch",
+    "2, 2, 2, protocol version mismatch",
+    "2, 3, 0, protocol version mismatch",
+    "2, 3, 2, protocol version mismatch",
+    "2, 3, 3,",
+    "3, 2, 2, feature level mismatch",
+    "3, 3, 0,",
+    "4, 3, 3, feature level mismatch"
+  })
+  void earlierReleaseConnectsOnlyIfARingHasLevel3(
+      int ringLevel, int peerLevel, int peerRingLevel, String mismatch) {
+    cluster = SimulatedCluster.startAtFeatureLevel(1, 3, ringLevel);
+    getNode(0).kill();
+    getNode(0).setSupportedFeatureLevel(Versions.GENERATION_LEVEL);
+    getNode(0).start();
+    startPeer();
+
+    String failure = findConnectionFailure(new Versions(3, 3, peerLevel, peerRingLevel));
+
+    if (mismatch == null) {
+      assertThat(failure).isEmpty();
+    } else {
+      assertThat(failure).startsWith(mismatch).endsWith("upgrade this process");
+    }
   }
 
   @Test
@@ -59,7 +93,7 @@ class ProtocolVersionTest extends RingChangeFixture {
     truncateHandshakes(ownAddress, nodeAddress);
 
     assertThat(findConnectionFailure(Versions.CURRENT))
-        .contains("the client supports version 1", "the node supports version 3")
+        .contains("the client supports version 1", "the node supports versions 3 to 4")
         .endsWith("upgrade the client");
   }
 
@@ -68,7 +102,7 @@ class ProtocolVersionTest extends RingChangeFixture {
     truncateHandshakes(nodeAddress, ownAddress);
 
     assertThat(findConnectionFailure(Versions.CURRENT))
-        .contains("the node supports version 1", "this process supports version 3");
+        .contains("the node supports version 1", "this process supports version 4");
   }
 
   @Test
@@ -76,12 +110,12 @@ class ProtocolVersionTest extends RingChangeFixture {
     List<ByteBuffer> replies = new ArrayList<>();
     endpoint.receiveDatagrams((_, reply) -> replies.add(new ByteSink().put(reply).toBuffer()));
 
-    for (byte[] datagram : new byte[][] {{5, 4, 'L', 'M', 9}, {5, 4, 'L', 'M'}}) {
+    for (byte[] datagram : new byte[][] {{6, 5, 'L', 'M', 9}, {6, 5, 'L', 'M'}}) {
       thread.execute(() -> endpoint.send(nodeAddress, ByteBuffer.wrap(datagram)));
     }
     runForSeconds(1);
 
-    assertThat(replies).containsExactly(ByteBuffer.wrap(new byte[] {3, 3, 'L', 'M'}));
+    assertThat(replies).containsExactly(ByteBuffer.wrap(new byte[] {4, 3, 'L', 'M'}));
   }
 
   @Test
