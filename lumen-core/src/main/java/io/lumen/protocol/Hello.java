@@ -71,7 +71,16 @@ public record Hello(
   }
 
   public Hello withVersions(Versions newVersions) {
-    return new Hello(clusterId, diskId, runId, recoveredCommit, isReceiverRolledBack, receiverDiskId, newVersions, votingEpoch, witnessed);
+    return new Hello(
+        clusterId,
+        diskId,
+        runId,
+        recoveredCommit,
+        isReceiverRolledBack,
+        receiverDiskId,
+        newVersions,
+        votingEpoch,
+        witnessed);
   }
 
   public static Hello forClient(long clusterId) {

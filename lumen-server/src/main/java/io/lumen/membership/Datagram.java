@@ -58,10 +58,13 @@ record Datagram(long clusterId, int epoch, long durableCommit, NodeRecord sender
     if (magic != MAGIC) {
       throw new ProtocolException("Not a gossip datagram: magic=%04x".formatted(magic));
     }
-    return new Versions(lowest, highest, Versions.CURRENT.supportedFeatureLevel(), Versions.PREVIOUS_RELEASE_LEVEL);
+    return new Versions(
+        lowest, highest, Versions.CURRENT.supportedFeatureLevel(), Versions.PREVIOUS_RELEASE_LEVEL);
   }
 
-  /** Like {@link #decodeVersions}, but distinguishes release 0.2.0, which has the header of 0.3.0. */
+  /**
+   * Like {@link #decodeVersions}, but distinguishes release 0.2.0, which has the header of 0.3.0.
+   */
   static Versions decodeSenderVersions(ByteBuffer buffer) {
     Versions versions = decodeVersions(new ByteSource(buffer));
     if (versions.highestProtocol() == Versions.CURRENT.lowestProtocol()) {
@@ -74,7 +77,9 @@ record Datagram(long clusterId, int epoch, long durableCommit, NodeRecord sender
   }
 
   static ByteSink encodeVersions(ByteSink sink, Versions versions) {
-    return sink.putByte(versions.highestProtocol()).putByte(versions.lowestProtocol()).putShort(MAGIC);
+    return sink.putByte(versions.highestProtocol())
+        .putByte(versions.lowestProtocol())
+        .putShort(MAGIC);
   }
 
   /** Decodes a whole datagram, or throws {@link ProtocolException}. */

@@ -4,7 +4,6 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.lumen.membership.NodeRecord.Status;
 import io.lumen.network.Address;
-import io.lumen.protocol.Versions;
 import io.lumen.ring.Ring;
 import java.util.OptionalLong;
 

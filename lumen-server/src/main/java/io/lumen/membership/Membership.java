@@ -14,7 +14,6 @@ import io.lumen.membership.Message.WrongCluster;
 import io.lumen.membership.NodeRecord.Status;
 import io.lumen.network.Address;
 import io.lumen.network.Scheduler;
-import io.lumen.protocol.ByteSource;
 import io.lumen.protocol.ProtocolException;
 import io.lumen.protocol.Versions;
 import io.lumen.ring.Member;
@@ -63,7 +62,6 @@ public final class Membership {
   private final AtomicLong receivedByteCount = new AtomicLong();
   private int highestNotifiedEpoch;
   private long retentionEndNanos;
-
 
   /**
    * Creates the membership of one node, which sends nothing until it is started.
@@ -296,12 +294,9 @@ public final class Membership {
     if (nowNanos - retentionEndNanos >= 0) {
       table.forgetDownPeers(
           nowNanos - config.forgetAfterNanos(),
-          peer ->
-              !localNode.isRingMember(peer.record.diskId())
-                  && !isLocal(peer));
+          peer -> !localNode.isRingMember(peer.record.diskId()) && !isLocal(peer));
     }
   }
-
 
   private boolean admitVersions(Address source, ByteBuffer buffer) {
     Versions versions = Datagram.decodeSenderVersions(buffer);

@@ -1,10 +1,10 @@
 package io.lumen.membership;
-import io.lumen.protocol.Versions;
 
 import io.lumen.membership.Message.Origin;
 import io.lumen.membership.Message.Update;
 import io.lumen.network.Address;
 import io.lumen.protocol.ByteSink;
+import io.lumen.protocol.Versions;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;

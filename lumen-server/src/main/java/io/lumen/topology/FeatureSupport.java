@@ -1,11 +1,11 @@
 package io.lumen.topology;
-import io.lumen.protocol.Versions;
 
 import io.lumen.membership.NodeInfo;
 import io.lumen.membership.NodeState;
 import io.lumen.peer.NodeContext;
 import io.lumen.protocol.ByteSink;
 import io.lumen.protocol.ByteSource;
+import io.lumen.protocol.Versions;
 import io.lumen.ring.Member;
 import io.lumen.ring.Ring;
 import io.lumen.storage.StorageException;
@@ -51,7 +51,8 @@ public final class FeatureSupport {
   public void onRingChanged(Ring ring) {
     boolean allowsRollback =
         Math.max(writtenLevel, ring.getFeatureLevel()) >= Versions.PREVIOUS_RELEASE_LEVEL;
-    recordLevel(allowsRollback ? ring.getFeatureLevel() : context.getVersions().supportedFeatureLevel());
+    recordLevel(
+        allowsRollback ? ring.getFeatureLevel() : context.getVersions().supportedFeatureLevel());
   }
 
   /** Records the highest level that all members support, unless one of them is down. */

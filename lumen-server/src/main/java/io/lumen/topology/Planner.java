@@ -2,7 +2,6 @@ package io.lumen.topology;
 
 import io.lumen.allocation.RingChanges;
 import io.lumen.membership.MembershipConfig;
-import io.lumen.protocol.Versions;
 import io.lumen.ring.ChangeBackoff;
 import io.lumen.ring.Member;
 import io.lumen.ring.Member.Transition;

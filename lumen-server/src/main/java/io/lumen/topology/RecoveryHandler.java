@@ -5,7 +5,6 @@ import io.lumen.peer.NodeContext;
 import io.lumen.peer.PeerLinks;
 import io.lumen.protocol.Frame;
 import io.lumen.protocol.FrameType;
-import io.lumen.protocol.Versions;
 import io.lumen.ring.ChangeBackoff;
 import io.lumen.ring.Member;
 import io.lumen.ring.Ring;

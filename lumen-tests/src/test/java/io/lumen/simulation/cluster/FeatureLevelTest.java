@@ -1,5 +1,4 @@
 package io.lumen.simulation.cluster;
-import org.junit.jupiter.params.provider.ValueSource;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -20,6 +19,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Nodes of releases with different feature levels. The fixture's client supports {@link #LEVEL}.
@@ -72,7 +72,8 @@ class FeatureLevelTest extends RingChangeFixture {
     addMeters(20);
     restartWithLevel(getNode(0), LEVEL);
     runForSeconds(5);
-    assertThatThrownBy(() -> restartWithLevel(getNode(0), level)).isInstanceOf(StorageException.class);
+    assertThatThrownBy(() -> restartWithLevel(getNode(0), level))
+        .isInstanceOf(StorageException.class);
 
     cluster.getNodes().forEach(SimulatedNode::kill);
     cluster.getNodes().forEach(node -> restartWithLevel(node, LEVEL));

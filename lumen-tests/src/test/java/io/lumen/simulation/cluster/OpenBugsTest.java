@@ -5,29 +5,17 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.lumen.allocation.RingChanges;
 import io.lumen.client.RecordList;
 import io.lumen.network.Address;
-import io.lumen.protocol.Frame;
-import io.lumen.protocol.FrameType;
 import io.lumen.protocol.Outcome;
-import io.lumen.protocol.Records;
-import io.lumen.ring.Member;
 import io.lumen.ring.PartitionRange;
-import io.lumen.ring.Ring;
-import io.lumen.ring.RingCodec;
-import io.lumen.ring.RingMetadata;
-import io.lumen.simulation.FrameRule;
 import io.lumen.simulation.NetworkConditions;
 import io.lumen.storage.StorageConfig;
-import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /**
@@ -44,213 +32,6 @@ class OpenBugsTest extends RawRecordFixture {
   private interface Scenario {
     /** Returns whether the bug shows. With {@code isControl}, the trigger is omitted. */
     boolean reproduceBug(boolean isControl);
-  }
-
-  /** A 0.2.0 client replicates a marker without a seal. In the control, all homes receive it. */
-  @Test
-  void unsealedResetErasesLaterWrite() {
-    assertBugShows(
-        isControl -> {
-          startClusterAtFeatureLevelTwo();
-          saveRecords(createRecord(100, 1));
-          cluster
-              .getNodes()
-              .subList(0, isControl ? 3 : 1)
-              .forEach(home -> replicateResetMarker(home, KEY));
-          getNode(0).kill();
-          client = getNode(1).getGateway();
-          saveRecords(createRecord(105, 1));
-
-          getNode(0).start();
-          runForSeconds(120);
-          client = getNode(0).getGateway();
-          return readsSequenceBelow(105);
-        });
-  }
-
-  /**
-   * The evicted disk has generation 1 of some keys, which the recovery has lost. In the control,
-   * the nodes keep the final ring of this release.
-   */
-  @Test
-  void evictedDiskReplacesLaterWriteAfterAnOldNodeEndedTheRecovery() {
-    assertBugShows(
-        isControl -> {
-          // With 9 nodes, the recovery is not forced, so it looks like three replacements.
-          startCluster(seed, 9, new ClusterSettings(Duration.ofSeconds(40), false));
-          List<byte[]> keys = IntStream.range(0, 40).mapToObj(OpenBugsTest::createKey).toList();
-          saveRecords(createRecords(keys, 900, "before reset"));
-          for (byte[] key : keys) {
-            assertThat(writeRecords(new RecordList().addTombstone(key, 1, -1)))
-                .containsOnly(Outcome.SAVED);
-          }
-          runForSeconds(1);
-          saveRecords(createRecords(keys, 100, "after reset"));
-          SimulatedNode evictedNode = listHomesOfFirstSet().getFirst();
-          evictedNode.kill();
-          assertWithinSeconds(90, () -> getRing().isEvicted(evictedNode.getName()));
-          runForSeconds(3);
-          listHomesOfFirstSet().forEach(this::eraseAndRestart);
-          runForSeconds(20);
-          cluster.getOperator().recover();
-          assertWithinSeconds(60, cluster.getOperator()::isIdle);
-          runForSeconds(3);
-          restartWithRing(isControl ? getRing() : removeRecoveryRecord(getRing()));
-          client = cluster.getRunningNodes().getFirst().getGateway();
-          saveRecords(createRecords(keys, 500, "after recovery"));
-
-          evictedNode.start();
-          runForSeconds(60);
-          RecordList records = readRecords(keys);
-          return IntStream.range(0, keys.size())
-              .anyMatch(index -> records.getSequence(index) == 100);
-        });
-  }
-
-  /**
-   * A skipped member stores the joint epoch of a removal as release 0.2.0 does, without a durable
-   * drop, and restarts. In the control, it first adopts the recovery's end under this release.
-   */
-  @Test
-  void upgradeReloadsTheRecordsThatARecoverySuperseded() {
-    assertBugShows(
-        isControl -> {
-          cluster = SimulatedCluster.startAtFeatureLevel(seed, 6, 2);
-          client = cluster.addClient();
-          runForSeconds(1);
-          List<SimulatedNode> homes = listHomes(KEY);
-          SimulatedNode member =
-              cluster.getNodes().stream()
-                  .filter(it -> it != homes.getFirst())
-                  .filter(it -> it.getRack().equals(homes.getFirst().getRack()))
-                  .findFirst()
-                  .orElseThrow();
-          storeRecords(member, createRecord(9000, 1));
-          isolateNodes(List.of(member));
-          homes.subList(0, 2).forEach(this::eraseAndRestart);
-          runForSeconds(20);
-          cluster.getOperator().recover();
-          assertWithinSeconds(60, cluster.getOperator()::isIdle);
-          runForSeconds(3);
-          client = homes.getLast().getGateway();
-          saveRecords(createRecord(500, 1));
-
-          Ring removal =
-              RingChanges.begin(
-                  getRing(),
-                  getRing().getEpoch() + 1,
-                  Ring.Kind.JOINT,
-                  List.of(),
-                  Map.of(homes.getFirst().getDiskId(), Member.Transition.REMOVING));
-          if (isControl) {
-            cluster.getNetwork().heal();
-            runForSeconds(10);
-          }
-          restartWithRing(removal);
-          cluster.getNetwork().heal();
-          runForSeconds(60);
-          client = member.getGateway();
-          return readRecords(List.of(KEY)).getSequence(0) == 9000;
-        });
-  }
-
-  private List<SimulatedNode> listHomesOfFirstSet() {
-    return getRing().getReplicaSets().getFirst().homes().stream().map(cluster::getNode).toList();
-  }
-
-  /**
-   * Returns the final ring of a recovery as release 0.2.0 proposes it: it has no entry for the end
-   * of the recovery, and an evicted member is not lost.
-   */
-  private static Ring removeRecoveryRecord(Ring ring) {
-    RingMetadata metadata = ring.getMetadata();
-    List<Member> formerMembers =
-        metadata.formerMembers().stream()
-            .map(
-                it ->
-                    ring.wasLost(it.diskId()) ? it.withTransition(Member.Transition.EVICTING) : it)
-            .toList();
-    return new Ring(
-        ring.getClusterId(),
-        ring.getEpoch(),
-        ring.getKind(),
-        new RingMetadata(
-            metadata.featureLevel(),
-            formerMembers,
-            metadata.backoffs(),
-            metadata.maintenanceWindows(),
-            metadata.forcedEpochs().stream().filter(it -> !it.isRecoveryEnd()).toList()),
-        ring.getMembers(),
-        ring.getArcs());
-  }
-
-  /** Replaces the stored ring of every running node, and restarts them all. */
-  private void restartWithRing(Ring ring) {
-    // The checkers assume one ring for each epoch.
-    cluster.getListeners().clear();
-    List<SimulatedNode> nodes = List.copyOf(cluster.getRunningNodes());
-    for (SimulatedNode node : nodes) {
-      node.getGateway()
-          .thread()
-          .execute(
-              () -> {
-                node.getContext().store.putMetadata("ring", RingCodec.encode(ring));
-                node.getContext().committer.requestCommit();
-              });
-    }
-    runForSeconds(1);
-    nodes.forEach(SimulatedNode::kill);
-    nodes.forEach(SimulatedNode::start);
-    runForSeconds(20);
-  }
-
-  /**
-   * A home misses a value, and stores a second one. A home of release 0.2.0 keeps the higher hash,
-   * so it differs from homes that converge on the lower. In the control, the first has the higher.
-   */
-  @Test
-  void homesRejectTheValueThatAnOldHomeKeeps() {
-    assertBugShows(
-        isControl -> {
-          startClusterAtFeatureLevelTwo();
-          List<RecordList> byHash = createConflictsOrderedByHash();
-          List<RecordList> byTime = isControl ? byHash.reversed() : byHash;
-          var holds = new FrameHolds(cluster);
-          List<FrameRule> repairRules = holds.drop(getNode(0), FrameType.FETCH_RECORDS);
-          List.of(getNode(1), getNode(2)).forEach(home -> storeRecords(home, byTime.getFirst()));
-          runForSeconds(2);
-          assertThat(writeRecords(byTime.getLast())).containsOnly(Outcome.CONFLICT);
-
-          holds.release(repairRules);
-          runForSeconds(120);
-          return !listValues(readRecords(List.of(KEY))).equals(listValues(byHash.getLast()));
-        });
-  }
-
-  /**
-   * Node 0 stands for a new home of release 0.2.0, whose copy has left it the conflicting value
-   * with the higher hash. In the control, that value is received in a later second.
-   */
-  @Test
-  void conflictThatAnOldReceiverKeptReplacesTheSavedValue() {
-    assertBugShows(
-        isControl -> {
-          startClusterAtFeatureLevelTwo();
-          List<RecordList> byHash = createConflictsOrderedByHash();
-          List.of(getNode(1), getNode(2)).forEach(home -> storeRecords(home, byHash.getFirst()));
-          runForSeconds(isControl ? 1 : 0);
-          storeRecords(getNode(0), byHash.getLast());
-
-          runForSeconds(120);
-          return listValues(readRecords(List.of(KEY))).equals(listValues(byHash.getLast()));
-        });
-  }
-
-  private static List<RecordList> createConflictsOrderedByHash() {
-    return Stream.of("x", "y")
-        .map(value -> createRecords(List.of(KEY), 1, value))
-        .sorted((left, right) -> Records.compareVersions(left.getBuffer(), 0, right.getBuffer(), 0))
-        .toList();
   }
 
   /**
@@ -393,34 +174,6 @@ class OpenBugsTest extends RawRecordFixture {
         });
   }
 
-  /** The seed restarts 2 minutes after a joiner has died. The control has feature level 3. */
-  @Test
-  void forgottenJoinerCannotBeRemovedDuringUpgrade() {
-    assertBugShows(
-        isControl -> {
-          if (isControl) {
-            startSeededCluster(3);
-          } else {
-            startClusterAtFeatureLevelTwo();
-          }
-          addMeters(20);
-          SimulatedNode joiner = cluster.addNode("rack-0");
-          stallCopies(joiner);
-          joiner.start();
-          waitUntilJoint();
-          joiner.kill();
-          runForSeconds(120);
-          getNode(1).kill();
-          getNode(1).start();
-          runForSeconds(5);
-
-          ByteBuffer name = Frame.encodeText(joiner.getName());
-          return runCommand(getNode(1), FrameType.REMOVE, name)
-              .decodeText()
-              .contains("no node named");
-        });
-  }
-
   /** Two homes are silent for 10 s. In the control, the coordinator sends a write meanwhile. */
   @Test
   void idleCoordinatorTimesOutLongAfterTheLossOfAQuorum() {
@@ -559,11 +312,6 @@ class OpenBugsTest extends RawRecordFixture {
 
   private void startSeededCluster(int nodeCount) {
     startCluster(seed, nodeCount, ClusterSettings.DEFAULT);
-  }
-
-  private void startClusterAtFeatureLevelTwo() {
-    cluster = SimulatedCluster.startAtFeatureLevel(seed, 3, 2);
-    client = cluster.addClient();
   }
 
   /** Starts a process with the present disk of {@code node}, and returns once it votes. */

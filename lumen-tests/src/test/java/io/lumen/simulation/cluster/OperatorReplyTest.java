@@ -7,7 +7,6 @@ import io.lumen.protocol.ByteSink;
 import io.lumen.protocol.Frame;
 import io.lumen.protocol.FrameType;
 import io.lumen.protocol.Status;
-import io.lumen.protocol.Versions;
 import io.lumen.simulation.FrameRule;
 import java.nio.ByteBuffer;
 import java.util.List;
