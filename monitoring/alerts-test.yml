@@ -106,3 +106,64 @@ tests:
         exp_alerts:
           - exp_labels: {job: lumen, severity: critical}
             exp_annotations: {summary: "The cluster no longer receives writes."}
+  - name: a member that is no target raises an alert, also if a node outside the ring is scraped instead
+    interval: 1m
+    input_series:
+      - {series: 'lumen_ring_members{job="lumen", instance="a"}', values: 3x30}
+      - {series: 'lumen_ring_members{job="lumen", instance="b"}', values: 3x30}
+      - {series: 'lumen_ring_members{job="lumen", instance="c"}', values: 3x30}
+      - {series: 'lumen_in_ring{job="lumen", instance="a"}', values: 1x30}
+      - {series: 'lumen_in_ring{job="lumen", instance="c"}', values: 0x15 1x14}
+    alert_rule_test:
+      - {eval_time: 9m, alertname: LumenMembersNotScraped, exp_alerts: []}
+      - eval_time: 11m
+        alertname: LumenMembersNotScraped
+        exp_alerts:
+          - exp_labels: {job: lumen, severity: warning}
+            exp_annotations: {summary: "Ring members that are not scraped: 1."}
+      - {eval_time: 17m, alertname: LumenMembersNotScraped, exp_alerts: []}
+  - name: a discovery that yields no target is critical
+    interval: 1m
+    input_series:
+      - {series: 'up{job="other", instance="a"}', values: 1x20}
+      - {series: 'up{job="lumen", instance="a"}', values: _x10 1x10}
+    alert_rule_test:
+      - eval_time: 6m
+        alertname: LumenNoTargets
+        exp_alerts:
+          - exp_labels: {severity: critical}
+            exp_annotations: {summary: "Prometheus has no target in any job whose name begins with lumen."}
+      - {eval_time: 11m, alertname: LumenNoTargets, exp_alerts: []}
+  - name: a token raises one alert for all nodes 14 days before it expires, and another when it has
+    interval: 1m
+    input_series:
+      - {series: 'lumen_token_expiry_timestamp_seconds{job="lumen", instance="a", principal="billing"}', values: 600x20}
+      - {series: 'lumen_token_expiry_timestamp_seconds{job="lumen", instance="b", principal="billing"}', values: 600x20}
+      - {series: 'lumen_token_expiry_timestamp_seconds{job="lumen", instance="a", principal="outage"}', values: 1296000x20}
+    alert_rule_test:
+      - {eval_time: 5m, alertname: LumenTokenExpired, exp_alerts: []}
+      - eval_time: 5m
+        alertname: LumenTokenExpiring
+        exp_alerts:
+          - exp_labels: {job: lumen, principal: billing, severity: warning}
+            exp_annotations: {summary: "The token billing expires in 5m 0s."}
+      - {eval_time: 10m, alertname: LumenTokenExpiring, exp_alerts: []}
+      - eval_time: 10m
+        alertname: LumenTokenExpired
+        exp_alerts:
+          - exp_labels: {job: lumen, principal: billing, severity: critical}
+            exp_annotations: {summary: "The token billing has expired."}
+  - name: a meter that is stale every 15 minutes raises an alert, one late resend does not, and neither is a failure
+    interval: 1m
+    input_series:
+      - {series: 'lumen_writes_total{job="lumen-stale", outcome="STALE_GENERATION"}', values: 0 1x14 2x14 3x14}
+      - {series: 'lumen_writes_total{job="lumen-resend", outcome="STALE_GENERATION"}', values: 0 5x44}
+    alert_rule_test:
+      - {eval_time: 20m, alertname: LumenStaleGenerations, exp_alerts: []}
+      - eval_time: 27m
+        alertname: LumenStaleGenerations
+        exp_alerts:
+          - exp_labels: {job: lumen-stale, severity: warning}
+            exp_annotations: {summary: "Writes keep being refused as STALE_GENERATION, so a meter's readings are not stored."}
+    promql_expr_test:
+      - {eval_time: 2m, expr: 'ALERTS{alertname="LumenWritesFailing"}', exp_samples: []}

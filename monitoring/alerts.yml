@@ -17,6 +17,22 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "No node of the cluster answers scrapes."
+      # Without a target there is no "up", as when Prometheus starts while every discovery URL fails.
+      - alert: LumenNoTargets
+        expr: absent(up{job=~"lumen.*"})
+        for: 5m
+        labels: {severity: critical}
+        annotations:
+          summary: "Prometheus has no target in any job whose name begins with lumen."
+      # Release 0.3.0 has no lumen_in_ring, so a scraped node is a member unless it says otherwise.
+      - alert: LumenMembersNotScraped
+        expr: >
+          quantile by (job) (0.5, lumen_ring_members > 0)
+          - count by (job) (lumen_ring_members unless lumen_in_ring == 0) >= 1
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "Ring members that are not scraped: {{ $value }}."
       - alert: LumenNodeDown
         expr: quantile by (job) (0.5, lumen_nodes{state="DOWN"}) >= 1
         for: 1m
@@ -83,6 +99,16 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "The certificate of {{ $labels.instance }} has expired."
+      - alert: LumenTokenExpiring
+        expr: min by (job, principal) (lumen_token_expiry_timestamp_seconds) - time() > 0 < 14 * 86400
+        labels: {severity: warning}
+        annotations:
+          summary: "The token {{ $labels.principal }} expires in {{ $value | humanizeDuration }}."
+      - alert: LumenTokenExpired
+        expr: min by (job, principal) (lumen_token_expiry_timestamp_seconds) <= time()
+        labels: {severity: critical}
+        annotations:
+          summary: "The token {{ $labels.principal }} has expired."
       - alert: LumenReadsFailing
         expr: >
           sum by (job) (rate(lumen_reads_failed_total[2m]))
@@ -150,6 +176,13 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "Writes keep being SUPERSEDED, so a meter may have reset its sequence."
+      # One late resend after a swap raises none; a meter that reports every 15 minutes does.
+      - alert: LumenStaleGenerations
+        expr: sum by (job) (rate(lumen_writes_total{outcome="STALE_GENERATION"}[20m])) > 0
+        for: 25m
+        labels: {severity: warning}
+        annotations:
+          summary: "Writes keep being refused as STALE_GENERATION, so a meter's readings are not stored."
       - alert: LumenSequenceConflicts
         expr: sum by (job) (rate(lumen_writes_total{outcome="CONFLICT"}[10m])) > 0
         for: 15m

@@ -14,6 +14,7 @@ import io.lumen.status.ClusterHealth;
 import io.lumen.status.JsonWriter;
 import io.lumen.status.NodeMetrics;
 import io.lumen.status.RingJson;
+import io.lumen.status.ScrapeTargets;
 import io.lumen.status.StatusHistory;
 import io.lumen.status.StatusJson;
 import io.lumen.status.StatusSource;
@@ -60,6 +61,7 @@ final class OperatorApi {
             request -> reserveResponse(request, 0).thenCompose(_ -> getMetrics())),
         createClusterRoute("/v1/status/history", this::getHistory),
         createClusterRoute("/v1/ring", this::getRing),
+        createClusterRoute("/v1/prometheus/targets", this::getScrapeTargets),
         createFileRoute("/", "index.html", "text/html; charset=utf-8"),
         createFileRoute("/status.css", "status.css", "text/css; charset=utf-8"),
         createFileRoute("/status.js", "status.js", SCRIPT_TYPE),
@@ -105,6 +107,17 @@ final class OperatorApi {
 
   private CompletableFuture<Response> getRing(Request request) {
     return encodeOnWorker(new RingJson(node.getDirectory().getRing()));
+  }
+
+  /** Prometheus keeps its last list after an error, but would adopt one that lacks the members. */
+  private CompletableFuture<Response> getScrapeTargets(Request request) {
+    if (node.getDirectory().getRing() == null) {
+      return completedFuture(
+          Response.createError(
+              HttpResponseStatus.SERVICE_UNAVAILABLE, "this node has no ring yet"));
+    }
+    var targets = new ScrapeTargets(node);
+    return CompletableFuture.supplyAsync(() -> Response.createJson(targets.encodeJson()), worker);
   }
 
   private CompletableFuture<Response> encodeOnWorker(JsonWriter writer) {

@@ -20,6 +20,9 @@ public sealed interface Metric {
       String name, String help, boolean isCounter, String label, Map<String, Double> values)
       implements Metric {}
 
+  /** A constant 1 whose label describes the process. Its name gets the suffix {@code _info}. */
+  record Info(String name, String help, String label, String value) implements Metric {}
+
   /** A latency histogram. */
   record Latency(String name, String help, LatencyBuckets buckets) implements Metric {}
 

@@ -8,6 +8,7 @@ import io.prometheus.metrics.model.snapshots.GaugeSnapshot;
 import io.prometheus.metrics.model.snapshots.GaugeSnapshot.GaugeDataPointSnapshot;
 import io.prometheus.metrics.model.snapshots.HistogramSnapshot;
 import io.prometheus.metrics.model.snapshots.HistogramSnapshot.HistogramDataPointSnapshot;
+import io.prometheus.metrics.model.snapshots.InfoSnapshot;
 import io.prometheus.metrics.model.snapshots.Labels;
 import io.prometheus.metrics.model.snapshots.MetricSnapshot;
 import io.prometheus.metrics.model.snapshots.MetricSnapshots;
@@ -51,6 +52,13 @@ public final class PrometheusText {
                       Collectors.toMap(
                           entry -> Labels.of(labeled.label(), entry.getKey()),
                           Map.Entry::getValue)));
+      case Metric.Info info ->
+          InfoSnapshot.builder()
+              .name(info.name())
+              .help(info.help())
+              .dataPoint(
+                  new InfoSnapshot.InfoDataPointSnapshot(Labels.of(info.label(), info.value())))
+              .build();
       case Metric.Latency latency -> convertLatency(latency);
     };
   }

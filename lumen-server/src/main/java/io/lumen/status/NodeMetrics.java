@@ -31,6 +31,8 @@ public final class NodeMetrics {
   /** Copies the current values. Call it on the node's event loop. */
   public static List<Metric> collect(StatusSource node) {
     var collector = new NodeMetrics();
+    collector.metrics.add(
+        new Metric.Info(PREFIX + "build", "This node's release.", "version", Release.VERSION));
     collector.addDataPath(node.getStatistics());
     collector.addCredentials(node.getStatistics());
     collector.addRing(node);
@@ -87,6 +89,12 @@ public final class NodeMetrics {
     Ring ring = node.getDirectory().getRing();
     addGauge("ring_epoch", "Ring epoch; 0 before the first.", ring == null ? 0 : ring.getEpoch());
     addGauge("ring_members", "Nodes in the ring.", ring == null ? 0 : ring.getMembers().size());
+    addGauge(
+        "in_ring",
+        "1 if this node is a member.",
+        ring != null && ring.findMember(node.getStore().getDiskId()) != null ? 1 : 0);
+    addGauge(
+        "feature_level", "The ring's feature level.", ring == null ? 0 : ring.getFeatureLevel());
     addGauge("ring_changing", "1 during a ring change.", ring == null || ring.isStable() ? 0 : 1);
     addGauge(
         "evicted_nodes",
