@@ -8,15 +8,24 @@ import io.netty.resolver.DefaultHostsFileEntriesResolver;
 import io.netty.resolver.dns.DnsNameResolver;
 import io.netty.resolver.dns.DnsNameResolverBuilder;
 import io.netty.resolver.dns.DnsNameResolverChannelStrategy;
+import io.netty.resolver.dns.SequentialDnsServerAddressStreamProvider;
+import io.netty.util.NetUtil;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.netty.util.concurrent.Future;
+import java.io.IOException;
 import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.net.UnknownHostException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.regex.Pattern;
 
 /**
  * Looks up the present addresses of a host. The JDK caches them for 30 s, and a library must not
@@ -29,6 +38,10 @@ record UncachedNameService(EventLoop eventLoop) implements HostResolver.NameServ
       "1".equals(System.getProperty("sun.net.inetaddr.ttl"));
 
   private static final int DNS_TIMEOUT_SECONDS = 2;
+  private static final int DNS_PORT = 53;
+  private static final Path RESOLV_CONF = Path.of("/etc/resolv.conf");
+  private static final Pattern NAME_SERVER_LINE =
+      Pattern.compile("(?m)^nameserver[ \\t]+([^\\s#;]+)");
 
   /** Each host has at most one lookup in flight, which bounds the threads. */
   private static final Executor LOOKUP_THREADS =
@@ -41,9 +54,38 @@ record UncachedNameService(EventLoop eventLoop) implements HostResolver.NameServ
           List<InetAddress> addresses =
               IS_JDK_CACHE_SHORT
                   ? List.of()
-                  : queryDns(new DnsNameResolverBuilder(eventLoop), name);
+                  : queryDns(
+                      new DnsNameResolverBuilder(eventLoop)
+                          .nameServerProvider(
+                              new SequentialDnsServerAddressStreamProvider(
+                                  readNameServers(RESOLV_CONF))),
+                      name);
           callback.accept(addresses.isEmpty() ? queryJdk(name) : addresses);
         });
+  }
+
+  /**
+   * Returns the name servers that {@code file} lists, or else the local one, as the C library does.
+   * Netty's own list would fall back to public servers, and disclose the nodes' names to them.
+   */
+  static List<InetSocketAddress> readNameServers(Path file) {
+    String content;
+    try {
+      content = Files.readString(file, StandardCharsets.ISO_8859_1);
+    } catch (IOException e) {
+      content = "";
+    }
+    List<InetSocketAddress> servers =
+        NAME_SERVER_LINE
+            .matcher(content)
+            .results()
+            .map(line -> NetUtil.createInetAddressFromIpAddressString(line.group(1)))
+            .filter(Objects::nonNull)
+            .map(address -> new InetSocketAddress(address, DNS_PORT))
+            .toList();
+    return servers.isEmpty()
+        ? List.of(new InetSocketAddress(InetAddress.getLoopbackAddress(), DNS_PORT))
+        : servers;
   }
 
   /** Uses a new resolver, which has nothing cached. Returns no addresses after a failure. */

@@ -19,10 +19,14 @@ import io.netty.handler.codec.dns.DnsRecordType;
 import io.netty.handler.codec.dns.DnsSection;
 import io.netty.resolver.dns.DnsNameResolverBuilder;
 import io.netty.resolver.dns.SingletonDnsServerAddressStreamProvider;
+import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 class UncachedNameServiceTest {
   private static final int TTL_SECONDS = 3600;
@@ -46,6 +50,20 @@ class UncachedNameServiceTest {
           .singleElement()
           .hasToString("seed.test/127.0.0." + octet);
     }
+  }
+
+  @Test
+  void usesOnlyTheListedNameServersOrTheLocalOne(@TempDir Path directory) throws IOException {
+    Path file = directory.resolve("resolv.conf");
+    var local = new InetSocketAddress(InetAddress.getLoopbackAddress(), 53);
+    assertThat(UncachedNameService.readNameServers(file)).containsExactly(local);
+
+    Files.writeString(file, "# nameserver 127.0.0.9\nsearch test\nnameserver invalid\n");
+    assertThat(UncachedNameService.readNameServers(file)).containsExactly(local);
+
+    Files.writeString(file, "nameserver 127.0.0.2 # first\r\nnameserver\t::1\n");
+    assertThat(UncachedNameService.readNameServers(file))
+        .containsExactly(new InetSocketAddress("127.0.0.2", 53), new InetSocketAddress("::1", 53));
   }
 
   private InetSocketAddress startNameServer() {
