@@ -2,50 +2,65 @@ package io.lumen.backup;
 
 import io.lumen.client.Reading;
 import io.lumen.client.RecordList;
+import io.lumen.protocol.KeyVersion;
 import io.lumen.protocol.Records;
 import java.nio.ByteBuffer;
-import java.util.HexFormat;
 
 /**
- * One row of a file: a reading, and in an export the rest of its version.
+ * One row of a file: a whole version of one key.
  *
  * @param reading has no value unless the row is live, and the sequence -1 in a reset marker
  * @param receiveTime in Unix seconds, or {@link #NO_RECEIVE_TIME}
- * @param clusterId the cluster that counted {@code generation}; 0 for generation 0
- * @param resetId the ID of the key's latest reset, or 0 if unknown
- * @param isExported whether it is a row of an export, which does not count as a new write
  */
-public record BackupRecord(
-    Reading reading,
-    boolean isTombstone,
-    long receiveTime,
-    long generation,
-    long clusterId,
-    long resetId,
-    boolean isExported) {
+record BackupRecord(
+    Reading reading, long generation, boolean isTombstone, long receiveTime, Ambiguity ambiguity) {
   static final long NO_RECEIVE_TIME = -1;
 
-  /** The value encodings of the rows with no value. Earlier releases reject them. */
+  /** The value encodings of the rows with no value. Release 0.1.0 rejects them. */
   static final String DELETED_LABEL = "deleted";
 
   static final String RESET_LABEL = "reset";
 
-  static BackupRecord fromVersion(RecordList versions, int index, long clusterId) {
-    ByteBuffer buffer = versions.getBuffer();
-    int offset = versions.getOffset(index);
-    long generation = versions.getGeneration(index);
-    return new BackupRecord(
-        new Reading(
-            versions.getKey(index), Records.getSequence(buffer, offset), versions.getValue(index)),
-        Records.isTombstone(buffer, offset),
-        versions.getReceiveTime(index),
-        generation,
-        generation == 0 ? 0 : clusterId,
-        0,
-        true);
+  /** The lumen_origin cell of {@link Ambiguity#UNCONVERTED_DIRECTORY}. */
+  static final String UNCONVERTED_LABEL = "unconverted";
+
+  /** Why the row's version may not show its order, whatever its generation. */
+  enum Ambiguity {
+    NONE,
+    /** A recovery by an old release may since have lowered the key's version. */
+    UNCONVERTED_DIRECTORY,
+    /** A clock change repeats the row's local time. The sequence is the later instant. */
+    REPEATED_LOCAL_TIME
   }
 
-  boolean isResetMarker() {
+  /** Copies an encoded record. */
+  static BackupRecord decodeRecord(ByteBuffer buffer, int offset, Ambiguity ambiguity) {
+    return new BackupRecord(
+        new Reading(
+            Records.copyKey(buffer, offset),
+            Records.getSequence(buffer, offset),
+            Records.copyValue(buffer, offset)),
+        Records.getGeneration(buffer, offset),
+        Records.isTombstone(buffer, offset),
+        Records.getReceiveTime(buffer, offset),
+        ambiguity);
+  }
+
+  /** Returns the key as an object that is compared by content. */
+  ByteBuffer wrapKey() {
+    return ByteBuffer.wrap(reading.key());
+  }
+
+  KeyVersion getVersion() {
+    return new KeyVersion(generation, reading.sequence(), isTombstone && !isResetMarker());
+  }
+
+  /** Returns the size of the key and the value. */
+  int getByteCount() {
+    return reading.key().length + reading.value().length;
+  }
+
+  private boolean isResetMarker() {
     return isTombstone && reading.sequence() == Records.ABSENT;
   }
 
@@ -54,17 +69,22 @@ public record BackupRecord(
     return !isTombstone && reading.sequence() == Records.ABSENT;
   }
 
+  boolean isUnconverted() {
+    return ambiguity == Ambiguity.UNCONVERTED_DIRECTORY;
+  }
+
+  boolean hasRepeatedTime() {
+    return ambiguity == Ambiguity.REPEATED_LOCAL_TIME;
+  }
+
   /** Returns the value encoding of a tombstone. */
   String getTombstoneLabel() {
     return isResetMarker() ? RESET_LABEL : DELETED_LABEL;
   }
 
+  /** Returns the lumen_generation cell, which is empty for generation 0. */
   String formatGeneration() {
-    return generation == 0 ? "" : generation + ":" + HexFormat.of().toHexDigits(clusterId);
-  }
-
-  long getResetRank() {
-    return generation;
+    return generation == 0 ? "" : Long.toString(generation);
   }
 
   /** Adds the version to write. */
@@ -74,10 +94,9 @@ public record BackupRecord(
     } else {
       versions.add(reading.key(), generation, reading.sequence(), reading.value());
     }
-    int offset = versions.getOffset(versions.size() - 1);
-
     if (receiveTime != NO_RECEIVE_TIME) {
-      Records.setRestoredReceiveTime(versions.getBuffer(), offset, receiveTime);
+      Records.setRestoredReceiveTime(
+          versions.getBuffer(), versions.getOffset(versions.size() - 1), receiveTime);
     }
   }
 }

@@ -3,29 +3,76 @@ package io.lumen.backup;
 import io.lumen.client.LumenClient;
 import io.lumen.client.LumenException;
 import io.lumen.client.RecordList;
+import io.lumen.protocol.Generations;
+import io.lumen.protocol.KeyVersion;
 import io.lumen.protocol.Outcome;
+import io.lumen.protocol.Versions;
 import io.lumen.routing.LifeCycleException;
-import java.util.Collections;
+import io.lumen.routing.Router;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.stream.IntStream;
 
-/** Writes the rows of an import to a cluster. Thread-safe. */
-public final class ClusterWriter {
+/** A cluster as the target of an import, which needs only the write role. */
+final class ClusterWriter implements ImportTarget {
   private final LumenClient client;
 
-  public ClusterWriter(LumenClient client) {
+  ClusterWriter(LumenClient client) {
     this.client = client;
   }
 
-  /** Writes the rows, and returns the outcome of each. */
+  /** Below the generation level, no write can raise a key's generation, not even to a count. */
+  @Override
+  public void checkGenerationSupport() {
+    try {
+      client.callRouter(
+          router -> {
+            router.getLifeCycle().checkGeneration(Generations.MAX_COUNT + 1);
+            return CompletableFuture.completedFuture(true);
+          });
+    } catch (LifeCycleException e) {
+      throw new BackupException(
+          ("The file has generations, which need feature level %d, but the cluster's level is"
+                  + " lower; it rises once every node is upgraded and running")
+              .formatted(Versions.GENERATION_LEVEL),
+          e);
+    }
+  }
+
+  @Override
+  public List<KeyVersion> readVersions(List<BackupRecord> records) {
+    var keys = new RecordList();
+    records.forEach(record -> keys.addKey(record.reading().key()));
+    try {
+      RecordList stored = client.getAllAsync(keys).join();
+      return IntStream.range(0, stored.size()).mapToObj(stored::getVersion).toList();
+    } catch (CompletionException e) {
+      throw e.getCause() instanceof RuntimeException cause ? cause : e;
+    }
+  }
+
+  /** The client's public writes would drop the receive times. */
+  @Override
   public List<Outcome> writeRecords(List<BackupRecord> records) {
     var versions = new RecordList();
     records.forEach(record -> record.addTo(versions));
-    try {
-      return List.of(client.callRouter(router -> router.write(versions)));
-    } catch (LumenException e) {
-      return Collections.nCopies(versions.size(), e.getOutcome());
-    } catch (LifeCycleException e) {
-      throw new BackupException("Cannot restore a record: " + e.getMessage());
+    if (versions.findMaxGeneration() > 0) {
+      checkGenerationSupport();
     }
+    return client.callRouter(
+        router -> router.write(versions).thenApply(it -> checkNotRefused(List.of(it), router)));
+  }
+
+  /** After a failed call, the client reports credentials that the cluster has rejected. */
+  private static List<Outcome> checkNotRefused(List<Outcome> outcomes, Router router) {
+    String refusalReason = router.getRefusalReason();
+    if (refusalReason != null) {
+      throw new BackupException("An import requires the role WRITE: " + refusalReason);
+    }
+    if (outcomes.stream().allMatch(Outcome::isRefusal)) {
+      throw new LumenException(outcomes.getFirst());
+    }
+    return outcomes;
   }
 }

@@ -13,7 +13,11 @@ enum Column {
   /** Identifies an export, and holds the marks of {@link ExportTotals}. */
   LUMEN_EXPORT,
   LUMEN_RECEIVED_AT,
-  LUMEN_GENERATION;
+  LUMEN_GENERATION,
+  /** Only in the export of an unconverted directory. */
+  LUMEN_ORIGIN,
+  /** Never exported: the name that the other interfaces give the generation. */
+  GENERATION;
 
   private static final Column[] ALL = values();
   static final int COUNT = ALL.length;

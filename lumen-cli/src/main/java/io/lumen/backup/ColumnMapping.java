@@ -6,6 +6,7 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Where a file with columns of its own has the parts of a record. A column is selected by its name,
@@ -13,11 +14,13 @@ import java.util.stream.Stream;
  *
  * @param keyColumns their cells are joined with a colon
  * @param sequenceColumns their cells are joined with a space
+ * @param generationColumn null unless the user has selected one
  */
 public record ColumnMapping(
     List<String> keyColumns,
     List<String> sequenceColumns,
     String valueColumn,
+    @Nullable String generationColumn,
     SequenceFormat sequenceFormat) {
   private static final Pattern COLUMN_NUMBER = Pattern.compile("[0-9]{1,9}");
 
@@ -33,6 +36,10 @@ public record ColumnMapping(
     keyColumns = normalizeSelectors("--key-column", keyColumns);
     sequenceColumns = normalizeSelectors("--sequence-column", sequenceColumns);
     valueColumn = normalizeSelectors("--value-column", List.of(valueColumn)).getFirst();
+    if (generationColumn != null) {
+      generationColumn =
+          normalizeSelectors("--generation-column", List.of(generationColumn)).getFirst();
+    }
   }
 
   private static List<String> normalizeSelectors(String optionName, List<String> selectors) {
@@ -58,7 +65,8 @@ public record ColumnMapping(
     Column column = Column.find(label);
     if (column == Column.KEY_ENCODING
         || column == Column.VALUE_ENCODING
-        || column == Column.LUMEN_EXPORT) {
+        || column == Column.LUMEN_EXPORT
+        || column == Column.LUMEN_ORIGIN) {
       throw new IllegalArgumentException(
           "the file has the %s column of an export; import it without column and time options"
               .formatted(column.label));
@@ -66,27 +74,47 @@ public record ColumnMapping(
   }
 
   List<String> listSelectors() {
-    return Stream.of(keyColumns, sequenceColumns, List.of(valueColumn))
-        .flatMap(List::stream)
+    return Stream.of(
+            keyColumns.stream(),
+            sequenceColumns.stream(),
+            Stream.of(valueColumn),
+            Stream.ofNullable(generationColumn))
+        .flatMap(selectors -> selectors)
         .distinct()
         .toList();
   }
 
-  /** {@code cellGetter} returns the cell of a selector, here and in {@link #createRow}. */
+  /** {@code cellGetter} returns the cell of a selector, here and in {@link #setSelectedCells}. */
   String joinSequenceCells(UnaryOperator<String> cellGetter) {
     return sequenceColumns.stream()
         .map(selector -> removeTextFormula(Row.trim(cellGetter.apply(selector))))
         .collect(Collectors.joining(" "));
   }
 
-  /** Returns the row that a file with the columns key, sequence and value would have. */
-  Row createRow(long lineNumber, UnaryOperator<String> cellGetter) {
-    var row = new Row(lineNumber);
-    long sequence = sequenceFormat.parseSequence(joinSequenceCells(cellGetter));
-    row.setCell(Column.SEQUENCE, Long.toString(sequence));
+  /** Sets the cells that a file with the standard columns would have. */
+  void setSelectedCells(Row row, UnaryOperator<String> cellGetter) {
+    SequenceFormat.Sequence sequence = sequenceFormat.parseSequence(joinSequenceCells(cellGetter));
+    row.setCell(Column.SEQUENCE, sequence.cell());
+    row.hasRepeatedTime = sequence.isRepeatedTime();
     row.setCell(Column.KEY, joinKeyCells(cellGetter));
     row.setCell(Column.VALUE, removeTextFormula(cellGetter.apply(valueColumn)));
-    return row;
+    if (generationColumn != null) {
+      row.setCell(Column.LUMEN_GENERATION, removeTextFormula(cellGetter.apply(generationColumn)));
+    }
+  }
+
+  /** Returns the generation column that {@code label} names, unless an option selects one. */
+  @Nullable Column findImplicitColumn(String label) {
+    Column column = generationColumn == null ? Column.find(label) : null;
+    return column == Column.GENERATION || column == Column.LUMEN_GENERATION ? column : null;
+  }
+
+  /** Skips a cell of the column named generation that is other data, such as generated energy. */
+  static void setImplicitCell(Row row, Column column, String cell) {
+    String text = removeTextFormula(cell);
+    if (column == Column.LUMEN_GENERATION || GenerationCells.isTimeLike(text)) {
+      row.setCell(column, text);
+    }
   }
 
   /** Only the last cell may have a colon, so that distinct rows never share a key. */

@@ -89,7 +89,7 @@ final class CsvRowParser implements RowParser {
 
   private boolean isHeader(List<String> cells) {
     int sequenceIndex = Arrays.asList(columns).indexOf(Column.SEQUENCE);
-    return (sequenceIndex >= cells.size() || Row.findSequence(cells.get(sequenceIndex)) < 0)
+    return (sequenceIndex >= cells.size() || !Row.isVersion(cells.get(sequenceIndex)))
         && namesRequiredColumns(cells);
   }
 

@@ -43,7 +43,8 @@ final class ExportTotals {
     return "%s:%s:%08x".formatted(END_MARK, recordCount, checksum);
   }
 
-  void addRecord(BackupRecord record) {
+  /** Adds a record whose lumen_generation cell is {@code generationText}. */
+  void addRecord(BackupRecord record, String generationText) {
     Reading reading = record.reading();
     var crc = new CRC32C();
     crc.update(
@@ -53,11 +54,14 @@ final class ExportTotals {
             .flip());
     crc.update(reading.key());
     crc.update(reading.value());
-    if (record.receiveTime() != BackupRecord.NO_RECEIVE_TIME) {
+    boolean hasReceiveTime = record.receiveTime() != BackupRecord.NO_RECEIVE_TIME;
+    // The exports of commit 8fcc7be have only readings.
+    if (hasReceiveTime || record.isTombstone() || record.generation() > 0) {
       String label = record.isTombstone() ? record.getTombstoneLabel() : "";
-      crc.update(
-          (label + "," + record.receiveTime() + "," + record.formatGeneration())
-              .getBytes(US_ASCII));
+      crc.update((label + "," + record.receiveTime() + "," + generationText).getBytes(US_ASCII));
+    }
+    if (record.isUnconverted()) {
+      crc.update(("," + BackupRecord.UNCONVERTED_LABEL).getBytes(US_ASCII));
     }
     recordCount++;
     checksum += (int) crc.getValue();

@@ -1,10 +1,10 @@
 package io.lumen.backup;
 
-import io.lumen.client.Reading;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Invariant: no proper prefix of the output is a valid input of import. Every row is a record,
  * so the first record that arrives is withheld to become the last row, which carries the end mark.
- * Thread-safe.
+ * Either all records are from an unconverted directory, or none is. Thread-safe.
  */
 final class ExportWriter {
   /**
@@ -23,6 +23,7 @@ final class ExportWriter {
   private final RecordEncoder encoder;
   private final OutputStream output;
   private final ExportTotals totals = new ExportTotals();
+  private final AtomicLong recordCount = new AtomicLong();
   private @Nullable BackupRecord lastRecord;
   private boolean hasStartRow;
 
@@ -31,13 +32,17 @@ final class ExportWriter {
     this.output = output;
   }
 
+  /** Takes no lock, because a blocked write to a pipe holds that. */
+  long getRecordCount() {
+    return recordCount.get();
+  }
+
   /** Appends {@code page} in chunks, between which other threads may append theirs. */
   void writePage(List<BackupRecord> page) throws IOException {
     int startIndex = 0;
     int chunkBytes = 0;
     for (int index = 0; index < page.size(); index++) {
-      Reading reading = page.get(index).reading();
-      chunkBytes += reading.key().length + reading.value().length;
+      chunkBytes += page.get(index).getByteCount();
       if (chunkBytes >= CHUNK_BYTES || index == page.size() - 1) {
         writeChunk(page.subList(startIndex, index + 1));
         startIndex = index + 1;
@@ -49,21 +54,22 @@ final class ExportWriter {
   /** Encodes {@code chunk} outside the lock, and appends it. */
   private void writeChunk(List<BackupRecord> chunk) throws IOException {
     var chunkTotals = new ExportTotals();
-    chunk.forEach(chunkTotals::addRecord);
+    chunk.forEach(record -> chunkTotals.addRecord(record, record.formatGeneration()));
     var lines = new ByteArrayOutputStream();
     encoder.writeRecords(chunk.subList(takeMarkedRows(chunk), chunk.size()), "", lines);
     synchronized (this) {
       lines.writeTo(output);
       totals.addTotals(chunkTotals);
     }
+    recordCount.addAndGet(chunk.size());
   }
 
   /** Returns how many leading records of {@code page} became the last row or the first row. */
   private synchronized int takeMarkedRows(List<BackupRecord> page) throws IOException {
     int index = 0;
     if (lastRecord == null && !page.isEmpty()) {
-      encoder.writeHeader(output);
       lastRecord = page.get(index++);
+      encoder.writeHeader(lastRecord.isUnconverted(), output);
     }
     if (!hasStartRow && index < page.size()) {
       encoder.writeRecords(List.of(page.get(index++)), ExportTotals.START_MARK, output);

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonFactoryBuilder;
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.core.StreamReadConstraints;
+import com.fasterxml.jackson.core.json.JsonReadFeature;
 import com.fasterxml.jackson.dataformat.csv.CsvFactory;
 import com.fasterxml.jackson.dataformat.csv.CsvSchema;
 import java.io.IOException;
@@ -25,8 +26,13 @@ public enum FileFormat {
   static final CsvFactory CSV_FACTORY =
       CsvFactory.builder().streamReadConstraints(CONSTRAINTS).build();
 
+  /** Python writes NaN and Infinity. They are harmless in a field that the import skips. */
   static final JsonFactory JSON_FACTORY =
-      new JsonFactoryBuilder().streamReadConstraints(CONSTRAINTS).rootValueSeparator("").build();
+      new JsonFactoryBuilder()
+          .enable(JsonReadFeature.ALLOW_NON_NUMERIC_NUMBERS)
+          .streamReadConstraints(CONSTRAINTS)
+          .rootValueSeparator("")
+          .build();
 
   /** Returns the format that the file name's extension stands for, or null. */
   public static @Nullable FileFormat findByExtension(String fileName) {

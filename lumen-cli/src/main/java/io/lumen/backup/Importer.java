@@ -1,213 +1,153 @@
 package io.lumen.backup;
 
-import io.lumen.client.Reading;
-import io.lumen.protocol.Outcome;
+import io.lumen.client.LumenClient;
+import io.lumen.protocol.KeyVersion;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
-import java.util.TreeSet;
-import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
-import java.util.function.Function;
+import java.util.function.ObjLongConsumer;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Writes the records of a file in parallel batches. A write never lowers a sequence, so failed
- * writes are retried, and the whole import can be repeated.
+ * Runs the passes of one import over its file. A write stores the maximum of two versions, so the
+ * whole import can be interrupted and repeated. A failed method throws {@link BackupException}.
  */
 public final class Importer {
-  private static final int PARALLELISM = 16;
-  private static final int MAX_BATCH_RECORDS = 2000;
-  private static final int MAX_BATCH_BYTES = 1 << 20;
-  private static final int MAX_REPORTED_CONFLICTS = 10;
+  private final ImportTarget target;
+  private final ReadingParser parser;
+  private final Duration retryTimeout;
+  private final ImportSummary summary = new ImportSummary();
+  private final RowMerger merger;
+  private final AtomicLong checkedCount = new AtomicLong();
+  private boolean hasGenerations;
+  private boolean hasComparedRows;
+
+  /** The checked file, if the order of its rows can decide the result. */
+  private @Nullable Path fileToRank;
+
+  /** The highest version in {@link #fileToRank} of each key that needs a comparison. */
+  private final Map<ByteBuffer, KeyVersion> highestVersionsByKey = new HashMap<>();
 
   /**
-   * What happened to the records so far.
+   * Creates an import into the cluster of {@code client}.
    *
-   * @param firstConflictLines the lowest line numbers among the conflicts
+   * @param trustsGenerations whether reset counts and unconverted directories merge like any row
+   * @param retryTimeout a row that keeps failing for this long ends the import
    */
-  public record Summary(
-      long savedCount, long supersededCount, long conflictCount, List<Long> firstConflictLines) {
-    public long getRecordCount() {
-      return savedCount + supersededCount + conflictCount;
-    }
-  }
-
-  private record Entry(BackupRecord record, long lineNumber) {}
-
-  private final Function<List<BackupRecord>, List<Outcome>> writer;
-  private final Predicate<BackupRecord> isApplicable;
-  private final TransferWindow window;
-  private final KeyLocks keyLocks = new KeyLocks();
-
-  /** One for each row in flight that may need a reset, of which the client runs few at once. */
-  private final Semaphore resetPermits = new Semaphore(MAX_BATCH_RECORDS);
-
-  private final TreeSet<Long> firstConflictLines = new TreeSet<>();
-  private final long[] countsByOutcome = new long[Outcome.values().length];
-  private final Map<ByteBuffer, Long> latestResetRankByKey = new HashMap<>();
-  private List<Entry> batch = new ArrayList<>();
-  private int batchByteCount;
-  private long skippedCount;
-  private boolean hasImportedResetKeys;
-
-  /** A record that {@code writer} keeps failing for {@code retryTimeout} ends the import. */
   public Importer(
-      Function<List<BackupRecord>, List<Outcome>> writer,
-      Predicate<BackupRecord> isApplicable,
-      Duration retryTimeout) {
-    this.isApplicable = isApplicable;
-    this.writer = writer;
-    window = new TransferWindow(PARALLELISM, MAX_BATCH_RECORDS, retryTimeout);
+      LumenClient client, ReadingParser parser, boolean trustsGenerations, Duration retryTimeout) {
+    this(new ClusterWriter(client), parser, trustsGenerations, retryTimeout);
   }
 
-  /** Callable from any thread. */
-  public synchronized Summary getSummary() {
-    return new Summary(
-        countsByOutcome[Outcome.SAVED.ordinal()],
-        countsByOutcome[Outcome.SUPERSEDED.ordinal()],
-        countsByOutcome[Outcome.CONFLICT.ordinal()],
-        List.copyOf(firstConflictLines));
+  Importer(
+      ImportTarget target, ReadingParser parser, boolean trustsGenerations, Duration retryTimeout) {
+    this.target = target;
+    this.parser = parser;
+    this.retryTimeout = retryTimeout;
+    merger = new RowMerger(target, trustsGenerations, summary);
   }
 
-  /** Returns once every record has a final outcome, or throws {@link BackupException}. */
-  public void importFrom(InputStream input, ReadingParser parser, Consumer<String> notices)
-      throws IOException {
-    writeRows(input, parser, notices, record -> !hasImportedResetKeys || !showsLatestReset(record));
-    if (skippedCount > 0) {
-      notices.accept(
-          "Skipped %,d reset rows, which apply only with the admin role.".formatted(skippedCount));
+  /** Returns the live summary. Callable from any thread. */
+  public ImportSummary getSummary() {
+    return summary;
+  }
+
+  /** Returns the records that {@link #checkFile} has read. Callable from any thread. */
+  public long getCheckedCount() {
+    return checkedCount.get();
+  }
+
+  /** Reads the whole file before {@link #importFrom}, so that an invalid one imports nothing. */
+  public void checkFile(Path file) throws IOException {
+    boolean hasUniqueKeys =
+        parseFile(
+            file,
+            (record, _) -> {
+              checkedCount.incrementAndGet();
+              hasGenerations |= record.generation() > 0;
+              hasComparedRows |= isRanked(record);
+            });
+    if (hasGenerations) {
+      target.checkGenerationSupport();
     }
-  }
-
-  /** To be called with every row of the file before {@link #importResetKeys}. */
-  public void registerReset(BackupRecord record) {
-    if (record.generation() > 0) {
-      latestResetRankByKey.merge(
-          ByteBuffer.wrap(record.reading().key()), record.getResetRank(), Math::max);
-    }
+    fileToRank = hasComparedRows && !hasUniqueKeys ? file : null;
   }
 
   /**
-   * Writes only the rows that show the latest reset of their key, which {@link #importFrom} then
-   * skips. A row from before that reset is thus superseded wherever it is in the file.
+   * Returns once every record has a final result. Of a checked file, the highest row of a key goes
+   * first, because another one could otherwise be stored, and conflict with it.
    */
-  public void importResetKeys(InputStream input, ReadingParser parser) throws IOException {
-    writeRows(input, parser, notice -> {}, this::showsLatestReset);
-    hasImportedResetKeys = true;
+  public void importFrom(InputStream input, Consumer<String> notices) throws IOException {
+    if (fileToRank != null) {
+      findHighestVersions(fileToRank);
+      try (InputStream firstPass = Files.newInputStream(fileToRank)) {
+        mergeRecords(firstPass, _ -> {}, this::isHighestRow);
+      }
+    }
+    mergeRecords(input, notices, record -> !isHighestRow(record));
   }
 
-  private boolean showsLatestReset(BackupRecord record) {
-    return record.generation() > 0
-        && record.getResetRank()
-            >= latestResetRankByKey.getOrDefault(ByteBuffer.wrap(record.reading().key()), 0L);
+  private boolean isRanked(BackupRecord record) {
+    return merger.needsComparison(record) && !record.hasRepeatedTime();
   }
 
-  private void writeRows(
-      InputStream input,
-      ReadingParser parser,
-      Consumer<String> notices,
-      Predicate<BackupRecord> isSelected)
+  /** It takes two passes to keep the other keys out of memory. */
+  private void findHighestVersions(Path file) throws IOException {
+    parseFile(
+        file,
+        (record, _) -> {
+          if (isRanked(record)) {
+            highestVersionsByKey.put(record.wrapKey(), record.getVersion());
+          }
+        });
+    parseFile(
+        file,
+        (record, _) -> {
+          if (compareWithHighest(record) > 0) {
+            highestVersionsByKey.put(record.wrapKey(), record.getVersion());
+          }
+        });
+  }
+
+  private boolean isHighestRow(BackupRecord record) {
+    return !highestVersionsByKey.isEmpty() && compareWithHighest(record) == 0;
+  }
+
+  /** Returns -1 if the key needs no comparison, or the record is never written. */
+  private int compareWithHighest(BackupRecord record) {
+    KeyVersion highest = highestVersionsByKey.get(record.wrapKey());
+    return highest == null || record.hasRepeatedTime()
+        ? -1
+        : record.getVersion().compareTo(highest);
+  }
+
+  private boolean parseFile(Path file, ObjLongConsumer<BackupRecord> consumer) throws IOException {
+    try (InputStream input = Files.newInputStream(file)) {
+      return parser.parse(input, _ -> {}, consumer);
+    }
+  }
+
+  private void mergeRecords(
+      InputStream input, Consumer<String> notices, Predicate<BackupRecord> isSelected)
       throws IOException {
-    try (var workers = new Workers(PARALLELISM)) {
+    try (var scheduler = new RowScheduler(merger, retryTimeout)) {
       parser.parse(
           input,
           notices,
-          (record, line) -> {
+          (record, lineNumber) -> {
             if (isSelected.test(record)) {
-              addEntry(new Entry(record, line), workers);
+              scheduler.addRecord(record, lineNumber);
             }
           });
-      submitBatch(workers);
-      workers.awaitAll();
+      scheduler.finishRows();
     }
-  }
-
-  private void addEntry(Entry entry, Workers workers) {
-    if (!isApplicable.test(entry.record())) {
-      skippedCount++;
-      return;
-    }
-    batch.add(entry);
-    Reading reading = entry.record().reading();
-    batchByteCount += reading.key().length + reading.value().length;
-    if (batch.size() == MAX_BATCH_RECORDS || batchByteCount >= MAX_BATCH_BYTES) {
-      submitBatch(workers);
-    }
-  }
-
-  private void submitBatch(Workers workers) {
-    List<Entry> entries = batch;
-    batch = new ArrayList<>();
-    batchByteCount = 0;
-    workers.submit(() -> writeExclusively(entries));
-  }
-
-  /** A row that another batch writes during the reset of its key would cancel that reset. */
-  private void writeExclusively(List<Entry> entries) throws InterruptedException {
-    List<ByteBuffer> keys =
-        entries.stream().map(entry -> ByteBuffer.wrap(entry.record().reading().key())).toList();
-    keyLocks.lockKeys(keys);
-    try {
-      writeWithResetPermits(entries);
-    } finally {
-      keyLocks.unlockKeys(keys);
-    }
-  }
-
-  /** The wait for the resets of other batches does not count toward {@code retryTimeout}. */
-  private void writeWithResetPermits(List<Entry> entries) throws InterruptedException {
-    int permitCount =
-        (int) entries.stream().filter(entry -> entry.record().generation() > 0).count();
-    resetPermits.acquire(permitCount);
-    try {
-      writeBatch(entries);
-    } finally {
-      resetPermits.release(permitCount);
-    }
-  }
-
-  private void writeBatch(List<Entry> entries) throws InterruptedException {
-    try (var request = window.openRequest()) {
-      for (List<Entry> remaining = entries; !remaining.isEmpty(); ) {
-        // A batch is not split: the rows of one key are planned together.
-        request.awaitAttempt();
-        List<Outcome> outcomes = writer.apply(remaining.stream().map(Entry::record).toList());
-        List<Entry> failed = recordOutcomes(remaining, outcomes);
-        if (!failed.isEmpty()) {
-          Outcome outcome = outcomes.get(remaining.indexOf(failed.getFirst()));
-          request.awaitRetry(
-              new BackupException(
-                  "Cannot write the record on line %d: %s %s"
-                      .formatted(
-                          failed.getFirst().lineNumber(), outcome, outcome.getDescription())));
-        }
-        remaining = failed;
-      }
-      request.recordSuccess();
-    }
-  }
-
-  /** Counts the final outcomes, and returns the entries to retry. */
-  private synchronized List<Entry> recordOutcomes(List<Entry> entries, List<Outcome> outcomes) {
-    List<Entry> failed = new ArrayList<>();
-    for (int index = 0; index < entries.size(); index++) {
-      Outcome outcome = outcomes.get(index);
-      countsByOutcome[outcome.ordinal()]++;
-      if (outcome == Outcome.CONFLICT) {
-        firstConflictLines.add(entries.get(index).lineNumber());
-        if (firstConflictLines.size() > MAX_REPORTED_CONFLICTS) {
-          firstConflictLines.removeLast();
-        }
-      } else if (!outcome.isAcknowledged()) {
-        failed.add(entries.get(index));
-      }
-    }
-    return failed;
   }
 }

@@ -56,16 +56,21 @@ final class JsonRowParser implements RowParser {
   }
 
   private Row readMappedFields(ColumnMapping fieldMapping) throws IOException {
+    var row = new Row(lineNumber);
     Map<String, String> cells = new HashMap<>();
     for (String name = parser.nextFieldName(); name != null; name = parser.nextFieldName()) {
       ColumnMapping.checkLabel(name);
       String selector = findSelector(name);
-      String text = readValue(selector);
-      if (text != null && cells.put(selector, text) != null) {
+      Column generationColumn = fieldMapping.findImplicitColumn(name);
+      String text = readValue(selector == null && generationColumn != null ? name : selector);
+      if (text != null && selector != null && cells.put(selector, text) != null) {
         throw new IllegalArgumentException(selector + " appears twice");
+      } else if (text != null && selector == null && generationColumn != null) {
+        ColumnMapping.setImplicitCell(row, generationColumn, text);
       }
     }
-    return fieldMapping.createRow(lineNumber, selector -> getRequiredCell(cells, selector));
+    fieldMapping.setSelectedCells(row, selector -> getRequiredCell(cells, selector));
+    return row;
   }
 
   private @Nullable String findSelector(String name) {
@@ -96,7 +101,13 @@ final class JsonRowParser implements RowParser {
           label + " must be a string or a number, but is an object or an array");
     }
     // A number keeps its spelling, so no digit is rounded.
-    return parser.getText();
+    String text = parser.getText();
+    if (value.isNumeric() && !Character.isDigit(text.charAt(text.length() - 1))) {
+      throw new IllegalArgumentException(
+          "%s is %s, which is no JSON number; delete the record, or put it in quotes to import it as text"
+              .formatted(label, text));
+    }
+    return text;
   }
 
   @Override

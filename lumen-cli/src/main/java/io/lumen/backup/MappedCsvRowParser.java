@@ -17,6 +17,7 @@ final class MappedCsvRowParser implements RowParser {
   private final Consumer<String> notices;
   private final CsvLayout layout;
   private final Map<String, Integer> indexesBySelector = new HashMap<>();
+  private final Map<Integer, Column> implicitColumnsByIndex = new HashMap<>();
   private final CsvCellReader cellReader;
 
   MappedCsvRowParser(BufferedReader reader, ColumnMapping mapping, Consumer<String> notices)
@@ -26,6 +27,12 @@ final class MappedCsvRowParser implements RowParser {
     layout = CsvLayout.find(CsvCellReader.peekLines(reader), mapping);
     layout.labels().forEach(ColumnMapping::checkLabel);
     mapping.listSelectors().forEach(it -> indexesBySelector.put(it, layout.getColumnIndex(it)));
+    for (int index = 0; index < layout.labels().size(); index++) {
+      Column column = mapping.findImplicitColumn(layout.labels().get(index));
+      if (column != null && !indexesBySelector.containsValue(index)) {
+        implicitColumnsByIndex.put(index, column);
+      }
+    }
     int skippedLineCount = layout.skippedLineCount();
     for (int lineIndex = 0; lineIndex < skippedLineCount; lineIndex++) {
       reader.readLine();
@@ -56,7 +63,12 @@ final class MappedCsvRowParser implements RowParser {
     CsvCellReader.checkNoByteOrderMark(cells);
     CsvCellReader.checkWidth(
         cells, layout.columnCount(), Collections.max(indexesBySelector.values()));
-    Row row = mapping.createRow(getLineNumber(), selector -> getRequiredCell(cells, selector));
+    var row = new Row(getLineNumber());
+    mapping.setSelectedCells(row, selector -> getRequiredCell(cells, selector));
+    implicitColumnsByIndex.forEach(
+        (index, column) ->
+            ColumnMapping.setImplicitCell(
+                row, column, index < cells.size() ? cells.get(index) : ""));
     String key = requireNonNull(row.findCell(Column.KEY));
     // A spreadsheet can add up integer sequences, but not times.
     if (mapping.sequenceFormat().equals(SequenceFormat.INTEGER) && TotalsRowFilter.isLabel(key)) {

@@ -14,6 +14,7 @@ import java.nio.charset.CodingErrorAction;
 import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.ObjLongConsumer;
+import java.util.regex.Pattern;
 import org.apache.commons.io.ByteOrderMark;
 import org.apache.commons.io.input.BOMInputStream;
 import org.jspecify.annotations.Nullable;
@@ -32,6 +33,10 @@ public record ReadingParser(
    * with its line; the decoder itself runs ahead of the parser and cannot name the line.
    */
   private static final String UNDECODABLE = "\uDC80";
+
+  /** Jackson's advice to enable one of its features, which no option of the import does. */
+  private static final Pattern PARSER_ADVICE =
+      Pattern.compile("(: enable `| \\(not recognized as one since Feature).*");
 
   /** Remembers whether the last character that was read ends a line. */
   private static final class LineEndReader extends FilterReader {
@@ -58,11 +63,11 @@ public record ReadingParser(
    * Passes each record and its line number to {@code consumer}. The parser is one row ahead, so a
    * row is passed on only once it is known to be complete.
    *
+   * @return whether the file is one unchanged export, which has each key once
    * @throws BackupException at the first malformed row, or if the file is truncated, naming the
    *     line
    */
-  public void parse(
-      InputStream input, Consumer<String> notices, ObjLongConsumer<BackupRecord> consumer)
+  boolean parse(InputStream input, Consumer<String> notices, ObjLongConsumer<BackupRecord> consumer)
       throws IOException {
     var source = new LineEndReader(openReader(input));
     RowParser rows = createRowParser(new BufferedReader(source), notices);
@@ -98,6 +103,7 @@ public record ReadingParser(
         throw new IllegalArgumentException("the file is truncated: it has 0 bytes");
       }
       truncationCheck.checkTotals(rows.getExportHeaderCount());
+      return truncationCheck.isSingleCheckedExport();
     } catch (IllegalArgumentException e) {
       throw createFailure(lineNumber, e);
     }
@@ -134,7 +140,8 @@ public record ReadingParser(
     return switch (failure) {
       case StreamConstraintsException _ ->
           "a cell is too long or too deeply nested; check for a quote that is never closed";
-      case JsonProcessingException e -> String.valueOf(e.getOriginalMessage());
+      case JsonProcessingException e ->
+          PARSER_ADVICE.matcher(String.valueOf(e.getOriginalMessage())).replaceAll("");
       default -> String.valueOf(failure.getMessage());
     };
   }

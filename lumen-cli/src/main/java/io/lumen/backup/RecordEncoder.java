@@ -18,15 +18,17 @@ import java.util.stream.Collectors;
  *     turn keys such as 007 into numbers or dates either
  */
 public record RecordEncoder(FileFormat format, boolean isForSpreadsheet) {
-  void writeHeader(OutputStream output) throws IOException {
+  void writeHeader(boolean isUnconverted, OutputStream output) throws IOException {
     if (format == FileFormat.CSV) {
-      output.write(formatHeader(EnumSet.allOf(Column.class)).getBytes(UTF_8));
+      Column lastColumn = isUnconverted ? Column.LUMEN_ORIGIN : Column.LUMEN_GENERATION;
+      output.write(formatHeader(EnumSet.range(Column.KEY, lastColumn)).getBytes(UTF_8));
     }
   }
 
   /** With no row to carry an end mark, an export is one complete line of a plain file. */
   void writeEmptyExport(OutputStream output) throws IOException {
-    Set<Column> columns = EnumSet.complementOf(EnumSet.of(Column.LUMEN_EXPORT));
+    Set<Column> columns = EnumSet.range(Column.KEY, Column.LUMEN_GENERATION);
+    columns.remove(Column.LUMEN_EXPORT);
     output.write((format == FileFormat.CSV ? formatHeader(columns) : "\n").getBytes(UTF_8));
   }
 
@@ -68,8 +70,14 @@ public record RecordEncoder(FileFormat format, boolean isForSpreadsheet) {
     generator.writeString(valueEncoding);
     generator.writeString(mark);
     writeNumber(record.receiveTime(), generator);
-    generator.writeString(
-        (isForSpreadsheet && record.generation() > 0 ? "'" : "") + record.formatGeneration());
+    if (record.generation() > 0) {
+      writeNumber(record.generation(), generator);
+    } else {
+      generator.writeString("");
+    }
+    if (record.isUnconverted()) {
+      generator.writeString(BackupRecord.UNCONVERTED_LABEL);
+    }
     generator.writeEndArray();
   }
 
@@ -108,7 +116,10 @@ public record RecordEncoder(FileFormat format, boolean isForSpreadsheet) {
     }
     generator.writeNumberField(Column.LUMEN_RECEIVED_AT.label, record.receiveTime());
     if (record.generation() > 0) {
-      generator.writeStringField(Column.LUMEN_GENERATION.label, record.formatGeneration());
+      generator.writeNumberField(Column.LUMEN_GENERATION.label, record.generation());
+    }
+    if (record.isUnconverted()) {
+      generator.writeStringField(Column.LUMEN_ORIGIN.label, BackupRecord.UNCONVERTED_LABEL);
     }
     generator.writeEndObject();
     generator.writeRaw('\n');

@@ -13,6 +13,9 @@ final class Row {
   /** A spreadsheet or data frame may write a whole number as 42.0; an export may write '42. */
   private static final Pattern SEQUENCE = Pattern.compile("'?0*([0-9]{1,19})(\\.0)?");
 
+  /** What precedes the sequence in GENERATION:SEQUENCE. */
+  private static final Pattern GENERATION_PREFIX = Pattern.compile("'?[0-9]{1,13}:(?=[0-9])");
+
   final long lineNumber;
   private final @Nullable String[] cells = new String[Column.COUNT];
 
@@ -21,6 +24,9 @@ final class Row {
 
   /** In CSV, whether the row ends before a {@link Column} that the header names. */
   boolean lacksHeaderColumn;
+
+  /** Whether the sequence is the later instant of a local time that occurs twice. */
+  boolean hasRepeatedTime;
 
   Row(long lineNumber) {
     this.lineNumber = lineNumber;
@@ -40,6 +46,12 @@ final class Row {
 
   @Nullable String findCell(Column column) {
     return cells[column.ordinal()];
+  }
+
+  /** Returns an empty string for a missing cell. */
+  String getTrimmedCell(Column column) {
+    String cell = findCell(column);
+    return cell == null ? "" : trim(cell);
   }
 
   void setCell(Column column, String text) {
@@ -85,12 +97,32 @@ final class Row {
     return matcher.matches() ? Long.parseUnsignedLong(matcher.group(1)) : -1;
   }
 
+  /** Returns whether {@code cell} is SEQUENCE or GENERATION:SEQUENCE. */
+  static boolean isVersion(String cell) {
+    return findSequence(removeGeneration(cell)) >= 0;
+  }
+
+  private static String removeGeneration(String cell) {
+    if (cell.indexOf(':') < 0) {
+      return cell;
+    }
+    String text = trim(cell);
+    Matcher prefix = GENERATION_PREFIX.matcher(text);
+    return prefix.lookingAt() ? text.substring(prefix.end()) : text;
+  }
+
+  /** Returns the text before the colon of the sequence cell, or an empty string. */
+  String getSequencePrefix() {
+    String cell = getTrimmedCell(Column.SEQUENCE);
+    return cell.substring(0, Math.max(0, cell.indexOf(':')));
+  }
+
   long parseSequence() {
     String cell = getRequiredCell(Column.SEQUENCE);
-    long sequence = findSequence(cell);
+    long sequence = findSequence(removeGeneration(cell));
     if (sequence < 0) {
       throw new IllegalArgumentException(
-          "sequence must be an integer from 0 to %d, in plain digits, but is %s"
+          "sequence must be an integer from 0 to %d, in plain digits, or GENERATION:SEQUENCE, but is %s"
               .formatted(Long.MAX_VALUE, quote(cell)));
     }
     return sequence;

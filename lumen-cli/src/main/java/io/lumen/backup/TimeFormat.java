@@ -2,13 +2,14 @@ package io.lumen.backup;
 
 import static java.time.temporal.ChronoField.DAY_OF_MONTH;
 import static java.time.temporal.ChronoField.HOUR_OF_DAY;
-import static java.time.temporal.ChronoField.INSTANT_SECONDS;
 import static java.time.temporal.ChronoField.OFFSET_SECONDS;
 import static java.util.Objects.requireNonNullElse;
 
+import io.lumen.protocol.Generations;
 import java.text.ParsePosition;
 import java.time.DateTimeException;
 import java.time.Instant;
+import java.time.InstantSource;
 import java.time.LocalDate;
 import java.time.LocalDateTime;
 import java.time.LocalTime;
@@ -19,6 +20,7 @@ import java.time.format.DateTimeFormatterBuilder;
 import java.time.temporal.ChronoField;
 import java.time.temporal.TemporalAccessor;
 import java.time.temporal.TemporalQueries;
+import java.util.List;
 import java.util.Locale;
 import java.util.Set;
 import java.util.stream.Stream;
@@ -34,15 +36,18 @@ public final class TimeFormat implements SequenceFormat {
   private final String pattern;
   private final DateTimeFormatter formatter;
   private final ZoneId defaultZone;
+  private final InstantSource clock;
 
   /**
    * Creates the format.
    *
    * @param pattern {@code iso}, or a {@link DateTimeFormatter} pattern
    * @param defaultZone applies to a time that has neither an offset nor a zone
+   * @param clock limits the times, because one in the future supersedes every reading until then
    * @throws IllegalArgumentException if the pattern is malformed
    */
-  public TimeFormat(String pattern, ZoneId defaultZone) {
+  public TimeFormat(String pattern, ZoneId defaultZone, InstantSource clock) {
+    this.clock = clock;
     this.pattern = pattern;
     this.defaultZone = defaultZone;
     var builder = new DateTimeFormatterBuilder().parseCaseInsensitive();
@@ -65,7 +70,7 @@ public final class TimeFormat implements SequenceFormat {
   }
 
   @Override
-  public long parseSequence(String text) {
+  public Sequence parseSequence(String text) {
     String normalized = normalizeSpaces(text);
     TemporalAccessor fields = findFields(normalized);
     if (fields == null) {
@@ -74,11 +79,10 @@ public final class TimeFormat implements SequenceFormat {
     }
     try {
       checkZone(fields, normalized);
-      long unixMillis = resolveInstant(fields, formatter.parse(normalized)).toEpochMilli();
-      if (unixMillis < 0) {
-        throw new DateTimeException("a sequence cannot be before 1970");
-      }
-      return unixMillis;
+      List<Instant> instants = resolveInstants(fields, formatter.parse(normalized));
+      long unixMillis = instants.getLast().toEpochMilli();
+      checkRange(unixMillis);
+      return new Sequence(Long.toString(unixMillis), instants.size() > 1);
     } catch (DateTimeException | ArithmeticException e) {
       throw new IllegalArgumentException(
           "the time %s is invalid for --time-format '%s': %s"
@@ -128,17 +132,29 @@ public final class TimeFormat implements SequenceFormat {
     }
   }
 
-  private Instant resolveInstant(TemporalAccessor fields, TemporalAccessor resolved) {
+  private void checkRange(long unixMillis) {
+    if (unixMillis < 0) {
+      throw new DateTimeException("a sequence cannot be before 1970");
+    }
+    if (unixMillis > Generations.computeLimit(clock.millis())) {
+      throw new DateTimeException(
+          "%s is over one day in the future, and would supersede every reading until then"
+              .formatted(Instant.ofEpochMilli(unixMillis)));
+    }
+  }
+
+  /** Returns the instant, or in ascending order the two instants of a repeated local time. */
+  private List<Instant> resolveInstants(TemporalAccessor fields, TemporalAccessor resolved) {
     LocalDateTime dateTime = resolveDate(fields, resolved).atTime(resolveTime(resolved));
+    if (resolved.isSupported(OFFSET_SECONDS)) {
+      return List.of(dateTime.toInstant(ZoneOffset.from(resolved)));
+    }
     ZoneId zone = requireNonNullElse(resolved.query(TemporalQueries.zone()), defaultZone);
-    if (!resolved.isSupported(OFFSET_SECONDS)
-        && zone.getRules().getValidOffsets(dateTime).isEmpty()) {
+    List<ZoneOffset> offsets = zone.getRules().getValidOffsets(dateTime);
+    if (offsets.isEmpty()) {
       throw new DateTimeException("a clock change in %s skips it".formatted(zone));
     }
-    // Of the two offsets of a repeated local time, atZone takes the earlier.
-    return resolved.isSupported(INSTANT_SECONDS)
-        ? Instant.from(resolved)
-        : dateTime.atZone(zone).toInstant();
+    return offsets.stream().map(dateTime::toInstant).toList();
   }
 
   /**

@@ -30,7 +30,7 @@ final class TotalsRowFilter {
     if (!isKeyLabel && (row.firstCell.equals(key) || !isLabel(row.firstCell))) {
       return false;
     }
-    String cell = Row.trim(Objects.requireNonNullElse(row.findCell(Column.SEQUENCE), ""));
+    String cell = row.getTrimmedCell(Column.SEQUENCE);
     long sequence = Row.findSequence(cell);
     // Outside the key column the label may name a meter's register, so a sum could be a
     // coincidence.

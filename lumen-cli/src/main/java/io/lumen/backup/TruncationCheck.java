@@ -32,21 +32,13 @@ final class TruncationCheck {
   }
 
   void addRow(Row row, BackupRecord record) {
-    actualTotals.addRecord(record);
+    actualTotals.addRecord(record, GenerationCells.getChecksumText(row, record));
     String cell = row.findCell(Column.LUMEN_EXPORT);
     if (cell == null) {
       return;
     }
     isExport = true;
     String mark = Row.trim(cell);
-    if (!mark.isEmpty() && record.receiveTime() == BackupRecord.NO_RECEIVE_TIME) {
-      throw new IllegalArgumentException(
-          ("the row has the export mark %s but no %s, so the export cannot be ordered against resets;"
-                  + " restore the receive times, or delete its %s column or fields to import the"
-                  + " rows without one as new writes, which can undo a reset")
-              .formatted(
-                  Row.quote(mark), Column.LUMEN_RECEIVED_AT.label, Column.LUMEN_EXPORT.label));
-    }
     switch (mark) {
       case "" -> {}
       case ExportTotals.START_MARK -> startMarkCount++;
@@ -56,6 +48,11 @@ final class TruncationCheck {
         checkedEndMarkCount++;
       }
     }
+  }
+
+  /** Returns whether the file is one export with totals, after {@link #checkTotals}. */
+  boolean isSingleCheckedExport() {
+    return checkedEndMarkCount == 1;
   }
 
   /** Checks the totals, after every row has been added. */

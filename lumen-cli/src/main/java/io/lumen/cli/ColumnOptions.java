@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNullElse;
 import io.lumen.backup.ColumnMapping;
 import io.lumen.backup.SequenceFormat;
 import io.lumen.backup.TimeFormat;
+import java.time.InstantSource;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.util.List;
@@ -39,6 +40,14 @@ final class ColumnOptions {
   @Nullable String valueColumn;
 
   @Option(
+      names = "--generation-column",
+      paramLabel = "COLUMN",
+      description =
+          "The generation's column, in Unix milliseconds; an empty cell is 0. A sequence may also"
+              + " be GENERATION:SEQUENCE. Default: lumen_generation or generation, if present.")
+  @Nullable String generationColumn;
+
+  @Option(
       names = "--time-format",
       paramLabel = "PATTERN",
       description =
@@ -54,7 +63,7 @@ final class ColumnOptions {
 
   /** Returns null if none of the options is given. */
   @Nullable ColumnMapping toMapping() {
-    if (Stream.of(keyColumns, sequenceColumns, valueColumn, timePattern, timeZone)
+    if (Stream.of(keyColumns, sequenceColumns, valueColumn, generationColumn, timePattern, timeZone)
         .allMatch(Objects::isNull)) {
       return null;
     }
@@ -64,6 +73,7 @@ final class ColumnOptions {
           requireNonNullElse(keyColumns, List.of("key")),
           requireNonNullElse(sequenceColumns, List.of("sequence")),
           requireNonNullElse(valueColumn, "value"),
+          generationColumn,
           sequenceFormat);
     } catch (IllegalArgumentException e) {
       throw new CommandException(String.valueOf(e.getMessage()), ExitCode.USAGE);
@@ -85,7 +95,8 @@ final class ColumnOptions {
           ExitCode.USAGE);
     }
     try {
-      return new TimeFormat(timePattern, requireNonNullElse(timeZone, ZoneOffset.UTC));
+      return new TimeFormat(
+          timePattern, requireNonNullElse(timeZone, ZoneOffset.UTC), InstantSource.system());
     } catch (IllegalArgumentException e) {
       throw new CommandException(
           "--time-format '%s' is invalid: %s".formatted(timePattern, e.getMessage()),

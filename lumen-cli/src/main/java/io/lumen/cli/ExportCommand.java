@@ -1,7 +1,11 @@
 package io.lumen.cli;
 
+import io.lumen.backup.ClusterSource;
+import io.lumen.backup.DirectorySource;
+import io.lumen.backup.ExportSource;
 import io.lumen.backup.Exporter;
 import io.lumen.backup.RecordEncoder;
+import io.lumen.storage.DirectoryReader;
 import java.io.FileDescriptor;
 import java.io.FileOutputStream;
 import java.io.IOException;
@@ -10,6 +14,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Set;
 import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Mixin;
@@ -25,6 +30,7 @@ import picocli.CommandLine.Parameters;
     footer = {
       "%nExamples:",
       "  lumen export readings.csv",
+      "  lumen export --directory /var/lib/lumen node.jsonl",
       "  lumen export --format jsonl | zstd > readings.jsonl.zst"
     })
 final class ExportCommand implements Callable<Integer> {
@@ -62,6 +68,13 @@ final class ExportCommand implements Callable<Integer> {
       description = "Put an apostrophe before every CSV cell, so that 007 stays text in Excel.")
   boolean isForSpreadsheet;
 
+  @Option(
+      names = "--directory",
+      paramLabel = "DIR",
+      description =
+          "Export the data directory of a stopped node instead of a cluster. It stays unchanged.")
+  @Nullable Path directory;
+
   @Override
   public Integer call() throws IOException {
     if (parallelism < 1 || parallelism > MAX_PARALLELISM) {
@@ -72,21 +85,52 @@ final class ExportCommand implements Callable<Integer> {
       throw new CommandException("--json needs a FILE; for JSON records, use --format jsonl");
     }
     var encoder = new RecordEncoder(transfer.chooseFormat(file), isForSpreadsheet);
-    int scanCount =
-        Math.clamp(Runtime.getRuntime().maxMemory() / HEAP_BYTES_PER_SCAN, 1, parallelism);
-    try (var exporter =
-        new Exporter(connection::connectClient, encoder, scanCount, transfer.retryTimeout)) {
-      long startNanos = System.nanoTime();
-
-      TransferOptions.runWithProgress(
-          output,
-          () ->
-              "Exported %,d records (%.0f%%)"
-                  .formatted(exporter.getRecordCount(), 100 * exporter.getFinishedFraction()),
-          () -> writeFile(exporter));
-      printSummary(exporter.getRecordCount(), (System.nanoTime() - startNanos) / 1e9);
+    if (directory == null) {
+      exportCluster(encoder);
+    } else {
+      exportDirectory(directory, encoder);
     }
     return ExitCode.OK;
+  }
+
+  private void exportCluster(RecordEncoder encoder) throws IOException {
+    int scanCount =
+        Math.clamp(Runtime.getRuntime().maxMemory() / HEAP_BYTES_PER_SCAN, 1, parallelism);
+    try (var source =
+        new ClusterSource(connection::connectClient, scanCount, transfer.retryTimeout)) {
+      exportRecords(source, encoder);
+    }
+  }
+
+  /** A damaged directory may hold a key's last copy, so its readable records are exported. */
+  private void exportDirectory(Path path, RecordEncoder encoder) throws IOException {
+    output.printProgress("Reading the log of %s".formatted(path));
+    try (var reader = DirectoryReader.open(path, DirectoryReader.DEFAULT_MEMORY_LIMIT_BYTES)) {
+      DirectorySource.PartitionReader partitions =
+          (partition, visitor) ->
+              reader.visitPartition(
+                  partition, (buffer, offset, _) -> visitor.accept(buffer, offset));
+      exportRecords(new DirectorySource(partitions, reader.isConverted()), encoder);
+
+      String damage = reader.findDamage();
+      if (damage != null) {
+        throw new CommandException(
+            "The export can be imported, but lacks the records of damaged commits: " + damage);
+      }
+    }
+  }
+
+  private void exportRecords(ExportSource source, RecordEncoder encoder) throws IOException {
+    var exporter = new Exporter(source, encoder);
+    long startNanos = System.nanoTime();
+
+    TransferOptions.runWithProgress(
+        output,
+        () ->
+            "Exported %,d records (%.0f%%)"
+                .formatted(exporter.getRecordCount(), 100 * source.getFinishedFraction()),
+        () -> writeFile(exporter));
+    printSummary(exporter.getRecordCount(), (System.nanoTime() - startNanos) / 1e9);
   }
 
   private void writeFile(Exporter exporter) throws IOException {

@@ -4,7 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.lumen.backup.BackupException;
-import io.lumen.backup.ClusterWriter;
+import io.lumen.backup.ImportSummary;
 import io.lumen.backup.Importer;
 import io.lumen.backup.ReadingParser;
 import io.lumen.client.LumenClient;
@@ -14,7 +14,6 @@ import java.nio.charset.Charset;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.concurrent.Callable;
-import java.util.concurrent.atomic.AtomicLong;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Mixin;
@@ -49,87 +48,73 @@ final class ImportCommand implements Callable<Integer> {
       description = "The character set of a file with no byte order mark. Default: UTF-8.")
   Charset charset = UTF_8;
 
-  /** Whether {@link #checkFile} has found a row above generation 0. */
-  private boolean hasResetKeys;
+  @Option(
+      names = "--trust-generations",
+      description =
+          "Also merge rows with reset counts (generations 1 to 31), and rows of an unconverted"
+              + " directory. For a file of this cluster, if that has had no recover since.")
+  boolean trustsGenerations;
 
   @Override
-  public Integer call() throws IOException, InterruptedException {
+  public Integer call() throws IOException {
     boolean isStandardInput = file.equals(TransferOptions.STANDARD_STREAM);
     String sourceName = isStandardInput ? "standard input" : file.toString();
     var parser =
         new ReadingParser(sourceName, transfer.chooseFormat(file), charset, columns.toMapping());
     try (InputStream input = isStandardInput ? System.in : Files.newInputStream(file);
         LumenClient client = connection.connectClient()) {
-      var writer = new ClusterWriter(client);
-      var importer = new Importer(writer::writeRecords, _ -> true, transfer.retryTimeout);
-      String total =
-          TransferOptions.isStream(file) ? "" : " of %,d".formatted(checkFile(parser, importer));
+      var importer = new Importer(client, parser, trustsGenerations, transfer.retryTimeout);
+      ImportSummary summary = importer.getSummary();
+      String total = TransferOptions.isStream(file) ? "" : " of %,d".formatted(checkFile(importer));
 
       try {
         TransferOptions.runWithProgress(
             output,
-            () -> "Imported %,d%s records".formatted(importer.getSummary().getRecordCount(), total),
-            () -> {
-              if (hasResetKeys) {
-                try (InputStream firstPass = Files.newInputStream(file)) {
-                  importer.importResetKeys(firstPass, parser);
-                }
-              }
-              importer.importFrom(input, parser, output::printProgress);
-            });
+            () -> "Imported %,d%s records".formatted(summary.getRecordCount(), total),
+            () -> importer.importFrom(input, output::printProgress));
       } catch (BackupException e) {
         throw new CommandException(
             "%s. Only %,d records were imported; it is safe to import the file again."
-                .formatted(e.getMessage(), importer.getSummary().getRecordCount()));
+                .formatted(e.getMessage(), summary.getRecordCount()));
       }
-      printSummary(importer.getSummary());
+      printSummary(summary);
     }
     return ExitCode.OK;
   }
 
-  /** Parses the whole file, so that a malformed one imports nothing; returns its record count. */
-  private long checkFile(ReadingParser parser, Importer importer) throws IOException {
-    var recordCount = new AtomicLong();
-    try (InputStream input = Files.newInputStream(file)) {
+  /** Returns the file's record count. */
+  private long checkFile(Importer importer) throws IOException {
+    try {
       TransferOptions.runWithProgress(
           output,
-          () -> "Checked %,d records".formatted(recordCount.get()),
-          () ->
-              parser.parse(
-                  input,
-                  notice -> {},
-                  (record, _) -> {
-                    recordCount.incrementAndGet();
-                    hasResetKeys |= record.generation() > 0;
-                    importer.registerReset(record);
-                  }));
+          () -> "Checked %,d records".formatted(importer.getCheckedCount()),
+          () -> importer.checkFile(file));
     } catch (BackupException e) {
       throw new CommandException(e.getMessage() + ". Nothing was imported.");
     }
-    return recordCount.get();
+    return importer.getCheckedCount();
   }
 
-  private void printSummary(Importer.Summary summary) {
+  private void printSummary(ImportSummary summary) {
     ObjectNode json =
         Output.createObject()
             .put("record_count", summary.getRecordCount())
-            .put("saved_count", summary.savedCount())
-            .put("superseded_count", summary.supersededCount())
-            .put("conflict_count", summary.conflictCount());
+            .put("saved_count", summary.getSavedCount())
+            .put("superseded_count", summary.getSupersededCount())
+            .put("conflict_count", summary.getConflictCount());
     output.printResult(
         json,
         () ->
-            "Imported %,d records: %,d saved, %,d superseded by a higher sequence, %,d in conflict."
+            "Imported %,d records: %,d saved, %,d superseded by a higher version, %,d in conflict."
                 .formatted(
                     summary.getRecordCount(),
-                    summary.savedCount(),
-                    summary.supersededCount(),
-                    summary.conflictCount()));
-    if (summary.conflictCount() > 0) {
+                    summary.getSavedCount(),
+                    summary.getSupersededCount(),
+                    summary.getConflictCount()));
+    if (summary.getConflictCount() > 0) {
       throw new CommandException(
-          "CONFLICT: the sequence is already stored with a different value; first on lines "
-              + summary.firstConflictLines()
-              + ". For a reset key, it can also mean that the times do not show which reading is the new meter's. The stored one was kept; see docs/operations/backup.md.");
+          String.join("\n", summary.describeConflicts())
+              + "\nThose rows were not imported; see docs/operations/backup.md#conflicts.");
     }
   }
 }

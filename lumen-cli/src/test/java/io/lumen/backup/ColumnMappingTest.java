@@ -27,9 +27,10 @@ class ColumnMappingTest {
         List.of(selectors[0].split(",")),
         List.of(selectors[1].split(",")),
         selectors[2],
+        null,
         timePattern.isEmpty()
             ? SequenceFormat.INTEGER
-            : new TimeFormat(timePattern, ZoneOffset.UTC));
+            : new TimeFormat(timePattern, ZoneOffset.UTC, TimeFormatTest.CLOCK));
   }
 
   private List<String> parseRecords(String columns, String timePattern, String content)

@@ -37,7 +37,7 @@ class FileFormatsTest {
 
   static List<BackupRecord> toRecords(List<Reading> readings) {
     return readings.stream()
-        .map(it -> new BackupRecord(it, false, 1_800_000_000, 0, 0, 0, true))
+        .map(it -> new BackupRecord(it, 0, false, 1_800_000_000, BackupRecord.Ambiguity.NONE))
         .toList();
   }
 
@@ -161,7 +161,7 @@ class FileFormatsTest {
   void readsJsonLinesAsEditorsSaveThem() throws IOException {
     String content =
         """
-        \uFEFF{"Key": "007", "sequence": "1", "value": "é", "note": {"key": 1}}\r
+        \uFEFF{"Key": "007", "sequence": "1", "value": "é", "note": {"key": NaN}}\r
         \r
         {"key": "m2", "sequence": 9007199254740993, "value": ""}\
         """;
@@ -192,6 +192,11 @@ class FileFormatsTest {
         Arguments.of(FileFormat.CSV, HEADER + "a,1,\"v\nb,1,v\n", "line 2: Missing closing quote"),
         Arguments.of(FileFormat.CSV, HEADER + "a,1,\"" + "v\n".repeat(1 << 20), "line 2: a cell"),
         Arguments.of(FileFormat.JSONL, row + "\n{\"key\":\"a\",\n" + row, "line 3: "),
+        Arguments.of(FileFormat.JSONL, row.replace("\"v\"", "NaN"), "line 1: value is NaN, which"),
+        Arguments.of(
+            FileFormat.JSONL, row.replace("1", "-Infinity"), "line 1: sequence is -Infinity"),
+        Arguments.of(FileFormat.JSONL, row.replace("1", "+1"), "line 1: Unexpected character"),
+        Arguments.of(FileFormat.JSONL, "// note\n" + row, "line 1: Unexpected character"),
         Arguments.of(FileFormat.JSONL, row + "oops\n", "line 2: "),
         Arguments.of(FileFormat.JSONL, row + row.replace("\"v\"", "[]"), "line 2: value must be"));
   }
@@ -201,6 +206,7 @@ class FileFormatsTest {
   void namesTheLineOfAnError(FileFormat format, String content, String expectedMessage) {
     assertThatThrownBy(() -> parse(format, content.getBytes(ISO_8859_1)))
         .isInstanceOf(BackupException.class)
-        .hasMessageStartingWith("input, " + expectedMessage);
+        .hasMessageStartingWith("input, " + expectedMessage)
+        .hasMessageNotContaining("Feature");
   }
 }

@@ -1,28 +1,53 @@
 package io.lumen.backup;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.lumen.client.LumenException;
+import io.lumen.protocol.KeyVersion;
 import io.lumen.protocol.Outcome;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.Phaser;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Function;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
+/** The batches and retries of an import. */
 class ImporterTest {
-  private static void importThreeRecords(Importer importer) throws IOException {
-    importer.importFrom(
-        new ByteArrayInputStream("key,sequence,value\na,1,v\nb,2,v\nc,3,v\n".getBytes(UTF_8)),
-        new ReadingParser("input", FileFormat.CSV, UTF_8, null),
-        notice -> {});
+  private static final String THREE_ROWS = "a,1,v\nb,2,v\nc,3,v\n";
+  private static final String HEADER = "key,sequence,value\n";
+  private static final Duration TIMEOUT = Duration.ofMinutes(1);
+  private static final ReadingParser PARSER =
+      new ReadingParser("input", FileFormat.CSV, UTF_8, null);
+
+  private static ImportSummary importRows(ImportTarget target, Duration timeout, String rows)
+      throws IOException {
+    var importer = new Importer(target, PARSER, false, timeout);
+    importer.importFrom(new ByteArrayInputStream((HEADER + rows).getBytes(UTF_8)), _ -> {});
+    return importer.getSummary();
+  }
+
+  private static ImportTarget createTarget(Function<List<BackupRecord>, List<Outcome>> writer) {
+    return new MemoryTarget() {
+      @Override
+      public List<Outcome> writeRecords(List<BackupRecord> records) {
+        return writer.apply(records);
+      }
+    };
   }
 
   @Test
@@ -34,72 +59,78 @@ class ImporterTest {
                 List.of(Outcome.SAVED, Outcome.UNAVAILABLE),
                 List.of(Outcome.SUPERSEDED)));
     List<Long> sentSequences = new ArrayList<>();
-    var importer =
-        new Importer(
-            readings -> {
-              readings.forEach(record -> sentSequences.add(record.reading().sequence()));
+    ImportTarget target =
+        createTarget(
+            records -> {
+              records.forEach(record -> sentSequences.add(record.reading().sequence()));
               return replies.pop();
-            },
-            _ -> true,
-            Duration.ofMinutes(1));
+            });
 
-    importThreeRecords(importer);
+    ImportSummary summary = importRows(target, TIMEOUT, THREE_ROWS);
 
     assertThat(sentSequences).containsExactly(1L, 2L, 3L, 1L, 3L, 3L);
-    assertThat(importer.getSummary()).isEqualTo(new Importer.Summary(1, 1, 1, List.of(3L)));
+    assertThat(summary.getSavedCount()).isOne();
+    assertThat(summary.getSupersededCount()).isOne();
+    assertThat(summary.getConflictCount()).isOne();
+    assertThat(summary.describeConflicts().getFirst()).contains("lines [3]", "different value");
   }
 
-  /** A row that is written during the reset of its key would cancel that reset. */
+  /** Every second read fails: before a write, and after STALE_GENERATION. */
   @Test
-  void neverWritesOneKeyInTwoBatchesAtOnce() throws IOException {
-    var writerCount = new AtomicInteger();
-    var maxWriterCount = new AtomicInteger();
-    var importer =
-        new Importer(
-            records -> {
-              maxWriterCount.accumulateAndGet(writerCount.incrementAndGet(), Math::max);
-              LockSupport.parkNanos(Duration.ofMillis(200).toNanos());
-              writerCount.decrementAndGet();
-              return Collections.nCopies(records.size(), Outcome.SAVED);
-            },
-            _ -> true,
-            Duration.ZERO);
+  void retriesAFailedRead() throws IOException {
+    var readCount = new AtomicInteger();
+    var target =
+        new MemoryTarget() {
+          @Override
+          public synchronized List<KeyVersion> readVersions(List<BackupRecord> records) {
+            if (readCount.getAndIncrement() % 2 == 0) {
+              throw new LumenException(Outcome.TIMEOUT);
+            }
+            return super.readVersions(records);
+          }
+        };
 
-    importer.importFrom(
-        new ByteArrayInputStream(
-            ("key,sequence,value\n" + "a,1,v\n".repeat(10_000)).getBytes(UTF_8)),
-        new ReadingParser("input", FileFormat.CSV, UTF_8, null),
-        notice -> {});
+    ImportSummary summary = importRows(target, TIMEOUT, "a,1:5,v\na,9000,v\n");
 
-    assertThat(importer.getSummary().savedCount()).isEqualTo(10_000);
-    assertThat(maxWriterCount).hasValue(1);
+    assertThat(readCount).hasValue(4);
+    assertThat(summary.getConflictCount()).isOne();
+    assertThat(target.listVersions()).isEqualTo(Map.of("a", "1:5"));
   }
 
-  /** The resets of further batches would expire in the client's queue. */
   @Test
-  void writesOneFullBatchOfResetKeysAtATime() throws IOException {
-    var rowCount = new AtomicInteger();
-    var importer =
-        new Importer(
+  void retryDoesNotUndoAReset() throws IOException {
+    var store = new MemoryTarget();
+    var attemptCount = new AtomicInteger();
+    BackupRecord marker = VersionCellsTest.createRecord("a", 1_700_000_000_000L, -1, true);
+    ImportTarget target =
+        createTarget(
             records -> {
-              boolean isOverloaded = rowCount.addAndGet(records.size()) > 2000;
-              LockSupport.parkNanos(Duration.ofMillis(200).toNanos());
-              rowCount.addAndGet(-records.size());
-              return Collections.nCopies(
-                  records.size(), isOverloaded ? Outcome.OVERLOADED : Outcome.SAVED);
-            },
-            _ -> true,
-            Duration.ZERO);
-    var text = new StringBuilder("key,sequence,value,lumen_received_at,lumen_generation\n");
-    for (int index = 0; index < 10_000; index++) {
-      text.append(index).append(",5,v,1000,1:00000000000000aa\n");
-    }
+              if (attemptCount.getAndIncrement() > 0) {
+                return store.writeRecords(records);
+              }
+              store.writeRecords(List.of(marker));
+              return List.of(Outcome.TIMEOUT);
+            });
 
-    importer.importResetKeys(
-        new ByteArrayInputStream(text.toString().getBytes(UTF_8)),
-        new ReadingParser("input", FileFormat.CSV, UTF_8, null));
+    assertThat(importRows(target, TIMEOUT, "a,9000,v\n").getSupersededCount()).isOne();
+    assertThat(store.listVersions()).isEqualTo(Map.of("a", "1700000000000:none"));
+  }
 
-    assertThat(importer.getSummary().savedCount()).isEqualTo(10_000);
+  @Test
+  void checkFailsIfTheFileNeedsAHigherFeatureLevel(@TempDir Path directory) throws IOException {
+    var target =
+        new MemoryTarget() {
+          @Override
+          public void checkGenerationSupport() {
+            throw new BackupException("feature level");
+          }
+        };
+    Path plainFile = Files.writeString(directory.resolve("plain.csv"), HEADER + THREE_ROWS);
+    Path countedFile = Files.writeString(directory.resolve("counted.csv"), HEADER + "a,1:5,v\n");
+
+    new Importer(target, PARSER, false, TIMEOUT).checkFile(plainFile);
+    assertThatThrownBy(() -> new Importer(target, PARSER, true, TIMEOUT).checkFile(countedFile))
+        .hasMessage("feature level");
   }
 
   /** All 16 batches share a slow link, and miss their deadline together. */
@@ -108,8 +139,8 @@ class ImporterTest {
     var firstAttempts = new Phaser(16);
     var retryCount = new AtomicInteger();
     var maxRetryCount = new AtomicInteger();
-    var importer =
-        new Importer(
+    ImportTarget target =
+        createTarget(
             records -> {
               if (firstAttempts.getPhase() == 0) {
                 firstAttempts.arriveAndAwaitAdvance();
@@ -119,32 +150,19 @@ class ImporterTest {
               LockSupport.parkNanos(Duration.ofMillis(200).toNanos());
               retryCount.decrementAndGet();
               return Collections.nCopies(records.size(), Outcome.SAVED);
-            },
-            _ -> true,
-            Duration.ofMinutes(1));
-    var text = new StringBuilder("key,sequence,value\n");
-    for (int index = 0; index < 32_000; index++) {
-      text.append(index).append(",5,v\n");
-    }
+            });
+    String rows = IntStream.range(0, 32_000).mapToObj(it -> it + ",5,v\n").collect(joining());
 
-    importer.importFrom(
-        new ByteArrayInputStream(text.toString().getBytes(UTF_8)),
-        new ReadingParser("input", FileFormat.CSV, UTF_8, null),
-        notice -> {});
-
-    assertThat(importer.getSummary().savedCount()).isEqualTo(32_000);
+    assertThat(importRows(target, TIMEOUT, rows).getSavedCount()).isEqualTo(32_000);
     assertThat(maxRetryCount).hasValueLessThanOrEqualTo(5);
   }
 
   @Test
   void namesTheLineThatCannotBeWritten() {
-    var importer =
-        new Importer(
-            readings -> List.of(Outcome.SAVED, Outcome.SAVED, Outcome.UNAVAILABLE),
-            _ -> true,
-            Duration.ZERO);
+    ImportTarget target =
+        createTarget(_ -> List.of(Outcome.SAVED, Outcome.SAVED, Outcome.UNAVAILABLE));
 
-    assertThatThrownBy(() -> importThreeRecords(importer))
+    assertThatThrownBy(() -> importRows(target, Duration.ZERO, THREE_ROWS))
         .isInstanceOf(BackupException.class)
         .hasMessageContaining("line 4: UNAVAILABLE");
   }

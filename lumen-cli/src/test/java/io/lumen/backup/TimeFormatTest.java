@@ -3,7 +3,9 @@ package io.lumen.backup;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
+import io.lumen.backup.SequenceFormat.Sequence;
 import java.time.Instant;
+import java.time.InstantSource;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
 import net.jqwik.api.ForAll;
@@ -17,6 +19,25 @@ class TimeFormatTest {
   /** In 2026, its clocks skip 02:00 to 03:00 on 29 March, and repeat that hour on 25 October. */
   private static final ZoneId ZONE = ZoneId.of("Europe/Paris");
 
+  static final InstantSource CLOCK = InstantSource.fixed(Instant.parse("2026-12-01T00:00:00Z"));
+
+  private static Sequence parseSequence(String pattern, String text) {
+    return new TimeFormat(pattern, ZONE, CLOCK).parseSequence(text);
+  }
+
+  private static Sequence createSequence(Instant instant, boolean isRepeatedTime) {
+    return new Sequence(Long.toString(instant.toEpochMilli()), isRepeatedTime);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "iso, 2026-10-25T02:30, 2026-10-25T01:30:00Z",
+    "yyyy-MM-dd HH:mm VV, 2026-11-01 01:00 America/New_York, 2026-11-01T06:00:00Z"
+  })
+  void marksARepeatedLocalTime(String pattern, String text, Instant laterInstant) {
+    assertThat(parseSequence(pattern, text)).isEqualTo(createSequence(laterInstant, true));
+  }
+
   @ParameterizedTest
   @CsvSource(
       delimiter = '|',
@@ -27,7 +48,8 @@ class TimeFormatTest {
           iso                  | 2026-01-05T10:20-0530                 | 2026-01-05T15:50:00Z
           iso                  | 2026-01-05 10:20:30+03                | 2026-01-05T07:20:30Z
           iso                  | 2026-01-05                            | 2026-01-04T23:00:00Z
-          iso                  | 2026-10-25T02:30                      | 2026-10-25T00:30:00Z
+          iso                  | 2026-10-25T03:00                      | 2026-10-25T02:00:00Z
+          iso                  | 2026-12-02T00:00Z                     | 2026-12-02T00:00:00Z
           iso                  | 2026-10-25T02:30+01:00[Europe/Paris]  | 2026-10-25T01:30:00Z
           iso                  | 2026-03-29T02:30+01:00                | 2026-03-29T01:30:00Z
           dd/MM/yyyy HH:mm     | 28/02/2026 24:00                      | 2026-02-28T23:00:00Z
@@ -39,8 +61,7 @@ class TimeFormatTest {
           yyyy-MM-dd HH:mm z   | 2026-07-01 12:00 GMT+02:00            | 2026-07-01T10:00:00Z
           """)
   void parsesTimeAsUnixMillis(String pattern, String text, Instant expected) {
-    assertThat(new TimeFormat(pattern, ZONE).parseSequence(text))
-        .isEqualTo(expected.toEpochMilli());
+    assertThat(parseSequence(pattern, text)).isEqualTo(createSequence(expected, false));
   }
 
   @ParameterizedTest
@@ -51,6 +72,9 @@ class TimeFormatTest {
           iso              | 2026-03-29T02:30 | a clock change in Europe/Paris skips it
           iso              | 2026-02-30T00:00 | that month has 28 days
           iso              | 1969-12-31T00:00 | before 1970
+          iso              | 9999-12-31 23:59 | in the future
+          iso              | 2026-12-02 01:01 | in the future
+          dd.MM.yy         | 31.12.99         | 2099-12-30T23:00:00Z is over one day in the future
           iso              | +999999999-01-01 | overflow
           iso              | 01/02/2026       | is not a time that matches --time-format
           MM/dd/yyyy       | 28/02/2026       | MonthOfYear
@@ -66,7 +90,7 @@ class TimeFormatTest {
           """)
   void namesTheCauseOfARejection(String pattern, String text, String expectedCause) {
     assertThatIllegalArgumentException()
-        .isThrownBy(() -> new TimeFormat(pattern, ZONE).parseSequence(text))
+        .isThrownBy(() -> parseSequence(pattern, text))
         .withMessageContainingAll(text, expectedCause);
   }
 
@@ -76,7 +100,9 @@ class TimeFormatTest {
       @ForAll @IntRange(min = -18 * 60, max = 18 * 60) int offsetMinutes) {
     var offset = ZoneOffset.ofTotalSeconds(60 * offsetMinutes);
     String text = Instant.ofEpochMilli(unixMillis).atOffset(offset).toString();
+    var format = new TimeFormat("iso", ZONE, InstantSource.fixed(Instant.ofEpochMilli(unixMillis)));
 
-    assertThat(new TimeFormat("iso", ZONE).parseSequence(text)).isEqualTo(unixMillis);
+    assertThat(format.parseSequence(text))
+        .isEqualTo(new Sequence(Long.toString(unixMillis), false));
   }
 }

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.lumen.backup.BackupRecord.Ambiguity;
 import io.lumen.client.Reading;
 import io.lumen.protocol.Records;
 import io.lumen.protocol.SilenceFilter;
@@ -27,10 +28,15 @@ class VersionCellsTest {
 
   @Property(tries = 300, seed = "1")
   void everyKindOfVersionRoundTrips(
-      @ForAll FileFormat format, @ForAll boolean isForSpreadsheet, @ForAll long seed)
+      @ForAll FileFormat format,
+      @ForAll boolean isForSpreadsheet,
+      @ForAll boolean isUnconverted,
+      @ForAll long seed)
       throws IOException {
     var random = new SplittableRandom(seed);
-    List<BackupRecord> records = Stream.generate(() -> drawRecord(random)).limit(5).toList();
+    Ambiguity ambiguity = isUnconverted ? Ambiguity.UNCONVERTED_DIRECTORY : Ambiguity.NONE;
+    List<BackupRecord> records =
+        Stream.generate(() -> drawRecord(random, ambiguity)).limit(5).toList();
 
     assertThat(
             parseRecords(
@@ -39,17 +45,20 @@ class VersionCellsTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"deleted,text", "1800000000,1800000001", "3:0,4:0", ":17000,:17001"})
+  @CsvSource({
+    "deleted,text",
+    "1800000000,1800000001",
+    "1700000000000,1700000000001",
+    "unconverted,''"
+  })
   void checksumCoversTheWholeVersion(String original, String replacement) throws IOException {
     var record =
         new BackupRecord(
             new Reading("key", 7, new byte[0]),
+            1_700_000_000_000L,
             true,
             1_800_000_000,
-            3,
-            1,
-            1_700_000_000_000L,
-            true);
+            Ambiguity.UNCONVERTED_DIRECTORY);
     String content = exportRecords(new RecordEncoder(FileFormat.CSV, false), List.of(record));
 
     assertThatThrownBy(() -> parseRecords(FileFormat.CSV, content.replace(original, replacement)))
@@ -59,8 +68,8 @@ class VersionCellsTest {
   @Property(seed = "1")
   void skipsTheRowOfAnAbsentKey(@ForAll FileFormat format, @ForAll boolean isForSpreadsheet)
       throws IOException {
-    var absent = new BackupRecord(new Reading("absent", -1, new byte[0]), false, 0, 0, 0, 0, true);
-    var live = new BackupRecord(new Reading("live", 7, new byte[0]), false, 1000, 0, 0, 0, true);
+    var absent = createRecord("absent", 0, -1, false);
+    var live = createRecord("live", 0, 7, false);
 
     assertThat(
             parseRecords(
@@ -69,68 +78,34 @@ class VersionCellsTest {
         .containsExactly(live);
   }
 
-  @Test
-  void rowAddedToASpreadsheetExportIsANewWrite() throws IOException {
-    var record = new BackupRecord(new Reading("key", 7, new byte[0]), false, 1000, 0, 0, 0, true);
-    String content = exportRecords(new RecordEncoder(FileFormat.CSV, true), List.of(record));
-
-    assertThat(parseRecords(FileFormat.CSV, content + "added,6,v\n"))
-        .extracting(BackupRecord::isExported)
-        .containsExactly(true, false);
-  }
-
   @ParameterizedTest
   @CsvSource(
       delimiter = '|',
-      quoteCharacter = '`',
       textBlock =
           """
-          CSV   | key,sequence,value,lumen_export | k,6,v,end | ``
-          CSV   | key,sequence,value,lumen_export,lumen_received_at | k,6,v,start, | b,6,v,end,
-          CSV   | key,sequence,value,lumen_export,lumen_generation | k,6,v,end,1:0000000000000001 | ``
-          JSONL | `` | {"key":"k","sequence":6,"value":"v","lumen_export":"end"} | ``
+          CSV   | added,6,v
+          JSONL | {"key":"added","sequence":6,"value":"v"}
           """)
-  void rejectsAnExportWhoseReceiveTimesWereDeleted(
-      FileFormat format, String firstLine, String secondLine, String thirdLine) {
-    String content = String.join("\n", firstLine, secondLine, thirdLine) + "\n";
-
-    assertThatThrownBy(() -> parseRecords(format, content))
-        .hasMessageContainingAll("line 2: ", "no lumen_received_at", "delete its lumen_export");
-  }
-
-  @Test
-  void lineAddedToAJsonLinesExportIsANewWrite() throws IOException {
-    var record = new BackupRecord(new Reading("key", 7, new byte[0]), false, 1000, 0, 0, 0, true);
-    String content = exportRecords(new RecordEncoder(FileFormat.JSONL, true), List.of(record));
-
-    assertThat(
-            parseRecords(
-                FileFormat.JSONL, content + "{\"key\":\"b\",\"sequence\":6,\"value\":\"v\"}\n"))
-        .extracting(BackupRecord::isExported)
-        .containsExactly(true, false);
-  }
-
-  @Test
-  void rowsBelowAPlainHeaderAfterAnExportAreNewWrites() throws IOException {
-    var record = new BackupRecord(new Reading("key", 7, new byte[0]), false, 1000, 0, 0, 0, true);
-    String content = exportRecords(new RecordEncoder(FileFormat.CSV, true), List.of(record));
-
-    assertThat(parseRecords(FileFormat.CSV, content + "added,6,v\nkey,sequence,value\nk,6,v\n"))
-        .extracting(BackupRecord::isExported)
-        .containsExactly(true, false, false);
-  }
-
-  @Test
-  void exportWithoutReceiveTimesAndMarksHasNewWrites() throws IOException {
+  void rowAddedToASpreadsheetExportHasNoReceiveTime(FileFormat format, String line)
+      throws IOException {
     String content =
-        "key,sequence,value,key_encoding,value_encoding\n007,1,-1.5,,\nk,2,'=A1,,apostrophe\n";
+        exportRecords(new RecordEncoder(format, true), List.of(createRecord("key", 32, 7, false)));
 
-    assertThat(parseRecords(FileFormat.CSV, content))
-        .hasSize(2)
-        .noneMatch(BackupRecord::isExported);
-    assertThat(parseRecords(FileFormat.CSV, "key,sequence,value,received_at\na,1,v,noon\n"))
-        .hasSize(1)
-        .noneMatch(BackupRecord::isExported);
+    assertThat(parseRecords(format, content + line + "\n"))
+        .extracting(BackupRecord::receiveTime)
+        .containsExactly(0L, BackupRecord.NO_RECEIVE_TIME);
+  }
+
+  @Test
+  void checksumOfAnExportWithoutReceiveTimesDetectsChanges() throws IOException {
+    var totals = new ExportTotals();
+    totals.addRecord(parseRecords(FileFormat.CSV, HEADER + "k,6,v\n").getFirst(), "");
+    String content =
+        "key,sequence,value,lumen_export,lumen_generation\nk,6,v," + totals.formatMark() + ",\n";
+
+    assertThat(parseRecords(FileFormat.CSV, content)).hasSize(1);
+    assertThatThrownBy(() -> parseRecords(FileFormat.CSV, content.replace(",\n", ",32\n")))
+        .hasMessageContaining("truncated or modified");
   }
 
   @ParameterizedTest
@@ -140,7 +115,6 @@ class VersionCellsTest {
           """
           a,1,v,deleted,,              | value must be empty
           a,-1,,reset,,                | lumen_generation must be
-          a,1,v,,,32:0000000000000001  | lumen_generation must be
           a,1,v,,1800000000000,        | lumen_received_at must be Unix seconds
           """)
   void namesTheMalformedCell(String row, String expectedMessage) {
@@ -148,20 +122,20 @@ class VersionCellsTest {
         .hasMessageContaining("line 2: " + expectedMessage);
   }
 
-  private static BackupRecord drawRecord(SplittableRandom random) {
-    int generation = random.nextBoolean() ? 0 : random.nextInt(31) + 1;
+  /** Returns a record with an empty value, and an unknown receive time. */
+  static BackupRecord createRecord(
+      String key, long generation, long sequence, boolean isTombstone) {
+    return new BackupRecord(
+        new Reading(key, sequence, new byte[0]), generation, isTombstone, 0, Ambiguity.NONE);
+  }
+
+  private static BackupRecord drawRecord(SplittableRandom random, Ambiguity ambiguity) {
+    long generation = List.of(0L, 1L, 31L, 32L, 1_700_000_000_001L).get(random.nextInt(5));
     boolean isTombstone = random.nextBoolean();
     long sequence = random.nextLong(isTombstone && generation > 0 ? Records.ABSENT : 0, 2);
     var reading = new Reading("key", sequence, new byte[isTombstone ? 0 : random.nextInt(2)]);
     long receiveTime = random.nextBoolean() ? 0 : random.nextLong(SilenceFilter.MAX_SECONDS);
-    return new BackupRecord(
-        reading,
-        isTombstone,
-        receiveTime,
-        generation,
-        generation == 0 ? 0 : random.nextLong(),
-        0,
-        true);
+    return new BackupRecord(reading, generation, isTombstone, receiveTime, ambiguity);
   }
 
   private static String exportRecords(RecordEncoder encoder, List<BackupRecord> records)

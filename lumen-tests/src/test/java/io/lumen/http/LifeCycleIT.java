@@ -3,10 +3,7 @@ package io.lumen.http;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.awaitility.Awaitility.await;
 
-import io.lumen.backup.BackupRecord;
-import io.lumen.backup.ClusterWriter;
 import io.lumen.cli.CommandResult;
 import io.lumen.client.AdminClient;
 import io.lumen.client.ClientOptions;
@@ -326,25 +323,6 @@ class LifeCycleIT {
     assertThat(sendHttp(Role.WRITE, "DELETE", path, "Lumen-Sequence", "1:9").status())
         .isEqualTo(200);
     assertThat(sendResp(Role.READ, "METER.VERSION named")).isEqualTo("1:9:deleted");
-  }
-
-  @Test
-  void retryOfAnImportedRowDoesNotUndoAReset() throws Exception {
-    var row = new BackupRecord(new Reading("retried", 9000, VALUE), false, -1, 0, 0, 0, false);
-    try (LocalCluster target = startCluster("retry");
-        LumenClient targetClient = LumenClient.connect(target.getClientOptions())) {
-      var writer = new ClusterWriter(targetClient);
-      target.stopNodes("node-1", "node-2");
-      assertThat(writer.writeRecords(List.of(row))).noneMatch(Outcome::isAcknowledged);
-      target.startNodes("node-1", "node-2");
-      target.waitUntilVoting();
-      runCommand(target, Role.ADMIN, "reset", "retried").assertSuccess();
-
-      await()
-          .atMost(LocalCluster.DEFAULT_TIMEOUT)
-          .until(() -> writer.writeRecords(List.of(row)).getFirst().isAcknowledged());
-      assertThat(targetClient.get("retried")).isEmpty();
-    }
   }
 
   @Test

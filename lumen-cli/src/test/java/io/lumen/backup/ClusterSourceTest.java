@@ -14,7 +14,7 @@ import java.util.List;
 import java.util.function.IntFunction;
 import org.junit.jupiter.api.Test;
 
-class ExporterTest {
+class ClusterSourceTest {
   /** The first two pages miss their deadline, as on a slow link. */
   @Test
   void shrinksItsPagesAfterTimeoutsAndEnlargesThemAfterASuccess() throws InterruptedException {
@@ -28,11 +28,10 @@ class ExporterTest {
           return new ScanPage(new RecordList(), 0);
         };
 
-    var encoder = new RecordEncoder(FileFormat.CSV, false);
-    try (var exporter =
-        new Exporter(() -> fail("scanPage needs no client"), encoder, 1, Duration.ofMinutes(1))) {
-      exporter.scanPage(PartitionRange.ALL, scanner);
-      exporter.scanPage(PartitionRange.ALL, scanner);
+    try (var source =
+        new ClusterSource(() -> fail("scanPage needs no client"), 1, Duration.ofMinutes(1))) {
+      source.scanPage(PartitionRange.ALL, scanner);
+      source.scanPage(PartitionRange.ALL, scanner);
     }
 
     assertThat(recordCounts).containsExactly(2000, 500, 125, 141);

@@ -1,0 +1,21 @@
+package io.lumen.backup;
+
+import io.lumen.client.LumenException;
+import io.lumen.protocol.KeyVersion;
+import io.lumen.protocol.Outcome;
+import java.util.List;
+
+/**
+ * The store that an import writes to. Thread-safe. A method throws {@link LumenException} if a
+ * retry may succeed, and {@link BackupException} if none can.
+ */
+interface ImportTarget {
+  /** Throws unless the store accepts generations above 0. */
+  void checkGenerationSupport();
+
+  /** Returns the stored version of each record's key. */
+  List<KeyVersion> readVersions(List<BackupRecord> records);
+
+  /** Writes the records unchanged, and returns the outcome of each. */
+  List<Outcome> writeRecords(List<BackupRecord> records);
+}
