@@ -37,6 +37,7 @@ class ArchitectureTest {
           List.of("ring", "network"),
           List.of("allocation", "quorum"),
           List.of("routing", "metrics", "storage", "membership"),
+          List.of("audit"),
           List.of("access"),
           List.of("peer", "status", "transport", "gateway"),
           List.of("replication", "repair", "topology", "health", "resp", "http"),

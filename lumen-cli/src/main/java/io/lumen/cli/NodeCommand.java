@@ -103,6 +103,14 @@ final class NodeCommand implements Callable<Integer> {
   @Mixin CredentialOptions credentials;
 
   @Option(
+      names = "--audit-log",
+      paramLabel = "FILE",
+      description =
+          "Where logins, deletes, resets, scans and administrative commands are logged, or none."
+              + " Default: audit.log in the data directory; none without --credentials.")
+  @Nullable String auditLog;
+
+  @Option(
       names = "--port",
       paramLabel = "P",
       description = "Peer TCP and UDP on P, RESP on P+1, HTTP on P+2. Default: 7400.")
@@ -181,7 +189,8 @@ final class NodeCommand implements Callable<Integer> {
             bindHost == null ? host : bindHost,
             requireNonNullElse(bindPort, port),
             credentials.directory,
-            credentials.isPlaintext);
+            credentials.isPlaintext,
+            findAuditLogFile());
     try {
       listener.checkExposure();
     } catch (IllegalArgumentException e) {
@@ -211,6 +220,13 @@ final class NodeCommand implements Callable<Integer> {
           reason.message(), reason.isRefusal() ? REFUSED_EXIT_CODE : ExitCode.SOFTWARE);
     }
     return 0;
+  }
+
+  private @Nullable Path findAuditLogFile() {
+    if (auditLog == null) {
+      return credentials.directory == null ? null : dataDirectory.resolve("audit.log");
+    }
+    return auditLog.equals("none") ? null : Path.of(auditLog);
   }
 
   private void checkLabel(String option, String value) {

@@ -69,7 +69,7 @@ final class ScratchCluster implements AutoCloseable {
               0);
       var listener =
           new ListenerConfig(
-              address.host(), address.port(), credentials.directory, credentials.isPlaintext);
+              address.host(), address.port(), credentials.directory, credentials.isPlaintext, null);
       nodes.add(NodeProcess.startScratch(config, listener, directory.resolve(name)));
     }
     long deadlineNanos = System.nanoTime() + START_TIMEOUT.toNanos();

@@ -74,6 +74,10 @@ final class NodeLauncher {
             .redirectInput(new File("/dev/null"))
             .redirectOutput(Redirect.appendTo(node.getLogPath().toFile()))
             .redirectErrorStream(true);
+    if (options.findCredentialsDirectory() != null) {
+      // Each node needs its own file, so an inherited value must not apply.
+      builder.environment().put("LUMEN_AUDIT_LOG", node.dataDirectory() + ".audit.log");
+    }
     if (options.nodeCount() > LocalCluster.MAX_STARTING_COUNT) {
       // Nodes that outnumber the cores would have to warm up one group after another.
       builder.environment().putIfAbsent("LUMEN_WARM_UP", "0");

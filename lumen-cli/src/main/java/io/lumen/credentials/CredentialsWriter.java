@@ -60,7 +60,12 @@ public final class CredentialsWriter {
     Issued node = authority.issueNodeCertificate(names, validity);
     contents.put(output.getNodeCertificate(), node.encodeCertificate());
     contents.put(output.getNodeKey(), node.encodeKey());
-    Path directory = Files.createDirectories(output.directory());
+    writeDirectory(output.directory(), contents);
+  }
+
+  /** Creates the files of {@code contents} in a directory that must be new or empty. */
+  static void writeDirectory(Path directory, Map<Path, String> contents) throws IOException {
+    Files.createDirectories(directory);
     try (Stream<Path> existing = Files.list(directory)) {
       if (existing.findAny().isPresent()) {
         throw new IllegalArgumentException(
@@ -77,7 +82,7 @@ public final class CredentialsWriter {
   }
 
   /** The prefix tells people and secret scanners what the text is; nodes do not interpret it. */
-  private static String generateSecret(Role role) {
+  static String generateSecret(Role role) {
     byte[] bytes = new byte[SECRET_BYTES];
     new SecureRandom().nextBytes(bytes);
     String encoded = Base64.getUrlEncoder().withoutPadding().encodeToString(bytes);

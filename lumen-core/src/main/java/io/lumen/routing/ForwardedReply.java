@@ -11,11 +11,11 @@ import org.jspecify.annotations.Nullable;
  * {@link OutcomeCodes#UNDECIDED} or {@link #OMITTED}. The only reply to a write whose records are
  * all SAVED is empty.
  */
-final class ForwardedReply {
+public final class ForwardedReply {
   /**
    * The result is in another reply. A key that no reply has did not fit, and must be read again.
    */
-  static final int OMITTED = 0xFF;
+  public static final int OMITTED = 0xFF;
 
   private ForwardedReply() {}
 

@@ -26,12 +26,14 @@ final class KeyListing extends Operation {
    * About {@code count} keys of the positions {@code [from, to)}, and where they go.
    *
    * @param filter null to list every key
+   * @param isExport whether the homes' audit logs show an export instead of a scan
    */
   record Query(
       long from,
       long to,
       int count,
       @Nullable SilenceFilter filter,
+      boolean isExport,
       long deadlineNanos,
       CompletableFuture<KeyUnion> result) {}
 
@@ -92,6 +94,10 @@ final class KeyListing extends Operation {
     long end = Math.min(query.to(), range.getEndPosition());
     var attempt = new ListAttempt(nowNanos, new KeyUnion(end));
     ByteSink sink = new ByteSink().putLong(query.from()).putLong(end).putInt(query.count());
+    if (query.isExport()) {
+      // A home of release 0.3.0 ignores it.
+      sink.putBoolean(true);
+    }
     SilenceFilter filter = query.filter();
     FrameType type = filter == null ? FrameType.LIST_VERSIONS : FrameType.LIST_SILENT;
     ByteBuffer body = (filter == null ? sink : filter.encode(sink)).toBuffer();

@@ -187,7 +187,7 @@ public final class Router {
    * @throws IllegalArgumentException if an argument is out of range
    */
   public CompletableFuture<ScanPage> scan(long cursor, PartitionRange partitions, int count) {
-    return scanVersions(cursor, partitions, count)
+    return scanPage(cursor, partitions, count, false)
         .thenApply(
             page -> {
               page.records().removeAbsent();
@@ -195,9 +195,14 @@ public final class Router {
             });
   }
 
-  /** As {@link #scan}, with the tombstones. */
+  /** As {@link #scan}, with the tombstones. The audit log shows it as an export. */
   public CompletableFuture<ScanPage> scanVersions(
       long cursor, PartitionRange partitions, int count) {
+    return scanPage(cursor, partitions, count, true);
+  }
+
+  private CompletableFuture<ScanPage> scanPage(
+      long cursor, PartitionRange partitions, int count, boolean isExport) {
     KeyListing.checkScanArguments(cursor, partitions, count);
     var query =
         new KeyListing.Query(
@@ -205,6 +210,7 @@ public final class Router {
             partitions.getEndPosition(),
             Math.min(count, MAX_SCAN_COUNT),
             null,
+            isExport,
             scheduler.getNanos() + config.timeoutNanos(),
             new CompletableFuture<>());
     return plainOperations.listKeys(query).thenCompose(union -> readPage(union, query.to()));

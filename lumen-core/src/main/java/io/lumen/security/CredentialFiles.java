@@ -2,10 +2,13 @@ package io.lumen.security;
 
 import io.lumen.protocol.Role;
 import java.io.IOException;
+import java.nio.charset.CharacterCodingException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.function.Function;
 import java.util.regex.Pattern;
 
 /**
@@ -47,6 +50,11 @@ public record CredentialFiles(Path directory) {
         role == Role.PEER ? "cluster.secret" : role.name().toLowerCase(Locale.ROOT) + ".token");
   }
 
+  /** Returns the optional file of the nodes that has one {@link NamedToken} on each line. */
+  public Path getNamedTokenFile() {
+    return directory.resolve("named.tokens");
+  }
+
   /**
    * Returns the most privileged client role whose token file exists.
    *
@@ -58,9 +66,17 @@ public record CredentialFiles(Path directory) {
         return role;
       }
     }
-    throw new IllegalArgumentException(
-        "Credentials directory %s has no admin.token, write.token or read.token"
-            .formatted(directory));
+    String reason;
+    if (Files.notExists(directory)) {
+      reason = "is missing";
+    } else if (Files.isRegularFile(directory)) {
+      reason = "is a file";
+    } else if (!Files.isExecutable(directory)) {
+      reason = describeDenial();
+    } else {
+      reason = "has no admin.token, write.token or read.token";
+    }
+    throw new IllegalArgumentException("Credentials directory %s %s".formatted(directory, reason));
   }
 
   /**
@@ -71,25 +87,49 @@ public record CredentialFiles(Path directory) {
    */
   public List<Secret> readSecrets(Role role) {
     Path file = getSecretFile(role);
-    List<Secret> secrets;
-    try {
-      secrets =
-          Files.readAllLines(file).stream()
-              .map(line -> line.replaceFirst("^\uFEFF", ""))
-              .filter(line -> !BLANK_OR_COMMENT.matcher(line).matches())
-              .map(CredentialFiles::parseSecret)
-              .toList();
-    } catch (IOException | IllegalArgumentException e) {
-      throw createReadFailure(file, e);
-    }
+    List<Secret> secrets = parseLines(file, CredentialFiles::parseSecret);
     if (secrets.isEmpty()) {
       throw new IllegalArgumentException("Credentials file %s is empty".formatted(file));
     }
     return secrets;
   }
 
+  /**
+   * Reads the named tokens, expired ones included; there are none without the file.
+   *
+   * @throws IllegalArgumentException if the file is unreadable or has an invalid line
+   */
+  public List<NamedToken> readNamedTokens() {
+    Path file = getNamedTokenFile();
+    return Files.notExists(file) ? List.of() : parseLines(file, NamedToken::parseLine);
+  }
+
+  private static <T> List<T> parseLines(Path file, Function<String, T> parser) {
+    List<String> lines;
+    try {
+      lines = Files.readAllLines(file);
+    } catch (IOException e) {
+      throw createReadFailure(file, e);
+    }
+    List<T> values = new ArrayList<>();
+    for (int index = 0; index < lines.size(); index++) {
+      String line = lines.get(index).replaceFirst("^\uFEFF", "");
+      try {
+        if (!BLANK_OR_COMMENT.matcher(line).matches()) {
+          values.add(parser.apply(line));
+        }
+      } catch (IllegalArgumentException e) {
+        throw new IllegalArgumentException(
+            "Cannot use credentials file %s: line %d: %s"
+                .formatted(file, index + 1, e.getMessage()),
+            e);
+      }
+    }
+    return values;
+  }
+
   /** A remark in any other syntax must not become a token that anyone can guess. */
-  private static Secret parseSecret(String line) {
+  static Secret parseSecret(String line) {
     if (line.strip().chars().anyMatch(Character::isWhitespace)) {
       throw new IllegalArgumentException(
           "a token or secret must have no white space; put a comment on a line of its own, after #");
@@ -102,11 +142,27 @@ public record CredentialFiles(Path directory) {
     return new Secret(line);
   }
 
-  /** Returns the exception for a credentials file that is missing or invalid. */
+  /** Returns the exception for a credentials file that is missing, unreadable, empty or invalid. */
   public static IllegalArgumentException createReadFailure(Path file, Exception cause) {
-    String reason =
-        Files.isReadable(file) ? String.valueOf(cause.getMessage()) : "it is missing or unreadable";
+    String reason;
+    if (Files.notExists(file)) {
+      reason = "it is missing";
+    } else if (Files.isDirectory(file)) {
+      reason = "it is a directory";
+    } else if (!Files.isReadable(file)) {
+      reason = "it " + describeDenial();
+    } else if (file.toFile().length() == 0) {
+      reason = "it is empty";
+    } else if (cause instanceof CharacterCodingException) {
+      reason = "it is not UTF-8 text";
+    } else {
+      reason = String.valueOf(cause.getMessage());
+    }
     return new IllegalArgumentException(
         "Cannot use credentials file %s: %s".formatted(file, reason), cause);
+  }
+
+  private static String describeDenial() {
+    return "is not readable by the user " + System.getProperty("user.name");
   }
 }

@@ -2,6 +2,7 @@ package io.lumen.security;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.nio.ByteBuffer;
 import java.security.GeneralSecurityException;
 import java.security.MessageDigest;
 import javax.crypto.Mac;
@@ -28,9 +29,18 @@ public final class Secret {
     }
   }
 
-  /** Compares in a time that depends only on the length of {@code candidate}. */
-  public boolean matches(byte[] candidate) {
-    return MessageDigest.isEqual(candidate, bytes);
+  /** Returns the SHA-256 digest, by which a node finds the secret. */
+  public ByteBuffer computeDigest() {
+    return computeDigest(bytes);
+  }
+
+  /** As {@link #computeDigest()}, for text that a client has presented. */
+  public static ByteBuffer computeDigest(byte[] candidate) {
+    try {
+      return ByteBuffer.wrap(MessageDigest.getInstance("SHA-256").digest(candidate));
+    } catch (GeneralSecurityException e) {
+      throw new IllegalStateException("Every JDK provides SHA-256", e);
+    }
   }
 
   /** Returns a new HMAC-SHA-256 keyed with this secret. */
@@ -46,7 +56,7 @@ public final class Secret {
 
   @Override
   public boolean equals(Object other) {
-    return other instanceof Secret secret && matches(secret.bytes);
+    return other instanceof Secret secret && MessageDigest.isEqual(secret.bytes, bytes);
   }
 
   /** Depends only on the length, so that it reveals nothing of the content. */

@@ -3,17 +3,24 @@ package io.lumen.access;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
+import io.lumen.audit.AuditLog;
+import io.lumen.audit.ConnectionAudit;
 import io.lumen.membership.DatagramSender;
 import io.lumen.network.Scheduler;
 import io.lumen.protocol.Role;
 import io.lumen.security.CredentialFiles;
 import io.lumen.security.Credentials;
+import io.lumen.security.Secret;
 import io.netty.channel.Channel;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Locale;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,31 +29,50 @@ import org.jspecify.annotations.Nullable;
  */
 public final class AccessControl {
   /** For a node on loopback without credentials: everyone may do everything. */
-  public static final AccessControl OPEN = new AccessControl(null, new GrantTable(List.of()), null);
+  public static final AccessControl OPEN = createOpen(new AuditLog(null));
 
   private final @Nullable CredentialFiles files;
   private final GrantTable grants;
+  private final AuditLog auditLog;
   private volatile @Nullable NodeTls tls;
 
-  private AccessControl(@Nullable CredentialFiles files, GrantTable grants, @Nullable NodeTls tls) {
+  private AccessControl(
+      @Nullable CredentialFiles files,
+      List<Grant> grants,
+      @Nullable NodeTls tls,
+      AuditLog auditLog) {
     this.files = files;
-    this.grants = grants;
+    this.grants = new GrantTable(grants);
     this.tls = tls;
+    this.auditLog = auditLog;
+  }
+
+  /** As {@link #OPEN}, with an audit log. */
+  public static AccessControl createOpen(AuditLog auditLog) {
+    return new AccessControl(null, List.of(), null, auditLog);
   }
 
   /** Throws {@link IllegalArgumentException}, naming the file, if one is missing or invalid. */
   public static AccessControl load(Path credentialsDirectory, boolean isPlaintext) {
+    return load(credentialsDirectory, isPlaintext, new AuditLog(null));
+  }
+
+  /** The same, with an audit log. */
+  public static AccessControl load(
+      Path credentialsDirectory, boolean isPlaintext, AuditLog auditLog) {
     var files = new CredentialFiles(credentialsDirectory);
     return new AccessControl(
-        files, new GrantTable(readGrants(files)), isPlaintext ? null : NodeTls.loadAtStart(files));
+        files, readGrants(files), isPlaintext ? null : NodeTls.loadAtStart(files), auditLog);
   }
 
   private static List<Grant> readGrants(CredentialFiles files) {
     List<Grant> grants = new ArrayList<>();
-    // Least privileged first: a secret that is in two files by mistake gets the lesser role.
+    files.readNamedTokens().forEach(token -> grants.add(new Grant(token)));
     for (Role role : List.of(Role.READ, Role.WRITE, Role.ADMIN, Role.PEER)) {
       files.readSecrets(role).forEach(secret -> grants.add(new Grant(role, secret)));
     }
+    // A secret that is in two files by mistake gets the lesser role.
+    grants.sort(Comparator.comparing(Grant::role));
     return grants;
   }
 
@@ -57,7 +83,10 @@ public final class AccessControl {
   List<String> reloadFiles() {
     List<String> errors = new ArrayList<>();
     try {
+      List<Grant> previous = grants.getIndex().grants;
       grants.replaceGrants(readGrants(requireNonNull(files)));
+      auditDifference("revoke-token", previous, grants.getIndex().grants);
+      auditDifference("add-token", grants.getIndex().grants, previous);
     } catch (IllegalArgumentException e) {
       errors.add(e.getMessage());
     }
@@ -68,7 +97,20 @@ public final class AccessControl {
     } catch (IllegalArgumentException e) {
       errors.add(e.getMessage());
     }
+    auditLog.logLocalAction("reload", errors.isEmpty() ? ConnectionAudit.OK : "FAILED", null);
     return errors;
+  }
+
+  private void auditDifference(String action, List<Grant> included, List<Grant> excluded) {
+    Set<Grant> excludedSet = new HashSet<>(excluded);
+    included.stream()
+        .filter(grant -> !excludedSet.contains(grant))
+        .forEach(
+            grant -> auditLog.logLocalAction(action, ConnectionAudit.OK, grant.getPrincipal()));
+  }
+
+  public AuditLog getAuditLog() {
+    return auditLog;
   }
 
   GrantTable getGrants() {
@@ -99,21 +141,24 @@ public final class AccessControl {
   }
 
   /**
-   * Returns the role of a token on a RESP or HTTP connection, or {@code NONE}. The cluster secret
-   * is not a token.
+   * Checks a token on a RESP or HTTP connection. The cluster secret is not a token.
+   *
+   * @param username null if the client has sent none
+   * @param token null for a connection that has presented none yet, which is no rejection
    */
-  public Role authenticateToken(Channel channel, @Nullable String token) {
+  public Authentication authenticateToken(
+      Channel channel, @Nullable String username, @Nullable String token) {
     if (isOpen()) {
-      return Role.ADMIN;
-    } else if (token == null || token.isEmpty()) {
-      return Role.NONE;
+      return Authentication.forRole(Role.ADMIN);
+    } else if (token == null) {
+      return Authentication.forRole(Role.NONE);
     }
-    byte[] bytes = token.getBytes(UTF_8);
-    Grant grant =
-        grants.authenticateChannel(
-            channel,
-            candidate -> candidate.role() != Role.PEER && candidate.secret().matches(bytes));
-    return grant == null ? Role.NONE : grant.role();
+    Grant found = grants.getIndex().findByDigest(Secret.computeDigest(token.getBytes(UTF_8)));
+    Grant grant = found != null && found.role() != Role.PEER ? found : null;
+    Rejection rejection = grants.authenticateChannel(channel, grant, username);
+    return rejection == null
+        ? Authentication.forRole(requireNonNull(grant).role())
+        : new Authentication(Role.NONE, rejection.message);
   }
 
   /**
@@ -121,6 +166,7 @@ public final class AccessControl {
    * channelActive} only once the handshakes have succeeded.
    */
   public void secureChannel(Port port, Channel channel) {
+    ConnectionAudit.attachToChannel(channel, auditLog, port.name().toLowerCase(Locale.ROOT));
     if (usesTls()) {
       getTls().server().initializeChannel(channel, port::encodePlaintextRefusal);
     }

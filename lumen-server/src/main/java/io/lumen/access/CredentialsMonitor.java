@@ -2,11 +2,15 @@ package io.lumen.access;
 
 import io.lumen.membership.LocalProblems;
 import io.lumen.membership.Problem;
+import io.lumen.metrics.Metric;
 import io.lumen.metrics.NodeStatistics;
 import io.lumen.network.Scheduler;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -20,10 +24,18 @@ public final class CredentialsMonitor {
   /** A rejection is reported for this many checks, which outlasts a client's reconnect interval. */
   private static final int REJECTION_CHECK_COUNT = 20;
 
+  /** An unknown token is reported once its rejections have lasted for this many checks. */
+  private static final int PERSISTENCE_CHECK_COUNT = 3 * REJECTION_CHECK_COUNT;
+
   private final AccessControl access;
   private final LocalProblems problems;
   private final NodeStatistics statistics;
   private int remainingRejectionChecks;
+
+  /** The consecutive checks with {@link #remainingRejectionChecks}, and so without a long gap. */
+  private int rejectionPeriodChecks;
+
+  private long staleRejectionCount;
 
   public CredentialsMonitor(
       AccessControl access, LocalProblems problems, NodeStatistics statistics) {
@@ -34,6 +46,7 @@ public final class CredentialsMonitor {
 
   /** Starts the periodic checks. Call it on the node's event loop, which owns the statistics. */
   public void startChecks(Scheduler scheduler) {
+    statistics.accessMetrics = this::collectMetrics;
     if (!access.isOpen()) {
       checkCredentials();
       scheduler.repeat(CHECK_INTERVAL_NANOS, this::checkCredentials);
@@ -61,16 +74,47 @@ public final class CredentialsMonitor {
     if (expiry != null) {
       checkExpiry(expiry);
     }
-    long rejectionCount = access.getGrants().getRejectionCount();
-    remainingRejectionChecks =
-        rejectionCount > statistics.authenticationFailureCount
-            ? REJECTION_CHECK_COUNT
-            : Math.max(0, remainingRejectionChecks - 1);
+    access.getGrants().closeExpiredChannels();
+    checkRejections(access.getGrants());
+  }
+
+  /**
+   * A mistyped token is no problem of the node; a stale one is, and so is a client that retries.
+   */
+  private void checkRejections(GrantTable grants) {
+    long newStaleCount = grants.getStaleRejectionCount();
+    long rejectionCount = grants.getRejectionCount();
+    boolean hasStaleRejection = newStaleCount > staleRejectionCount;
+    boolean hasRejection =
+        hasStaleRejection || rejectionCount > statistics.authenticationFailureCount;
+    staleRejectionCount = newStaleCount;
     statistics.authenticationFailureCount = rejectionCount;
-    setProblem(
-        Problem.TOKEN_REJECTED,
-        remainingRejectionChecks > 0,
-        access.getGrants().getLastRejection());
+    remainingRejectionChecks =
+        hasRejection ? REJECTION_CHECK_COUNT : Math.max(0, remainingRejectionChecks - 1);
+    rejectionPeriodChecks = remainingRejectionChecks == 0 ? 0 : rejectionPeriodChecks + 1;
+    if (hasStaleRejection || (hasRejection && rejectionPeriodChecks > PERSISTENCE_CHECK_COUNT)) {
+      problems.reportProblem(Problem.TOKEN_REJECTED, String.valueOf(grants.getLastRejection()));
+    } else if (remainingRejectionChecks == 0) {
+      problems.clearProblem(Problem.TOKEN_REJECTED);
+    }
+  }
+
+  private List<Metric> collectMetrics() {
+    Map<String, Double> expiries = new TreeMap<>();
+    for (Grant grant : access.getGrants().getIndex().grants) {
+      if (grant.expiry() instanceof Instant expiry) {
+        expiries.merge(grant.getPrincipal(), (double) expiry.getEpochSecond(), Math::min);
+      }
+    }
+    List<Metric> metrics = new ArrayList<>(access.getAuditLog().collectMetrics());
+    metrics.add(
+        new Metric.Labeled(
+            "lumen_token_expiry_timestamp_seconds",
+            "When a named token expires.",
+            false,
+            "principal",
+            expiries));
+    return metrics;
   }
 
   private void checkExpiry(Instant expiry) {

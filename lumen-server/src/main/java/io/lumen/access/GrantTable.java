@@ -1,11 +1,16 @@
 package io.lumen.access;
 
+import static java.util.Objects.requireNonNull;
+
+import io.lumen.audit.AuditLog;
+import io.lumen.audit.ConnectionAudit;
 import io.lumen.network.NettyConnection;
 import io.lumen.protocol.Role;
 import io.lumen.security.Reauthentication;
 import io.lumen.security.Secret;
 import io.netty.channel.Channel;
 import io.netty.util.AttributeKey;
+import java.net.SocketAddress;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -20,8 +25,9 @@ import org.slf4j.LoggerFactory;
 /**
  * The secrets that a node accepts, and the connections that have proven one. Thread-safe.
  *
- * <p>Invariant: a watched channel is closed once its secret no longer grants its role. A node moves
- * the connections that it has opened to its first cluster secret, so a rotation closes none.
+ * <p>Invariant: a watched channel is closed once its secret no longer grants its role and
+ * principal. A node moves the connections that it has opened to its first cluster secret, so a
+ * rotation closes none.
  */
 final class GrantTable {
   private static final Logger LOG = LoggerFactory.getLogger(GrantTable.class);
@@ -29,9 +35,22 @@ final class GrantTable {
 
   private final Set<Channel> watchedChannels = ConcurrentHashMap.newKeySet();
   private final AtomicLong rejectionCount = new AtomicLong();
-  private volatile String lastRejection = "";
-  private volatile List<Grant> grants = List.of();
-  private volatile List<Secret> clusterSecrets = List.of();
+  private final AtomicLong staleRejectionCount = new AtomicLong();
+  private volatile @Nullable RejectedAttempt lastRejection;
+  private volatile GrantIndex index = GrantIndex.EMPTY;
+
+  /** The result of {@link #countExpiredGrants} at the last {@link #closeExpiredChannels}. */
+  private volatile long expiredCount;
+
+  /** A node logs this as the detail of its problem. */
+  record RejectedAttempt(
+      Rejection reason, String principal, SocketAddress remoteAddress, SocketAddress localAddress) {
+    @Override
+    public String toString() {
+      return "reason=%s, principal=%s, remoteAddress=%s, localAddress=%s"
+          .formatted(reason, principal, remoteAddress, localAddress);
+    }
+  }
 
   /** Of two grants with the same secret, the first applies. */
   GrantTable(List<Grant> grants) {
@@ -39,40 +58,81 @@ final class GrantTable {
   }
 
   void replaceGrants(List<Grant> newGrants) {
-    grants = List.copyOf(newGrants);
-    clusterSecrets =
-        newGrants.stream().filter(grant -> grant.role() == Role.PEER).map(Grant::secret).toList();
+    index = index.withGrants(newGrants);
+    closeRevokedChannels();
+    watchedChannels.forEach(GrantTable::proveFirstSecret);
+  }
+
+  /** Closes the connections of the tokens that have expired since the last call. */
+  void closeExpiredChannels() {
+    if (countExpiredGrants() != expiredCount) {
+      closeRevokedChannels();
+    }
+  }
+
+  private long countExpiredGrants() {
+    return index.grants.stream().filter(Grant::isExpired).count();
+  }
+
+  private void closeRevokedChannels() {
+    expiredCount = countExpiredGrants();
     List<Channel> revokedChannels = watchedChannels.stream().filter(this::isRevoked).toList();
     revokedChannels.forEach(GrantTable::closeChannel);
     if (!revokedChannels.isEmpty()) {
       LOG.info(
-          "Closed the connections of removed tokens and secrets: connectionCount={}",
+          "Closed the connections of removed tokens and secrets, or of expired tokens: connectionCount={}",
           revokedChannels.size());
     }
-    watchedChannels.forEach(GrantTable::proveFirstSecret);
+  }
+
+  GrantIndex getIndex() {
+    return index;
   }
 
   List<Secret> getClusterSecrets() {
-    return clusterSecrets;
+    return index.clusterSecrets;
   }
 
-  /** Gives the channel the first grant that it has proven, or counts a rejection. */
-  @Nullable Grant authenticateChannel(Channel channel, Predicate<Grant> isProven) {
-    Grant grant = findGrant(isProven);
-    if (grant == null) {
+  /**
+   * Gives the channel the grant that it has proven, or counts a rejection. It audits either.
+   *
+   * @param grant from {@link #getIndex}; null if the channel has proven none
+   * @param username null if the client has sent none
+   * @return null after success
+   */
+  @Nullable Rejection authenticateChannel(
+      Channel channel, @Nullable Grant grant, @Nullable String username) {
+    Rejection rejection = grant == null ? Rejection.INVALID_TOKEN : findRejection(grant, username);
+    String principal = grant == null ? AuditLog.ANONYMOUS : grant.getPrincipal();
+    ConnectionAudit audit = ConnectionAudit.forChannel(channel);
+    if (rejection != null) {
+      audit.logAuthenticationFailure(principal, rejection.name());
       lastRejection =
-          "remoteAddress=%s, localAddress=%s"
-              .formatted(channel.remoteAddress(), channel.localAddress());
+          new RejectedAttempt(
+              rejection, principal, channel.remoteAddress(), channel.localAddress());
+      if (rejection == Rejection.REVOKED_TOKEN || rejection == Rejection.EXPIRED_TOKEN) {
+        staleRejectionCount.incrementAndGet();
+      }
       rejectionCount.incrementAndGet();
-      return null;
+      return rejection;
     }
-    channel.attr(NettyConnection.ROLE).set(grant.role());
+    audit.logAuthentication(principal);
+    channel.attr(NettyConnection.ROLE).set(requireNonNull(grant).role());
     channel.attr(GRANT).set(grant);
     // A concurrent replacement may have inspected the channel before it had this grant.
     if (watchedChannels.contains(channel) && isRevoked(channel)) {
       closeChannel(channel);
     }
-    return grant;
+    return null;
+  }
+
+  private @Nullable Rejection findRejection(Grant grant, @Nullable String username) {
+    if (index.isRevoked(grant)) {
+      return Rejection.REVOKED_TOKEN;
+    } else if (grant.isExpired()) {
+      return Rejection.EXPIRED_TOKEN;
+    }
+    return grant.acceptsUsername(username) ? null : Rejection.WRONG_USERNAME;
   }
 
   void watchChannel(Channel channel) {
@@ -86,7 +146,7 @@ final class GrantTable {
   void watchOutboundChannel(Channel channel, Secret clusterSecret) {
     Consumer<Secret> grantSetter = secret -> channel.attr(GRANT).set(new Grant(Role.PEER, secret));
     grantSetter.accept(clusterSecret);
-    Supplier<Secret> firstSecret = () -> clusterSecrets.getFirst();
+    Supplier<Secret> firstSecret = () -> getClusterSecrets().getFirst();
     var client = new Reauthentication.Client(channel, clusterSecret, firstSecret, grantSetter);
     channel.attr(Reauthentication.KEY).set(client);
     watchChannel(channel);
@@ -107,33 +167,35 @@ final class GrantTable {
   }
 
   private @Nullable Secret authenticatePeer(Channel channel, Predicate<Secret> isProven) {
-    Grant grant =
-        authenticateChannel(channel, it -> it.role() == Role.PEER && isProven.test(it.secret()));
-    return grant == null ? null : grant.secret();
+    Grant proven = index.findByProof(isProven);
+    Grant grant = proven != null && proven.role() == Role.PEER ? proven : null;
+    return authenticateChannel(channel, grant, null) == null
+        ? requireNonNull(grant).secret()
+        : null;
   }
 
   long getRejectionCount() {
     return rejectionCount.get();
   }
 
-  /** Returns the addresses of the connection that was rejected last. */
-  String getLastRejection() {
+  /** Returns the part of {@link #getRejectionCount} whose token was revoked or has expired. */
+  long getStaleRejectionCount() {
+    return staleRejectionCount.get();
+  }
+
+  @Nullable RejectedAttempt getLastRejection() {
     return lastRejection;
   }
 
   private boolean isRevoked(Channel channel) {
     Grant grant = channel.attr(GRANT).get();
-    return grant != null
-        && !grant.equals(findGrant(candidate -> candidate.secret().equals(grant.secret())));
-  }
-
-  private @Nullable Grant findGrant(Predicate<Grant> predicate) {
-    for (Grant grant : grants) {
-      if (predicate.test(grant)) {
-        return grant;
-      }
+    if (grant == null) {
+      return false;
     }
-    return null;
+    Grant current = index.findByDigest(grant.secret().computeDigest());
+    return current == null
+        || !current.hasSameIdentity(grant)
+        || findRejection(current, null) != null;
   }
 
   /** Bypasses TLS, which would go on reading while it waits to send its close_notify. */

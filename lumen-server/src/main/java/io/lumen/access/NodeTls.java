@@ -28,10 +28,10 @@ import java.util.stream.Stream;
 record NodeTls(ServerTls server, ClientTls client, Instant expiry) {
   /** Throws {@link IllegalArgumentException}, naming the file, if one is missing or invalid. */
   private static NodeTls load(CredentialFiles files) {
-    return new NodeTls(
-        new ServerTls(files),
-        ClientTls.createSupplier(files.getAuthorityCertificate()).get(),
-        readExpiry(files));
+    ClientTls client = ClientTls.createSupplier(files.getAuthorityCertificate()).get();
+    // This checks node.crt, so that ServerTls can attribute any failure to node.key.
+    Instant expiry = readExpiry(files);
+    return new NodeTls(new ServerTls(files), client, expiry);
   }
 
   /** As {@link #loadVerified}, but accepts an expired certificate, which makes a node not ready. */

@@ -1,5 +1,6 @@
 package io.lumen.access;
 
+import io.lumen.audit.ConnectionAudit;
 import io.lumen.protocol.Frame;
 import io.lumen.protocol.FrameType;
 import io.lumen.protocol.ProtocolException;
@@ -22,6 +23,7 @@ final class ServerHandshake extends Handshake {
   @Override
   protected void onFrame(ChannelHandlerContext context, Frame frame) {
     if (frame.type() != FrameType.AUTHENTICATE) {
+      ConnectionAudit.forChannel(context.channel()).logMissingToken();
       throw sendRefusal(context, "this node requires a token; pass --credentials DIRECTORY");
     }
     byte[] field = readField(frame);
@@ -32,14 +34,17 @@ final class ServerHandshake extends Handshake {
       return;
     }
     Grant grant =
-        grants.authenticateChannel(
-            context.channel(),
-            candidate ->
-                MessageDigest.isEqual(
-                    computeProof(candidate.secret(), CLIENT_SIDE, clientNonce, serverNonce),
-                    field));
+        grants
+            .getIndex()
+            .findByProof(
+                secret ->
+                    MessageDigest.isEqual(
+                        computeProof(secret, CLIENT_SIDE, clientNonce, serverNonce), field));
+    Rejection rejection = grants.authenticateChannel(context.channel(), grant, null);
     if (grant == null) {
       throw sendRefusal(context, "the token or cluster secret is not valid for this cluster");
+    } else if (rejection != null) {
+      throw sendRefusal(context, rejection.message);
     }
     sendField(context, computeProof(grant.secret(), SERVER_SIDE, clientNonce, serverNonce));
     if (grant.role() == Role.PEER) {

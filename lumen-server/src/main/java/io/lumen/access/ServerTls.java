@@ -28,10 +28,7 @@ final class ServerTls {
               .protocols("TLSv1.3", "TLSv1.2")
               .build();
     } catch (SSLException | IllegalArgumentException e) {
-      throw new IllegalArgumentException(
-          "Cannot use certificate %s with key %s: %s"
-              .formatted(files.getNodeCertificate(), files.getNodeKey(), e.getMessage()),
-          e);
+      throw CredentialFiles.createReadFailure(files.getNodeKey(), e);
     }
   }
 

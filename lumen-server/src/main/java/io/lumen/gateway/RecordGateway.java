@@ -1,5 +1,6 @@
 package io.lumen.gateway;
 
+import io.lumen.audit.ConnectionAudit;
 import io.lumen.network.ReadSizer;
 import io.lumen.network.Scheduler;
 import io.lumen.protocol.Records;
@@ -207,6 +208,9 @@ public final class RecordGateway {
     /** For the results of reads: see {@link #computeResultBytes}. */
     public final Quota.Share reads;
 
+    /** For this connection's requests, which it attributes to their principal. */
+    public final Backend backend;
+
     private final InputQuota.Share input;
     private final SocketQuota.Share socket;
     private final Channel channel;
@@ -231,6 +235,7 @@ public final class RecordGateway {
 
     private Account(Channel channel, Runnable onResume) {
       this.channel = channel;
+      backend = new AuditedBackend(getBackend(), ConnectionAudit.forChannel(channel));
       socket = socketQuota.new Share(channel);
       input =
           inputQuota

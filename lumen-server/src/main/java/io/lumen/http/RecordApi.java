@@ -8,8 +8,8 @@ import static io.netty.handler.codec.http.HttpMethod.PUT;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.util.Objects.requireNonNullElse;
 
+import io.lumen.audit.ConnectionAudit;
 import io.lumen.client.RecordList;
-import io.lumen.gateway.Backend;
 import io.lumen.gateway.Quota;
 import io.lumen.gateway.RecordGateway;
 import io.lumen.http.Route.Request;
@@ -28,11 +28,11 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.handler.codec.http.HttpHeaderValues;
 import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.QueryStringDecoder;
 import io.netty.util.AsciiString;
 import java.nio.ByteBuffer;
-import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -53,13 +53,11 @@ final class RecordApi {
   private static final int MAX_INLINE_JSON_BYTES = 64 << 10;
 
   private final RecordGateway gateway;
-  private final Backend backend;
   private final Executor eventLoop;
   private final Executor worker;
 
   RecordApi(RecordGateway gateway, Executor eventLoop, Executor worker) {
     this.gateway = gateway;
-    backend = gateway.getBackend();
     this.eventLoop = eventLoop;
     this.worker = worker;
   }
@@ -78,8 +76,20 @@ final class RecordApi {
         new Route(GET, "/v1/meters", Role.READ, 0, this::scanRecords));
   }
 
+  /** Logs a request that requires a higher role. */
+  static void auditForbiddenWrite(HttpRequest head, ConnectionAudit audit) {
+    String path = new QueryStringDecoder(head.uri()).rawPath();
+    if (head.method().equals(HttpMethod.DELETE)) {
+      audit.logForbidden("delete", decodeKey(path, ""));
+    } else if (head.method().equals(POST) && path.endsWith(RESET_SUFFIX)) {
+      audit.logForbidden("reset", decodeKey(path, RESET_SUFFIX));
+    } else {
+      audit.logForbidden("put", null);
+    }
+  }
+
   private CompletableFuture<Response> getRecord(Request request) {
-    return readRecords(request, new RecordList().addKey(decodeKey(request)))
+    return readRecords(request, new RecordList().addKey(decodeKey(request.path(), "")))
         .thenApply(
             records -> {
               long sequence = records.getSequence(0);
@@ -107,7 +117,7 @@ final class RecordApi {
     query.checkAllTaken();
     Limits.checkKeyLength(key.length);
     return reserveResult(request, 1, Quota.MIXED_SETS)
-        .thenCompose(_ -> backend.locate(key))
+        .thenCompose(_ -> request.account().backend.locate(key))
         .thenApply(
             homes ->
                 Response.createJson(
@@ -117,7 +127,7 @@ final class RecordApi {
   private CompletableFuture<Response> putRecord(Request request) {
     new Query(request.head()).checkAllTaken();
     KeyVersion version = parseVersion(request);
-    byte[] key = decodeKey(request);
+    byte[] key = decodeKey(request.path(), "");
     ByteSink value = request.body();
     RecordList records =
         RecordList.createPooled(
@@ -132,7 +142,8 @@ final class RecordApi {
                 0,
                 value.getSize());
     value.release();
-    return writeAndRelease(request, records, backend::writeRecord).thenApply(Response::forResult);
+    return writeAndRelease(request, records, request.account().backend::writeRecord)
+        .thenApply(Response::forResult);
   }
 
   /** A Lumen-Generation header is refused, because ignoring it would write in generation 0. */
@@ -157,9 +168,9 @@ final class RecordApi {
   private CompletableFuture<Response> deleteRecord(Request request) {
     new Query(request.head()).checkAllTaken();
     KeyVersion deletion = parseVersion(request);
-    byte[] key = decodeKey(request);
-    return reserveResult(request, 1, backend.findSetIndex(Partitions.compute(key)))
-        .thenCompose(_ -> backend.deleteKey(key, deletion))
+    byte[] key = decodeKey(request.path(), "");
+    return reserveResult(request, 1, gateway.getBackend().findSetIndex(Partitions.compute(key)))
+        .thenCompose(_ -> request.account().backend.deleteKey(key, deletion))
         .thenApply(Response::forResult);
   }
 
@@ -170,10 +181,9 @@ final class RecordApi {
     long generation =
         RecordJson.parseNonNegative(
             "header " + GENERATION_HEADER, getRequiredHeader(request, GENERATION_HEADER, usage));
-    byte[] keyAndSuffix = decodeKey(request);
-    byte[] key = Arrays.copyOf(keyAndSuffix, keyAndSuffix.length - RESET_SUFFIX.length());
-    return reserveResult(request, 1, backend.findSetIndex(Partitions.compute(key)))
-        .thenCompose(_ -> backend.resetKey(key, generation))
+    byte[] key = decodeKey(request.path(), RESET_SUFFIX);
+    return reserveResult(request, 1, gateway.getBackend().findSetIndex(Partitions.compute(key)))
+        .thenCompose(_ -> request.account().backend.resetKey(key, generation))
         .thenApply(Response::forResult);
   }
 
@@ -190,20 +200,20 @@ final class RecordApi {
         .whenComplete((_, _) -> records.release());
   }
 
-  private CompletableFuture<Outcome[]> writeBatch(RecordList records) {
+  private CompletableFuture<Outcome[]> writeBatch(Request request, RecordList records) {
     for (int index = 0; index < records.size(); index++) {
       try {
-        backend.checkGeneration(records.getGeneration(index));
+        request.account().backend.checkGeneration(records.getGeneration(index));
       } catch (IllegalArgumentException e) {
         throw RecordJson.createElementError("records", index, e);
       }
     }
-    return backend.write(records, new Outcome[records.size()]);
+    return request.account().backend.write(records, new Outcome[records.size()]);
   }
 
   private CompletableFuture<RecordList> readRecords(Request request, RecordList keys) {
     return reserveResult(request, keys.size(), findSetIndex(keys))
-        .thenCompose(_ -> backend.readEach(keys))
+        .thenCompose(_ -> request.account().backend.readEach(keys))
         .thenApply(ReadResult::getRecordsOrThrow);
   }
 
@@ -228,7 +238,9 @@ final class RecordApi {
 
   private CompletableFuture<Response> putBatch(Request request) {
     return parseBody(request, RecordJson::parseRecords)
-        .thenComposeAsync(records -> writeAndRelease(request, records, this::writeBatch), eventLoop)
+        .thenComposeAsync(
+            records -> writeAndRelease(request, records, batch -> writeBatch(request, batch)),
+            eventLoop)
         .thenApply(RecordApi::encodeOutcomes);
   }
 
@@ -259,8 +271,8 @@ final class RecordApi {
         .thenCompose(
             _ ->
                 filter == null
-                    ? backend.scan(cursor, partitions, count)
-                    : backend.scanSilent(cursor, partitions, count, filter))
+                    ? request.account().backend.scan(cursor, partitions, count)
+                    : request.account().backend.scanSilent(cursor, partitions, count, filter))
         .thenCompose(
             page ->
                 encodeRecords(
@@ -275,9 +287,10 @@ final class RecordApi {
   }
 
   /** Percent-decodes to bytes: ISO 8859-1 maps each byte to one character and back. */
-  private static byte[] decodeKey(Request request) {
-    String path = new QueryStringDecoder(request.path(), ISO_8859_1).path();
-    return path.substring(RECORD_PATH_PREFIX.length()).getBytes(ISO_8859_1);
+  private static byte[] decodeKey(String rawPath, String suffix) {
+    String path = new QueryStringDecoder(rawPath, ISO_8859_1).path();
+    return path.substring(RECORD_PATH_PREFIX.length(), path.length() - suffix.length())
+        .getBytes(ISO_8859_1);
   }
 
   private CompletableFuture<RecordList> parseBody(

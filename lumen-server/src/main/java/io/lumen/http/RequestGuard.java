@@ -4,6 +4,8 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.lumen.access.AccessControl;
+import io.lumen.access.Authentication;
+import io.lumen.audit.ConnectionAudit;
 import io.lumen.protocol.Role;
 import io.netty.channel.Channel;
 import io.netty.handler.codec.http.HttpHeaderNames;
@@ -33,30 +35,37 @@ final class RequestGuard {
     if (access.isOpen()) {
       checkOrigin(head);
     } else if (requiredRole != Role.NONE) {
-      checkToken(head, requiredRole);
+      Role role = authenticateRequest(head);
+      if (!role.includes(requiredRole)) {
+        RecordApi.auditForbiddenWrite(head, ConnectionAudit.forChannel(channel));
+        throw new HttpException(
+            HttpResponseStatus.FORBIDDEN,
+            "this request requires role %s, but the token has role %s"
+                .formatted(requiredRole, role));
+      }
     }
   }
 
   /** A browser never adds a bearer token by itself, so a foreign page cannot pass this check. */
-  private void checkToken(HttpRequest head, Role requiredRole) {
+  private Role authenticateRequest(HttpRequest head) {
     String header = head.headers().get(HttpHeaderNames.AUTHORIZATION, "");
     boolean hasToken = header.regionMatches(true, 0, BEARER_PREFIX, 0, BEARER_PREFIX.length());
-    String token = hasToken ? decodeToken(header.substring(BEARER_PREFIX.length())).strip() : "";
-    Role role = access.authenticateToken(channel, token);
-    if (role == Role.NONE) {
-      String message =
-          hasToken
-              ? "the token is not valid for this cluster"
-              : "this node requires the header Authorization: Bearer TOKEN";
-      throw new HttpException(
-          Response.createError(HttpResponseStatus.UNAUTHORIZED, message)
-              .setHeader(HttpHeaderNames.WWW_AUTHENTICATE, "Bearer"));
+    if (!hasToken) {
+      ConnectionAudit.forChannel(channel).logMissingToken();
+      throw createUnauthorized("this node requires the header Authorization: Bearer TOKEN");
     }
-    if (!role.includes(requiredRole)) {
-      throw new HttpException(
-          HttpResponseStatus.FORBIDDEN,
-          "this request requires role %s, but the token has role %s".formatted(requiredRole, role));
+    String token = decodeToken(header.substring(BEARER_PREFIX.length())).strip();
+    Authentication result = access.authenticateToken(channel, null, token);
+    if (result.role() == Role.NONE) {
+      throw createUnauthorized(result.failureMessage());
     }
+    return result.role();
+  }
+
+  private static HttpException createUnauthorized(String message) {
+    return new HttpException(
+        Response.createError(HttpResponseStatus.UNAUTHORIZED, message)
+            .setHeader(HttpHeaderNames.WWW_AUTHENTICATE, "Bearer"));
   }
 
   /** Netty decodes a header as Latin-1. Some clients send that encoding, and others UTF-8. */

@@ -2,6 +2,8 @@ package io.lumen.metrics;
 
 import io.lumen.protocol.Outcome;
 import io.lumen.quorum.RequestMetrics;
+import java.util.List;
+import java.util.function.Supplier;
 import org.HdrHistogram.Histogram;
 
 /**
@@ -54,6 +56,9 @@ public final class NodeStatistics implements RequestMetrics {
 
   /** The Unix time at which this node's certificate expires, or 0 without TLS. */
   public long certificateExpirySeconds;
+
+  /** The metrics of principals, named tokens and the audit log. */
+  public Supplier<List<Metric>> accessMetrics = List::of;
 
   private final long[] writeCounts = new long[Outcome.values().length];
 

@@ -1,6 +1,7 @@
 package io.lumen.node;
 
 import io.lumen.access.AccessControl;
+import io.lumen.audit.AuditLog;
 import java.net.InetAddress;
 import java.net.UnknownHostException;
 import java.nio.file.Path;
@@ -13,9 +14,14 @@ import org.jspecify.annotations.Nullable;
  * @param bindPort the peer port to listen on; it may differ from the advertised port
  * @param credentialsDirectory null for none, which is allowed only on loopback
  * @param isPlaintext whether a node with credentials does without TLS
+ * @param auditLogFile null for no audit log
  */
 public record ListenerConfig(
-    String bindHost, int bindPort, @Nullable Path credentialsDirectory, boolean isPlaintext) {
+    String bindHost,
+    int bindPort,
+    @Nullable Path credentialsDirectory,
+    boolean isPlaintext,
+    @Nullable Path auditLogFile) {
   /** Throws {@link IllegalArgumentException} if the ports would be open to other machines. */
   public void checkExposure() throws UnknownHostException {
     if (credentialsDirectory == null && !InetAddress.getByName(bindHost).isLoopbackAddress()) {
@@ -28,8 +34,9 @@ public record ListenerConfig(
 
   AccessControl loadAccessControl() throws UnknownHostException {
     checkExposure();
+    var auditLog = new AuditLog(auditLogFile);
     return credentialsDirectory == null
-        ? AccessControl.OPEN
-        : AccessControl.load(credentialsDirectory, isPlaintext);
+        ? AccessControl.createOpen(auditLog)
+        : AccessControl.load(credentialsDirectory, isPlaintext, auditLog);
   }
 }

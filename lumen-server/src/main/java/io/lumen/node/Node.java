@@ -1,5 +1,6 @@
 package io.lumen.node;
 
+import io.lumen.audit.ConnectionAudit;
 import io.lumen.health.HealthChecks;
 import io.lumen.membership.CopyReport;
 import io.lumen.membership.DataPathReport;
@@ -247,7 +248,12 @@ public final class Node implements StatusSource {
 
   /** Returns the handler for a connection that the peer port has accepted. */
   public ConnectionHandler createSession() {
-    return new PeerSession(context, versionFence, witnesses, links, events, handlers, sessions);
+    return createSession(ConnectionAudit.createUnlogged());
+  }
+
+  ConnectionHandler createSession(ConnectionAudit audit) {
+    return new PeerSession(
+        context, versionFence, witnesses, links, events, handlers, sessions, audit);
   }
 
   /** Returns the router of the RESP and HTTP ports. */

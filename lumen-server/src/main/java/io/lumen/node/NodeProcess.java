@@ -3,6 +3,7 @@ package io.lumen.node;
 import io.lumen.access.AccessControl;
 import io.lumen.access.CredentialsMonitor;
 import io.lumen.access.Port;
+import io.lumen.audit.ConnectionAudit;
 import io.lumen.client.LumenException;
 import io.lumen.gateway.Backend;
 import io.lumen.gateway.RecordGateway;
@@ -117,7 +118,10 @@ public final class NodeProcess implements AutoCloseable {
     var random = new SplittableRandom(new SecureRandom().nextLong());
     RecordStore store =
         callOnEventLoop(() -> openStore(config, plan, dataDirectory, random.split()));
+    closeActions.push(access.getAuditLog()::close);
     closeActions.push(() -> closeStore(store));
+    // By default the file is in the data directory, which the store has created and locked.
+    access.getAuditLog().startWriter();
     HeartbeatThread heartbeat =
         HeartbeatThread.start(new Address(bindAddress.getHostAddress(), address.port()), access);
     closeActions.push(heartbeat::close);
@@ -205,7 +209,9 @@ public final class NodeProcess implements AutoCloseable {
     listeners.listen(
         Port.PEER,
         address.port(),
-        channel -> NettyNetwork.initializeChannel(channel, node.createSession(), frameBudget));
+        channel ->
+            NettyNetwork.initializeChannel(
+                channel, node.createSession(ConnectionAudit.forChannel(channel)), frameBudget));
     return resp;
   }
 

@@ -1,5 +1,7 @@
 package io.lumen.node;
 
+import io.lumen.audit.ConnectionAudit;
+import io.lumen.audit.FrameAudit;
 import io.lumen.network.Connection;
 import io.lumen.network.ConnectionHandler;
 import io.lumen.peer.Call;
@@ -31,6 +33,7 @@ final class PeerSession implements ConnectionHandler {
   private final PeerListener listener;
   private final RequestHandlers handlers;
   private final Set<PeerSession> openSessions;
+  private final ConnectionAudit audit;
   private final Acknowledgements acknowledgements = new Acknowledgements();
   private @Nullable Caller caller;
   private @Nullable ConnectionHandler replyHandler;
@@ -43,7 +46,9 @@ final class PeerSession implements ConnectionHandler {
       PeerLinks links,
       PeerListener listener,
       RequestHandlers handlers,
-      Set<PeerSession> openSessions) {
+      Set<PeerSession> openSessions,
+      ConnectionAudit audit) {
+    this.audit = audit;
     this.context = context;
     this.versionFence = versionFence;
     this.witnesses = witnesses;
@@ -80,6 +85,7 @@ final class PeerSession implements ConnectionHandler {
     }
     Role requiredRole = frame.type().getRequiredRole();
     if (!call.connection().getRole().includes(requiredRole)) {
+      call.caller().getAudit().observeForbidden(frame);
       call.refuse("%s requires the role %s".formatted(frame.type(), requiredRole));
       return;
     }
@@ -98,6 +104,7 @@ final class PeerSession implements ConnectionHandler {
       if (frame.status() == Status.OVERLOADED) {
         handlers.replicaReader().recordCreditWait(call);
       }
+      call.caller().getAudit().observeRequest(frame);
       handlers.dispatch(call, frame, acknowledgements);
     }
   }
@@ -127,6 +134,9 @@ final class PeerSession implements ConnectionHandler {
       boolean isRolledBack = isNode && witnesses.isRolledBack(hello);
       call.reply(
           links.createHello(isRolledBack, handlers.replicaReader().getVotingEpoch()).encode());
+      if (remote == null && !isNode) {
+        call.caller().setAudit(new FrameAudit(audit));
+      }
       remote = hello;
       call.caller().setDiskId(hello.diskId());
       call.caller().setSupportedFeatureLevel(hello.versions().supportedFeatureLevel());

@@ -1,5 +1,6 @@
 package io.lumen.peer;
 
+import io.lumen.audit.FrameAudit;
 import io.lumen.network.Connection;
 import io.lumen.network.RemoteRun;
 import io.lumen.protocol.Frame;
@@ -25,6 +26,7 @@ public final class Caller {
   private long unpacedReplyNanos;
   private Map<Long, Long> announcedRunIds = Map.of();
   private long diskId;
+  private FrameAudit audit = FrameAudit.createUnlogged();
   private int supportedFeatureLevel = Versions.CURRENT.supportedFeatureLevel();
 
   public Caller(NodeContext context, PeerLinks links, Connection connection) {
@@ -50,6 +52,15 @@ public final class Caller {
 
   public void setDiskId(long diskId) {
     this.diskId = diskId;
+  }
+
+  /** Returns the observer of this caller's requests. It logs nothing for a node. */
+  public FrameAudit getAudit() {
+    return audit;
+  }
+
+  public void setAudit(FrameAudit audit) {
+    this.audit = audit;
   }
 
   /** Returns the feature level in the caller's handshake. */
@@ -105,7 +116,9 @@ public final class Caller {
 
   Frame createFrame(FrameType type, Status status, long requestId, int allowance, ByteBuffer body) {
     long durableCommit = context.store.getPublishedCommit();
-    return new Frame(
-        type, status, requestId, context.currentRing.getEpoch(), 0, durableCommit, allowance, body);
+    int epoch = context.currentRing.getEpoch();
+    var reply = new Frame(type, status, requestId, epoch, 0, durableCommit, allowance, body);
+    audit.observeReply(reply);
+    return reply;
   }
 }

@@ -42,7 +42,7 @@ public final class ForwardedRequests {
   }
 
   public void handleWrite(Call call, Frame frame) {
-    batch.wrapRecords(frame.body());
+    call.caller().getAudit().observeWrite(frame, batch.wrapRecords(frame.body()));
     if (admit(call, frame, batch, true)) {
       serve(call, frame, batch, 0);
     }
@@ -51,6 +51,7 @@ public final class ForwardedRequests {
   /** Unless this node is a relay, its own records tell how much memory the answer will take. */
   public void handleRead(Call call, Frame frame) {
     RecordBatch keyBatch = lookup.wrapKeys(frame);
+    call.caller().getAudit().observeRead(keyBatch);
     if (readBytes + call.connection().getQueuedBytes() > maxQueuedBytes) {
       call.replyPaced(Status.OVERLOADED);
     } else if (!admit(call, frame, keyBatch, false)) {

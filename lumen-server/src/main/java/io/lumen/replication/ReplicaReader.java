@@ -56,6 +56,7 @@ public final class ReplicaReader {
 
   public void handleReadRecords(Call call, Frame frame) {
     RecordBatch keys = lookup.wrapKeys(frame);
+    call.caller().getAudit().observeRead(keys);
     Status fenceStatus = epochFence.checkBatch(frame.epoch(), frame.requiredEpoch(), keys);
     Status status = checkVoting(fenceStatus, keys.getPartition(0));
     BitSet blockedIndexes = context.seals.findBlockedReads(keys);

@@ -59,7 +59,7 @@ public final class ReplicaWriter {
 
   /** Handles REPLICATE, OVERWRITE, OVERWRITE_IN_PLACE and WRITE_BACK. */
   public void handleWrite(Call call, Frame frame, Acknowledgements acknowledgements) {
-    batch.wrapRecords(frame.body());
+    call.caller().getAudit().observeWrite(frame, batch.wrapRecords(frame.body()));
     if (waitingWrites.isEmpty() && tryApply(call, frame, acknowledgements)) {
       return;
     } else if (waitingBytes > maxWaitingBytes) {

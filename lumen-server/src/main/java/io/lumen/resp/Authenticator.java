@@ -1,5 +1,6 @@
 package io.lumen.resp;
 
+import io.lumen.access.Authentication;
 import io.lumen.protocol.Role;
 import io.netty.channel.Channel;
 import org.jspecify.annotations.Nullable;
@@ -8,11 +9,8 @@ import org.jspecify.annotations.Nullable;
 @FunctionalInterface
 public interface Authenticator {
   /** Gives every connection full access, as a loopback node without credentials does. */
-  Authenticator OPEN = (channel, token) -> Role.ADMIN;
+  Authenticator OPEN = (channel, username, token) -> Authentication.forRole(Role.ADMIN);
 
-  /**
-   * Returns the role of the password of AUTH or HELLO, or {@link Role#NONE} if it is wrong. A null
-   * {@code token} stands for a connection that has not authenticated.
-   */
-  Role authenticate(Channel channel, @Nullable String token);
+  /** See {@link io.lumen.access.AccessControl#authenticateToken}. */
+  Authentication authenticate(Channel channel, @Nullable String username, @Nullable String token);
 }

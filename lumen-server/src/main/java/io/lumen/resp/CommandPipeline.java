@@ -338,7 +338,7 @@ final class CommandPipeline {
     for (Run run : sealedRuns) {
       boolean isBlocked = run.isWrite && run.readGroup >= firstUnfinishedReadGroup;
       if (run.state == Run.State.WAITING && !isBlocked) {
-        run.start(gateway.getBackend(), onProgress);
+        run.start(account.backend, onProgress);
       }
       if (!run.isWrite) {
         firstUnfinishedReadGroup = Math.min(firstUnfinishedReadGroup, run.group);

@@ -4,7 +4,6 @@ import io.lumen.client.Location;
 import io.lumen.client.RecordList;
 import io.lumen.client.ScanPage;
 import io.lumen.gateway.Backend;
-import io.lumen.gateway.RecordGateway;
 import io.lumen.protocol.GlobPattern;
 import io.lumen.protocol.Partitions;
 import io.lumen.protocol.Records;
@@ -29,15 +28,14 @@ final class QueryCommands {
   private QueryCommands() {}
 
   static CompletableFuture<Consumer<ReplyWriter>> start(
-      Command command, Arguments arguments, RecordGateway gateway) {
-    Backend backend = gateway.getBackend();
+      Command command, Arguments arguments, Backend backend, int maxResultBytes) {
     return switch (command) {
       case METER_LOCATE -> startLocate(arguments, backend);
       case METER_DELETE -> LifeCycleCommands.startDelete(arguments, backend);
       case METER_VERSION -> LifeCycleCommands.startVersionRead(arguments, backend);
       case METER_RESET -> LifeCycleCommands.startReset(arguments, backend);
       case DBSIZE -> backend.countKeys().thenApply(count -> writer -> writer.writeInteger(count));
-      default -> startScan(command, arguments, backend, gateway.getLimits().maxResultBytes());
+      default -> startScan(command, arguments, backend, maxResultBytes);
     };
   }
 

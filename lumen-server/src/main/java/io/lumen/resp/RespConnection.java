@@ -313,7 +313,7 @@ final class RespConnection extends ChannelInboundHandlerAdapter {
         || !parser.isBetweenRequests()
         || !service.scratch.puts.parse(view, maxPutCount, service.gateway.getBackend())
         || !channel.isWritable()
-        || session.findRefusal(Command.METER_PUT) != null) {
+        || !session.allowsPuts()) {
       return 0;
     }
     int count = pipeline.addPuts(service.scratch.puts, view);
@@ -333,6 +333,9 @@ final class RespConnection extends ChannelInboundHandlerAdapter {
       return true;
     }
     Command command = parser.getCommand();
+    if (session.refuseIfForbidden(command, parser.getArguments())) {
+      return true;
+    }
     try {
       if (command.isSingleKeyQuery() || command == Command.DBSIZE) {
         return startQuery(command, 1);
@@ -360,7 +363,12 @@ final class RespConnection extends ChannelInboundHandlerAdapter {
     }
     CompletableFuture<Consumer<ReplyWriter>> query;
     try {
-      query = QueryCommands.start(command, parser.getArguments(), service.gateway);
+      query =
+          QueryCommands.start(
+              command,
+              parser.getArguments(),
+              account.backend,
+              service.gateway.getLimits().maxResultBytes());
     } catch (IllegalArgumentException | LifeCycleException e) {
       account.reads.release(queryReservation);
       if (!queries.isEmpty()) {

@@ -1,20 +1,22 @@
 package io.lumen.resp;
 
+import io.lumen.access.Authentication;
+import io.lumen.audit.ConnectionAudit;
 import io.lumen.protocol.Limits;
 import io.lumen.protocol.Role;
+import io.lumen.status.Release;
 import io.netty.channel.Channel;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
-import java.util.Objects;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** One connection's role and settings, and the commands that the node answers by itself. */
 final class Session {
-  private static final String VERSION =
-      Objects.requireNonNullElse(Session.class.getPackage().getImplementationVersion(), "0.0.0");
+  /** The release whose RESP3, HELLO, COMMAND and CLUSTER replies Lumen follows. */
+  private static final String REDIS_VERSION = "7.0.0";
 
   private static final String TRANSACTION_ERROR =
       "ERR MULTI is not supported, and the commands up to EXEC or DISCARD are not applied;"
@@ -40,16 +42,25 @@ final class Session {
     this.channel = channel;
     localAddress = (InetSocketAddress) channel.localAddress();
     this.id = id;
-    role = service.authenticator.authenticate(channel, null);
+    role = service.authenticator.authenticate(channel, null, null).role();
   }
 
-  /** Returns the error for a command that may not run now, or null. Every command passes here. */
+  /** Returns whether {@link #findRefusal} would let METER.PUT pass. */
+  boolean allowsPuts() {
+    return role.includes(Command.METER_PUT.requiredRole) && !isInTransaction;
+  }
+
+  /**
+   * Returns the error for a command that may not run now, or null. Every command passes here before
+   * its arguments are buffered. It leaves the role of a delete or reset to {@link
+   * #refuseIfForbidden}, so that the audit log has the key.
+   */
   @Nullable String findRefusal(Command command) {
-    if (!role.includes(command.requiredRole)) {
-      return role == Role.NONE
-          ? "NOAUTH Authentication required."
-          : "NOPERM %s requires the %s role, but this connection has the %s role"
-              .formatted(command.wireName, command.requiredRole, role);
+    if (role == Role.NONE && command.requiredRole != Role.NONE) {
+      ConnectionAudit.forChannel(channel).logMissingToken();
+      return "NOAUTH Authentication required.";
+    } else if (!role.includes(command.requiredRole) && !isDeleteOrReset(command)) {
+      return auditForbidden(command, null);
     }
     boolean isAllowed =
         !isInTransaction
@@ -57,6 +68,27 @@ final class Session {
             || command == Command.DISCARD
             || command == Command.QUIT;
     return isAllowed ? null : TRANSACTION_ERROR;
+  }
+
+  private static boolean isDeleteOrReset(Command command) {
+    return command == Command.METER_DELETE || command == Command.METER_RESET;
+  }
+
+  /** Writes an error and returns true, unless the role allows this complete command. */
+  boolean refuseIfForbidden(Command command, Arguments arguments) {
+    if (role.includes(command.requiredRole)) {
+      return false;
+    }
+    writer.writeError(auditForbidden(command, arguments.copyBytes(0)));
+    return true;
+  }
+
+  /** Returns the error. */
+  private String auditForbidden(Command command, byte @Nullable [] key) {
+    String action = command.wireName.toLowerCase(Locale.ROOT).replaceFirst("^meter\\.m?", "");
+    ConnectionAudit.forChannel(channel).logForbidden(action, key);
+    return "NOPERM %s requires the %s role, but this connection has the %s role"
+        .formatted(command.wireName, command.requiredRole, role);
   }
 
   /** Writes the reply, or throws {@link IllegalArgumentException} before writing any of it. */
@@ -71,7 +103,8 @@ final class Session {
       }
       case HELLO -> executeHello(arguments);
       case AUTH -> {
-        if (authenticate(arguments.getText(arguments.getCount() - 1))) {
+        String username = arguments.getCount() == 1 ? null : arguments.getText(0);
+        if (authenticate(username, arguments.getText(arguments.getCount() - 1))) {
           writer.writeSimple("OK");
         }
       }
@@ -117,13 +150,13 @@ final class Session {
   }
 
   /** Takes the token's role, or writes an error and keeps the current role. */
-  private boolean authenticate(String token) {
-    Role granted = service.authenticator.authenticate(channel, token);
-    if (granted == Role.NONE) {
-      writer.writeError("WRONGPASS the password is not a client token of this cluster");
+  private boolean authenticate(@Nullable String username, String token) {
+    Authentication result = service.authenticator.authenticate(channel, username, token);
+    if (result.role() == Role.NONE) {
+      writer.writeError("WRONGPASS " + result.failureMessage());
       return false;
     }
-    role = granted;
+    role = result.role();
     return true;
   }
 
@@ -138,7 +171,7 @@ final class Session {
         case "AUTH" -> {
           index += 2;
           arguments.checkPresent(index, "password");
-          if (!authenticate(arguments.getText(index))) {
+          if (!authenticate(arguments.getText(index - 1), arguments.getText(index))) {
             return;
           }
         }
@@ -155,7 +188,7 @@ final class Session {
       writer.setProtocolVersion(Integer.parseInt(version));
     }
     writer.writeMapHeader(7).writeBulk("server").writeBulk("lumen");
-    writer.writeBulk("version").writeBulk(VERSION);
+    writer.writeBulk("version").writeBulk(Release.VERSION);
     writer.writeBulk("proto").writeInteger(writer.getProtocolVersion());
     writer.writeBulk("id").writeInteger(id);
     writer.writeBulk("mode").writeBulk("cluster");
@@ -191,6 +224,7 @@ final class Session {
   private String formatInfo() {
     return """
     # Server\r
+    redis_version:%s\r
     server_name:lumen\r
     lumen_version:%s\r
     node_name:%s\r
@@ -212,7 +246,8 @@ final class Session {
     cluster_enabled:1\r
     """
         .formatted(
-            VERSION,
+            REDIS_VERSION,
+            Release.VERSION,
             service.nodeName,
             localAddress.getPort(),
             service.getClientCount(),

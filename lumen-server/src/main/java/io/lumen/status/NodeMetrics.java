@@ -73,6 +73,7 @@ public final class NodeMetrics {
   }
 
   private void addCredentials(NodeStatistics statistics) {
+    metrics.addAll(statistics.accessMetrics.get());
     addCounter(
         "authentication_failures",
         "Tokens and cluster secrets that this node rejected.",

@@ -3,6 +3,7 @@ package io.lumen.resp;
 import static io.lumen.resp.RespFixture.encode;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.lumen.access.Authentication;
 import io.lumen.protocol.Role;
 import io.lumen.resp.RespFixture.Client;
 import io.netty.channel.socket.ChannelInputShutdownEvent;
@@ -175,7 +176,8 @@ class CommandsTest {
 
   @Test
   void checksTheRoleOfEveryCommand() {
-    Authenticator authenticator = (_, token) -> "reader".equals(token) ? Role.READ : Role.NONE;
+    Authenticator authenticator =
+        (_, _, token) -> Authentication.forRole("reader".equals(token) ? Role.READ : Role.NONE);
     Client guarded = new RespFixture(authenticator, 1 << 20).connect();
 
     for (Command command : Command.values()) {

@@ -4,6 +4,7 @@ import static io.lumen.resp.RespFixture.encode;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.lumen.access.Authentication;
 import io.lumen.client.Reading;
 import io.lumen.client.RecordList;
 import io.lumen.gateway.FakeBackend;
@@ -43,7 +44,7 @@ class PutBatchTest {
 
   @Example
   void refusesAReaderWhoseReadIsInFlight() {
-    var fixture = new RespFixture((_, token) -> Role.READ, 256 << 20);
+    var fixture = new RespFixture((_, _, _) -> Authentication.forRole(Role.READ), 256 << 20);
     Client client = fixture.connect();
 
     client.send("AUTH token\r\nGET k\r\n" + encode("METER.PUT", "j", "1", "v"));

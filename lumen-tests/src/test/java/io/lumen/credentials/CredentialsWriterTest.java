@@ -74,7 +74,10 @@ class CredentialsWriterTest {
           issued.resolve(name), directory.resolve(name), StandardCopyOption.REPLACE_EXISTING);
     }
     String token = Files.readString(directory.resolve("write.token")).strip();
-    assertThat(AccessControl.load(directory, false).authenticateToken(new EmbeddedChannel(), token))
+    assertThat(
+            AccessControl.load(directory, false)
+                .authenticateToken(new EmbeddedChannel(), null, token)
+                .role())
         .isEqualTo(Role.WRITE);
   }
 
@@ -115,11 +118,12 @@ class CredentialsWriterTest {
         "\r\n" + "n".repeat(32) + "\r\n",
         StandardOpenOption.APPEND);
     AccessControl access = AccessControl.load(directory, true);
-    assertThat(access.authenticateToken(new EmbeddedChannel(), "n".repeat(32)))
+    assertThat(access.authenticateToken(new EmbeddedChannel(), null, "n".repeat(32)).role())
         .isEqualTo(Role.READ);
-    assertThat(access.authenticateToken(new EmbeddedChannel(), "n".repeat(31)))
+    assertThat(access.authenticateToken(new EmbeddedChannel(), null, "n".repeat(31)).role())
         .isEqualTo(Role.NONE);
-    assertThat(access.authenticateToken(new EmbeddedChannel(), null)).isEqualTo(Role.NONE);
+    assertThat(access.authenticateToken(new EmbeddedChannel(), null, null).role())
+        .isEqualTo(Role.NONE);
   }
 
   @Test
@@ -132,7 +136,9 @@ class CredentialsWriterTest {
         StandardOpenOption.APPEND);
 
     assertThat(
-            AccessControl.load(directory, true).authenticateToken(new EmbeddedChannel(), revoked))
+            AccessControl.load(directory, true)
+                .authenticateToken(new EmbeddedChannel(), null, revoked)
+                .role())
         .isEqualTo(Role.NONE);
 
     Files.writeString(
@@ -147,7 +153,10 @@ class CredentialsWriterTest {
     String token = Files.readString(file).strip();
     Files.writeString(file, "\uFEFF" + token + "\r\n");
 
-    assertThat(AccessControl.load(directory, true).authenticateToken(new EmbeddedChannel(), token))
+    assertThat(
+            AccessControl.load(directory, true)
+                .authenticateToken(new EmbeddedChannel(), null, token)
+                .role())
         .isEqualTo(Role.ADMIN);
 
     Files.write(file, new byte[token.length()]);

@@ -1,0 +1,91 @@
+package io.lumen.audit;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.fasterxml.jackson.core.JsonGenerator;
+import java.io.IOException;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One line of the audit log. It has no field that could hold a value or a token.
+ *
+ * @param time in Unix seconds
+ * @param count the number of events that the line stands for
+ */
+record AuditEntry(long time, Origin origin, Event event, long count) {
+  /**
+   * Who has caused an event.
+   *
+   * @param port the client's TCP port, or 0 if the entry has none
+   */
+  record Origin(String principal, String interfaceName, String host, int port) {
+    Origin withAddress(String newHost, int newPort) {
+      return new Origin(principal, interfaceName, newHost, newPort);
+    }
+  }
+
+  /**
+   * What has happened.
+   *
+   * @param target the name of a node or a token, or the argument of an administrative command
+   */
+  @SuppressWarnings("ArrayRecordComponent") // Only events without a key are compared.
+  record Event(
+      String action,
+      String result,
+      @Nullable String target,
+      byte @Nullable [] key,
+      @Nullable String version) {
+    Event(String action, String result, @Nullable String target) {
+      this(action, result, target, null, null);
+    }
+  }
+
+  private static final int OVERHEAD_BYTES = 192;
+
+  /** Returns an upper estimate of the heap memory that the entry retains. */
+  int estimateBytes() {
+    byte[] key = event.key();
+    String target = event.target();
+    return OVERHEAD_BYTES + (key == null ? 0 : key.length) + (target == null ? 0 : target.length());
+  }
+
+  void writeLine(JsonGenerator json) throws IOException {
+    json.writeStartObject();
+    json.writeNumberField("time", time);
+    json.writeStringField("principal", origin.principal());
+    json.writeStringField(
+        "address", origin.port() == 0 ? origin.host() : origin.host() + ":" + origin.port());
+    json.writeStringField("interface", origin.interfaceName());
+    json.writeStringField("action", event.action());
+    json.writeStringField("result", event.result());
+    byte[] key = event.key();
+    if (key != null) {
+      writeKey(json, key);
+    }
+    writeOptionalField(json, "version", event.version());
+    writeOptionalField(json, "target", event.target());
+    if (count > 1) {
+      json.writeNumberField("count", count);
+    }
+    json.writeEndObject();
+    json.writeRaw('\n');
+  }
+
+  private static void writeKey(JsonGenerator json, byte[] key) throws IOException {
+    var text = new String(key, UTF_8);
+    if (Arrays.equals(text.getBytes(UTF_8), key)) {
+      json.writeStringField("key", text);
+    } else {
+      json.writeBinaryField("key_base64", key);
+    }
+  }
+
+  private static void writeOptionalField(JsonGenerator json, String name, @Nullable String text)
+      throws IOException {
+    if (text != null) {
+      json.writeStringField(name, text);
+    }
+  }
+}

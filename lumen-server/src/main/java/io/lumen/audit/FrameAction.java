@@ -1,0 +1,75 @@
+package io.lumen.audit;
+
+import io.lumen.protocol.ByteSource;
+import io.lumen.protocol.Frame;
+import io.lumen.protocol.FrameType;
+import io.lumen.protocol.Role;
+import io.lumen.protocol.Status;
+import io.lumen.protocol.TrafficClass;
+import java.util.Locale;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * How the audit log shows a request of the peer port that is no write or read of records.
+ *
+ * @param name that of the command which sends the request
+ * @param isFirst see {@link ConnectionAudit#logRequest}
+ */
+record FrameAction(FrameType type, String name, @Nullable String target, boolean isFirst) {
+  /** Returns null if the request is not logged. Every request above the write role is. */
+  static @Nullable FrameAction forRequest(Frame request) {
+    FrameType type = request.type();
+    if (type.getTrafficClass() != TrafficClass.CONTROL) {
+      return null;
+    }
+    var body = new ByteSource(request.body());
+    String name = getName(type);
+    return switch (type) {
+      case LIST_VERSIONS -> {
+        long from = body.getLong();
+        body.getLong();
+        body.getInt();
+        boolean isExport = body.hasRemaining() && body.getBoolean();
+        yield new FrameAction(type, isExport ? "export" : name, null, from == 0);
+      }
+      case LIST_SILENT -> new FrameAction(type, name, null, body.getLong() == 0);
+      case GET_DIGESTS, GET_KEYED_DIGESTS, LIST_KEYED_VERSIONS, START_SCRUB ->
+          new FrameAction(type, name, null, false);
+      case REMOVE, CHECK_STOP -> new FrameAction(type, name, request.decodeText(), false);
+      case SET_MAINTENANCE -> {
+        String nodeName = body.getString();
+        String target = body.getLong() == 0 ? nodeName + " --end" : nodeName;
+        yield new FrameAction(type, name, target, false);
+      }
+      default ->
+          type.getRequiredRole().includes(Role.ADMIN)
+              ? new FrameAction(type, name, null, false)
+              : null;
+    };
+  }
+
+  static String getName(FrameType type) {
+    return switch (type) {
+      case LIST_VERSIONS -> "scan";
+      case LIST_SILENT -> "silent";
+      case GET_DIGESTS, GET_KEYED_DIGESTS, LIST_KEYED_VERSIONS -> "verify";
+      case START_SCRUB -> "scrub";
+      case INITIALIZE -> "init";
+      case SET_MAINTENANCE -> "maintenance";
+      default -> type.name().toLowerCase(Locale.ROOT).replace('_', '-');
+    };
+  }
+
+  static boolean isWrite(FrameType type) {
+    return type.isReplication() || type == FrameType.WRITE || type == FrameType.RELAY_WRITE;
+  }
+
+  /** The reply to an operator's request has the wait reason, until the request is complete. */
+  String getResult(Frame reply) {
+    boolean isPending =
+        reply.status() == Status.OK
+            && type.getRequiredRole() == Role.ADMIN
+            && reply.body().hasRemaining();
+    return isPending ? "PENDING" : reply.status().name();
+  }
+}

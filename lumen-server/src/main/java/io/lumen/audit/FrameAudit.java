@@ -1,0 +1,177 @@
+package io.lumen.audit;
+
+import io.lumen.protocol.ByteSource;
+import io.lumen.protocol.Frame;
+import io.lumen.protocol.FrameType;
+import io.lumen.protocol.KeyVersion;
+import io.lumen.protocol.Outcome;
+import io.lumen.protocol.OutcomeCodes;
+import io.lumen.protocol.ProtocolException;
+import io.lumen.protocol.RecordBatch;
+import io.lumen.protocol.Records;
+import io.lumen.protocol.Status;
+import io.lumen.routing.ForwardedReply;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * Audits the requests that a client sends on one connection to the peer port, and takes their
+ * results from the replies. It only observes, so no protocol state depends on it. The event loop
+ * owns it.
+ *
+ * <p>Only the node that a client talks to logs a request, so the principal is never that of a
+ * relay. On the direct path, that is each home, and the result is that home's vote.
+ */
+public final class FrameAudit {
+  @SuppressWarnings("ArrayRecordComponent") // Never compared.
+  private record Tombstone(byte[] key, KeyVersion version) {}
+
+  private final ConnectionAudit audit;
+
+  /** The requests without a key that have no reply yet, by request ID. */
+  private final Map<Long, FrameAction> pendingActions = new HashMap<>();
+
+  /** The tombstones without a result, by request ID and then by index in their frame. */
+  private final Map<Long, Map<Integer, Tombstone>> pendingForwarded = new HashMap<>();
+
+  /** The same for the direct path, in the order of arrival. */
+  private final Map<Long, Map<Integer, Tombstone>> pendingReplicated = new LinkedHashMap<>();
+
+  public FrameAudit(ConnectionAudit audit) {
+    this.audit = audit;
+  }
+
+  /** Returns an instance for the requests of a node, which another node has audited. */
+  public static FrameAudit createUnlogged() {
+    return new FrameAudit(ConnectionAudit.createUnlogged());
+  }
+
+  /** Call it before an allowed request of any type is handled. */
+  public void observeRequest(Frame request) {
+    FrameAction action = audit.isEnabled() ? FrameAction.forRequest(request) : null;
+    if (action != null) {
+      pendingActions.put(request.requestId(), action);
+    }
+  }
+
+  /** Call it once for each write, before it is answered; {@code records} indexes its body. */
+  public void observeWrite(Frame request, RecordBatch records) {
+    audit.countWrites(records.getCount());
+    if (records.hasTombstone() && audit.isEnabled()) {
+      (request.type().isReplication() ? pendingReplicated : pendingForwarded)
+          .put(request.requestId(), copyTombstones(records));
+    }
+  }
+
+  public void observeRead(RecordBatch keys) {
+    audit.countReads(keys.getCount());
+  }
+
+  /** Logs a request that the connection's role does not allow. */
+  public void observeForbidden(Frame request) {
+    if (!FrameAction.isWrite(request.type())) {
+      audit.logForbidden(FrameAction.getName(request.type()), null);
+      return;
+    }
+    List<Tombstone> tombstones = new ArrayList<>();
+    try {
+      tombstones.addAll(copyTombstones(new RecordBatch().wrapRecords(request.body())).values());
+    } catch (ProtocolException e) {
+      // A malformed write is refused for its role, like any other.
+    }
+    tombstones.forEach(it -> audit.logForbidden(ConnectionAudit.getAction(it.version()), it.key()));
+    if (tombstones.isEmpty()) {
+      audit.logForbidden("put", null);
+    }
+  }
+
+  private static Map<Integer, Tombstone> copyTombstones(RecordBatch records) {
+    Map<Integer, Tombstone> tombstones = new LinkedHashMap<>();
+    for (int index = 0; index < records.getCount(); index++) {
+      int offset = records.getOffset(index);
+      if (Records.isTombstone(records.getBuffer(), offset)) {
+        byte[] key = Records.copyKey(records.getBuffer(), offset);
+        tombstones.put(
+            index, new Tombstone(key, KeyVersion.fromRecord(records.getBuffer(), offset)));
+      }
+    }
+    return tombstones;
+  }
+
+  /** Call it for every reply. */
+  public void observeReply(Frame reply) {
+    if (reply.type() == FrameType.ANNOUNCE_RUNS) {
+      return;
+    }
+    if (!pendingActions.isEmpty()
+        && pendingActions.remove(reply.requestId()) instanceof FrameAction action) {
+      audit.logRequest(action.name(), action.getResult(reply), action.target(), action.isFirst());
+    }
+    if (!pendingForwarded.isEmpty()) {
+      logForwardedResults(reply);
+    }
+    if (!pendingReplicated.isEmpty()) {
+      logVotes(reply);
+    }
+  }
+
+  /** See {@link ForwardedReply}. */
+  private void logForwardedResults(Frame reply) {
+    Map<Integer, Tombstone> tombstones = pendingForwarded.get(reply.requestId());
+    if (tombstones == null) {
+      return;
+    }
+    if (reply.status() == Status.OK) {
+      var source = new ByteSource(reply.body());
+      for (int index = 0; source.hasRemaining(); index++) {
+        int code = source.getUnsignedByte();
+        if (code != ForwardedReply.OMITTED) {
+          logOutcome(tombstones, index, code);
+        }
+      }
+    }
+    if (reply.type() == FrameType.REPLY) {
+      pendingForwarded.remove(reply.requestId());
+      logRemainder(tombstones, reply.status());
+    }
+  }
+
+  /** An acknowledgement lists its own request's exceptions, and saves all earlier requests. */
+  private void logVotes(Frame reply) {
+    Map<Integer, Tombstone> tombstones = pendingReplicated.remove(reply.requestId());
+    if (reply.type() == FrameType.ACKNOWLEDGE) {
+      for (var earlier = pendingReplicated.entrySet().iterator(); earlier.hasNext(); ) {
+        var entry = earlier.next();
+        if (entry.getKey() > reply.requestId()) {
+          break;
+        }
+        logRemainder(entry.getValue(), Status.OK);
+        earlier.remove();
+      }
+      for (var source = new ByteSource(reply.body());
+          tombstones != null && source.hasRemaining(); ) {
+        logOutcome(tombstones, source.getUnsignedShort(), source.getUnsignedByte());
+      }
+    }
+    if (tombstones != null) {
+      logRemainder(tombstones, reply.status());
+    }
+  }
+
+  private void logOutcome(Map<Integer, Tombstone> tombstones, int index, int code) {
+    Tombstone tombstone = tombstones.remove(index);
+    if (tombstone != null && code == OutcomeCodes.UNDECIDED) {
+      audit.logTombstone(tombstone.key(), tombstone.version(), "UNDECIDED");
+    } else if (tombstone != null) {
+      audit.logTombstone(tombstone.key(), tombstone.version(), OutcomeCodes.decodeOutcome(code));
+    }
+  }
+
+  private void logRemainder(Map<Integer, Tombstone> tombstones, Status status) {
+    String result = status == Status.OK ? Outcome.SAVED.name() : status.name();
+    tombstones.values().forEach(it -> audit.logTombstone(it.key(), it.version(), result));
+  }
+}
