@@ -16,8 +16,9 @@ import picocli.CommandLine.Parameters;
     name = "check-history",
     description = {
       "Check a record of what clients sent and got against each promise.",
-      "A line has eight tab-separated fields: start and end in nanoseconds, client, write, read or"
-          + " inspect, key, sequence, a hexadecimal 32-bit hash of the value, and the outcome."
+      "A line has eight tab-separated fields: start and end in nanoseconds, client, kind (write,"
+          + " read, delete, reset, silent or inspect), key, version, a hexadecimal 32-bit hash of"
+          + " the value, and the outcome."
     },
     showDefaultValues = true,
     footer = {"%nExample:", "  lumen check-history faults/history.tsv"})

@@ -81,6 +81,7 @@ public final class FaultTestRun {
               "life-cycle-",
               new SplittableRandom(workload.randomSeed),
               System::nanoTime,
+              System::currentTimeMillis,
               recorder::record);
       CompletableFuture<List<String>> lifeCycleKeys =
           LoadRun.runInThread("life-cycle", () -> runLifeCycleLoad(lifeCycle, options, injection));
@@ -175,7 +176,7 @@ public final class FaultTestRun {
               location.home().name(),
               Operation.Kind.INSPECT,
               key,
-              location.sequence(),
+              location.getVersion(),
               0,
               location.isReachable() ? Outcome.SAVED : Outcome.TIMEOUT));
     }

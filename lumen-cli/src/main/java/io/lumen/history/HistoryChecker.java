@@ -1,5 +1,6 @@
 package io.lumen.history;
 
+import io.lumen.protocol.KeyVersion;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import io.lumen.bench.Violations;
@@ -19,18 +20,19 @@ import java.util.Map;
 import org.agrona.collections.LongArrayList;
 
 /**
- * Checks a history, in any order of lines, against every {@link Rule}. It holds 32 to 48 bytes for
+ * Checks a history, in any order of lines, against every {@link Rule}. It holds 40 to 60 bytes for
  * each operation. Not thread-safe.
  */
 public final class HistoryChecker {
   /** The share of writes, and of reads, that must succeed unless the user says otherwise. */
   public static final double DEFAULT_MIN_SUCCESS_PERCENT = 80;
 
-  // An operation is packed as its start, its end, its sequence, and one word with the rest.
-  private static final int WORDS_PER_OPERATION = 4;
+  // An operation is packed as its start, its end, its generation, its sequence, and the rest.
+  private static final int WORDS_PER_OPERATION = 5;
   private static final int KIND_SHIFT = 32;
   private static final int OUTCOME_SHIFT = 36;
-  private static final int CLIENT_SHIFT = 40;
+  private static final long DELETION_FLAG = 1L << 40;
+  private static final int CLIENT_SHIFT = 41;
   private static final int ORDINAL_MASK = 0xF;
   private static final List<Kind> KINDS = List.of(Kind.values());
   private static final List<Outcome> OUTCOMES = List.of(Outcome.values());
@@ -96,14 +98,16 @@ public final class HistoryChecker {
     LongArrayList words = wordsByKey.computeIfAbsent(operation.key(), _ -> new LongArrayList());
     words.addLong(operation.startNanos());
     words.addLong(operation.endNanos());
-    words.addLong(operation.sequence());
+    words.addLong(operation.version().generation());
+ words.addLong(operation.version().sequence());
     words.addLong(
         Integer.toUnsignedLong(operation.valueHash())
             | (long) KINDS.indexOf(operation.kind()) << KIND_SHIFT
             | (long) OUTCOMES.indexOf(operation.outcome()) << OUTCOME_SHIFT
-            | clientIndex << CLIENT_SHIFT);
+            | (operation.version().isDeleted() ? DELETION_FLAG : 0)
+ | clientIndex << CLIENT_SHIFT);
     totalCounts[KINDS.indexOf(operation.kind())]++;
-    successCounts[KINDS.indexOf(operation.kind())] += operation.isSuccess() ? 1 : 0;
+    successCounts[KINDS.indexOf(operation.kind())] += operation.outcome().isAcknowledged() ? 1 : 0;
   }
 
   /** Checks everything added. With {@code hasExistingData}, keys may start with older versions. */
@@ -165,7 +169,7 @@ public final class HistoryChecker {
   private List<Operation> unpack(String key, LongArrayList words) {
     List<Operation> operations = new ArrayList<>();
     for (int index = 0; index < words.size(); index += WORDS_PER_OPERATION) {
-      long packed = words.getLong(index + 3);
+      long packed = words.getLong(index + 4);
       operations.add(
           new Operation(
               words.getLong(index),
@@ -173,7 +177,7 @@ public final class HistoryChecker {
               clients.get((int) (packed >>> CLIENT_SHIFT)),
               KINDS.get((int) (packed >>> KIND_SHIFT) & ORDINAL_MASK),
               key,
-              words.getLong(index + 2),
+              new KeyVersion(words.getLong(index + 2), words.getLong(index + 3), (packed & DELETION_FLAG) != 0),
               (int) packed,
               OUTCOMES.get((int) (packed >>> OUTCOME_SHIFT) & ORDINAL_MASK)));
     }

@@ -21,7 +21,7 @@ public final class HistoryRecorder implements BatchListener {
   public HistoryRecorder(Writer output) {
     this.output = output;
     BatchListener.writeText(
-        output, "# start_ns\tend_ns\tclient\tkind\tkey\tsequence\tvalue_hash\toutcome\n");
+        output, "# start_ns\tend_ns\tclient\tkind\tkey\tversion\tvalue_hash\toutcome\n");
   }
 
   @Override
@@ -39,7 +39,7 @@ public final class HistoryRecorder implements BatchListener {
               Integer.toString(batch.getClientIndex()),
               batch.isWrite() ? Kind.WRITE : Kind.READ,
               new String(batch.getRecords().getKey(index), ISO_8859_1),
-              versions.getSequence(index),
+              batch.isWrite() ? versions.getVersion(index) : Operation.createSequenceAnswer(versions.getSequence(index)),
               (int) valueHash.getValue(),
               outcome));
     }

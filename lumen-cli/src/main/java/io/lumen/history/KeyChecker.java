@@ -3,16 +3,18 @@ package io.lumen.history;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.lumen.history.Operation.Kind;
+import io.lumen.protocol.KeyVersion;
 import io.lumen.protocol.Outcome;
-import io.lumen.protocol.Records;
-import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.NavigableSet;
 import java.util.TreeMap;
-import java.util.function.Predicate;
 
 /**
- * Checks the operations of one key: the origin of each version, and the order in each generation.
+ * Checks the operations of one key. The key is a max-register over its versions, so the check needs
+ * no search for a linearization: each answer shows a version that was sent before it ended, and
+ * that is at least the lower bound from what ended before it began.
  */
 final class KeyChecker {
   /** Receives each violation. */
@@ -24,88 +26,168 @@ final class KeyChecker {
   /** Receive times are whole seconds. */
   private static final long RECEIVE_TIME_RESOLUTION_NANOS = SECONDS.toNanos(1);
 
+  /** A third home may store a write this much later than the two that acknowledged it. */
+  private static final long MAX_RECEIVE_DELAY_NANOS = SECONDS.toNanos(5);
+
+  /** The highest version among some operations, as a step function of time. */
+  private static final class RunningMaximum {
+    private final NavigableMap<Long, KeyVersion> steps = new TreeMap<>();
+
+    /** Adds operations in the order of their times. */
+    void addVersion(long nanos, KeyVersion version) {
+      if (version.isAbove(getVersionBefore(Long.MAX_VALUE))) {
+        steps.put(nanos, version);
+      }
+    }
+
+    KeyVersion getVersionBefore(long nanos) {
+      var step = steps.lowerEntry(nanos);
+      return step == null ? KeyVersion.NEVER_WRITTEN : step.getValue();
+    }
+  }
+
   private final List<Operation> operations;
-  private final boolean hasExistingData;
   private final Reporter reporter;
-  private final ResetTimeline resets;
-  private final NavigableMap<Long, List<Operation>> writesBySequence = new TreeMap<>();
+  private final SentVersions sentVersions;
+  private final RunningMaximum acknowledged = new RunningMaximum();
+  private final RunningMaximum lowerBounds = new RunningMaximum();
 
   /** With {@code hasExistingData}, a version below all that the history writes may appear. */
   KeyChecker(List<Operation> operations, boolean hasExistingData, Reporter reporter) {
-    this.operations = operations;
-    this.hasExistingData = hasExistingData;
+    this.operations =
+        operations.stream().sorted(Comparator.comparingLong(Operation::endNanos)).toList();
     this.reporter = reporter;
-    resets = new ResetTimeline(operations);
-    for (Operation write : operations) {
-      if (write.kind() == Kind.WRITE) {
-        writesBySequence.computeIfAbsent(write.sequence(), _ -> new ArrayList<>()).add(write);
-      }
-    }
+    sentVersions = new SentVersions(operations, hasExistingData);
   }
 
   void checkOperations() {
-    for (Operation operation : operations) {
-      if (operation.outcome() == Outcome.CONFLICT) {
-        checkConflict(operation);
-      } else if (!operation.kind().isMutation() && operation.isSuccess()) {
-        checkOrigin(operation);
-      }
-    }
-    for (List<Operation> period : resets.splitByGeneration()) {
-      new OrderChecker(period, hasExistingData, reporter).checkOperations();
-    }
+    operations.stream().filter(Operation::isDecided).forEach(this::checkOperation);
     checkReplicas(operations.stream().filter(each -> each.kind() == Kind.INSPECT).toList());
   }
 
-  private void checkConflict(Operation write) {
-    if (!hasWrite(write, other -> other.valueHash() != write.valueHash() && !other.isRefused())) {
-      reporter.report(Rule.OUTCOME, write, "no other value was sent with this sequence");
+  private void checkOperation(Operation operation) {
+    KeyVersion lowerBound = lowerBounds.getVersionBefore(operation.startNanos());
+    NavigableSet<KeyVersion> candidates = sentVersions.findCandidates(operation);
+    if (operation.kind().isMutation() && operation.hasGeneration()) {
+      checkOutcome(operation, lowerBound);
+      raiseLowerBound(operation, operation.version());
+    } else if (operation.kind() == Kind.SILENT && !operation.version().hasReading()) {
+      checkOmission(operation);
+    } else if (candidates.isEmpty()) {
+      reportUnsentVersion(operation);
+    } else if (operation.kind() != Kind.INSPECT) {
+      KeyVersion lowest = candidates.ceiling(lowerBound);
+      if (lowest != null) {
+        raiseLowerBound(operation, lowest);
+      } else {
+        reportOldVersion(operation, candidates.last(), lowerBound);
+      }
+      if (operation.kind() == Kind.SILENT) {
+        checkSilence(operation);
+      }
     }
   }
 
-  private void checkOrigin(Operation answer) {
-    boolean isOlderThanHistory =
-        hasExistingData && writesBySequence.floorKey(answer.sequence()) == null;
-    if (!answer.hasSequence() || isOlderThanHistory) {
+  /** Records that {@code version} or a higher one was on a quorum when the operation ended. */
+  private void raiseLowerBound(Operation operation, KeyVersion version) {
+    lowerBounds.addVersion(operation.endNanos(), version);
+    if (operation.kind().isMutation()) {
+      acknowledged.addVersion(operation.endNanos(), version);
+    }
+  }
+
+  private void checkOutcome(Operation mutation, KeyVersion lowerBound) {
+    KeyVersion version = mutation.version();
+    Outcome outcome = mutation.outcome();
+    long generation = version.generation();
+    long endNanos = mutation.endNanos();
+    if (outcome == Outcome.STALE_GENERATION) {
+      if (!sentVersions.hasHigherVersion(version, endNanos, it -> it.generation() > generation)) {
+        reporter.report(Rule.V3, mutation, "no higher generation was sent");
+      }
+    } else if (lowerBound.generation() > generation) {
+      reporter.report(Rule.V3, mutation, lowerBound + " was stored before it began");
+    } else if (outcome == Outcome.SUPERSEDED) {
+      if (!sentVersions.hasHigherVersion(version, endNanos, it -> it.generation() == generation)) {
+        reporter.report(Rule.OUTCOME, mutation, "no higher version of its generation was sent");
+      }
+    } else if (lowerBound.isAbove(version) && mutation.kind() != Kind.RESET) {
+      reporter.report(Rule.OUTCOME, mutation, lowerBound + " was stored before it began");
+    } else if (outcome == Outcome.CONFLICT && !hasOtherValue(mutation)) {
+      reporter.report(Rule.OUTCOME, mutation, "no other value was sent with this version");
+    }
+  }
+
+  private boolean hasOtherValue(Operation write) {
+    return !sentVersions
+        .findWrites(write, it -> it.valueHash() != write.valueHash() && !it.outcome().isRefusal())
+        .isEmpty();
+  }
+
+  private void reportUnsentVersion(Operation answer) {
+    if (sentVersions.findWrites(answer, write -> write.hasValueOf(answer)).isEmpty()) {
+      reporter.report(Rule.VALUE, answer, "this version and value had not been sent");
+    } else {
+      reporter.report(Rule.P6, answer, "every write of this version was refused");
+    }
+  }
+
+  private void reportOldVersion(Operation answer, KeyVersion highest, KeyVersion lowerBound) {
+    if (highest.hasReading() && !lowerBound.hasReading()) {
+      reporter.report(Rule.REVIVAL, answer, lowerBound + " took effect before it began");
       return;
     }
-    Predicate<Operation> hasSameValue =
-        write -> answer.kind() != Kind.READ || write.valueHash() == answer.valueHash();
-    Predicate<Operation> mayBeStored = hasSameValue.and(write -> !write.isRefused());
-    if (!hasWrite(answer, hasSameValue)) {
-      reporter.report(Rule.VALUE, answer, "this sequence and value had not been sent");
-    } else if (!hasWrite(answer, mayBeStored)) {
-      reporter.report(Rule.P6, answer, "every write of this version was refused");
-    } else if (!hasWrite(
-        answer, mayBeStored.and(write -> !resets.isForgotten(write, answer.startNanos())))) {
-      reporter.report(Rule.REVIVAL, answer, "a reset followed every write of this version");
-    } else if (answer.kind() == Kind.SILENT
-        && !hasWrite(answer, write -> isOldEnough(write, answer))) {
-      reporter.report(Rule.SILENT, answer, "this version was sent too recently");
+    if (!sentVersions
+        .findWrites(answer, it -> lowerBounds.getVersionBefore(it.startNanos()).isAbove(highest))
+        .isEmpty()) {
+      reporter.report(Rule.P5, answer, "this version was sent after a higher one was stored");
+    }
+    KeyVersion acknowledgedBefore = acknowledged.getVersionBefore(answer.startNanos());
+    if (acknowledgedBefore.isAbove(highest)) {
+      reporter.report(Rule.P3, answer, acknowledgedBefore + " was acknowledged before it began");
+    } else {
+      reporter.report(Rule.P4, answer, lowerBound + " was read before it began");
     }
   }
 
-  private static boolean isOldEnough(Operation write, Operation listing) {
-    return listing.endNanos() - write.startNanos()
-        >= listing.getSilenceNanos() - RECEIVE_TIME_RESOLUTION_NANOS;
+  private void checkSilence(Operation listing) {
+    long maxStartNanos =
+        listing.endNanos() - listing.getSilenceNanos() + RECEIVE_TIME_RESOLUTION_NANOS;
+    List<Operation> writes = sentVersions.findWrites(listing, _ -> true);
+    if (!writes.isEmpty() && writes.stream().allMatch(it -> it.startNanos() > maxStartNanos)) {
+      reporter.report(Rule.SILENT, listing, "this version was sent too recently");
+    }
+  }
+
+  private void checkOmission(Operation listing) {
+    long silenceNanos = listing.getSilenceNanos();
+    KeyVersion old =
+        lowerBounds.getVersionBefore(
+            listing.startNanos()
+                - silenceNanos
+                - (silenceNanos == 0 ? 0 : MAX_RECEIVE_DELAY_NANOS));
+    if (old.hasReading() && !sentVersions.hasHigherVersion(old, listing.endNanos(), _ -> true)) {
+      reporter.report(Rule.SILENT, listing, old + " is old enough, and nothing newer was sent");
+    }
   }
 
   private void checkReplicas(List<Operation> inspections) {
-    long newest = inspections.stream().mapToLong(Operation::sequence).max().orElse(Records.ABSENT);
+    if (inspections.isEmpty()) {
+      return;
+    }
+    Operation newest =
+        inspections.stream().max(Comparator.comparing(Operation::version)).orElseThrow();
     for (Operation inspection : inspections) {
-      if (!inspection.isSuccess() || inspection.sequence() != newest) {
-        reporter.report(Rule.P8, inspection, "another replica holds " + newest);
+      if (!inspection.isDecided() || !inspection.version().equals(newest.version())) {
+        reporter.report(Rule.P8, inspection, "another replica holds " + newest.formatVersion());
       }
     }
-  }
-
-  /** Returns whether a matching write of the operation's sequence began before it ended. */
-  private boolean hasWrite(Operation operation, Predicate<Operation> condition) {
-    for (Operation write : writesBySequence.getOrDefault(operation.sequence(), List.of())) {
-      if (write.mayExplain(operation) && condition.test(write)) {
-        return true;
-      }
+    KeyVersion lowerBound =
+        lowerBounds.getVersionBefore(
+            inspections.stream().mapToLong(Operation::startNanos).min().orElseThrow());
+    NavigableSet<KeyVersion> candidates = sentVersions.findCandidates(newest);
+    if (!candidates.isEmpty() && lowerBound.isAbove(candidates.last())) {
+      reporter.report(Rule.P2, newest, "no replica holds " + lowerBound);
     }
-    return false;
   }
 }

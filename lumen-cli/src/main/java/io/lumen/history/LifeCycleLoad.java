@@ -1,5 +1,7 @@
 package io.lumen.history;
 
+import io.lumen.protocol.KeyVersion;
+import java.util.ArrayList;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.lumen.client.LumenException;
@@ -23,9 +25,9 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Races writes, deletes, resets, reads and silent listings on a few keys, and records their
- * history. It moves on from one group of keys to the next, so that no later write hides a revived
- * reading.
+ * Races writes, meter swaps, deletes, resets, late resends, imports, reads and silent listings on a
+ * few keys, and records their history. It moves on from one group of keys to the next, so that no
+ * later write hides a revived reading.
  *
  * <p>The fault test and the simulator both run it. Thread-safe.
  */
@@ -36,12 +38,12 @@ public final class LifeCycleLoad {
   private static final int GROUP_KEYS = 5;
   private static final int GROUP_REQUESTS = 100;
 
-  /** Above every sequence that a group's own requests reach. */
-  private static final long LATE_SEQUENCE_BASE = 1000;
+  /** The number of records that are kept for resends, and for imports. */
+  private static final int MAX_KEPT_RECORDS = 200;
 
   /** A client. A future may fail with {@link LumenException}. */
   public interface Target {
-    /** Writes one reading or deletion. */
+    /** Writes one reading, deletion or reset. */
     CompletableFuture<Outcome> writeRecord(RecordList record);
 
     CompletableFuture<Outcome> deleteCurrent(byte[] key);
@@ -55,9 +57,12 @@ public final class LifeCycleLoad {
   private final String keyPrefix;
   private final RandomGenerator random;
   private final LongSupplier nanoClock;
+  private final LongSupplier unixMillisClock;
   private final Consumer<Operation> history;
   private final Set<Operation> unansweredMutations = new LinkedHashSet<>();
-  private final Queue<String> timedOutResetKeys = new ArrayDeque<>();
+  private final List<RecordList> sentRecords = new ArrayList<>();
+  private final List<RecordList> exportedRecords = new ArrayList<>();
+  private final long[] generations = new long[GROUP_KEYS];
   private final long[] lastSequences = new long[GROUP_KEYS];
   private @Nullable Throwable unexpectedFailure;
   private int requestCount;
@@ -66,10 +71,12 @@ public final class LifeCycleLoad {
       String keyPrefix,
       RandomGenerator random,
       LongSupplier nanoClock,
+      LongSupplier unixMillisClock,
       Consumer<Operation> history) {
     this.keyPrefix = keyPrefix;
     this.random = random;
     this.nanoClock = nanoClock;
+    this.unixMillisClock = unixMillisClock;
     this.history = history;
   }
 
@@ -80,20 +87,21 @@ public final class LifeCycleLoad {
         .toList();
   }
 
-  /**
-   * Starts one random request. It also writes a key whose reset has timed out, since its group has
-   * usually ended by then.
-   */
+  /** Starts one random request. */
   public synchronized void sendRequest(Target target) {
-    if (!timedOutResetKeys.isEmpty()) {
-      sendWrite(target, timedOutResetKeys.remove(), LATE_SEQUENCE_BASE + requestCount);
-    }
     int group = ++requestCount / GROUP_REQUESTS;
+    if (requestCount % GROUP_REQUESTS == 0) {
+      Arrays.fill(generations, 0);
+    }
     int keyIndex = random.nextInt(GROUP_KEYS);
     int percentile = random.nextInt(100);
     int readGroup = random.nextInt(4) == 0 ? random.nextInt(group + 1) : group;
-    if (percentile < 55) {
+    if (percentile < 48) {
       sendMutation(target, formatKey(group, keyIndex), keyIndex);
+    } else if (percentile < 53) {
+      sendAgain(target, sentRecords);
+    } else if (percentile < 58) {
+      sendAgain(target, exportedRecords);
     } else if (percentile < 88) {
       sendRead(target, formatKey(readGroup, keyIndex));
     } else {
@@ -116,30 +124,63 @@ public final class LifeCycleLoad {
 
   private void sendMutation(Target target, String key, int keyIndex) {
     byte[] keyBytes = key.getBytes(UTF_8);
+    int percentile = random.nextInt(100);
+    if (percentile < 10) {
+      recordMutation(
+          createOperation(Kind.DELETE, key, Operation.NO_VERSION, 0),
+          target.deleteCurrent(keyBytes));
+      return;
+    }
+    boolean isReset = percentile < 17;
+    if (percentile < 26) {
+      long unixMillis = unixMillisClock.getAsLong();
+      generations[keyIndex] =
+          isReset
+              ? MeterSwaps.chooseResetGeneration(generations[keyIndex], unixMillis, random)
+              : MeterSwaps.chooseSwapGeneration(generations[keyIndex], unixMillis, random);
+      lastSequences[keyIndex] = 0;
+    }
+    long generation = generations[keyIndex];
     long sequence = Math.max(0, lastSequences[keyIndex] + random.nextInt(-1, 4));
     lastSequences[keyIndex] = sequence;
-    int percentile = random.nextInt(100);
-    if (percentile < 70) {
-      sendWrite(target, key, sequence);
-    } else if (percentile < 80) {
-      recordMutation(
-          createOperation(Kind.DELETE, key, sequence, 0),
-          target.writeRecord(new RecordList().addDeletion(keyBytes, sequence)));
+    var record = new RecordList();
+    if (isReset) {
+      record.addReset(keyBytes, generation);
+    } else if (percentile < 90) {
+      byte[] value = ByteBuffer.allocate(Integer.BYTES).putInt(random.nextInt()).array();
+      record.add(keyBytes, generation, sequence, value);
     } else {
-      recordMutation(
-          createOperation(Kind.DELETE, key, Records.ABSENT, 0), target.deleteCurrent(keyBytes));
+      record.addDeletion(keyBytes, generation, sequence);
+    }
+    keepRecord(sentRecords, record);
+    sendRecord(target, record);
+  }
+
+  private static void keepRecord(List<RecordList> records, RecordList record) {
+    records.add(record);
+    if (records.size() > MAX_KEPT_RECORDS) {
+      records.removeFirst();
     }
   }
 
-  private void sendWrite(Target target, String key, long sequence) {
-    int value = random.nextInt();
-    RecordList record =
-        new RecordList()
-            .add(
-                key.getBytes(UTF_8),
-                sequence,
-                ByteBuffer.allocate(Integer.BYTES).putInt(value).array());
-    recordMutation(createOperation(Kind.WRITE, key, sequence, value), target.writeRecord(record));
+  /** Sends one of {@code records} unchanged; recent ones are more likely. */
+  private void sendAgain(Target target, List<RecordList> records) {
+    if (!records.isEmpty()) {
+      int age = random.nextInt(1 + random.nextInt(records.size()));
+      sendRecord(target, records.reversed().get(age).copyRecords(new int[] {0}));
+    }
+  }
+
+  private void sendRecord(Target target, RecordList record) {
+    KeyVersion version = record.getVersion(0);
+    Kind kind = version.hasReading() ? Kind.WRITE : version.isDeleted() ? Kind.DELETE : Kind.RESET;
+    var key = new String(record.getKey(0), UTF_8);
+    recordMutation(
+        createOperation(kind, key, version, getValue(record)), target.writeRecord(record));
+  }
+
+  private static int getValue(RecordList record) {
+    return ByteBuffer.wrap(Arrays.copyOf(record.getValue(0), Integer.BYTES)).getInt();
   }
 
   private void recordMutation(Operation mutation, CompletableFuture<Outcome> answer) {
@@ -147,9 +188,6 @@ public final class LifeCycleLoad {
     Consumer<Outcome> recorder =
         outcome -> {
           if (unansweredMutations.remove(mutation)) {
-            if (mutation.kind() == Kind.RESET && outcome == Outcome.TIMEOUT) {
-              timedOutResetKeys.add(mutation.key());
-            }
             history.accept(mutation.withResult(nanoClock.getAsLong(), outcome));
           }
         };
@@ -157,31 +195,37 @@ public final class LifeCycleLoad {
   }
 
   private void sendRead(Target target, String key) {
-    Operation read = createOperation(Kind.READ, key, Records.ABSENT, 0);
+    Operation read = createOperation(Kind.READ, key, Operation.NO_VERSION, 0);
     handleAnswer(
         target.readKeys(new RecordList().addKey(key.getBytes(UTF_8))),
         records -> {
-          int value = ByteBuffer.wrap(Arrays.copyOf(records.getValue(0), Integer.BYTES)).getInt();
-          recordAnswer(read, key, records.getSequence(0), value);
+          KeyVersion version = records.getVersion(0);
+          recordAnswer(read, key, version, getValue(records));
+          if (!version.equals(KeyVersion.NEVER_WRITTEN)) {
+            RecordList row = records.copyRecords(new int[] {0});
+            Records.setRestoredReceiveTime(row.getBuffer(), 0, records.getReceiveTime(0));
+            keepRecord(exportedRecords, row);
+          }
         },
         outcome -> history.accept(read.withResult(nanoClock.getAsLong(), outcome)));
   }
 
   private void sendListing(Target target, int group) {
     int seconds = SILENCE_SECONDS[requestCount % SILENCE_SECONDS.length];
-    Operation listing = createOperation(Kind.SILENT, formatKey(group, 0), Records.ABSENT, seconds);
+    Operation listing = createOperation(Kind.SILENT, formatKey(group, 0), Operation.NO_VERSION, seconds);
     handleAnswer(
         target.listSilent(seconds, keyPrefix + group + "-*"),
         sequences -> {
           for (int keyIndex = 0; keyIndex < GROUP_KEYS; keyIndex++) {
             String key = formatKey(group, keyIndex);
-            recordAnswer(listing, key, sequences.getOrDefault(key, Records.ABSENT), seconds);
+            long sequence = sequences.getOrDefault(key, Records.ABSENT);
+recordAnswer(listing, key, Operation.createSequenceAnswer(sequence), seconds);
           }
         },
         outcome -> history.accept(listing.withResult(nanoClock.getAsLong(), outcome)));
   }
 
-  private void recordAnswer(Operation request, String key, long sequence, int valueHash) {
+  private void recordAnswer(Operation request, String key, KeyVersion version, int valueHash) {
     history.accept(
         new Operation(
             request.startNanos(),
@@ -189,7 +233,7 @@ public final class LifeCycleLoad {
             request.client(),
             request.kind(),
             key,
-            sequence,
+            version,
             valueHash,
             Outcome.SAVED));
   }
@@ -211,10 +255,10 @@ public final class LifeCycleLoad {
         });
   }
 
-  private Operation createOperation(Kind kind, String key, long sequence, int valueHash) {
+  private Operation createOperation(Kind kind, String key, KeyVersion version, int valueHash) {
     long nowNanos = nanoClock.getAsLong();
     return new Operation(
-        nowNanos, nowNanos, "life-cycle", kind, key, sequence, valueHash, Outcome.TIMEOUT);
+        nowNanos, nowNanos, "life-cycle", kind, key, version, valueHash, Outcome.TIMEOUT);
   }
 
   private String formatKey(int group, int keyIndex) {

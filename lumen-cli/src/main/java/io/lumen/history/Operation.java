@@ -1,5 +1,6 @@
 package io.lumen.history;
 
+import io.lumen.protocol.KeyVersion;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.lumen.protocol.Outcome;
@@ -12,8 +13,8 @@ import java.util.Locale;
  * @param startNanos a time before the request was sent, on one clock for the whole history
  * @param endNanos a time after its answer arrived
  * @param client who sent it; for an inspection, the replica
- * @param sequence what was written or returned; -1 for no version, and in a reset or a delete of
- *     the current reading
+ * @param version what was written or returned. Its generation is {@link #UNKNOWN_GENERATION} in an
+ *     answer that shows only a sequence or none, and in a delete of the current reading.
  * @param valueHash any 32-bit hash of the value, in hexadecimal; in a listing, its seconds of
  *     silence
  * @param outcome a write's outcome; for a read, {@code SAVED} is written as {@code OK}
@@ -24,9 +25,14 @@ public record Operation(
     String client,
     Kind kind,
     String key,
-    long sequence,
+    KeyVersion version,
     int valueHash,
     Outcome outcome) {
+  static final long UNKNOWN_GENERATION = -1;
+
+  /** An answer with no reading and no generation, or the version of a delete that names none. */
+  static final KeyVersion NO_VERSION = createSequenceAnswer(Records.ABSENT);
+
   private static final int FIELD_COUNT = 8;
   private static final int HEXADECIMAL = 16;
   private static final String SUCCESS = "OK";
@@ -54,20 +60,44 @@ public record Operation(
       throw new IllegalArgumentException(
           "expected %d tab-separated fields, but found %d".formatted(FIELD_COUNT, fields.length));
     }
+    Kind kind = Kind.valueOf(fields[3].toUpperCase(Locale.ROOT));
     var operation =
         new Operation(
             Long.parseLong(fields[0]),
             Long.parseLong(fields[1]),
             fields[2],
-            Kind.valueOf(fields[3].toUpperCase(Locale.ROOT)),
+            kind,
             fields[4],
-            Long.parseLong(fields[5]),
+            parseVersion(kind, fields[5]),
             Integer.parseUnsignedInt(fields[6], HEXADECIMAL),
             fields[7].equals(SUCCESS) ? Outcome.SAVED : Outcome.valueOf(fields[7]));
-    if (operation.endNanos < operation.startNanos || operation.sequence < Records.ABSENT) {
-      throw new IllegalArgumentException("the end precedes the start, or the sequence is below -1");
+    if (operation.endNanos < operation.startNanos) {
+      throw new IllegalArgumentException("the end precedes the start");
     }
     return operation;
+  }
+
+  private static KeyVersion parseVersion(Kind kind, String text) {
+    if (kind == Kind.RESET) {
+      if (!text.endsWith(":none")) {
+        throw new IllegalArgumentException(
+            "the version of a reset must be GENERATION:none, but is '%s'".formatted(text));
+      }
+      return KeyVersion.parseText("version", text);
+    } else if (kind != Kind.WRITE && text.equals(Long.toString(Records.ABSENT))) {
+      return NO_VERSION;
+    } else if (!kind.isMutation() && text.contains(":")) {
+      return KeyVersion.parseText("version", text);
+    }
+    KeyVersion written = KeyVersion.parseWritten("version", text);
+    return kind.isMutation()
+        ? new KeyVersion(written.generation(), written.sequence(), kind == Kind.DELETE)
+        : createSequenceAnswer(written.sequence());
+  }
+
+  /** Returns the version of an answer that shows {@code sequence}, but not its generation. */
+  static KeyVersion createSequenceAnswer(long sequence) {
+    return new KeyVersion(UNKNOWN_GENERATION, sequence, false);
   }
 
   /** Returns the line, without its terminator. */
@@ -79,36 +109,45 @@ public record Operation(
         client,
         kind.name().toLowerCase(Locale.ROOT),
         key,
-        Long.toString(sequence),
+        formatVersion(),
         Integer.toHexString(valueHash),
-        !kind.isMutation() && isSuccess() ? SUCCESS : outcome.name());
+        !kind.isMutation() && outcome.isAcknowledged() ? SUCCESS : outcome.name());
+  }
+
+  String formatVersion() {
+    if (!hasGeneration() || (kind.isMutation() && version.generation() == 0)) {
+      return Long.toString(version.sequence());
+    }
+    return kind == Kind.DELETE
+        ? version.generation() + ":" + version.sequence()
+        : version.toString();
   }
 
   Operation withResult(long newEndNanos, Outcome newOutcome) {
     return new Operation(
-        startNanos, newEndNanos, client, kind, key, sequence, valueHash, newOutcome);
+        startNanos, newEndNanos, client, kind, key, version, valueHash, newOutcome);
   }
 
-  boolean hasSequence() {
-    return sequence != Records.ABSENT;
+  boolean hasGeneration() {
+    return version.generation() != UNKNOWN_GENERATION;
+  }
+
+  /** Returns the version, in generation 0 if its generation is unknown. */
+  KeyVersion getLowestVersion() {
+    return hasGeneration() ? version : new KeyVersion(0, version.sequence(), false);
   }
 
   long getSilenceNanos() {
     return SECONDS.toNanos(Integer.toUnsignedLong(valueHash));
   }
 
-  /**
-   * Returns whether this is a write of the answer's sequence that began before the answer ended.
-   */
-  boolean mayExplain(Operation answer) {
-    return kind == Kind.WRITE && sequence == answer.sequence && startNanos <= answer.endNanos;
+  /** Returns whether this write has the value of {@code answer}; only a read shows a value. */
+  boolean hasValueOf(Operation answer) {
+    return answer.kind != Kind.READ || valueHash == answer.valueHash;
   }
 
-  boolean isSuccess() {
-    return outcome.isAcknowledged();
-  }
-
-  boolean isRefused() {
-    return outcome == Outcome.UNAVAILABLE || outcome == Outcome.OVERLOADED;
+  /** Returns whether a quorum has answered; for an inspection, its replica. */
+  boolean isDecided() {
+    return !outcome.isRefusal() && outcome != Outcome.TIMEOUT;
   }
 }

@@ -78,6 +78,16 @@ public record KeyVersion(long generation, long sequence, boolean isDeleted)
     return text.substring(0, Math.min(text.length(), MAX_QUOTED_LENGTH));
   }
 
+  /** Returns whether this is the version of a reading: not deleted, just reset or never written. */
+  public boolean hasReading() {
+    return sequence != Records.ABSENT && !isDeleted;
+  }
+
+  /** Returns whether this version replaces {@code other}. */
+  public boolean isAbove(KeyVersion other) {
+    return compareTo(other) > 0;
+  }
+
   @Override
   public int compareTo(KeyVersion other) {
     return ORDER.compare(this, other);

@@ -1,5 +1,7 @@
 package io.lumen.simulation.cluster;
 
+import io.lumen.routing.RecordLifeCycle;
+import io.lumen.protocol.Versions;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -97,10 +99,20 @@ public final class AvailabilityChecker {
 
     public void checkOutcomes(Outcome[] outcomes) {
       for (int index = 0; index < outcomes.length; index++) {
-        if (!outcomes[index].isAcknowledged() && outcomes[index] != Outcome.CONFLICT) {
+        if (outcomes[index].isRefusal() || outcomes[index] == Outcome.TIMEOUT) {
           checkFailure(index, outcomes[index]);
         }
       }
+    }
+
+    /** Checks that the gateway may have lacked the feature level of the records. */
+    void checkFeatureLevelRefusal() {
+      Invariant.AVAILABILITY.check(
+          RecordLifeCycle.needsGenerationLevel(records)
+              && cluster.getRings().getRingsFrom(0).stream()
+                  .anyMatch(ring -> ring.getFeatureLevel() < Versions.GENERATION_LEVEL),
+          "%s refuses a write for its feature level",
+          gateway);
     }
 
     public void checkResult(ReadResult result) {

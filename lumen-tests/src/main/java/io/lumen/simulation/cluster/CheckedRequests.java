@@ -1,5 +1,9 @@
 package io.lumen.simulation.cluster;
 
+import io.lumen.protocol.KeyVersion;
+import io.lumen.routing.Router;
+import io.lumen.routing.LifeCycleException;
+import java.util.Collections;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.lumen.client.LumenException;
@@ -41,36 +45,58 @@ public final class CheckedRequests {
   private long readCount;
   private long failedReadCount;
   private long scanCount;
+  private long attemptCount;
 
   CheckedRequests(SimulatedCluster cluster) {
     this.cluster = cluster;
   }
 
-  /** Writes one version each of distinct meters. */
+  /** Writes the versions in one request, in this order. */
   public CompletableFuture<List<Outcome>> write(Gateway gateway, List<Version> versions) {
+    return writeRows(gateway, versions.stream().map(Version::toRow).toList());
+  }
+
+  /** A request that the router rejects for its feature level is UNAVAILABLE. */
+  CompletableFuture<List<Outcome>> writeRows(Gateway gateway, List<Version.Row> rows) {
     var result = new CompletableFuture<List<Outcome>>();
-    gateway
-        .thread()
-        .execute(
-            () -> {
-              var records = new RecordList();
-              versions.forEach(it -> records.add(it.meter.key, it.sequence, it.value));
-              List<WriteAttempt> attempts = versions.stream().map(WriteAttempt::new).toList();
-              var request = cluster.getAvailability().beginWrite(gateway, records);
-              cluster.trace("%s writes %s", gateway, versions);
-              await(
-                  gateway,
-                  gateway.router().write(records),
-                  outcomes -> {
-                    cluster.trace("%s wrote %s: %s", gateway, versions, List.of(outcomes));
-                    for (int index = 0; index < outcomes.length; index++) {
-                      attempts.get(index).finish(outcomes[index]);
-                    }
-                    request.checkOutcomes(outcomes);
-                    result.complete(List.of(outcomes));
-                  });
-            });
+    gateway.thread().execute(() -> startWrite(gateway, rows, result));
     return result;
+  }
+
+  private void startWrite(
+      Gateway gateway, List<Version.Row> rows, CompletableFuture<List<Outcome>> result) {
+    var records = new RecordList();
+    rows.forEach(row -> row.addTo(records));
+    List<Version> versions = rows.stream().map(Version.Row::version).toList();
+    List<WriteAttempt> attempts =
+        versions.stream().map(version -> new WriteAttempt(gateway, version)).toList();
+    var request = cluster.getAvailability().beginWrite(gateway, records);
+    cluster.trace("%s writes %s", gateway, versions);
+    await(
+        gateway,
+        gateway
+            .router()
+            .write(records)
+            .handle((outcomes, failure) -> toOptional(outcomes, failure, LifeCycleException.class)),
+        answer -> {
+          List<Outcome> outcomes =
+              answer.map(List::of).orElse(Collections.nCopies(rows.size(), Outcome.UNAVAILABLE));
+          cluster.trace("%s wrote %s: %s", gateway, versions, outcomes);
+          for (int index = 0; index < outcomes.size(); index++) {
+            attempts.get(index).finish(outcomes.get(index));
+          }
+          answer.ifPresentOrElse(request::checkOutcomes, request::checkFeatureLevelRefusal);
+          result.complete(outcomes);
+        });
+  }
+
+  /** Returns empty for a failure of {@code expectedType}, and throws for any other. */
+  private static <T> Optional<T> toOptional(
+      @Nullable T value, @Nullable Throwable failure, Class<? extends Exception> expectedType) {
+    if (failure != null && !expectedType.isInstance(LumenException.unwrap(failure))) {
+      throw new IllegalStateException("A request failed without an outcome", failure);
+    }
+    return Optional.ofNullable(value);
   }
 
   /** Reads the meters; the result has a sequence, -1 or {@link #FAILED} for each. */
@@ -150,43 +176,67 @@ public final class CheckedRequests {
   }
 
   private final class WriteAttempt {
+    final Router router;
     final Version version;
-    final long acknowledgedAtStart;
+    final long attemptIndex = attemptCount++;
+
+    /** The highest version that was acknowledged or read. */
+    final KeyVersion storedAtStart;
+
     final int epochAtStart = cluster.getRings().getLatest().getEpoch();
     final boolean isCertainConflict;
 
-    WriteAttempt(Version version) {
+    WriteAttempt(Gateway gateway, Version version) {
       this.version = version;
-      version.attemptCount++;
-      acknowledgedAtStart = version.meter.getAcknowledgedSequence();
+      router = gateway.router();
+      version.recordAttempt(router, attemptIndex);
+      KeyVersion acknowledged = version.meter.getAcknowledgedVersion();
+      storedAtStart = Meter.chooseHigher(acknowledged, version.meter.getReadVersion());
       isCertainConflict =
           version.attemptCount == 1
-              && acknowledgedAtStart == version.sequence
+              && acknowledged.equals(version.keyVersion)
               && cluster.getDurability().isCertainConflict(version);
     }
 
     void finish(Outcome outcome) {
       writeCounts.merge(outcome, 1L, Long::sum);
-      switch (outcome) {
-        case SAVED -> checkSaved();
-        case SUPERSEDED -> checkCause(outcome, other -> other.sequence > version.sequence);
-        case CONFLICT -> checkCause(outcome, other -> other.sequence == version.sequence);
-        case UNAVAILABLE, OVERLOADED -> version.recordRefusal();
-        case TIMEOUT -> {}
+      KeyVersion written = version.keyVersion;
+      if (outcome.isRefusal()) {
+        version.recordRefusal();
+        return;
+      } else if (outcome == Outcome.TIMEOUT) {
+        return;
       }
-      Invariant.OUTCOME.check(
-          acknowledgedAtStart <= version.sequence
-              || (outcome != Outcome.SAVED && outcome != Outcome.CONFLICT),
-          "%s is %s, but %d was acknowledged before",
+      if (storedAtStart.generation() > written.generation()) {
+        checkCertainOutcome(Invariant.V3, outcome, outcome == Outcome.STALE_GENERATION);
+      } else if (storedAtStart.isAbove(written)) {
+        checkCertainOutcome(
+            Invariant.OUTCOME, outcome, outcome != Outcome.SAVED && outcome != Outcome.CONFLICT);
+      }
+      switch (outcome) {
+        case STALE_GENERATION ->
+            checkCause(Invariant.V3, outcome, other -> other.generation() > written.generation());
+        case SUPERSEDED ->
+            checkCause(
+                Invariant.OUTCOME,
+                outcome,
+                other -> other.generation() == written.generation() && other.isAbove(written));
+        case CONFLICT -> checkCause(Invariant.OUTCOME, outcome, written::equals);
+        default -> checkSaved();
+      }
+      if (outcome != Outcome.CONFLICT) {
+        cluster.getDurability().check(Invariant.P1, version.meter, written, "at " + outcome);
+        version.meter.recordAcknowledgement(written, cluster.getSimulation().getNanos());
+      }
+    }
+
+    void checkCertainOutcome(Invariant invariant, Outcome outcome, boolean isExpected) {
+      invariant.check(
+          isExpected,
+          "%s is %s, but %s was acknowledged or read before",
           version,
           outcome,
-          acknowledgedAtStart);
-      if (outcome.isAcknowledged()) {
-        cluster
-            .getDurability()
-            .check(Invariant.P1, version.meter, version.sequence, "at " + outcome);
-        version.meter.recordAcknowledgement(version.sequence, cluster.getSimulation().getNanos());
-      }
+          storedAtStart);
     }
 
     void checkSaved() {
@@ -196,10 +246,13 @@ public final class CheckedRequests {
           version);
     }
 
-    void checkCause(Outcome outcome, Predicate<Version> isCause) {
-      Invariant.OUTCOME.check(
+    /** A router keeps the order of its writes, so its later ones are no cause. */
+    void checkCause(Invariant invariant, Outcome outcome, Predicate<KeyVersion> isCause) {
+      invariant.check(
           version.meter.versions.reversed().stream()
-              .anyMatch(other -> !other.equals(version) && other.mayExist() && isCause.test(other)),
+              .filter(other -> !other.equals(version) && other.mayExist())
+              .filter(other -> !other.isOrderedAfter(router, attemptIndex))
+              .anyMatch(other -> isCause.test(other.keyVersion)),
           "%s is %s, but no other write explains that",
           version,
           outcome);
@@ -208,13 +261,13 @@ public final class CheckedRequests {
 
   private final class ReadAttempt {
     final Meter meter;
-    final long acknowledgedAtStart;
-    final long readAtStart;
+    final KeyVersion acknowledgedAtStart;
+    final KeyVersion readAtStart;
 
     ReadAttempt(Meter meter) {
       this.meter = meter;
-      acknowledgedAtStart = meter.getAcknowledgedSequence();
-      readAtStart = meter.readSequence;
+      acknowledgedAtStart = meter.getAcknowledgedVersion();
+      readAtStart = meter.getReadVersion();
     }
 
     long finish(RecordList records, int index) {
@@ -222,22 +275,35 @@ public final class CheckedRequests {
           Arrays.equals(meter.key, records.getKey(index)),
           "the answer for %s has another key",
           meter);
-      long sequence = records.getSequence(index);
-      if (sequence != Records.ABSENT) {
+      KeyVersion version = records.getVersion(index);
+      if (!version.equals(KeyVersion.NEVER_WRITTEN)) {
         meter.identify(records.getBuffer(), records.getOffset(index));
       }
       Invariant.P3.check(
-          sequence >= acknowledgedAtStart,
-          "read %s#%d after %d was acknowledged",
+          !acknowledgedAtStart.isAbove(version),
+          "read %s#%s after %s was acknowledged",
           meter,
-          sequence,
+          version,
           acknowledgedAtStart);
       Invariant.P4.check(
-          sequence >= readAtStart, "read %s#%d after %d was read", meter, sequence, readAtStart);
-      cluster.getDurability().check(Invariant.P4, meter, sequence, "when a read returns it");
-      meter.readSequence = Math.max(meter.readSequence, sequence);
+          !readAtStart.isAbove(version), "read %s#%s after %s was read", meter, version, readAtStart);
+      cluster.getDurability().check(Invariant.P4, meter, version, "when a read returns it");
+      meter.recordRead(version);
       readCount++;
-      return sequence;
+      return records.getSequence(index);
+    }
+
+    /** A scan may omit the meter only for a tombstone that is not below the earlier answers. */
+    void checkOmission() {
+      KeyVersion required = Meter.chooseHigher(acknowledgedAtStart, readAtStart);
+      Invariant.SCAN.check(
+          !required.hasReading()
+              || meter.versions.stream()
+                  .filter(it -> it.mayExist() && !it.keyVersion.hasReading())
+                  .anyMatch(it -> it.keyVersion.isAbove(required)),
+          "%s#%s is missing",
+          meter,
+          required);
     }
   }
 
@@ -266,15 +332,8 @@ public final class CheckedRequests {
           .execute(
               () -> {
                 CompletableFuture<ScanPage> page = gateway.router().scan(cursor, range, pageSize);
-                await(gateway, page.handle(Scan::toOptional), this::checkPage);
+                await(gateway, page.handle((it, failure) -> toOptional(it, failure, LumenException.class)), this::checkPage);
               });
-    }
-
-    static Optional<ScanPage> toOptional(@Nullable ScanPage page, @Nullable Throwable failure) {
-      if (failure != null && !(LumenException.unwrap(failure) instanceof LumenException)) {
-        throw new IllegalStateException("A scan failed without an outcome", failure);
-      }
-      return Optional.ofNullable(page);
     }
 
     void checkPage(Optional<ScanPage> page) {
@@ -305,11 +364,7 @@ public final class CheckedRequests {
         requestPage(page.get().cursor());
         return;
       }
-      for (ReadAttempt attempt : unseenMeters.values()) {
-        long required = Math.max(attempt.acknowledgedAtStart, attempt.readAtStart);
-        Invariant.SCAN.check(
-            required == Records.ABSENT, "%s#%d is missing", attempt.meter, required);
-      }
+      unseenMeters.values().forEach(ReadAttempt::checkOmission);
       scanCount++;
       result.complete(true);
     }

@@ -1,5 +1,6 @@
 package io.lumen.simulation.cluster;
 
+import io.lumen.protocol.KeyVersion;
 import io.lumen.network.Scheduler;
 import io.lumen.protocol.Records;
 import io.lumen.ring.Member;
@@ -22,14 +23,14 @@ import java.util.function.Consumer;
  * Checks what would survive a power cut, by running log recovery on a copy of a disk's synced
  * blocks. It believes nothing that a running node says.
  *
- * <p>The invariant behind P1, P2 and P4: at every moment, a sequence that was acknowledged or read
+ * <p>The invariant behind P1, P2 and P4: at every moment, a version that was acknowledged or read
  * is durable on two of the old homes of the latest ring. A disk that the simulation has destroyed
  * counts with what it held then, so one lost disk per replica set always leaves a copy.
  */
 public final class DurabilityChecker {
   private final SimulatedCluster cluster;
 
-  /** The last recovery of each disk. It is repeated only if it lacks a required sequence. */
+  /** The last recovery of each disk. It is repeated only if it lacks a required version. */
   private final Map<SimulatedNode, StoreContent> recoveries = new HashMap<>();
 
   private final Map<Long, List<StoreContent>> lostContentsByDiskId = new HashMap<>();
@@ -87,64 +88,64 @@ public final class DurabilityChecker {
     return lostContentsByDiskId.containsKey(diskId);
   }
 
-  /** Checks that two homes durably hold {@code sequence} or a higher one. */
-  void check(Invariant invariant, Meter meter, long sequence, String occasion) {
-    if (sequence == Records.ABSENT) {
+  /** Checks that two homes durably hold {@code version} or a higher one. */
+  void check(Invariant invariant, Meter meter, KeyVersion version, String occasion) {
+    if (version.equals(KeyVersion.NEVER_WRITTEN)) {
       return;
     }
     List<Member> homes = cluster.getHomes(meter);
     List<Member> lacking = new ArrayList<>(homes);
-    lacking.removeIf(home -> getDurableSequence(home, meter) >= sequence);
+    lacking.removeIf(home -> isDurable(home, meter, version));
     for (Member home : List.copyOf(lacking)) {
       if (homes.size() - lacking.size() < ReplicaSet.QUORUM_SIZE) {
         recover(cluster.getNode(home));
-        if (getDurableSequence(home, meter) >= sequence) {
+        if (isDurable(home, meter, version)) {
           lacking.remove(home);
         }
       }
     }
     invariant.check(
         homes.size() - lacking.size() >= ReplicaSet.QUORUM_SIZE,
-        "%s, %s#%d is not durable on %s",
+        "%s, %s#%s is not durable on %s",
         occasion,
         meter,
-        sequence,
+        version,
         lacking);
   }
 
-  /** Checks P9 for a node that lacks {@code sequence}: both other homes must durably hold it. */
-  void checkOtherHomes(SimulatedNode node, Meter meter, long sequence) {
+  /** Checks P9 for a node that lacks {@code version}: both other homes must durably hold it. */
+  void checkOtherHomes(SimulatedNode node, Meter meter, KeyVersion version) {
     for (Member home : cluster.getHomes(meter)) {
-      if (home.diskId() != node.getDiskId() && getDurableSequence(home, meter) < sequence) {
+      if (home.diskId() != node.getDiskId() && !isDurable(home, meter, version)) {
         recover(cluster.getNode(home));
         Invariant.P9.check(
-            getDurableSequence(home, meter) >= sequence,
-            "%s votes without %s#%d, which is not durable on %s",
+            isDurable(home, meter, version),
+            "%s votes without %s#%s, which is not durable on %s",
             node,
             meter,
-            sequence,
+            version,
             home);
       }
     }
   }
 
-  /** Recovers the disks anew, and checks every sequence that was acknowledged or read. */
+  /** Recovers the disks anew, and checks every version that was acknowledged or read. */
   public void checkAll(Invariant invariant, String occasion) {
     recoveries.clear();
     for (Meter meter : cluster.getMeters().getAll()) {
-      check(invariant, meter, meter.getAcknowledgedSequence(), occasion);
-      check(Invariant.P4, meter, meter.readSequence, occasion);
+      check(invariant, meter, meter.getAcknowledgedVersion(), occasion);
+      check(Invariant.P4, meter, meter.getReadVersion(), occasion);
     }
   }
 
   /**
-   * Returns whether every home durably holds the sequence of {@code version} with another value.
+   * Returns whether every home durably holds {@code version} with another value.
    */
   boolean isCertainConflict(Version version) {
     for (Member home : cluster.getHomes(version.meter)) {
       StoreContent content = recover(cluster.getNode(home));
       if (content.diskId() != home.diskId()
-          || content.getSequence(version.meter) != version.sequence
+          || !content.getVersion(version.meter).equals(version.keyVersion)
           || version.equals(content.versions().get(version.meter))) {
         return false;
       }
@@ -153,7 +154,7 @@ public final class DurabilityChecker {
   }
 
   /**
-   * Returns the meters of the replica set whose latest sequence is durable with one value on all
+   * Returns the meters of the replica set whose last version is durable with one value on all
    * old homes, and sets their {@link Meter#replicatedVersion}. No new home may have begun its copy.
    */
   List<Meter> markReplicatedMeters(ReplicaSet set) {
@@ -168,7 +169,8 @@ public final class DurabilityChecker {
     for (Meter meter : cluster.getMeters().getAll()) {
       Version version = contents.getFirst().versions().get(meter);
       if (version != null
-          && version.sequence == meter.lastSequence
+          && version.keyVersion.equals(meter.getLastVersion())
+ && version.keyVersion.hasReading()
           && set.ranges().stream().anyMatch(meter::isIn)
           && contents.stream().allMatch(it -> version.equals(it.versions().get(meter)))) {
         long maxReceiveTime =
@@ -184,14 +186,13 @@ public final class DurabilityChecker {
     return meters;
   }
 
-  private long getDurableSequence(Member home, Meter meter) {
+  private boolean isDurable(Member home, Meter meter, KeyVersion version) {
     StoreContent content = recoveries.get(cluster.getNode(home));
-    boolean isPresent = content != null && content.diskId() == home.diskId();
-    long sequence = content != null && isPresent ? content.getSequence(meter) : Records.ABSENT;
-    for (StoreContent lost : getLostContents(home.diskId())) {
-      sequence = Math.max(sequence, lost.getSequence(meter));
-    }
-    return sequence;
+    return (content != null
+            && content.diskId() == home.diskId()
+            && !version.isAbove(content.getVersion(meter)))
+        || getLostContents(home.diskId()).stream()
+            .anyMatch(lost -> !version.isAbove(lost.getVersion(meter)));
   }
 
   private List<StoreContent> getLostContents(long diskId) {

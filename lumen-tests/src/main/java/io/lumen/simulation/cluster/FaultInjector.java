@@ -69,6 +69,11 @@ final class FaultInjector implements NodeListener {
     context.schedule().stop();
   }
 
+  /** Returns whether a rollback is still undetected, so that its witness must keep running. */
+  boolean isAwaitingWitness() {
+    return context.diskLosses().isAwaitingWitness();
+  }
+
   LastingFaults getLastingFaults() {
     return context.lastingFaults();
   }

@@ -2,17 +2,21 @@ package io.lumen.simulation.cluster;
 
 import org.jspecify.annotations.Nullable;
 
-/** What the simulator checks. P1 to P9 are the store's promises. */
+/** What the simulator checks. P1 to P9 are the store's promises, V1 on its versions' rules. */
 public enum Invariant {
   P1("an acknowledged write is durable on 2 homes"),
   P2("acknowledged writes survive crashes, a lost disk and ring changes"),
   P3("a read returns every write that was acknowledged before it began"),
-  P4("no read returns an older sequence than an earlier read"),
-  P5("a lower sequence never overwrites a higher one"),
+  P4("no read returns an older version than an earlier read"),
+  P5("a lower version never overwrites a higher one"),
   P6("a request ends by its deadline, and a refused write never appears"),
   P7("a wrong suspicion loses nothing, and no value is corrupted"),
   P8("replicas converge within 10 minutes"),
   P9("a node catches up before it votes"),
+  V1("every version that appears is one that a caller stated"),
+  V2("any order of writes, deletes, resets and imports stores the maximum"),
+  V3("STALE_GENERATION needs a higher generation, and is certain once that is stored"),
+  UPGRADE("a node of feature level 3 receives only the formats of that level"),
   OUTCOME("SAVED, SUPERSEDED and CONFLICT mean what the interface says"),
   SCAN("a scan returns each acknowledged key of its partitions once"),
   SCRUB("scrubbing repairs the damage that recovery would meet, and reports no other"),

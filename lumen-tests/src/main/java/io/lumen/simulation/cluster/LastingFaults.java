@@ -1,5 +1,6 @@
 package io.lumen.simulation.cluster;
 
+import io.lumen.protocol.Records;
 import static java.util.concurrent.TimeUnit.MINUTES;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -142,7 +143,8 @@ final class LastingFaults {
         gateway = voters.getFirst().getGateway();
         readMeters.add(meter);
         int valueLength =
-            voters.stream().mapToInt(it -> getValueLength(it, meter, contents)).min().orElseThrow();
+            voters.stream().mapToInt(it -> getRecordSize(it, meter, contents)).min().orElseThrow()
+                - Records.computeSize(meter.key.length, meter.getLastVersion().generation(), 0);
         // The other meters keep their differences, for the later check of repair.
         if (valueLength >= 0 && valueLength < 1024 && readMeters.size() % 4 == 1) {
           overwrites.add(meter.createNextVersion(valueLength));
@@ -175,21 +177,21 @@ final class LastingFaults {
     return cluster.getMeters().getAll().stream().anyMatch(it -> lacksDiskSpace(node, it, contents));
   }
 
-  /** Returns whether the node is a home with a full disk, and another home has a larger value. */
+  /** Returns whether the node is a home with a full disk, and another home has a larger record. */
   private boolean lacksDiskSpace(
       SimulatedNode node, Meter meter, Map<SimulatedNode, StoreContent> contents) {
     List<SimulatedNode> homes = cluster.getHomes(meter).stream().map(cluster::getNode).toList();
-    int valueLength = getValueLength(node, meter, contents);
+    int recordSize = getRecordSize(node, meter, contents);
     return node.getNode().getStore().isDiskFull()
         && homes.contains(node)
-        && homes.stream().anyMatch(home -> getValueLength(home, meter, contents) > valueLength);
+        && homes.stream().anyMatch(home -> getRecordSize(home, meter, contents) > recordSize);
   }
 
   /** Returns -1 if the node lacks the meter. */
-  private static int getValueLength(
+  private static int getRecordSize(
       SimulatedNode node, Meter meter, Map<SimulatedNode, StoreContent> contents) {
     StoreContent content = contents.get(node);
     Version version = content == null ? null : content.versions().get(meter);
-    return version == null ? -1 : version.value.length;
+    return version == null ? -1 : version.computeSize();
   }
 }

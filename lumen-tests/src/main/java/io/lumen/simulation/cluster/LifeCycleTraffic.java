@@ -1,5 +1,6 @@
 package io.lumen.simulation.cluster;
 
+import io.lumen.protocol.KeyVersion;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.MINUTES;
@@ -49,6 +50,7 @@ final class LifeCycleTraffic {
             Meters.UNTRACKED_KEY_PREFIX + "life-",
             random,
             cluster.getSimulation()::getNanos,
+            cluster.getSimulation()::getUnixMillis,
             this::recordOperation);
   }
 
@@ -71,7 +73,7 @@ final class LifeCycleTraffic {
         });
   }
 
-  /** Stalls most of the client's connections at their next write or reset, for a random time. */
+  /** Stalls most of the client's connections at their next write, for a random time. */
   private void delayWrites(Gateway client) {
     var holds = new FrameHolds(cluster);
     List<Address> nodes =
@@ -94,7 +96,7 @@ final class LifeCycleTraffic {
     Invariant.P8.check(hasConverged, "the homes of a deleted or reset key differ");
     long nowNanos = cluster.getSimulation().getNanos() + 1;
     for (String key : load.getKeys()) {
-      long sequence = inspectHomes(key).getFirst().getSequence(0);
+      KeyVersion version = inspectHomes(key).getFirst().getVersion(0);
       history.add(
           new Operation(
               nowNanos,
@@ -102,7 +104,7 @@ final class LifeCycleTraffic {
               "homes",
               Operation.Kind.INSPECT,
               key,
-              sequence,
+              version,
               0,
               Outcome.SAVED));
     }

@@ -1,5 +1,6 @@
 package io.lumen.simulation.cluster;
 
+import io.lumen.protocol.KeyVersion;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.lumen.protocol.Partitions;
@@ -19,13 +20,16 @@ public final class Meter {
   final int partition;
   final List<Version> versions = new ArrayList<>();
 
-  /** The highest acknowledged sequence as of each virtual time at which it rose. */
-  private final TreeMap<Long, Long> acknowledgements = new TreeMap<>();
+  /** The highest acknowledged version as of each virtual time at which it rose. */
+  private final TreeMap<Long, KeyVersion> acknowledgements = new TreeMap<>();
 
-  /** The highest sequence that a read has returned. */
-  long readSequence = Records.ABSENT;
+  /** The highest version that a read has returned. */
+  private KeyVersion readVersion = KeyVersion.NEVER_WRITTEN;
 
-  /** The highest sequence of {@link #versions}. */
+  /** The highest of {@link #versions}. */
+  private KeyVersion lastVersion = KeyVersion.NEVER_WRITTEN;
+
+  /** The sequence of {@link #getLastVersion}. */
   long lastSequence = Records.ABSENT;
 
   /**
@@ -43,14 +47,43 @@ public final class Meter {
     partition = Partitions.compute(key);
   }
 
-  /** Creates a version whose value, of at least {@code valueLength} bytes, no other one has. */
+  /** Creates a reading of the last generation. */
   public Version createVersion(long sequence, int valueLength) {
-    boolean isUniqueSequence = sequence > lastSequence;
-    byte[] value = new byte[isUniqueSequence ? valueLength : Math.max(Long.BYTES, valueLength)];
+    return createVersion(new KeyVersion(lastVersion.generation(), sequence, false), valueLength);
+  }
+
+  /** Creates a reading whose value, of at least {@code valueLength} bytes, no other one has. */
+  Version createVersion(KeyVersion keyVersion, int valueLength) {
+    boolean isUnique = keyVersion.isAbove(lastVersion);
+    byte[] value = new byte[isUnique ? valueLength : Math.max(Long.BYTES, valueLength)];
     new SplittableRandom(31L * versions.size() + partition).nextBytes(value);
-    lastSequence = Math.max(lastSequence, sequence);
-    versions.add(new Version(this, sequence, value));
+    return addVersion(keyVersion, value);
+  }
+
+  /** Returns the deletion or the reset marker with this version, which it creates if necessary. */
+  Version getTombstone(KeyVersion keyVersion) {
+    List<Version> existing = findVersions(keyVersion);
+    return existing.isEmpty() ? addVersion(keyVersion, new byte[0]) : existing.getFirst();
+  }
+
+  Version addVersion(KeyVersion keyVersion, byte[] value) {
+    lastVersion = chooseHigher(lastVersion, keyVersion);
+    lastSequence = lastVersion.sequence();
+    versions.add(new Version(this, keyVersion, value));
     return versions.getLast();
+  }
+
+  /** Returns one element for each value that was created with {@code keyVersion}. */
+  List<Version> findVersions(KeyVersion keyVersion) {
+    return versions.stream().filter(it -> it.keyVersion.equals(keyVersion)).toList();
+  }
+
+  KeyVersion getLastVersion() {
+    return lastVersion;
+  }
+
+  static KeyVersion chooseHigher(KeyVersion left, KeyVersion right) {
+    return left.isAbove(right) ? left : right;
   }
 
   boolean isIn(PartitionRange range) {
@@ -64,25 +97,33 @@ public final class Meter {
 
   /** Returns the version that an encoded record holds, and checks that it may be seen. */
   Version identify(ByteBuffer buffer, int offset) {
-    long sequence = Records.getSequence(buffer, offset);
+    KeyVersion keyVersion = KeyVersion.fromRecord(buffer, offset);
     int valueOffset = offset + Records.HEADER_BYTES + key.length;
     ByteBuffer value = buffer.slice(valueOffset, Records.getValueLength(buffer, offset));
     for (Version version : versions.reversed()) {
-      if (version.sequence == sequence && value.equals(ByteBuffer.wrap(version.value))) {
+      if (version.keyVersion.equals(keyVersion) && value.equals(ByteBuffer.wrap(version.value))) {
         version.recordAppearance();
         checkNoLaterConflict(version);
+        long receiveTime = Records.getReceiveTime(buffer, offset);
+        Invariant.LIFE_CYCLE.check(
+            version.foreignReceiveTime == 0 || version.foreignReceiveTime == receiveTime,
+            "%s has receiveTime=%d, but was imported with %d",
+            version,
+            receiveTime,
+            version.foreignReceiveTime);
         return version;
       }
     }
-    Invariant.P7.check(false, "%s has a value for sequence %d that nobody wrote", this, sequence);
+    Invariant.V1.check(!findVersions(keyVersion).isEmpty(), "nobody wrote %s#%s", this, keyVersion);
+    Invariant.P7.check(false, "%s#%s has a value that nobody wrote", this, keyVersion);
     throw new AssertionError("Unreachable");
   }
 
-  /** No home may store a later value for the latest sequence once all homes have held one. */
+  /** No home may store a later value for the last version once all homes have held one. */
   private void checkNoLaterConflict(Version version) {
     if (replicatedVersion != null
-        && version.sequence == lastSequence
-        && version.sequence == replicatedVersion.version().sequence) {
+        && version.keyVersion.equals(lastVersion)
+        && version.keyVersion.equals(replicatedVersion.version().keyVersion)) {
       Invariant.OUTCOME.check(
           versions.indexOf(version) < replicatedVersion.versionCount(),
           "%s has appeared with a later value, although all homes held another",
@@ -90,25 +131,37 @@ public final class Meter {
     }
   }
 
-  void recordAcknowledgement(long sequence, long nowNanos) {
-    if (sequence > getAcknowledgedSequence()) {
-      acknowledgements.put(nowNanos, sequence);
+  void recordAcknowledgement(KeyVersion version, long nowNanos) {
+    if (version.isAbove(getAcknowledgedVersion())) {
+      acknowledgements.put(nowNanos, version);
     }
   }
 
+  void recordRead(KeyVersion version) {
+    readVersion = chooseHigher(readVersion, version);
+  }
+
+  KeyVersion getReadVersion() {
+    return readVersion;
+  }
+
   long getAcknowledgedSequence() {
-    return getAcknowledgedSequenceBefore(Long.MAX_VALUE);
+    return getAcknowledgedVersion().sequence();
   }
 
-  long getAcknowledgedSequenceBefore(long nanos) {
-    Map.Entry<Long, Long> entry = acknowledgements.lowerEntry(nanos);
-    return entry == null ? Records.ABSENT : entry.getValue();
+  KeyVersion getAcknowledgedVersion() {
+    return getAcknowledgedVersionBefore(Long.MAX_VALUE);
   }
 
-  /** Lowers what must be kept to {@code sequence}, because an operator accepts data loss. */
-  void acceptLossAbove(long sequence) {
-    acknowledgements.replaceAll((nanos, acknowledged) -> Math.min(acknowledged, sequence));
-    readSequence = Math.min(readSequence, sequence);
+  KeyVersion getAcknowledgedVersionBefore(long nanos) {
+    Map.Entry<Long, KeyVersion> entry = acknowledgements.lowerEntry(nanos);
+    return entry == null ? KeyVersion.NEVER_WRITTEN : entry.getValue();
+  }
+
+  /** Lowers what must be kept to {@code version}, because an operator accepts data loss. */
+  void acceptLossAbove(KeyVersion version) {
+    acknowledgements.replaceAll((_, it) -> it.isAbove(version) ? version : it);
+    readVersion = readVersion.isAbove(version) ? version : readVersion;
     replicatedVersion = null;
   }
 

@@ -1,5 +1,8 @@
 package io.lumen.simulation.cluster;
 
+import java.io.UncheckedIOException;
+import java.lang.classfile.TypeKind;
+import java.util.List;
 import java.io.IOException;
 import java.io.InputStream;
 import java.lang.classfile.ClassFile;
@@ -15,37 +18,50 @@ import org.jspecify.annotations.Nullable;
 
 /** Replaces the body of one method in the running JVM, until it is closed. */
 final class MethodStub implements AutoCloseable {
-  private final Class<?> targetClass;
-  private final byte[] originalBytes;
+  private final String className;
 
   /** The method returns {@code result} as an int or a boolean, or nothing if that is null. */
   MethodStub(String className, String methodName, @Nullable Integer result) {
-    String resourceName = "/" + className.replace('.', '/') + ".class";
-    try (InputStream input = MethodStub.class.getResourceAsStream(resourceName)) {
-      targetClass = Class.forName(className);
-      originalBytes = Objects.requireNonNull(input).readAllBytes();
-    } catch (ClassNotFoundException | IOException e) {
-      throw new IllegalArgumentException("Cannot read the class: className=" + className, e);
-    }
-    Consumer<CodeBuilder> body =
-        result == null ? CodeBuilder::return_ : code -> code.loadConstant(result).ireturn();
-    redefineClass(replaceBody(methodName, body));
+    this.className = className;
+    redefineClass(createStubbedClass(className, methodName, result));
   }
 
   @Override
   public void close() {
-    redefineClass(originalBytes);
+    redefineClass(readClass(className));
   }
 
-  private byte[] replaceBody(String methodName, Consumer<CodeBuilder> body) {
-    ClassModel model = ClassFile.of().parse(originalBytes);
-    long methodCount =
-        model.methods().stream().filter(it -> it.methodName().equalsString(methodName)).count();
-    if (methodCount != 1) {
-      throw new IllegalArgumentException(
-          "Expected one method: class=%s, methodName=%s, methodCount=%d"
-              .formatted(targetClass.getName(), methodName, methodCount));
+  private static byte[] readClass(String className) {
+    String resourceName = "/" + className.replace('.', '/') + ".class";
+    try (InputStream input = MethodStub.class.getResourceAsStream(resourceName)) {
+      if (input == null) {
+        throw new IllegalArgumentException("No such class: className=" + className);
+      }
+      return input.readAllBytes();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
     }
+  }
+
+  /**
+   * Returns the class file with the replaced method.
+   *
+   * @throws IllegalArgumentException unless one method has the name, and can return {@code result}
+   */
+  static byte[] createStubbedClass(String className, String methodName, @Nullable Integer result) {
+    ClassModel model = ClassFile.of().parse(readClass(className));
+    List<TypeKind> returnTypes =
+        model.methods().stream()
+            .filter(it -> it.methodName().equalsString(methodName))
+            .map(it -> TypeKind.from(it.methodTypeSymbol().returnType()).asLoadable())
+            .toList();
+    if (!returnTypes.equals(List.of(result == null ? TypeKind.VOID : TypeKind.INT))) {
+      throw new IllegalArgumentException(
+          "Expected one method for result=%s: className=%s, methodName=%s, returnTypes=%s"
+              .formatted(result, className, methodName, returnTypes));
+    }
+    Consumer<CodeBuilder> body =
+        result == null ? CodeBuilder::return_ : code -> code.loadConstant(result).ireturn();
     return ClassFile.of()
         .transformClass(
             model,
@@ -62,9 +78,9 @@ final class MethodStub implements AutoCloseable {
 
   private void redefineClass(byte[] bytes) {
     try {
-      ByteBuddyAgent.install().redefineClasses(new ClassDefinition(targetClass, bytes));
+      ByteBuddyAgent.install().redefineClasses(new ClassDefinition(Class.forName(className), bytes));
     } catch (ClassNotFoundException | UnmodifiableClassException e) {
-      throw new IllegalStateException("Cannot redefine the class: " + targetClass.getName(), e);
+      throw new IllegalStateException("Cannot redefine the class: " + className, e);
     }
   }
 }

@@ -17,7 +17,6 @@ public enum Mutation {
   CONFLICTS_REACH_NEW_HOMES("quorum.Coordinator", "selectDeferredHomes", 0),
   COPY_BY_DIGESTS("repair.CatchUp$Task", "usesDigests", 1),
   VOTE_BEFORE_ADOPTION("peer.EpochFence", "hasAdoptedEpoch", 1),
-  ANY_HALF_IS_PAXOS_QUORUM("topology.PaxosQuorum", "spansMoreRacks", 1),
   NO_VERSION_FENCE("node.VersionFence", "isCompatible", 1),
   NO_RUN_ANNOUNCEMENT("peer.Caller", "announceAdmittedRuns", null),
   VOTES_OF_OTHER_RUNS("quorum.Round", "discardVotesOfOtherRuns", null),
@@ -34,6 +33,8 @@ public enum Mutation {
   NO_PROGRESS_TIMEOUT("topology.CopyProgress", "isStalled", 0),
   NO_PARTIAL_REPLIES("replication.PartialReplies", "addCall", null),
   UNDECIDED_IS_A_VOTE("quorum.WriteRound$Exceptions", "getUndecidedMask", 0),
+  GENERATIONS_ARE_EQUAL("protocol.Records", "compareGenerations", 0),
+  STALE_IS_SUPERSEDED("storage.RecordStore", "compareGenerations", 0),
   NO_GENERATION_LIMIT("storage.RecordStore", "exceedsGenerationLimit", 0),
   GENERATIONS_BELOW_FEATURE_LEVEL("routing.RecordLifeCycle", "lacksGenerationLevel", 0),
   WRITE_PASSES_OTHER_GENERATION("routing.WriteChain$Entry", "hasGenerationOf", 1),
@@ -64,6 +65,11 @@ public enum Mutation {
     this.className = "io.lumen." + className;
     this.methodName = methodName;
     this.result = result;
+  }
+
+  /** Throws {@link IllegalArgumentException} unless the class has one such method. */
+  void checkMethod() {
+    MethodStub.createStubbedClass(className, methodName, result);
   }
 
   /** Runs {@code action} while the rule is removed from every node and client in this JVM. */

@@ -1,5 +1,6 @@
 package io.lumen.simulation.cluster;
 
+import java.util.Comparator;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -108,8 +109,8 @@ final class RecoveryScenario {
                     home ->
                         contents.computeIfAbsent(
                             cluster.getNode(home), cluster.getDurability()::recover))
-                .mapToLong(content -> content.getSequence(meter))
-                .max()
+                .map(content -> content.getVersion(meter))
+                .max(Comparator.naturalOrder())
                 .orElseThrow());
       }
     }

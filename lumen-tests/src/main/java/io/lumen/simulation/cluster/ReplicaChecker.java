@@ -1,5 +1,6 @@
 package io.lumen.simulation.cluster;
 
+import io.lumen.protocol.KeyVersion;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.MINUTES;
 import static java.util.concurrent.TimeUnit.SECONDS;
@@ -81,9 +82,9 @@ public final class ReplicaChecker implements NodeListener {
               .getRings()
               .getLatest()
               .hasChanged(new PartitionRange(meter.partition, meter.partition), ring.getEpoch())) {
-        long required = meter.getAcknowledgedSequenceBefore(node.getRun().startNanos);
+        KeyVersion required = meter.getAcknowledgedVersionBefore(node.getRun().startNanos);
         var omission = new Omission(node.getRun(), meter);
-        if (content.getSequence(meter) >= required) {
+        if (!required.isAbove(content.getVersion(meter))) {
           omissions.remove(omission);
         } else if (node.getNode().getStore().isDiskFull() || omissions.contains(omission)) {
           omissions.add(omission);
@@ -92,11 +93,11 @@ public final class ReplicaChecker implements NodeListener {
           continue;
         }
         Invariant.P9.check(
-            content.getSequence(meter) >= required,
-            "%s votes with %s#%d, but %d was acknowledged before it started",
+            !required.isAbove(content.getVersion(meter)),
+            "%s votes with %s#%s, but %s was acknowledged before it started",
             node,
             meter,
-            content.getSequence(meter),
+            content.getVersion(meter),
             required);
       }
     }
@@ -138,14 +139,14 @@ public final class ReplicaChecker implements NodeListener {
       return;
     }
     for (Meter meter : cluster.getMeters().getAll()) {
-      long before = previous.content().getSequence(meter);
-      long after = sample.content().getSequence(meter);
-      if (after < before) {
+      KeyVersion before = previous.content().getVersion(meter);
+      KeyVersion after = sample.content().getVersion(meter);
+      if (before.isAbove(after)) {
         long diskId = previous.content().diskId();
         boolean hasLeft =
             cluster.getRings().getRingsFrom(previous.epoch()).stream()
                 .anyMatch(ring -> ring.getReplicaSet(meter.partition).findHome(diskId) < 0);
-        Invariant.P5.check(hasLeft, "%s went from %s#%d to %d", node, meter, before, after);
+        Invariant.P5.check(hasLeft, "%s went from %s#%s to %s", node, meter, before, after);
       }
     }
   }
@@ -178,6 +179,24 @@ public final class ReplicaChecker implements NodeListener {
     }
   }
 
+  /** Checks V2: every home holds the highest version that was created for each of the meters. */
+  void checkLastVersions(List<Meter> meters) {
+    Map<SimulatedNode, StoreContent> contents = new HashMap<>();
+    for (Meter meter : meters) {
+      for (Member home : cluster.getHomes(meter)) {
+        KeyVersion stored =
+            contents.computeIfAbsent(cluster.getNode(home), this::inspect).getVersion(meter);
+        Invariant.V2.check(
+            stored.equals(meter.getLastVersion()),
+            "%s holds %s#%s instead of %s",
+            home,
+            meter,
+            stored,
+            meter.getLastVersion());
+      }
+    }
+  }
+
   /** Describes a meter whose homes differ, or returns null. */
   public @Nullable String findDifference() {
     Map<SimulatedNode, StoreContent> contents = new HashMap<>();
@@ -196,7 +215,7 @@ public final class ReplicaChecker implements NodeListener {
 
   /** Returns the sequence in the node's table, durable or not, or -1. */
   public long getSequence(SimulatedNode node, Meter meter) {
-    return inspect(node).getSequence(meter);
+    return inspect(node).getVersion(meter).sequence();
   }
 
   private StoreContent inspect(SimulatedNode node) {

@@ -1,5 +1,7 @@
 package io.lumen.simulation.cluster;
 
+import io.lumen.allocation.TokenAllocator;
+import io.lumen.protocol.Versions;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
@@ -36,8 +38,11 @@ public final class SeedRun {
   /** Every seed that is a multiple of this begins with a ring whose replica sets overlap. */
   private static final int OVERLAPPING_SEED_INTERVAL = 3;
 
-  /** Every seed with remainder 1 has deletes, resets and silent listings. */
+  /** Every seed with remainder 1 also runs a {@link LifeCycleTraffic}. */
   private static final int LIFE_CYCLE_SEED_INTERVAL = 2;
+
+  /** Every seed with remainder 2 begins at feature level 3, unless it begins with a recovery. */
+  private static final int UPGRADE_SEED_INTERVAL = 4;
 
   /** One seed in this many ends with a {@link LoadPhase}. */
   private static final int SEEDS_PER_LOAD_PHASE = 4;
@@ -49,6 +54,7 @@ public final class SeedRun {
   private final SimulatedCluster cluster;
   private final RandomGenerator random;
   private final Workload workload;
+  private final Optional<RollingUpgrade> upgrade;
   private final Map<String, Long> counters = new TreeMap<>();
 
   private SeedRun(long seed, boolean isTraced) {
@@ -58,11 +64,21 @@ public final class SeedRun {
       settings = settings.withMinRelaySetCount(2);
     }
     int nodeCount = NODE_COUNTS[random.nextInt(NODE_COUNTS.length)];
+    boolean isUpgraded =
+        seed % UPGRADE_SEED_INTERVAL == 2
+            && seed % RECOVERY_SEED_INTERVAL != 0
+            && seed % REPEATED_RECOVERY_SEED_INTERVAL != 0;
     cluster =
-        seed % OVERLAPPING_SEED_INTERVAL == 0
-            ? new SimulatedCluster(
-                seed, nodeCount, settings, SimulatedCluster.OVERLAPPING_TOKEN_COUNT)
-            : new SimulatedCluster(seed, nodeCount, settings);
+        new SimulatedCluster(
+            seed,
+            nodeCount,
+            settings,
+            seed % OVERLAPPING_SEED_INTERVAL == 0
+                ? SimulatedCluster.OVERLAPPING_TOKEN_COUNT
+                : TokenAllocator.TOKENS_PER_NODE,
+            isUpgraded
+                ? RollingUpgrade.OLD_FEATURE_LEVEL
+                : Versions.CURRENT.supportedFeatureLevel());
     cluster.addClient();
     cluster.addClient();
     cluster.getNetwork().setSocketBufferBytes(random.nextBoolean() ? 256 << 10 : 16 << 10);
@@ -75,6 +91,7 @@ public final class SeedRun {
             meterCount / 1000.0,
             0.4);
     workload = new Workload(cluster, shape);
+ upgrade = isUpgraded ? Optional.of(new RollingUpgrade(cluster, workload)) : Optional.empty();
   }
 
   /** Runs a seed. The same arguments always give the same execution. */
@@ -96,6 +113,8 @@ public final class SeedRun {
     Simulation simulation = cluster.getSimulation();
     cluster.getReplicas().startSampling();
     cluster.getAvailability().start();
+    var generations = new GenerationTraffic(cluster, workload, counters);
+    generations.start();
     workload.start();
     if (simulation.getSeed() % RECOVERY_SEED_INTERVAL == 0) {
       injectFaults(EnumSet.range(Fault.LOSSY_NETWORK, Fault.FULL_DISK), random.nextInt(2, 10));
@@ -111,6 +130,7 @@ public final class SeedRun {
     lifeCycle.ifPresent(traffic -> traffic.start(workload));
     LastingFaults lastingFaults = injectFaults(EnumSet.allOf(Fault.class), random.nextInt(10, 40));
     simulation.runFor(random.nextLong(SECONDS.toNanos(1)));
+    upgrade.ifPresent(RollingUpgrade::waitForUpgrades);
     workload.drain();
     if (!lastingFaults.isEmpty()) {
       lastingFaults.checkServiceAndEnd();
@@ -121,6 +141,10 @@ public final class SeedRun {
     cluster.getRings().removeForgottenRing();
     new BackoffChecker(cluster).waitForBackoffs();
     cluster.waitUntilStable();
+    if (upgrade.isPresent()) {
+      upgrade.get().waitForFeatureLevel();
+      counters.put("upgrades", 1L);
+    }
     counters.put(
         "seeds that needed repair", cluster.getReplicas().findDifference() == null ? 0L : 1L);
     cluster.getReplicas().waitUntilConverged();
@@ -133,6 +157,7 @@ public final class SeedRun {
     if (orphanCount > 0) {
       counters.put("clients with no live address", orphanCount);
     }
+    generations.checkReplay();
     workload.checkService();
     if (random.nextInt(SEEDS_PER_LOAD_PHASE) == 0) {
       counters.put("load phases", 1L);
@@ -150,6 +175,7 @@ public final class SeedRun {
   private LastingFaults injectFaults(Set<Fault> faults, int durationSeconds) {
     var injector = new FaultInjector(cluster, workload, faults);
     injector.start();
+    upgrade.ifPresent(it -> it.scheduleUpgrades(injector::isAwaitingWitness));
     cluster.getSimulation().runFor(SECONDS.toNanos(durationSeconds));
     if (random.nextBoolean()) {
       // The differences that the last faults have left are then for repair alone to find.

@@ -69,7 +69,8 @@ public final class SimulatedCluster {
     this(seed, nodeCount, settings, tokensPerNode, Versions.CURRENT.supportedFeatureLevel());
   }
 
-  private SimulatedCluster(
+  /** The same, with first nodes that support at most {@code featureLevel}. */
+  SimulatedCluster(
       long seed, int nodeCount, ClusterSettings settings, int tokensPerNode, int featureLevel) {
     this.settings = settings;
     simulation = new Simulation(seed);

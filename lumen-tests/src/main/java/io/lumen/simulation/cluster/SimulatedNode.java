@@ -210,7 +210,7 @@ public final class SimulatedNode {
     setLinkBandwidth(Bandwidth.UNLIMITED);
   }
 
-  /** A node may stop by itself for two reasons: its disk failed, or it can never join the ring. */
+  /** A node may stop by itself only if its disk failed, or it cannot join the ring. */
   private void handleStop(String reason) {
     cluster.trace("%s stops: %s", name, reason);
     Ring ring = getRing();
@@ -218,10 +218,18 @@ public final class SimulatedNode {
         (ring != null && (ring.wasRemoved(getDiskId()) || ring.wasReplaced(getDiskId())))
             || isExcludedByLaterRing(reason);
     Invariant.LIVENESS.check(
-        wasRemoved || reason.contains("Input/output error"), "%s stopped: %s", name, reason);
+        wasRemoved || reason.contains("Input/output error") || isTooOldToJoin(reason), "%s stopped: %s", name, reason);
     isRetired |= wasRemoved;
     kill();
     cluster.getSimulation().schedule(SUPERVISOR_DELAY_NANOS, this::start);
+  }
+
+  /** Returns whether the feature level has risen while this node was no member. */
+  private boolean isTooOldToJoin(String reason) {
+    Ring latest = cluster.getRings().getLatest();
+    return reason.contains("feature level mismatch")
+        && supportedFeatureLevel < latest.getFeatureLevel()
+        && latest.findMember(getDiskId()) == null;
   }
 
   /** Returns whether the latest ring confirms the cause that {@code reason} gives for the exit. */

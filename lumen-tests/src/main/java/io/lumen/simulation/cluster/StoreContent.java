@@ -1,13 +1,14 @@
 package io.lumen.simulation.cluster;
 
+import io.lumen.protocol.KeyVersion;
 import io.lumen.protocol.Records;
 import java.util.Map;
 
 /** What a table or a disk held at one moment. The maps are for look-ups only. */
 record StoreContent(
     long diskId, long commit, Map<Meter, Version> versions, Map<Meter, Long> receiveTimes) {
-  long getSequence(Meter meter) {
+  KeyVersion getVersion(Meter meter) {
     Version version = versions.get(meter);
-    return version == null ? Records.ABSENT : version.sequence;
+    return version == null ? KeyVersion.NEVER_WRITTEN : version.keyVersion;
   }
 }

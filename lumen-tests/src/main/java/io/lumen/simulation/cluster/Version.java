@@ -1,20 +1,74 @@
 package io.lumen.simulation.cluster;
 
+import io.lumen.protocol.KeyVersion;
+import io.lumen.protocol.Records;
+import io.lumen.routing.Router;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 import io.lumen.client.RecordList;
 
-/** One sequence and value of a meter, which may be sent any number of times. */
+/** One reading, deletion or reset of a meter, which may be sent any number of times. */
 public final class Version {
+  /** A version to write, with the receive time that it restores; 0 asks for the homes' clocks. */
+  record Row(Version version, long receiveTime) {
+    void addTo(RecordList records) {
+      KeyVersion written = version.keyVersion;
+      if (written.hasReading()) {
+        records.add(version.meter.key, written.generation(), written.sequence(), version.value);
+      } else {
+        records.addTombstone(version.meter.key, written.generation(), written.sequence());
+      }
+      if (receiveTime != 0) {
+        int offset = records.getOffset(records.size() - 1);
+        Records.setRestoredReceiveTime(records.getBuffer(), offset, receiveTime);
+      }
+    }
+  }
+
   final Meter meter;
-  final long sequence;
+  final KeyVersion keyVersion;
   final byte[] value;
+
+  /** The receive time that every attempt restores, or 0. */
+  long foreignReceiveTime;
+
   int attemptCount;
   private int refusalCount;
   private boolean hasAppeared;
 
-  Version(Meter meter, long sequence, byte[] value) {
+  /** The router of all attempts, or null if they had several. */
+  private @Nullable Router onlyRouter;
+
+  private long firstAttemptIndex;
+
+  Version(Meter meter, KeyVersion keyVersion, byte[] value) {
     this.meter = meter;
-    this.sequence = sequence;
+    this.keyVersion = keyVersion;
     this.value = value;
+  }
+
+  Row toRow() {
+    return new Row(this, foreignReceiveTime);
+  }
+
+  /** Returns the size of its encoded record. */
+  int computeSize() {
+    return Records.computeSize(meter.key.length, keyVersion.generation(), value.length);
+  }
+
+  /** {@code attemptIndex} rises with each attempt of any version. */
+  void recordAttempt(@Nullable Router router, long attemptIndex) {
+    if (attemptCount++ == 0) {
+      onlyRouter = router;
+      firstAttemptIndex = attemptIndex;
+    } else if (!Objects.equals(onlyRouter, router)) {
+      onlyRouter = null;
+    }
+  }
+
+  /** Returns whether every attempt was passed to {@code router}, after {@code attemptIndex}. */
+  boolean isOrderedAfter(Router router, long attemptIndex) {
+    return router.equals(onlyRouter) && firstAttemptIndex > attemptIndex;
   }
 
   /** Returns whether any attempt to write this version was, or still may be, applied. */
@@ -39,12 +93,12 @@ public final class Version {
 
   /** Adds this version to a write whose outcome is not checked. */
   public void addUncheckedAttempt(RecordList records) {
-    attemptCount++;
-    records.add(meter.key, sequence, value);
+    recordAttempt(null, 0);
+    toRow().addTo(records);
   }
 
   @Override
   public String toString() {
-    return "%s#%d".formatted(meter, sequence);
+    return "%s#%s".formatted(meter, keyVersion);
   }
 }

@@ -33,6 +33,7 @@ public final class Workload {
   private final RandomGenerator random;
   private final Shape shape;
   private final List<Meter> liveMeters = new ArrayList<>();
+  private final List<Runnable> trafficStarts = new ArrayList<>();
   private boolean isRunning;
   private BooleanSupplier isLimitedToClients = () -> false;
 
@@ -66,6 +67,12 @@ public final class Workload {
   public void start() {
     isRunning = true;
     repeatUntilStopped(shape.meanGapNanos(), this::sendRequest);
+    trafficStarts.forEach(Runnable::run);
+  }
+
+  /** Runs {@code action} at random intervals after each later {@link #start}. */
+  void addTraffic(long meanGapNanos, Runnable action) {
+    trafficStarts.add(() -> repeatUntilStopped(meanGapNanos, action));
   }
 
   /** Sends no request through a node's own router while {@code condition} holds. */
@@ -141,13 +148,13 @@ public final class Workload {
     }
   }
 
-  /** Sends the sequence of {@code version} again, with the same or another value. */
+  /** Sends {@code version} again, with the same or another value. */
   void repeatSequence(Version version) {
     if (isRunning) {
       Version repeated =
           random.nextBoolean()
               ? version
-              : version.meter.createVersion(version.sequence, chooseValueLength());
+              : version.meter.createVersion(version.keyVersion, chooseValueLength());
       cluster.getRequests().write(chooseGateway(), List.of(repeated));
     }
   }
@@ -187,10 +194,15 @@ public final class Workload {
   }
 
   private void write(List<Meter> meters) {
-    cluster.getRequests().write(chooseGateway(), meters.stream().map(this::chooseVersion).toList());
-    for (Meter meter : meters) {
+    writeVersions(meters.stream().map(this::chooseVersion).toList());
+  }
+
+  /** Writes through a random gateway. Each of the meters may then stop reporting. */
+  void writeVersions(List<Version> versions) {
+    cluster.getRequests().write(chooseGateway(), versions);
+    for (Version version : versions) {
       if (liveMeters.size() > MIN_LIVE_METERS && random.nextDouble() < shape.silenceProbability()) {
-        liveMeters.remove(meter);
+        liveMeters.remove(version.meter);
       }
     }
   }
@@ -228,6 +240,10 @@ public final class Workload {
       return Math.min(Limits.MAX_VALUE_BYTES, random.nextInt(4096, 80_000));
     }
     return random.nextInt(20) == 0 ? 0 : random.nextInt(8, 200);
+  }
+
+  List<Meter> chooseLiveMeters() {
+    return chooseMeters(liveMeters);
   }
 
   /** Chooses distinct meters; those at the start of {@code candidates} are the busiest. */

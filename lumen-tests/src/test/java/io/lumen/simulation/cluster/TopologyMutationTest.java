@@ -13,7 +13,7 @@ class TopologyMutationTest {
   void twoQuorumsOfOneHalfChooseTwoRings() {
     assertThat(
             runMutated(
-                Mutation.ANY_HALF_IS_PAXOS_QUORUM,
+                Mutation.ANY_HALF_OF_ACCEPTORS,
                 () -> new DegradedChangeTest().atMostOneHalfOfPartitionChoosesAnEpoch(0b1001)))
         .hasMessageStartingWith(Invariant.SINGLE_RING.name());
   }

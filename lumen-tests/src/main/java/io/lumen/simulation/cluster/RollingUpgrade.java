@@ -1,0 +1,143 @@
+package io.lumen.simulation.cluster;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.lumen.client.RecordList;
+import io.lumen.protocol.Frame;
+import io.lumen.protocol.FrameType;
+import io.lumen.protocol.Generations;
+import io.lumen.protocol.KeyVersion;
+import io.lumen.protocol.RecordBatch;
+import io.lumen.protocol.Records;
+import io.lumen.protocol.Versions;
+import io.lumen.ring.Member;
+import io.lumen.routing.RouterConfig;
+import io.lumen.storage.WriteResult;
+import java.nio.ByteOrder;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.function.BooleanSupplier;
+import java.util.random.RandomGenerator;
+
+/**
+ * Upgrades a cluster of feature level 3, in which some keys were reset, one node at a time. The old
+ * nodes run this release's code, limited to that level.
+ */
+@SuppressWarnings("FutureReturnValueIgnored") // CheckedRequests checks every answer.
+final class RollingUpgrade implements NodeListener {
+  static final int OLD_FEATURE_LEVEL = Versions.GENERATION_LEVEL - 1;
+
+  private final SimulatedCluster cluster;
+  private final Workload workload;
+  private final RandomGenerator random;
+  private final List<SimulatedNode> oldNodes;
+  private final long maxGapNanos;
+
+  /** The cluster must be idle and stable. */
+  RollingUpgrade(SimulatedCluster cluster, Workload workload) {
+    this.cluster = cluster;
+    this.workload = workload;
+    random = cluster.getSimulation().createRandom();
+    oldNodes = new ArrayList<>(cluster.getNodes());
+    Collections.shuffle(oldNodes, random);
+    maxGapNanos = SECONDS.toNanos(random.nextInt(5, 50)) / oldNodes.size();
+    cluster.getListeners().add(this);
+    for (Meter meter : cluster.getMeters().getAll()) {
+      if (random.nextInt(3) == 0) {
+        storeOldReset(meter);
+      }
+    }
+    cluster.getSimulation().runFor(MILLISECONDS.toNanos(100));
+  }
+
+  /** Stores the marker of a counted reset on all homes, as release 0.3.0 has left it. */
+  private void storeOldReset(Meter meter) {
+    meter.createNextVersion(16);
+    long count = random.nextBoolean() ? 1 : random.nextInt(1, Generations.MAX_COUNT + 1);
+    var records = new RecordList();
+    meter.getTombstone(new KeyVersion(count, Records.ABSENT, false)).addUncheckedAttempt(records);
+    RecordBatch batch =
+        new RecordBatch()
+            .wrapRecords(
+                records
+                    .getBuffer()
+                    .slice(0, records.getByteCount())
+                    .order(ByteOrder.LITTLE_ENDIAN));
+    for (Member home : cluster.getHomes(meter)) {
+      SimulatedNode node = cluster.getNode(home);
+      node.getRun()
+          .eventLoop
+          .execute(
+              () -> {
+                node.getNode().getStore().write(batch, false, new WriteResult[1]);
+                node.getContext().committer.requestCommit();
+              });
+    }
+  }
+
+  /** Restarts the nodes at random times, but none while {@code isSuspended} holds. */
+  void scheduleUpgrades(BooleanSupplier isSuspended) {
+    cluster
+        .getSimulation()
+        .schedule(
+            random.nextLong(maxGapNanos),
+            () -> {
+              if (!isSuspended.getAsBoolean()) {
+                sendEarlySwap();
+                upgradeNode(oldNodes.removeLast());
+              }
+              if (!oldNodes.isEmpty()) {
+                scheduleUpgrades(isSuspended);
+              }
+            });
+  }
+
+  private void upgradeNode(SimulatedNode node) {
+    cluster.trace("%s is upgraded", node);
+    node.setSupportedFeatureLevel(Versions.CURRENT.supportedFeatureLevel());
+    if (node.isRunning()) {
+      node.kill();
+      node.start();
+    }
+  }
+
+  /** Sends a generation that needs the new level for a new meter, also from a new client. */
+  private void sendEarlySwap() {
+    Meter meter = cluster.getMeters().add("early-" + oldNodes.size());
+    var version = new KeyVersion(cluster.getSimulation().getUnixMillis(), 0, false);
+    Gateway gateway =
+        random.nextBoolean()
+            ? workload.chooseGateway()
+            : cluster.startUnlistedClient(RouterConfig.DEFAULT);
+    cluster.getRequests().write(gateway, List.of(meter.createVersion(version, 16)));
+  }
+
+  /** Returns once every node is upgraded. */
+  void waitForUpgrades() {
+    cluster.waitUntil("every node is upgraded", oldNodes::isEmpty);
+  }
+
+  /** Returns once the ring and every member have the new level. */
+  void waitForFeatureLevel() {
+    cluster.waitUntil(
+        "the feature level has risen",
+        () -> cluster.getRings().getLatest().getFeatureLevel() > OLD_FEATURE_LEVEL);
+    cluster.waitUntilStable();
+  }
+
+  /** A home of release 0.3.0 would close the connection for a record of the new format. */
+  @Override
+  public void onRequest(SimulatedNode node, long senderDiskId, Frame request) {
+    if (request.type() == FrameType.REPLICATE && oldNodes.contains(node)) {
+      RecordList records = RecordList.copyOf(new RecordBatch().wrapRecords(request.copy().body()));
+      Invariant.UPGRADE.check(
+          records.findMaxGeneration() <= Generations.MAX_COUNT,
+          "%s supports level %d, but receives generation %d",
+          node,
+          OLD_FEATURE_LEVEL,
+          records.findMaxGeneration());
+    }
+  }
+}
