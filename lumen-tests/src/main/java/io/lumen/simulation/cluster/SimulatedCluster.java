@@ -95,7 +95,7 @@ public final class SimulatedCluster {
     } else {
       List<Member> members =
           nodes.stream().map(it -> new Member(it.getName(), it.getRack(), it.getDiskId())).toList();
-      operator.announceFirstRing(RingChanges.create(members, tokensPerNode));
+      operator.announceFirstRing(RingChanges.create(members, tokensPerNode, featureLevel));
     }
     waitUntilStable();
   }

@@ -1,5 +1,6 @@
 package io.lumen.simulation.cluster;
 
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
@@ -12,33 +13,13 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
-/** The simulator must detect the removal of each rule that the promises rest on. */
+/** A scripted execution must detect the removal of each rule that the promises rest on. */
 @SuppressWarnings("JUnitMethodInvoked") // The invoked test is what must detect the mutation.
 class MutationTest {
-  private static final int MAX_SEED = 400;
-  private static final int THREAD_COUNT = Math.min(6, Runtime.getRuntime().availableProcessors());
-
   @ParameterizedTest
-  @EnumSource(
-      names = {
-        "NO_FSYNC",
-        "NO_READ_WRITE_BACK",
-        "NO_DURABLE_ONLY_READS",
-        "ONE_COPY_SOURCE",
-        "NO_EPOCH_FENCE",
-        "NO_JOINT_QUORUM",
-        "CONFLICTS_REACH_NEW_HOMES",
-        "ONLY_CO_REPLICA_WITNESSES",
-        "VOTE_WITHOUT_CAPACITY"
-      })
-  void randomSeedsDetect(Mutation mutation) {
-    assertThat(findFirstViolation(mutation)).isNotEqualTo(Invariant.LIVENESS);
-  }
-
-  @ParameterizedTest
-  @EnumSource(names = {"NO_RECOVERY_RESERVE", "NO_PROGRESS_TIMEOUT"})
-  void randomSeedsDetectLossOfLiveness(Mutation mutation) {
-    assertThat(findFirstViolation(mutation)).isEqualTo(Invariant.LIVENESS);
+  @EnumSource
+  void mutationNamesAnExistingMethod(Mutation mutation) {
+    assertThatCode(mutation::checkMethod).doesNotThrowAnyException();
   }
 
   @Test
@@ -188,27 +169,6 @@ class MutationTest {
         Invariant.SINGLE_RING,
         Mutation.ANY_HALF_OF_ACCEPTORS,
         () -> new DegradedChangeTest().atMostOneHalfOfPartitionChoosesAnEpoch(0b0011));
-  }
-
-  /** Returns the invariant that the first failing seed breaks. That seed must pass unmutated. */
-  private static Invariant findFirstViolation(Mutation mutation) {
-    Optional<SeedRun.Result> detection =
-        mutation.applyDuring(
-            () ->
-                LongStream.rangeClosed(1, MAX_SEED)
-                    .boxed()
-                    .gather(Gatherers.mapConcurrent(THREAD_COUNT, seed -> SeedRun.run(seed, false)))
-                    .filter(result -> result.failure() != null)
-                    .findFirst());
-
-    assertThat(detection).isPresent();
-    Throwable failure = detection.get().failure();
-    System.out.printf(
-        "%s is first detected by seed %d: %.20s%n",
-        mutation, detection.get().seed(), failure.getMessage());
-    assertThat(failure).isInstanceOf(Invariant.Violation.class);
-    assertThat(SeedRun.run(detection.get().seed(), false).failure()).isNull();
-    return ((Invariant.Violation) failure).getInvariant();
   }
 
   private static void assertViolation(

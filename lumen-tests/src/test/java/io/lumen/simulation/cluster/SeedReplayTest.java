@@ -10,34 +10,7 @@ import java.util.function.LongFunction;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
-class SeedsTest {
-  private static final int SEED_COUNT = 200;
-  private static final int THREAD_COUNT = 2;
-
-  @Test
-  void seedsKeepEveryInvariantAndReachEveryFault() {
-    Map<String, Long> totals = new TreeMap<>();
-
-    SeedCommand.runSeeds(
-        LongStream.rangeClosed(1, SEED_COUNT),
-        THREAD_COUNT,
-        seed -> SeedRun.run(seed, false),
-        result -> {
-          assertThat(result.failure())
-              .as("scripts/simulate --first %d --trace", result.seed())
-              .isNull();
-          result.counters().forEach((name, count) -> totals.merge(name, count, Long::sum));
-        });
-
-    assertThat(Fault.values())
-        .allSatisfy(fault -> assertThat(totals).containsKey("fault " + fault));
-    assertThat(totals)
-        .containsKeys("epoch RECOVERY", "member EVICTING", "member LOST", "member REMOVING");
-    assertThat(totals).allSatisfy((name, count) -> assertThat(count).as(name).isPositive());
-    // About 1 seed in 10,000 has such a client. More suggests that clients lose addresses.
-    assertThat(totals.getOrDefault("clients with no live address", 0L)).isLessThanOrEqualTo(1);
-  }
-
+class SeedReplayTest {
   @Test
   void seedReplaysExactly() {
     Set<Long> traceHashes = new HashSet<>();

@@ -1,0 +1,7 @@
+package io.lumen.simulation.cluster;
+
+class Seeds81To120Test extends SeedRangeFixture {
+  Seeds81To120Test() {
+    super(81);
+  }
+}
