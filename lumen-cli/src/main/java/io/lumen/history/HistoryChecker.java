@@ -1,10 +1,10 @@
 package io.lumen.history;
 
-import io.lumen.protocol.KeyVersion;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import io.lumen.bench.Violations;
 import io.lumen.history.Operation.Kind;
+import io.lumen.protocol.KeyVersion;
 import io.lumen.protocol.Outcome;
 import java.io.BufferedReader;
 import java.io.IOException;
@@ -99,13 +99,13 @@ public final class HistoryChecker {
     words.addLong(operation.startNanos());
     words.addLong(operation.endNanos());
     words.addLong(operation.version().generation());
- words.addLong(operation.version().sequence());
+    words.addLong(operation.version().sequence());
     words.addLong(
         Integer.toUnsignedLong(operation.valueHash())
             | (long) KINDS.indexOf(operation.kind()) << KIND_SHIFT
             | (long) OUTCOMES.indexOf(operation.outcome()) << OUTCOME_SHIFT
             | (operation.version().isDeleted() ? DELETION_FLAG : 0)
- | clientIndex << CLIENT_SHIFT);
+            | clientIndex << CLIENT_SHIFT);
     totalCounts[KINDS.indexOf(operation.kind())]++;
     successCounts[KINDS.indexOf(operation.kind())] += operation.outcome().isAcknowledged() ? 1 : 0;
   }
@@ -177,7 +177,10 @@ public final class HistoryChecker {
               clients.get((int) (packed >>> CLIENT_SHIFT)),
               KINDS.get((int) (packed >>> KIND_SHIFT) & ORDINAL_MASK),
               key,
-              new KeyVersion(words.getLong(index + 2), words.getLong(index + 3), (packed & DELETION_FLAG) != 0),
+              new KeyVersion(
+                  words.getLong(index + 2),
+                  words.getLong(index + 3),
+                  (packed & DELETION_FLAG) != 0),
               (int) packed,
               OUTCOMES.get((int) (packed >>> OUTCOME_SHIFT) & ORDINAL_MASK)));
     }

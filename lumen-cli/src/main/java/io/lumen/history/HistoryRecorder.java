@@ -39,7 +39,9 @@ public final class HistoryRecorder implements BatchListener {
               Integer.toString(batch.getClientIndex()),
               batch.isWrite() ? Kind.WRITE : Kind.READ,
               new String(batch.getRecords().getKey(index), ISO_8859_1),
-              batch.isWrite() ? versions.getVersion(index) : Operation.createSequenceAnswer(versions.getSequence(index)),
+              batch.isWrite()
+                  ? versions.getVersion(index)
+                  : Operation.createSequenceAnswer(versions.getSequence(index)),
               (int) valueHash.getValue(),
               outcome));
     }

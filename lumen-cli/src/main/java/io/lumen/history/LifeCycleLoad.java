@@ -1,21 +1,19 @@
 package io.lumen.history;
 
-import io.lumen.protocol.KeyVersion;
-import java.util.ArrayList;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.lumen.client.LumenException;
 import io.lumen.client.RecordList;
 import io.lumen.history.Operation.Kind;
+import io.lumen.protocol.KeyVersion;
 import io.lumen.protocol.Outcome;
 import io.lumen.protocol.Records;
 import java.nio.ByteBuffer;
-import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -212,14 +210,15 @@ public final class LifeCycleLoad {
 
   private void sendListing(Target target, int group) {
     int seconds = SILENCE_SECONDS[requestCount % SILENCE_SECONDS.length];
-    Operation listing = createOperation(Kind.SILENT, formatKey(group, 0), Operation.NO_VERSION, seconds);
+    Operation listing =
+        createOperation(Kind.SILENT, formatKey(group, 0), Operation.NO_VERSION, seconds);
     handleAnswer(
         target.listSilent(seconds, keyPrefix + group + "-*"),
         sequences -> {
           for (int keyIndex = 0; keyIndex < GROUP_KEYS; keyIndex++) {
             String key = formatKey(group, keyIndex);
             long sequence = sequences.getOrDefault(key, Records.ABSENT);
-recordAnswer(listing, key, Operation.createSequenceAnswer(sequence), seconds);
+            recordAnswer(listing, key, Operation.createSequenceAnswer(sequence), seconds);
           }
         },
         outcome -> history.accept(listing.withResult(nanoClock.getAsLong(), outcome)));

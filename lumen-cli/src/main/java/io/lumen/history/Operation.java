@@ -1,8 +1,8 @@
 package io.lumen.history;
 
-import io.lumen.protocol.KeyVersion;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import io.lumen.protocol.KeyVersion;
 import io.lumen.protocol.Outcome;
 import io.lumen.protocol.Records;
 import java.util.Locale;

@@ -1,10 +1,10 @@
 package io.lumen.history;
 
-import io.lumen.protocol.KeyVersion;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.lumen.history.Operation.Kind;
+import io.lumen.protocol.KeyVersion;
 import io.lumen.protocol.Outcome;
 import java.io.IOException;
 import java.nio.file.Files;

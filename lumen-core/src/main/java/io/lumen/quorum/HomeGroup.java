@@ -200,6 +200,10 @@ public final class HomeGroup {
     return isQuorum(confirmedMask & congestedMask);
   }
 
+  public int getFullMask() {
+    return fullMask;
+  }
+
   /** Returns whether a quorum of the connected homes is expected to have room for new keys. */
   public boolean hasRoom(int writableMask, long nowNanos) {
     return fullMask == 0 || isQuorum(writableMask & findCandidateMask(nowNanos) & ~fullMask);

@@ -261,9 +261,12 @@ final class HomeTracker {
             .anyMatch(it -> isReconnecting(it, nowNanos) || isProbeOutdated(it, nowNanos));
   }
 
-  /** Returns whether the home did not vote before a gap in the requests, and is being probed. */
+  /**
+   * Returns whether the home lacked a vote or room before a gap in the requests, and is being
+   * probed.
+   */
   private boolean isProbeOutdated(int homeIndex, long nowNanos) {
-    return (homes.getConfirmedMask() & 1 << homeIndex) == 0
+    return (homes.getConfirmedMask() & ~homes.getFullMask() & 1 << homeIndex) == 0
         && homes.isProbing(homeIndex)
         && nowNanos - resumeNanos < THIRD_HOME_WAIT_NANOS;
   }

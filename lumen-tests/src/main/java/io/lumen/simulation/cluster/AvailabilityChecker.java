@@ -1,7 +1,5 @@
 package io.lumen.simulation.cluster;
 
-import io.lumen.routing.RecordLifeCycle;
-import io.lumen.protocol.Versions;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -10,9 +8,11 @@ import io.lumen.network.Address;
 import io.lumen.protocol.Outcome;
 import io.lumen.protocol.RecordBatch;
 import io.lumen.protocol.Records;
+import io.lumen.protocol.Versions;
 import io.lumen.ring.Member;
 import io.lumen.ring.ReplicaSet;
 import io.lumen.routing.ReadResult;
+import io.lumen.routing.RecordLifeCycle;
 import io.lumen.storage.RecordStore;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;

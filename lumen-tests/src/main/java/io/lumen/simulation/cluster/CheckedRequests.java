@@ -1,20 +1,19 @@
 package io.lumen.simulation.cluster;
 
-import io.lumen.protocol.KeyVersion;
-import io.lumen.routing.Router;
-import io.lumen.routing.LifeCycleException;
-import java.util.Collections;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.lumen.client.LumenException;
 import io.lumen.client.RecordList;
 import io.lumen.client.ScanPage;
+import io.lumen.protocol.KeyVersion;
 import io.lumen.protocol.Outcome;
-import io.lumen.protocol.Records;
 import io.lumen.ring.PartitionRange;
+import io.lumen.routing.LifeCycleException;
+import io.lumen.routing.Router;
 import io.lumen.routing.RouterConfig;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.EnumMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -286,7 +285,11 @@ public final class CheckedRequests {
           version,
           acknowledgedAtStart);
       Invariant.P4.check(
-          !readAtStart.isAbove(version), "read %s#%s after %s was read", meter, version, readAtStart);
+          !readAtStart.isAbove(version),
+          "read %s#%s after %s was read",
+          meter,
+          version,
+          readAtStart);
       cluster.getDurability().check(Invariant.P4, meter, version, "when a read returns it");
       meter.recordRead(version);
       readCount++;
@@ -332,7 +335,10 @@ public final class CheckedRequests {
           .execute(
               () -> {
                 CompletableFuture<ScanPage> page = gateway.router().scan(cursor, range, pageSize);
-                await(gateway, page.handle((it, failure) -> toOptional(it, failure, LumenException.class)), this::checkPage);
+                await(
+                    gateway,
+                    page.handle((it, failure) -> toOptional(it, failure, LumenException.class)),
+                    this::checkPage);
               });
     }
 

@@ -1,8 +1,7 @@
 package io.lumen.simulation.cluster;
 
-import io.lumen.protocol.KeyVersion;
 import io.lumen.network.Scheduler;
-import io.lumen.protocol.Records;
+import io.lumen.protocol.KeyVersion;
 import io.lumen.ring.Member;
 import io.lumen.ring.ReplicaSet;
 import io.lumen.ring.Ring;
@@ -138,9 +137,7 @@ public final class DurabilityChecker {
     }
   }
 
-  /**
-   * Returns whether every home durably holds {@code version} with another value.
-   */
+  /** Returns whether every home durably holds {@code version} with another value. */
   boolean isCertainConflict(Version version) {
     for (Member home : cluster.getHomes(version.meter)) {
       StoreContent content = recover(cluster.getNode(home));
@@ -154,8 +151,8 @@ public final class DurabilityChecker {
   }
 
   /**
-   * Returns the meters of the replica set whose last version is durable with one value on all
-   * old homes, and sets their {@link Meter#replicatedVersion}. No new home may have begun its copy.
+   * Returns the meters of the replica set whose last version is durable with one value on all old
+   * homes, and sets their {@link Meter#replicatedVersion}. No new home may have begun its copy.
    */
   List<Meter> markReplicatedMeters(ReplicaSet set) {
     List<StoreContent> contents = new ArrayList<>();
@@ -170,7 +167,7 @@ public final class DurabilityChecker {
       Version version = contents.getFirst().versions().get(meter);
       if (version != null
           && version.keyVersion.equals(meter.getLastVersion())
- && version.keyVersion.hasReading()
+          && version.keyVersion.hasReading()
           && set.ranges().stream().anyMatch(meter::isIn)
           && contents.stream().allMatch(it -> version.equals(it.versions().get(meter)))) {
         long maxReceiveTime =

@@ -1,10 +1,10 @@
 package io.lumen.simulation.cluster;
 
-import io.lumen.protocol.Records;
 import static java.util.concurrent.TimeUnit.MINUTES;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.lumen.protocol.Outcome;
+import io.lumen.protocol.Records;
 import io.lumen.ring.Member;
 import io.lumen.ring.Ring;
 import io.lumen.storage.StorageConfig;

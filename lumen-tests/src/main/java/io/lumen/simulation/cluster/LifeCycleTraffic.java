@@ -1,6 +1,5 @@
 package io.lumen.simulation.cluster;
 
-import io.lumen.protocol.KeyVersion;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.MINUTES;
@@ -11,6 +10,7 @@ import io.lumen.history.LifeCycleLoad;
 import io.lumen.history.Operation;
 import io.lumen.network.Address;
 import io.lumen.protocol.FrameType;
+import io.lumen.protocol.KeyVersion;
 import io.lumen.protocol.Outcome;
 import io.lumen.protocol.RecordBatch;
 import io.lumen.protocol.Records;
@@ -99,14 +99,7 @@ final class LifeCycleTraffic {
       KeyVersion version = inspectHomes(key).getFirst().getVersion(0);
       history.add(
           new Operation(
-              nowNanos,
-              nowNanos,
-              "homes",
-              Operation.Kind.INSPECT,
-              key,
-              version,
-              0,
-              Outcome.SAVED));
+              nowNanos, nowNanos, "homes", Operation.Kind.INSPECT, key, version, 0, Outcome.SAVED));
     }
     List<String> violations = history.checkRules(0, false).examples();
     Invariant.LIFE_CYCLE.check(violations.isEmpty(), "%s", violations);

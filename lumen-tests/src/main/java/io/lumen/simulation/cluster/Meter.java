@@ -1,8 +1,8 @@
 package io.lumen.simulation.cluster;
 
-import io.lumen.protocol.KeyVersion;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.lumen.protocol.KeyVersion;
 import io.lumen.protocol.Partitions;
 import io.lumen.protocol.Records;
 import io.lumen.ring.PartitionRange;

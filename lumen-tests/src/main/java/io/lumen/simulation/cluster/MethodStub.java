@@ -1,17 +1,16 @@
 package io.lumen.simulation.cluster;
 
-import java.io.UncheckedIOException;
-import java.lang.classfile.TypeKind;
-import java.util.List;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.UncheckedIOException;
 import java.lang.classfile.ClassFile;
 import java.lang.classfile.ClassModel;
 import java.lang.classfile.CodeBuilder;
 import java.lang.classfile.MethodModel;
+import java.lang.classfile.TypeKind;
 import java.lang.instrument.ClassDefinition;
 import java.lang.instrument.UnmodifiableClassException;
-import java.util.Objects;
+import java.util.List;
 import java.util.function.Consumer;
 import net.bytebuddy.agent.ByteBuddyAgent;
 import org.jspecify.annotations.Nullable;
@@ -78,7 +77,8 @@ final class MethodStub implements AutoCloseable {
 
   private void redefineClass(byte[] bytes) {
     try {
-      ByteBuddyAgent.install().redefineClasses(new ClassDefinition(Class.forName(className), bytes));
+      ByteBuddyAgent.install()
+          .redefineClasses(new ClassDefinition(Class.forName(className), bytes));
     } catch (ClassNotFoundException | UnmodifiableClassException e) {
       throw new IllegalStateException("Cannot redefine the class: " + className, e);
     }

@@ -1,6 +1,5 @@
 package io.lumen.simulation.cluster;
 
-import java.util.Comparator;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -9,6 +8,7 @@ import io.lumen.ring.Ring;
 import io.lumen.simulation.SimulatedDisk;
 import io.lumen.simulation.Simulation;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;

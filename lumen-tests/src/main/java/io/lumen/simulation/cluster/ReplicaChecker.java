@@ -1,6 +1,5 @@
 package io.lumen.simulation.cluster;
 
-import io.lumen.protocol.KeyVersion;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.MINUTES;
 import static java.util.concurrent.TimeUnit.SECONDS;
@@ -8,6 +7,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import io.lumen.membership.MembershipView;
 import io.lumen.membership.NodeState;
 import io.lumen.peer.NodeContext;
+import io.lumen.protocol.KeyVersion;
 import io.lumen.ring.Member;
 import io.lumen.ring.PartitionRange;
 import io.lumen.ring.ReplicaSet;

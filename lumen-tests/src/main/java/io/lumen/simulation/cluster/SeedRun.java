@@ -1,13 +1,13 @@
 package io.lumen.simulation.cluster;
 
-import io.lumen.allocation.TokenAllocator;
-import io.lumen.protocol.Versions;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import io.lumen.allocation.TokenAllocator;
 import io.lumen.membership.NodeState;
 import io.lumen.protocol.Outcome;
+import io.lumen.protocol.Versions;
 import io.lumen.ring.Member;
 import io.lumen.ring.Ring;
 import io.lumen.simulation.Simulation;
@@ -91,7 +91,7 @@ public final class SeedRun {
             meterCount / 1000.0,
             0.4);
     workload = new Workload(cluster, shape);
- upgrade = isUpgraded ? Optional.of(new RollingUpgrade(cluster, workload)) : Optional.empty();
+    upgrade = isUpgraded ? Optional.of(new RollingUpgrade(cluster, workload)) : Optional.empty();
   }
 
   /** Runs a seed. The same arguments always give the same execution. */

@@ -218,7 +218,10 @@ public final class SimulatedNode {
         (ring != null && (ring.wasRemoved(getDiskId()) || ring.wasReplaced(getDiskId())))
             || isExcludedByLaterRing(reason);
     Invariant.LIVENESS.check(
-        wasRemoved || reason.contains("Input/output error") || isTooOldToJoin(reason), "%s stopped: %s", name, reason);
+        wasRemoved || reason.contains("Input/output error") || isTooOldToJoin(reason),
+        "%s stopped: %s",
+        name,
+        reason);
     isRetired |= wasRemoved;
     kill();
     cluster.getSimulation().schedule(SUPERVISOR_DELAY_NANOS, this::start);

@@ -1,7 +1,6 @@
 package io.lumen.simulation.cluster;
 
 import io.lumen.protocol.KeyVersion;
-import io.lumen.protocol.Records;
 import java.util.Map;
 
 /** What a table or a disk held at one moment. The maps are for look-ups only. */

@@ -1,11 +1,11 @@
 package io.lumen.simulation.cluster;
 
+import io.lumen.client.RecordList;
 import io.lumen.protocol.KeyVersion;
 import io.lumen.protocol.Records;
 import io.lumen.routing.Router;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
-import io.lumen.client.RecordList;
 
 /** One reading, deletion or reset of a meter, which may be sent any number of times. */
 public final class Version {

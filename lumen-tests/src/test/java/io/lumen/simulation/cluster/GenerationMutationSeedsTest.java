@@ -8,7 +8,14 @@ import org.junit.jupiter.params.provider.EnumSource;
 /** The random seeds detect the removal of each rule of generations. */
 class GenerationMutationSeedsTest {
   @ParameterizedTest
-  @EnumSource(names = {"GENERATIONS_ARE_EQUAL", "STALE_IS_SUPERSEDED", "UNDECIDED_IS_A_VOTE", "GENERATIONS_BELOW_FEATURE_LEVEL", "WRITE_PASSES_OTHER_GENERATION"})
+  @EnumSource(
+      names = {
+        "GENERATIONS_ARE_EQUAL",
+        "STALE_IS_SUPERSEDED",
+        "UNDECIDED_IS_A_VOTE",
+        "GENERATIONS_BELOW_FEATURE_LEVEL",
+        "WRITE_PASSES_OTHER_GENERATION"
+      })
   void randomSeedsDetect(Mutation mutation) {
     assertThat(MutantSeeds.findFirstViolation(mutation)).isNotEqualTo(Invariant.LIVENESS);
   }

@@ -33,5 +33,4 @@ final class MutantSeeds {
     assertThat(SeedRun.run(detection.get().seed(), false).failure()).isNull();
     return ((Invariant.Violation) failure).getInvariant();
   }
-
 }

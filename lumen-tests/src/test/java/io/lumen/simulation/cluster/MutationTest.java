@@ -1,13 +1,10 @@
 package io.lumen.simulation.cluster;
 
-import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
-import java.util.Optional;
 import java.util.function.Supplier;
-import java.util.stream.Gatherers;
-import java.util.stream.LongStream;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -142,8 +139,9 @@ class MutationTest {
     assertThat(failure).hasMessageContaining("SUPERSEDED");
   }
 
+  /** Healthy links keep the order by themselves; the seeds cover swaps under faults. */
   @ParameterizedTest
-  @EnumSource
+  @EnumSource(names = {"PAUSES", "CONNECTION_RESETS"})
   void scriptDetectsUnorderedWrites(WriteOrderTest.Trigger trigger) {
     ThrowingCallable execution =
         () -> new WriteOrderTest().outcomesEqualSequentialExecution(trigger);

@@ -8,7 +8,14 @@ import org.junit.jupiter.params.provider.EnumSource;
 /** The random seeds detect the removal of each rule of durability and quorums. */
 class QuorumMutationSeedsTest {
   @ParameterizedTest
-  @EnumSource(names = {"NO_FSYNC", "NO_READ_WRITE_BACK", "NO_DURABLE_ONLY_READS", "ONLY_CO_REPLICA_WITNESSES", "VOTE_WITHOUT_CAPACITY"})
+  @EnumSource(
+      names = {
+        "NO_FSYNC",
+        "NO_READ_WRITE_BACK",
+        "NO_DURABLE_ONLY_READS",
+        "ONLY_CO_REPLICA_WITNESSES",
+        "VOTE_WITHOUT_CAPACITY"
+      })
   void randomSeedsDetect(Mutation mutation) {
     assertThat(MutantSeeds.findFirstViolation(mutation)).isNotEqualTo(Invariant.LIVENESS);
   }
