@@ -1,6 +1,7 @@
 package io.lumen.http;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -47,6 +48,11 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   /** Each check wakes the event loop, so an idle connection has few. */
   private static final long MAX_CHECK_INTERVAL_NANOS = SECONDS.toNanos(10);
 
+  /**
+   * At a stop, an idle connection stays open for this long, because a request may be in transit.
+   */
+  private static final long STOP_LINGER_NANOS = MILLISECONDS.toNanos(500);
+
   /** A body extends its deadline by one second for every 256 KiB. */
   private static final long NANOS_PER_BODY_BYTE = SECONDS.toNanos(1) / (256 << 10);
 
@@ -58,7 +64,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     RECEIVING(10),
     /** From the call of the handler until the kernel has accepted the response. */
     RESPONDING(20),
-    /** Input is discarded after a refusal; an immediate close could reset the response away. */
+    /** Input is discarded after the last response, which an immediate close could reset away. */
     DRAINING(2);
 
     final long timeoutNanos;
@@ -107,6 +113,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   private long headMemoryBytes;
   private long writtenByteCount;
   private boolean isProcessing;
+  private boolean isStopping;
 
   /** {@code routeSelector} takes a request and its path, and throws to refuse it. */
   HttpConnection(
@@ -127,6 +134,23 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   /** Adds the input queue, the HTTP codec and this handler to the channel's pipeline. */
   void addHandlers() {
     channel.pipeline().addLast(input, decoder, new HttpResponseEncoder(), this);
+  }
+
+  /**
+   * Makes the next response the last one, with {@code Connection: close}, or closes the connection
+   * if it stays idle.
+   */
+  void endAfterNextResponse() {
+    isStopping = true;
+    scheduler.schedule(STOP_LINGER_NANOS, this::closeUnlessBusy);
+  }
+
+  private void closeUnlessBusy() {
+    if (state == State.IDLE || state == State.DRAINING) {
+      channel.close();
+    } else if (channel.isOpen()) {
+      scheduler.schedule(STOP_LINGER_NANOS, this::closeUnlessBusy);
+    }
   }
 
   @Override
@@ -267,7 +291,8 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
 
   private void sendResponse(ResponseFormat format, Response response) {
     FullHttpResponse message = response.getMessage();
-    HttpUtil.setKeepAlive(message.headers(), format.version(), format.isKeepAlive());
+    boolean isKeepAlive = format.isKeepAlive() && !isStopping;
+    HttpUtil.setKeepAlive(message.headers(), format.version(), isKeepAlive);
     if (!format.hasBody()) {
       message.content().clear();
     }
@@ -282,12 +307,15 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     write.addListener(
         written -> {
           account.setOutputBytes(writtenByteCount, writtenByteCount);
-          if (format.isKeepAlive() && written.isSuccess()) {
-            enterState(State.IDLE);
-            processInput();
-          } else {
+          if (!format.isKeepAlive() || !written.isSuccess()) {
             channel.close();
+            return;
           }
+          enterState(isKeepAlive ? State.IDLE : State.DRAINING);
+          if (!isKeepAlive) {
+            shutDownOutput();
+          }
+          processInput();
         });
   }
 
@@ -307,14 +335,13 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     releaseRequest();
     enterState(State.DRAINING);
     HttpUtil.setKeepAlive(response.getMessage(), false);
-    channel
-        .writeAndFlush(response.getMessage())
-        .addListener(
-            written -> {
-              if (channel instanceof DuplexChannel socket) {
-                socket.shutdownOutput();
-              }
-            });
+    channel.writeAndFlush(response.getMessage()).addListener(_ -> shutDownOutput());
+  }
+
+  private void shutDownOutput() {
+    if (channel instanceof DuplexChannel socket) {
+      socket.shutdownOutput();
+    }
   }
 
   private void cancelUpload() {

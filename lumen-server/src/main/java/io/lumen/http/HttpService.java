@@ -1,6 +1,7 @@
 package io.lumen.http;
 
 import io.lumen.access.AccessControl;
+import io.lumen.gateway.ConnectionRegistry;
 import io.lumen.gateway.RecordGateway;
 import io.lumen.network.Scheduler;
 import io.lumen.status.StatusHistory;
@@ -14,6 +15,7 @@ import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
@@ -33,6 +35,7 @@ public final class HttpService {
   private final Scheduler scheduler;
   private final AccessControl access;
   private final StatusHistory history;
+  private final ConnectionRegistry connections = new ConnectionRegistry();
   private @Nullable List<Route> routes;
 
   /** Call it on the node's event loop. */
@@ -53,6 +56,12 @@ public final class HttpService {
             channel, scheduler, (head, path) -> selectRoute(head, path, guard), gateway);
     channel.config().setOption(ChannelOption.ALLOW_HALF_CLOSURE, true);
     connection.addHandlers();
+    connections.addConnection(channel, connection::endAfterNextResponse);
+  }
+
+  /** See {@link ConnectionRegistry#endConnections}. */
+  public CompletableFuture<Boolean> endConnections() {
+    return connections.endConnections();
   }
 
   /** Creates the routes at the first request, so that an unused port loads no HTTP classes. */

@@ -25,6 +25,7 @@ import io.lumen.transport.CpuLoadSampler;
 import io.lumen.transport.FailStop;
 import io.lumen.transport.HeartbeatThread;
 import io.lumen.transport.TcpListeners;
+import io.netty.channel.Channel;
 import io.netty.channel.EventLoop;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -53,9 +54,6 @@ public final class NodeProcess implements AutoCloseable {
 
   /** Long enough for the other nodes to hear that this one no longer coordinates. */
   private static final long MIN_DRAIN_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
-
-  /** How long RESP clients have to close their side. An idle pooled connection never does. */
-  private static final long MAX_LINGER_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
   private static final long MAX_DRAIN_NANOS = TimeUnit.SECONDS.toNanos(3);
 
@@ -150,7 +148,7 @@ public final class NodeProcess implements AutoCloseable {
     credentialsReload = credentials::reloadCredentials;
 
     var listeners = new TcpListeners(eventLoop, handshakeLoop, bindAddress, access, admission);
-    RespService resp = openPorts(node, plan, listeners, address, access);
+    ClientPorts ports = openPorts(node, plan, listeners, address, access);
     heartbeat.setReceiver(node.getMembership()::onDatagram);
     node.startGossip();
     if (config.profile() == Profile.DEFAULT) {
@@ -161,7 +159,7 @@ public final class NodeProcess implements AutoCloseable {
     }
     votingState = node::isVoting;
     if (!isScratch) {
-      closeActions.push(() -> handOver(node, resp));
+      closeActions.push(() -> handOver(node, ports));
     }
     LOG.info(
         "Node {} is listening on {}: rack={}, diskId={}, recordCount={}",
@@ -183,7 +181,7 @@ public final class NodeProcess implements AutoCloseable {
     return plan;
   }
 
-  private RespService openPorts(
+  private ClientPorts openPorts(
       Node node, ResourcePlan plan, TcpListeners listeners, Address address, AccessControl access)
       throws IOException {
     var gateway =
@@ -203,7 +201,8 @@ public final class NodeProcess implements AutoCloseable {
                     access::authenticateToken));
     var http = callOnEventLoop(() -> new HttpService(gateway, node, scheduler, access));
     listeners.listen(Port.RESP, address.getRespPort(), resp::initializeChannel);
-    listeners.listen(Port.HTTP, address.getHttpPort(), http::initializeChannel);
+    Channel httpListener =
+        listeners.listen(Port.HTTP, address.getHttpPort(), http::initializeChannel);
     var frameBudget = new ClientBufferLimiter.Budget(plan.clientFrameBytes);
     // Last, because launchers take an open peer port to mean that the node has started.
     listeners.listen(
@@ -212,7 +211,7 @@ public final class NodeProcess implements AutoCloseable {
         channel ->
             NettyNetwork.initializeChannel(
                 channel, node.createSession(ConnectionAudit.forChannel(channel)), frameBudget));
-    return resp;
+    return new ClientPorts(resp, http, httpListener);
   }
 
   private RecordStore openStore(
@@ -229,7 +228,7 @@ public final class NodeProcess implements AutoCloseable {
     return opened;
   }
 
-  private void handOver(Node node, RespService resp) {
+  private void handOver(Node node, ClientPorts ports) {
     var drained = new CompletableFuture<Boolean>();
     scheduler.execute(
         () -> {
@@ -237,10 +236,7 @@ public final class NodeProcess implements AutoCloseable {
           pollDrained(node, scheduler.getNanos(), drained);
         });
     drained.completeOnTimeout(false, MAX_DRAIN_NANOS, TimeUnit.NANOSECONDS).join();
-    drained
-        .thenComposeAsync(_ -> resp.endConnections(), eventLoop)
-        .completeOnTimeout(null, MAX_LINGER_NANOS, TimeUnit.NANOSECONDS)
-        .join();
+    ports.endConnections(eventLoop);
     node.getMembership().announceShutdown();
   }
 

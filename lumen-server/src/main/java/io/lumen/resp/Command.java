@@ -110,6 +110,14 @@ enum Command {
     return layout != Layout.OPTIONS && !isSingleKeyQuery();
   }
 
+  /**
+   * Returns the position of the argument by which a cluster client selects a node, or 0 for none. A
+   * listing declares its cursor, because redis-py refuses an unknown command without a key.
+   */
+  int getRoutingPosition() {
+    return layout != Layout.OPTIONS || this == METER_SCAN || this == METER_SILENT ? 1 : 0;
+  }
+
   /** Returns whether the command is about one key, and waits until the pipeline is empty. */
   boolean isSingleKeyQuery() {
     return this == METER_LOCATE

@@ -144,16 +144,13 @@ final class RespConnection extends ChannelInboundHandlerAdapter {
 
   /**
    * Answers the started commands, closes the sending side, and discards input until the client
-   * closes, which completes the future. A full close would answer further input with a reset, at
-   * which Lettuce fails a command instead of resending it.
+   * closes. A full close would answer further input with a reset, at which Lettuce fails a command
+   * instead of resending it.
    */
-  CompletableFuture<Boolean> endOutput() {
+  void endOutput() {
     isLingering = true;
     beginClosing(Objects.requireNonNullElse(closingError, ""));
     scheduleProcessing();
-    var closed = new CompletableFuture<Boolean>();
-    channel.closeFuture().addListener(_ -> closed.complete(true));
-    return closed;
   }
 
   private void finishClosing() {

@@ -1,13 +1,12 @@
 package io.lumen.resp;
 
+import io.lumen.gateway.ConnectionRegistry;
 import io.lumen.gateway.RecordGateway;
 import io.lumen.routing.Directory;
 import io.lumen.status.ClusterSummary;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.WriteBufferWaterMark;
-import java.util.HashSet;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 
@@ -24,9 +23,8 @@ public final class RespService {
   final Authenticator authenticator;
   final PipelineScratch scratch = new PipelineScratch();
   final ClusterCommands clusterCommands;
-  private final Set<RespConnection> connections = new HashSet<>();
+  private final ConnectionRegistry connections = new ConnectionRegistry();
   private long lastSessionId;
-  private boolean isStopping;
 
   public RespService(
       RecordGateway gateway,
@@ -41,24 +39,17 @@ public final class RespService {
   }
 
   int getClientCount() {
-    return connections.size();
+    return connections.getConnectionCount();
   }
 
-  /**
-   * Ends the present and all later connections. The future completes when the present are closed.
-   */
-  public CompletableFuture<Void> endConnections() {
-    isStopping = true;
-    return CompletableFuture.allOf(
-        connections.stream().map(RespConnection::endOutput).toArray(CompletableFuture<?>[]::new));
+  /** See {@link ConnectionRegistry#endConnections}. */
+  public CompletableFuture<Boolean> endConnections() {
+    return connections.endConnections();
   }
 
   /** Serves RESP on an accepted channel, after any handlers that it already has. */
-  @SuppressWarnings("FutureReturnValueIgnored") // The listener's future is the close future.
   public void initializeChannel(Channel channel) {
     var connection = new RespConnection(this, channel, ++lastSessionId);
-    connections.add(connection);
-    channel.closeFuture().addListener(_ -> connections.remove(connection));
     int maxUnsentBytes = (int) (gateway.getLimits().replyBytes() / UNSENT_SHARE_DIVISOR);
     channel
         .config()
@@ -67,8 +58,6 @@ public final class RespService {
     channel.config().setOption(ChannelOption.ALLOW_HALF_CLOSURE, true);
     channel.config().setOption(ChannelOption.SO_KEEPALIVE, true);
     channel.pipeline().addLast(connection);
-    if (isStopping) {
-      connection.endOutput();
-    }
+    connections.addConnection(channel, connection::endOutput);
   }
 }

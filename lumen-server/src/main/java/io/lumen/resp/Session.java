@@ -265,7 +265,7 @@ final class Session {
               command.wireName.toLowerCase(Locale.ROOT),
               command.maxArgumentCount == command.minArgumentCount ? arity : -arity,
               command.requiredRole.includes(Role.WRITE) ? "write" : "readonly",
-              command.layout == Command.Layout.OPTIONS ? 0 : 1));
+              command.getRoutingPosition()));
     }
     UnsupportedCommands.WRITES.forEach(
         name -> descriptions.add(new Description(name, -2, "write", 1)));

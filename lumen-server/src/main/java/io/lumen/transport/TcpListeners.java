@@ -50,9 +50,9 @@ public final class TcpListeners {
 
   /**
    * Binds a port, from a thread other than the two loops. {@code initializer} adds the protocol's
-   * handlers to each admitted channel, on the event loop.
+   * handlers to each admitted channel, on the event loop. Closing the returned channel refuses further connections.
    */
-  public void listen(Port port, int portNumber, Consumer<Channel> initializer) throws IOException {
+  public Channel listen(Port port, int portNumber, Consumer<Channel> initializer) throws IOException {
     var listener = new EpollServerSocketChannel();
     var anonymous =
         new AnonymousChannels(
@@ -88,6 +88,7 @@ public final class TcpListeners {
               .formatted(bindAddress.getHostAddress(), portNumber, binding.cause().getMessage()),
           binding.cause());
     }
+    return listener;
   }
 
   private void startHandshake(

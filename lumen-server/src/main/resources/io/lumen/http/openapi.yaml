@@ -389,16 +389,16 @@ components:
     Status:
       type: object
       properties:
-        cluster_id: {type: string, nullable: true}
+        cluster_id: {type: string, nullable: true, description: Null before the first ring.}
         epoch: {type: integer, description: 0 before the first ring.}
         feature_level: {type: integer, description: The level that every node and client must support.}
         ring_kind: {type: string, nullable: true, enum: [STABLE, JOINT, RECOVERY, null]}
-        moving_partitions: {type: integer}
+        moving_partitions: {type: integer, description: Those that the ring change in progress moves.}
         name: {type: string}
         voting: {type: boolean}
-        activity: {type: string}
+        activity: {type: string, description: What this node is doing or waiting for.}
         record_count: {type: integer, format: int64}
-        pending_partitions: {type: integer}
+        pending_partitions: {type: integer, description: Those that this node still has to catch up on or copy.}
         ready: {type: boolean}
         time_ms: {type: integer, format: int64, description: This node's Unix time.}
         partitions:
@@ -410,10 +410,10 @@ components:
         full_partitions: {type: integer, description: Degraded partitions that refuse new keys.}
         cluster:
           type: object
-          description: Each key and request counts once. Rates are means of the last 5 s.
+          description: Each key and request counts once. Rates are means of the last 5 s, and omit CONFLICT.
           properties:
             record_count: {type: integer, format: int64}
-            counted_partitions: {type: integer, description: "With 0, record_count is unknown; below 16384, extrapolated."}
+            counted_partitions: {type: integer, description: "Those with a voting home that answered. With 0, record_count is unknown; below 16384, extrapolated."}
             writes_per_second: {type: integer}
             reads_per_second: {type: integer}
             failed_writes_per_second: {type: integer}
@@ -429,7 +429,7 @@ components:
               reason: {type: string, enum: [EVICTED, REMOVED]}
         events:
           type: array
-          description: The last 200 changes that this node saw, oldest first.
+          description: The last 200 changes that this node saw since its start, oldest first.
           items:
             type: object
             properties:
@@ -446,7 +446,7 @@ components:
     Node:
       type: object
       properties:
-        name: {type: string}
+        name: {type: string, description: Two nodes share a name while one replaces the other.}
         rack: {type: string}
         state: {type: string, enum: [ALIVE, BUSY, SLOW, SUSPECT, DOWN]}
         state_since_ms: {type: integer, format: int64}
@@ -460,7 +460,7 @@ components:
               code: {type: string}
               cause: {type: string}
               remedy: {type: string}
-        partition_count: {type: integer}
+        partition_count: {type: integer, description: The partitions of which it is a home.}
         responsive: {type: boolean, description: "If false, the next seven fields are null."}
         activity: {type: string, nullable: true}
         pending_partitions: {type: integer, nullable: true}
@@ -470,7 +470,9 @@ components:
         disk_bytes: {type: integer, format: int64, nullable: true}
         disk_free_bytes: {type: integer, format: int64, nullable: true}
         phi: {type: number, nullable: true, description: Null unless this node observes that one.}
-        voting: {type: boolean}
+        voting:
+          type: boolean
+          description: False while it catches up, does not answer, is stalled or cut off from TCP, or is outside the ring.
         address: {type: string, nullable: true}
         disk_id: {type: string}
         in_ring: {type: boolean}
@@ -479,5 +481,5 @@ components:
           nullable: true
           enum: [NONE, JOINING, REMOVING, EVICTING, LOST, null]
         copied_epoch: {type: integer, description: The last joint epoch whose copy it completed.}
-        evidence: {type: string}
-        share: {type: number, description: The fraction of all partitions of which it is a home.}
+        evidence: {type: string, description: The reason for its state.}
+        share: {type: number, description: Their fraction of all partitions; a rack's shares add up to 1.}

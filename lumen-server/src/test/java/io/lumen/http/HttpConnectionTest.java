@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.lumen.http.HttpFixture.Client;
 import java.util.Collections;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
@@ -46,6 +47,30 @@ class HttpConnectionTest {
 
     assertThat(client.receiveAll()).startsWith("HTTP/1.1 " + expectedStatus);
     assertThat(fixture.backend.readingsByKey).hasSize(expectedStatus == 200 ? 1 : 0);
+  }
+
+  @Test
+  void aStopAnswersOneMoreRequestOfEachConnectionAndClosesIdleOnes() {
+    String request = "PUT /v1/meters/%s HTTP/1.1\r\nLumen-Sequence: 1\r\n\r\n";
+    Client busy = fixture.connect();
+    Client idle = fixture.connect();
+    busy.send(request.formatted("started") + request.formatted("pipelined"));
+
+    CompletableFuture<Boolean> ended = fixture.connections.endConnections();
+    Client late = fixture.connect();
+    late.send(request.formatted("late"));
+    fixture.scheduler.advanceTime(TimeUnit.SECONDS.toNanos(1));
+
+    assertThat(idle.isOpen()).isFalse();
+    assertThat(ended).isNotDone();
+    for (Client client : List.of(busy, late)) {
+      assertThat(client.receiveAll())
+          .containsOnlyOnce("HTTP/1.1 200")
+          .contains("connection: close");
+    }
+    assertThat(fixture.backend.readingsByKey).containsOnlyKeys("started", "late");
+    fixture.scheduler.advanceTime(TimeUnit.SECONDS.toNanos(1));
+    assertThat(ended).isDone();
   }
 
   @Test

@@ -2,6 +2,7 @@ package io.lumen.http;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
+import io.lumen.gateway.ConnectionRegistry;
 import io.lumen.gateway.FakeBackend;
 import io.lumen.gateway.GatewayLimits;
 import io.lumen.gateway.ManualScheduler;
@@ -23,6 +24,7 @@ final class HttpFixture implements AutoCloseable {
   static final int MEMORY_BYTES = 4 << 20;
 
   final List<Throwable> uncaughtExceptions = new ArrayList<>();
+  final ConnectionRegistry connections = new ConnectionRegistry();
   final FakeBackend backend = new FakeBackend();
   final ManualScheduler scheduler = new ManualScheduler();
   final RecordGateway gateway =
@@ -49,7 +51,9 @@ final class HttpFixture implements AutoCloseable {
 
   Client connect() {
     var client = new Client();
-    new HttpConnection(client, scheduler, this::selectRoute, gateway).addHandlers();
+    var connection = new HttpConnection(client, scheduler, this::selectRoute, gateway);
+    connection.addHandlers();
+    connections.addConnection(client, connection::endAfterNextResponse);
     return client;
   }
 

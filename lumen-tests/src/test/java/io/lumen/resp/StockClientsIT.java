@@ -32,6 +32,10 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import redis.clients.jedis.CommandArguments;
+import redis.clients.jedis.HostAndPort;
+import redis.clients.jedis.RedisClient;
+import redis.clients.jedis.RedisClusterClient;
 
 /** Unmodified Redis clients against real node processes. */
 @Timeout(value = 300, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
@@ -77,7 +81,28 @@ class StockClientsIT {
       assertThat(client.call("GET " + key)).isEqualTo("x");
       assertThat(client.call("EXISTS " + key)).isEqualTo("1");
       assertThat(client.call("METER.LOCATE " + other)).containsPattern("node-. 2.* node-. 2");
+      assertThat(client.call("METER.PUT " + key + " 1700000000000:1 new")).isEqualTo("SAVED");
+      assertThat(client.call("METER.PUT " + key + " 9007199254740993 x"))
+          .startsWith("error: STALE_GENERATION")
+          .endsWith("1700000000000:1");
+      assertThat(client.call("METER.SILENT 0 3600 COUNT 10000")).matches("\\d+ ?");
+      assertThat(client.call("METER.SCAN 0 PARTITIONS 0 0")).startsWith("0");
       assertThat(client.call("SET " + key + " v")).startsWith("error:").contains("METER.PUT");
+    }
+  }
+
+  /** A limit that journal/decisions/cluster-client-counts.md explains. */
+  @Test
+  void onlyAStandaloneClientScansEachKeyOnce() {
+    var address = new HostAndPort("127.0.0.1", port);
+    try (var standalone = RedisClient.create(address);
+        var clustered = RedisClusterClient.create(address)) {
+      standalone.executeCommand(
+          new CommandArguments(() -> "METER.PUT".getBytes(UTF_8)).key("scanned").add(1).add("v"));
+
+      assertThat(standalone.scanIteration(2000, "scanned").collect(new ArrayList<>())).hasSize(1);
+      assertThat(clustered.scanIteration(2000, "scanned").collect(new ArrayList<>()))
+          .hasSameSizeAs(cluster.getNodes());
     }
   }
 
@@ -229,6 +254,8 @@ class StockClientsIT {
     String classPath = System.getProperty("java.class.path");
 
     assertThat(runProgram(readExample("redis-cli"), "sh")).isEqualTo("SAVED\n42\n7.5\n");
+    assertThat(runProgram(readExample("Swapping a meter"), "sh"))
+        .matches("SAVED\nSAVED\nSTALE_GENERATION .* 1767225600000:1\\s+");
     assertThat(runProgram(readExample("redis-py"), StockClient.PYTHON)).contains("42 7.5");
     assertThat(runProgram(readExample("node-redis"), "node", "--input-type=module"))
         .contains("42 7.5");
@@ -241,8 +268,8 @@ class StockClientsIT {
   /** Returns the code under the heading, with this cluster's port and a key of its own. */
   private static String readExample(String heading) throws IOException {
     String manual = Files.readString(Path.of("../docs/clients/resp.md"));
-    return findGroup("### " + heading + "\n.*?```\\w+\n(.*?)```", manual)
+    return findGroup("## " + heading + "\n.*?```\\w+\n(.*?)```", manual)
         .replace("7401", Integer.toString(port))
-        .replace("meter-1", "example-" + heading);
+        .replace("meter-1", "example-" + heading.replace(' ', '-'));
   }
 }
