@@ -50,9 +50,11 @@ public final class TcpListeners {
 
   /**
    * Binds a port, from a thread other than the two loops. {@code initializer} adds the protocol's
-   * handlers to each admitted channel, on the event loop. Closing the returned channel refuses further connections.
+   * handlers to each admitted channel, on the event loop. Closing the returned channel refuses
+   * further connections.
    */
-  public Channel listen(Port port, int portNumber, Consumer<Channel> initializer) throws IOException {
+  public Channel listen(Port port, int portNumber, Consumer<Channel> initializer)
+      throws IOException {
     var listener = new EpollServerSocketChannel();
     var anonymous =
         new AnonymousChannels(
