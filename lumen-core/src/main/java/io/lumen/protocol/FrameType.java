@@ -121,7 +121,9 @@ public enum FrameType {
    */
   GET_LAST_DELETE(Role.PEER),
   /** As {@link #OVERWRITE}, but the home also refuses larger values. */
-  OVERWRITE_IN_PLACE(Role.WRITE);
+  OVERWRITE_IN_PLACE(Role.WRITE),
+  /** As {@link #WRITE_BACK}, for values that have won a conflict, and replace other ones. */
+  REPLACE_VALUES(Role.PEER);
 
   private final Role requiredRole;
 
@@ -172,7 +174,8 @@ public enum FrameType {
 
   public TrafficClass getTrafficClass() {
     return switch (this) {
-      case REPLICATE, OVERWRITE, OVERWRITE_IN_PLACE, WRITE_BACK -> TrafficClass.REPLICA_WRITE;
+      case REPLICATE, OVERWRITE, OVERWRITE_IN_PLACE, WRITE_BACK, REPLACE_VALUES ->
+          TrafficClass.REPLICA_WRITE;
       case READ_RECORDS -> TrafficClass.REPLICA_READ;
       case WRITE -> TrafficClass.FORWARDED_WRITE;
       case READ -> TrafficClass.FORWARDED_READ;

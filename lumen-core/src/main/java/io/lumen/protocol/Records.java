@@ -304,12 +304,8 @@ public final class Records {
     }
   }
 
-  /** Changes a version entry so that the copies of its sequence are higher, also for 0.2.0. */
-  public static void setLowestCopyRank(ByteBuffer buffer, int offset) {
-    if (!isTombstone(buffer, offset)) {
-      buffer.putInt(offset + RECEIVE_TIME_OFFSET, encodeReceiveTime(Long.MAX_VALUE));
-      buffer.putLong(offset + VALUE_HASH_OFFSET, Long.MIN_VALUE);
-    }
+  public static boolean hasHighestCopyRank(ByteBuffer buffer, int offset) {
+    return getReceiveTime(buffer, offset) == 0 && getValueHash(buffer, offset) == Long.MAX_VALUE;
   }
 
   /** As {@link #compareCopies}, for whole records: their values decide if the hashes are equal. */

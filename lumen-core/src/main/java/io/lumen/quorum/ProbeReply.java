@@ -9,7 +9,6 @@ import java.nio.ByteBuffer;
  *
  * @param hasInputBacklog whether it lags behind the input of this connection
  * @param senderCount the senders that forward to it or relay through it, with the one that asks
- * @param mayRefuseLargerValues always false at a feature level without OVERWRITE_IN_PLACE
  */
 public record ProbeReply(
     boolean refusesNewKeys,

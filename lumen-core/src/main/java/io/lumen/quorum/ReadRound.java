@@ -2,13 +2,17 @@ package io.lumen.quorum;
 
 import io.lumen.protocol.ByteSink;
 import io.lumen.protocol.ByteSource;
-import io.lumen.protocol.ConflictRule;
 import io.lumen.protocol.Frame;
+import io.lumen.protocol.FrameType;
 import io.lumen.protocol.Outcome;
+import io.lumen.protocol.ProtocolException;
 import io.lumen.protocol.Records;
 import io.lumen.protocol.Status;
 import io.lumen.ring.ReplicaSet;
 import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,13 +20,16 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Invariant: a version is returned only if the homes that reported it form a quorum, or after it
  * was written back to a quorum under the fence of this round. A truncated value is never written
- * back.
+ * back. {@link ConflictPolicy} covers two values of one version.
  */
 public final class ReadRound extends Round {
   /** Receives the result of each key. */
   public interface RecordListener extends Listener {
     /** {@code buffer} is valid only during the call. */
     void onRecord(int index, ByteBuffer buffer, int offset);
+
+    /** The homes hold two values of the key's version; see {@link ConflictPolicy#REPORT}. */
+    void onConflict(int index);
 
     /** The records do not fit in one reply, but those of the first {@code keyCount} keys would. */
     void onTooLarge(int keyCount);
@@ -31,47 +38,71 @@ public final class ReadRound extends Round {
     void onValuesRequired();
   }
 
+  /** The key index of a record that is written back, but not returned. */
+  private static final int NO_KEY = -1;
+
   private final Coordinator coordinator;
   private final RecordListener listener;
   private final int keyCount;
   private final long deadlineNanos;
 
-  /** The votes, one after another; each has a record for every key. */
-  private final ByteSink votes = new ByteSink(0, true);
-
-  /** For each voter, the offset in {@link #votes} of its record for the next key to compare. */
-  private final int[] offsets;
+  private final ConflictPolicy policy;
+  private final ReadVotes votes;
 
   /** Null while no vote has listed one. */
   private @Nullable ReadExceptions exceptions;
 
-  /** The result if every write-back succeeds: OVERLOADED once abstentions leave a key no quorum. */
-  private Result voteResult = Result.COMPLETE;
+  /** The versions that too few homes hold, and the values that win conflicts. Null while empty. */
+  private @Nullable WriteBack newestVersions;
+
+  private @Nullable WriteBack winningValues;
+  private int openWriteBackCount;
+  private boolean needsValues;
+
+  /** The worst result of any key so far. */
+  private Result result = Result.COMPLETE;
 
   ReadRound(
       Coordinator coordinator,
       HomeGroup homes,
       int keyCount,
       long deadlineNanos,
+      ConflictPolicy policy,
       RecordListener listener) {
     super(homes, homes.getReplicaSet().fence(), listener);
     this.coordinator = coordinator;
     this.keyCount = keyCount;
     this.deadlineNanos = deadlineNanos;
     this.listener = listener;
-    offsets = new int[homes.getHomeCount()];
+    this.policy = policy;
+    votes = new ReadVotes(homes.getHomeCount());
   }
 
-  /**
-   * Returns the end offset of {@code keyCount} records, or throws {@link
-   * io.lumen.protocol.ProtocolException}.
-   */
+  /** Returns the end offset of {@code keyCount} records, or throws {@link ProtocolException}. */
   public static int checkRecords(ByteBuffer reply, int keyCount) {
     int offset = reply.position();
     for (int index = 0; index < keyCount; index++) {
       offset += Records.checkRecord(reply, offset, reply.limit(), Records.ABSENT);
     }
     return offset;
+  }
+
+  /** Returns the {@code keyCount} of a TOO_LARGE reply, or throws {@link ProtocolException}. */
+  public static int checkKeyLimit(int keyCount, int requestedCount) {
+    if (keyCount < 1 || keyCount >= requestedCount) {
+      throw new ProtocolException(
+          "Invalid key limit: keyCount=%d, requestedCount=%d".formatted(keyCount, requestedCount));
+    }
+    return keyCount;
+  }
+
+  @Override
+  public boolean canSucceed() {
+    return super.canSucceed() && (getAwaitedMask() & ~homes.getConfirmedMask()) == 0;
+  }
+
+  private int getAwaitedMask() {
+    return policy.isResolving() ? getPendingMask() & ReplicaSet.OLD_HOME_MASK : 0;
   }
 
   @Override
@@ -83,11 +114,7 @@ public final class ReadRound extends Round {
           homeIndex,
           new ByteSource(body.slice(endOffset, body.limit() - endOffset).order(body.order())));
     }
-    offsets[homeIndex] = votes.getSize();
-    if (votes.getSize() == 0) {
-      votes.ensureSpace(ReplicaSet.QUORUM_SIZE * body.remaining());
-    }
-    votes.put(body);
+    votes.addVote(homeIndex, body);
   }
 
   @Override
@@ -100,83 +127,118 @@ public final class ReadRound extends Round {
 
   @Override
   void onQuorum(int mask) {
+    if (getAwaitedMask() != 0) {
+      return;
+    }
     stopCounting();
-    ByteBuffer buffer = votes.getBuffer();
-    WriteBack writeBack = null;
-    boolean needsValues = false;
     for (int index = 0; index < keyCount; index++) {
       int keyMask = exceptions == null ? mask : mask & ~exceptions.getAbstentionMask(index);
-      boolean hasQuorum = keyMask == mask || homes.isQuorum(keyMask);
-      int newestOffset = findNewestOffset(hasQuorum ? keyMask : mask);
-      int newestMask = 0;
-      for (int remaining = mask; remaining != 0; remaining &= remaining - 1) {
-        int homeIndex = Integer.numberOfTrailingZeros(remaining);
-        int offset = offsets[homeIndex];
-        offsets[homeIndex] += Records.getSize(buffer, offset);
-        if (offset == newestOffset || Records.isDuplicate(buffer, offset, buffer, newestOffset)) {
-          newestMask |= 1 << homeIndex;
-        }
-      }
-      if (!hasQuorum) {
-        voteResult = Result.OVERLOADED;
-      } else if (needsWriteBack(newestMask & keyMask)) {
-        needsValues |= exceptions != null && exceptions.isTruncated(index);
-        writeBack = writeBack == null ? new WriteBack() : writeBack;
-        writeBack.addRecord(index, buffer, newestOffset);
+      if (keyMask == mask || homes.isQuorum(keyMask)) {
+        compareRecords(index, keyMask);
       } else {
-        listener.onRecord(index, buffer, newestOffset);
+        recordResult(Result.OVERLOADED);
       }
+      votes.advanceToNextKey(mask);
     }
     votes.release();
-    if (writeBack == null) {
-      end(voteResult);
-    } else if (needsValues && coordinator.mayWriteBack()) {
+    if (newestVersions == null && winningValues == null) {
+      end(result);
+    } else if (!coordinator.mayWriteBack()) {
+      end(Result.DISPUTED);
+    } else if (needsValues) {
       listener.onValuesRequired();
       end(Result.REJECTED);
     } else {
-      writeBack.start();
+      List<WriteBack> writeBacks =
+          Stream.of(newestVersions, winningValues).filter(Objects::nonNull).toList();
+      openWriteBackCount = writeBacks.size();
+      writeBacks.forEach(WriteBack::start);
     }
   }
 
-  /** Returns the offset of the highest copy of the next key among the votes of {@code mask}. */
-  private int findNewestOffset(int mask) {
-    ByteBuffer buffer = votes.getBuffer();
-    int newestOffset = offsets[Integer.numberOfTrailingZeros(mask)];
-    for (int remaining = mask & (mask - 1); remaining != 0; remaining &= remaining - 1) {
-      int homeIndex = Integer.numberOfTrailingZeros(remaining);
-      int offset = offsets[homeIndex];
-      ConflictRule rule = ConflictRule.selectForVote(ReplicaSet.isOldHome(homeIndex));
-      if (rule.replacesRecord(buffer, offset, buffer, newestOffset)) {
-        newestOffset = offset;
-      }
+  private void compareRecords(int index, int voteMask) {
+    int newestOffset = votes.findNewestOffset(voteMask);
+    int newestMask = votes.findDuplicateMask(voteMask, newestOffset);
+    if (policy.requiresMajority()
+        && votes.findVersionMask(voteMask & ~newestMask, newestOffset) != 0) {
+      handleConflict(index, voteMask, newestOffset);
+    } else if (needsWriteBack(newestMask)) {
+      needsValues |= exceptions != null && exceptions.isTruncated(index);
+      getNewestVersions().addRecord(index, newestOffset);
+    } else if (policy.isResolving() && Records.getSequence(votes.getBuffer(), newestOffset) >= 0) {
+      // The home with the other value may be catching up, and so have no vote.
+      getWinningValues().addRecord(index, newestOffset);
+    } else {
+      listener.onRecord(index, votes.getBuffer(), newestOffset);
     }
-    return newestOffset;
   }
 
   private boolean needsWriteBack(int newestMask) {
     return !homes.isQuorum(newestMask);
   }
 
-  /** The newest versions of the keys on which the voters differ. */
+  private void handleConflict(int index, int voteMask, int newestOffset) {
+    if (!policy.isResolving()) {
+      reportConflict(index);
+      return;
+    }
+    int versionMask = votes.findVersionMask(voteMask, newestOffset);
+    int majorityMask = votes.findMajorityMask(versionMask);
+    switch (policy.selectAction(voteMask, versionMask, majorityMask != 0)) {
+      case REPLACE ->
+          getWinningValues()
+              .addRecord(
+                  index, majorityMask == 0 ? newestOffset : votes.findNewestOffset(majorityMask));
+      case WRITE_BACK -> {
+        getNewestVersions().addRecord(NO_KEY, newestOffset);
+        reportConflict(index);
+      }
+      case WAIT -> reportConflict(index);
+    }
+  }
+
+  /** The first resolving read follows at once, and any further one as a retry. */
+  private void reportConflict(int index) {
+    listener.onConflict(index);
+    recordResult(policy.isResolving() ? Result.REJECTED : Result.DISPUTED);
+  }
+
+  private void recordResult(Result keyResult) {
+    result = keyResult.compareTo(result) > 0 ? keyResult : result;
+  }
+
+  private WriteBack getNewestVersions() {
+    newestVersions = newestVersions == null ? new WriteBack(FrameType.WRITE_BACK) : newestVersions;
+    return newestVersions;
+  }
+
+  private WriteBack getWinningValues() {
+    winningValues = winningValues == null ? new WriteBack(FrameType.REPLACE_VALUES) : winningValues;
+    return winningValues;
+  }
+
+  /** Records that are returned once a quorum has acknowledged them. */
   private final class WriteBack implements WriteRound.OutcomeListener {
+    private final FrameType type;
     private final ByteSink records = new ByteSink();
     private final int[] keyIndexes = new int[keyCount];
     private final int[] recordOffsets = new int[keyCount];
     private int count;
-    private boolean hasEndedGeneration;
 
-    void addRecord(int keyIndex, ByteBuffer buffer, int offset) {
+    WriteBack(FrameType type) {
+      this.type = type;
+    }
+
+    void addRecord(int keyIndex, int voteOffset) {
       keyIndexes[count] = keyIndex;
       recordOffsets[count++] = records.getSize();
-      Records.appendCopy(records, buffer, offset);
+      Records.appendCopy(records, votes.getBuffer(), voteOffset);
     }
 
     void start() {
-      if (!coordinator.mayWriteBack()) {
-        end(Result.DISPUTED);
-      } else if (!coordinator.writeBack(
-          homes, fence, records.toBuffer(), count, deadlineNanos, this)) {
-        end(Result.REJECTED);
+      if (!coordinator.writeBack(
+          homes, fence, type, records.toBuffer(), count, deadlineNanos, this)) {
+        onEnd(Result.REJECTED);
       }
     }
 
@@ -187,25 +249,35 @@ public final class ReadRound extends Round {
       }
     }
 
+    /** A home reports CONFLICT also if it has replaced its value. */
     @Override
     public void onOutcome(int index, Outcome outcome) {
-      // A write-back replaces a conflicting version unless that one is higher.
-      if (outcome.isAcknowledged() || outcome == Outcome.CONFLICT) {
+      if (keyIndexes[index] == NO_KEY) {
+        return;
+      }
+      if (outcome == Outcome.STALE_GENERATION) {
+        onUndecided(index);
+      } else if (outcome == Outcome.CONFLICT
+          && type == FrameType.WRITE_BACK
+          && policy.requiresMajority()) {
+        reportConflict(keyIndexes[index]);
+      } else if (outcome.isAcknowledged() || outcome == Outcome.CONFLICT) {
         listener.onRecord(keyIndexes[index], records.getBuffer(), recordOffsets[index]);
       }
-      hasEndedGeneration |= outcome == Outcome.STALE_GENERATION;
-    }
-
-    @Override
-    public void onUndecided(int index) {
-      hasEndedGeneration = true;
     }
 
     /** A key that was reset meanwhile is read again. */
     @Override
-    public void onEnd(Result result) {
-      Result combinedResult = result == Result.COMPLETE ? voteResult : result;
-      listener.onEnd(hasEndedGeneration ? Result.INDETERMINATE : combinedResult);
+    public void onUndecided(int index) {
+      recordResult(Result.INDETERMINATE);
+    }
+
+    @Override
+    public void onEnd(Result writeResult) {
+      recordResult(writeResult);
+      if (--openWriteBackCount == 0) {
+        end(result);
+      }
     }
 
     @Override

@@ -19,13 +19,13 @@ import org.jspecify.annotations.Nullable;
  * before the request arrived there.
  */
 public abstract class Round implements ReplyHandler {
-  /** How a round ended. */
+  /** How a round ended, from the best to the worst. */
   public enum Result {
     /** The listener has an answer for everything. */
     COMPLETE,
     /**
-     * The homes differ on the remaining keys: a read needs a node that writes back, and an
-     * OVERWRITE must be repeated as REPLICATE.
+     * The homes differ on the remaining keys: a read needs a node that writes back or resolves a
+     * conflict, and an OVERWRITE must be repeated as REPLICATE.
      */
     DISPUTED,
     /** Every copy was answered with "nothing applied", for a cause that may pass. */
@@ -82,6 +82,11 @@ public abstract class Round implements ReplyHandler {
   /** Returns the homes that have voted or still may. */
   public final int getPossibleMask() {
     return (voteMask | pendingMask) & ~discardedMask;
+  }
+
+  /** Returns whether the homes that are known to vote could complete it. */
+  public boolean canSucceed() {
+    return homes.isQuorum(getPossibleMask() & homes.getConfirmedMask());
   }
 
   final int getPendingMask() {

@@ -13,6 +13,7 @@ import io.lumen.protocol.Status;
 import io.lumen.quorum.Round;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Objects;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -228,16 +229,18 @@ abstract class Batch extends Operation {
     /** The worst failure of a record in the replies to a forwarded request. */
     private Round.Result forwardedResult = Round.Result.COMPLETE;
 
-    BatchAttempt(int route, long sendNanos, int maxCount) {
+    /** Takes up to {@code maxCount} slots with no answer, but none of {@code excludedSlots}. */
+    BatchAttempt(int route, long sendNanos, int maxCount, @Nullable BitSet excludedSlots) {
       super(route, sendNanos);
-      count = Math.min(remainingCount, maxCount);
       slots =
-          count == slotCount
+          excludedSlots == null && Math.min(remainingCount, maxCount) == slotCount
               ? null
               : IntStream.range(0, slotCount)
                   .filter(it -> requests[it] != null)
-                  .limit(count)
+                  .filter(it -> excludedSlots == null || !excludedSlots.get(it))
+                  .limit(maxCount)
                   .toArray();
+      count = slots == null ? slotCount : slots.length;
     }
 
     /**

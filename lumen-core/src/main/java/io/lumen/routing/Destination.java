@@ -5,4 +5,9 @@ import io.lumen.quorum.Coordinator;
 import io.lumen.quorum.HomeGroup;
 
 /** The homes that an operation is sent to, and the means of sending. */
-record Destination(HomeGroup homes, Coordinator coordinator, Pacer pacer, BodyBuffer bodyBuffer) {}
+record Destination(
+    HomeGroup homes,
+    Directory directory,
+    Coordinator coordinator,
+    Pacer pacer,
+    BodyBuffer bodyBuffer) {}

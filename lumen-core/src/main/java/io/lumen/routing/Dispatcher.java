@@ -269,7 +269,9 @@ final class Dispatcher {
             scheduler.getNanos(),
             MIN_STANDBY_DELAY_NANOS + environment.random().nextLong(spreadNanos));
     return new ReplicaSetQueues(
-        new Destination(homes, coordinator, pacer, bodyBuffer), tracker, queueEnvironment);
+        new Destination(homes, environment.directory(), coordinator, pacer, bodyBuffer),
+        tracker,
+        queueEnvironment);
   }
 
   /** Sends the open batches. */

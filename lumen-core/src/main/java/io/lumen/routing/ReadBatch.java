@@ -2,17 +2,20 @@ package io.lumen.routing;
 
 import io.lumen.network.Link;
 import io.lumen.protocol.ByteSource;
+import io.lumen.protocol.ConflictRule;
 import io.lumen.protocol.Frame;
 import io.lumen.protocol.Outcome;
-import io.lumen.protocol.ProtocolException;
 import io.lumen.protocol.RecordBatch;
 import io.lumen.protocol.Records;
 import io.lumen.protocol.Status;
 import io.lumen.protocol.ValueLimits;
+import io.lumen.quorum.ConflictPolicy;
+import io.lumen.quorum.HomeGroup;
 import io.lumen.quorum.ReadRound;
 import io.lumen.quorum.Round;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Collections;
 import org.jspecify.annotations.Nullable;
 
@@ -20,6 +23,9 @@ import org.jspecify.annotations.Nullable;
 final class ReadBatch extends Batch {
   private int maxAttemptKeys = RecordBatch.MAX_RECORDS;
   private boolean needsWholeValues;
+
+  /** The keys with two values, or null. They are read last, as they may wait for a third home. */
+  private @Nullable BitSet conflictSlots;
 
   ReadBatch(
       OperationKind kind,
@@ -32,28 +38,60 @@ final class ReadBatch extends Batch {
 
   @Override
   Attempt sendAttempt(int route, int homeMask, long nowNanos) {
-    var attempt = new ReadAttempt(route, nowNanos);
-    if (route == DIRECT) {
-      ByteBuffer keys = attempt.gatherBody();
-      if (needsWholeValues) {
-        ValueLimits.clearLimits(keys);
-      }
-      attempt.round =
-          destination
-              .coordinator()
-              .read(
-                  destination.homes(), homeMask, keys, attempt.count, getDeadlineNanos(), attempt);
-    } else {
+    if (route != DIRECT) {
+      var attempt = new ReadAttempt(route, nowNanos, null);
       attempt.forward();
+      return attempt;
     }
+    HomeGroup homes = destination.homes();
+    boolean isResolving = hasOnlyConflicts();
+    var attempt = new ReadAttempt(route, nowNanos, isResolving ? null : conflictSlots);
+    ByteBuffer keys = attempt.gatherBody();
+    if (needsWholeValues || isResolving) {
+      ValueLimits.clearLimits(keys);
+    }
+    attempt.round =
+        destination
+            .coordinator()
+            .read(
+                homes,
+                isResolving ? homes.getConfirmedMask() : homeMask,
+                keys,
+                attempt.count,
+                getDeadlineNanos(),
+                selectConflictPolicy(isResolving),
+                attempt);
     return attempt;
+  }
+
+  private boolean hasOnlyConflicts() {
+    return conflictSlots != null
+        && conflictSlots.stream().filter(it -> getRequest(it) != null).count() == getRecordCount();
+  }
+
+  /** A client writes nothing back, so it forwards every key on which the homes differ. */
+  private ConflictPolicy selectConflictPolicy(boolean isResolving) {
+    Directory directory = destination.directory();
+    if (isResolving) {
+      return ConflictPolicy.createResolving(destination.homes().getReplicaSet(), directory::isDown);
+    }
+    return destination.coordinator().mayWriteBack()
+            && ConflictRule.requiresMajority(directory.getFeatureLevel())
+        ? ConflictPolicy.REPORT
+        : ConflictPolicy.PREFER_EARLIER;
   }
 
   private final class ReadAttempt extends BatchAttempt implements ReadRound.RecordListener {
     private int answeredCount;
 
-    ReadAttempt(int route, long sendNanos) {
-      super(route, sendNanos, maxAttemptKeys);
+    ReadAttempt(int route, long sendNanos, @Nullable BitSet excludedSlots) {
+      super(route, sendNanos, maxAttemptKeys, excludedSlots);
+    }
+
+    @Override
+    public void onConflict(int index) {
+      conflictSlots = conflictSlots == null ? new BitSet() : conflictSlots;
+      conflictSlots.set(getSlot(index));
     }
 
     @Override
@@ -66,11 +104,7 @@ final class ReadBatch extends Batch {
 
     @Override
     public void onTooLarge(int keyCount) {
-      if (keyCount < 1 || keyCount >= count) {
-        throw new ProtocolException(
-            "Invalid key limit: keyCount=%d, requestedCount=%d".formatted(keyCount, count));
-      }
-      maxAttemptKeys = keyCount;
+      maxAttemptKeys = ReadRound.checkKeyLimit(keyCount, count);
       continueOperation();
     }
 

@@ -117,11 +117,10 @@ final class RouteSelector {
 
   /** Returns whether the attempt is open, and the homes that it waits for could complete it. */
   boolean canSucceed(Operation.Attempt attempt) {
-    int confirmedMask = homes.getConfirmedMask();
     return attempt.isOpen()
         && (attempt.round == null
-            ? (attempt.getRouteMask() & confirmedMask) != 0
-            : homes.isQuorum(attempt.round.getPossibleMask() & confirmedMask));
+            ? (attempt.getRouteMask() & homes.getConfirmedMask()) != 0
+            : attempt.round.canSucceed());
   }
 
   /** Returns whether the connections that the attempt needed were dead, and have been replaced. */

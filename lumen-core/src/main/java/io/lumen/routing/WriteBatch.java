@@ -50,7 +50,7 @@ final class WriteBatch extends Batch {
 
   private final class WriteAttempt extends BatchAttempt implements WriteRound.OutcomeListener {
     WriteAttempt(int route, long sendNanos) {
-      super(route, sendNanos, RecordBatch.MAX_RECORDS);
+      super(route, sendNanos, RecordBatch.MAX_RECORDS, null);
     }
 
     @Override

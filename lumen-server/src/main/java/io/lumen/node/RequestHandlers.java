@@ -42,7 +42,7 @@ record RequestHandlers(
     switch (frame.type()) {
       case WRITE, RELAY_WRITE -> forwarded.handleWrite(call, frame);
       case READ, RELAY_READ -> forwarded.handleRead(call, frame);
-      case REPLICATE, OVERWRITE, OVERWRITE_IN_PLACE, WRITE_BACK ->
+      case REPLICATE, OVERWRITE, OVERWRITE_IN_PLACE, WRITE_BACK, REPLACE_VALUES ->
           replicaWriter.handleWrite(call, frame, acknowledgements);
       case READ_RECORDS -> replicaReader.handleReadRecords(call, frame);
       case REPORT_METRICS -> {

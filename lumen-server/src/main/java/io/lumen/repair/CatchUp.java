@@ -3,6 +3,7 @@ package io.lumen.repair;
 import io.lumen.membership.NodeInfo;
 import io.lumen.membership.NodeState;
 import io.lumen.network.Link;
+import io.lumen.network.LinkPool;
 import io.lumen.peer.InactiveHomes;
 import io.lumen.peer.NodeContext;
 import io.lumen.peer.PeerLinks;
@@ -23,6 +24,7 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.concurrent.TimeUnit;
@@ -366,10 +368,22 @@ public final class CatchUp {
     public @Nullable ConflictRule findConflictRule(long sourceDiskId) {
       if (nextCopy != null) {
         return ConflictRule.PREFER_INCOMING;
+      } else if (!isCopy) {
+        return null;
       }
       return !ReplicaSet.isOldHome(replicaSet.findHome(sourceDiskId)) && prefersOldHomes(replicaSet)
           ? ConflictRule.PREFER_STORED
-          : null;
+          : ConflictRule.EARLIER_RECEIVE_TIME;
+    }
+
+    /** A recovery may lack the quorum for a read, and an adoption is followed by its copy. */
+    @Override
+    public @Nullable LinkPool findResolverLinks() {
+      boolean isRecovery =
+          isCopy
+              && Objects.requireNonNull(context.currentRing.getRing()).getKind()
+                  == Ring.Kind.RECOVERY;
+      return nextCopy == null && !isRecovery ? links.getPool() : null;
     }
 
     /** A copy must create a third replica, and a catch-up first uses the recovery reserve. */

@@ -1,6 +1,8 @@
 package io.lumen.repair;
 
+import io.lumen.client.RecordList;
 import io.lumen.network.Link;
+import io.lumen.network.LinkPool;
 import io.lumen.peer.NodeContext;
 import io.lumen.peer.StoreUsage;
 import io.lumen.protocol.ByteSink;
@@ -73,6 +75,11 @@ final class Pull {
       return null;
     }
 
+    /** Returns the links for a {@link ConflictResolver}, or null to leave conflicts undecided. */
+    default @Nullable LinkPool findResolverLinks() {
+      return null;
+    }
+
     /** Returns the hash that replaces the stored digests and value hashes in a pull, if any. */
     default @Nullable KeyedHash createKeyedHash() {
       return null;
@@ -127,6 +134,7 @@ final class Pull {
 
   private final @Nullable KeyedHash keyedHash;
   private final ConflictRule conflictRule;
+  private final @Nullable LinkPool resolverLinks;
   private final ArrayDeque<Comparison> comparisons = new ArrayDeque<>();
   private final ArrayDeque<Interval> intervalsToFetch = new ArrayDeque<>();
   private boolean isWaiting;
@@ -164,7 +172,12 @@ final class Pull {
     keyedHash = owner.createKeyedHash();
     conflictRule =
         Objects.requireNonNullElse(
-            owner.findConflictRule(link.getDiskId()), ConflictRule.EARLIER_RECEIVE_TIME);
+            owner.findConflictRule(link.getDiskId()),
+            ConflictRule.selectForPeerCopy(context.currentRing.getFeatureLevel()));
+    resolverLinks =
+        ConflictRule.requiresMajority(context.currentRing.getFeatureLevel())
+            ? owner.findResolverLinks()
+            : null;
     this.replicaSet = replicaSet;
     isSourceHome = replicaSet.findHome(link.getDiskId()) >= 0;
     progressNanos = context.scheduler.getNanos();
@@ -503,18 +516,28 @@ final class Pull {
         }
         intervals.add(new Interval(from, end));
         int start = request.putLong(from).putLong(end).putInt(0).getSize();
-        store.visit(from, end, (buffer, offset, _) -> appendVersion(request, buffer, offset));
+        store.visit(
+            from,
+            end,
+            (buffer, offset, _) ->
+                appendVersion(request, buffer, offset, from == incompletePosition));
         request.getBuffer().putInt(start - Integer.BYTES, request.getSize() - start);
         listedCount += store.countRecords(from, end);
       }
       return listedCount;
     }
 
-    /** A source would send a value that {@code PREFER_STORED} rejects again in every reply. */
-    private void appendVersion(ByteSink request, ByteBuffer buffer, int offset) {
+    /**
+     * Keeps the source from sending values that this node would neither store nor resolve.
+     *
+     * @param isResumed whether the request continues within a position, so that the source must
+     *     omit the listed records to advance
+     */
+    private void appendVersion(ByteSink request, ByteBuffer buffer, int offset, boolean isResumed) {
       int entryOffset = request.getSize();
       encoder.appendVersion(request, buffer, offset);
-      if (conflictRule == ConflictRule.PREFER_STORED) {
+      if (keyedHash == null
+          && (isResumed || (conflictRule == ConflictRule.PREFER_STORED && resolverLinks == null))) {
         Records.setHighestCopyRank(request.getBuffer(), entryOffset);
       }
     }
@@ -530,14 +553,15 @@ final class Pull {
       RefusedRecords refused =
           thirdHome == null ? null : new RefusedRecords(replicaSet, thirdHome, context.directory);
       boolean wasOutOfCapacity = isOutOfCapacity;
-      boolean isBusy = !storeRecords(reply.getRemainder(), maxBytes, refused);
+      var conflictKeys = new RecordList();
+      boolean isBusy = !storeRecords(reply.getRemainder(), maxBytes, refused, conflictKeys);
       Consumer<Boolean> continuation =
           hasSucceeded -> {
             if (hasSucceeded) {
               isOutOfCapacity = false;
               completeIntervals(completedCount, reachedPosition);
             }
-            completion.accept(hasSucceeded);
+            resolveConflicts(conflictKeys, () -> completion.accept(hasSucceeded));
           };
       if (!isBusy && isOutOfCapacity && refused != null) {
         isOutOfCapacity = wasOutOfCapacity; // Confirmed records need no space.
@@ -582,8 +606,21 @@ final class Pull {
     }
   }
 
-  /** Stores the admitted records, adds the others to {@code refused}, and returns false on BUSY. */
-  private boolean storeRecords(ByteBuffer records, int maxBytes, @Nullable RefusedRecords refused) {
+  private void resolveConflicts(RecordList keys, Runnable continuation) {
+    if (resolverLinks == null || keys.size() == 0) {
+      continuation.run();
+    } else {
+      new ConflictResolver(context, resolverLinks, replicaSet, keys, continuation).start();
+    }
+  }
+
+  /**
+   * Stores the admitted records, adds the others to {@code refused}, and returns false on BUSY.
+   *
+   * @param conflictKeys receives the keys whose stored version has another value
+   */
+  private boolean storeRecords(
+      ByteBuffer records, int maxBytes, @Nullable RefusedRecords refused, RecordList conflictKeys) {
     isOutOfCapacity = false;
     isRestoring = false;
     hasSkippedRecords = false;
@@ -601,6 +638,11 @@ final class Pull {
       store.writeAdmitted(batch, false, results);
       if (refused != null) {
         refused.addRecords(batch, results);
+      }
+      for (int index = 0; index < batch.getCount(); index++) {
+        if (results[index] == WriteResult.CONFLICT) {
+          conflictKeys.addKey(Records.copyKey(batch.getBuffer(), batch.getOffset(index)));
+        }
       }
       isRestoring |=
           Collections.frequency(

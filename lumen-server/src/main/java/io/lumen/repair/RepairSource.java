@@ -6,6 +6,7 @@ import io.lumen.peer.NodeContext;
 import io.lumen.peer.VotingState;
 import io.lumen.protocol.ByteSink;
 import io.lumen.protocol.ByteSource;
+import io.lumen.protocol.ConflictRule;
 import io.lumen.protocol.Frame;
 import io.lumen.protocol.KeyedHash;
 import io.lumen.protocol.Positions;
@@ -126,6 +127,7 @@ public final class RepairSource {
       throw new ProtocolException("Invalid fetch request: maxBytes=" + requestedBytes);
     }
     int maxBytes = Math.min(requestedBytes, computeMaxFetchBytes(context.store));
+    boolean reportsConflicts = ConflictRule.requiresMajority(context.currentRing.getFeatureLevel());
     while (source.hasRemaining()) {
       long from = source.getLong();
       long to = source.getLong();
@@ -137,7 +139,8 @@ public final class RepairSource {
       if (remainingRecords > 0 && reply.getSize() < maxBytes) {
         end = context.store.limitInterval(from, to, MAX_FETCH_RECORDS, maxBytes);
         remainingRecords -= context.store.countRecords(from, end);
-        end = appendMissingRecords(reply, from, end, new ListedVersions(versions, hash), maxBytes);
+        var listed = new ListedVersions(versions, hash, reportsConflicts);
+        end = appendMissingRecords(reply, from, end, listed, maxBytes);
       }
       if (end < to) {
         reply.getBuffer().putLong(Integer.BYTES, end);

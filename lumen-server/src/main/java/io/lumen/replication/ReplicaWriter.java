@@ -7,6 +7,7 @@ import io.lumen.peer.EpochFence;
 import io.lumen.peer.NodeContext;
 import io.lumen.peer.VotingState;
 import io.lumen.protocol.ByteSink;
+import io.lumen.protocol.ConflictRule;
 import io.lumen.protocol.Frame;
 import io.lumen.protocol.FrameType;
 import io.lumen.protocol.Generations;
@@ -57,7 +58,7 @@ public final class ReplicaWriter {
     this.maxWaitingBytes = maxWaitingBytes;
   }
 
-  /** Handles REPLICATE, OVERWRITE, OVERWRITE_IN_PLACE and WRITE_BACK. */
+  /** Handles the frames for which {@link FrameType#isReplication} is true. */
   public void handleWrite(Call call, Frame frame, Acknowledgements acknowledgements) {
     call.caller().getAudit().observeWrite(frame, batch.wrapRecords(frame.body()));
     if (waitingWrites.isEmpty() && tryApply(call, frame, acknowledgements)) {
@@ -102,12 +103,14 @@ public final class ReplicaWriter {
       return true;
     }
 
+    Admission.Purpose purpose = getPurpose(frame.type());
     if (context.committer.isSaturated()
         || context.committer.isOpenCommitFull()
-        || context.store.admit(batch, getPurpose(frame.type())) == Admission.Verdict.BUSY) {
+        || context.store.admit(batch, purpose, getConflictRule(frame.type()))
+            == Admission.Verdict.BUSY) {
       return false;
     }
-    boolean isClientWrite = frame.type() != FrameType.WRITE_BACK;
+    boolean isClientWrite = purpose != Admission.Purpose.RECOVERY;
     boolean hasExceptions = writeUnsealedRecords(isClientWrite) > 0;
     generationLog.logResets(batch, results);
     context.statistics.replicaWriteCount += batch.getCount();
@@ -142,9 +145,15 @@ public final class ReplicaWriter {
     return context.currentRing.getFeatureLevel() >= Versions.GENERATION_LEVEL;
   }
 
+  private ConflictRule getConflictRule(FrameType type) {
+    return type == FrameType.REPLACE_VALUES
+        ? ConflictRule.PREFER_INCOMING
+        : ConflictRule.selectForPeerCopy(context.currentRing.getFeatureLevel());
+  }
+
   private static Admission.Purpose getPurpose(FrameType type) {
     return switch (type) {
-      case WRITE_BACK -> Admission.Purpose.RECOVERY;
+      case WRITE_BACK, REPLACE_VALUES -> Admission.Purpose.RECOVERY;
       case OVERWRITE -> Admission.Purpose.OVERWRITE;
       case OVERWRITE_IN_PLACE -> Admission.Purpose.OVERWRITE_IN_PLACE;
       default -> Admission.Purpose.WRITE;

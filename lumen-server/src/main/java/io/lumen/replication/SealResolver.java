@@ -255,7 +255,13 @@ public final class SealResolver {
           };
       long deadlineNanos = context.scheduler.getNanos() + ROUND_TIMEOUT_NANOS;
       if (!coordinator.writeBack(
-          homes, homes.getReplicaSet().fence(), record, 1, deadlineNanos, listener)) {
+          homes,
+          homes.getReplicaSet().fence(),
+          FrameType.WRITE_BACK,
+          record,
+          1,
+          deadlineNanos,
+          listener)) {
         finish();
       }
     }

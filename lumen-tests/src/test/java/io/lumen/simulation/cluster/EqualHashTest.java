@@ -175,12 +175,6 @@ class EqualHashTest extends RawRecordFixture {
     return first;
   }
 
-  private long countRepairRecords() {
-    return cluster.getNodes().stream()
-        .mapToLong(it -> it.getContext().statistics.repairRecordsSent)
-        .sum();
-  }
-
   @Test
   void catchUpFetchesOnePositionThatExceedsTheFrameLimit() {
     startCluster(3);

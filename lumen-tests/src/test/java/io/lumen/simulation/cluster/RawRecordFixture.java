@@ -151,6 +151,12 @@ abstract class RawRecordFixture extends RingChangeFixture {
         .orElseThrow();
   }
 
+  long countRepairRecords() {
+    return cluster.getNodes().stream()
+        .mapToLong(it -> it.getContext().statistics.repairRecordsSent)
+        .sum();
+  }
+
   void assertHomesHold(RecordList expected) {
     for (int index = 0; index < expected.size(); index++) {
       for (SimulatedNode home : listHomes(expected.getKey(index))) {
