@@ -60,7 +60,7 @@ final class AdminTopicCatalog implements TopicCatalog, AutoCloseable {
    */
   private final Set<TopicPartition> unresponsivePartitions = ConcurrentHashMap.newKeySet();
 
-  /** Lives until the next {@link #fetchLeaderEpochs}, so that its metadata is no older. */
+  /** Lives until the next {@link #fetchLogStates}, so that its metadata is no older. */
   private @Nullable Consumer<?, ?> epochConsumer;
 
   AdminTopicCatalog(KafkaClientSettings clientSettings) {
@@ -108,15 +108,7 @@ final class AdminTopicCatalog implements TopicCatalog, AutoCloseable {
   }
 
   @Override
-  public Map<TopicPartition, Long> fetchEarliestOffsets(Set<TopicPartition> partitions) {
-    Map<TopicPartition, OffsetSpec> request =
-        partitions.stream().collect(toMap(it -> it, unused -> OffsetSpec.earliest()));
-    return awaitResult(admin.listOffsets(request).all()).entrySet().stream()
-        .collect(toMap(Map.Entry::getKey, entry -> entry.getValue().offset()));
-  }
-
-  @Override
-  public Map<TopicPartition, Integer> fetchLeaderEpochs(Set<TopicPartition> partitions) {
+  public Map<TopicPartition, LogState> fetchLogStates(Set<TopicPartition> partitions) {
     closeEpochConsumer();
     // A request for a partition without a leader would block the task until its timeout.
     Set<TopicPartition> partitionsWithLeader = new HashSet<>();
@@ -136,12 +128,15 @@ final class AdminTopicCatalog implements TopicCatalog, AutoCloseable {
             });
     Set<TopicPartition> awaitedPartitions = new HashSet<>(partitionsWithLeader);
     awaitedPartitions.removeAll(unresponsivePartitions);
-    ListOffsetsResult result = requestLatestOffsets(awaitedPartitions);
-    Map<TopicPartition, Integer> epochs = new HashMap<>();
+    // Only the answer for the latest offset has the current leader epoch.
+    ListOffsetsResult latest = requestOffsets(awaitedPartitions, OffsetSpec.latest());
+    ListOffsetsResult earliest = requestOffsets(awaitedPartitions, OffsetSpec.earliest());
+    Map<TopicPartition, LogState> states = new HashMap<>();
     for (TopicPartition partition : awaitedPartitions) {
       try {
-        Optional<Integer> epoch = awaitResult(result.partitionResult(partition)).leaderEpoch();
-        epochs.put(partition, epoch.orElse(LeaderEpochs.UNKNOWN_EPOCH));
+        Optional<Integer> epoch = awaitResult(latest.partitionResult(partition)).leaderEpoch();
+        long startOffset = awaitResult(earliest.partitionResult(partition)).offset();
+        states.put(partition, new LogState(epoch.orElse(EpochHistory.UNKNOWN_EPOCH), startOffset));
       } catch (RetriableException e) {
         unresponsivePartitions.add(partition);
         LOG.warn(
@@ -150,15 +145,15 @@ final class AdminTopicCatalog implements TopicCatalog, AutoCloseable {
             e.toString());
       }
     }
-    partitionsWithLeader.removeAll(epochs.keySet());
+    partitionsWithLeader.removeAll(states.keySet());
     probeLeaders(partitionsWithLeader);
-    return epochs;
+    return states;
   }
 
   /** Does not block, so that an unreachable leader delays the task once, not in every commit. */
   @SuppressWarnings("FutureReturnValueIgnored") // The next call repeats a failed probe.
   private void probeLeaders(Set<TopicPartition> partitions) {
-    ListOffsetsResult result = requestLatestOffsets(partitions);
+    ListOffsetsResult result = requestOffsets(partitions, OffsetSpec.latest());
     for (TopicPartition partition : partitions) {
       result
           .partitionResult(partition)
@@ -171,9 +166,9 @@ final class AdminTopicCatalog implements TopicCatalog, AutoCloseable {
     }
   }
 
-  private ListOffsetsResult requestLatestOffsets(Set<TopicPartition> partitions) {
+  private ListOffsetsResult requestOffsets(Set<TopicPartition> partitions, OffsetSpec spec) {
     return admin.listOffsets(
-        partitions.stream().collect(toMap(it -> it, unused -> OffsetSpec.latest())),
+        partitions.stream().collect(toMap(it -> it, unused -> spec)),
         new ListOffsetsOptions().timeoutMs(LEADER_TIMEOUT_MILLIS));
   }
 
@@ -212,7 +207,7 @@ final class AdminTopicCatalog implements TopicCatalog, AutoCloseable {
     } catch (LogTruncationException e) {
       OffsetAndMetadata end = e.divergentOffsets().get(partition);
       if (end != null) {
-        return new EpochEnd(end.leaderEpoch().orElse(LeaderEpochs.UNKNOWN_EPOCH), end.offset());
+        return new EpochEnd(end.leaderEpoch().orElse(EpochHistory.UNKNOWN_EPOCH), end.offset());
       }
     }
     throw new KafkaException(

@@ -4,11 +4,11 @@ import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static java.util.stream.Collectors.toSet;
 
+import io.lumen.kafka.TopicCatalog.LogState;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
 import java.util.function.LongSupplier;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
@@ -24,38 +24,40 @@ import org.slf4j.LoggerFactory;
  * The backlogs of a task's topic partitions, and the offsets at which they start.
  *
  * <p>Invariant: a partition has a backlog only from a seek to a start offset that the brokers
- * supplied, and only for the topic ID of that time. The consumer's own position proves nothing:
- * Connect can omit {@code open} and drop a poll, and the position outlives a deleted topic. It also
- * survives an election of a leader whose log lacks its epoch, so a commit checks the epochs.
+ * supplied, and only for the topic ID and the leader epoch of that time. The consumer's position
+ * before that seek proves nothing: Connect can omit {@code open} and drop a poll, and the position
+ * outlives a deleted topic and a truncated log. A replay changes nothing in Lumen, so a partition
+ * whose log has changed starts again from its committed offset.
  */
 final class AssignedPartitions {
   private static final Logger LOG = LoggerFactory.getLogger(AssignedPartitions.class);
-  private static final long RETRY_INTERVAL_NANOS = SECONDS.toNanos(1);
+
+  /** The interval of retries, and the shortest one of log checks between commits. */
+  private static final long REQUEST_INTERVAL_NANOS = SECONDS.toNanos(1);
 
   private final SinkTaskContext context;
-  private final LeaderEpochs leaderEpochs;
+  private final ConsumerState consumer;
   private final TopicCatalog catalog;
+  private final BacklogFactory backlogFactory;
   private final LongSupplier clock;
   private final Map<TopicPartition, PartitionBacklog> backlogs = new HashMap<>();
-
-  /** The start offsets to which the consumer seeks before its next poll. */
-  private final Map<TopicPartition, Long> pendingStartOffsets = new HashMap<>();
-
-  /** The seeks that Connect makes before its next poll, to be repeated after it with an epoch. */
-  private final Map<TopicPartition, OffsetAndMetadata> unvalidatedSeeks = new HashMap<>();
-
+  private boolean hasPendingSeeks;
   private long nextAttemptNanos;
+  private long nextCheckNanos;
 
   AssignedPartitions(
       SinkTaskContext context,
-      LeaderEpochs leaderEpochs,
+      ConsumerState consumer,
       TopicCatalog catalog,
+      ExpiredRecords expiredRecords,
       LongSupplier clock) {
-    this.leaderEpochs = leaderEpochs;
     this.context = context;
+    this.consumer = consumer;
     this.catalog = catalog;
     this.clock = clock;
+    backlogFactory = new BacklogFactory(catalog, expiredRecords);
     nextAttemptNanos = clock.getAsLong();
+    nextCheckNanos = nextAttemptNanos;
   }
 
   /** Returns the started partitions. The records of any other must be ignored. */
@@ -63,23 +65,9 @@ final class AssignedPartitions {
     return backlogs;
   }
 
-  /** Returns whether the last {@link #startPartitions} started any partition. */
+  /** Returns whether the last {@link #finishPoll} started any partition. */
   boolean hasPendingSeeks() {
-    return !pendingStartOffsets.isEmpty();
-  }
-
-  /** Moves a started partition. Connect must know the offset, but its own seek omits the epoch. */
-  void requestSeek(TopicPartition partition, long offset) {
-    context.offset(partition, offset);
-    int epoch = requireNonNull(backlogs.get(partition)).getCursor().getHistory().getLastEpoch();
-    if (epoch != LeaderEpochs.UNKNOWN_EPOCH) {
-      unvalidatedSeeks.put(partition, new OffsetAndMetadata(offset, Optional.of(epoch), ""));
-    }
-  }
-
-  /** Returns whether the next poll must deliver no record, since it could miss a truncation. */
-  boolean hasUnvalidatedSeeks() {
-    return !unvalidatedSeeks.isEmpty();
+    return hasPendingSeeks;
   }
 
   void removePartitions(Collection<TopicPartition> partitions) {
@@ -92,28 +80,31 @@ final class AssignedPartitions {
   }
 
   /**
-   * Call it after each poll. Starts the assigned partitions that have no backlog, and returns
-   * whether all have one.
+   * Call it after each poll. Notes the consumer's positions, starts the assigned partitions that
+   * have no backlog, and returns whether all have one.
    *
    * @throws ConnectException if an offset was committed for another cluster than {@code clusterId}
    */
-  boolean startPartitions(long clusterId) {
-    pendingStartOffsets.clear();
+  boolean finishPoll(long clusterId) {
+    hasPendingSeeks = false;
     Set<TopicPartition> assignment = context.assignment();
-    if (assignment.equals(backlogs.keySet()) && unvalidatedSeeks.isEmpty()) {
+    removePartitions(backlogs.keySet().stream().filter(it -> !assignment.contains(it)).toList());
+    backlogs.forEach(
+        (partition, backlog) ->
+            backlog.finishPoll(consumer.findPosition(partition).orElse(backlog.getPosition())));
+    if (clock.getAsLong() - nextCheckNanos >= 0) {
+      checkUndeliveredOffsets();
+    }
+    if (assignment.size() == backlogs.size()) {
       return true;
     }
-    removePartitions(backlogs.keySet().stream().filter(it -> !assignment.contains(it)).toList());
     if (clock.getAsLong() - nextAttemptNanos < 0) {
       return false;
     }
     Set<TopicPartition> partitions = new HashSet<>(assignment);
+    partitions.removeAll(backlogs.keySet());
     try {
-      validateSeeks();
-      partitions.removeAll(backlogs.keySet());
-      if (!partitions.isEmpty()) {
-        seekToStartOffsets(partitions, clusterId);
-      }
+      startPartitions(partitions, clusterId);
       return true;
     } catch (ConnectException e) {
       throw e;
@@ -122,87 +113,51 @@ final class AssignedPartitions {
           "Cannot fetch the start offsets: partitions={}, cause={}. Retrying.",
           partitions,
           e.toString());
-      nextAttemptNanos = clock.getAsLong() + RETRY_INTERVAL_NANOS;
+      nextAttemptNanos = clock.getAsLong() + REQUEST_INTERVAL_NANOS;
       return false;
     }
   }
 
-  private void validateSeeks() {
-    if (!unvalidatedSeeks.isEmpty()) {
-      // With a deleted topic's epoch, the consumer would ignore the new topic's leader.
-      removeRecreatedTopics();
-      unvalidatedSeeks.keySet().retainAll(backlogs.keySet());
-      unvalidatedSeeks.forEach(leaderEpochs::seekWithEpoch);
-      unvalidatedSeeks.clear();
+  /** By the next commit, a filtered record or a marker may have expired, and look like a loss. */
+  private void checkUndeliveredOffsets() {
+    Set<TopicPartition> partitions =
+        backlogs.entrySet().stream()
+            .filter(entry -> entry.getValue().takeCheckRequest())
+            .map(Map.Entry::getKey)
+            .collect(toSet());
+    if (!partitions.isEmpty()) {
+      try {
+        checkLogs(catalog.fetchLogStates(partitions));
+      } catch (KafkaException e) {
+        LOG.warn("Cannot fetch the log states: partitions={}, cause={}", partitions, e.toString());
+      }
+      nextCheckNanos = clock.getAsLong() + REQUEST_INTERVAL_NANOS;
     }
   }
 
-  private void seekToStartOffsets(Set<TopicPartition> partitions, long clusterId) {
+  private void startPartitions(Set<TopicPartition> partitions, long clusterId) {
     // The IDs come first, so that the next commit notices any later recreation of a topic.
     Map<String, Uuid> topicIds = fetchTopicIds(partitions);
     Map<TopicPartition, OffsetAndMetadata> committedOffsets =
         catalog.fetchCommittedOffsets(partitions);
-    Map<TopicPartition, Integer> currentEpochs = catalog.fetchLeaderEpochs(partitions);
-    Map<TopicPartition, EpochHistory> histories = new HashMap<>();
-    Set<TopicPartition> unreadPartitions = new HashSet<>();
+    Map<TopicPartition, LogState> states = catalog.fetchLogStates(partitions);
     for (TopicPartition partition : partitions) {
-      Uuid topicId = requireNonNull(topicIds.get(partition.topic()));
-      OffsetAndMetadata committed = committedOffsets.get(partition);
-      if (committed != null && isInScope(partition, committed, clusterId, topicId)) {
-        EpochHistory history = OffsetScope.parseHistory(committed);
-        Integer currentEpoch = currentEpochs.get(partition);
-        if (currentEpoch != null && currentEpoch != LeaderEpochs.UNKNOWN_EPOCH) {
-          history.removeLostEpochs(currentEpoch, epoch -> catalog.fetchEpochEnd(partition, epoch));
-        }
-        if (history.getEndOffset() < committed.offset()) {
-          unreadPartitions.add(partition); // The records from there may have expired.
-        }
-        histories.put(partition, history);
-      } else {
-        histories.put(partition, new EpochHistory(0));
-        unreadPartitions.add(partition);
-      }
+      var scope = new OffsetScope(clusterId, requireNonNull(topicIds.get(partition.topic())));
+      PartitionBacklog backlog =
+          backlogFactory.createBacklog(
+              partition, scope, committedOffsets.get(partition), states.get(partition));
+      backlogs.put(partition, backlog);
+      context.offset(partition, backlog.getPosition());
+      hasPendingSeeks = true;
     }
-    // Only a leader answers. Without one, auto.offset.reset replaces an expired start offset.
-    unreadPartitions.retainAll(currentEpochs.keySet());
-    catalog
-        .fetchEarliestOffsets(unreadPartitions)
-        .forEach(
-            (partition, offset) -> {
-              if (offset > requireNonNull(histories.get(partition)).getEndOffset()) {
-                histories.put(partition, new EpochHistory(offset));
-              }
-            });
-    histories.forEach(
-        (partition, history) -> {
-          var scope = new OffsetScope(clusterId, requireNonNull(topicIds.get(partition.topic())));
-          backlogs.put(
-              partition, new PartitionBacklog(scope, history, currentEpochs.get(partition)));
-          requestSeek(partition, history.getEndOffset());
-          pendingStartOffsets.put(partition, history.getEndOffset());
-        });
+    // An offset that had no leader epoch gets one before the next election.
+    context.requestCommit();
   }
 
   /** The assignment has the partitions of a deleted topic until the next rebalance. */
-  private boolean isDeleted(TopicPartition partition, Map<TopicPartition, Integer> currentEpochs) {
-    return !currentEpochs.containsKey(partition)
+  private boolean isDeleted(TopicPartition partition, Map<TopicPartition, LogState> states) {
+    return !states.containsKey(partition)
         && partition.partition() >= catalog.fetchPartitionCount(partition.topic());
-  }
-
-  private static boolean isInScope(
-      TopicPartition partition, OffsetAndMetadata committed, long clusterId, Uuid topicId) {
-    OffsetScope scope = OffsetScope.parseMetadata(committed);
-    if (scope != null && scope.clusterId() != clusterId) {
-      throw new ConnectException(
-          "Offset %d of %s was committed for the Lumen cluster %016x, but the seeds belong to %016x. %s"
-              .formatted(
-                  committed.offset(),
-                  partition,
-                  scope.clusterId(),
-                  clusterId,
-                  BatchWriter.REWIND_ADVICE));
-    }
-    return scope == null || scope.topicId().equals(topicId);
   }
 
   /**
@@ -218,24 +173,18 @@ final class AssignedPartitions {
           .anyMatch(it -> assignment.contains(it) && !backlogs.containsKey(it))) {
         return Map.of();
       }
-      Map<TopicPartition, Integer> currentEpochs = catalog.fetchLeaderEpochs(backlogs.keySet());
-      if (backlogs.keySet().stream().anyMatch(it -> isDeleted(it, currentEpochs))) {
+      Map<TopicPartition, LogState> states = catalog.fetchLogStates(backlogs.keySet());
+      if (backlogs.keySet().stream().anyMatch(it -> isDeleted(it, states))) {
         return Map.of(); // A rebalance would retry the failing commit until its timeout.
       }
+      Map<TopicPartition, PartitionBacklog> startedBacklogs = Map.copyOf(backlogs);
+      checkLogs(states);
       Map<TopicPartition, OffsetAndMetadata> offsets = new HashMap<>();
       consumedOffsets.forEach(
           (partition, consumed) -> {
-            PartitionBacklog backlog = backlogs.get(partition);
+            PartitionBacklog backlog = startedBacklogs.get(partition);
             if (backlog != null) {
-              long offset = pendingStartOffsets.getOrDefault(partition, consumed.offset());
-              Integer currentEpoch = currentEpochs.get(partition);
-              if (currentEpoch != null) {
-                checkElections(partition, backlog, currentEpoch);
-              }
-              if (backlogs.containsKey(partition)) {
-                backlog.updateCheckedOffset(offset);
-              }
-              offsets.put(partition, backlog.getCommittableOffset(offset));
+              offsets.put(partition, backlog.getCommittableOffset(consumed.offset()));
             }
           });
       return offsets;
@@ -247,29 +196,22 @@ final class AssignedPartitions {
     }
   }
 
-  /**
-   * If the log contains the epochs of the delivered records, the consumer has detected each
-   * truncation. Otherwise the backlog is removed, so the partition starts again. Other epochs prove
-   * nothing, because Kafka also removes an epoch without records after a clean election.
-   */
-  private void checkElections(
-      TopicPartition partition, PartitionBacklog backlog, int currentEpoch) {
-    for (int epoch : backlog.getUncheckedEpochs(currentEpoch)) {
-      if (epoch != currentEpoch && catalog.fetchEpochEnd(partition, epoch).epoch() != epoch) {
-        LOG.info(
-            "The leader's log may have diverged, and is read again from the committed offset:"
-                + " partition={}, missingEpoch={}, leaderEpoch={}",
-            partition,
-            epoch,
-            currentEpoch);
-        backlogs.remove(partition);
-        return;
-      }
-    }
-    backlog.markEpochsChecked(currentEpoch);
+  /** The batches of a removed backlog are still retried, because Kafka may no longer have them. */
+  private void checkLogs(Map<TopicPartition, LogState> states) {
+    states.forEach(
+        (partition, state) -> {
+          if (!requireNonNull(backlogs.get(partition)).checkLog(state)) {
+            LOG.info(
+                "The log has changed, and is read again from the committed offset: partition={},"
+                    + " leaderEpoch={}, startOffset={}",
+                partition,
+                state.leaderEpoch(),
+                state.startOffset());
+            backlogs.remove(partition);
+          }
+        });
   }
 
-  /** The batches of a removed backlog are still retried, because Kafka no longer has them. */
   private void removeRecreatedTopics() {
     Map<String, Uuid> topicIds = fetchTopicIds(backlogs.keySet());
     for (TopicPartition partition : Set.copyOf(backlogs.keySet())) {

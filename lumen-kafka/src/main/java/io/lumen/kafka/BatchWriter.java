@@ -2,6 +2,7 @@ package io.lumen.kafka;
 
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
+import io.lumen.client.AdminClient;
 import io.lumen.client.ClusterChangedException;
 import io.lumen.client.LumenException;
 import io.lumen.client.RecordList;
@@ -9,6 +10,7 @@ import io.lumen.protocol.Outcome;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.PriorityQueue;
 import java.util.Queue;
@@ -23,7 +25,7 @@ import org.apache.kafka.connect.errors.DataException;
 
 /**
  * Writes any number of batches concurrently, and repeats each record until it is acknowledged or
- * rejected for good. Order does not matter, because Lumen keeps the highest sequence.
+ * rejected for good. Order does not matter, because Lumen keeps the highest version.
  *
  * <p>Not thread-safe: the client's I/O thread touches only {@code completedAttempts}.
  */
@@ -33,13 +35,13 @@ final class BatchWriter {
           + " of only restarting it; see 'After a restore' in docs/clients/kafka.md";
 
   /** At least the bytes that a record takes in a {@link RecordList} besides its key and value. */
-  private static final int ENCODING_OVERHEAD_BYTES = 32;
+  private static final int ENCODING_OVERHEAD_BYTES = 40;
 
   private static final long MAX_REFUSAL_NANOS = Duration.ofSeconds(1).toNanos();
 
   private record Attempt(
       PendingBatch batch,
-      RecordList records,
+      boolean needsUpgrade,
       long startNanos,
       CompletableFuture<List<Outcome>> outcomes) {}
 
@@ -79,34 +81,59 @@ final class BatchWriter {
     retryWarning = new RecordWarning("Retrying writes until they are acknowledged", clock);
   }
 
-  /** Sends the batch, without the records that exceed Lumen's limits. */
-  @SuppressWarnings("FutureReturnValueIgnored") // The queued attempt carries any failure.
+  /**
+   * Sends the batch without its invalid records. Those whose generation needs an upgrade of the
+   * cluster are sent as a separate batch, because the client refuses a call as a whole.
+   */
   void sendBatch(PendingBatch batch) {
     int byteCapacity = 0;
     for (PendingRecord record : batch.getRecords()) {
       byteCapacity += record.getPayloadBytes() + ENCODING_OVERHEAD_BYTES;
     }
     var encodedRecords = new RecordList(batch.getRecords().size(), byteCapacity);
-    List<PendingRecord> validRecords = new ArrayList<>(batch.getRecords().size());
+    List<PendingRecord> supportedRecords = new ArrayList<>(batch.getRecords().size());
+    var encodedUnsupportedRecords = new RecordList(0, 0);
+    List<PendingRecord> unsupportedRecords = new ArrayList<>();
     for (PendingRecord record : batch.getRecords()) {
       try {
-        if (record.value() == null) {
-          encodedRecords.addDeletion(record.key(), record.sequence());
-        } else {
-          encodedRecords.add(record.key(), record.sequence(), record.value());
-        }
-        validRecords.add(record);
+        boolean isSupported = client.isGenerationSupported(record.generation());
+        encodeRecord(record, isSupported ? encodedRecords : encodedUnsupportedRecords);
+        (isSupported ? supportedRecords : unsupportedRecords).add(record);
       } catch (IllegalArgumentException e) {
-        metrics.countInvalidRecord();
-        deadLetters.reportRecord(record.source(), new DataException(e.getMessage(), e));
+        reportInvalidRecord(record, new DataException(e.getMessage(), e));
       }
     }
-    batch.retainRecords(validRecords);
+    if (supportedRecords.isEmpty()) {
+      batch.retainRecords(unsupportedRecords);
+      startAttempt(batch, encodedUnsupportedRecords, true);
+      return;
+    }
+    if (!unsupportedRecords.isEmpty()) {
+      startAttempt(batch.createSibling(unsupportedRecords), encodedUnsupportedRecords, true);
+    }
+    batch.retainRecords(supportedRecords);
+    startAttempt(batch, encodedRecords, false);
+  }
+
+  private static void encodeRecord(PendingRecord record, RecordList target) {
+    if (record.value() == null) {
+      target.addDeletion(record.key(), record.generation(), record.sequence());
+    } else {
+      target.add(record.key(), record.generation(), record.sequence(), record.value());
+    }
+  }
+
+  private void reportInvalidRecord(PendingRecord record, DataException cause) {
+    metrics.countInvalidRecord();
+    deadLetters.reportRecord(record.source(), cause);
+  }
+
+  @SuppressWarnings("FutureReturnValueIgnored") // The queued attempt carries any failure.
+  private void startAttempt(PendingBatch batch, RecordList encodedRecords, boolean needsUpgrade) {
     if (!batch.isFinished()) {
-      stallDeadlines.add(new StallDeadline(batch, clock.getAsLong() + stallTimeoutNanos));
-      var attempt =
-          new Attempt(
-              batch, encodedRecords, clock.getAsLong(), client.writeRecords(encodedRecords));
+      long nowNanos = clock.getAsLong();
+      stallDeadlines.add(new StallDeadline(batch, nowNanos + stallTimeoutNanos));
+      var attempt = new Attempt(batch, needsUpgrade, nowNanos, client.writeRecords(encodedRecords));
       attempt.outcomes().whenComplete((outcomes, failure) -> completedAttempts.add(attempt));
     }
   }
@@ -152,23 +179,31 @@ final class BatchWriter {
 
   private void finishAttempt(Attempt attempt) {
     if (!attempt.batch().isFinished()) {
-      applyOutcomes(attempt.batch(), attempt.records(), getOutcomes(attempt), attempt.startNanos());
+      applyOutcomes(attempt.batch(), getOutcomes(attempt), attempt.startNanos());
     }
   }
 
-  /** A write fails as a whole only for a reason that no retry removes, such as a revoked token. */
-  private static List<Outcome> getOutcomes(Attempt attempt) {
+  /**
+   * A refusal for the cluster's feature level becomes {@code OVERLOADED}, so that its records wait
+   * like the new keys of full nodes. No retry removes another failure, such as a revoked token.
+   */
+  private List<Outcome> getOutcomes(Attempt attempt) {
     try {
       return attempt.outcomes().join();
     } catch (CompletionException e) {
       Throwable cause = LumenException.unwrap(e);
+      // The subclasses are failures of the connection.
+      if (attempt.needsUpgrade() && cause.getClass() == AdminClient.RefusedException.class) {
+        List<PendingRecord> records = attempt.batch().getRecords();
+        retryWarning.logWarning(records.get(0).source(), "cause=" + cause.getMessage());
+        return Collections.nCopies(records.size(), Outcome.OVERLOADED);
+      }
       String remedy = cause instanceof ClusterChangedException ? ". " + REWIND_ADVICE : "";
       throw new ConnectException("Lumen refused a write: " + cause.getMessage() + remedy, cause);
     }
   }
 
-  private void applyOutcomes(
-      PendingBatch batch, RecordList encodedRecords, List<Outcome> outcomes, long startNanos) {
+  private void applyOutcomes(PendingBatch batch, List<Outcome> outcomes, long startNanos) {
     long nowNanos = clock.getAsLong();
     if (batch.detectRecovery(outcomes)) {
       recoveryNanos = nowNanos;
@@ -178,16 +213,8 @@ final class BatchWriter {
     boolean isRefusedForRoom = true;
     for (int index = 0; index < outcomes.size(); index++) {
       Outcome outcome = outcomes.get(index);
-      metrics.countOutcome(outcome);
       PendingRecord record = batch.getRecords().get(index);
-      if (outcome.isAcknowledged()) {
-
-        continue;
-      }
-      if (outcome == Outcome.CONFLICT || outcome == Outcome.STALE_GENERATION) {
-        String message =
-            "%s %s: sequence=%d".formatted(outcome, outcome.getDescription(), record.sequence());
-        deadLetters.reportRecord(record.source(), new DataException(message));
+      if (finishRecord(record, outcome)) {
         continue;
       }
       if (failedRecords.isEmpty()) {
@@ -196,7 +223,7 @@ final class BatchWriter {
       }
       failedRecords.add(record);
       failedOutcomes.add(outcome);
-      // Full homes cause TIMEOUT for a reset key, and for a key that only one of them stores.
+      // Full homes cause TIMEOUT for a key that only one of them stores.
       isRefusedForRoom &= outcome != Outcome.UNAVAILABLE;
     }
     batch.retainRecords(failedRecords);
@@ -213,5 +240,33 @@ final class BatchWriter {
       batch.scheduleRetry(clock.getAsLong());
       retries.add(batch);
     }
+  }
+
+  /** Counts the outcome, reports a rejected record, and returns whether the outcome is final. */
+  private boolean finishRecord(PendingRecord record, Outcome outcome) {
+    if (outcome == Outcome.STALE_GENERATION) {
+      if (record.hasGeneration()) {
+        metrics.countOutcome(Outcome.SUPERSEDED);
+      } else {
+        // It may be a new meter's reading, from a producer that omits the generation.
+        String remedy =
+            ", and the record names none. Send the header '%s', or set %s"
+                .formatted(ReadingConverter.GENERATION_HEADER, SinkConfig.GENERATION_NAME);
+        reportInvalidRecord(record, new DataException(describeOutcome(record, outcome) + remedy));
+      }
+      return true;
+    }
+    metrics.countOutcome(outcome);
+    if (outcome == Outcome.CONFLICT) {
+      deadLetters.reportRecord(
+          record.source(), new DataException(describeOutcome(record, outcome)));
+      return true;
+    }
+    return outcome.isAcknowledged();
+  }
+
+  private static String describeOutcome(PendingRecord record, Outcome outcome) {
+    return "%s for generation=%d, sequence=%d: %s"
+        .formatted(outcome, record.generation(), record.sequence(), outcome.getDescription());
   }
 }

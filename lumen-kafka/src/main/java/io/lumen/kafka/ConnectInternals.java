@@ -2,13 +2,16 @@ package io.lumen.kafka;
 
 import java.lang.reflect.Field;
 import java.lang.reflect.Method;
+import java.time.Duration;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.function.BooleanSupplier;
 import org.apache.kafka.clients.consumer.Consumer;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
-import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.config.AbstractConfig;
+import org.apache.kafka.common.errors.TimeoutException;
+import org.apache.kafka.common.errors.WakeupException;
 import org.apache.kafka.common.utils.AppInfoParser;
 import org.apache.kafka.connect.errors.ConnectException;
 import org.apache.kafka.connect.sink.SinkRecord;
@@ -30,17 +33,24 @@ final class ConnectInternals {
     return (Consumer<?, ?>) readField(context, "consumer");
   }
 
-  static LeaderEpochs createLeaderEpochs(SinkTaskContext context) {
+  static ConsumerState createConsumerState(SinkTaskContext context) {
     Consumer<?, ?> consumer = getConsumer(context);
-    return new LeaderEpochs() {
+    return new ConsumerState() {
       @Override
-      public int getEpoch(SinkRecord record) {
-        return getOriginalRecord(record).leaderEpoch().orElse(UNKNOWN_EPOCH);
+      public int getLeaderEpoch(SinkRecord record) {
+        return getOriginalRecord(record).leaderEpoch().orElse(EpochHistory.UNKNOWN_EPOCH);
       }
 
       @Override
-      public void seekWithEpoch(TopicPartition partition, OffsetAndMetadata position) {
-        consumer.seek(partition, position);
+      public OptionalLong findPosition(TopicPartition partition) {
+        try {
+          return OptionalLong.of(consumer.position(partition, Duration.ZERO));
+        } catch (WakeupException e) {
+          consumer.wakeup(); // Connect's next poll must receive it, to pause or stop the task.
+          return OptionalLong.empty();
+        } catch (TimeoutException e) {
+          return OptionalLong.empty();
+        }
       }
     };
   }

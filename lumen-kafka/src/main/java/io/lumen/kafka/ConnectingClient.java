@@ -61,6 +61,11 @@ final class ConnectingClient implements SinkClient, AutoCloseable {
   }
 
   @Override
+  public boolean isGenerationSupported(long generation) {
+    return connection.join().isGenerationSupported(generation);
+  }
+
+  @Override
   public CompletableFuture<List<Outcome>> writeRecords(RecordList records) {
     return connection.join().putAllAsync(records);
   }

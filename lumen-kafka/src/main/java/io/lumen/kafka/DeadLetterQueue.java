@@ -45,15 +45,6 @@ final class DeadLetterQueue {
     }
   }
 
-  /** As {@link #reportRecord}, but without a dead letter topic it logs every record. */
-  void reportSupersededRecord(SinkRecord record, RuntimeException cause) {
-    if (reporter == null) {
-      warning.logWithoutRateLimit(record, "cause=" + cause.getMessage());
-    } else {
-      reportRecord(record, cause);
-    }
-  }
-
   /** Throws if a report has failed. Never blocks. */
   void checkReports() {
     while (!pendingReports.isEmpty() && pendingReports.element().result().isDone()) {

@@ -48,7 +48,7 @@ public final class LumenSinkTask extends SinkTask {
         new SinkPipeline(
             config,
             context,
-            ConnectInternals.createLeaderEpochs(context),
+            ConnectInternals.createConsumerState(context),
             ConnectInternals.createConversionFailureCheck(context),
             addResource(new ConnectingClient(config.createClientOptions())),
             addResource(new AdminTopicCatalog(clientSettings)),

@@ -11,12 +11,14 @@ import org.jspecify.annotations.Nullable;
  * in this Lumen cluster.
  *
  * <p>The metadata also has the {@link EpochHistory}. In the offset's own field, an epoch would make
- * Connect's rebalance wait for the partition's leader, and would outlive a deleted topic.
+ * Connect's rebalance wait for the partition's leader, and would outlive a deleted topic. Its
+ * {@code next} is the first offset whose expiry is a loss. Connect commits no offset beyond its
+ * last record, so that is higher than the committed offset after a transaction marker.
  */
 record OffsetScope(long clusterId, Uuid topicId) {
   private static final Pattern METADATA =
       Pattern.compile(
-          "lumen\\.cluster=([0-9a-f]{16}) topic=([\\w-]{22}) epochs=(%s)"
+          "lumen\\.cluster=([0-9a-f]{16}) topic=([\\w-]{22}) epochs=(%s)(?: next=(\\d{1,18}))?"
               .formatted(EpochHistory.FORMAT));
 
   /** Returns null for an offset that an operator, or a sink before release 0.3.0, has set. */
@@ -39,10 +41,18 @@ record OffsetScope(long clusterId, Uuid topicId) {
     return new EpochHistory(offset.offset());
   }
 
-  OffsetAndMetadata createOffset(long offset, EpochHistory history) {
+  /** Returns the first offset that may be a record which is not stored. */
+  static long parseNextOffset(OffsetAndMetadata offset) {
+    Matcher matcher = METADATA.matcher(offset.metadata());
+    return matcher.matches() && matcher.group(4) != null
+        ? Long.parseLong(matcher.group(4))
+        : offset.offset();
+  }
+
+  OffsetAndMetadata createOffset(long nextOffset, EpochHistory history) {
     return new OffsetAndMetadata(
-        offset,
-        "lumen.cluster=%016x topic=%s epochs=%s"
-            .formatted(clusterId, topicId, history.formatEntries()));
+        nextOffset,
+        "lumen.cluster=%016x topic=%s epochs=%s next=%d"
+            .formatted(clusterId, topicId, history.formatEntries(), nextOffset));
   }
 }

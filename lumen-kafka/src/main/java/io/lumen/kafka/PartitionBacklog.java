@@ -2,56 +2,52 @@ package io.lumen.kafka;
 
 import java.util.HashSet;
 import java.util.List;
-import java.util.Objects;
 import java.util.Set;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The unacknowledged records of one assigned topic partition.
+ * The unacknowledged records of one assigned topic partition, in the log of one leader epoch.
  *
- * <p>Invariant: every consumed record is in one of the batches, or in a gap of the cursor, or is
- * durable in Lumen, or was reported to the dead letter queue.
+ * <p>Invariant: every record of that log below {@code unreadOffset} is in one of the batches, or is
+ * durable in Lumen, or was filtered or reported to the dead letter queue. A consumer skips expired
+ * records as silently as compacted or aborted ones. So {@code unreadOffset} passes an offset that
+ * was not delivered only once the leader has confirmed that it had not expired.
  */
 final class PartitionBacklog {
   private final Set<PendingBatch> batches = new HashSet<>();
-  private final PartitionCursor cursor;
+  private final PartitionCursor cursor = new PartitionCursor();
   private final OffsetScope scope;
 
-  /** The leader epoch of the last check of the log, or null if it had no leader at the start. */
-  private @Nullable Integer checkedLeaderEpoch;
+  /** Ends with the highest delivered record, or at first with the start offset. */
+  private final EpochHistory history;
 
-  /** The epochs of the last record before that check, and of the runs delivered since. */
-  private final Set<Integer> deliveredEpochs = new HashSet<>();
+  /** Null if the delivered records cannot be attributed to one log, so that every check fails. */
+  private @Nullable LeaderLog log;
 
-  /** The last committable offset below which the consumer has skipped no record. */
+  private long unreadOffset;
+
+  /** The consumer's position after the last poll. */
+  private long position;
+
+  /** The {@link #position} of the last {@link #takeCheckRequest} that returned true. */
+  private long requestedPosition;
+
+  /** The committable offset as of the last successful {@link #checkLog}. */
   private OffsetAndMetadata checkedOffset;
 
-  PartitionBacklog(OffsetScope scope, EpochHistory history, @Nullable Integer leaderEpoch) {
+  /** Creates a backlog that starts at the end of {@code history}. */
+  PartitionBacklog(
+      OffsetScope scope,
+      EpochHistory history,
+      @Nullable LeaderLog log,
+      OffsetAndMetadata checkedOffset) {
     this.scope = scope;
-    cursor = new PartitionCursor(history);
-    checkedLeaderEpoch = leaderEpoch;
-    checkedOffset = scope.createOffset(history.getEndOffset(), history);
-    addDeliveredEpoch(history.getLastEpoch());
-  }
-
-  void addDeliveredEpoch(int epoch) {
-    if (epoch != LeaderEpochs.UNKNOWN_EPOCH) {
-      deliveredEpochs.add(epoch);
-    }
-  }
-
-  /** Returns the epochs that the log of the leader of {@code leaderEpoch} must contain. */
-  Set<Integer> getUncheckedEpochs(int leaderEpoch) {
-    return deliveredEpochs.size() > 1 || !Objects.equals(checkedLeaderEpoch, leaderEpoch)
-        ? Set.copyOf(deliveredEpochs)
-        : Set.of();
-  }
-
-  /** Call it if the log contains all {@link #getUncheckedEpochs} of {@code leaderEpoch}. */
-  void markEpochsChecked(int leaderEpoch) {
-    checkedLeaderEpoch = leaderEpoch;
-    deliveredEpochs.retainAll(Set.of(cursor.getHistory().getLastEpoch()));
+    this.history = history;
+    this.log = log;
+    this.checkedOffset = checkedOffset;
+    unreadOffset = OffsetScope.parseNextOffset(checkedOffset);
+    position = history.getEndOffset();
   }
 
   OffsetScope getScope() {
@@ -60,6 +56,10 @@ final class PartitionBacklog {
 
   PartitionCursor getCursor() {
     return cursor;
+  }
+
+  long getPosition() {
+    return position;
   }
 
   void addBatch(PendingBatch batch) {
@@ -75,27 +75,63 @@ final class PartitionBacklog {
     List.copyOf(batches).forEach(batch -> batch.retainRecords(List.of()));
   }
 
-  /**
-   * Returns the offset of the last {@link #updateCheckedOffset}, at most {@code consumedOffset}.
-   */
-  OffsetAndMetadata getCommittableOffset(long consumedOffset) {
-    return new OffsetAndMetadata(
-        Math.min(consumedOffset, checkedOffset.offset()), checkedOffset.metadata());
+  /** Call it for the ascending records of one poll, before the cursor advances to them. */
+  void beginRun(long firstOffset, long lastOffset, int recordCount, int lastLeaderEpoch) {
+    if (log != null && !log.canContain(lastOffset, lastLeaderEpoch)) {
+      log = null;
+    }
+    if (cursor.beginRun(firstOffset, lastOffset)) {
+      history.addRun(firstOffset, lastOffset, lastLeaderEpoch);
+    }
+    position = lastOffset + 1;
+    if (firstOffset <= unreadOffset) {
+      unreadOffset = position - firstOffset == recordCount ? position : firstOffset;
+    }
+  }
+
+  /** Call it after each poll, once records have been skipped or evicted. */
+  void finishPoll(long newPosition) {
+    position = newPosition;
+    if (cursor.hasGaps()) {
+      unreadOffset = Math.min(unreadOffset, cursor.getFirstSkippedOffset());
+    }
+  }
+
+  /** Returns true, once for each position, if {@link #checkLog} would advance the unread offset. */
+  boolean takeCheckRequest() {
+    if (position == requestedPosition || findReadEndOffset() <= unreadOffset) {
+      return false;
+    }
+    requestedPosition = position;
+    return true;
   }
 
   /**
-   * Makes {@code consumedOffset} committable, or the offset of the first unacknowledged record if
-   * it is lower. Does nothing while a change of the epoch is unchecked, because a partition's start
-   * validates only the last epoch.
+   * Returns false if the leader epoch has changed, or unread offsets have expired. Otherwise it
+   * advances the committable offset. The {@code state} must be newer than the last poll.
    */
-  void updateCheckedOffset(long consumedOffset) {
-    if (deliveredEpochs.size() > 1) {
-      return;
+  boolean checkLog(TopicCatalog.LogState state) {
+    if (log == null
+        || log.leaderEpoch() != state.leaderEpoch()
+        || state.startOffset() > unreadOffset) {
+      return false;
     }
-    long offset = Math.min(consumedOffset, cursor.getFirstSkippedOffset());
+    unreadOffset = findReadEndOffset();
+    long offset = unreadOffset;
     for (PendingBatch batch : batches) {
       offset = Math.min(offset, batch.getRecords().get(0).source().originalKafkaOffset());
     }
-    checkedOffset = scope.createOffset(offset, cursor.getHistory());
+    checkedOffset = scope.createOffset(offset, history);
+    return true;
+  }
+
+  private long findReadEndOffset() {
+    return Math.min(Math.max(unreadOffset, position), cursor.getFirstSkippedOffset());
+  }
+
+  /** Connect ignores an offset above {@code consumedOffset}, and commits one without metadata. */
+  OffsetAndMetadata getCommittableOffset(long consumedOffset) {
+    return new OffsetAndMetadata(
+        Math.min(consumedOffset, checkedOffset.offset()), checkedOffset.metadata());
   }
 }

@@ -51,33 +51,22 @@ final class PartitionCursor {
   /** The offset after the highest delivered one. */
   private long endOffset;
 
-  /** Ends with the highest delivered record, or at first with the start offset. */
-  private final EpochHistory history;
-
   private boolean isReplaying;
   private long replayStartOffset;
   private long sliceStartNanos;
 
-  PartitionCursor(EpochHistory history) {
-    this.history = history;
-  }
-
-  EpochHistory getHistory() {
-    return history;
-  }
-
-  /** Call it before {@link #advanceTo} for the consecutive records of one poll. */
-  void beginRun(long firstOffset, long lastOffset, int lastLeaderEpoch) {
-    if (firstOffset < position
-        || (firstOffset < endOffset && lastLeaderEpoch > history.getLastEpoch())) {
-      // The log may have been truncated, so these may be other records than were delivered before.
+  /**
+   * Call it before {@link #advanceTo} for the consecutive records of one poll. Returns whether any
+   * of them is delivered for the first time.
+   */
+  boolean beginRun(long firstOffset, long lastOffset) {
+    if (firstOffset < position) {
+      // Connect or the consumer has rewound, so the records from here on count as new.
       gapsBySet.values().forEach(gaps -> gaps.removeOffsetsFrom(firstOffset));
       replayedSets.clear();
       endOffset = firstOffset;
     }
-    if (lastOffset >= endOffset) {
-      history.addRun(firstOffset, lastOffset, lastLeaderEpoch);
-    }
+    return lastOffset >= endOffset;
   }
 
   /** Notes a delivered record, and returns whether this is its first delivery. */

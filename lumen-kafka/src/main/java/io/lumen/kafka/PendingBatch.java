@@ -46,6 +46,11 @@ final class PendingBatch {
     return records;
   }
 
+  /** Returns a new batch of the same topic partition. */
+  PendingBatch createSibling(List<PendingRecord> siblingRecords) {
+    return new PendingBatch(backlog, buffer, siblingRecords);
+  }
+
   boolean isFinished() {
     return records.isEmpty();
   }
@@ -92,7 +97,7 @@ final class PendingBatch {
    * last without an answer of its homes, is now stored or refused. If so, marks its set recovered.
    */
   boolean detectRecovery(List<Outcome> outcomes) {
-    for (int index = 0; index < lastOutcomes.size(); index++) {
+    for (int index = 0; index < Math.min(lastOutcomes.size(), outcomes.size()); index++) {
       if (isUnanswered(lastOutcomes.get(index)) && !isUnanswered(outcomes.get(index))) {
         buffer.markRecovered(ringPartition);
         return true;

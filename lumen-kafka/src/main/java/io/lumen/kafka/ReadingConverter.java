@@ -11,11 +11,21 @@ final class ReadingConverter {
   /** A decoder puts this character in place of bytes that are invalid in its encoding. */
   private static final char REPLACEMENT_CHARACTER = '\uFFFD';
 
-  private final SequenceExtractor sequences;
+  static final String GENERATION_HEADER = "lumen-generation";
+
+  private final NumberExtractor sequences;
+  private final NumberExtractor headerGenerations =
+      new NumberExtractor("generation", NumberExtractor.Source.HEADER, GENERATION_HEADER);
+  private final @Nullable NumberExtractor fieldGenerations;
   private final boolean isDeleteEnabled;
   private final JsonConverter json = new JsonConverter();
 
-  ReadingConverter(SequenceExtractor sequences, boolean isDeleteEnabled) {
+  ReadingConverter(
+      NumberExtractor sequences, @Nullable String generationFieldName, boolean isDeleteEnabled) {
+    fieldGenerations =
+        generationFieldName == null
+            ? null
+            : new NumberExtractor("generation", NumberExtractor.Source.FIELD, generationFieldName);
     this.isDeleteEnabled = isDeleteEnabled;
     this.sequences = sequences;
     json.configure(
@@ -41,12 +51,40 @@ final class ReadingConverter {
     return key;
   }
 
-  /** Throws {@link DataException} if the record lacks a usable sequence or value. */
+  /** Throws {@link DataException} if the record lacks a usable version or value. */
   PendingRecord convertRecord(SinkRecord record, byte[] key) {
     byte[] value = convertValue(record);
     int payloadBytes = key.length + (value == null ? 0 : value.length);
     long heapBytes = HeapEstimator.estimateRecordBytes(record, payloadBytes);
-    return new PendingRecord(record, key, sequences.extractSequence(record), value, heapBytes);
+    long sequence = sequences.extractNumber(record);
+    Long generation = findGeneration(record);
+    return new PendingRecord(
+        record,
+        key,
+        generation != null,
+        generation == null ? 0 : generation,
+        sequence,
+        value,
+        heapBytes);
+  }
+
+  /** Returns null if neither the header nor the field names a generation. */
+  private @Nullable Long findGeneration(SinkRecord record) {
+    Long headerGeneration = headerGenerations.findNumber(record);
+    Long fieldGeneration = fieldGenerations == null ? null : fieldGenerations.findNumber(record);
+    if (headerGeneration == null) {
+      return fieldGeneration;
+    }
+    if (fieldGeneration != null && !fieldGeneration.equals(headerGeneration)) {
+      throw new DataException(
+          "The record names two generations: %d in the header '%s', and %d in the field of %s"
+              .formatted(
+                  headerGeneration,
+                  GENERATION_HEADER,
+                  fieldGeneration,
+                  SinkConfig.GENERATION_NAME));
+    }
+    return headerGeneration;
   }
 
   /** Keeps bytes or text unchanged, and encodes any other value as JSON. Null is a deletion. */

@@ -32,11 +32,7 @@ final class RecordWarning {
     long nowNanos = clock.getAsLong();
     if (nowNanos - nextWarningNanos >= 0) {
       nextWarningNanos = nowNanos + INTERVAL_NANOS;
-      logWithoutRateLimit(record, cause);
+      LOG.warn("{}: {}, {}", message, describePosition(record), cause);
     }
-  }
-
-  void logWithoutRateLimit(SinkRecord record, String cause) {
-    LOG.warn("{}: {}, {}", message, describePosition(record), cause);
   }
 }

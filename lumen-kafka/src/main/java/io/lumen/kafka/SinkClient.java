@@ -15,5 +15,12 @@ interface SinkClient {
   /** Returns the index of the replica set of each of Lumen's partitions. */
   int[] getReplicaSetIndexes();
 
+  /**
+   * Returns false if a write with {@code generation} may be refused until the cluster is upgraded.
+   *
+   * @throws IllegalArgumentException if {@code generation} is too far ahead of the clock
+   */
+  boolean isGenerationSupported(long generation);
+
   CompletableFuture<List<Outcome>> writeRecords(RecordList records);
 }

@@ -19,6 +19,8 @@ final class SinkConfig extends AbstractConfig {
   static final String PLAINTEXT = "lumen.plaintext";
   static final String SEQUENCE_SOURCE = "lumen.sequence.source";
   static final String SEQUENCE_NAME = "lumen.sequence.name";
+  static final String GENERATION_NAME = "lumen.generation.name";
+  static final String SKIP_EXPIRED = "lumen.skip.expired";
   static final String DELETE_ENABLED = "lumen.delete.enabled";
   static final String BUFFER_BYTES = "lumen.buffer.bytes";
   static final String DEAD_LETTER_TOPIC = "errors.deadletterqueue.topic.name";
@@ -69,6 +71,22 @@ final class SinkConfig extends AbstractConfig {
             Importance.HIGH,
             "The name of that header or field. Dots separate the names of nested fields.")
         .define(
+            GENERATION_NAME,
+            ConfigDef.Type.STRING,
+            null,
+            new ConfigDef.NonEmptyString(),
+            Importance.HIGH,
+            "A field of the value that has the generation, as the header lumen-generation does.")
+        .define(
+            SKIP_EXPIRED,
+            ConfigDef.Type.BOOLEAN,
+            // Off, because the loss then shows only in the log and a metric. Turn it on if new
+            // readings matter more than expired ones (journal/bugs/kafka/expired-records.md).
+            false,
+            Importance.MEDIUM,
+            "Whether a task continues with a warning, instead of failing, if Kafka has deleted"
+                + " records that it had not committed.")
+        .define(
             DELETE_ENABLED,
             ConfigDef.Type.BOOLEAN,
             // Off, because a deletion is final, and compacted topics also use null values merely to
@@ -118,8 +136,10 @@ final class SinkConfig extends AbstractConfig {
 
   ReadingConverter createReadingConverter() {
     var source =
-        SequenceExtractor.Source.valueOf(getString(SEQUENCE_SOURCE).toUpperCase(Locale.ROOT));
+        NumberExtractor.Source.valueOf(getString(SEQUENCE_SOURCE).toUpperCase(Locale.ROOT));
     return new ReadingConverter(
-        new SequenceExtractor(source, getString(SEQUENCE_NAME)), getBoolean(DELETE_ENABLED));
+        new NumberExtractor("sequence", source, getString(SEQUENCE_NAME)),
+        getString(GENERATION_NAME),
+        getBoolean(DELETE_ENABLED));
   }
 }

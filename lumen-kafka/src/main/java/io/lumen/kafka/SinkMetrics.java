@@ -9,7 +9,7 @@ final class SinkMetrics implements SinkMetricsMXBean {
   private final AtomicLongArray outcomeCounts = new AtomicLongArray(Outcome.values().length);
   private final AtomicLong invalidCount = new AtomicLong();
   private final AtomicLong deferredCount = new AtomicLong();
-  private final AtomicLong beforeResetCount = new AtomicLong();
+  private final AtomicLong expiredCount = new AtomicLong();
   private volatile long bufferedBytes;
   private volatile boolean isConnected;
 
@@ -26,8 +26,8 @@ final class SinkMetrics implements SinkMetricsMXBean {
     deferredCount.addAndGet(recordCount);
   }
 
-  void countRecordBeforeReset() {
-    beforeResetCount.incrementAndGet();
+  void countExpiredOffsets(long offsetCount) {
+    expiredCount.addAndGet(offsetCount);
   }
 
   void setState(boolean newIsConnected, long newBufferedBytes) {
@@ -76,8 +76,8 @@ final class SinkMetrics implements SinkMetricsMXBean {
   }
 
   @Override
-  public long getBeforeResetTotal() {
-    return beforeResetCount.get();
+  public long getExpiredTotal() {
+    return expiredCount.get();
   }
 
   @Override

@@ -4,6 +4,7 @@ package io.lumen.kafka;
 public interface SinkMetricsMXBean {
   long getSavedTotal();
 
+  /** Includes the records that name a lower generation than the stored one. */
   long getSupersededTotal();
 
   long getConflictTotal();
@@ -14,14 +15,14 @@ public interface SinkMetricsMXBean {
 
   long getTimeoutTotal();
 
-  /** Returns the number of records without a usable key, sequence or value. */
+  /** Returns the number of records without a usable key, version or value. */
   long getInvalidTotal();
 
   /** Returns the number of records that were left in Kafka because their replica set was full. */
   long getDeferredTotal();
 
-  /** Returns the number of superseded records whose timestamp precedes a reset of their key. */
-  long getBeforeResetTotal();
+  /** Returns the number of offsets that Kafka deleted before the sink had committed them. */
+  long getExpiredTotal();
 
   /** Returns the estimated heap of the unacknowledged records. */
   long getBufferedBytes();

@@ -39,7 +39,7 @@ final class SinkPipeline {
   private static final long RING_REFRESH_INTERVAL_NANOS = SECONDS.toNanos(5);
 
   private final SinkTaskContext context;
-  private final LeaderEpochs leaderEpochs;
+  private final ConsumerState consumer;
   private final BooleanSupplier hasConversionFailed;
   private final SinkClient client;
   private final LongSupplier clock;
@@ -48,6 +48,7 @@ final class SinkPipeline {
   private final ReadingConverter converter;
   private final DeadLetterQueue deadLetters;
   private final BatchWriter writer;
+  private final ExpiredRecords expiredRecords;
   private final AssignedPartitions partitions;
   private long nextRingRefreshNanos;
 
@@ -60,7 +61,7 @@ final class SinkPipeline {
   SinkPipeline(
       SinkConfig config,
       SinkTaskContext context,
-      LeaderEpochs leaderEpochs,
+      ConsumerState consumer,
       BooleanSupplier hasConversionFailed,
       SinkClient client,
       TopicCatalog catalog,
@@ -68,13 +69,14 @@ final class SinkPipeline {
       LongSupplier clock,
       Duration stallTimeout) {
     this.context = context;
-    this.leaderEpochs = leaderEpochs;
+    this.consumer = consumer;
     this.hasConversionFailed = hasConversionFailed;
     this.client = client;
     this.clock = clock;
     buffer = new SinkBuffer(config.getLong(SinkConfig.BUFFER_BYTES));
     converter = config.createReadingConverter();
-    partitions = new AssignedPartitions(context, leaderEpochs, catalog, clock);
+    expiredRecords = new ExpiredRecords(config.getBoolean(SinkConfig.SKIP_EXPIRED), metrics);
+    partitions = new AssignedPartitions(context, consumer, catalog, expiredRecords, clock);
     deadLetters = new DeadLetterQueue(reporter, clock);
     writer = new BatchWriter(client, deadLetters, metrics, clock, stallTimeout);
     nextRingRefreshNanos = clock.getAsLong();
@@ -112,6 +114,10 @@ final class SinkPipeline {
     }
     deadLetters.checkReports();
     prepareNextPoll();
+    // The buffer may have the last copy of expired records.
+    if (expiredRecords.mustFailTask() && buffer.getUsedBytes() == 0) {
+      throw expiredRecords.createFailure();
+    }
   }
 
   private void sendRuns(Collection<SinkRecord> records) {
@@ -156,11 +162,11 @@ final class SinkPipeline {
       return; // The seek to the partition's start offset delivers these records again.
     }
     SinkRecord last = records.get(records.size() - 1);
-    int lastEpoch = leaderEpochs.getEpoch(last);
-    backlog.addDeliveredEpoch(lastEpoch);
-    backlog
-        .getCursor()
-        .beginRun(first.originalKafkaOffset(), last.originalKafkaOffset(), lastEpoch);
+    backlog.beginRun(
+        first.originalKafkaOffset(),
+        last.originalKafkaOffset(),
+        records.size(),
+        consumer.getLeaderEpoch(last));
     Map<Integer, List<PendingRecord>> recordsBySet = new HashMap<>();
     for (SinkRecord record : records) {
       collectRecord(record, backlog.getCursor(), recordsBySet);
@@ -207,7 +213,7 @@ final class SinkPipeline {
       buffer.setReplicaSetIndexes(client.getReplicaSetIndexes());
     }
     buffer.updateFullSets();
-    boolean isStarted = isConnected && partitions.startPartitions(client.getClusterId());
+    boolean isStarted = isConnected && partitions.finishPoll(client.getClusterId());
     BitSet recoveredSets = buffer.takeRecoveredSets();
     partitions
         .getBacklogs()
@@ -218,11 +224,11 @@ final class SinkPipeline {
                   setIndex -> buffer.getBlockedBatchCount(setIndex) > 0, recoveredSets);
               cursor
                   .planSeek(nowNanos, buffer.getFullSets())
-                  .ifPresent(offset -> partitions.requestSeek(partition, offset));
+                  .ifPresent(offset -> context.offset(partition, offset));
             });
     boolean mustPause =
         !isStarted
-            || partitions.hasUnvalidatedSeeks()
+            || expiredRecords.mustFailTask()
             || buffer.getFullSets().cardinality() == buffer.getSetCount();
     // A partition that Connect assigned without a call of the task can have either pause state.
     if (mustPause != isPaused || partitions.hasPendingSeeks()) {

@@ -31,6 +31,8 @@ class AdminTopicCatalogTest {
   private static final ListOffsetsResultInfo LATEST_OFFSET =
       new ListOffsetsResultInfo(0, 0, Optional.of(3));
 
+  private static final TopicCatalog.LogState STATE = new TopicCatalog.LogState(3, 0);
+
   private boolean isSecondLeaderReachable;
   private int timeoutCount;
 
@@ -38,14 +40,14 @@ class AdminTopicCatalogTest {
   void unreachableLeaderBlocksOnlyOneCallUntilItAnswersAgain() {
     try (var catalog = new AdminTopicCatalog(Map.of("group.id", "sink"), _ -> createAdmin())) {
       for (int callIndex = 0; callIndex < 3; callIndex++) {
-        assertThat(catalog.fetchLeaderEpochs(PARTITIONS)).isEqualTo(Map.of(FIRST, 3));
+        assertThat(catalog.fetchLogStates(PARTITIONS)).isEqualTo(Map.of(FIRST, STATE));
       }
       assertThat(timeoutCount).isEqualTo(1);
 
       isSecondLeaderReachable = true;
-      catalog.fetchLeaderEpochs(PARTITIONS);
+      catalog.fetchLogStates(PARTITIONS);
 
-      assertThat(catalog.fetchLeaderEpochs(PARTITIONS)).isEqualTo(Map.of(FIRST, 3, SECOND, 3));
+      assertThat(catalog.fetchLogStates(PARTITIONS)).isEqualTo(Map.of(FIRST, STATE, SECOND, STATE));
     }
   }
 

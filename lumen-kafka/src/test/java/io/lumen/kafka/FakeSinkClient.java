@@ -1,11 +1,14 @@
 package io.lumen.kafka;
 
+import io.lumen.client.AdminClient;
 import io.lumen.client.LumenClient;
 import io.lumen.client.RecordList;
+import io.lumen.protocol.Generations;
 import io.lumen.protocol.Outcome;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.junit.platform.commons.support.ReflectionSupport;
 
 /** Collects writes for the test to complete. A key is one byte: the index of its replica set. */
 final class FakeSinkClient implements SinkClient {
@@ -14,11 +17,26 @@ final class FakeSinkClient implements SinkClient {
   final List<Write> writes = new ArrayList<>();
   final int[] setIndexes = new int[LumenClient.PARTITION_COUNT];
   boolean isConnected = true;
+  boolean isUpgraded = true;
   long clusterId = 1;
 
   FakeSinkClient(int setCount) {
     for (int index = 0; index < setCount; index++) {
       setIndexes[LumenClient.computePartition(new byte[] {(byte) index})] = index;
+    }
+  }
+
+  /** The constructor is not public. */
+  static RuntimeException createRefusal(String reason) {
+    return ReflectionSupport.newInstance(AdminClient.RefusedException.class, reason);
+  }
+
+  /** Runs {@code completer}, unless the client would refuse the write for the feature level. */
+  void answerWrite(Write write, Runnable completer) {
+    if (isGenerationSupported(write.records().findMaxGeneration())) {
+      completer.run();
+    } else {
+      write.outcomes().completeExceptionally(createRefusal("needs feature level 4"));
     }
   }
 
@@ -35,6 +53,12 @@ final class FakeSinkClient implements SinkClient {
   @Override
   public int[] getReplicaSetIndexes() {
     return setIndexes.clone();
+  }
+
+  @Override
+  public boolean isGenerationSupported(long generation) {
+    Generations.checkClock(generation, System.currentTimeMillis());
+    return isUpgraded || generation <= Generations.MAX_COUNT;
   }
 
   @Override

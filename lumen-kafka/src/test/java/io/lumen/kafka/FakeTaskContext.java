@@ -1,20 +1,22 @@
 package io.lumen.kafka;
 
+import static io.lumen.kafka.EpochHistory.UNKNOWN_EPOCH;
+
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
-import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.metrics.PluginMetrics;
 import org.apache.kafka.connect.sink.SinkRecord;
 import org.apache.kafka.connect.sink.SinkTaskContext;
 
 /** Records what a task asks of its consumer. */
-final class FakeTaskContext implements SinkTaskContext, LeaderEpochs {
+final class FakeTaskContext implements SinkTaskContext, ConsumerState {
   final Set<TopicPartition> assignment = new HashSet<>();
   final Set<TopicPartition> pausedPartitions = new HashSet<>();
   final Map<TopicPartition, Long> seekOffsets = new HashMap<>();
@@ -22,6 +24,10 @@ final class FakeTaskContext implements SinkTaskContext, LeaderEpochs {
   /** The leader epoch that begins at each offset of every topic partition. */
   final NavigableMap<Long, Integer> epochsByOffset = new TreeMap<>(Map.of(0L, UNKNOWN_EPOCH));
 
+  /** The position that the next poll reports, once. */
+  final Map<TopicPartition, Long> positions = new HashMap<>();
+
+  boolean isCommitRequested;
   int leaderEpoch = UNKNOWN_EPOCH;
   long timeoutMillis;
 
@@ -34,7 +40,7 @@ final class FakeTaskContext implements SinkTaskContext, LeaderEpochs {
     int epoch = UNKNOWN_EPOCH;
     for (Map.Entry<Long, Integer> entry : epochsByOffset.entrySet()) {
       if (entry.getValue() > maxEpoch) {
-        return new TopicCatalog.EpochEnd(epoch, entry.getKey());
+        return new TopicCatalog.EpochEnd(epoch == UNKNOWN_EPOCH ? maxEpoch : epoch, entry.getKey());
       }
       epoch = entry.getValue();
     }
@@ -42,14 +48,14 @@ final class FakeTaskContext implements SinkTaskContext, LeaderEpochs {
   }
 
   @Override
-  public int getEpoch(SinkRecord record) {
+  public int getLeaderEpoch(SinkRecord record) {
     return epochsByOffset.floorEntry(record.originalKafkaOffset()).getValue();
   }
 
   @Override
-  public void seekWithEpoch(TopicPartition partition, OffsetAndMetadata position) {
-    long endOffset = findEpochEnd(position.leaderEpoch().orElseThrow()).endOffset();
-    seekOffsets.put(partition, Math.min(position.offset(), endOffset));
+  public OptionalLong findPosition(TopicPartition partition) {
+    Long position = positions.remove(partition);
+    return position == null ? OptionalLong.empty() : OptionalLong.of(position);
   }
 
   @Override
@@ -89,7 +95,7 @@ final class FakeTaskContext implements SinkTaskContext, LeaderEpochs {
 
   @Override
   public void requestCommit() {
-    throw new UnsupportedOperationException();
+    isCommitRequested = true;
   }
 
   @Override

@@ -16,6 +16,7 @@ final class FakeTopicCatalog implements TopicCatalog {
   final Map<TopicPartition, OffsetAndMetadata> committedOffsets = new HashMap<>();
   Uuid topicId = new Uuid(1, 1);
   long earliestOffset;
+  int logStateRequestCount;
   boolean isAvailable = true;
   final Set<TopicPartition> leaderlessPartitions = new HashSet<>();
   int partitionCount = Integer.MAX_VALUE;
@@ -40,18 +41,12 @@ final class FakeTopicCatalog implements TopicCatalog {
   }
 
   @Override
-  public Map<TopicPartition, Long> fetchEarliestOffsets(Set<TopicPartition> partitions) {
-    if (partitions.stream().anyMatch(partition -> !hasLeader(partition))) {
-      throw new TimeoutException("a partition has no leader: " + partitions);
-    }
-    return partitions.stream().collect(toMap(partition -> partition, _ -> earliestOffset));
-  }
-
-  @Override
-  public Map<TopicPartition, Integer> fetchLeaderEpochs(Set<TopicPartition> partitions) {
+  public Map<TopicPartition, LogState> fetchLogStates(Set<TopicPartition> partitions) {
+    logStateRequestCount++;
     return partitions.stream()
         .filter(this::hasLeader)
-        .collect(toMap(partition -> partition, _ -> context.leaderEpoch));
+        .collect(
+            toMap(partition -> partition, _ -> new LogState(context.leaderEpoch, earliestOffset)));
   }
 
   private boolean hasLeader(TopicPartition partition) {

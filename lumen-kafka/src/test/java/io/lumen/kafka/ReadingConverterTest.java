@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 
 import io.lumen.client.Reading;
-import io.lumen.kafka.SequenceExtractor.Source;
+import io.lumen.kafka.NumberExtractor.Source;
 import java.nio.ByteBuffer;
 import java.time.Instant;
 import java.util.Date;
@@ -155,7 +155,8 @@ class ReadingConverterTest {
 
   @Test
   void deletionTakesItsSequenceFromAHeaderIfTheSourceIsAField() {
-    var converter = new ReadingConverter(new SequenceExtractor(Source.FIELD, "n"), true);
+    var converter =
+        new ReadingConverter(new NumberExtractor("sequence", Source.FIELD, "n"), null, true);
     SinkRecord record = createRecord("a", null);
     assertThatExceptionOfType(DataException.class)
         .isThrownBy(() -> converter.convertRecord(record, new byte[1]))
@@ -165,6 +166,50 @@ class ReadingConverterTest {
     assertThat(converter.convertRecord(record, new byte[1]))
         .returns(7L, PendingRecord::sequence)
         .returns(null, PendingRecord::value);
+  }
+
+  @Test
+  void readsTheGenerationFromTheHeaderOrTheField() {
+    assertThat(convertGeneration("{\"meter\": {\"g\": 7}}", Map.of())).isEqualTo(7);
+    assertThat(convertGeneration("{\"meter\": {\"g\": 7}}", Map.of("lumen-generation", "7")))
+        .isEqualTo(7);
+    assertThat(convertGeneration("{}", Map.of("lumen-generation", "0"))).isZero();
+    assertThat(convertGeneration("{}", Map.of("lumen-generation", "2023-11-14T22:13:20Z")))
+        .isEqualTo(TIMESTAMP_MILLIS);
+    assertThat(convertGeneration("{}", Map.of())).isNull();
+    assertThat(convertGeneration("{\"meter\": {\"g\": null}}", Map.of())).isNull();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"lumen-generation", "meter.g"})
+  void deletionTakesItsGenerationFromAHeader(String headerName) {
+    assertThat(convertGeneration(null, Map.of(headerName, "7"))).isEqualTo(7);
+  }
+
+  @Test
+  void rejectsAMalformedOrAmbiguousGeneration() {
+    assertThatExceptionOfType(DataException.class)
+        .isThrownBy(() -> convertGeneration("{}", Map.of("lumen-generation", "new")))
+        .withMessageContainingAll("generation header 'lumen-generation'", "'new'");
+    assertThatExceptionOfType(DataException.class)
+        .isThrownBy(
+            () -> convertGeneration("{\"meter\": {\"g\": 7}}", Map.of("lumen-generation", "8")))
+        .withMessageContaining("two generations");
+  }
+
+  /** Returns null if the record names no generation. */
+  private static Long convertGeneration(String value, Map<String, String> headers) {
+    var config =
+        new SinkConfig(
+            Map.of(
+                SinkConfig.SEEDS, "unused:1",
+                SinkConfig.SEQUENCE_SOURCE, "timestamp",
+                SinkConfig.GENERATION_NAME, "meter.g",
+                SinkConfig.DELETE_ENABLED, "true"));
+    SinkRecord record = createRecord("a", value);
+    headers.forEach(record.headers()::addString);
+    PendingRecord converted = config.createReadingConverter().convertRecord(record, new byte[1]);
+    return converted.hasGeneration() ? converted.generation() : null;
   }
 
   @Test
@@ -190,7 +235,7 @@ class ReadingConverterTest {
 
   private static Reading convertRecord(Source source, String name, SinkRecord record) {
     PendingRecord converted =
-        new ReadingConverter(new SequenceExtractor(source, name), false)
+        new ReadingConverter(new NumberExtractor("sequence", source, name), null, false)
             .convertRecord(record, ReadingConverter.convertKey(record));
     return new Reading(converted.key(), converted.sequence(), converted.value());
   }

@@ -2,6 +2,7 @@ package io.lumen.kafka;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.lumen.kafka.FakeSinkClient.Write;
 import io.lumen.protocol.Outcome;
@@ -53,6 +54,7 @@ class SinkIsolationTest {
 
   private FakeTaskContext context;
   private FakeSinkClient client;
+  private FakeTopicCatalog catalog;
   private SinkPipeline pipeline;
   private Health[] healthBySet;
   private Outcome refusalOutcome = Outcome.OVERLOADED;
@@ -62,6 +64,9 @@ class SinkIsolationTest {
 
   /** Whether a committed offset may still refer to the log before a truncation. */
   private boolean isTruncationPending;
+
+  /** The generation of the records of {@link #isNewKey}. */
+  private long newKeyGeneration;
 
   private int duplicateCount;
   private int endOffset;
@@ -86,6 +91,7 @@ class SinkIsolationTest {
           return CompletableFuture.completedFuture(null);
         };
     client = new FakeSinkClient(SET_COUNT);
+    catalog = new FakeTopicCatalog(context);
     var config =
         new SinkConfig(
             Map.of(SinkConfig.SEEDS, "unused:1", SinkConfig.BUFFER_BYTES, "" + BUFFER_BYTES));
@@ -96,7 +102,7 @@ class SinkIsolationTest {
             context,
             () -> false,
             client,
-            new FakeTopicCatalog(context),
+            catalog,
             reporter,
             () -> MILLISECONDS.toNanos(nowMillis),
             Duration.ofNanos(1));
@@ -131,7 +137,7 @@ class SinkIsolationTest {
     assertCatchesUp();
   }
 
-  /** With TIMEOUT, the refused keys have been reset. */
+  /** With TIMEOUT, only one home stores the refused keys. */
   @ParameterizedTest
   @EnumSource(names = {"OVERLOADED", "TIMEOUT"})
   void refusedNewKeysStopNoOverwriteAndAreStoredOnceThereIsRoom(Outcome outcome) {
@@ -146,6 +152,33 @@ class SinkIsolationTest {
         .as("the overwrites are at most a second behind")
         .isGreaterThan(endOffset - 1_000 / POLL_MILLIS * POLL_RECORDS / 10);
     assertCatchesUp();
+  }
+
+  @Test
+  void recordsThatWaitForTheUpgradeStopNoOtherAndAreStoredAfterIt() {
+    client.isUpgraded = false;
+    newKeyGeneration = 1_700_000_000_000L;
+
+    runPolls(3_000, POLL_RECORDS / 2);
+
+    assertThat(findFirstUnfinishedOffset(offset -> !isNewKey(offset)))
+        .as("the other records are at most a second behind")
+        .isGreaterThan(endOffset - 1_000 / POLL_MILLIS * POLL_RECORDS / 2);
+    assertThat(pipeline.getMetrics().getDeferredTotal()).isPositive();
+    client.isUpgraded = true;
+    assertCatchesUp();
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"UNAVAILABLE", "FULL"})
+  void expiryOfDeferredRecordsFailsTheTaskAndIsNotCommitted(Health health) {
+    healthBySet[0] = health;
+    runPolls(1_000, POLL_RECORDS / 2);
+
+    catalog.earliestOffset = endOffset / 2;
+
+    assertThatThrownBy(this::assertCatchesUp)
+        .hasMessageContaining("lastOffset=" + (endOffset / 2 - 1));
   }
 
   @Test
@@ -165,7 +198,7 @@ class SinkIsolationTest {
     assertOverwritesAreStoredAfterStall(50);
   }
 
-  /** With TIMEOUT, the refused keys have been reset. */
+  /** With TIMEOUT, only one home stores the refused keys. */
   @ParameterizedTest
   @EnumSource(names = {"OVERLOADED", "TIMEOUT"})
   void overwritesAreStoredAfterALongStallOfFullNodes(Outcome outcome) {
@@ -277,15 +310,20 @@ class SinkIsolationTest {
     nowMillis += POLL_MILLIS;
     answerWrites();
     applySeek();
+    if (context.pausedPartitions.isEmpty()) {
+      position = Math.max(position, (int) catalog.earliestOffset); // auto.offset.reset=earliest
+    }
     List<SinkRecord> records = new ArrayList<>();
     while (context.pausedPartitions.isEmpty()
         && position < endOffset
         && records.size() < POLL_RECORDS) {
       records.add(createRecord(position++));
     }
+    context.positions.put(PARTITION, (long) position);
     pipeline.putRecords(records);
     var consumed = Map.of(PARTITION, new OffsetAndMetadata(position));
-    committedOffset = (int) pipeline.getCommittableOffsets(consumed).get(PARTITION).offset();
+    catalog.committedOffsets.putAll(pipeline.getCommittableOffsets(consumed));
+    committedOffset = (int) catalog.committedOffsets.get(PARTITION).offset();
 
     if (!isTruncationPending) {
       assertThat(committedOffset).isLessThanOrEqualTo(finishedOffsets.nextClearBit(0));
@@ -303,7 +341,7 @@ class SinkIsolationTest {
     for (Write write : client.writes) {
       int setIndex = write.records().getKey(0)[0];
       switch (healthBySet[setIndex]) {
-        case HEALTHY -> completeWrite(write, Outcome.SAVED);
+        case HEALTHY -> client.answerWrite(write, () -> completeWrite(write, Outcome.SAVED));
         case UNAVAILABLE -> completeWrite(write, Outcome.UNAVAILABLE);
         case SLOW -> {
           if (nowMillis % 200 == 0 && !answeredSets.get(setIndex)) {
@@ -363,12 +401,13 @@ class SinkIsolationTest {
   }
 
   /** A few records have no key or no sequence. */
-  private static SinkRecord createRecord(int offset) {
+  private SinkRecord createRecord(int offset) {
     byte[] key = offset % 997 == 0 ? null : new byte[] {(byte) getSetIndex(offset)};
     var record = new SinkRecord(PARTITION.topic(), 0, null, key, null, new byte[1], offset);
     if (offset % 991 != 0) {
       record.headers().addLong("sequence", offset);
     }
+    record.headers().addLong("lumen-generation", isNewKey(offset) ? newKeyGeneration : 0);
     return record;
   }
 }

@@ -2,6 +2,7 @@ package io.lumen.kafka;
 
 import static io.lumen.protocol.Outcome.CONFLICT;
 import static io.lumen.protocol.Outcome.SAVED;
+import static io.lumen.protocol.Outcome.STALE_GENERATION;
 import static io.lumen.protocol.Outcome.SUPERSEDED;
 import static io.lumen.protocol.Outcome.TIMEOUT;
 import static io.lumen.protocol.Outcome.UNAVAILABLE;
@@ -36,6 +37,7 @@ import org.junit.jupiter.api.Test;
 /** A record's key is its topic partition, and its sequence is its offset. */
 class SinkPipelineTest {
   private static final int PARTITION_COUNT = 4;
+  private static final long GENERATION = 1_700_000_000_000L;
   private static final int BUFFER_RECORDS = 40;
   private static final int RECORD_HEAP_BYTES = 768;
   private static final List<TopicPartition> PARTITIONS =
@@ -247,7 +249,73 @@ class SinkPipelineTest {
             "unavailableTotal",
             "overloadedTotal",
             "timeoutTotal")
-        .containsExactly(1L, 2L, 3L, 4L, 5L, 6L, 7L);
+        .containsExactly(1L + 8L, 2L, 3L, 4L, 5L, 6L, 7L);
+  }
+
+  @Test
+  void staleRecordIsSupersededOnlyIfItNamesAGeneration() {
+    List<SinkRecord> records =
+        List.of(
+            createRecordOfGeneration(0), createRecord(0, 1), createRecordOfGeneration(GENERATION));
+    pipeline.putRecords(records);
+    assertThat(writes.getFirst().records().getGeneration(2)).isEqualTo(GENERATION);
+
+    writes.getFirst().outcomes().complete(Collections.nCopies(3, STALE_GENERATION));
+    advanceClock(0);
+
+    assertThat(finishedOffsets.getFirst().stream()).as("dead letters").containsExactly(1);
+    assertThat(pipeline.getMetrics())
+        .extracting("supersededTotal", "invalidTotal")
+        .containsExactly(2L, 1L);
+    assertThat(getCommittableOffset(0)).isEqualTo(3);
+  }
+
+  @Test
+  void generationOutOfRangeOrAheadOfTheClockDoesNotFailItsBatch() {
+    long futureMillis = System.currentTimeMillis() + Duration.ofDays(2).toMillis();
+
+    pipeline.putRecords(
+        List.of(
+            createRecordOfGeneration(futureMillis),
+            createRecordOfGeneration(-1),
+            createRecordOfGeneration(Long.MAX_VALUE),
+            createRecordOfGeneration(GENERATION)));
+
+    assertThat(finishedOffsets.getFirst().stream()).as("dead letters").containsExactly(0, 1, 2);
+    assertThat(writes).singleElement().returns(1, write -> write.records().size());
+  }
+
+  @Test
+  void recordThatNeedsTheUpgradeWaitsForItAndDelaysNoOther() {
+    client.isUpgraded = false;
+    pipeline.putRecords(
+        List.of(
+            createRecord(0, 1), createRecordOfGeneration(GENERATION), createRecordOfGeneration(1)));
+    for (int attempt = 0; attempt < 10; attempt++) {
+      takeWrites(0)
+          .forEach(write -> client.answerWrite(write, () -> completeWrite(write, () -> SAVED)));
+      advanceClock(2_000);
+    }
+    assertThat(finishedOffsets.getFirst().stream()).containsExactly(0, 2);
+    assertThat(getCommittableOffset(0)).isEqualTo(1);
+
+    client.isUpgraded = true;
+    advanceClock(2_000);
+    writes.forEach(write -> completeWrite(write, () -> SAVED));
+    advanceClock(0);
+
+    assertThat(getCommittableOffset(0)).isEqualTo(3);
+    assertThat(pipeline.getMetrics())
+        .extracting("savedTotal", "invalidTotal")
+        .containsExactly(3L, 0L);
+  }
+
+  @Test
+  void refusedTokenFailsTheTaskAlsoForARecordWithAGeneration() {
+    pipeline.putRecords(List.of(createRecordOfGeneration(GENERATION)));
+    writes.getFirst().outcomes().completeExceptionally(FakeSinkClient.createRefusal("read token"));
+
+    assertThatThrownBy(() -> advanceClock(0)).hasMessageContaining("read token");
   }
 
   @Test
@@ -327,6 +395,12 @@ class SinkPipelineTest {
                 new byte[valueBytes],
                 null);
     record.headers().addLong("sequence", offset);
+    return record;
+  }
+
+  private SinkRecord createRecordOfGeneration(long generation) {
+    SinkRecord record = createRecord(0, 1);
+    record.headers().addLong("lumen-generation", generation);
     return record;
   }
 

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.entry;
 
 import io.lumen.protocol.Outcome;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
@@ -28,13 +29,14 @@ class SinkRebalanceTest {
   private final FakeTaskContext context = new FakeTaskContext();
   private final FakeSinkClient client = new FakeSinkClient(1);
   private final FakeTopicCatalog catalog = new FakeTopicCatalog(context);
+  private final Map<String, String> settings = new HashMap<>(Map.of(SinkConfig.SEEDS, "unused:1"));
   private SinkPipeline pipeline;
   private long nowNanos;
   private boolean hasConversionFailed;
 
   @BeforeEach
   void startPipeline() {
-    var config = new SinkConfig(Map.of(SinkConfig.SEEDS, "unused:1"));
+    var config = new SinkConfig(settings);
     pipeline =
         new SinkPipeline(
             config,
@@ -148,8 +150,6 @@ class SinkRebalanceTest {
     commitOffset(FIRST, 200);
     startPipeline();
     pollNothing();
-    assertThat(context.pausedPartitions).containsExactly(FIRST);
-    pollNothing();
 
     assertThat(context.seekOffsets).containsExactly(entry(FIRST, expectedOffset));
     assertThat(context.pausedPartitions).isEmpty();
@@ -161,8 +161,7 @@ class SinkRebalanceTest {
     context.startEpoch(0);
     pollNothing();
     storeRecord(FIRST, 99);
-    context.startEpoch(100);
-    assertThat(commitOffset(FIRST, 150).get(FIRST).offset()).isEqualTo(150);
+    commitFilteredRecords(FIRST, 150);
     catalog.earliestOffset = earliestOffset;
 
     startPipeline();
@@ -174,7 +173,7 @@ class SinkRebalanceTest {
   }
 
   @Test
-  void recreatedTopicGetsNoSeekWithTheOldEpoch() {
+  void topicThatIsRecreatedDuringAStartIsReadFromItsStart() {
     context.startEpoch(0);
     pollNothing();
     storeRecord(FIRST, 99);
@@ -183,6 +182,7 @@ class SinkRebalanceTest {
     pollNothing();
 
     catalog.topicId = new Uuid(2, 2);
+    commitOffset(FIRST, 100);
     pollNothing();
 
     assertThat(context.seekOffsets).containsExactly(entry(FIRST, 0L));
@@ -210,7 +210,7 @@ class SinkRebalanceTest {
   @CsvSource({"120, 100", "200, 100", "50, 50"})
   void restartedTaskRewindsPastEveryLostEpoch(long firstLogEndOffset, long expectedOffset) {
     storeTwoEpochs();
-    context.startEpoch(150);
+    electLeader(150);
     storeRecord(FIRST, 169);
     commitOffset(FIRST, 170);
 
@@ -221,22 +221,21 @@ class SinkRebalanceTest {
     assertSeeksTo(expectedOffset);
   }
 
-  /** Expected to fail: the task cannot distinguish that epoch from one without records. */
   @Test
-  void runningTaskMissesALostEpochOfOnlyFilteredRecords() {
+  void runningTaskRewindsAfterALostEpochOfOnlyFilteredRecords() {
     context.startEpoch(0);
     pollNothing();
     storeRecord(FIRST, 99);
-    context.startEpoch(100);
-    commitOffset(FIRST, 150);
+    commitOffset(FIRST, 100);
+    electLeader(100);
+    commitFilteredRecords(FIRST, 150);
 
     context.epochsByOffset.remove(100L);
     context.startEpoch(200);
     storeRecord(FIRST, 199);
-    context.seekOffsets.clear();
     commitOffset(FIRST, 200);
 
-    assertThatThrownBy(() -> assertSeeksTo(100)).hasMessageContaining("readings-0=100");
+    assertSeeksTo(100);
   }
 
   @Test
@@ -244,7 +243,7 @@ class SinkRebalanceTest {
     context.startEpoch(0);
     pollNothing();
     for (int offset = 100; offset <= 100 + EpochHistory.MAX_EPOCH_COUNT; offset++) {
-      context.startEpoch(offset);
+      electLeader(offset);
       storeRecord(FIRST, offset);
       commitOffset(FIRST, offset + 1);
     }
@@ -257,54 +256,48 @@ class SinkRebalanceTest {
     assertSeeksTo(7);
   }
 
-  @Test
-  void cleanElectionCausesNoSeek() {
-    storeTwoEpochs();
-    context.startEpoch(150);
-    storeRecord(FIRST, 150);
-
-    assertThat(commitOffset(FIRST, 151).get(FIRST).offset()).isEqualTo(151);
-    pollNothing();
-    assertThat(context.seekOffsets).isEmpty();
-  }
-
   /** Kafka replaces an epoch without records, as between a broker's restart and its reelection. */
-  @Test
-  void cleanElectionsWithAnEmptyEpochCauseNoSeek() {
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 2 * EpochHistory.MAX_EPOCH_COUNT})
+  void cleanElectionsReplayOnlyTheUncommittedRecords(int electionCount) {
     storeTwoEpochs();
     storeRecord(FIRST, 150);
-    context.startEpoch(151);
-    context.startEpoch(151);
 
-    assertThat(commitOffset(FIRST, 151).get(FIRST).offset()).isEqualTo(151);
-    pollNothing();
-    assertThat(context.seekOffsets).isEmpty();
-  }
+    for (int index = 0; index < electionCount; index++) {
+      context.startEpoch(151);
+      assertThat(commitOffset(FIRST, 151).get(FIRST).offset()).isEqualTo(150);
+      assertSeeksTo(150);
+    }
 
-  @Test
-  void storedRecordsOfOneEpochAreCommittedWithoutALeader() {
-    storeTwoEpochs();
     storeRecord(FIRST, 150);
-    catalog.leaderlessPartitions.add(FIRST);
-
     assertThat(commitOffset(FIRST, 151).get(FIRST).offset()).isEqualTo(151);
   }
 
+  /** The consumer has prefetched them, or still fetches from the deposed leader. */
   @Test
-  void partitionThatStartsWithoutALeaderIsNotReplayedAfterACleanElection() {
+  void recordsOfTheDeposedLeadersLogAreNotCommitted() {
     storeTwoEpochs();
-    catalog.leaderlessPartitions.add(FIRST);
-    startPipeline();
+    electLeader(160);
+
+    int leaderEpoch = context.epochsByOffset.remove(160L);
+    pollRecord(FIRST, 170);
+    context.epochsByOffset.put(160L, leaderEpoch);
+    client.writes.removeLast().outcomes().complete(List.of(Outcome.SAVED));
+
+    assertThat(commitOffset(FIRST, 171).get(FIRST).offset()).isEqualTo(150);
     assertSeeksTo(150);
-    context.seekOffsets.clear();
+  }
+
+  @Test
+  void offsetAdvancesOnlyOnceALeaderConfirmsItsEpoch() {
+    storeTwoEpochs();
+    storeRecord(FIRST, 150);
+    catalog.leaderlessPartitions.add(FIRST);
+    assertThat(commitOffset(FIRST, 151).get(FIRST).offset()).isEqualTo(150);
 
     catalog.leaderlessPartitions.clear();
-    context.startEpoch(150);
-    storeRecord(FIRST, 150);
 
     assertThat(commitOffset(FIRST, 151).get(FIRST).offset()).isEqualTo(151);
-    pollNothing();
-    assertThat(context.seekOffsets).isEmpty();
   }
 
   @ParameterizedTest
@@ -314,7 +307,7 @@ class SinkRebalanceTest {
     if (hasCommittedFilteredRecords) {
       pollNothing();
       pollNothing();
-      assertThat(commitOffset(SECOND, 10).get(SECOND).offset()).isEqualTo(10);
+      commitFilteredRecords(SECOND, 10);
     }
     catalog.leaderlessPartitions.add(SECOND);
 
@@ -322,31 +315,30 @@ class SinkRebalanceTest {
     pollNothing();
 
     assertThat(context.pausedPartitions).isEmpty();
-    assertThat(context.seekOffsets).containsEntry(SECOND, 0L);
+    assertThat(context.seekOffsets).containsEntry(SECOND, hasCommittedFilteredRecords ? 10L : 0L);
     storeRecord(FIRST, 0);
     assertThat(commitOffset(FIRST, 1).get(FIRST).offset()).isEqualTo(1);
   }
 
-  /** Expected to fail without a leader: the start offset is not checked against the log start. */
   @ParameterizedTest
-  @CsvSource({"true, 1000", "false, 10"})
-  void leaderlessStartCommitsAnExpiredOffset(boolean hasLeader, long expectedOffset) {
+  @ValueSource(booleans = {false, true})
+  void expiryOfCommittedFilteredRecordsKeepsTheOffset(boolean hasLeader) {
     context.startEpoch(0);
     pollNothing();
     storeRecord(FIRST, 9);
-    assertThat(commitOffset(FIRST, 1000).get(FIRST).offset()).isEqualTo(1000);
+    commitFilteredRecords(FIRST, 1000);
     catalog.earliestOffset = 1000;
     if (!hasLeader) {
       catalog.leaderlessPartitions.add(FIRST);
     }
 
     startPipeline();
-    assertSeeksTo(expectedOffset);
-    assertThat(commitOffset(FIRST, expectedOffset).get(FIRST).offset()).isEqualTo(expectedOffset);
+    assertSeeksTo(1000);
+    assertThat(commitOffset(FIRST, 1000).get(FIRST).offset()).isEqualTo(1000);
 
     catalog.leaderlessPartitions.clear();
     startPipeline();
-    assertSeeksTo(expectedOffset);
+    assertSeeksTo(1000);
   }
 
   @Test
@@ -398,7 +390,7 @@ class SinkRebalanceTest {
     catalog.earliestOffset = 7;
     pollNothing();
     pollNothing();
-    assertThat(commitOffset(FIRST, 350).get(FIRST).offset()).isEqualTo(350);
+    commitFilteredRecords(FIRST, 350);
 
     context.startEpoch(50);
     startPipeline();
@@ -406,14 +398,146 @@ class SinkRebalanceTest {
     assertSeeksTo(7);
   }
 
-  /** Expected to fail: an offset without an epoch does not identify the log that it refers to. */
-  @Test
-  void offsetWithoutAnEpochMissesATruncation() {
+  /** The second case is a clean election, which removes the empty epoch of the assignment. */
+  @ParameterizedTest
+  @CsvSource({"0, 50, 50", "340, 340, 340", "340, 50, 50", "300, 320, 320"})
+  void offsetWithoutAnEpochIsCommittedWithOneAtItsAssignment(
+      long epochStartOffset, long nextEpochStartOffset, long expectedOffset) {
     context.startEpoch(0);
+    context.startEpoch(epochStartOffset);
     catalog.committedOffsets.put(FIRST, new OffsetAndMetadata(340));
-    context.startEpoch(50);
+    assertSeeksTo(340);
+    assertThat(context.isCommitRequested).isTrue();
+    commitOffset(FIRST, 340);
 
-    assertThatThrownBy(() -> assertSeeksTo(50)).hasMessageContaining("readings-0=340");
+    context.startEpoch(nextEpochStartOffset);
+    startPipeline();
+
+    assertSeeksTo(expectedOffset);
+  }
+
+  @Test
+  void offsetOfThePreviousReleaseKeepsItsEpochs() {
+    context.startEpoch(0);
+    context.startEpoch(50);
+    String metadata =
+        "lumen.cluster=%016x topic=%s epochs=-1:7,0:100".formatted(1, catalog.topicId);
+    catalog.committedOffsets.put(FIRST, new OffsetAndMetadata(100, metadata));
+
+    assertSeeksTo(50);
+  }
+
+  @Test
+  void recordsThatExpireWhileTheTaskIsStoppedFailEveryStartUntilARewind() {
+    storeTwoEpochs();
+    catalog.earliestOffset = 200;
+
+    for (int start = 0; start < 2; start++) {
+      startPipeline();
+      assertThatThrownBy(this::pollNothing)
+          .hasMessageContainingAll(
+              "partition=readings-0, firstOffset=150, lastOffset=199",
+              "rewind",
+              "lumen.skip.expired=true");
+      assertThat(commitOffset(FIRST, 200).get(FIRST).offset()).isEqualTo(150);
+    }
+
+    catalog.committedOffsets.clear();
+    startPipeline();
+    assertSeeksTo(200);
+  }
+
+  @Test
+  void runningTaskStoresItsBufferedRecordsAndThenFailsIfTheConsumerSkipsExpiredOnes() {
+    storeTwoEpochs();
+    pollRecord(FIRST, 150);
+    catalog.earliestOffset = 200;
+
+    pollRecord(FIRST, 200);
+    pollNothing();
+    assertThat(context.pausedPartitions).containsExactly(FIRST);
+    assertThat(commitOffset(FIRST, 201).get(FIRST).offset()).isEqualTo(150);
+
+    client.writes.forEach(write -> write.outcomes().complete(List.of(Outcome.SAVED)));
+    assertThatThrownBy(this::pollNothing).hasMessageContaining("lastOffset=199");
+    assertThat(pipeline.getMetrics())
+        .extracting("savedTotal", "expiredTotal")
+        .containsExactly(4L, 50L);
+  }
+
+  @Test
+  void settingSkipsExpiredRecordsAndCountsThemOnce() {
+    settings.put(SinkConfig.SKIP_EXPIRED, "true");
+    startPipeline();
+    storeTwoEpochs();
+    catalog.earliestOffset = 200;
+
+    commitOffset(FIRST, 150);
+    assertSeeksTo(200);
+    commitOffset(FIRST, 150); // Connect has not applied the seek yet.
+    electLeader(200);
+    storeRecord(FIRST, 200);
+
+    assertThat(commitOffset(FIRST, 201).get(FIRST).offset()).isEqualTo(201);
+    assertThat(pipeline.getMetrics().getExpiredTotal()).isEqualTo(50);
+  }
+
+  /** The consumer's position passes the marker, but Connect's consumed offset does not. */
+  @Test
+  void expiryOfATransactionMarkerIsNoLoss() {
+    storeTwoEpochs();
+    context.positions.put(FIRST, 151L);
+    pollNothing();
+
+    catalog.earliestOffset = 151;
+    assertThat(commitOffset(FIRST, 150).get(FIRST).offset()).isEqualTo(150);
+    startPipeline();
+
+    assertSeeksTo(151);
+    assertThat(pipeline.getMetrics().getExpiredTotal()).isZero();
+  }
+
+  @Test
+  void expiryOfCompactedOffsetsBeforeTheirCommitIsNoLoss() {
+    storeTwoEpochs();
+    storeRecord(FIRST, 500);
+
+    catalog.earliestOffset = 501;
+
+    assertThat(commitOffset(FIRST, 501).get(FIRST).offset()).isEqualTo(501);
+  }
+
+  @Test
+  void consecutiveRecordsNeedNoRequestBeforeTheirCommitAndMayExpire() {
+    storeTwoEpochs();
+    catalog.logStateRequestCount = 0;
+    storeRecord(FIRST, 150);
+    storeRecord(FIRST, 151);
+    assertThat(catalog.logStateRequestCount).isZero();
+
+    catalog.earliestOffset = 152;
+
+    assertThat(commitOffset(FIRST, 152).get(FIRST).offset()).isEqualTo(152);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false, false", "false, true", "true, false", "true, true"})
+  void missingOrOperatorsOffsetOnAnOldTopicIsNoLoss(boolean hasOffset, boolean hasLeader) {
+    catalog.earliestOffset = 7;
+    if (hasOffset) {
+      catalog.committedOffsets.put(FIRST, new OffsetAndMetadata(0));
+    }
+    if (!hasLeader) {
+      catalog.leaderlessPartitions.add(FIRST);
+    }
+    pollNothing();
+    commitOffset(FIRST, 7);
+
+    catalog.leaderlessPartitions.clear();
+    commitOffset(FIRST, 7);
+
+    assertSeeksTo(7);
+    assertThat(pipeline.getMetrics().getExpiredTotal()).isZero();
   }
 
   @Test
@@ -434,10 +558,25 @@ class SinkRebalanceTest {
     context.startEpoch(0);
     pollNothing();
     storeRecord(FIRST, 99);
-    context.startEpoch(100);
+    commitOffset(FIRST, 100);
+    electLeader(100);
     storeRecord(FIRST, 149);
     assertThat(commitOffset(FIRST, 150).get(FIRST).offset()).isEqualTo(150);
     context.seekOffsets.clear();
+  }
+
+  /** Starts an epoch at {@code offset}, and lets the task notice that. */
+  private void electLeader(long offset) {
+    context.startEpoch(offset);
+    commitOffset(FIRST, offset);
+    pollNothing();
+    context.seekOffsets.clear();
+  }
+
+  private void commitFilteredRecords(TopicPartition partition, long endOffset) {
+    context.positions.put(partition, endOffset);
+    pollNothing();
+    assertThat(commitOffset(partition, endOffset).get(partition).offset()).isEqualTo(endOffset);
   }
 
   private void assertSeeksTo(long expectedOffset) {

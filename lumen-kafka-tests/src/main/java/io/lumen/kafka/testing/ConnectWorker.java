@@ -17,6 +17,7 @@ import java.nio.file.FileSystem;
 import java.nio.file.FileSystems;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import org.apache.commons.io.file.PathUtils;
@@ -102,6 +103,14 @@ public final class ConnectWorker implements AutoCloseable {
         .atMost(LocalCluster.DEFAULT_TIMEOUT)
         .until(
             () -> fetchStatus(name).findValuesAsText("state").stream().allMatch("PAUSED"::equals));
+  }
+
+  /** Stops the connector, and waits until it has no tasks. */
+  public void stopConnector(String name) {
+    sendRequest("PUT", name + "/stop", "");
+    await()
+        .atMost(LocalCluster.DEFAULT_TIMEOUT)
+        .until(() -> fetchStatus(name).findValuesAsText("state").equals(List.of("STOPPED")));
   }
 
   public void resumeConnector(String name) {

@@ -13,11 +13,14 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import org.apache.commons.io.file.PathUtils;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.admin.OffsetSpec;
+import org.apache.kafka.clients.admin.RecordsToDelete;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.common.KafkaFuture;
 import org.apache.kafka.common.TopicPartition;
@@ -48,6 +51,7 @@ public final class KafkaBroker implements AutoCloseable {
 
   private final Path configPath;
   private final Path logPath;
+  private final Path dataDirectory;
   private final String address;
   private final Admin admin;
   private KafkaProcess process;
@@ -58,9 +62,9 @@ public final class KafkaBroker implements AutoCloseable {
     address = "127.0.0.1:" + port;
     configPath = Files.createDirectories(directory).resolve("broker.properties");
     logPath = directory.resolve("broker.log");
+    dataDirectory = directory.resolve("data");
     Files.writeString(
-        configPath,
-        CONFIG.formatted(address, "127.0.0.1:" + (port + 1), directory.resolve("data")));
+        configPath, CONFIG.formatted(address, "127.0.0.1:" + (port + 1), dataDirectory));
     String clusterId = "--cluster-id=" + Uuid.randomUuid();
     new KafkaProcess(
             logPath, "kafka.tools.StorageTool", "format", clusterId, "--config=" + configPath)
@@ -74,7 +78,27 @@ public final class KafkaBroker implements AutoCloseable {
   }
 
   public void killAndRestart() throws IOException {
+    restartWithLogs(Map.of());
+  }
+
+  /** Copies the log of the first partition of an idle topic, and returns the copy's directory. */
+  public Path copyLog(String topic) throws IOException {
+    Path copy = Files.createTempDirectory(configPath.getParent(), topic);
+    PathUtils.copyDirectory(dataDirectory.resolve(topic + "-0"), copy);
+    return copy;
+  }
+
+  /**
+   * Kills the broker, and starts it with results of {@link #copyLog}. For a consumer that is an
+   * unclean election: a new leader epoch with another replica's log.
+   */
+  public void restartWithLogs(Map<String, Path> copiesByTopic) throws IOException {
     process.killProcess();
+    for (Map.Entry<String, Path> entry : copiesByTopic.entrySet()) {
+      Path partitionDirectory = dataDirectory.resolve(entry.getKey() + "-0");
+      PathUtils.cleanDirectory(partitionDirectory);
+      PathUtils.copyDirectory(entry.getValue(), partitionDirectory);
+    }
     process = new KafkaProcess(logPath, "kafka.Kafka", configPath.toString());
   }
 
@@ -95,6 +119,15 @@ public final class KafkaBroker implements AutoCloseable {
         .until(() -> !join(admin.listTopics().names()).contains(topic));
   }
 
+  /** Advances the start of each partition to its end, as the expiry of all records does. */
+  public void deleteRecords(String topic) {
+    Map<TopicPartition, RecordsToDelete> request = new HashMap<>();
+    fetchEndOffsets(topic)
+        .forEach(
+            (partition, offset) -> request.put(partition, RecordsToDelete.beforeOffset(offset)));
+    join(admin.deleteRecords(request).all());
+  }
+
   public KafkaProducer<String, byte[]> createProducer(Map<String, String> settings) {
     return new KafkaProducer<>(
         createClientConfig(settings), new StringSerializer(), new ByteArraySerializer());
@@ -111,10 +144,20 @@ public final class KafkaBroker implements AutoCloseable {
   }
 
   public Map<TopicPartition, Long> fetchCommittedOffsets(String connector) {
-    return join(admin.listConsumerGroupOffsets(getGroup(connector)).partitionsToOffsetAndMetadata())
-        .entrySet()
-        .stream()
+    return fetchCommits(connector).entrySet().stream()
         .collect(toMap(Map.Entry::getKey, entry -> entry.getValue().offset()));
+  }
+
+  /** Returns the committed offsets with their metadata. */
+  public Map<TopicPartition, OffsetAndMetadata> fetchCommits(String connector) {
+    return join(
+        admin.listConsumerGroupOffsets(getGroup(connector)).partitionsToOffsetAndMetadata());
+  }
+
+  /** Sets an offset as an operator does, without metadata. The connector must not run. */
+  public void setCommittedOffset(String connector, TopicPartition partition, long offset) {
+    var offsets = Map.of(partition, new OffsetAndMetadata(offset));
+    join(admin.alterConsumerGroupOffsets(getGroup(connector), offsets).all());
   }
 
   /** Waits until the connector has committed at least {@code offsets}. */

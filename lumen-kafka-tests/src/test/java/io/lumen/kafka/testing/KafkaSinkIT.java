@@ -10,6 +10,7 @@ import io.lumen.client.LumenClient;
 import io.lumen.client.Reading;
 import io.lumen.cluster.LocalCluster;
 import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -20,6 +21,7 @@ import javax.management.ObjectName;
 import javax.management.remote.JMXConnectorFactory;
 import javax.management.remote.JMXServiceURL;
 import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.TopicPartition;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.MethodOrderer;
 import org.junit.jupiter.api.Order;
@@ -50,6 +52,7 @@ class KafkaSinkIT extends KafkaTestBase {
             createRecord("conflict", 1, "second"),
             createRecord("negative", -1, "value"),
             createRecord("oversized", 1, "x".repeat(65_537)),
+            createRecord("future", 2 * System.currentTimeMillis(), 1, "value"),
             new ProducerRecord<>(TOPIC, "no-header", new byte[1]),
             createRecord("meter-2", Long.MAX_VALUE, "")));
 
@@ -69,13 +72,14 @@ class KafkaSinkIT extends KafkaTestBase {
               new Reading("conflict", 1, "first".getBytes(UTF_8)));
     }
     Map<String, String> causes = readDeadLetterCauses();
-    assertThat(causes).containsOnlyKeys("conflict", "negative", "oversized", "no-header");
+    assertThat(causes).containsOnlyKeys("conflict", "negative", "oversized", "future", "no-header");
+    assertThat(causes.get("future")).contains("ahead of the clock");
     assertThat(causes.get("conflict")).contains("CONFLICT");
     assertThat(causes.get("negative")).contains("-1");
     assertThat(causes.get("oversized")).contains("65537");
     assertThat(causes.get("no-header")).contains("sequence header");
-    assertThat(fetchMetric("InvalidTotal")).isEqualTo(3L);
-    assertThat(fetchMetric("ConflictTotal")).isEqualTo(1L);
+    assertThat(fetchMetric(CONNECTOR, "InvalidTotal")).isEqualTo(4L);
+    assertThat(fetchMetric(CONNECTOR, "ConflictTotal")).isEqualTo(1L);
   }
 
   @Test
@@ -141,6 +145,8 @@ class KafkaSinkIT extends KafkaTestBase {
         createRecord("retired", 5, "value"),
         createRecord("retired", 5, null),
         createRecord("retired", 4, "late"),
+        createRecord("swapped", 0, 9000, "old meter"),
+        createRecord("swapped", SWAP_GENERATION, 1, null),
         createRecord("reinstalled", 5, null),
         createRecord("reinstalled", 6, "value"));
     Map<String, String> settings = readManualSettings("write.token");
@@ -148,9 +154,10 @@ class KafkaSinkIT extends KafkaTestBase {
 
     startConnector("deletions", settings);
 
-    broker.waitUntilCommitted("deletions", broker.fetchEndOffsets("deletions"));
+    waitUntilCaughtUp("deletions");
     try (LumenClient client = LumenClient.connect(cluster.getClientOptions())) {
       assertThat(client.get("retired")).isEmpty();
+      assertThat(client.get("swapped")).isEmpty();
       assertThat(client.get("reinstalled").orElseThrow().sequence()).isEqualTo(6);
     }
     assertThat(readDeadLetterCauses()).doesNotContainKeys("retired", "reinstalled");
@@ -176,14 +183,14 @@ class KafkaSinkIT extends KafkaTestBase {
   void readsARecreatedTopicFromItsStart() throws Exception {
     createTopic("recreated", createRecord("old-topic", 1, "value"));
     startConnector("recreated", readManualSettings("write.token"));
-    broker.waitUntilCommitted("recreated", broker.fetchEndOffsets("recreated"));
+    waitUntilCaughtUp("recreated");
     worker.pauseConnector("recreated");
 
     broker.deleteTopic("recreated");
     createTopic("recreated", createRecord("first", 1, "value"), createRecord("second", 1, "value"));
     worker.resumeConnector("recreated");
 
-    broker.waitUntilCommitted("recreated", broker.fetchEndOffsets("recreated"));
+    waitUntilCaughtUp("recreated");
     try (LumenClient client = LumenClient.connect(cluster.getClientOptions())) {
       assertThat(client.get("first")).isPresent();
       assertThat(client.get("second")).isPresent();
@@ -191,31 +198,129 @@ class KafkaSinkIT extends KafkaTestBase {
   }
 
   @Test
-  void replayDoesNotUndoAReset() throws Exception {
-    long oldMillis = System.currentTimeMillis() - 10_000;
-    var oldRecord = createRecord("replaced", 9000, "old meter");
-    createTopic("replay");
-    sendRecords(
-        List.of(
-            new ProducerRecord<>(
-                "replay", 0, oldMillis, oldRecord.key(), oldRecord.value(), oldRecord.headers())));
+  void rewindDoesNotUndoASwapOrAReset() throws Exception {
+    createTopic(
+        "replay",
+        createRecord("replaced", 0, 9000, "old meter"),
+        createRecord("reset", 0, 9000, "old meter"),
+        createRecord("unnamed", 9000, "old meter"));
     Map<String, String> settings = readManualSettings("write.token");
     settings.put("errors.deadletterqueue.topic.name", "replay-rejected");
     startConnector("replay", settings);
-    broker.waitUntilCommitted("replay", broker.fetchEndOffsets("replay"));
+    waitUntilCaughtUp("replay");
+    sendRecords(
+        List.of(copyToTopic("replay", createRecord("replaced", SWAP_GENERATION, 1, "new meter"))));
+    waitUntilCaughtUp("replay");
     try (LumenClient client = LumenClient.connect(cluster.getClientOptions())) {
-      client.reset("replaced", 1_700_000_000_000L);
+      assertThat(client.reset("reset", SWAP_GENERATION).isAcknowledged()).isTrue();
+      assertThat(client.reset("unnamed", SWAP_GENERATION).isAcknowledged()).isTrue();
+
+      worker.rewindConnector("replay");
+      waitUntilCaughtUp("replay");
+
+      assertThat(client.get("replaced"))
+          .contains(new Reading("replaced", 1, "new meter".getBytes(UTF_8)));
+      assertThat(client.get("reset")).isEmpty();
+      assertThat(client.get("unnamed")).isEmpty();
     }
+    assertThat(fetchMetric("replay", "SupersededTotal")).isEqualTo(2L);
+    List<String> rejectedKeys = new ArrayList<>();
+    broker.readTopic("replay-rejected", record -> rejectedKeys.add(record.key()));
+    assertThat(rejectedKeys).containsOnly("unnamed");
+  }
 
-    worker.rewindConnector("replay");
-    sendRecords(List.of(copyToTopic("replay", createRecord("replaced", 1, "new meter"))));
+  @Test
+  void expiredRecordsFailTheTaskUnlessTheSettingSkipsThem() throws Exception {
+    createTopic("expiry", createRecord("stored", 1, "value"));
+    Map<String, String> settings = readManualSettings("write.token");
+    startConnector("expiry", settings);
+    waitUntilCaughtUp("expiry");
+    worker.stopConnector("expiry");
+    sendReadings("expiry", "expired");
+    broker.deleteRecords("expiry");
+    sendReadings("expiry", "retained");
 
-    broker.waitUntilCommitted("replay", broker.fetchEndOffsets("replay"));
-    assertThat(waitForReading("replaced").value()).asString(UTF_8).isEqualTo("new meter");
-    List<String> rejectedValues = new ArrayList<>();
-    broker.readTopic(
-        "replay-rejected", record -> rejectedValues.add(new String(record.value(), UTF_8)));
-    assertThat(rejectedValues).containsOnly("old meter");
+    worker.resumeConnector("expiry");
+
+    waitForFailure("expiry", "partition=expiry-0, firstOffset=1, lastOffset=1");
+    assertThat(broker.fetchCommittedOffsets("expiry").values()).containsExactly(1L);
+    settings.put("lumen.skip.expired", "true");
+    startConnector("expiry", settings);
+    waitUntilCaughtUp("expiry");
+    assertThat(waitForReading("retained").sequence()).isEqualTo(1);
+    assertThat(fetchMetric("expiry", "ExpiredTotal")).isEqualTo(1L);
+  }
+
+  @Test
+  void expiryBeforeANewConnectorOrOfMarkersAndAbortedRecordsIsNoLoss() throws Exception {
+    createTopic("markers", createRecord("before-connector", 1, "value"));
+    broker.deleteRecords("markers");
+    startConnector("markers", readManualSettings("write.token"));
+    try (var producer = broker.createProducer(Map.of("transactional.id", "markers"))) {
+      producer.initTransactions();
+      producer.beginTransaction();
+      producer.send(copyToTopic("markers", createRecord("transactional", 1, "value"))).get();
+      producer.commitTransaction();
+      producer.beginTransaction();
+      producer.send(copyToTopic("markers", createRecord("transactional", 2, "aborted"))).get();
+      producer.abortTransaction();
+    }
+    waitForMetadata("markers", "next=5");
+
+    worker.stopConnector("markers");
+    broker.deleteRecords("markers");
+    worker.resumeConnector("markers");
+    sendReadings("markers", "after-markers");
+
+    waitUntilCaughtUp("markers");
+    assertThat(fetchMetric("markers", "ExpiredTotal")).isEqualTo(0L);
+  }
+
+  @Test
+  void uncleanElectionAfterAnOperatorsOffsetSkipsNoRecord() throws Exception {
+    createTopic("operator", createRecord("before-offset", 1, "value"));
+    Path shortLog = broker.copyLog("operator");
+    sendReadings("operator", "truncated-1", "truncated-2");
+    broker.setCommittedOffset("operator", new TopicPartition("operator", 0), 3);
+    startConnector("operator", readManualSettings("write.token"));
+    waitForMetadata("operator", "0:3 next=3");
+    worker.stopConnector("operator");
+
+    broker.restartWithLogs(Map.of("operator", shortLog));
+    sendReadings("operator", "elected-1", "elected-2", "elected-3");
+    worker.resumeConnector("operator");
+
+    waitUntilCaughtUp("operator");
+    try (LumenClient client = LumenClient.connect(cluster.getClientOptions())) {
+      assertThat(List.of("elected-1", "elected-2", "elected-3"))
+          .allMatch(key -> client.get(key).isPresent());
+      assertThat(client.get("before-offset")).isEmpty();
+    }
+  }
+
+  @Test
+  void runningTaskSkipsNoRecordAfterALostEpochOfOnlyFilteredRecords() throws Exception {
+    createTopic("filtered", createRecord("common", 1, "value"));
+    Path shortLog = broker.copyLog("filtered");
+    sendReadings("filtered", "restored-1", "restored-2");
+    Path longLog = broker.copyLog("filtered");
+    broker.restartWithLogs(Map.of("filtered", shortLog));
+    sendRecords(List.of(copyToTopic("filtered", createRecord("tombstone", 1, null))));
+    Map<String, String> settings = readManualSettings("write.token");
+    settings.put("transforms", "filter");
+    settings.put("transforms.filter.type", "org.apache.kafka.connect.transforms.Filter");
+    settings.put("transforms.filter.predicate", "tombstone");
+    settings.put("predicates", "tombstone");
+    settings.put(
+        "predicates.tombstone.type",
+        "org.apache.kafka.connect.transforms.predicates.RecordIsTombstone");
+    startConnector("filtered", settings);
+    waitUntilCaughtUp("filtered");
+
+    broker.restartWithLogs(Map.of("filtered", longLog));
+
+    assertThat(waitForReading("restored-1").sequence()).isEqualTo(1);
+    assertThat(waitForReading("restored-2").sequence()).isEqualTo(1);
   }
 
   /** Runs last, because it replaces the cluster. */
@@ -224,7 +329,7 @@ class KafkaSinkIT extends KafkaTestBase {
   void recreatedClusterFailsTheTaskAndARewindRestoresTheReadings() throws Exception {
     createTopic("restore", createRecord("meter-5", 1, "before"));
     startConnector("restore", readManualSettings("write.token"));
-    broker.waitUntilCommitted("restore", broker.fetchEndOffsets("restore"));
+    waitUntilCaughtUp("restore");
 
     recreateCluster();
     sendRecords(List.of(copyToTopic("restore", createRecord("meter-6", 1, "after"))));
@@ -244,9 +349,9 @@ class KafkaSinkIT extends KafkaTestBase {
     sendRecords(Stream.of(records).map(record -> copyToTopic(topic, record)).toList());
   }
 
-  private static ProducerRecord<String, byte[]> copyToTopic(
-      String topic, ProducerRecord<String, byte[]> record) {
-    return new ProducerRecord<>(topic, null, record.key(), record.value(), record.headers());
+  private void sendReadings(String topic, String... keys) throws Exception {
+    sendRecords(
+        Stream.of(keys).map(key -> copyToTopic(topic, createRecord(key, 1, "value"))).toList());
   }
 
   /** Starts a connector that consumes the topic of the same name. */
@@ -263,6 +368,19 @@ class KafkaSinkIT extends KafkaTestBase {
           .until(() -> client.get(key), Optional::isPresent)
           .orElseThrow();
     }
+  }
+
+  private void waitUntilCaughtUp(String connector) {
+    broker.waitUntilCommitted(connector, broker.fetchEndOffsets(connector));
+  }
+
+  private void waitForMetadata(String connector, String expectedSuffix) {
+    await()
+        .atMost(LocalCluster.DEFAULT_TIMEOUT)
+        .untilAsserted(
+            () ->
+                assertThat(broker.fetchCommits(connector).values())
+                    .anyMatch(offset -> offset.metadata().endsWith(expectedSuffix)));
   }
 
   private void waitForFailure(String connector, String expectedText) {
@@ -282,22 +400,15 @@ class KafkaSinkIT extends KafkaTestBase {
   }
 
   @SuppressWarnings("BanJNDI") // The address is that of this test's own worker.
-  private Object fetchMetric(String attribute) throws Exception {
+  private Object fetchMetric(String connector, String attribute) throws Exception {
     var machine = VirtualMachine.attach(Long.toString(worker.getProcess().pid()));
     try (var jmx =
         JMXConnectorFactory.connect(new JMXServiceURL(machine.startLocalManagementAgent()))) {
-      var name = new ObjectName("io.lumen.kafka:type=sink-task,connector=lumen,task=0");
+      var name =
+          new ObjectName("io.lumen.kafka:type=sink-task,connector=%s,task=0".formatted(connector));
       return jmx.getMBeanServerConnection().getAttribute(name, attribute);
     } finally {
       machine.detach();
-    }
-  }
-
-  private void sendRecords(List<ProducerRecord<String, byte[]>> records) throws Exception {
-    try (var producer = broker.createProducer(Map.of())) {
-      for (ProducerRecord<String, byte[]> record : records) {
-        producer.send(record).get();
-      }
     }
   }
 

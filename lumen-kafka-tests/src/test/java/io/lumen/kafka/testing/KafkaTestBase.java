@@ -29,6 +29,7 @@ import org.junit.jupiter.api.io.TempDir;
 abstract class KafkaTestBase {
   static final String TOPIC = "readings";
   static final String CONNECTOR = "lumen";
+  static final long SWAP_GENERATION = 1_700_000_000_000L;
   static final Path CHECKOUT = Path.of(System.getProperty("lumen.checkout"));
   static final Path PLUGIN_ARCHIVE =
       CHECKOUT.resolve(
@@ -104,6 +105,26 @@ abstract class KafkaTestBase {
     var record = new ProducerRecord<>(TOPIC, key, value == null ? null : value.getBytes(UTF_8));
     record.headers().add("sequence", Long.toString(sequence).getBytes(UTF_8));
     return record;
+  }
+
+  static ProducerRecord<String, byte[]> createRecord(
+      String key, long generation, long sequence, String value) {
+    var record = createRecord(key, sequence, value);
+    record.headers().add("lumen-generation", Long.toString(generation).getBytes(UTF_8));
+    return record;
+  }
+
+  static ProducerRecord<String, byte[]> copyToTopic(
+      String topic, ProducerRecord<String, byte[]> record) {
+    return new ProducerRecord<>(topic, null, record.key(), record.value(), record.headers());
+  }
+
+  void sendRecords(List<ProducerRecord<String, byte[]>> records) throws Exception {
+    try (var producer = broker.createProducer(Map.of())) {
+      for (ProducerRecord<String, byte[]> record : records) {
+        producer.send(record).get();
+      }
+    }
   }
 
   Ring fetchRing() {

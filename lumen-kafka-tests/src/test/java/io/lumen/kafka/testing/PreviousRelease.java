@@ -13,10 +13,10 @@ import java.util.stream.Stream;
 
 /** The unpacked tarball of the previous release, built from the repository's history. */
 record PreviousRelease(Path homeDirectory) {
-  static final int FEATURE_LEVEL = 2;
+  static final int FEATURE_LEVEL = 3;
 
-  private static final String VERSION = "0.2.0";
-  private static final String COMMIT = "0beeb8ade96dbcbc6fd7951287449c5595bed231";
+  private static final String VERSION = "0.3.0";
+  private static final String COMMIT = "358eb0c1e19f9df8348f16448f6a67978a80db10";
 
   /** Builds the release unless an earlier run has. Skips the test if the commit is missing. */
   static PreviousRelease buildRelease() throws Exception {

@@ -29,7 +29,7 @@ import org.junit.jupiter.api.Test;
 class RollingUpgradeIT extends KafkaTestBase {
   private static final List<String> UPGRADED_NODES =
       List.of("node-0", "node-1", "node-2", "node-3");
-  private static final int NEW_FEATURE_LEVEL = 3;
+  private static final int NEW_FEATURE_LEVEL = 4;
   private static final int TICK_MILLIS = 10;
 
   /** The previous release deletes or resets these keys at {@link #OLD_SEQUENCE}. */
@@ -39,7 +39,18 @@ class RollingUpgradeIT extends KafkaTestBase {
   private static final String REWRITTEN_KEY = "reset-and-rewritten";
   private static final long OLD_SEQUENCE = 9000;
 
+  /** Has a record that waits for the new feature level, so its offset is committed only then. */
+  private static final String SWAP_TOPIC = "swaps";
+
+  private static final String SWAPPED_KEY = "swapped";
+
   private PreviousRelease previousRelease;
+
+  /**
+   * The previous release counts resets. The writers name that count until the upgrade is complete.
+   */
+  private long rewrittenGeneration = 1;
+
   private long rewrittenSequence;
   private int meterCount;
 
@@ -62,15 +73,21 @@ class RollingUpgradeIT extends KafkaTestBase {
         List<Long> diskIds = waitForDiskIds(UPGRADED_NODES.size());
         runPreviousCommand("export", export).assertSuccess();
         upgradeSink();
+        swapMeterEarly(client);
         for (String name : UPGRADED_NODES) {
           assertThat(fetchRing().getFeatureLevel()).isEqualTo(PreviousRelease.FEATURE_LEVEL);
           assertClusterServes(client, javaLoad);
+          assertThat(client.get(SWAPPED_KEY)).contains(createReading(SWAPPED_KEY, OLD_SEQUENCE));
           waitUntilAsserted(() -> runCommand("check-stop", name).assertSuccess());
           cluster.restartNode(name);
         }
         waitUntilAsserted(
             () -> assertThat(fetchRing().getFeatureLevel()).isEqualTo(NEW_FEATURE_LEVEL));
         assertClusterServes(client, javaLoad);
+        broker.waitUntilCommitted(CONNECTOR, broker.fetchEndOffsets(SWAP_TOPIC));
+        assertThat(client.get(SWAPPED_KEY)).contains(createReading(SWAPPED_KEY, 1));
+        rewrittenGeneration = SWAP_GENERATION;
+        writeRewrittenKey();
 
         cluster.waitUntilVoting(cluster.addNode().name());
         // A node that cannot open its entire data directory takes a new disk ID.
@@ -84,12 +101,13 @@ class RollingUpgradeIT extends KafkaTestBase {
       waitUntilAsserted(() -> runCommand("verify").assertSuccess());
       assertSinkStoredEveryMeter(client);
 
-      runCommand("reset", REWRITTEN_KEY).assertSuccess();
-      // The export has sequence 1 of the previous generation, and must not undo the reset.
+      runCommand("reset", REWRITTEN_KEY, ++rewrittenGeneration).assertSuccess();
+      // The export has sequence 1 of an earlier generation, and must not undo the reset.
       runCommand("import", export).assertSuccess();
       assertThat(client.get(REWRITTEN_KEY)).isEmpty();
       Reading reading = createReading(REWRITTEN_KEY, 0);
-      assertThat(client.putAll(List.of(reading))).containsExactly(Outcome.SAVED);
+      assertThat(client.put(reading.key(), rewrittenGeneration, 0, reading.value()))
+          .isEqualTo(Outcome.SAVED);
       assertThat(client.get(REWRITTEN_KEY)).contains(reading);
     }
   }
@@ -106,15 +124,22 @@ class RollingUpgradeIT extends KafkaTestBase {
         .runLumen("cluster", "start", "--directory", cluster.getDirectory())
         .assertSuccess();
     broker.createTopic(TOPIC, 2);
-    worker.putConnector(CONNECTOR, readManualSettings("write.token"));
+    broker.createTopic(SWAP_TOPIC, 1);
+    Map<String, String> settings = readManualSettings("write.token");
+    settings.put("topics", TOPIC + "," + SWAP_TOPIC);
+    worker.putConnector(CONNECTOR, settings);
   }
 
   private void deleteAndResetKeys() throws Exception {
-    writeThroughSink(OLD_SEQUENCE, DELETED_KEY, RESET_KEY, REWRITTEN_KEY);
+    sendRecords(
+        Stream.of(DELETED_KEY, RESET_KEY, REWRITTEN_KEY, SWAPPED_KEY)
+            .map(key -> createRecord(key, OLD_SEQUENCE, formatValue(key, OLD_SEQUENCE)))
+            .toList());
+    waitUntilCaughtUp();
     runPreviousCommand("delete", DELETED_KEY).assertSuccess();
     runPreviousCommand("reset", RESET_KEY).assertSuccess();
     runPreviousCommand("reset", REWRITTEN_KEY).assertSuccess();
-    writeThroughSink(++rewrittenSequence, REWRITTEN_KEY);
+    writeRewrittenKey();
   }
 
   /** The new worker continues from the connector settings and offsets that the broker has. */
@@ -133,13 +158,22 @@ class RollingUpgradeIT extends KafkaTestBase {
     producer.send(createRecord(key, 1, formatValue(key, 1)));
   }
 
-  private void writeThroughSink(long sequence, String... keys) throws Exception {
-    try (var producer = broker.createProducer(Map.of())) {
-      for (String key : keys) {
-        producer.send(createRecord(key, sequence, formatValue(key, sequence))).get();
-      }
-    }
+  private void writeRewrittenKey() throws Exception {
+    String value = formatValue(REWRITTEN_KEY, ++rewrittenSequence);
+    sendRecords(
+        List.of(createRecord(REWRITTEN_KEY, rewrittenGeneration, rewrittenSequence, value)));
     waitUntilCaughtUp();
+  }
+
+  /** Sends a generation that the previous release cannot store, and a record that must pass it. */
+  private void swapMeterEarly(LumenClient client) throws Exception {
+    sendRecords(
+        Stream.of(
+                createRecord(SWAPPED_KEY, SWAP_GENERATION, 1, formatValue(SWAPPED_KEY, 1)),
+                createRecord("after-swap", 0, 1, "value"))
+            .map(record -> copyToTopic(SWAP_TOPIC, record))
+            .toList());
+    waitUntilAsserted(() -> assertThat(client.get("after-swap")).isPresent());
   }
 
   private void assertClusterServes(LumenClient client, BackgroundLoad javaLoad) throws Exception {
@@ -149,7 +183,7 @@ class RollingUpgradeIT extends KafkaTestBase {
     assertThat(client.get(DELETED_KEY)).isEmpty();
     assertThat(client.get(RESET_KEY)).isEmpty();
     assertThat(client.get(REWRITTEN_KEY)).contains(createReading(REWRITTEN_KEY, rewrittenSequence));
-    writeThroughSink(++rewrittenSequence, REWRITTEN_KEY);
+    writeRewrittenKey();
     assertThat(client.get(REWRITTEN_KEY)).contains(createReading(REWRITTEN_KEY, rewrittenSequence));
     assertEveryNodeCoordinates();
   }

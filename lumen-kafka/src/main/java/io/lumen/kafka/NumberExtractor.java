@@ -25,8 +25,8 @@ import org.apache.kafka.connect.header.Header;
 import org.apache.kafka.connect.sink.SinkRecord;
 import org.jspecify.annotations.Nullable;
 
-/** Finds the sequence of a record. */
-final class SequenceExtractor {
+/** Finds the sequence or the generation of a record, in one header or field. */
+final class NumberExtractor {
   enum Source {
     HEADER,
     INT64_HEADER,
@@ -50,40 +50,62 @@ final class SequenceExtractor {
           .toFormatter(Locale.ROOT)
           .withResolverStyle(ResolverStyle.STRICT);
 
+  private final String quantity;
   private final Source source;
   private final String name;
   private final List<String> fieldPath;
 
-  SequenceExtractor(Source source, String name) {
+  /** The {@code quantity} is the name of the number in error messages. */
+  NumberExtractor(String quantity, Source source, String name) {
+    this.quantity = quantity;
     this.source = source;
     this.name = name;
     fieldPath = List.of(name.split("\\.", -1));
   }
 
-  /** Returns the sequence, or throws {@link DataException} if it is missing or malformed. */
-  @SuppressWarnings("JavaUtilDate") // Connect represents its Timestamp type as a Date.
-  long extractSequence(SinkRecord record) {
-    Object sequence =
+  /** Returns the number, or throws {@link DataException} if it is missing or malformed. */
+  long extractNumber(SinkRecord record) {
+    Long number = findNumber(record);
+    if (number != null) {
+      return number;
+    }
+    // Deleting the current sequence instead would be unsafe to replay.
+    throw new DataException(
+        source == Source.FIELD && record.value() == null
+            ? "A record with a null value must have its %s in the header '%s'"
+                .formatted(quantity, name)
+            : "The record has no " + describeSource());
+  }
+
+  /**
+   * Returns the number, or null if it is missing. A deletion has a header in place of the field.
+   *
+   * @throws DataException if it is malformed
+   */
+  @Nullable Long findNumber(SinkRecord record) {
+    Object content =
         switch (source) {
           case HEADER -> findHeader(record);
           case INT64_HEADER -> decodeInt64(findHeader(record));
-          case FIELD ->
-              record.value() == null ? findDeletionHeader(record) : findField(record.value());
+          case FIELD -> record.value() == null ? findHeader(record) : findField(record.value());
           case TIMESTAMP -> record.timestamp();
         };
-    if (sequence == null) {
-      throw new DataException("The record has no " + describeSource());
-    } else if (sequence instanceof Long number) {
+    return content == null ? null : parseNumber(content);
+  }
+
+  @SuppressWarnings("JavaUtilDate") // Connect represents its Timestamp type as a Date.
+  private long parseNumber(Object content) {
+    if (content instanceof Long number) {
       return number;
-    } else if (sequence instanceof Date date) {
+    } else if (content instanceof Date date) {
       return date.getTime();
-    } else if (sequence instanceof byte[] bytes) {
+    } else if (content instanceof byte[] bytes) {
       long number = parseDigits(bytes);
       if (number >= 0) {
         return number;
       }
     }
-    String text = sequence instanceof byte[] bytes ? new String(bytes, UTF_8) : sequence.toString();
+    String text = content instanceof byte[] bytes ? new String(bytes, UTF_8) : content.toString();
     try {
       return text.indexOf(':') < 0 ? Long.parseLong(text) : parseTimeMillis(text);
     } catch (NumberFormatException | DateTimeException | ArithmeticException e) {
@@ -138,8 +160,8 @@ final class SequenceExtractor {
 
   private String describeSource() {
     return switch (source) {
-      case HEADER, INT64_HEADER -> "sequence header '%s'".formatted(name);
-      case FIELD -> "sequence field '%s'".formatted(name);
+      case HEADER, INT64_HEADER -> "%s header '%s'".formatted(quantity, name);
+      case FIELD -> "%s field '%s'".formatted(quantity, name);
       case TIMESTAMP -> "timestamp";
     };
   }
@@ -147,16 +169,6 @@ final class SequenceExtractor {
   private @Nullable Object findHeader(SinkRecord record) {
     Header header = record.headers().lastWithName(name);
     return header == null ? null : header.value();
-  }
-
-  /** A deletion has no fields. Deleting the current sequence instead would be unsafe to replay. */
-  private Object findDeletionHeader(SinkRecord record) {
-    Object header = findHeader(record);
-    if (header == null) {
-      throw new DataException(
-          "A record with a null value must have its sequence in the header '%s'".formatted(name));
-    }
-    return header;
   }
 
   private @Nullable Object findField(@Nullable Object value) {
@@ -191,7 +203,7 @@ final class SequenceExtractor {
       if (parser.currentToken().isNumeric()) {
         checkNumberEnd(parser, json);
       }
-      return text;
+      return parser.currentToken() == JsonToken.VALUE_NULL ? null : text;
     } catch (IOException e) {
       throw new DataException("The value must be JSON with the " + describeSource(), e);
     }
