@@ -23,8 +23,8 @@ import java.util.function.IntToLongFunction;
 import java.util.function.IntUnaryOperator;
 
 /**
- * The highest sequence that was acknowledged or read for each meter of a run. No later read may
- * return less, whatever has crashed since.
+ * The highest of the {@link Serials} that was acknowledged or read for each meter of a run. No
+ * later read may return less, whatever has crashed since.
  *
  * <p>The file is a magic number, a range count, and for each range its meter count and then each
  * slot's 32-bit meter number and 64-bit mark.

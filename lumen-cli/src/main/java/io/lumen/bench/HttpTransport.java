@@ -59,7 +59,8 @@ public final class HttpTransport implements Transport {
   record GetResponse(List<@Nullable StoredRecord> records) {}
 
   @JsonIgnoreProperties(ignoreUnknown = true)
-  record StoredRecord(String key, long sequence, @JsonProperty("value_base64") String value) {}
+  record StoredRecord(
+      String key, long generation, long sequence, @JsonProperty("value_base64") String value) {}
 
   private final String hostHeader;
   private final String authorizationHeader;
@@ -126,6 +127,9 @@ public final class HttpTransport implements Transport {
         json.writeStartObject();
         json.writeStringField("key", new String(records.getKey(index), UTF_8));
         if (isWrite) {
+          if (records.getGeneration(index) != 0) {
+            json.writeNumberField("generation", records.getGeneration(index));
+          }
           json.writeNumberField("sequence", records.getSequence(index));
           json.writeBinaryField("value_base64", records.getValue(index));
         }
@@ -165,7 +169,7 @@ public final class HttpTransport implements Transport {
         answers.addKey(keys.getKey(index));
       } else {
         byte[] value = Base64.getDecoder().decode(stored.value());
-        answers.add(stored.key().getBytes(UTF_8), stored.sequence(), value);
+        answers.add(stored.key().getBytes(UTF_8), stored.generation(), stored.sequence(), value);
       }
     }
     return answers;

@@ -65,6 +65,7 @@ public final class LatencyLog {
           outcome.name().toLowerCase(Locale.ROOT) + "_count",
           sum.getWrites().getCount(outcome) + sum.getReads().getCount(outcome));
     }
+    report.put("stale_generation_count", warmupSum.getStaleCount() + sum.getStaleCount());
     report.put("warmup_error_count", warmupSum.getErrorCount());
     return report;
   }

@@ -15,7 +15,7 @@ public final class LoadBatch {
 
   final RecordList records = new RecordList();
   int[] slots = new int[INITIAL_CAPACITY];
-  long[] sequences = new long[INITIAL_CAPACITY];
+  long[] serials = new long[INITIAL_CAPACITY];
   long[] scheduledNanos = new long[INITIAL_CAPACITY];
 
   /** The ledger's lower bound for each record, taken when the batch was sent. */
@@ -32,16 +32,16 @@ public final class LoadBatch {
   @Nullable Throwable failure;
 
   /** Stores the bookkeeping of the record that was last added to {@link #records}. */
-  void trackLastRecord(int slot, long sequence, long dueNanos) {
+  void trackLastRecord(int slot, long serial, long dueNanos) {
     int index = records.size() - 1;
     if (index == slots.length) {
       slots = Arrays.copyOf(slots, 2 * index);
-      sequences = Arrays.copyOf(sequences, 2 * index);
+      serials = Arrays.copyOf(serials, 2 * index);
       scheduledNanos = Arrays.copyOf(scheduledNanos, 2 * index);
       lowerBounds = new long[2 * index];
     }
     slots[index] = slot;
-    sequences[index] = sequence;
+    serials[index] = serial;
     scheduledNanos[index] = dueNanos;
   }
 
@@ -85,14 +85,19 @@ public final class LoadBatch {
     return Records.computePartition(records.getBuffer(), records.getOffset(index));
   }
 
+  /** Returns false also for STALE_GENERATION, which is the right answer to an old meter. */
+  boolean hasFailed(int index) {
+    return !getOutcome(index).isAcknowledged() && getOutcome(index) != Outcome.STALE_GENERATION;
+  }
+
   /** Returns whether the record has its final result, and is not going to be retried. */
   boolean isFinal(int index) {
-    return isLastAttempt || getOutcome(index).isAcknowledged();
+    return isLastAttempt || !hasFailed(index);
   }
 
   /** Returns the time since the record was due; a failure is a miss, and counts as the timeout. */
   long getLatencyNanos(int index, long timeoutNanos) {
     long latencyNanos = Math.max(0, completionNanos - scheduledNanos[index]);
-    return getOutcome(index).isAcknowledged() ? latencyNanos : Math.max(latencyNanos, timeoutNanos);
+    return hasFailed(index) ? Math.max(latencyNanos, timeoutNanos) : latencyNanos;
   }
 }

@@ -63,13 +63,13 @@ public final class LoadRun implements AutoCloseable {
           "%d meters need %d MiB, too much for a heap of %d MiB; raise -Xmx or --share-count"
               .formatted(share.count(), ledgerBytes >> 20, Runtime.getRuntime().maxMemory() >> 20));
     }
-    long baseSequence =
-        MeterData.createBaseSequence(workload.computeStartUnixMillis(System.currentTimeMillis()));
+    long baseSerial =
+        Serials.createSerial(workload.computeStartUnixMillis(System.currentTimeMillis()));
     int clientCount = workload.computeClientCount(share.count());
     writeCountByClient = new long[clientCount];
     for (int index = 0; index < clientCount; index++) {
       MeterRange range = share.getPart(index, clientCount);
-      ledgers.add(new MeterLedger(range, baseSequence, workload.valueSize));
+      ledgers.add(new MeterLedger(range, baseSerial, workload));
       transports.add(transportFactory.get());
     }
   }
@@ -195,6 +195,7 @@ public final class LoadRun implements AutoCloseable {
   /** Returns the figures of the finished run, by their JSON names. */
   public Map<String, Object> createReport() {
     Map<String, Object> report = log.createReport();
+    report.put("swap_count", ledgers.stream().mapToLong(MeterLedger::getSwapCount).sum());
     report.put("thread_count", ledgers.size());
     report.put("batch_size", workload.batchSize);
     LongSummaryStatistics counts = Arrays.stream(writeCountByClient).summaryStatistics();

@@ -74,8 +74,13 @@ public final class LoadStatistics {
     return isWrite ? writes : reads;
   }
 
+  /** Returns the writes that got STALE_GENERATION, which are neither successes nor errors. */
+  public long getStaleCount() {
+    return writes.getCount(Outcome.STALE_GENERATION);
+  }
+
   public long getErrorCount() {
-    return writes.getCount() + reads.getCount() - getSuccessCount();
+    return writes.getCount() + reads.getCount() - getSuccessCount() - getStaleCount();
   }
 
   public long getSuccessCount() {

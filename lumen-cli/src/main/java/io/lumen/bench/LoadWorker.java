@@ -95,7 +95,7 @@ final class LoadWorker {
 
   void addWrite(long dueNanos, double elapsedSeconds) {
     int slot = fleet.chooseWrite(elapsedSeconds);
-    append(openWrites, slot, fleet.getSequence(), dueNanos);
+    append(openWrites, slot, fleet.getSerial(), dueNanos);
     openWrites = sendIfAtLeast(openWrites, maxBatchRecords);
   }
 
@@ -104,16 +104,19 @@ final class LoadWorker {
     openReads = sendIfAtLeast(openReads, maxBatchRecords);
   }
 
-  private void append(LoadBatch batch, int slot, long sequence, long dueNanos) {
+  private void append(LoadBatch batch, int slot, long serial, long dueNanos) {
     int meter = ledger.getRange().getMeter(slot);
     int keyLength = data.encodeKey(meter);
     if (batch.isWrite) {
+      long generation = ledger.getGeneration(serial);
+      long sequence = ledger.getSequence(serial);
       ByteBuffer value = data.encodeValue(meter, sequence, workload.valueSize);
-      batch.records.add(data.getKey(), 0, keyLength, sequence, value, 0, workload.valueSize);
+      batch.records.add(
+          data.getKey(), 0, keyLength, generation, sequence, value, 0, workload.valueSize);
     } else {
       batch.records.addKey(data.getKey(), 0, keyLength);
     }
-    batch.trackLastRecord(slot, sequence, dueNanos);
+    batch.trackLastRecord(slot, serial, dueNanos);
     pendingCount++;
   }
 
@@ -197,7 +200,7 @@ final class LoadWorker {
     } else if (batch.failure == null) {
       checkReads(batch);
     }
-    if (!batch.getOutcome(0).isAcknowledged()) {
+    if (batch.hasFailed(0)) {
       backoffEndNanos = batch.completionNanos + REFUSAL_BACKOFF_NANOS;
     }
     batch.isLastAttempt =
@@ -217,11 +220,12 @@ final class LoadWorker {
   private void checkWrites(LoadBatch batch) {
     for (int index = 0; index < batch.records.size(); index++) {
       int slot = batch.slots[index];
-      long sequence = batch.sequences[index];
+      long serial = batch.serials[index];
       String violation =
-          ledger.checkWrite(slot, sequence, batch.lowerBounds[index], batch.getOutcome(index));
+          ledger.checkWrite(slot, serial, batch.lowerBounds[index], batch.getOutcome(index));
       if (violation != null) {
-        violations.add("write", ledger.getRange().getMeter(slot), sequence, violation);
+        violations.add(
+            "write", ledger.getRange().getMeter(slot), ledger.getSequence(serial), violation);
       }
     }
   }
@@ -250,9 +254,9 @@ final class LoadWorker {
         retry = createBatch(failed.isWrite, failed.attemptIndex + 1);
       }
       int slot = failed.slots[index];
-      long sequence = failed.sequences[index];
-      ledger.recordRepeat(slot, sequence);
-      append(retry, slot, sequence, failed.scheduledNanos[index]);
+      long serial = failed.serials[index];
+      ledger.recordRepeat(slot, serial);
+      append(retry, slot, serial, failed.scheduledNanos[index]);
     }
     if (retry != null) {
       long backoff = FIRST_BACKOFF_NANOS << Math.min(failed.attemptIndex, MAX_BACKOFF_DOUBLINGS);

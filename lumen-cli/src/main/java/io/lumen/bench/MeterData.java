@@ -14,8 +14,6 @@ final class MeterData {
   /** Runs number their readings from the time of day, so lower sequences are not from a run. */
   static final long MIN_GENERATED_SEQUENCE = 1L << 60;
 
-  private static final int SEQUENCES_PER_MILLISECOND_BITS = 20;
-
   /** Reserved for generated load: its sequences would supersede all writes of a real meter. */
   private static final byte[] KEY_PREFIX = "lumen-bench:".getBytes(US_ASCII);
 
@@ -30,14 +28,6 @@ final class MeterData {
   MeterData(int maxValueSize) {
     System.arraycopy(KEY_PREFIX, 0, keyBytes, 0, KEY_PREFIX.length);
     value = ByteBuffer.allocate(maxValueSize + Long.BYTES).order(ByteOrder.LITTLE_ENDIAN);
-  }
-
-  /**
-   * Returns a sequence above those of every run that starts before this one, also while this one
-   * waits for {@code startUnixMillis}. The wall clock times nothing here.
-   */
-  static long createBaseSequence(long startUnixMillis) {
-    return startUnixMillis << SEQUENCES_PER_MILLISECOND_BITS;
   }
 
   static String formatKey(int meter) {

@@ -1,9 +1,11 @@
 package io.lumen.bench;
 
 import io.lumen.protocol.Records;
+import java.util.ArrayDeque;
+import java.util.Queue;
 import java.util.SplittableRandom;
 
-/** Chooses the meter and the sequence of each operation of one thread. Not thread-safe. */
+/** Chooses the meter and the serial of each operation of one thread. Not thread-safe. */
 final class MeterFleet {
   /** A duplicate or reordered write follows its original by 1 to 2^14 writes, log-uniformly. */
   private static final int MAX_REPEAT_DISTANCE_BITS = 14;
@@ -13,6 +15,12 @@ final class MeterFleet {
 
   private static final int HOT_METER_COUNT = 16;
 
+  /** The last reading of a swapped meter is sent again after this time. */
+  private static final double LATE_READING_SECONDS = 1;
+
+  private record LateReading(int slot, long serial, double dueSeconds) {}
+
+  private final Queue<LateReading> lateReadings = new ArrayDeque<>();
   private final Workload workload;
   private final MeterLedger ledger;
   private final MeterRange range;
@@ -26,7 +34,7 @@ final class MeterFleet {
 
   private int cursor = -1;
   private int cycleIndex;
-  private long sequence;
+  private long serial;
 
   MeterFleet(Workload workload, int clientCount, MeterLedger ledger) {
     this.workload = workload;
@@ -41,23 +49,39 @@ final class MeterFleet {
     zipfSpan = Math.pow(range.count() + 0.5, zipfPower) - zipfLow;
   }
 
-  /** Returns the slot of the next write; {@link #getSequence} then has its sequence. */
+  /** Returns the slot of the next write; {@link #getSerial} then has its serial. */
   int chooseWrite(double elapsedSeconds) {
+    if (!lateReadings.isEmpty() && lateReadings.element().dueSeconds() <= elapsedSeconds) {
+      LateReading reading = lateReadings.remove();
+      return repeatWrite(reading.slot(), reading.serial());
+    }
     double percentile = random.nextDouble(100);
-    if (percentile < workload.duplicatePercent + workload.reorderPercent) {
+    double repeatPercent = workload.duplicatePercent + workload.reorderPercent;
+    if (percentile < repeatPercent + workload.swapPercent) {
       int distance = random.nextInt(1 << random.nextInt(MAX_REPEAT_DISTANCE_BITS + 1));
       int slot = toSlot(Math.floorMod(cursor - distance, range.count()));
-      if (ledger.getSent(slot) != Records.ABSENT && !isSilent(slot, elapsedSeconds)) {
-        sequence = ledger.getSent(slot) - (percentile < workload.duplicatePercent ? 0 : 1);
-        ledger.recordRepeat(slot, sequence);
-        return slot;
+      long sent = ledger.getSent(slot);
+      if (sent != Records.ABSENT && !isSilent(slot, elapsedSeconds)) {
+        if (percentile < repeatPercent) {
+          return repeatWrite(slot, sent - (percentile < workload.duplicatePercent ? 0 : 1));
+        } else if (ledger.trySwapMeter(slot, elapsedSeconds)) {
+          lateReadings.add(new LateReading(slot, sent, elapsedSeconds + LATE_READING_SECONDS));
+          serial = ledger.advanceSerial(slot);
+          return slot;
+        }
       }
     }
     int slot = percentile >= 100 - workload.hotPercent ? chooseHotSlot() : advanceCursor();
     while (isSilent(slot, elapsedSeconds) && ledger.getSent(slot) != Records.ABSENT) {
       slot = advanceCursor();
     }
-    sequence = ledger.advanceSequence(slot);
+    serial = ledger.advanceSerial(slot);
+    return slot;
+  }
+
+  private int repeatWrite(int slot, long repeatedSerial) {
+    serial = repeatedSerial;
+    ledger.recordRepeat(slot, serial);
     return slot;
   }
 
@@ -85,8 +109,8 @@ final class MeterFleet {
     return blockStart + Math.floorMod((long) position + distance, blockSize);
   }
 
-  long getSequence() {
-    return sequence;
+  long getSerial() {
+    return serial;
   }
 
   /** Returns the slot of the next read. Rank k has the mass of x^-s over [k - 1/2, k + 1/2]. */

@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * What one thread has sent and learned about each of its meters, and the check of every answer
- * against that. Each check returns the violation, or null.
+ * against that. It stores {@link Serials}. Each check returns the violation, or null.
  *
  * <p>Invariant: a lower bound is taken before its request is sent, and an upper bound after the
  * answer has arrived, so no correct execution fails a check. Not thread-safe.
@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 final class MeterLedger {
   static final int BYTES_PER_METER = 4 * Long.BYTES;
 
-  // The fields of one slot, adjacent so that they share a cache line. Each is a highest sequence.
+  // The fields of one slot, adjacent so that they share a cache line. Each is a highest serial.
   private static final int SENT = 0;
   private static final int ACKNOWLEDGED = 1;
   private static final int READ = 2;
@@ -28,15 +28,18 @@ final class MeterLedger {
   private static final int FIELD_COUNT = 4;
 
   private final MeterRange range;
-  private final long baseSequence;
+  private final long baseSerial;
   private final int valueSize;
+  private final boolean hasGenerations;
   private final long[] fields;
   private final MeterData data = new MeterData(Limits.MAX_VALUE_BYTES);
+  private long swapCount;
 
-  MeterLedger(MeterRange range, long baseSequence, int valueSize) {
+  MeterLedger(MeterRange range, long baseSerial, Workload workload) {
     this.range = range;
-    this.baseSequence = baseSequence;
-    this.valueSize = valueSize;
+    this.baseSerial = baseSerial;
+    valueSize = workload.valueSize;
+    hasGenerations = workload.hasGenerations();
     fields = new long[Math.multiplyExact(range.count(), FIELD_COUNT)];
     Arrays.fill(fields, Records.ABSENT);
   }
@@ -53,69 +56,104 @@ final class MeterLedger {
     return fields[slot * FIELD_COUNT + ACKNOWLEDGED];
   }
 
-  /** Returns the lowest sequence that a read which starts now may return. */
+  /** Returns the lowest serial that a read which starts now may return. */
   long getHighWaterMark(int slot) {
     return Math.max(getAcknowledged(slot), fields[slot * FIELD_COUNT + READ]);
   }
 
-  /** Returns the meter's next sequence. It skips one, which a reordered write may use later. */
-  long advanceSequence(int slot) {
-    long sequence = Math.max(getSent(slot), baseSequence) + 2;
-    fields[slot * FIELD_COUNT + SENT] = sequence;
-    return sequence;
+  long getGeneration(long serial) {
+    return hasGenerations ? Serials.getUnixMillis(serial) : 0;
   }
 
-  /** Notes that a sequence may have several attempts, so that one refusal proves nothing. */
-  void recordRepeat(int slot, long sequence) {
+  long getSequence(long serial) {
+    return hasGenerations && serial != Records.ABSENT ? Serials.invertSerial(serial) : serial;
+  }
+
+  long getSwapCount() {
+    return swapCount;
+  }
+
+  /** Returns the meter's next serial. It skips one, which a reordered write may use later. */
+  long advanceSerial(int slot) {
+    long serial = Math.max(getSent(slot), baseSerial) + 2;
+    fields[slot * FIELD_COUNT + SENT] = serial;
+    return serial;
+  }
+
+  /**
+   * Makes the time {@code elapsedSeconds} after the start the generation of the meter's next
+   * serial. Returns false if the meter already has that generation.
+   */
+  boolean trySwapMeter(int slot, double elapsedSeconds) {
+    long serial = baseSerial + Serials.createSerial((long) (elapsedSeconds * 1000));
+    if (getSent(slot) >= serial) {
+      return false;
+    }
+    fields[slot * FIELD_COUNT + SENT] = serial;
+    swapCount++;
+    return true;
+  }
+
+  /** Notes that a serial may have several attempts, so that one refusal proves nothing. */
+  void recordRepeat(int slot, long serial) {
     int index = slot * FIELD_COUNT + REFUSED;
-    if (sequence >= Math.abs(fields[index])) {
-      fields[index] = -sequence;
+    if (serial >= Math.abs(fields[index])) {
+      fields[index] = -serial;
     }
   }
 
-  @Nullable String checkWrite(int slot, long sequence, long acknowledgedBefore, Outcome outcome) {
+  @Nullable String checkWrite(int slot, long serial, long acknowledgedBefore, Outcome outcome) {
     int base = slot * FIELD_COUNT;
     if (outcome.isAcknowledged()) {
-      fields[base + ACKNOWLEDGED] = Math.max(fields[base + ACKNOWLEDGED], sequence);
+      fields[base + ACKNOWLEDGED] = Math.max(fields[base + ACKNOWLEDGED], serial);
+      if (getGeneration(acknowledgedBefore) > getGeneration(serial)) {
+        return "%s, although generation %d was acknowledged before it began"
+            .formatted(outcome, getGeneration(acknowledgedBefore));
+      }
     }
     return switch (outcome) {
       case SAVED ->
-          acknowledgedBefore > sequence
-              ? "SAVED, although %d was acknowledged before it began".formatted(acknowledgedBefore)
+          acknowledgedBefore > serial
+              ? "SAVED, although %d was acknowledged before it began"
+                  .formatted(getSequence(acknowledgedBefore))
               : null;
       case SUPERSEDED ->
-          sequence >= fields[base + SENT] ? "SUPERSEDED, but no higher sequence was sent" : null;
+          serial >= fields[base + SENT] ? "SUPERSEDED, but no higher sequence was sent" : null;
       case CONFLICT -> "CONFLICT, but no other value was sent";
-      case STALE_GENERATION -> "STALE_GENERATION, but no higher generation was sent";
+      case STALE_GENERATION ->
+          getGeneration(fields[base + SENT]) > getGeneration(serial)
+              ? null
+              : "STALE_GENERATION, but this run sent no higher generation"
+                  + (hasGenerations ? "" : "; if an earlier one had --generations, pass it again");
       case TIMEOUT -> null;
       case UNAVAILABLE, OVERLOADED -> {
-        if (sequence <= Math.abs(fields[base + REFUSED])) {
+        if (serial <= Math.abs(fields[base + REFUSED])) {
           yield null;
         }
-        fields[base + REFUSED] = sequence;
-        yield fields[base + READ] == sequence ? outcome + ", but a read returned it (P6)" : null;
+        fields[base + REFUSED] = serial;
+        yield fields[base + READ] == serial ? outcome + ", but a read returned it (P6)" : null;
       }
     };
   }
 
   @Nullable String checkRead(int slot, long highWaterMark, ByteBuffer buffer, int offset) {
     int base = slot * FIELD_COUNT;
-    long sequence = Records.getSequence(buffer, offset);
+    long serial = Serials.parseSequence(Records.getSequence(buffer, offset));
     String violation = checkRecord(data, range.getMeter(slot), highWaterMark, buffer, offset);
-    if (violation != null || sequence == Records.ABSENT) {
+    if (violation != null || serial == Records.ABSENT) {
       return violation;
     }
-    if (sequence > baseSequence) {
+    if (serial > baseSerial) {
       int actualSize = Records.getValueLength(buffer, offset);
-      if (sequence > fields[base + SENT]) {
+      if (serial > fields[base + SENT]) {
         return "the sequence was never sent";
-      } else if (sequence == fields[base + REFUSED]) {
+      } else if (serial == fields[base + REFUSED]) {
         return "the write was refused (P6)";
       } else if (actualSize != valueSize) {
         return "the value has %d bytes, expected %d".formatted(actualSize, valueSize);
       }
     }
-    fields[base + READ] = Math.max(fields[base + READ], sequence);
+    fields[base + READ] = Math.max(fields[base + READ], serial);
     return null;
   }
 
@@ -123,10 +161,17 @@ final class MeterLedger {
   static @Nullable String checkRecord(
       MeterData data, int meter, long highWaterMark, ByteBuffer buffer, int offset) {
     long sequence = Records.getSequence(buffer, offset);
+    long serial = Serials.parseSequence(sequence);
+    long generation = Records.getGeneration(buffer, offset); // 0 if the protocol omits it.
     if (!data.hasKey(buffer, offset, meter)) {
       return "the answer has another key";
-    } else if (sequence < highWaterMark) {
-      return "%d was acknowledged or read before it began (P3, P4)".formatted(highWaterMark);
+    } else if (serial < highWaterMark) {
+      return "a higher version was acknowledged or read before it began (P3, P4): serial=%d, highWaterMark=%d"
+          .formatted(serial, highWaterMark);
+    } else if (serial != sequence
+        && generation != 0
+        && generation != Serials.getUnixMillis(serial)) {
+      return "the sequence was never sent with generation " + generation;
     } else if (sequence >= MeterData.MIN_GENERATED_SEQUENCE
         && !data.hasValue(buffer, offset, meter)) {
       return "the value was never sent";

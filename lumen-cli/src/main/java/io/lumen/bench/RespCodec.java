@@ -69,10 +69,17 @@ final class RespCodec implements ConnectionPool.Protocol {
     for (int index = startIndex; index < endIndex; index++) {
       encodeBulk(output, records.getKey(index));
       if (isWrite) {
-        encodeBulk(output, Long.toString(records.getSequence(index)).getBytes(US_ASCII));
+        encodeBulk(output, formatVersion(records, index).getBytes(US_ASCII));
         encodeBulk(output, records.getValue(index));
       }
     }
+  }
+
+  /** Omits generation 0, so that a node of release 0.3.0 accepts the version. */
+  static String formatVersion(RecordList records, int index) {
+    return records.getGeneration(index) == 0
+        ? Long.toString(records.getSequence(index))
+        : records.getVersion(index).toString();
   }
 
   private static void encodeHeader(ByteBuf output, char type, int length) {

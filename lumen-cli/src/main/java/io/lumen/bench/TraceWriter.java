@@ -8,8 +8,8 @@ import java.math.BigDecimal;
 
 /**
  * Writes each operation as it is sent: scheduled seconds from the start, {@code write} or {@code
- * read}, key, sequence, value size and client index. A read's sequence is the lowest that it may
- * return, or -1.
+ * read}, key, version, value size and client index. Instead of a version, a read has the lowest of
+ * the {@link Serials} that it may return, or -1.
  */
 public final class TraceWriter implements BatchListener {
   private static final int MICROSECOND_SCALE = 6;
@@ -34,7 +34,8 @@ public final class TraceWriter implements BatchListener {
       lines.append(BigDecimal.valueOf(elapsedMicros, MICROSECOND_SCALE).toPlainString());
       lines.append(batch.isWrite ? "\twrite\t" : "\tread\t");
       lines.append(new String(records.getKey(index), US_ASCII)).append('\t');
-      lines.append(batch.isWrite ? records.getSequence(index) : batch.lowerBounds[index]);
+      lines.append(
+          batch.isWrite ? RespCodec.formatVersion(records, index) : batch.lowerBounds[index]);
       lines.append('\t').append(valueSize).append('\t').append(batch.clientIndex).append('\n');
     }
     BatchListener.writeText(output, lines.toString());

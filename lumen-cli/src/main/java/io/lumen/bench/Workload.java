@@ -23,8 +23,8 @@ public final class Workload {
   private static final double MAX_SECONDS = 1e7;
   private static final double MAX_RATE = 1e9;
 
-  /** A later start would overflow the base sequence. */
-  private static final double MAX_UNIX_SECONDS = 8e9;
+  /** A later start would exceed the range of {@link Serials}. */
+  private static final double MAX_UNIX_SECONDS = 4e9;
 
   private static final int MAX_CLIENTS = 1000;
   private static final long MIN_BATCH_DELAY_NANOS = 250_000;
@@ -151,6 +151,20 @@ public final class Workload {
       description = "Writes that come from 16 meters of each client.")
   public double hotPercent = 0;
 
+  @Option(
+      names = "--generations",
+      description =
+          "Give every record a time as its generation. It needs feature level 4, and later runs on"
+              + " these meters need it too.")
+  public boolean isGenerationNamed;
+
+  @Option(
+      names = "--swap-percent",
+      paramLabel = "P",
+      description =
+          "Writes that swap a meter, whose old reading is resent 1 s later. Implies --generations.")
+  public double swapPercent = 0;
+
   @Option(names = "--zipf-exponent", paramLabel = "S", description = "Read skew; 0 is uniform.")
   public double zipfExponent = 0.99;
 
@@ -189,7 +203,9 @@ public final class Workload {
     checkRange("--silent-spread", silentSpreadSeconds, 0, MAX_SECONDS);
     checkRange("--duplicate-percent", duplicatePercent, 0, 45);
     checkRange("--reorder-percent", reorderPercent, 0, 45);
-    checkRange("--hot-percent", hotPercent, 0, 100 - duplicatePercent - reorderPercent);
+    checkRange("--swap-percent", swapPercent, 0, 10);
+    checkRange(
+        "--hot-percent", hotPercent, 0, 100 - duplicatePercent - reorderPercent - swapPercent);
     checkRange("--zipf-exponent", zipfExponent, 0, 10);
     checkRange("--retries", retryLimit, 0, 1000);
   }
@@ -213,6 +229,10 @@ public final class Workload {
     return isSharedByPartition
         ? all.getPartByPartition(shareIndex, shareCount)
         : all.getPart(shareIndex, shareCount);
+  }
+
+  public boolean hasGenerations() {
+    return isGenerationNamed || swapPercent > 0;
   }
 
   boolean isSaturating() {

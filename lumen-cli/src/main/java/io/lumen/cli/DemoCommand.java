@@ -34,7 +34,7 @@ import picocli.CommandLine.Option;
 @Command(
     name = "demo",
     description = {
-      "Start 9 local nodes, run meter load, pause one node and kill another.",
+      "Start 9 local nodes, run meter load with swaps, pause one node and kill another.",
       "Checks every answer, and leaves nothing behind. The load follows the number of cores.",
       "Fails on a wrong answer, if over 0.1%% of the requests after the warm-up fail, or if a node"
           + " does not vote again."
@@ -46,6 +46,7 @@ final class DemoCommand implements Callable<Integer> {
   private static final int WRITES_PER_CORE = 3000;
   private static final int REPORTING_PERIOD_SECONDS = 15;
   private static final int MIN_REQUESTS_PER_ERROR = 1000;
+  private static final double SWAP_PERCENT = 0.1;
   private static final String PAUSED_NODE = "node-4";
   private static final String KILLED_NODE = "node-8";
 
@@ -88,11 +89,15 @@ final class DemoCommand implements Callable<Integer> {
     workload.writeRate =
         Math.min(CLUSTER_SIZE * FLEET_WRITES_PER_NODE, coreCount * WRITES_PER_CORE);
     workload.meterCount = (int) (workload.writeRate * REPORTING_PERIOD_SECONDS);
+    workload.swapPercent = SWAP_PERCENT;
     workload.warmupSeconds = WARMUP_SECONDS;
     workload.durationSeconds = END_SECOND - WARMUP_SECONDS;
     output.printProgress(
         "%,d meters report every %d s. The first %d s warm the JVMs up, and are not measured."
             .formatted(workload.meterCount, REPORTING_PERIOD_SECONDS, WARMUP_SECONDS));
+    output.printProgress(
+        "%.0f meters a second are swapped. A late reading of each old meter must be refused."
+            .formatted(workload.writeRate * SWAP_PERCENT / 100));
     ClientOptions options = cluster.getClientOptions();
     Ring ring = admin.getTopology().ring();
     try (var run = new LoadRun(workload, () -> ClientTransport.connectNonBlocking(options))) {
@@ -119,6 +124,9 @@ final class DemoCommand implements Callable<Integer> {
       Reports.failOnViolations(
           output, "wrong answers", violations.getCount(), violations.getExamples());
       checkErrorRate(json, run.getMeasured().getSuccessCount());
+      if (run.getMeasured().getStaleCount() == 0) {
+        throw new CommandException("No late reading of a swapped meter got STALE_GENERATION");
+      }
     }
     cluster.waitUntilVoting();
     output.printProgress("All %d nodes vote again".formatted(CLUSTER_SIZE));
@@ -199,6 +207,7 @@ final class DemoCommand implements Callable<Integer> {
 
         Writes  %,7.0f/s  p50 %.1f ms  p99 %.1f ms  p99 on a paused or dead node's keys %.1f ms
         Reads   %,7.0f/s  p50 %.1f ms  p99 %.1f ms  p99 on a paused or dead node's keys %.1f ms
+        %,d meters swapped, %,d late readings of old meters refused as STALE_GENERATION
         %,d acknowledged writes, %,d meters read back, %d errors, %d wrong answers""",
         report.path("writes_per_second").asDouble(),
         measured.getWrites().getPercentileMillis(50),
@@ -208,6 +217,8 @@ final class DemoCommand implements Callable<Integer> {
         measured.getReads().getPercentileMillis(50),
         measured.getReads().getPercentileMillis(99),
         report.path("fault_homed_read_p99_ms").asDouble(),
+        report.path("swap_count").asLong(),
+        report.path("stale_generation_count").asLong(),
         report.path("acknowledged_writes").asLong(),
         report.path("verified_meter_count").asLong(),
         measured.getErrorCount(),

@@ -39,6 +39,7 @@ import picocli.CommandLine.Option;
     })
 final class FaultTestCommand implements Callable<Integer> {
   private static final int PORTS_PER_NODE = 3;
+  private static final double SWAP_PERCENT = 1;
   private static final int REPORTING_PERIOD_SECONDS = 5;
   private static final int SILENT_PERCENT = 30;
   private static final int REPEAT_PERCENT = 5;
@@ -160,6 +161,7 @@ final class FaultTestCommand implements Callable<Integer> {
     workload.silentSpreadSeconds = (double) duration.toSeconds();
     workload.duplicatePercent = REPEAT_PERCENT;
     workload.reorderPercent = REPEAT_PERCENT;
+    workload.swapPercent = SWAP_PERCENT;
     workload.randomSeed = randomSeed;
     return workload;
   }

@@ -29,11 +29,51 @@ class LoadRunTest {
   @ParameterizedTest
   @EnumSource(
       mode = EnumSource.Mode.EXCLUDE,
-      names = {"NONE", "REFUSES_WRITES"})
+      names = {"NONE", "REFUSES_WRITES", "IGNORES_GENERATIONS", "STALE_IS_SUPERSEDED"})
   void detectsWrongAnswers(Defect defect) {
     runWorker(new MemoryTransport(defect), BASE_SEQUENCE);
 
     assertThat(violations.getCount()).isPositive();
+  }
+
+  @ParameterizedTest
+  @EnumSource(
+      mode = EnumSource.Mode.EXCLUDE,
+      names = {"NONE", "REFUSES_WRITES"})
+  void detectsWrongAnswersAmongSwaps(Defect defect) {
+    workload.swapPercent = 5;
+    runWorker(new MemoryTransport(defect), BASE_SEQUENCE);
+
+    assertThat(violations.getCount()).isPositive();
+  }
+
+  @Test
+  void swapsAreSavedAndLateReadingsAreStaleButNoErrors() {
+    var store = new MemoryTransport(Defect.NONE);
+    runWorker(store, BASE_SEQUENCE);
+    workload.swapPercent = 5;
+    workload.retryLimit = 3;
+    MeterLedger ledger = runWorker(store, BASE_SEQUENCE + Serials.createSerial(1));
+    HighWaterMarks.of(List.of(ledger)).verify(store, Duration.ZERO, violations);
+
+    assertThat(violations.getExamples()).isEmpty();
+    assertThat(statistics.getErrorCount()).isZero();
+    assertThat(ledger.getSwapCount()).isGreaterThan(500);
+    // The late readings of the last of the 20 s are not yet due.
+    assertThat(statistics.getStaleCount())
+        .isBetween(ledger.getSwapCount() * 9 / 10, ledger.getSwapCount());
+  }
+
+  @Test
+  void defaultLoadNamesNoGenerationAndExplainsStaleOutcomes() {
+    var store = new MemoryTransport(Defect.NONE);
+    runWorker(store, BASE_SEQUENCE);
+    assertThat(store.generations.values()).containsOnly(0L);
+
+    store.generations.put("lumen-bench:00000123", 32L);
+    runWorker(store, BASE_SEQUENCE + WRITE_COUNT);
+
+    assertThat(violations.getExamples()).first().asString().contains("--generations");
   }
 
   @Test
@@ -98,7 +138,7 @@ class LoadRunTest {
   void readsFollowZipfsLaw() {
     workload.zipfExponent = 1;
     var range = new MeterRange(0, 10_000);
-    var fleet = new MeterFleet(workload, 1, new MeterLedger(range, BASE_SEQUENCE, 0));
+    var fleet = new MeterFleet(workload, 1, new MeterLedger(range, BASE_SEQUENCE, workload));
     int[] readCounts = new int[range.count()];
     IntStream.range(0, 1_000_000).forEach(_ -> readCounts[fleet.chooseRead()]++);
 
@@ -162,7 +202,8 @@ class LoadRunTest {
     workload.jitterSeconds = 1;
     workload.silentPercent = workload.duplicatePercent = workload.reorderPercent = 0;
     var fleet =
-        new MeterFleet(workload, 1, new MeterLedger(new MeterRange(0, 1050), BASE_SEQUENCE, 0));
+        new MeterFleet(
+            workload, 1, new MeterLedger(new MeterRange(0, 1050), BASE_SEQUENCE, workload));
 
     int[] firstCycle = IntStream.generate(() -> fleet.chooseWrite(0)).limit(1050).toArray();
     int[] secondCycle = IntStream.generate(() -> fleet.chooseWrite(0)).limit(1050).toArray();
@@ -194,7 +235,7 @@ class LoadRunTest {
 
   private MeterLedger runWorker(Transport transport, long baseSequence) {
     workload.reorderPercent = 10;
-    var ledger = new MeterLedger(new MeterRange(0, METER_COUNT), baseSequence, workload.valueSize);
+    var ledger = new MeterLedger(new MeterRange(0, METER_COUNT), baseSequence, workload);
     long startNanos = System.nanoTime();
     BatchListener recorder =
         new BatchListener() {
@@ -207,7 +248,7 @@ class LoadRunTest {
         };
     var worker = new LoadWorker(0, 1, workload, ledger, transport, List.of(recorder), violations);
     for (int index = 0; index < WRITE_COUNT; index++) {
-      worker.addWrite(startNanos, 0);
+      worker.addWrite(startNanos, index / 1000.0);
       worker.addRead(startNanos);
       if (index % 20 == 0) {
         worker.flush();

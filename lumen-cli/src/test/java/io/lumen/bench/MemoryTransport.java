@@ -22,6 +22,8 @@ final class MemoryTransport implements Transport {
     APPLIES_REFUSED_WRITES,
     NEVER_SUPERSEDES,
     ALWAYS_SUPERSEDES,
+    IGNORES_GENERATIONS,
+    STALE_IS_SUPERSEDED,
     /** Not a wrong answer. */
     REFUSES_WRITES
   }
@@ -29,6 +31,7 @@ final class MemoryTransport implements Transport {
   private static final int DEFECT_PERIOD = 7;
 
   final Map<String, Reading> readings = new HashMap<>();
+  final Map<String, Long> generations = new HashMap<>();
   private final Defect defect;
   private int writeCount;
 
@@ -42,15 +45,25 @@ final class MemoryTransport implements Transport {
     for (int index = 0; index < records.size(); index++) {
       var reading =
           new Reading(records.getKey(index), records.getSequence(index), records.getValue(index));
-      outcomes.add(apply(reading, ++writeCount % DEFECT_PERIOD == 0 ? defect : Defect.NONE));
+      outcomes.add(
+          apply(
+              reading,
+              records.getGeneration(index),
+              ++writeCount % DEFECT_PERIOD == 0 ? defect : Defect.NONE));
     }
     return CompletableFuture.completedFuture(outcomes);
   }
 
-  private Outcome apply(Reading reading, Defect current) {
+  private Outcome apply(Reading reading, long generation, Defect current) {
     String key = new String(reading.key(), US_ASCII);
     Reading stored = readings.get(key);
-    boolean isStale = stored != null && stored.sequence() > reading.sequence();
+    int generationOrder =
+        current == Defect.IGNORES_GENERATIONS
+            ? 0
+            : Long.compare(generation, generations.getOrDefault(key, 0L));
+    boolean isStale =
+        generationOrder < 0
+            || (generationOrder == 0 && stored != null && stored.sequence() > reading.sequence());
     byte[] value = reading.value();
     if (current == Defect.CORRUPTS_LAST_BYTE) {
       value[value.length - 1] ^= 1;
@@ -59,11 +72,16 @@ final class MemoryTransport implements Transport {
     if (!isDropped && (!isStale || current == Defect.LAST_WRITE_WINS)) {
       byte[] storedValue = current == Defect.TRUNCATES_VALUES ? new byte[0] : value;
       readings.put(key, new Reading(key, reading.sequence(), storedValue));
+      generations.put(key, generation);
     }
     return switch (current) {
       case APPLIES_REFUSED_WRITES, REFUSES_WRITES -> Outcome.UNAVAILABLE;
       case NEVER_SUPERSEDES -> Outcome.SAVED;
       case ALWAYS_SUPERSEDES -> Outcome.SUPERSEDED;
+      case NONE ->
+          generationOrder < 0
+              ? Outcome.STALE_GENERATION
+              : isStale ? Outcome.SUPERSEDED : Outcome.SAVED;
       default -> isStale ? Outcome.SUPERSEDED : Outcome.SAVED;
     };
   }

@@ -62,6 +62,23 @@ class LoadCommandsIT extends ClusterTestBase {
   }
 
   @Test
+  void benchSwapsMetersOnEveryProtocol() throws IOException {
+    startCluster(3);
+    Path history = directory.resolve("history.tsv");
+    for (String protocol : List.of("java", "resp", "resp_seed", "resp_batch", "http")) {
+      JsonNode report =
+          runBench("--protocol", protocol, "--swap-percent=5", "--verify", "--history", history)
+              .assertSuccess()
+              .parseJson();
+
+      assertThat(report.get("error_count").asLong()).isZero();
+      assertThat(report.get("stale_generation_count").asLong())
+          .isBetween(1L, report.get("swap_count").asLong());
+      runLumen("check-history", "--existing-data", history).assertSuccess();
+    }
+  }
+
+  @Test
   void benchFailsOnAVersionThatItNeverSent() throws IOException {
     startCluster(3);
     Path marks = directory.resolve("marks");
@@ -130,7 +147,9 @@ class LoadCommandsIT extends ClusterTestBase {
 
     assertThat(result.errors())
         .contains("Paused node-4", "Killed node-8", "All 9 nodes vote again");
-    assertThat(result.output()).contains(" 0 wrong answers");
+    assertThat(result.output())
+        .contains(" 0 wrong answers")
+        .containsPattern("[1-9][\\d,]* meters swapped, [1-9][\\d,]* late readings");
   }
 
   @Test

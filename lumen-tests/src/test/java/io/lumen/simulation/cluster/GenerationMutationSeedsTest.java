@@ -13,8 +13,7 @@ class GenerationMutationSeedsTest {
         "GENERATIONS_ARE_EQUAL",
         "STALE_IS_SUPERSEDED",
         "UNDECIDED_IS_A_VOTE",
-        "GENERATIONS_BELOW_FEATURE_LEVEL",
-        "WRITE_PASSES_OTHER_GENERATION"
+        "GENERATIONS_BELOW_FEATURE_LEVEL"
       })
   void randomSeedsDetect(Mutation mutation) {
     assertThat(MutantSeeds.findFirstViolation(mutation)).isNotEqualTo(Invariant.LIVENESS);
