@@ -6,8 +6,8 @@ import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.lumen.client.LumenClient;
 import io.lumen.client.Reading;
+import io.lumen.client.RecordList;
 import java.util.List;
-import java.util.Optional;
 import java.util.StringJoiner;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -17,7 +17,7 @@ import picocli.CommandLine.Parameters;
     name = "get",
     description = {
       "Read the latest reading of each key.",
-      "Prints key, sequence and value, separated by tabs, with unprintable bytes as \\xNN."
+      "Prints key, sequence and value, separated by tabs, with unprintable bytes as \\xNN. --json adds the generation."
     },
     footer = {"%nExample:", "  lumen get meter-1 meter-2 --json"})
 final class GetCommand implements Runnable {
@@ -29,9 +29,11 @@ final class GetCommand implements Runnable {
 
   @Override
   public void run() {
-    List<Optional<Reading>> readings;
+    var keyList = new RecordList();
+    keys.forEach(key -> keyList.addKey(key.getBytes(UTF_8)));
+    RecordList readings;
     try (LumenClient client = connection.connectClient()) {
-      readings = client.getAll(keys.stream().map(key -> key.getBytes(UTF_8)).toList());
+      readings = client.getAll(keyList);
     }
     ObjectNode json = Output.createObject();
     ArrayNode records = json.putArray("records");
@@ -39,7 +41,7 @@ final class GetCommand implements Runnable {
     for (int index = 0; index < keys.size(); index++) {
       ObjectNode record = records.addObject().put("key", keys.get(index));
       String key = Output.escapeText(keys.get(index));
-      Reading reading = readings.get(index).orElse(null);
+      Reading reading = readings.getReading(index);
       if (reading == null) {
         record.putNull("sequence").putNull("value");
         lines.add(key + "\t(not found)");
@@ -48,6 +50,7 @@ final class GetCommand implements Runnable {
             .put("received_at", reading.receivedAt().getEpochSecond());
         lines.add(key + "\t" + reading.sequence() + "\t" + Output.escapeBytes(reading.value()));
       }
+      record.put("generation", readings.getGeneration(index));
     }
     output.printResult(json, lines::toString);
   }

@@ -15,7 +15,7 @@ import picocli.CommandLine.Parameters;
 
 @Command(
     name = "locate",
-    description = "Show a key's home replicas and the sequence that each holds, repairing nothing.",
+    description = "Show a key's home replicas and the version that each holds, repairing nothing.",
     footer = {"%nExample:", "  lumen locate meter-1"})
 final class LocateCommand implements Runnable {
   @Mixin ConnectionOptions connection;
@@ -45,20 +45,20 @@ final class LocateCommand implements Runnable {
           .put("sequence", sequence)
           .put(
               "deleted_sequence",
-              location.deletedSequence() < 0 ? null : (Long) location.deletedSequence());
-      rows.add(
-          List.of(
-              location.home().name(),
-              location.home().rack(),
-              sequence == null ? describeAbsence(location) : sequence.toString()));
+              location.deletedSequence() < 0 ? null : (Long) location.deletedSequence())
+          .put("generation", location.isReachable() ? (Long) location.generation() : null);
+      rows.add(List.of(location.home().name(), location.home().rack(), describeVersion(location)));
     }
     output.printResult(json, () -> "Partition " + partition + "\n" + Output.formatTable(rows));
   }
 
-  private static String describeAbsence(Location location) {
+  private static String describeVersion(Location location) {
+    String prefix = location.generation() == 0 ? "" : location.generation() + ":";
     if (!location.isReachable()) {
       return "UNREACHABLE";
+    } else if (location.deletedSequence() >= 0) {
+      return "deleted up to " + prefix + location.deletedSequence();
     }
-    return location.deletedSequence() < 0 ? "none" : "deleted up to " + location.deletedSequence();
+    return prefix + (location.sequence() < 0 ? "none" : Long.toString(location.sequence()));
   }
 }

@@ -82,7 +82,8 @@ final class SilentCommand implements Runnable {
           writer.print(
               Output.putBytes(Output.createObject(), "key", key.getKey())
                   .put("sequence", key.getSequence())
-                  .put("received_at", key.getReceivedAt().getEpochSecond()));
+                  .put("received_at", key.getReceivedAt().getEpochSecond())
+                  .put("generation", key.getGeneration()));
         });
     writer.println("],\"count\":" + keyCount + "}");
   }

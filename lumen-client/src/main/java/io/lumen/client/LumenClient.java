@@ -164,6 +164,11 @@ public final class LumenClient implements AutoCloseable {
     return submitter.submitWrite(BatchEncoder.encodeReadings(readings));
   }
 
+  /** Writes encoded readings, deletions and resets of any generations, not atomically. */
+  public List<Outcome> putAll(RecordList records) {
+    return ClientEventLoop.await(() -> putAllAsync(records));
+  }
+
   /**
    * Writes encoded readings, deletions and resets. The list can be reused as soon as this returns.
    */
@@ -304,6 +309,11 @@ public final class LumenClient implements AutoCloseable {
                 IntStream.range(0, records.size())
                     .mapToObj(index -> Optional.ofNullable(records.getReading(index)))
                     .toList());
+  }
+
+  /** Reads encoded keys, with their generations; a key with no reading has sequence -1. */
+  public RecordList getAll(RecordList keys) {
+    return ClientEventLoop.await(() -> getAllAsync(keys));
   }
 
   /** Reads encoded keys; the result has sequence -1 for a key with no reading. */

@@ -7,11 +7,13 @@ import java.time.Instant;
 /** A key whose latest reading is older than the duration of {@link LumenClient#scanSilent}. */
 public final class SilentKey {
   private final byte[] key;
+  private final long generation;
   private final long sequence;
   private final long receiveTime;
 
   SilentKey(RecordList versions, int index) {
     key = versions.getKey(index);
+    generation = versions.getGeneration(index);
     sequence = versions.getSequence(index);
     receiveTime = versions.getReceiveTime(index);
   }
@@ -19,6 +21,11 @@ public final class SilentKey {
   /** Returns the key. The array is not copied. */
   public byte[] getKey() {
     return key;
+  }
+
+  /** Returns the generation of the latest reading. */
+  public long getGeneration() {
+    return generation;
   }
 
   /** Returns the sequence of the latest reading. */
