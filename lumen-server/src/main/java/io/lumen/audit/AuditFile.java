@@ -22,19 +22,13 @@ import java.util.Set;
  * @param fileCount the number of files, the current one included
  */
 record AuditFile(Path path, long maxFileBytes, int fileCount) {
-  /** Creates the file, and ends a line that a power loss has truncated. */
+  /** Creates the file. It writes no byte, so that a node starts on a full volume. */
   void prepareFile() throws IOException {
     if (Files.exists(path, LinkOption.NOFOLLOW_LINKS)
         && !Files.isRegularFile(path, LinkOption.NOFOLLOW_LINKS)) {
       throw new IOException("it must be a regular file, because rotation renames it");
     }
-    try (FileChannel channel = openChannel()) {
-      ByteBuffer lastByte = ByteBuffer.allocate(1);
-      long size = channel.size();
-      if (size > 0 && channel.read(lastByte, size - 1) == 1 && lastByte.get(0) != '\n') {
-        channel.write(ByteBuffer.wrap(new byte[] {'\n'}), size);
-      }
-    }
+    openChannel().close();
   }
 
   /** Appends all of {@code lines}, or nothing. */
@@ -46,6 +40,11 @@ record AuditFile(Path path, long maxFileBytes, int fileCount) {
       long size = channel.size();
       try {
         channel.position(size);
+        ByteBuffer lastByte = ByteBuffer.allocate(1);
+        if (size > 0 && channel.read(lastByte, size - 1) == 1 && lastByte.get(0) != '\n') {
+          // A power loss has truncated the last line.
+          channel.write(ByteBuffer.wrap(new byte[] {'\n'}));
+        }
         while (lines.hasRemaining()) {
           channel.write(lines);
         }

@@ -107,9 +107,11 @@ public final class ConnectionAudit {
    * Logs a request without a key. A scan has many pages, and an operator's command polls, so a
    * request that equals the connection's previous one is logged once a minute.
    *
-   * @param isFirst whether it is known to begin a scan or command, and so is always logged
+   * @param isDistinct whether it is known to begin a scan or complete a command, and so is always
+   *     logged
    */
-  public void logRequest(String action, String result, @Nullable String target, boolean isFirst) {
+  public void logRequest(
+      String action, String result, @Nullable String target, boolean isDistinct) {
     var event =
         new Event(
             action,
@@ -118,7 +120,7 @@ public final class ConnectionAudit {
                 ? null
                 : target.substring(0, Math.min(target.length(), MAX_TARGET_CHARS)));
     long nowMillis = AuditLog.getMonotonicMillis();
-    if (isFirst
+    if (isDistinct
         || !event.equals(lastRequest)
         || nowMillis - lastRequestMillis >= REPETITION_INTERVAL_MILLIS) {
       lastRequest = event;

@@ -13,9 +13,9 @@ import org.jspecify.annotations.Nullable;
  * How the audit log shows a request of the peer port that is no write or read of records.
  *
  * @param name that of the command which sends the request
- * @param isFirst see {@link ConnectionAudit#logRequest}
+ * @param isDistinct see {@link ConnectionAudit#logRequest}
  */
-record FrameAction(FrameType type, String name, @Nullable String target, boolean isFirst) {
+record FrameAction(FrameType type, String name, @Nullable String target, boolean isDistinct) {
   /** Returns null if the request is not logged. Every request above the write role is. */
   static @Nullable FrameAction forRequest(Frame request) {
     FrameType type = request.type();
@@ -65,11 +65,12 @@ record FrameAction(FrameType type, String name, @Nullable String target, boolean
   }
 
   /** The reply to an operator's request has the wait reason, until the request is complete. */
-  String getResult(Frame reply) {
-    boolean isPending =
-        reply.status() == Status.OK
-            && type.getRequiredRole() == Role.ADMIN
-            && reply.body().hasRemaining();
-    return isPending ? "PENDING" : reply.status().name();
+  void logResult(ConnectionAudit audit, Frame reply) {
+    if (type.getRequiredRole() == Role.ADMIN && reply.status() == Status.OK) {
+      boolean isComplete = !reply.body().hasRemaining();
+      audit.logRequest(name, isComplete ? ConnectionAudit.OK : "PENDING", target, isComplete);
+    } else {
+      audit.logRequest(name, reply.status().name(), target, isDistinct);
+    }
   }
 }

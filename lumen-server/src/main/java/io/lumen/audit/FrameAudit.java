@@ -40,6 +40,8 @@ public final class FrameAudit {
   /** The same for the direct path, in the order of arrival. */
   private final Map<Long, Map<Integer, Tombstone>> pendingReplicated = new LinkedHashMap<>();
 
+  private long lastRequestId;
+
   public FrameAudit(ConnectionAudit audit) {
     this.audit = audit;
   }
@@ -47,6 +49,19 @@ public final class FrameAudit {
   /** Returns an instance for the requests of a node, which another node has audited. */
   public static FrameAudit createUnlogged() {
     return new FrameAudit(ConnectionAudit.createUnlogged());
+  }
+
+  /**
+   * Throws {@link ProtocolException} unless the request IDs increase, as those of every client do.
+   * Otherwise the reply to one request could hide another from the log. Call it for every request.
+   */
+  public void checkRequestId(long requestId) {
+    if (requestId <= lastRequestId && audit.isEnabled()) {
+      throw new ProtocolException(
+          "Request IDs must increase: requestId=%d, lastRequestId=%d"
+              .formatted(requestId, lastRequestId));
+    }
+    lastRequestId = requestId;
   }
 
   /** Call it before an allowed request of any type is handled. */
@@ -103,12 +118,9 @@ public final class FrameAudit {
 
   /** Call it for every reply. */
   public void observeReply(Frame reply) {
-    if (reply.type() == FrameType.ANNOUNCE_RUNS) {
-      return;
-    }
     if (!pendingActions.isEmpty()
         && pendingActions.remove(reply.requestId()) instanceof FrameAction action) {
-      audit.logRequest(action.name(), action.getResult(reply), action.target(), action.isFirst());
+      action.logResult(audit, reply);
     }
     if (!pendingForwarded.isEmpty()) {
       logForwardedResults(reply);

@@ -76,6 +76,7 @@ final class PeerSession implements ConnectionHandler {
             frame.requestId(),
             frame.type().getTrafficClass(),
             frame.getSize());
+    call.caller().getAudit().checkRequestId(frame.requestId());
     if (frame.type() == FrameType.HELLO) {
       handleHello(call, Hello.decode(frame.body()));
       return;

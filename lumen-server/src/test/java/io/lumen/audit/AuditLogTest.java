@@ -17,6 +17,7 @@ import io.lumen.protocol.FrameType;
 import io.lumen.protocol.KeyVersion;
 import io.lumen.protocol.Outcome;
 import io.lumen.protocol.OutcomeCodes;
+import io.lumen.protocol.ProtocolException;
 import io.lumen.protocol.RecordBatch;
 import io.lumen.protocol.Status;
 import io.lumen.routing.ForwardedReply;
@@ -237,6 +238,15 @@ class AuditLogTest {
             "delete d2 STALE_EPOCH", "reset r2 STALE_EPOCH",
             "delete d1 SAVED", "reset r1 SAVED",
             "delete d3 SUPERSEDED", "reset r3 SAVED");
+  }
+
+  @Test
+  void repeatedRequestIdIsAProtocolError() {
+    var frames = new FrameAudit(audit);
+    frames.checkRequestId(1);
+    frames.checkRequestId(2);
+
+    assertThatThrownBy(() -> frames.checkRequestId(2)).isInstanceOf(ProtocolException.class);
   }
 
   @Test

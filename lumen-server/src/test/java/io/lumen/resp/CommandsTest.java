@@ -174,6 +174,13 @@ class CommandsTest {
     assertThat(halfClosed.isOpen()).isFalse();
   }
 
+  /** Spring Boot's health indicator requires the field. */
+  @Test
+  void infoHasARedisVersion() {
+    assertThat(new RespFixture().connect().call("INFO", "server"))
+        .containsPattern("\r\nredis_version:\\d+\\.\\d+\\.\\d+\r\n");
+  }
+
   @Test
   void checksTheRoleOfEveryCommand() {
     Authenticator authenticator =
@@ -190,5 +197,7 @@ class CommandsTest {
     assertThat(guarded.call("HELLO", "3", "AUTH", "default", "reader")).startsWith("%7");
     assertThat(guarded.call("GET", "k")).isEqualTo("_\r\n");
     assertThat(guarded.call("METER.PUT", "k", "1", "v")).startsWith("-NOPERM");
+    assertThat(guarded.call("METER.DELETE", "k", "1")).startsWith("-NOPERM");
+    assertThat(guarded.call("METER.RESET", "k", "1000")).startsWith("-NOPERM");
   }
 }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.lumen.access.AccessControl;
 import io.lumen.protocol.Role;
+import io.lumen.security.Credentials;
 import io.netty.channel.embedded.EmbeddedChannel;
 import java.io.InputStream;
 import java.nio.file.Files;
@@ -20,6 +21,8 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class CredentialsWriterTest {
   @TempDir Path directory;
@@ -162,6 +165,35 @@ class CredentialsWriterTest {
     Files.write(file, new byte[token.length()]);
     assertThatThrownBy(() -> AccessControl.load(directory, true))
         .hasMessageContainingAll("admin.token", "control character");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"ca.crt", "node.crt", "node.key", "cluster.secret", "write.token"})
+  void nodeNamesWhyAFileIsUnusable(String name) throws Exception {
+    Path file = directory.resolve(name);
+    Files.writeString(file, "");
+    assertLoadFails(file, "is empty");
+    Files.write(file, new byte[] {(byte) 0xFF, (byte) 0xFE, 'a', 0});
+    assertLoadFails(file, "");
+    Files.delete(file);
+    assertLoadFails(file, "is missing");
+    Files.createDirectory(file);
+    assertLoadFails(file, "is a directory");
+  }
+
+  private void assertLoadFails(Path file, String cause) {
+    assertThatThrownBy(() -> AccessControl.load(directory, false))
+        .isInstanceOf(IllegalArgumentException.class)
+        .hasMessageContainingAll(file.toString(), cause);
+  }
+
+  @Test
+  void clientNamesWhyItsDirectoryIsUnusable(@TempDir Path empty) {
+    assertThatThrownBy(() -> Credentials.load(empty.resolve("typo")))
+        .hasMessageEndingWith("typo is missing");
+    assertThatThrownBy(() -> Credentials.load(directory.resolve("read.token")))
+        .hasMessageEndingWith("is a file");
+    assertThatThrownBy(() -> Credentials.load(empty)).hasMessageContaining("has no admin.token");
   }
 
   @Test
