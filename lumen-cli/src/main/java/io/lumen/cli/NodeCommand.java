@@ -159,6 +159,14 @@ final class NodeCommand implements Callable<Integer> {
   boolean isMovedDirectory;
 
   @Option(
+      names = "--discard-suspect",
+      fallbackValue = "true",
+      description =
+          "Drop the records of an earlier release that a recovery has made suspect, instead of"
+              + " exiting with code 3. Export and import them first.")
+  boolean discardsSuspectRecords;
+
+  @Option(
       names = "--warm-up",
       paramLabel = "DURATION",
       description =
@@ -182,6 +190,7 @@ final class NodeCommand implements Callable<Integer> {
             seeds,
             profile,
             isMovedDirectory,
+            discardsSuspectRecords,
             evictionDelay,
             memoryLimitBytes);
     var listener =

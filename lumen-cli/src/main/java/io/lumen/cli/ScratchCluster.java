@@ -65,6 +65,7 @@ final class ScratchCluster implements AutoCloseable {
               addresses,
               Profile.DEFAULT,
               false,
+              false,
               NodeConfig.DEFAULT_EVICTION_DELAY,
               0);
       var listener =

@@ -14,26 +14,8 @@ public record Versions(
   /** The protocol of releases 0.2.0 and 0.3.0. Protocol 4 has the same frames. */
   private static final int PREVIOUS_PROTOCOL = 3;
 
-  /** The feature level of release 0.2.0. */
-  public static final int LIFE_CYCLE_LEVEL = 2;
-
   /** The feature level from which a client's write raises a key's generation, also to a time. */
   public static final int GENERATION_LEVEL = 4;
-
-  /** The feature level from which repair and verification use a {@link KeyedHash}. */
-  public static final int KEYED_HASH_LEVEL = 3;
-
-  /** The feature level from which a home asks its co-replicas for their last delete. */
-  public static final int LAST_DELETE_LEVEL = 3;
-
-  /** The feature level from which every home knows {@link FrameType#OVERWRITE_IN_PLACE}. */
-  public static final int OVERWRITE_IN_PLACE_LEVEL = 3;
-
-  /** The feature level from which the log records the drop of a partition. */
-  public static final int LOGGED_DROP_LEVEL = 3;
-
-  /** The feature level from which a home applies {@link ValueLimits} to its vote. */
-  public static final int VALUE_LIMIT_LEVEL = 3;
 
   /** This release. Raise the feature level with each stored or wire feature that is added. */
   public static final Versions CURRENT = new Versions(PREVIOUS_PROTOCOL, 4, GENERATION_LEVEL, 0);

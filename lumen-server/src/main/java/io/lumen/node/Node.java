@@ -57,6 +57,7 @@ import io.lumen.topology.RecordCountRequest;
 import io.lumen.topology.RingChanger;
 import io.lumen.topology.RingLearner;
 import io.lumen.topology.StartupQuorum;
+import io.lumen.topology.SuspectRecords;
 import java.nio.ByteBuffer;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -178,7 +179,13 @@ public final class Node implements StatusSource {
             context, voting, links, profile.repairIntervalNanos, environment.random().split());
     ringLearner =
         new RingLearner(
-            context, voting, network, links, membership.getLocalProblems(), this::onRingChanged);
+            context,
+            voting,
+            network,
+            links,
+            membership.getLocalProblems(),
+            new SuspectRecords(context, config.name(), config.discardsSuspectRecords()),
+            this::onRingChanged);
     copyChecker = new CopyChecker(context, voting, links, startupCheck);
     ringChanger =
         new RingChanger(
@@ -321,12 +328,10 @@ public final class Node implements StatusSource {
   }
 
   private void checkEligibility() {
-    if (!ringLearner.isAbandoned()
-        && Eligibility.isRolledBackBeforeReplacement(context, config.name(), config.address())) {
-      if (!ringLearner.checkReplacedRecordsDropped()) {
-        return;
-      }
-      replaceDiskId("a later disk ID was in use at this address");
+    String reason =
+        Eligibility.findNewDiskIdReason(context, ringLearner, config.name(), config.address());
+    if (reason != null) {
+      replaceDiskId(reason);
     }
     String refusal =
         Eligibility.findRefusal(context, links, ringLearner, config.name(), config.rack());
@@ -384,12 +389,12 @@ public final class Node implements StatusSource {
   }
 
   /** Takes a new disk ID. Nothing that was begun under the old one may be answered or counted. */
-  private void replaceDiskId(String evidence) {
+  private void replaceDiskId(String reason) {
     Ring ring = context.currentRing.getRing();
     LOG.warn(
-        "The data directory was rolled back: {}. This node takes a new disk ID, and copies its"
+        "The data directory {}. This node takes a new disk ID, and copies its"
             + " partitions before it votes.",
-        evidence);
+        reason);
     voting.setVerified(false);
     List.copyOf(sessions).forEach(PeerSession::close);
     links.closeAll("this node has a new disk ID");
@@ -539,11 +544,11 @@ public final class Node implements StatusSource {
     public void onRollbackWitnessed(long witnessDiskId) {
       Ring ring = context.currentRing.getRing();
       if (ring != null && ring.wasReplaced(context.getDiskId())) {
-        return; // checkEligibility stops this node, or first drops its records.
+        return; // checkEligibility stops this node, or takes a new disk ID.
       }
       Member witness = ring == null ? null : ring.findMember(witnessDiskId);
       replaceDiskId(
-          "%s has seen a later commit than %d"
+          "was rolled back: %s has seen a later commit than %d"
               .formatted(
                   witness == null ? Long.toHexString(witnessDiskId) : witness.name(),
                   context.store.getRecoveredCommit()));

@@ -10,6 +10,8 @@ import java.util.List;
  * @param address the host, and the peer port
  * @param isMovedDirectory the operator's declaration that the data directory was moved after a
  *     clean stop, and is not a copy
+ * @param discardsSuspectRecords the operator's permission to drop the {@link
+ *     io.lumen.topology.SuspectRecords}
  * @param evictionDelay how long a node stays DOWN before its partitions move to others
  * @param memoryLimitBytes the limit on the record table, or 0 for the profile's default
  */
@@ -20,6 +22,7 @@ public record NodeConfig(
     List<Address> seeds,
     Profile profile,
     boolean isMovedDirectory,
+    boolean discardsSuspectRecords,
     Duration evictionDelay,
     long memoryLimitBytes) {
   public static final Duration DEFAULT_EVICTION_DELAY = Duration.ofMinutes(5);

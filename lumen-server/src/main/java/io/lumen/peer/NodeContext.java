@@ -54,15 +54,6 @@ public final class NodeContext {
         .anyMatch(it -> store.countRecords(it.getStartPosition(), it.getEndPosition()) > 0);
   }
 
-  /**
-   * Returns false while a recovery must wait for this node's log. The recovery may lose a key's
-   * generation, so a dropped record that a restart loads again could outrank later writes.
-   */
-  public boolean tryPrepareForRecovery() {
-    Ring ring = currentRing.getRing();
-    return ring == null || ring.getKind() != Ring.Kind.RECOVERY || store.tryRetireUnloggedDrops();
-  }
-
   /** Returns whether the ring may have a member with this node's name, on any disk. */
   public boolean hasMemberWithOwnName() {
     Ring ring = currentRing.getRing();

@@ -57,9 +57,6 @@ final class LogCleaner {
   /** A checkpoint's position, before which the log has damaged commits. */
   private long damageEnd;
 
-  /** A checkpoint's position, before which the log has records that no replay may load. */
-  private long droppedEnd;
-
   /** A checkpoint's position, which the start of the log must reach also without writes. */
   private long timedEnd;
 
@@ -113,15 +110,6 @@ final class LogCleaner {
     damageEnd = position;
   }
 
-  /** Like {@link #retireDamage}, for intact commits. */
-  void retireDroppedRecords(long position) {
-    droppedEnd = position;
-  }
-
-  private long getUrgentEnd() {
-    return Math.max(damageEnd, droppedEnd);
-  }
-
   /**
    * Retires the log before {@code position}, which is a checkpoint's, within about {@code
    * durationNanos}. Writes get the first quarter of that time to do so without extra copies.
@@ -167,7 +155,7 @@ final class LogCleaner {
 
   /** Returns the position before which the log must be retired without waiting for writes. */
   private long getRequiredStart() {
-    return dueStepCount > 0 ? Math.max(getUrgentEnd(), timedEnd) : getUrgentEnd();
+    return dueStepCount > 0 ? Math.max(damageEnd, timedEnd) : damageEnd;
   }
 
   /** Returns whether commits without new records would free required space, or retire damage. */
@@ -231,7 +219,7 @@ final class LogCleaner {
       return config.commitBufferBytes() / 4;
     }
     // The padding of small commits could take as much space as urgent cleaning frees.
-    return log.isDiskFull() || getUrgentEnd() > startPosition
+    return log.isDiskFull() || damageEnd > startPosition
         ? config.commitBufferBytes()
         : getTimedStepBytes();
   }

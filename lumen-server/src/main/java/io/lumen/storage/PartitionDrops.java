@@ -17,11 +17,6 @@ final class PartitionDrops {
 
   private final SortedMap<Integer, BitSet> partitionsByOffset = new TreeMap<>();
 
-  /** The partitions that were dropped from the table, and that a replay would load again. */
-  private final BitSet unloggedPartitions = new BitSet();
-
-  private long unloggedEnd;
-
   /** Returns the partitions that {@code commit} drops, by offset. Its metadata must be replayed. */
   static SortedMap<Integer, BitSet> readDrops(MetadataTable metadata, long commit) {
     SortedMap<Integer, BitSet> drops = new TreeMap<>();
@@ -37,23 +32,9 @@ final class PartitionDrops {
     return drops;
   }
 
-  /** Records a drop whose records are all in commits that start before {@code endPosition}. */
-  void markUnlogged(int partition, long endPosition) {
-    unloggedPartitions.set(partition);
-    unloggedEnd = endPosition;
-  }
-
-  /** Returns the log position from which a replay undoes no drop. */
-  long getUnloggedEnd() {
-    return unloggedPartitions.isEmpty() ? 0 : unloggedEnd;
-  }
-
-  /** Adds an unlogged drop, if any, after {@code offset} record bytes of the open commit. */
+  /** Adds a drop after {@code offset} record bytes of the open commit. */
   void addDrop(int partition, int offset) {
-    if (unloggedPartitions.get(partition)) {
-      unloggedPartitions.clear(partition);
-      partitionsByOffset.computeIfAbsent(offset, _ -> new BitSet()).set(partition);
-    }
+    partitionsByOffset.computeIfAbsent(offset, _ -> new BitSet()).set(partition);
   }
 
   boolean isEmpty() {

@@ -141,6 +141,10 @@ public final class RecordStore implements AutoCloseable {
         eventLoop::getNanos, liveTraffic, table::getRecordCount, table::getRecordBytes);
   }
 
+  public String getDirectoryPath() {
+    return disk.getPath("");
+  }
+
   public long getDiskId() {
     return directory.getIdentity().diskId();
   }
@@ -430,48 +434,19 @@ public final class RecordStore implements AutoCloseable {
     intervals.visit(from, to, log.getOpenCommit(), visitor);
   }
 
-  /** Forgets a partition. Without {@link #logDrop}, a restart may load its records again. */
+  /** Forgets a partition. The next commit makes that durable. */
   public void dropPartition(int partition) {
     PartitionIndex index = table.removePartition(partition);
     if (index != null) {
       reclaimer.addIndex(index);
-      drops.markUnlogged(partition, log.getEndPosition() + (getUncommittedBytes() > 0 ? 1 : 0));
+      drops.addDrop(partition, getUncommittedBytes());
       eraser.requestErasure(); // Later deletes of its keys will not reach this store.
     }
-  }
-
-  /**
-   * Lets the next commit make this run's drops of {@code partition} durable. Call it directly after
-   * {@link #dropPartition}.
-   */
-  public void logDrop(int partition) {
-    drops.addDrop(partition, getUncommittedBytes());
-  }
-
-  /** Returns the log position from which a replay undoes no drop of this run. */
-  public long getUnloggedDropEnd() {
-    return drops.getUnloggedEnd();
   }
 
   /** Returns the log position at which a replay would start. */
   public long getLogStartPosition() {
     return log.getStartPosition();
-  }
-
-  /**
-   * Returns whether the log has no records of an unlogged drop. If it has, makes their retirement
-   * urgent; the caller polls.
-   */
-  public boolean tryRetireUnloggedDrops() {
-    long endPosition = drops.getUnloggedEnd();
-    if (log.getStartPosition() >= endPosition) {
-      return true;
-    }
-    if (log.getDurableEnd() >= endPosition) {
-      cleaner.retireDroppedRecords(log.findCheckpointAfter(endPosition - 1).position());
-    }
-    log.requireCommit();
-    return false;
   }
 
   /** Returns an upper bound of the last commit that deleted or reset a key of the partition. */

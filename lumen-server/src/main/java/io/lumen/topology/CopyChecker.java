@@ -31,8 +31,8 @@ import java.util.concurrent.TimeUnit;
  * <p>A joining node also waits here for its future witnesses. It can then vote as soon as the joint
  * epoch needs its vote.
  *
- * <p>Invariant: a member regains a partition only when neither its table nor a replay of its log
- * has its earlier records. If a recovery has skipped the member, those could outrank later writes.
+ * <p>Invariant: a member regains a partition only when it has dropped its earlier records, and has
+ * thereby requested the erasure of those that were deleted meanwhile.
  */
 public final class CopyChecker {
   /** Longer than the timeout of a witness. */
@@ -126,7 +126,7 @@ public final class CopyChecker {
   }
 
   /** Returns whether no earlier records of {@code ranges} remain; the caller polls. */
-  private boolean tryDiscardEarlierRecords(List<PartitionRange> ranges, int proposerEpoch) {
+  private boolean hasDroppedEarlierRecords(List<PartitionRange> ranges, int proposerEpoch) {
     Ring ring = context.currentRing.getRing();
     // A link check has no ranges, and a proposer repeats the check after a joint epoch.
     if (ranges.isEmpty()
@@ -134,11 +134,7 @@ public final class CopyChecker {
         || (!ring.isStable() && ring.getEpoch() >= proposerEpoch)) {
       return true;
     }
-    if (context.currentRing.findSelf() == null) {
-      // Eligibility covers the table. Commits that are disabled stay so until the node has joined.
-      return !context.committer.isEnabled() || context.store.tryRetireUnloggedDrops();
-    }
-    return countRecords(ranges) == 0 && context.store.tryRetireUnloggedDrops();
+    return context.currentRing.findSelf() == null || countRecords(ranges) == 0;
   }
 
   private long countRecords(List<PartitionRange> ranges) {
@@ -196,7 +192,7 @@ public final class CopyChecker {
       boolean canVote =
           canAdopt && (voting.isVerified() || startupCheck.pollWitnesses(sourceDiskIds));
       boolean isExpired = context.scheduler.getNanos() - startNanos > TIMEOUT_NANOS;
-      boolean isReady = hasSources && canVote && tryDiscardEarlierRecords(ranges, proposerEpoch);
+      boolean isReady = hasSources && canVote && hasDroppedEarlierRecords(ranges, proposerEpoch);
       if (!(isReady || isExpired) || !pendingChecks.remove(this)) {
         return;
       }

@@ -65,7 +65,7 @@ final class DirectoryOrigin {
         .orElse(context.getDiskId());
   }
 
-  private static boolean hasJoined(Ring ring, long diskId) {
+  static boolean hasJoined(Ring ring, long diskId) {
     return Stream.concat(ring.getMembers().stream(), ring.getFormerMembers().stream())
         .anyMatch(it -> it.diskId() == diskId && !it.isJoining());
   }

@@ -3,11 +3,8 @@ package io.lumen.topology;
 import io.lumen.peer.NodeContext;
 import io.lumen.peer.PeerLinks;
 import io.lumen.peer.VotingState;
-import io.lumen.protocol.ByteSink;
-import io.lumen.protocol.ByteSource;
 import io.lumen.protocol.Frame;
 import io.lumen.protocol.FrameType;
-import io.lumen.protocol.Partitions;
 import io.lumen.protocol.Status;
 import io.lumen.protocol.Versions;
 import io.lumen.ring.Member;
@@ -15,7 +12,6 @@ import io.lumen.ring.PartitionRange;
 import io.lumen.ring.ReplicaSet;
 import io.lumen.ring.Ring;
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -26,7 +22,8 @@ import java.util.concurrent.TimeUnit;
  *
  * <p>Invariant: records are dropped only when a quorum of their homes has just answered a request.
  * Until then a recovery may need them. Gossip is not sufficient evidence, because it shows a dead
- * node as ALIVE until the verdict. The only exception is {@link RecoveredPartitions}.
+ * node as ALIVE until the verdict. Records that a recovery may have missed also wait for their
+ * {@link RecordWriteBack}.
  */
 final class PartitionDropper {
   private static final long POLL_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
@@ -34,12 +31,10 @@ final class PartitionDropper {
   /** No delete reaches a node outside the ring, so it keeps its records for a join only so long. */
   private static final long OUTSIDE_RETENTION_NANOS = TimeUnit.MINUTES.toNanos(3);
 
-  private static final String SUPERSEDED_PARTITIONS_KEY = "superseded-partitions";
-  private static final String PLAIN_REPLACEMENT_KEY = "plain-replacement";
-
   private final NodeContext context;
   private final VotingState voting;
   private final PeerLinks links;
+  private final RecordWriteBack writeBack;
 
   /** The replica sets of other homes in which this node still has records. */
   private final List<ReplicaSet> retainedSets = new ArrayList<>();
@@ -51,7 +46,9 @@ final class PartitionDropper {
   private long retentionStartNanos;
   private boolean isRetentionExpired;
 
-  PartitionDropper(NodeContext context, VotingState voting, PeerLinks links) {
+  PartitionDropper(
+      NodeContext context, VotingState voting, PeerLinks links, RecordWriteBack writeBack) {
+    this.writeBack = writeBack;
     this.context = context;
     this.voting = voting;
     this.links = links;
@@ -60,6 +57,7 @@ final class PartitionDropper {
 
   void onRingChanged(Ring ring) {
     retainedSets.clear();
+    convertDirectory();
     if (ring.getKind() == Ring.Kind.RECOVERY || !canDrop()) {
       return;
     }
@@ -76,84 +74,20 @@ final class PartitionDropper {
     pollHomes();
   }
 
-  /** Call it before {@code next} is stored, so that no commit has that ring without the drop. */
-  void prepareAdoption(Ring next) {
-    Member origin = DirectoryOrigin.findMember(context, next);
-    Member self = next.findMember(context.getDiskId());
-    boolean mayHaveMissedRecovery =
-        Eligibility.precedesRecoveryMarks(context.currentRing.getRing());
-    if (!mayHaveMissedRecovery
-        && context.currentRing.findSelf() != null
-        && next.wasReplaced(context.getDiskId())) {
-      context.store.putMetadata(
-          PLAIN_REPLACEMENT_KEY, new ByteSink().putLong(context.getDiskId()).toArray());
-    }
-    if (mayHaveMissedRecovery
-        && origin != null
-        && origin.diskId() != context.getDiskId()
-        && next.wasReplaced(origin.diskId())
-        && (self == null || self.isJoining())) {
-      dropReplacedRecords(next);
-      return;
-    }
-    dropSupersededRecords(
-        next, RecoveredPartitions.findSuperseded(context.currentRing.getRing(), next, origin));
-  }
-
   /**
-   * Drops all records of a replaced disk, which is to join under another disk ID. Its replacement
-   * may have been a recovery of release 0.2.0, which the ring does not show. A disk that was still
-   * a member at feature level 3 keeps them, because they may be the last copy.
+   * Converts the directory once the ring excludes the earlier releases. Records of other homes
+   * prevent that: they may be left from an unlogged drop, and their keys lowered since.
    */
-  void dropReplacedRecords(Ring ring) {
-    byte[] value = context.store.getMetadata(PLAIN_REPLACEMENT_KEY);
-    if (value != null && new ByteSource(value).getLong() == context.getDiskId()) {
-      return;
+  private void convertDirectory() {
+    Ring ring = context.currentRing.getRing();
+    if (!context.store.isConverted()
+        && ring != null
+        && ring.getFeatureLevel() >= Versions.GENERATION_LEVEL
+        && ring.getReplicaSets().stream()
+            .noneMatch(it -> it.findHome(context.getDiskId()) < 0 && context.hasRecords(it))) {
+      context.store.markConverted();
+      context.committer.requestCommit();
     }
-    var partitions = new BitSet();
-    partitions.set(0, Partitions.COUNT);
-    dropSupersededRecords(ring, partitions);
-  }
-
-  /** Call it before the stored ring takes effect: the replay may have undone a drop. */
-  void onRingLoaded(Ring ring) {
-    dropSupersededRecords(ring, new BitSet());
-  }
-
-  /**
-   * Drops {@code partitions} without the answer of a quorum, and repeats the earlier such drops
-   * that a replay can still undo. That holds for any disk ID, also outside the ring.
-   *
-   * <p>A new home loses no copy that it has reported, because no copy completes before the log has
-   * retired the stored position.
-   */
-  private void dropSupersededRecords(Ring ring, BitSet partitions) {
-    BitSet repeatedPartitions = loadUnretiredPartitions();
-    // Release 0.2.0 ignores the stored position, and may have completed a copy.
-    repeatedPartitions.stream()
-        .filter(it -> !ReplicaSet.isOldHome(ring.getReplicaSet(it).findHome(context.getDiskId())))
-        .forEach(partitions::set);
-    partitions.stream().forEach(partition -> dropPartition(partition, ring.getFeatureLevel()));
-    long endPosition =
-        ring.getFeatureLevel() < Versions.LOGGED_DROP_LEVEL && !partitions.isEmpty()
-            ? context.store.getUnloggedDropEnd()
-            : 0;
-    if (endPosition > 0 || !repeatedPartitions.isEmpty()) {
-      var value = new ByteSink().putLong(endPosition).putBytes(partitions.toByteArray());
-      context.store.putMetadata(SUPERSEDED_PARTITIONS_KEY, value.toArray());
-    }
-  }
-
-  /** Returns the superseded partitions of which the log may still have records. */
-  private BitSet loadUnretiredPartitions() {
-    byte[] value = context.store.getMetadata(SUPERSEDED_PARTITIONS_KEY);
-    if (value == null) {
-      return new BitSet();
-    }
-    var source = new ByteSource(value);
-    return context.store.getLogStartPosition() < source.getLong()
-        ? BitSet.valueOf(source.getBytes())
-        : new BitSet();
   }
 
   private boolean canDrop() {
@@ -211,9 +145,13 @@ final class PartitionDropper {
               && reply.epoch() <= context.currentRing.getEpoch()
               && canDrop()) {
             answeredDiskIds.add(diskId);
-            List<ReplicaSet> sets = retainedSets.stream().filter(this::hasQuorumAnswered).toList();
+            List<ReplicaSet> sets =
+                retainedSets.stream()
+                    .filter(it -> hasQuorumAnswered(it) && !writeBack.isPending(it))
+                    .toList();
             retainedSets.removeAll(sets);
             sets.forEach(this::dropPartitions);
+            convertDirectory();
             if (isRetentionExpired && context.currentRing.findSelf() == null && !sets.isEmpty()) {
               voting.enableCommits();
             }
@@ -232,17 +170,8 @@ final class PartitionDropper {
   private void dropPartitions(ReplicaSet set) {
     for (PartitionRange range : set.ranges()) {
       for (int partition = range.first(); partition <= range.last(); partition++) {
-        dropPartition(partition, context.currentRing.getFeatureLevel());
+        context.store.dropPartition(partition);
       }
-    }
-  }
-
-  private void dropPartition(int partition, int featureLevel) {
-    context.store.dropPartition(partition);
-    // Release 0.2.0 ignores a logged drop. It can regain the partition without logging its records
-    // again, and the replay after the next upgrade would drop them.
-    if (featureLevel >= Versions.LOGGED_DROP_LEVEL) {
-      context.store.logDrop(partition);
     }
   }
 }

@@ -12,7 +12,8 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Finds the partitions whose records on one disk a completed recovery has superseded.
+ * Finds the partitions whose records in an unconverted directory a completed recovery has
+ * superseded.
  *
  * <p>Invariant: once a recovery has given up a partition's quorum, its earlier records count only
  * on a disk that the recovery had to merge. A recovery can lower a key's version, so a record on
@@ -22,7 +23,7 @@ final class RecoveredPartitions {
   private RecoveredPartitions() {}
 
   /**
-   * Returns the partitions that a disk must drop when it replaces the ring {@code previous}, which
+   * Returns the partitions that are suspect when a disk replaces the ring {@code previous}, which
    * is null if it has none, with {@code next}. If the two rings do not show which homes a partition
    * had at the recovery, any change from the recovery's end on counts as a lost quorum.
    *

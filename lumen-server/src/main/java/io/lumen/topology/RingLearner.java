@@ -20,7 +20,6 @@ import io.lumen.routing.Topology;
 import java.nio.ByteBuffer;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -52,6 +51,8 @@ public final class RingLearner {
   private final RingFetcher fetcher;
   private final RingConflicts conflicts;
   private final PartitionDropper dropper;
+  private final RecordWriteBack writeBack;
+  private final SuspectRecords suspectRecords;
   private final VotingState voting;
   private final PeerLinks links;
   private final Consumer<Ring> listener;
@@ -70,13 +71,8 @@ public final class RingLearner {
 
   private int confirmationRoundCount;
 
-  /** The replaced disk ID whose records this run has dropped, or 0, and the commit of that drop. */
-  private long droppedDiskId;
-
-  private long dropCommit;
-
-  /** Why this disk must not adopt the cluster's ring, or null. */
-  private @Nullable String adoptionRefusal;
+  /** Why this disk must not use the cluster's ring, or null. */
+  private @Nullable String ringRefusal;
 
   public RingLearner(
       NodeContext context,
@@ -84,11 +80,14 @@ public final class RingLearner {
       Network network,
       PeerLinks links,
       LocalProblems problems,
+      SuspectRecords suspectRecords,
       Consumer<Ring> listener) {
     this.context = context;
     fetcher = new RingFetcher(context, network, this::onRingFetched);
     conflicts = new RingConflicts(context, fetcher, problems);
-    dropper = new PartitionDropper(context, voting, links);
+    writeBack = new RecordWriteBack(context, links);
+    dropper = new PartitionDropper(context, voting, links, writeBack);
+    this.suspectRecords = suspectRecords;
     this.voting = voting;
     this.links = links;
     this.listener = listener;
@@ -102,34 +101,27 @@ public final class RingLearner {
 
   /** Returns whether the cluster has continued with a ring that this node must not adopt. */
   public boolean isAbandoned() {
-    return conflicts.isAbandoned() || adoptionRefusal != null;
+    return conflicts.isAbandoned() || ringRefusal != null;
   }
 
   boolean hasConflictingRing(long diskId) {
     return conflicts.hasConflictingRing(diskId);
   }
 
-  @Nullable String getAdoptionRefusal() {
-    return adoptionRefusal;
+  @Nullable String getRingRefusal() {
+    return ringRefusal;
   }
 
   void tick(long nowNanos) {
     conflicts.tick(nowNanos);
     dropper.tick(nowNanos, isAbandoned());
+    if (!isAbandoned()) {
+      writeBack.resumeSteps();
+    }
   }
 
-  /**
-   * Drops the records of this replaced disk, and returns whether that is durable. Only then may it
-   * take a new disk ID, which hides the origin of its records from later starts.
-   */
-  public boolean checkReplacedRecordsDropped() {
-    if (droppedDiskId != context.getDiskId()) {
-      droppedDiskId = context.getDiskId();
-      dropper.dropReplacedRecords(Objects.requireNonNull(context.currentRing.getRing()));
-      dropCommit = context.store.getPendingCommit();
-    }
-    voting.enableCommits();
-    return context.committer.getDurableCommit() >= dropCommit;
+  boolean isWriteBackPending() {
+    return writeBack.isPending();
   }
 
   /** Puts the stored ring, if there is one, into effect. */
@@ -137,7 +129,9 @@ public final class RingLearner {
     byte[] stored = context.store.getMetadata(METADATA_KEY);
     if (stored != null) {
       Ring ring = RingCodec.decode(new ByteSource(stored));
-      dropper.onRingLoaded(ring);
+      context.currentRing.setRing(ring, context.getDiskId());
+      suspectRecords.repeatUnloggedDrops(ring);
+      ringRefusal = suspectRecords.checkRecords(ring);
       applyRing(ring);
     }
   }
@@ -145,14 +139,17 @@ public final class RingLearner {
   private void adoptRing(Ring ring) {
     Ring current = context.currentRing.getRing();
     if (current == null || (ring.descendsFrom(current) && ring.getEpoch() > current.getEpoch())) {
-      if (adoptionRefusal == null) {
-        adoptionRefusal = Eligibility.findAdoptionRefusal(context, ring);
+      if (ringRefusal == null) {
+        ringRefusal = suspectRecords.checkRecords(ring);
       }
-      if (adoptionRefusal != null) {
+      if (ringRefusal == null && Eligibility.isReplacedWithoutRecord(context, ring)) {
+        ringRefusal = Eligibility.describeReplacedDirectory(context);
+      }
+      if (ringRefusal != null) {
         // The stored ring is the evidence for the refusal, so it stays for the next start.
         return;
       }
-      dropper.prepareAdoption(ring);
+      writeBack.prepareAdoption(ring);
       context.store.putMetadata(METADATA_KEY, RingCodec.encode(ring));
       DirectoryOrigin.recordJoin(context, ring);
       ringCommit = context.store.getPendingCommit();
@@ -175,6 +172,7 @@ public final class RingLearner {
             .toList());
     context.currentRing.setRing(ring, context.getDiskId());
     listener.accept(ring);
+    writeBack.onRingChanged();
     dropper.onRingChanged(ring);
   }
 
@@ -234,7 +232,7 @@ public final class RingLearner {
       return;
     }
     adoptRing(ring);
-    call.reply(isRingDurable() && adoptionRefusal == null ? Status.OK : Status.UNAVAILABLE);
+    call.reply(isRingDurable() && ringRefusal == null ? Status.OK : Status.UNAVAILABLE);
   }
 
   /** Replies with the members' addresses, and with the ring unless the sender has that epoch. */

@@ -92,7 +92,6 @@ class CapacityTest {
     harness.writeDurably(createReadings(0, 20, 8, 200));
     harness.tryWrite(createReadings(10, 30, 9, 200), false);
     IntStream.range(0, Partitions.COUNT).forEach(harness.store::dropPartition);
-    IntStream.range(0, Partitions.COUNT).forEach(harness.store::logDrop);
     harness.expected.clear();
     harness.writeDurably(createReadings(5, 15, 1, 200));
 

@@ -1,7 +1,6 @@
 package io.lumen.simulation.cluster;
 
 import static java.util.Objects.requireNonNull;
-import static java.util.Objects.requireNonNullElse;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.lumen.network.Address;
@@ -71,9 +70,8 @@ public final class SimulatedNode {
   private @Nullable List<Address> seeds;
   private int supportedFeatureLevel = Versions.CURRENT.supportedFeatureLevel();
   private boolean isRetired;
-  private boolean isUnrecordedReplacementAllowed;
-  private boolean isUnmarkedRecoveryAllowed;
-  private boolean isForeignDirectoryAllowed;
+  private boolean discardsSuspectRecords;
+  private String stopReason = "";
   private long runSeed;
   private long connectionAttemptCount;
 
@@ -131,6 +129,7 @@ public final class SimulatedNode {
             seeds == null ? cluster.getSeeds() : seeds,
             Profile.DEFAULT,
             false,
+            discardsSuspectRecords,
             settings.evictionDelay(),
             0);
     var plan = new ResourcePlan(config.profile(), 0, MEMORY_BYTES, HEAP_BYTES, DESCRIPTOR_LIMIT);
@@ -213,6 +212,7 @@ public final class SimulatedNode {
   /** A node may stop by itself only if its disk failed, or it cannot join the ring. */
   private void handleStop(String reason) {
     cluster.trace("%s stops: %s", name, reason);
+    stopReason = reason;
     Ring ring = getRing();
     boolean wasRemoved =
         (ring != null && (ring.wasRemoved(getDiskId()) || ring.wasReplaced(getDiskId())))
@@ -238,59 +238,27 @@ public final class SimulatedNode {
   /** Returns whether the latest ring confirms the cause that {@code reason} gives for the exit. */
   private boolean isExcludedByLaterRing(String reason) {
     Ring latest = cluster.getRings().getLatest();
-    return !isFullMember(latest, getDiskId())
-        && ((reason.contains("took no part in a recovery")
-                && (isForeignDirectoryAllowed || hasMissedRecovery(latest)))
-            || (reason.contains("was replaced by another one") && isReplacedWithoutRing(latest))
-            || (reason.contains("was replaced by another one") && isReplacedWithoutRecord(latest)));
-  }
-
-  /** Returns whether this disk has records whose origin took no part in a later recovery. */
-  private boolean hasMissedRecovery(Ring latest) {
-    Member origin = getContext().currentRing.findSelf();
-    if (origin == null) {
-      // A copied or damaged directory has the records of the member with its name.
-      origin = requireNonNullElse(getRing(), latest).findMember(name);
+    if (reason.contains("has suspect records")) {
+      return !getNode().getStore().isConverted() && !latest.getFormerMembers().isEmpty();
     }
-    return getNode().getStore().getRecordCount() > 0
-        && (isUnmarkedRecoveryAllowed
-            || latest.hasRecoveredSince(getContext().currentRing.getEpoch()))
-        && (origin == null || !isFullMember(latest, origin.diskId()));
+    Member self = latest.findMember(getDiskId());
+    return (self == null || self.isJoining())
+        && latest.findMember(name) != null
+        && (reason.contains("was replaced by another one")
+            || (reason.contains("belongs to a live node")
+                && !getNode().getStore().getFormerDiskIds().isEmpty()));
   }
 
-  /** Returns whether another disk has this one's name in a ring without former members. */
-  private boolean isReplacedWithoutRecord(Ring latest) {
-    return isUnrecordedReplacementAllowed
-        && latest.getFormerMembers().isEmpty()
-        && getContext().currentRing.findSelf() != null
-        && latest.getMembers().stream()
-            .anyMatch(it -> it.name().equals(name) && it.diskId() != getDiskId());
+  /** Starts a node that has exited with suspect records, as {@code --discard-suspect} does. */
+  void startDiscardingSuspectRecords() {
+    discardsSuspectRecords = true;
+    isRetired = false;
+    start();
   }
 
-  /** Returns whether damage has taken the stored ring from the directory of a replaced disk. */
-  private boolean isReplacedWithoutRing(Ring latest) {
-    return getRing() == null
-        && getNode().getStore().getFormerDiskIds().stream().anyMatch(latest::wasReplaced);
-  }
-
-  /** Allows an exit after a recovery, although the member of this node's name took part in it. */
-  void allowForeignDirectory() {
-    isForeignDirectoryAllowed = true;
-  }
-
-  private static boolean isFullMember(Ring ring, long diskId) {
-    Member member = ring.findMember(diskId);
-    return member != null && !member.isJoining();
-  }
-
-  /** Allows an exit after a recovery whose end the ring omits, as a ring of release 0.2.0 does. */
-  void allowUnmarkedRecovery() {
-    isUnmarkedRecoveryAllowed = true;
-  }
-
-  /** Allows an exit after a replacement that the ring omits, as a ring of release 0.1.0 does. */
-  void allowUnrecordedReplacement() {
-    isUnrecordedReplacementAllowed = true;
+  /** Returns the message of the latest exit that the node itself has decided on. */
+  String getStopReason() {
+    return stopReason;
   }
 
   /** Ends the process as SIGKILL does, which keeps its unsynced writes. */

@@ -1,34 +1,32 @@
 package io.lumen.simulation.cluster;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lumen.client.RecordList;
 import io.lumen.protocol.ByteSink;
 import io.lumen.protocol.Frame;
 import io.lumen.protocol.FrameType;
+import io.lumen.protocol.Versions;
 import io.lumen.ring.Member;
 import io.lumen.simulation.FrameRule;
 import io.lumen.simulation.SimulatedDisk;
 import java.util.List;
-import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** After a recovery, a member's name does not prove that the member wrote a directory's records. */
-class DirectoryOriginTest extends RawRecordFixture {
-  private static final List<byte[]> KEYS =
-      IntStream.range(0, 20)
-          .mapToObj(index -> (Meters.UNTRACKED_KEY_PREFIX + index).getBytes(UTF_8))
-          .toList();
+/**
+ * After a recovery, a member's name does not prove that the member wrote a directory's records.
+ * That matters below feature level 4, where no directory is converted.
+ */
+class DirectoryOriginTest extends RecoveryFixture {
   private static final RecordList LOST_RECORDS = createRecords(KEYS, 9000, "lost");
   private static final RecordList LATER_RECORDS = createRecords(KEYS, 500, "later");
 
   @ParameterizedTest(name = "isIdentityLost={0}")
   @ValueSource(booleans = {false, true})
   void givenUpDirectoryWithoutItsRingIsRefusedAtEveryStart(boolean isIdentityLost) {
-    startCluster(3);
+    startClusterAtLevel(3, Versions.PREVIOUS_RELEASE_LEVEL);
     SimulatedNode node = getNode(0);
     getNode(2).kill();
     saveRecords(LOST_RECORDS);
@@ -50,7 +48,7 @@ class DirectoryOriginTest extends RawRecordFixture {
   @ParameterizedTest(name = "isCopy={0}")
   @ValueSource(booleans = {false, true})
   void abortedReplacementOfTheSurvivorIsRefused(boolean isCopy) {
-    startCluster(3);
+    startClusterAtLevel(3, Versions.PREVIOUS_RELEASE_LEVEL);
     SimulatedNode node = getNode(0);
     node.kill();
     SimulatedDisk.Snapshot memberSnapshot = node.getDisk().takeSnapshot();
@@ -77,7 +75,7 @@ class DirectoryOriginTest extends RawRecordFixture {
   /** The stored ring names the predecessor first, which is replaced by now. */
   @Test
   void copyOfAReplacementWithTheJointRingKeepsItsRecords() {
-    startCluster(3);
+    startClusterAtLevel(3, Versions.PREVIOUS_RELEASE_LEVEL);
     SimulatedNode node = getNode(0);
     List<FrameRule> rules = stallCopies(node);
     eraseAndRestart(node);
@@ -99,7 +97,7 @@ class DirectoryOriginTest extends RawRecordFixture {
 
   @Test
   void replacedDirectoryWithoutItsRingIsRefused() {
-    startCluster(3);
+    startClusterAtLevel(3, Versions.PREVIOUS_RELEASE_LEVEL);
     saveRecords(LATER_RECORDS);
     runForSeconds(3);
     SimulatedNode node = getNode(0);
@@ -174,7 +172,7 @@ class DirectoryOriginTest extends RawRecordFixture {
   /** The copy's stored ring is the joint epoch of a removal that was aborted. */
   @Test
   void copyOfANewHomeIsRefusedAfterItsOriginHasRegainedThePartition() {
-    startCluster(4);
+    startClusterAtLevel(4, Versions.PREVIOUS_RELEASE_LEVEL);
     SimulatedNode node = getNode(0);
     List<FrameRule> rules = stallCopies(node);
     sendRequest(
@@ -193,7 +191,7 @@ class DirectoryOriginTest extends RawRecordFixture {
   /** The copy's stored ring precedes the join in which its origin has dropped the partitions. */
   @Test
   void copyOfAnOldHomeIsRefusedAfterItsOriginHasRegainedThePartition() {
-    startCluster(3);
+    startClusterAtLevel(3, Versions.PREVIOUS_RELEASE_LEVEL);
     SimulatedNode node = getNode(0);
     saveRecords(LOST_RECORDS);
     SimulatedDisk.Snapshot snapshot = node.getDisk().takeSnapshot();
@@ -206,7 +204,7 @@ class DirectoryOriginTest extends RawRecordFixture {
 
   @Test
   void copyOfAPermanentHomeRejoinsAfterARecovery() {
-    startCluster(3);
+    startClusterAtLevel(3, Versions.PREVIOUS_RELEASE_LEVEL);
     SimulatedNode node = getNode(0);
     saveRecords(createRecords(KEYS, 100, "earlier"));
     SimulatedDisk.Snapshot snapshot = node.getDisk().takeSnapshot();
@@ -234,20 +232,12 @@ class DirectoryOriginTest extends RawRecordFixture {
     assertWithinSeconds(60, cluster.getOperator()::isIdle);
 
     cluster.getDurability().loseDisk(node, disk -> disk.restoreAsCopy(snapshot));
-    node.allowForeignDirectory();
     node.start();
     runForSeconds(40);
 
     assertThat(listValues(readRecords(keys))).isEqualTo(listValues(expected));
-    assertThat(node.isRetired()).as("the node has exited").isTrue();
+    assertThat(node.getStopReason()).contains("has suspect records");
     assertNodeHolds(node, LOST_RECORDS);
-  }
-
-  private static void damageStoredRings(SimulatedDisk disk, boolean isIdentityLost) {
-    assertThat(disk.corruptOccurrences(new ByteSink().putString("ring").toArray())).isPositive();
-    if (isIdentityLost) {
-      disk.deleteFile("identity");
-    }
   }
 
   /** Leaves {@code joiner} stopped, with the copied records and the ring of the abort. */
@@ -282,21 +272,12 @@ class DirectoryOriginTest extends RawRecordFixture {
     runForSeconds(3);
   }
 
-  private void runRecovery() {
-    runForSeconds(20);
-    cluster.getOperator().recover();
-    assertWithinSeconds(120, cluster.getOperator()::isIdle);
-    runForSeconds(3);
-    assertThat(getRing().hasRecoveredSince(0)).isTrue();
-  }
-
   private void assertDirectoryRefused(SimulatedNode node) {
-    node.allowForeignDirectory();
     node.start();
     runForSeconds(40);
 
     assertThat(listValues(readRecords(KEYS))).isEqualTo(listValues(LATER_RECORDS));
-    assertThat(node.isRetired()).as("the node has exited").isTrue();
+    assertThat(node.getStopReason()).contains("has suspect records");
     assertThat(node.getNode().getStore().getRecordCount()).isEqualTo(KEYS.size());
   }
 }

@@ -6,150 +6,140 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.lumen.client.RecordList;
 import io.lumen.protocol.ByteSink;
 import io.lumen.protocol.FrameType;
-import io.lumen.protocol.Outcome;
 import io.lumen.ring.Ring;
 import io.lumen.simulation.FrameRule;
 import io.lumen.simulation.SimulatedDisk;
-import io.lumen.storage.StorageConfig;
 import java.time.Duration;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
-import java.util.function.Function;
-import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
-/** A disk with generation 1 of some keys returns after a recovery that has lost that generation. */
-class MissedRecoveryTest extends RingChangeFixture {
-  private static final long OLD_SEQUENCE = 100;
-  private static final long NEW_SEQUENCE = 500;
-  private static final List<byte[]> KEYS =
-      IntStream.range(0, 20)
-          .mapToObj(index -> (Meters.UNTRACKED_KEY_PREFIX + index).getBytes(UTF_8))
-          .toList();
+/**
+ * A converted directory returns after a recovery that has lost all homes of some keys. It restores
+ * the keys that nobody has written since, and changes no other.
+ */
+class MissedRecoveryTest extends RecoveryFixture {
+  private static final long OLD_SEQUENCE = 9000;
+  private static final long SWAP_GENERATION = 1000;
+  private static final byte[] DELETED_VALUE = "deleted value".getBytes(UTF_8);
 
-  /** With 4 nodes, the 3 lost homes are a majority, so the recovery is forced. */
-  @ParameterizedTest(name = "nodeCount={0}, isCopy={1}")
-  @CsvSource({"9,false", "9,true", "4,false", "4,true"})
-  void lostDiskDoesNotReplaceLaterWrites(int nodeCount, boolean isCopy) {
-    startCluster(nodeCount);
-    writeSecondGeneration();
-    List<SimulatedNode> homes =
-        getRing().getReplicaSets().getFirst().homes().stream().map(cluster::getNode).toList();
-    SimulatedNode returningNode = homes.getFirst();
-    returningNode.kill();
-    homes.subList(1, Ring.RACK_COUNT).forEach(this::eraseAndRestart);
-    recoverAndWrite();
-    assertThat(getRing().getEpoch() > 1000).as("isForced").isEqualTo(nodeCount == 4);
-
-    assertReturnChangesNothing(returningNode, isCopy);
+  enum Kind {
+    /** A home that is off, and whose name no other disk takes. */
+    LOST,
+    EVICTED,
+    /** A member with records of other homes, which is DOWN during the recovery. */
+    SKIPPED,
+    /** A home that returns at the address of its successor. */
+    REPLACED,
+    /** The same on another machine, while its successor runs. */
+    REPLACED_ELSEWHERE,
+    /** As {@link #REPLACED}, with a log that has lost its ring. */
+    DAMAGED
   }
 
-  @ParameterizedTest(name = "isCopy={0}")
-  @CsvSource({"false", "true"})
-  void evictedDiskDoesNotReplaceLaterWrites(boolean isCopy) {
-    startCluster(1, 6, new ClusterSettings(Duration.ofSeconds(40), false));
-    writeSecondGeneration();
-    SimulatedNode returningNode =
-        cluster.getNode(getRing().getReplicaSets().getFirst().homes().getFirst());
-    returningNode.kill();
-    assertWithinSeconds(90, () -> getRing().isEvicted(returningNode.getName()));
-    runForSeconds(3);
-    getRing().getReplicaSets().getFirst().homes().stream()
-        .map(cluster::getNode)
+  private List<byte[]> keys;
+  private SimulatedNode returningNode;
+
+  @ParameterizedTest(name = "{0}, nodeCount={1}, isCopy={2}")
+  @CsvSource({
+    "LOST,9,false",
+    "LOST,9,true",
+    "LOST,4,false",
+    "EVICTED,6,false",
+    "EVICTED,6,true",
+    "SKIPPED,6,false",
+    "SKIPPED,6,true",
+    "REPLACED,9,false",
+    "REPLACED,6,true",
+    "REPLACED_ELSEWHERE,6,false",
+    "REPLACED_ELSEWHERE,6,true",
+    "DAMAGED,6,false"
+  })
+  void directoryRestoresOnlyTheKeysThatWereNotWrittenAgain(
+      Kind kind, int nodeCount, boolean isCopy) {
+    loseKeys(kind, nodeCount, isCopy);
+
+    returningNode.start();
+    runForSeconds(60);
+
+    assertKeysAreMerged();
+    if (kind == Kind.REPLACED_ELSEWHERE) {
+      assertThat(returningNode.getStopReason()).contains("belongs to a live node");
+    } else {
+      assertThat(cluster.isVotingInLatestRing(returningNode)).isTrue();
+      runForSeconds(600);
+      assertThat(cluster.getNodes())
+          .allSatisfy(it -> assertThat(it.getDisk().containsBytes(DELETED_VALUE)).isFalse());
+    }
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"EVICTED", "SKIPPED", "REPLACED_ELSEWHERE"})
+  void writeBackSurvivesAPowerCutAndDelaysTheDrop(Kind kind) {
+    loseKeys(kind, 6, false);
+    var holds = new FrameHolds(cluster);
+    List<FrameRule> rules =
+        holds.hold(
+            List.of(returningNode.getAddress()), cluster.getAddresses(), FrameType.WRITE_BACK);
+    returningNode.start();
+    runForSeconds(40);
+    assertThat(inspectRecord(returningNode, keys.getLast()).getSequence(0)).isEqualTo(OLD_SEQUENCE);
+
+    returningNode.powerOff();
+    listHomes(keys.getFirst())
+        .forEach(it -> it.getProcess().resetConnections(returningNode.getAddress()));
+    holds.release(rules);
+    returningNode.start();
+    runForSeconds(60);
+
+    assertKeysAreMerged();
+  }
+
+  /** The second recovery merges the directory, or the directory writes back after it. */
+  @ParameterizedTest
+  @EnumSource(names = {"EVICTED", "SKIPPED", "REPLACED", "DAMAGED"})
+  void directoryIsTheLastCopyAfterItsSuccessorsAreLost(Kind kind) {
+    loseKeys(kind, 6, true);
+    listHomes(keys.getFirst()).stream()
+        .filter(it -> it != returningNode)
         .forEach(this::eraseAndRestart);
-    recoverAndWrite();
 
-    assertReturnChangesNothing(returningNode, isCopy);
-  }
+    returningNode.start();
+    runRecovery();
+    runForSeconds(60);
 
-  /** The ring does not show that the replacement was a recovery, so the machine may rejoin. */
-  @ParameterizedTest(name = "isCopy={0}, isRestarted={1}")
-  @CsvSource({"false,false", "false,true", "true,false"})
-  void diskThatAnUnmarkedRecoveryReplacedRejoinsWithoutItsRecords(
-      boolean isCopy, boolean isRestarted) {
-    startCluster(9);
-    writeSecondGeneration();
-    List<SimulatedNode> homes = listFirstHomes();
-    SimulatedNode node = homes.getFirst();
-    long replacedDiskId = node.getDiskId();
-    SimulatedDisk.Snapshot snapshot = node.getDisk().takeSnapshot();
-    homes.forEach(this::eraseAndRestart);
-    recoverWithoutEndMark();
-
-    cluster
-        .getDurability()
-        .loseDisk(
-            node, isCopy ? disk -> disk.restoreAsCopy(snapshot) : disk -> disk.restore(snapshot));
-    try (var _ = stubRingOfPreviousRelease()) {
-      node.start();
-      if (isRestarted) {
-        cluster.waitUntil("the disk ID is new", () -> node.getDiskId() != replacedDiskId);
-        node.powerOff();
-        node.start();
-      }
-      runForSeconds(60);
-    }
-
-    assertThat(readSequences()).containsOnly(NEW_SEQUENCE);
-    assertThat(cluster.isVotingInLatestRing(node)).isTrue();
-  }
-
-  /** With 9 nodes, the ring lists a lost member. With 6, it has a forced epoch. */
-  @ParameterizedTest(name = "nodeCount={0}")
-  @CsvSource({"9", "6"})
-  void evictedDiskDoesNotReplaceWritesAfterAnUnmarkedRecovery(int nodeCount) {
-    startCluster(1, nodeCount, new ClusterSettings(Duration.ofSeconds(40), false));
-    writeSecondGeneration();
-    SimulatedNode returningNode = listFirstHomes().getFirst();
-    returningNode.kill();
-    assertWithinSeconds(90, () -> getRing().isEvicted(returningNode.getName()));
-    runForSeconds(3);
-    List<SimulatedNode> homes = listFirstHomes();
-    homes.forEach(this::eraseAndRestart);
-    if (nodeCount == 9) {
-      homes.getLast().retire();
-    }
-    recoverWithoutEndMark();
-    returningNode.allowUnmarkedRecovery();
-
-    try (var _ = stubRingOfPreviousRelease()) {
-      assertReturnChangesNothing(returningNode, false);
-    }
+    assertHomesHold(createOldRecords());
   }
 
   @ParameterizedTest(name = "isCopy={0}")
-  @CsvSource({"false", "true"})
-  void replacedDirectoryKeepsItsRecordsIfNoRecoveryCanBeMissing(boolean isCopy) {
+  @ValueSource(booleans = {false, true})
+  void recoveryMergesAReplacedDirectoryWhoseSuccessorsAreLost(boolean isCopy) {
     startCluster(3);
-    writeKeys(900);
-    runForSeconds(1);
-    SimulatedNode node = listFirstHomes().getFirst();
-    long replacedDiskId = node.getDiskId();
-    SimulatedDisk.Snapshot snapshot = node.getDisk().takeSnapshot();
-    eraseAndRestart(node);
+    RecordList expected = createRecords(KEYS, OLD_SEQUENCE, "saved");
+    saveRecords(expected);
+    SimulatedNode machine =
+        createSecondMachine(getNode(0), getNode(0).getDisk().takeSnapshot(), isCopy);
+    eraseAndRestart(getNode(0));
     runForSeconds(30);
+    cluster.getNodes().subList(1, 3).forEach(this::eraseAndRestart);
+    getNode(0).retire();
+    runForSeconds(40);
+    machine.start();
+    runForSeconds(40);
 
-    cluster
-        .getDurability()
-        .loseDisk(
-            node, isCopy ? disk -> disk.restoreAsCopy(snapshot) : disk -> disk.restore(snapshot));
-    node.start();
-    cluster.waitUntil(
-        "the directory knows its replacement, and has a new disk ID",
-        () ->
-            node.getDiskId() != replacedDiskId
-                && node.getRing() != null
-                && node.getRing().wasReplaced(replacedDiskId));
+    // Only the returning directory has a ring.
+    runCommand(machine, FrameType.RECOVER, io.lumen.protocol.Frame.EMPTY_BODY);
 
-    assertThat(node.getNode().getStore().getRecordCount()).isEqualTo(KEYS.size());
+    assertThat(listValues(readRecords(KEYS))).isEqualTo(listValues(expected));
   }
 
   @Test
   void evictedDiskRejoinsAfterAnAbortedRecoveryAndAReplacement() {
     startCluster(1, 4, new ClusterSettings(Duration.ofSeconds(40), false));
-    writeKeys(900);
+    saveRecords(createRecords(KEYS, 900, "saved"));
     SimulatedNode evictedNode = getNode(3);
     evictedNode.kill();
     assertWithinSeconds(90, () -> getRing().isEvicted(evictedNode.getName()));
@@ -186,27 +176,6 @@ class MissedRecoveryTest extends RingChangeFixture {
     assertWithinSeconds(120, () -> cluster.isVotingInLatestRing(evictedNode));
   }
 
-  /** A directory that missed a recovery of release 0.2.0 has a ring below feature level 3. */
-  private static MethodStub stubRingOfPreviousRelease() {
-    return new MethodStub("io.lumen.topology.Eligibility", "precedesRecoveryMarks", 1);
-  }
-
-  @Test
-  void copyOfDirectoryThatTookPartInRecoveryRejoins() {
-    startCluster(3);
-    writeSecondGeneration();
-    SimulatedNode survivor = getNode(0);
-    SimulatedDisk.Snapshot snapshot = survivor.getDisk().takeSnapshot();
-    List.of(getNode(1), getNode(2)).forEach(this::eraseAndRestart);
-    recoverAndWrite();
-
-    cluster.getDurability().loseDisk(survivor, disk -> disk.restoreAsCopy(snapshot));
-    survivor.start();
-
-    assertWithinSeconds(30, () -> cluster.isVotingInLatestRing(survivor));
-    assertThat(readSequences()).containsOnly(NEW_SEQUENCE);
-  }
-
   @Test
   void resumedHomesAcknowledgeNoWriteInTheRingBeforeTheRecovery() {
     startCluster(6);
@@ -229,106 +198,67 @@ class MissedRecoveryTest extends RingChangeFixture {
     runForSeconds(10);
 
     assertThat(read.getNow(List.of())).doesNotContain(1L);
-    assertThat(write.getNow(List.of())).doesNotContain(Outcome.SAVED);
-    assertThat(pausedHomes).allMatch(SimulatedNode::isRetired);
+    assertThat(write).isDone();
+    assertAllMetersReadable();
+    assertWithinSeconds(90, () -> pausedHomes.stream().allMatch(cluster::isVotingInLatestRing));
   }
 
-  @Test
-  void restartDoesNotRestorePartitionsThatWereDroppedBeforeRecovery() {
-    startCluster(3);
-    SimulatedNode survivor = getNode(0);
-    survivor.kill();
-    // With larger segments, the few writes do not cause cleaning.
-    survivor.setStorageConfig(
-        new StorageConfig(64 << 20, 4096, false, 64 << 10, 2 << 20, 2 << 20, false));
-    survivor.start();
-    cluster.waitUntilStable();
-    writeSecondGeneration();
-    SimulatedNode joiner = cluster.addNode(survivor.getRack());
-    joiner.start();
-    assertWithinSeconds(30, () -> survivor.getNode().getStore().getRecordCount() < KEYS.size());
-    runForSeconds(2);
-    List.of(getNode(1), getNode(2), joiner).forEach(this::eraseAndRestart);
-    joiner.retire();
-    recoverAndWrite();
-
-    survivor.kill();
-    survivor.start();
-    runForSeconds(60);
-
-    assertThat(readSequences()).containsOnly(NEW_SEQUENCE);
-  }
-
-  private List<SimulatedNode> listFirstHomes() {
-    return getRing().getReplicaSets().getFirst().homes().stream().map(cluster::getNode).toList();
-  }
-
-  /** Release 0.2.0 does not mark the final epoch of a recovery. */
-  private void recoverWithoutEndMark() {
-    try (var _ = new MethodStub("io.lumen.allocation.RingChanges", "markRecoveryEnd", null)) {
-      recoverAndWrite();
+  /**
+   * Leaves {@code returningNode} stopped with the only copy of {@code keys}. After the recovery,
+   * the first key is deleted, the second swapped, and the third saved with another value.
+   */
+  private void loseKeys(Kind kind, int nodeCount, boolean isCopy) {
+    startCluster(
+        1,
+        nodeCount,
+        new ClusterSettings(Duration.ofSeconds(kind == Kind.EVICTED ? 40 : 300), false));
+    keys = listKeysOfFirstSet();
+    assertThat(keys).hasSizeGreaterThan(3);
+    RecordList records = createOldRecords();
+    saveRecords(records);
+    SimulatedNode node = listHomes(keys.getFirst()).getFirst();
+    if (kind == Kind.SKIPPED) {
+      node = findNonHome(keys.getFirst());
+      storeRecords(node, records);
     }
-    assertThat(getRing().hasRecoveredSince(0)).isFalse();
-  }
-
-  private void writeSecondGeneration() {
-    writeKeys(900);
-    KEYS.forEach(
-        key ->
-            assertSaved(target -> target.writeRecord(new RecordList().addTombstone(key, 1, -1))));
-    writeKeys(OLD_SEQUENCE);
     runForSeconds(3);
-  }
-
-  private void recoverAndWrite() {
-    runForSeconds(20);
-    cluster.getOperator().recover();
-    assertWithinSeconds(60, cluster.getOperator()::isIdle);
-    runForSeconds(3);
-    client = cluster.getRunningNodes().getFirst().getGateway();
-    writeKeys(NEW_SEQUENCE);
-  }
-
-  private void assertReturnChangesNothing(SimulatedNode node, boolean isCopy) {
-    long recordCount = node.getNode().getStore().getRecordCount();
-    if (isCopy) {
-      SimulatedDisk.Snapshot snapshot = node.getDisk().takeSnapshot();
-      node.getDisk().restoreAsCopy(snapshot);
+    node.kill();
+    if (kind == Kind.DAMAGED) {
+      cluster.getDurability().loseDisk(node, disk -> damageStoredRings(disk, false));
     }
-
-    node.start();
-    runForSeconds(60);
-
-    assertThat(readSequences()).containsOnly(NEW_SEQUENCE);
-    assertThat(node.isRetired()).as("the node has exited").isTrue();
-    assertThat(node.getNode().getStore().getRecordCount()).isPositive().isEqualTo(recordCount);
-    var emptyNode = new SimulatedNode(cluster, node.getName(), node.getRack(), node.getAddress());
-    emptyNode.start();
-    assertWithinSeconds(90, emptyNode::isVoting);
-  }
-
-  private void writeKeys(long sequence) {
-    for (byte[] key : KEYS) {
-      assertSaved(target -> target.writeRecord(new RecordList().add(key, sequence, new byte[1])));
+    SimulatedDisk.Snapshot snapshot = node.getDisk().takeSnapshot();
+    if (kind == Kind.EVICTED) {
+      evictNode(node);
+    }
+    listHomes(keys.getFirst()).stream()
+        .skip(kind == Kind.LOST ? 1 : 0)
+        .forEach(this::eraseAndRestart);
+    runRecovery();
+    saveRecords(
+        new RecordList()
+            .addDeletion(keys.get(0), OLD_SEQUENCE)
+            .add(keys.get(1), SWAP_GENERATION, 1, "new meter".getBytes(UTF_8))
+            .add(keys.get(2), OLD_SEQUENCE, "other value".getBytes(UTF_8)));
+    if (kind == Kind.REPLACED_ELSEWHERE) {
+      returningNode = createSecondMachine(node, snapshot, isCopy);
+    } else {
+      returningNode = node;
+      cluster.getDurability().loseDisk(node, disk -> restoreDirectory(disk, snapshot, isCopy));
     }
   }
 
-  private List<Long> readSequences() {
-    client = cluster.addClient();
-    runForSeconds(1);
-    return KEYS.stream()
-        .map(key -> callTarget(target -> target.readKeys(new RecordList().addKey(key))))
-        .map(records -> records.getSequence(0))
-        .toList();
+  private RecordList createOldRecords() {
+    return createRecords(keys.subList(1, keys.size()), OLD_SEQUENCE, "old meter")
+        .add(keys.getFirst(), OLD_SEQUENCE, DELETED_VALUE);
   }
 
-  private void assertSaved(Function<RouterTarget, CompletableFuture<Outcome>> request) {
-    assertThat(callTarget(request)).isEqualTo(Outcome.SAVED);
-  }
-
-  private <T> T callTarget(Function<RouterTarget, CompletableFuture<T>> request) {
-    return cluster.join(
-        CompletableFuture.completedFuture(new RouterTarget(client.router()))
-            .thenComposeAsync(request, client.thread()::execute));
+  private void assertKeysAreMerged() {
+    for (SimulatedNode home : listHomes(keys.getFirst())) {
+      assertThat(inspectRecord(home, keys.getFirst()).getValue(0)).isNullOrEmpty();
+    }
+    assertHomesHold(
+        new RecordList().add(keys.get(1), SWAP_GENERATION, 1, "new meter".getBytes(UTF_8)));
+    assertHomesHold(new RecordList().add(keys.get(2), OLD_SEQUENCE, "other value".getBytes(UTF_8)));
+    assertHomesHold(createRecords(keys.subList(3, keys.size()), OLD_SEQUENCE, "old meter"));
   }
 }

@@ -56,8 +56,8 @@ class RecoverySourceTest extends RawRecordFixture {
     cluster.getOperator().recover();
     assertWithinSeconds(30, cluster.getOperator()::isIdle);
 
-    assertThat(survivor.getNode().getStore().getRecordCount()).isLessThan(meters.size());
     assertAllMetersReadable();
+    assertWithinSeconds(10, () -> survivor.getNode().getStore().getRecordCount() < meters.size());
   }
 
   /** The node is outside the ring, and its rack loses no member. */

@@ -71,7 +71,6 @@ class ReplacedDiskTest {
         "the successor adopts the ring", () -> successor.getRing().getFormerMembers().isEmpty());
     successor.kill();
 
-    replaced.allowUnrecordedReplacement();
     replaced.start();
     cluster.getSimulation().runFor(SECONDS.toNanos(40));
     successor.start();

@@ -39,11 +39,14 @@ class StartupQuorumTest extends RingChangeFixture {
     assertThat(homes.getFirst().getNode().getActivity())
         .contains(isOnlyTcpBlocked ? "later ring" : "majority of the members");
     cluster.getNetwork().heal();
+    List<Long> lostDiskIds = homes.stream().map(SimulatedNode::getDiskId).toList();
     assertWithinSeconds(
         20,
         () -> {
-          assertThat(homes).noneMatch(SimulatedNode::isVoting);
-          return homes.stream().allMatch(SimulatedNode::isRetired);
+          List<SimulatedNode> unchanged =
+              homes.stream().filter(it -> lostDiskIds.contains(it.getDiskId())).toList();
+          assertThat(unchanged).noneMatch(SimulatedNode::isVoting);
+          return unchanged.isEmpty();
         });
   }
 
