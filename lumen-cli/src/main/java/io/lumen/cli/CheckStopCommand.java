@@ -15,10 +15,12 @@ import picocli.CommandLine.Parameters;
     name = "check-stop",
     description = {
       "Check whether these nodes may stop now; it stops nothing.",
-      "Exits with 0 if every partition keeps a quorum without them, and otherwise with 1. A home cannot replace a stopped one if it is not ready, commits slowly, does not reach the other home, or is full and lacks keys."
+      "Exits with 0 if every partition keeps a quorum without them, and otherwise with 1. A home cannot replace a stopped one if it is not ready, commits slowly, does not reach the other home, or has no disk space for the records that it lacks. A full home first fetches those, beyond its memory limit."
     },
     footer = {"%nExample:", "  lumen check-stop node-4 && systemctl restart lumen"})
 final class CheckStopCommand implements Callable<Integer> {
+  private static final String PENDING_FIELD = "pending_check_id";
+
   @Mixin ConnectionOptions connection;
   @Mixin Output output;
 
@@ -28,10 +30,21 @@ final class CheckStopCommand implements Callable<Integer> {
   @Override
   public Integer call() throws JsonProcessingException {
     try (AdminClient admin = connection.connectAdmin()) {
-      JsonNode result = new ObjectMapper().readTree(admin.checkStop(names));
+      JsonNode result = runCheck(admin);
       output.printResult(result, () -> formatResult(result));
       return result.path("safe").asBoolean() ? 0 : 1;
     }
+  }
+
+  /** The seed answers a pending check only after a delay, so this needs none. */
+  private JsonNode runCheck(AdminClient admin) throws JsonProcessingException {
+    var mapper = new ObjectMapper();
+    JsonNode result = mapper.readTree(admin.checkStop(names));
+    while (result.has(PENDING_FIELD)) {
+      output.printProgress("Waiting for full nodes to fetch the records that they lack");
+      result = mapper.readTree(admin.checkStop(names, result.get(PENDING_FIELD).asText()));
+    }
+    return result;
   }
 
   private String formatResult(JsonNode result) {

@@ -81,6 +81,12 @@ public final class AdminClient implements AutoCloseable {
     return callSeeds(FrameType.CHECK_STOP, Frame.encodeText(String.join("\n", names))).decodeText();
   }
 
+  /** Continues the check whose result had this {@code pending_check_id}. Call it within 10 s. */
+  public String checkStop(List<String> names, String pendingCheckId) {
+    String request = String.join("\n", names) + '\0' + pendingCheckId;
+    return callSeeds(FrameType.CHECK_STOP, Frame.encodeText(request)).decodeText();
+  }
+
   /**
    * Returns a seed's ring and the members' addresses; refused before the ring exists.
    *

@@ -123,7 +123,10 @@ public enum FrameType {
   /** As {@link #OVERWRITE}, but the home also refuses larger values. */
   OVERWRITE_IN_PLACE(Role.WRITE),
   /** As {@link #WRITE_BACK}, for values that have won a conflict, and replace other ones. */
-  REPLACE_VALUES(Role.PEER);
+  REPLACE_VALUES(Role.PEER),
+
+  /** The full home of a stop check fetches what it lacks. It goes only to a node of level 4. */
+  PREPARE_STOP(Role.PEER);
 
   private final Role requiredRole;
 

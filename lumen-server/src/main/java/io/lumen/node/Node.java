@@ -25,9 +25,14 @@ import io.lumen.peer.PeerListener;
 import io.lumen.peer.StartupCheck;
 import io.lumen.peer.VotingState;
 import io.lumen.peer.Witnesses;
+import io.lumen.protocol.ByteSource;
+import io.lumen.protocol.FrameType;
+import io.lumen.protocol.Status;
+import io.lumen.protocol.StopPreparation;
 import io.lumen.repair.AntiEntropy;
 import io.lumen.repair.CatchUp;
 import io.lumen.repair.RepairSource;
+import io.lumen.repair.StopPulls;
 import io.lumen.replication.ForwardedRequests;
 import io.lumen.replication.ReplicaReader;
 import io.lumen.replication.ReplicaWriter;
@@ -35,7 +40,6 @@ import io.lumen.replication.SealAcceptor;
 import io.lumen.replication.SealResolver;
 import io.lumen.replication.SilentLister;
 import io.lumen.ring.Member;
-import io.lumen.ring.ReplicaSet;
 import io.lumen.ring.Ring;
 import io.lumen.routing.Directory;
 import io.lumen.routing.Router;
@@ -43,7 +47,6 @@ import io.lumen.routing.RouterConfig;
 import io.lumen.routing.RouterEnvironment;
 import io.lumen.status.CatchUpProgress;
 import io.lumen.status.ClusterMonitor;
-import io.lumen.status.HomeUsage;
 import io.lumen.status.StatusSource;
 import io.lumen.storage.RecordStore;
 import io.lumen.storage.StorageListener;
@@ -52,8 +55,6 @@ import io.lumen.topology.CopyChecker;
 import io.lumen.topology.CopyProgress;
 import io.lumen.topology.Eligibility;
 import io.lumen.topology.FeatureSupport;
-import io.lumen.topology.LinkCheckRequest;
-import io.lumen.topology.RecordCountRequest;
 import io.lumen.topology.RingChanger;
 import io.lumen.topology.RingLearner;
 import io.lumen.topology.StartupQuorum;
@@ -61,7 +62,6 @@ import io.lumen.topology.SuspectRecords;
 import java.nio.ByteBuffer;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -208,6 +208,7 @@ public final class Node implements StatusSource {
             new SealResolver(context, links.getPool(), sealAcceptor, routerConfig.maxQueuedBytes()),
             sealAcceptor,
             new RepairSource(context, voting, epochFence),
+            new StopPulls(context, voting, links),
             ringLearner,
             new Acceptor(context, voting),
             ringChanger.getOperatorHandlers(),
@@ -469,13 +470,17 @@ public final class Node implements StatusSource {
   }
 
   @Override
-  public void checkLink(long diskId, long peerDiskId, Consumer<Boolean> callback) {
-    LinkCheckRequest.sendRequest(scheduler, links, diskId, peerDiskId, callback);
-  }
-
-  @Override
-  public void fetchHomeUsage(long diskId, ReplicaSet set, Consumer<Optional<HomeUsage>> callback) {
-    RecordCountRequest.sendRequest(links, diskId, set, callback);
+  public void prepareStop(
+      long diskId, StopPreparation request, Consumer<StopPreparation.Reply> callback) {
+    links.call(
+        diskId,
+        FrameType.PREPARE_STOP,
+        request.encode(),
+        (_, reply) -> {
+          if (reply != null && reply.status() == Status.OK) {
+            callback.accept(StopPreparation.Reply.decode(new ByteSource(reply.body())));
+          }
+        });
   }
 
   @Override

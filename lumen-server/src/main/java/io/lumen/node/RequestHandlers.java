@@ -8,6 +8,7 @@ import io.lumen.protocol.ProtocolException;
 import io.lumen.protocol.Status;
 import io.lumen.quorum.MetricsReporter;
 import io.lumen.repair.RepairSource;
+import io.lumen.repair.StopPulls;
 import io.lumen.replication.Acknowledgements;
 import io.lumen.replication.ForwardedRequests;
 import io.lumen.replication.ReplicaReader;
@@ -30,6 +31,7 @@ record RequestHandlers(
     SealResolver sealResolver,
     SealAcceptor sealAcceptor,
     RepairSource repairSource,
+    StopPulls stopPulls,
     RingLearner ringLearner,
     Acceptor acceptor,
     OperatorHandlers operatorHandlers,
@@ -62,6 +64,7 @@ record RequestHandlers(
       case GET_KEYED_DIGESTS -> repairSource.handleGetKeyedDigests(call, frame);
       case FETCH_RECORDS, FETCH_KEYED_RECORDS -> repairSource.handleFetchRecords(call, frame);
       case GET_LAST_DELETE -> repairSource.handleGetLastDelete(call, frame);
+      case PREPARE_STOP -> stopPulls.handlePrepareStop(call, frame);
       case GET_TOPOLOGY -> ringLearner.handleGetTopology(call, frame);
       case ANNOUNCE_RING -> ringLearner.handleAnnouncement(call, frame);
       case PREPARE, ACCEPT -> acceptor.handle(call, frame);

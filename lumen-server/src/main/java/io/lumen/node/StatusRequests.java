@@ -8,14 +8,20 @@ import io.lumen.status.StatusJson;
 import io.lumen.status.StatusSource;
 import io.lumen.status.StopCheck;
 import java.nio.ByteBuffer;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 
 /** Answers the peer port's requests that need a survey of the cluster. */
 final class StatusRequests {
   private static final int MAX_PENDING_COUNT = 64;
   private static final int MAX_NAME_LIST_BYTES = 128 << 10;
+
+  /** Ends a CHECK_STOP that continues a pending check. */
+  private static final Pattern CONTINUATION = Pattern.compile("\\x00([0-9a-f]{16})\\z");
 
   private final StatusSource node;
   private int pendingCount;
@@ -36,7 +42,10 @@ final class StatusRequests {
               .formatted(MAX_NAME_LIST_BYTES, frame.body().remaining()));
       return;
     }
-    Set<String> names = Set.copyOf(List.of(frame.decodeText().split("\n", -1)));
+    Matcher continuation = CONTINUATION.matcher(frame.decodeText());
+    Long checkId =
+        continuation.find() ? HexFormat.fromHexDigitsToLong(continuation.group(1)) : null;
+    Set<String> names = Set.copyOf(List.of(continuation.replaceFirst("").split("\n", -1)));
     runAfterSurvey(
         call,
         health -> {
@@ -46,6 +55,7 @@ final class StatusRequests {
                 node,
                 health,
                 names,
+                checkId,
                 check -> {
                   pendingCount--;
                   call.reply(ByteBuffer.wrap(JsonWriter.encodeObject(check)));

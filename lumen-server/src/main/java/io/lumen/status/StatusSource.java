@@ -4,10 +4,9 @@ import io.lumen.membership.DataPathReport;
 import io.lumen.membership.Membership;
 import io.lumen.membership.Problem;
 import io.lumen.metrics.NodeStatistics;
-import io.lumen.ring.ReplicaSet;
+import io.lumen.protocol.StopPreparation;
 import io.lumen.routing.Directory;
 import io.lumen.storage.RecordStore;
-import java.util.Optional;
 import java.util.function.Consumer;
 
 /** What a node shows of itself to operators. Call it on the node's event loop, and only read. */
@@ -35,11 +34,8 @@ public interface StatusSource {
 
   DataPathReport createDataPathReport();
 
-  /** Asks a home for its usage in {@code set}, and calls back once on the event loop. */
-  void fetchHomeUsage(long diskId, ReplicaSet set, Consumer<Optional<HomeUsage>> callback);
-
-  /** Asks a node whether a peer answers it over TCP, and calls back once on the event loop. */
-  void checkLink(long diskId, long peerDiskId, Consumer<Boolean> callback);
+  /** Sends {@code request} to a home, and calls back on the event loop only if that answers it. */
+  void prepareStop(long diskId, StopPreparation request, Consumer<StopPreparation.Reply> callback);
 
   /** Returns whether this node has started, reaches a quorum, and has no problem but warnings. */
   default boolean isReady() {

@@ -10,8 +10,7 @@ import io.lumen.ring.ReplicaSet;
 import io.lumen.ring.Ring;
 import java.io.IOException;
 import java.util.HashMap;
-import java.util.HashSet;
-import java.util.LinkedHashSet;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -19,7 +18,6 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,16 +25,17 @@ import org.jspecify.annotations.Nullable;
  * a quorum of homes that reach each other and can take every write that succeeds now.
  */
 public final class StopCheck implements JsonWriter {
-  private record HomePair(long diskId, long peerDiskId) {}
 
   private final ClusterHealth health;
   private final Set<String> names;
-  private final Map<Integer, HomeComparison> comparisonsBySetIndex = new HashMap<>();
-  private final Set<HomePair> confirmedLinks = new HashSet<>();
-  private final Map<Long, String> obstaclesByDiskId = new HashMap<>();
+  private final long checkId;
+  private final Map<Integer, FullHomeCheck> fullHomeChecksBySetIndex = new HashMap<>();
+
+  private final Map<Long, String> reasonsByDiskId = new HashMap<>();
   private int affectedPartitionCount;
 
-  private StopCheck(ClusterHealth health, Set<String> names) {
+  private StopCheck(ClusterHealth health, Set<String> names, long checkId) {
+    this.checkId = checkId;
     this.health = health;
     this.names = names;
   }
@@ -44,11 +43,16 @@ public final class StopCheck implements JsonWriter {
   /**
    * Evaluates the stop of the nodes with these names. It calls back on the event loop.
    *
+   * @param pendingCheckId that of the result which this check continues, or null for a new one
    * @throws IllegalArgumentException if {@code source} has no current ring, or no node has one of
    *     the names
    */
   public static void evaluateStop(
-      StatusSource source, ClusterHealth health, Set<String> names, Consumer<StopCheck> callback) {
+      StatusSource source,
+      ClusterHealth health,
+      Set<String> names,
+      @Nullable Long pendingCheckId,
+      Consumer<StopCheck> callback) {
     Ring ring = health.getRing();
     if (ring == null) {
       throw new IllegalArgumentException("the node has no ring yet");
@@ -65,65 +69,25 @@ public final class StopCheck implements JsonWriter {
       throw new IllegalArgumentException(
           "the cluster has no node named '%s'".formatted(String.join("', '", unknownNames)));
     }
-    var check = new StopCheck(health, names);
+    long checkId =
+        pendingCheckId != null
+            ? pendingCheckId
+            : source.getClusterMonitor().getScheduler().getNanos() ^ source.getStore().getDiskId();
+    var check = new StopCheck(health, names, checkId);
     Runnable evaluation =
         () -> {
           ring.getReplicaSets().forEach(check::evaluateSet);
           callback.accept(check);
         };
-    check.checkLinks(source, () -> check.compareHomes(source, evaluation));
+    check.checkFullHomes(source, evaluation);
   }
 
   public boolean isSafe() {
     return affectedPartitionCount == 0;
   }
 
-  /** Checks the links between remaining homes that both run release 0.2.0; normally none. */
-  private void checkLinks(StatusSource source, Runnable completion) {
-    Set<HomePair> pendingPairs = new LinkedHashSet<>();
-    health.listReplicaSets().stream()
-        .filter(this::losesVoter)
-        .flatMap(this::findUnreportedLinks)
-        .forEach(pendingPairs::add);
-    if (pendingPairs.isEmpty()) {
-      completion.run();
-    }
-    for (HomePair pair : List.copyOf(pendingPairs)) {
-      source.checkLink(
-          pair.diskId(),
-          pair.peerDiskId(),
-          isConfirmed -> {
-            if (isConfirmed) {
-              confirmedLinks.add(pair);
-              confirmedLinks.add(new HomePair(pair.peerDiskId(), pair.diskId()));
-            }
-            pendingPairs.remove(pair);
-            if (pendingPairs.isEmpty()) {
-              completion.run();
-            }
-          });
-    }
-  }
-
-  private Stream<HomePair> findUnreportedLinks(ReplicaSet set) {
-    List<NodeInfo> homes =
-        health.listHomes(set, health.findHomeMask(set, it -> !isStopped(it) && health.canVote(it)));
-    return homes.stream()
-        .flatMap(
-            home ->
-                homes.stream()
-                    .filter(other -> health.isLinkUnreported(home, other))
-                    .map(other -> new HomePair(home.diskId(), other.diskId())));
-  }
-
-  private boolean isLinkUnusable(NodeInfo home, NodeInfo other) {
-    return health.isLinkBroken(home, other)
-        || (health.isLinkUnreported(home, other)
-            && !confirmedLinks.contains(new HomePair(home.diskId(), other.diskId())));
-  }
-
-  /** Compares the homes of the sets that refuse new keys and lose a voter; normally of none. */
-  private void compareHomes(StatusSource source, Runnable completion) {
+  /** Checks the full homes of the sets that refuse new keys and lose a voter; normally of none. */
+  private void checkFullHomes(StatusSource source, Runnable completion) {
     // Starts at 1, so that a synchronous callback cannot complete the loop.
     var pendingCount = new AtomicInteger(1);
     Runnable countDown =
@@ -134,10 +98,14 @@ public final class StopCheck implements JsonWriter {
         };
     for (ReplicaSet set : health.listReplicaSets()) {
       if (losesVoter(set) && !acceptsNewKeys(set) && !listOldVoters(set).isEmpty()) {
-        var comparison = new HomeComparison(source, health, set, listOldVoters(set));
-        comparisonsBySetIndex.put(set.index(), comparison);
+        List<NodeInfo> voters = listOldVoters(set);
+        List<Long> stoppingDiskIds =
+            voters.stream().filter(this::isStopped).map(NodeInfo::diskId).toList();
+        var fullHomeCheck =
+            new FullHomeCheck(source, health, checkId, set, voters, stoppingDiskIds);
+        fullHomeChecksBySetIndex.put(set.index(), fullHomeCheck);
         pendingCount.incrementAndGet();
-        comparison.runRounds(countDown);
+        fullHomeCheck.pollHomes(countDown);
       }
     }
     countDown.run();
@@ -145,18 +113,18 @@ public final class StopCheck implements JsonWriter {
 
   private void evaluateSet(ReplicaSet set) {
     int remainingMask =
-        health.findHomeMask(set, home -> !isStopped(home) && findObstacle(set, home) == null);
+        health.findHomeMask(set, home -> !isStopped(home) && findBlockingReason(set, home) == null);
     if (losesVoter(set)
-        ? health.isConnectedQuorum(set, remainingMask, this::isLinkUnusable)
+        ? health.isConnectedQuorum(set, remainingMask, health::isLinkBroken)
         : health.isAvailable(set)) {
       return;
     }
     affectedPartitionCount += ClusterHealth.countPartitions(set);
     List<NodeInfo> homes = health.listHomes(set, health.findHomeMask(set, it -> !isStopped(it)));
     for (NodeInfo home : homes) {
-      Optional.ofNullable(findObstacle(set, home))
-          .or(() -> describeBrokenLink(set, home, homes))
-          .ifPresent(obstacle -> obstaclesByDiskId.putIfAbsent(home.diskId(), obstacle));
+      Optional.ofNullable(findBlockingReason(set, home))
+          .or(() -> describeBrokenLink(home, homes))
+          .ifPresent(reason -> reasonsByDiskId.putIfAbsent(home.diskId(), reason));
     }
   }
 
@@ -178,7 +146,7 @@ public final class StopCheck implements JsonWriter {
   }
 
   /** Returns why {@code home} cannot replace a stopped home of {@code set}, or null if it can. */
-  private @Nullable String findObstacle(ReplicaSet set, NodeInfo home) {
+  private @Nullable String findBlockingReason(ReplicaSet set, NodeInfo home) {
     NodeReport report = health.findReport(home);
     if (report == null) {
       return health.describeEvidence(home);
@@ -204,19 +172,17 @@ public final class StopCheck implements JsonWriter {
   }
 
   private @Nullable String findMissingKeys(ReplicaSet set, NodeInfo fullHome) {
-    HomeComparison comparison = comparisonsBySetIndex.get(set.index());
-    return comparison != null
+    FullHomeCheck fullHomeCheck = fullHomeChecksBySetIndex.get(set.index());
+    return fullHomeCheck != null
             && listOldVoters(set).stream().anyMatch(it -> it.diskId() == fullHome.diskId())
-        ? comparison.findObstacle(fullHome)
+        ? fullHomeCheck.findBlockingReason(fullHome)
         : "it is full, and still joining";
   }
 
-  private Optional<String> describeBrokenLink(ReplicaSet set, NodeInfo home, List<NodeInfo> homes) {
+  private Optional<String> describeBrokenLink(NodeInfo home, List<NodeInfo> homes) {
     return homes.stream()
         .filter(health::canVote)
-        .filter(
-            other ->
-                losesVoter(set) ? isLinkUnusable(home, other) : health.isLinkBroken(home, other))
+        .filter(other -> health.isLinkBroken(home, other))
         .findFirst()
         .map(other -> "it does not reach %s over TCP".formatted(other.name()));
   }
@@ -225,14 +191,18 @@ public final class StopCheck implements JsonWriter {
   public void writeFields(JsonGenerator json) throws IOException {
     json.writeBooleanField("safe", isSafe());
     json.writeNumberField("affected_partitions", affectedPartitionCount);
+    if (!isSafe()
+        && fullHomeChecksBySetIndex.values().stream().anyMatch(FullHomeCheck::isRunning)) {
+      json.writeStringField("pending_check_id", HexFormat.of().toHexDigits(checkId));
+    }
     json.writeArrayFieldStart("blocking_nodes");
     for (NodeInfo node : health.listNodes()) {
-      String obstacle = obstaclesByDiskId.get(node.diskId());
-      if (obstacle != null) {
+      String reason = reasonsByDiskId.get(node.diskId());
+      if (reason != null) {
         json.writeStartObject();
         json.writeStringField("name", node.name());
         json.writeStringField("state", health.getState(node).name());
-        json.writeStringField("reason", obstacle);
+        json.writeStringField("reason", reason);
         json.writeEndObject();
       }
     }

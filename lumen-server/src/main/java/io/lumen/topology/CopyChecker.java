@@ -15,7 +15,6 @@ import io.lumen.protocol.Status;
 import io.lumen.ring.PartitionRange;
 import io.lumen.ring.ReplicaSet;
 import io.lumen.ring.Ring;
-import io.lumen.status.HomeUsage;
 import io.lumen.storage.RecordStore;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -79,12 +78,7 @@ public final class CopyChecker {
       call.reply(Status.NOT_VOTING); // A restarted home is no source until its catch-up.
       return;
     }
-    ByteBuffer usage = StoreUsage.measure(context.store).scaleTo(countRecords(ranges)).encode();
-    var reply = new ByteSink().put(usage, 0, usage.remaining());
-    if (source.hasRemaining() && source.getBoolean()) {
-      HomeUsage.appendPartitions(reply, context.store, ranges);
-    }
-    call.reply(reply.toBuffer());
+    call.reply(StoreUsage.measure(context.store).scaleTo(countRecords(ranges)).encode());
   }
 
   void tick() {

@@ -23,32 +23,60 @@ class FullHomeStopCheckTest extends RawRecordFixture {
   @BeforeEach
   void fillHomes() {
     startCluster(3);
+    fillAndLimitHomes();
+  }
+
+  private void fillAndLimitHomes() {
     for (int first = 0; first < KEY_COUNT; first += 50) {
       saveRecords(createSizedRecords(first, 50, 1, VALUE_BYTES));
     }
     cluster.getNodes().forEach(node -> restartNode(node, MEMORY_LIMIT_BYTES));
   }
 
+  /** The three homes have equal totals in every partition of the hash tag. */
   @Test
-  void homesThatLackEquallyManyKeysNameARestartOrderThatEnds() {
+  void stopFailsNoOverwriteOfAKeyThatAFullHomeLacked() {
+    var overwrites = new RecordList();
     for (int index = 0; index < 3; index++) {
-      storeOnOtherHomes(index, createSizedRecords(KEY_COUNT + 5 * index, 5, 1, VALUE_BYTES));
+      byte[] key = (Meters.UNTRACKED_KEY_PREFIX + "{tag}" + index).getBytes(UTF_8);
+      storeOnOtherHomes(index, new RecordList().add(key, 1, new byte[VALUE_BYTES]));
+      overwrites.add(key, 2, new byte[VALUE_BYTES]);
     }
 
-    assertThat(cluster.getNodes())
-        .map(this::checkStop)
-        .allMatch(it -> it.contains("3 homes lack some") && it.contains("restart node-0 first"));
-    restartNode(getNode(0), MEMORY_LIMIT_BYTES);
-    assertThat(checkStop(getNode(1))).contains("2 homes lack some", "restart node-1 first");
-    restartNode(getNode(1), MEMORY_LIMIT_BYTES);
-    assertThat(checkStop(getNode(2))).contains(SAFE);
-    restartNode(getNode(2), MEMORY_LIMIT_BYTES);
-    assertThat(cluster.getNodes()).map(this::checkStop).allMatch(it -> it.contains(SAFE));
+    stopAfterCheck(getNode(0));
+
+    assertThat(writeRecords(overwrites)).containsOnly(Outcome.SAVED);
   }
 
-  /** Expected to fail: a known issue. Each of two full homes lacks keys of another replica set. */
+  /** The check outlasts one request, and a new one would start its pulls again. */
   @Test
-  void homesOfTwoReplicaSetsNameEachOther() {
+  void pendingCheckContinuesItsPulls() {
+    storeOnOtherHomes(2, createSizedRecords(KEY_COUNT, 5, 1, VALUE_BYTES));
+    var holds = new FrameHolds(cluster);
+    var rules = holds.hold(getNode(2), getNode(1), FrameType.FETCH_RECORDS);
+    String pending = checkStop(getNode(1));
+    assertThat(pending).contains("node-2", "still fetching").doesNotContain(SAFE);
+    holds.release(rules);
+    runForSeconds(1);
+    holds.hold(getNode(2), getNode(1), FrameType.GET_DIGESTS);
+
+    String checkId = pending.replaceAll(".*\"pending_check_id\":\"(\\w+)\".*", "$1");
+    assertThat(sendCheck(getNode(1).getName() + '\0' + checkId)).contains(SAFE);
+    assertThat(checkStop(getNode(1))).doesNotContain(SAFE);
+  }
+
+  @Test
+  void fullHomeOfAnOlderReleaseDoesNotCount() {
+    cluster = SimulatedCluster.startAtFeatureLevel(1, 3, 3);
+    client = cluster.addClient();
+    fillAndLimitHomes();
+
+    assertThat(checkStop(getNode(1))).contains("runs release 0.3.0").doesNotContain(SAFE);
+  }
+
+  /** Each of two full homes lacks keys of another replica set. */
+  @Test
+  void homesOfTwoReplicaSetsCanStopInTurn() {
     startCluster(4);
     for (int first = 0; first < KEY_COUNT; first += 50) {
       saveRecords(createSizedRecords(first, 50, 1, VALUE_BYTES));
@@ -63,18 +91,20 @@ class FullHomeStopCheckTest extends RawRecordFixture {
       homes.stream().filter(it -> !it.equals(omitted)).forEach(it -> storeRecords(it, record));
     }
 
-    assertThat(checkStop(getNode(1))).contains("node-2", "restart it first");
-    assertThat(checkStop(getNode(2))).contains("node-1", "restart it first");
+    assertThat(checkStop(getNode(2))).contains(SAFE);
+    stopAfterCheck(getNode(1));
+    assertThat(writeRecords(createSizedRecords(KEY_COUNT, 20, 2, VALUE_BYTES)))
+        .containsOnly(Outcome.SAVED);
   }
 
   @Test
-  void homeWithSmallerValuesMustRestartFirst() {
+  void stopFailsNoOverwriteOfAValueThatAFullHomeHadSmaller() {
     storeOnOtherHomes(2, createSizedRecords(0, 5, 2, 2 * VALUE_BYTES));
 
-    assertThat(checkStop(getNode(1))).contains("node-2", "larger values", "restart it first");
-    assertThat(checkStop(getNode(2))).contains(SAFE);
-    restartNode(getNode(2), MEMORY_LIMIT_BYTES);
-    assertThat(checkStop(getNode(1))).contains(SAFE);
+    stopAfterCheck(getNode(1));
+
+    assertThat(writeRecords(createSizedRecords(0, 5, 3, 2 * VALUE_BYTES)))
+        .containsOnly(Outcome.SAVED);
   }
 
   @Test
@@ -136,9 +166,20 @@ class FullHomeStopCheckTest extends RawRecordFixture {
     runForSeconds(15);
   }
 
+  private void stopAfterCheck(SimulatedNode node) {
+    assertThat(checkStop(node)).contains(SAFE);
+    node.kill();
+    runForSeconds(3);
+  }
+
   private String checkStop(SimulatedNode stopped) {
-    var body = Frame.encodeText(stopped.getName());
-    return sendRequest(createClientLink(), getNode(0), FrameType.CHECK_STOP, body).decodeText();
+    return sendCheck(stopped.getName());
+  }
+
+  private String sendCheck(String request) {
+    return sendRequest(
+            createClientLink(), getNode(0), FrameType.CHECK_STOP, Frame.encodeText(request))
+        .decodeText();
   }
 
   private static RecordList createSizedRecords(

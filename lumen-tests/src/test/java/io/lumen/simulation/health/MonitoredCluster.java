@@ -123,7 +123,7 @@ final class MonitoredCluster {
         runSurvey(
             source,
             (health, callback) ->
-                StopCheck.evaluateStop(source.getNode(), health, names, callback));
+                StopCheck.evaluateStop(source.getNode(), health, names, null, callback));
     return check.isSafe();
   }
 
