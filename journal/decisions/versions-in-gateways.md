@@ -24,3 +24,5 @@ uses the merged result. `KeyOrder` knows only hashes and needed no change. Delet
 **Readers need no change.** `G:42` in place of a sequence would break each program that parses one, at the first swap. So `METER.SCAN`, `METER.SILENT` and `METER.LOCATE`
 take the option `VERSIONS`, and a response's `Lumen-Sequence` stays plain beside `Lumen-Version`. JSON omits generation 0, because a node of 0.3.0 refuses
 the field when a program writes a response's records back. A `PUT` or `DELETE` with `Lumen-Generation` is refused: ignoring it would write in generation 0.
+
+**A flood.** On 3 local nodes, `redis-cli --pipe` sent 500,000 stale writes for 500 keys with 64 KiB values. Each got the error with the stored version, and none timed out.

@@ -10,6 +10,8 @@ import io.lumen.client.LumenClient;
 import io.lumen.cluster.ClusterOptions;
 import io.lumen.cluster.LocalCluster;
 import io.lumen.http.NodeHttpClient.Reply;
+import java.lang.ProcessBuilder.Redirect;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -66,6 +68,24 @@ class HttpApiIT {
     assertThat(conflict.status()).isEqualTo(409);
     assertThat(conflict.getJson().get("outcome").asText()).isEqualTo("CONFLICT");
     assertThat(http.get("/v1/meters/outcomes").getText()).isEqualTo("a");
+  }
+
+  @Test
+  void runsTheSwapOfTheManual() throws Exception {
+    String manual = Files.readString(Path.of("../docs/clients/http.md"));
+    String section = manual.substring(manual.indexOf("## Swapping a meter"));
+    String script =
+        section.split("```(sh)?", -1)[1].replace(
+            "7402", Integer.toString(cluster.getNode("node-0").httpPort()));
+
+    Process shell =
+        new ProcessBuilder("sh", "-e", "-c", script).redirectError(Redirect.DISCARD).start();
+
+    assertThat(new String(shell.getInputStream().readAllBytes(), UTF_8))
+        .startsWith("{\"outcome\":\"SAVED\"}".repeat(2) + "HTTP/1.1 409")
+        .contains("Lumen-Version: 1767225600000:1", "STALE_GENERATION");
+    assertThat(shell.waitFor()).isZero();
+    assertThat(http.get("/v1/meters/meter-8").getText()).isEqualTo("new");
   }
 
   @Test
