@@ -277,6 +277,10 @@ class AuditIT {
     assertThat(writeRecords(path, config, records)).containsOnly(Outcome.SAVED);
 
     waitForActions(path, expected.toArray(String[]::new));
+    if (path.equals("direct")) {
+      // Each home logs its own vote.
+      await().atMost(TIMEOUT).until(() -> countActions(path, expected.getFirst()) >= 2);
+    }
     assertThat(readActions(path)).noneMatch(action -> action.contains(path + "-p"));
   }
 
