@@ -1,5 +1,6 @@
 package io.lumen.simulation.cluster;
 
+import java.util.Objects;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -29,7 +30,7 @@ import java.util.Map;
  * were healthy from {@link #RECOVERY_NANOS} before the request until its answer, and its replica
  * set did not change. For a write, a home counts only if it has room, or if the record does not
  * grow. If a client reaches no node that it knows, a home counts only if it already was one when
- * the client last did.
+ * the client last did. A read that meets two values of one version needs all three homes.
  */
 public final class AvailabilityChecker {
   /** How long a fault may still fail new requests after it has ended. */
@@ -142,7 +143,11 @@ public final class AvailabilityChecker {
           homeMask |= 1 << homeIndex;
         }
       }
-      if (set.isQuorum(homeMask)) {
+      boolean needsThirdHome =
+          !isWrite
+              && (homeMask & ReplicaSet.OLD_HOME_MASK) != ReplicaSet.OLD_HOME_MASK
+              && hasTwoValues(quorum, index);
+      if (set.isQuorum(homeMask) && !needsThirdHome) {
         Invariant.AVAILABILITY.check(
             false,
             "the %s of %s@%d through %s at %.6f is %s at %.6f, although %s could serve it",
@@ -155,6 +160,19 @@ public final class AvailabilityChecker {
             cluster.getSimulation().getNanos() / 1e9,
             quorum);
       }
+    }
+
+    /** Returns whether two of the homes hold one version of the key with different values. */
+    private boolean hasTwoValues(List<SimulatedNode> homes, int index) {
+      Meter meter = cluster.getMeters().find(records.getKey(index));
+      List<Version> versions =
+          homes.stream()
+              .filter(_ -> meter != null)
+              .map(it -> cluster.getMeters().inspect(it.getNode().getStore()).versions().get(meter))
+              .filter(Objects::nonNull)
+              .distinct()
+              .toList();
+      return versions.stream().map(it -> it.keyVersion).distinct().count() < versions.size();
     }
 
     /** A new home votes while it is still copying. */

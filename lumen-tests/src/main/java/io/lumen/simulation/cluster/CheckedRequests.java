@@ -1,5 +1,6 @@
 package io.lumen.simulation.cluster;
 
+import io.lumen.ring.Ring;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.lumen.client.LumenException;
@@ -182,7 +183,7 @@ public final class CheckedRequests {
     /** The highest version that was acknowledged or read. */
     final KeyVersion storedAtStart;
 
-    final int epochAtStart = cluster.getRings().getLatest().getEpoch();
+    final Ring ringAtStart = cluster.getRings().getLatest();
     final boolean isCertainConflict;
 
     WriteAttempt(Gateway gateway, Version version) {
@@ -240,9 +241,10 @@ public final class CheckedRequests {
 
     void checkSaved() {
       Invariant.OUTCOME.check(
-          !isCertainConflict || cluster.getRings().getLatest().getEpoch() != epochAtStart,
+          !isCertainConflict || cluster.getRings().getLatest().getEpoch() != ringAtStart.getEpoch(),
           "%s is SAVED, but all homes held another value",
           version);
+      cluster.getSavedValues().recordSaved(version, ringAtStart);
     }
 
     /** A router keeps the order of its writes, so its later ones are no cause. */
@@ -262,11 +264,13 @@ public final class CheckedRequests {
     final Meter meter;
     final KeyVersion acknowledgedAtStart;
     final KeyVersion readAtStart;
+    final SavedValueChecker.@Nullable SavedValue savedAtStart;
 
     ReadAttempt(Meter meter) {
       this.meter = meter;
       acknowledgedAtStart = meter.getAcknowledgedVersion();
       readAtStart = meter.getReadVersion();
+      savedAtStart = cluster.getSavedValues().findSavedValue(meter);
     }
 
     long finish(RecordList records, int index) {
@@ -276,7 +280,8 @@ public final class CheckedRequests {
           meter);
       KeyVersion version = records.getVersion(index);
       if (!version.equals(KeyVersion.NEVER_WRITTEN)) {
-        meter.identify(records.getBuffer(), records.getOffset(index));
+        Version answer = meter.identify(records.getBuffer(), records.getOffset(index));
+        cluster.getSavedValues().checkValue(savedAtStart, answer, "is read");
       }
       Invariant.P3.check(
           !acknowledgedAtStart.isAbove(version),

@@ -13,7 +13,7 @@ import java.util.Map;
 import java.util.random.RandomGenerator;
 import java.util.stream.Gatherers;
 
-/** Adds swaps, resets, deletes, late resends and imports to the meters of a {@link Workload}. */
+/** Adds swaps, resets, deletes, late resends, imports and racing values to a {@link Workload}. */
 @SuppressWarnings("FutureReturnValueIgnored") // CheckedRequests checks every answer.
 final class GenerationTraffic {
   private static final int MAX_EXPORTS = 4;
@@ -45,7 +45,9 @@ final class GenerationTraffic {
     boolean canRaiseGeneration =
         cluster.getRings().getLatest().getFeatureLevel() >= Versions.GENERATION_LEVEL;
     int percentile = random.nextInt(canRaiseGeneration ? 100 : 60);
-    if (percentile < 20) {
+    if (percentile < 8) {
+      raceValues(meters);
+    } else if (percentile < 22) {
       write("late resends", meters.stream().map(this::chooseOldVersion).toList());
     } else if (percentile < 35) {
       write("deletes", List.of(createDeletion(meters.getFirst())));
@@ -68,6 +70,14 @@ final class GenerationTraffic {
   private void write(String kind, List<Version> versions) {
     counters.merge(kind, 1L, Long::sum);
     workload.writeVersions(versions);
+  }
+
+  /** Sends two values of each meter's next version through two random gateways at once. */
+  private void raceValues(List<Meter> meters) {
+    List<Version> first = meters.stream().map(it -> it.createNextVersion(16)).toList();
+    write("racing values", first);
+    workload.writeVersions(
+        first.stream().map(it -> it.meter.createVersion(it.keyVersion, 16)).toList());
   }
 
   private Version chooseOldVersion(Meter meter) {
@@ -167,6 +177,6 @@ final class GenerationTraffic {
     Invariant.LIVENESS.check(
         cluster.getRequests().getErrorCount() == errorCount, "a replayed write failed");
     cluster.getReplicas().waitUntilConverged();
-    cluster.getReplicas().checkLastVersions(meters);
+    cluster.getReplicas().checkLastVersions(Invariant.V2, meters);
   }
 }

@@ -2,7 +2,7 @@ package io.lumen.simulation.cluster;
 
 import org.jspecify.annotations.Nullable;
 
-/** What the simulator checks. P1 to P9 are the store's promises, V1 on its versions' rules. */
+/** What the simulator checks. P1 to P9 are the store's promises, and V1 to V4 the rules of versions. */
 public enum Invariant {
   P1("an acknowledged write is durable on 2 homes"),
   P2("acknowledged writes survive crashes, a lost disk and ring changes"),
@@ -16,6 +16,9 @@ public enum Invariant {
   V1("every version that appears is one that a caller stated"),
   V2("any order of writes, deletes, resets and imports stores the maximum"),
   V3("STALE_GENERATION needs a higher generation, and is certain once that is stored"),
+  V4("a directory that missed a recovery writes its records back before it drops them"),
+  SAVED_VALUE("the SAVED value of a version stays while all its homes remain"),
+  THIRD_COPY("a healthy home gets every copy without repair"),
   UPGRADE("a node of feature level 3 receives only the formats of that level"),
   OUTCOME("SAVED, SUPERSEDED and CONFLICT mean what the interface says"),
   SCAN("a scan returns each acknowledged key of its partitions once"),

@@ -1,5 +1,6 @@
 package io.lumen.simulation.cluster;
 
+import org.jspecify.annotations.Nullable;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
@@ -32,13 +33,17 @@ public final class Meters {
     return meters;
   }
 
+  @Nullable Meter find(byte[] key) {
+    return metersByKey.get(ByteBuffer.wrap(key));
+  }
+
   static boolean isTracked(ByteBuffer buffer, int offset) {
     return buffer.get(offset + Records.HEADER_BYTES) != UNTRACKED_KEY_PREFIX.charAt(0);
   }
 
   /** Returns the version that an encoded record holds, and checks that it may be seen. */
   Version identify(ByteBuffer buffer, int offset) {
-    Meter meter = metersByKey.get(ByteBuffer.wrap(Records.copyKey(buffer, offset)));
+    Meter meter = find(Records.copyKey(buffer, offset));
     Invariant.P7.check(meter != null, "a record has a key that nobody wrote");
     return requireNonNull(meter).identify(buffer, offset);
   }

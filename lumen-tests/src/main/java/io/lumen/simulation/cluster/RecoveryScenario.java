@@ -19,12 +19,15 @@ import java.util.random.RandomGenerator;
 /**
  * Loses two homes of one partition at once, which is outside the promises. The partition must stay
  * unavailable until an operator recovers it, and must then have whatever the remaining disks held.
+ * The lost directories may then return, one after the other.
  */
 final class RecoveryScenario {
   /** Long enough for a silent machine to be DOWN, and for any automatic change to be tried. */
   private static final int MIN_OUTAGE_SECONDS = 12;
 
   private static final int COPIED_SURVIVOR_SEED_INTERVAL = 30;
+
+  private static final int UNREPLICATED_METER_COUNT = 4;
 
   private final SimulatedCluster cluster;
   private final Workload workload;
@@ -36,7 +39,8 @@ final class RecoveryScenario {
     random = cluster.getSimulation().createRandom();
   }
 
-  void run() {
+  /** Returns the number of directories that returned. It leaves the workload running. */
+  int run() {
     new BackoffChecker(cluster).waitForBackoffs();
     cluster.waitUntilStable();
     Map<SimulatedNode, SimulatedDisk.Snapshot> copies = new HashMap<>();
@@ -47,7 +51,16 @@ final class RecoveryScenario {
     Meter meter = cluster.getMeters().getAll().getFirst();
     List<Member> lostHomes = new ArrayList<>(cluster.getHomes(meter));
     Member survivor = lostHomes.remove(random.nextInt(lostHomes.size()));
-    loseDisks(lostHomes.stream().map(cluster::getNode).toList(), copies);
+    List<SimulatedNode> lostNodes = lostHomes.stream().map(cluster::getNode).toList();
+    if (random.nextInt(4) > 0) {
+      writeWithout(cluster.getNode(survivor), lostNodes.getFirst(), meter);
+    }
+    List<ReturningDirectory> directories =
+        lostNodes.stream()
+            .filter(_ -> random.nextInt(4) > 0)
+            .map(node -> new ReturningDirectory(cluster, node))
+            .toList();
+    loseDisks(lostNodes, copies);
     if (cluster.getSimulation().getSeed() % COPIED_SURVIVOR_SEED_INTERVAL == 0) {
       copyDirectoryAndAddJoiner(cluster.getNode(survivor));
       lostHomes.add(survivor);
@@ -66,6 +79,22 @@ final class RecoveryScenario {
     }
     cluster.waitUntilStable();
     cluster.getDurability().checkAll(Invariant.P2, "after the recovery");
+    workload.start();
+    for (ReturningDirectory directory : directories) {
+      cluster.getSimulation().runFor(random.nextLong(SECONDS.toNanos(3)));
+      directory.returnAndCheck();
+    }
+    return directories.size();
+  }
+
+  /** Stops {@code survivor}, so that only the two other homes of {@code meter} get some writes. */
+  private void writeWithout(SimulatedNode survivor, SimulatedNode coordinator, Meter meter) {
+    survivor.kill();
+    for (int remaining = UNREPLICATED_METER_COUNT; remaining > 0; remaining--) {
+      workload.addMeterThrough(
+          coordinator, cluster.getRings().getLatest().getReplicaSet(meter.partition));
+      cluster.getSimulation().runFor(random.nextLong(MILLISECONDS.toNanos(200)));
+    }
   }
 
   private void loseDisks(

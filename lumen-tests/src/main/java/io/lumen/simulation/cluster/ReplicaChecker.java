@@ -179,20 +179,35 @@ public final class ReplicaChecker implements NodeListener {
     }
   }
 
-  /** Checks V2: every home holds the highest version that was created for each of the meters. */
-  void checkLastVersions(List<Meter> meters) {
+  /** Checks that every home holds the highest version that was created for each of the meters. */
+  void checkLastVersions(Invariant invariant, List<Meter> meters) {
     Map<SimulatedNode, StoreContent> contents = new HashMap<>();
     for (Meter meter : meters) {
       for (Member home : cluster.getHomes(meter)) {
         KeyVersion stored =
             contents.computeIfAbsent(cluster.getNode(home), this::inspect).getVersion(meter);
-        Invariant.V2.check(
+        invariant.check(
             stored.equals(meter.getLastVersion()),
             "%s holds %s#%s instead of %s",
             home,
             meter,
             stored,
             meter.getLastVersion());
+      }
+    }
+  }
+
+  /** Checks the values on which the homes have converged. */
+  void checkSavedValues() {
+    SavedValueChecker checker = cluster.getSavedValues();
+    for (SimulatedNode node : cluster.getRunningNodes()) {
+      StoreContent content = inspect(node);
+      for (Meter meter : cluster.getMeters().getAll()) {
+        Version version = content.versions().get(meter);
+        if (version != null
+            && cluster.getHomes(meter).stream().anyMatch(it -> it.diskId() == content.diskId())) {
+          checker.checkValue(checker.findSavedValue(meter), version, "has spread");
+        }
       }
     }
   }

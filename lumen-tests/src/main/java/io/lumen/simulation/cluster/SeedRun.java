@@ -44,6 +44,9 @@ public final class SeedRun {
   /** Every seed with remainder 2 begins at feature level 3, unless it begins with a recovery. */
   private static final int UPGRADE_SEED_INTERVAL = 4;
 
+  /** Every seed with remainder 1 writes again after its links have closed. */
+  private static final int IDLE_SEED_INTERVAL = 5;
+
   /** One seed in this many ends with a {@link LoadPhase}. */
   private static final int SEEDS_PER_LOAD_PHASE = 4;
 
@@ -118,8 +121,7 @@ public final class SeedRun {
     workload.start();
     if (simulation.getSeed() % RECOVERY_SEED_INTERVAL == 0) {
       injectFaults(EnumSet.range(Fault.LOSSY_NETWORK, Fault.FULL_DISK), random.nextInt(2, 10));
-      new RecoveryScenario(cluster, workload).run();
-      workload.start();
+      counters.put("returned directories", (long) new RecoveryScenario(cluster, workload).run());
     } else if (simulation.getSeed() % REPEATED_RECOVERY_SEED_INTERVAL == 0) {
       counters.put("abandoned rings", (long) new RepeatedRecoveryScenario(cluster, workload).run());
     }
@@ -152,6 +154,7 @@ public final class SeedRun {
     simulation.runFor(SECONDS.toNanos(6));
     cluster.waitUntilStable();
     cluster.getDurability().checkAll(Invariant.P2, "at the end");
+    cluster.getReplicas().checkSavedValues();
     lifeCycle.ifPresent(traffic -> counters.putAll(traffic.checkHistory()));
     long orphanCount = cluster.replaceOrphanedClients();
     if (orphanCount > 0) {
@@ -159,6 +162,9 @@ public final class SeedRun {
     }
     generations.checkReplay();
     workload.checkService();
+    if (simulation.getSeed() % IDLE_SEED_INTERVAL == 1) {
+      workload.checkCopiesOfIdleSenders();
+    }
     if (random.nextInt(SEEDS_PER_LOAD_PHASE) == 0) {
       counters.put("load phases", 1L);
       counters.put("load phases with a slow quorum", new LoadPhase(cluster).run() ? 1L : 0L);

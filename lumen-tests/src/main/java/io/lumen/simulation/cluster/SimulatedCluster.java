@@ -55,6 +55,7 @@ public final class SimulatedCluster {
   private final DurabilityChecker durability;
   private final ReplicaChecker replicas;
   private final AvailabilityChecker availability;
+  private final SavedValueChecker savedValues = new SavedValueChecker(this);
   private final CheckedRequests requests;
   private final Operator operator;
   private int addressCount;
@@ -82,7 +83,7 @@ public final class SimulatedCluster {
     availability = new AvailabilityChecker(this);
     requests = new CheckedRequests(this);
     operator = new Operator(this);
-    listeners.addAll(List.of(evictions, rings, replicas));
+    listeners.addAll(List.of(evictions, rings, replicas, savedValues));
     if (settings.isTraced()) {
       listeners.add(new RequestTracer());
     }
@@ -361,6 +362,10 @@ public final class SimulatedCluster {
 
   public AvailabilityChecker getAvailability() {
     return availability;
+  }
+
+  SavedValueChecker getSavedValues() {
+    return savedValues;
   }
 
   public CheckedRequests getRequests() {

@@ -27,6 +27,13 @@ import java.util.random.RandomGenerator;
 public final class Workload {
   private static final int MAX_BATCH_SIZE = 12;
   private static final int MIN_LIVE_METERS = 6;
+
+  /** A link closes after 30 s without use. */
+  private static final long IDLE_NANOS = SECONDS.toNanos(40);
+
+  /** Covers a handshake on a healthy network. */
+  private static final long COPY_DELAY_NANOS = MILLISECONDS.toNanos(30);
+
   private static final PartitionRange ALL_PARTITIONS = new PartitionRange(0, Partitions.COUNT - 1);
 
   private final SimulatedCluster cluster;
@@ -264,6 +271,19 @@ public final class Workload {
       return node.getGateway();
     }
     return cluster.getClients().get(random.nextInt(cluster.getClients().size()));
+  }
+
+  /** Checks that the first write of an idle or a new sender reaches all homes without repair. */
+  void checkCopiesOfIdleSenders() {
+    cluster.getSimulation().runFor(IDLE_NANOS);
+    Gateway newClient = cluster.startUnlistedClient(RouterConfig.DEFAULT);
+    for (Gateway gateway : List.of(newClient, chooseGateway(), chooseGateway())) {
+      List<Meter> meters = chooseMeters(cluster.getMeters().getAll());
+      List<Version> versions = meters.stream().map(it -> it.createNextVersion(16)).toList();
+      cluster.join(cluster.getRequests().write(gateway, versions));
+      cluster.getSimulation().runFor(COPY_DELAY_NANOS);
+      cluster.getReplicas().checkLastVersions(Invariant.THIRD_COPY, meters);
+    }
   }
 
   /** Checks that every gateway can write, read and scan every meter without an error. */
