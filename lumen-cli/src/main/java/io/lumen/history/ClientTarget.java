@@ -13,11 +13,15 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.stream.Collectors;
 
-/** Sends a {@link LifeCycleLoad} through the public API of the Java client. */
-record ClientTarget(LumenClient client, Executor listingThreads) implements LifeCycleLoad.Target {
+/** Sends a {@link LifeCycleLoad} through the Java client. */
+record ClientTarget(LumenClient client, Executor blockingThreads) implements LifeCycleLoad.Target {
   @Override
   public CompletableFuture<Outcome> writeRecord(RecordList record) {
-    return client.putAllAsync(record).thenApply(List::getFirst);
+    // As in an import, only the router accepts a receive time.
+    return record.getReceiveTime(0) == 0
+        ? client.putAllAsync(record).thenApply(List::getFirst)
+        : CompletableFuture.supplyAsync(
+            () -> client.callRouter(router -> router.write(record))[0], blockingThreads);
   }
 
   @Override
@@ -39,6 +43,6 @@ record ClientTarget(LumenClient client, Executor listingThreads) implements Life
                 .collect(
                     Collectors.toMap(
                         key -> new String(key.getKey(), UTF_8), SilentKey::getSequence)),
-        listingThreads);
+        blockingThreads);
   }
 }

@@ -113,10 +113,10 @@ public final class FaultTestRun {
   private static List<String> runLifeCycleLoad(
       LifeCycleLoad load, ClientOptions options, CompletableFuture<?> injection) {
     try (LumenClient client = LumenClient.connect(options);
-        var listingThreads = Executors.newVirtualThreadPerTaskExecutor()) {
+        var blockingThreads = Executors.newVirtualThreadPerTaskExecutor()) {
       var gaps = new SplittableRandom(0);
       while (!injection.isDone()) {
-        load.sendRequest(new ClientTarget(client, listingThreads));
+        load.sendRequest(new ClientTarget(client, blockingThreads));
         LoadRun.sleepUntil(
             System.nanoTime() + (long) (gaps.nextExponential() * LIFE_CYCLE_GAP_NANOS));
       }
