@@ -183,13 +183,14 @@ public final class CheckedRequests {
     /** The highest version that was acknowledged or read. */
     final KeyVersion storedAtStart;
 
-    final Ring ringAtStart = cluster.getRings().getLatest();
+    final int epochAtStart = cluster.getRings().getLatest().getEpoch();
     final boolean isCertainConflict;
 
     WriteAttempt(Gateway gateway, Version version) {
       this.version = version;
       router = gateway.router();
       version.recordAttempt(router, attemptIndex);
+      cluster.getSavedValues().recordAttempt(version);
       KeyVersion acknowledged = version.meter.getAcknowledgedVersion();
       storedAtStart = Meter.chooseHigher(acknowledged, version.meter.getReadVersion());
       isCertainConflict =
@@ -241,10 +242,10 @@ public final class CheckedRequests {
 
     void checkSaved() {
       Invariant.OUTCOME.check(
-          !isCertainConflict || cluster.getRings().getLatest().getEpoch() != ringAtStart.getEpoch(),
+          !isCertainConflict || cluster.getRings().getLatest().getEpoch() != epochAtStart,
           "%s is SAVED, but all homes held another value",
           version);
-      cluster.getSavedValues().recordSaved(version, ringAtStart);
+      cluster.getSavedValues().recordSaved(version);
     }
 
     /** A router keeps the order of its writes, so its later ones are no cause. */
@@ -264,7 +265,7 @@ public final class CheckedRequests {
     final Meter meter;
     final KeyVersion acknowledgedAtStart;
     final KeyVersion readAtStart;
-    final SavedValueChecker.@Nullable SavedValue savedAtStart;
+    final @Nullable Version savedAtStart;
 
     ReadAttempt(Meter meter) {
       this.meter = meter;

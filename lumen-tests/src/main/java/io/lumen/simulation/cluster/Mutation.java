@@ -35,6 +35,8 @@ public enum Mutation {
   UNDECIDED_IS_A_VOTE("quorum.WriteRound$Exceptions", "getUndecidedMask", 0),
   GENERATIONS_ARE_EQUAL("protocol.Records", "compareGenerations", 0),
   STALE_IS_SUPERSEDED("storage.RecordStore", "compareGenerations", 0),
+  EARLIER_VALUE_WINS("protocol.ConflictRule", "requiresMajority", 0),
+  NO_WRITE_BACK_AFTER_RECOVERY("topology.RecordWriteBack", "prepareAdoption", null),
   NO_GENERATION_LIMIT("storage.RecordStore", "exceedsGenerationLimit", 0),
   GENERATIONS_BELOW_FEATURE_LEVEL("routing.RecordLifeCycle", "lacksGenerationLevel", 0),
   WRITE_PASSES_OTHER_GENERATION("routing.WriteChain$Entry", "hasGenerationOf", 1),

@@ -103,15 +103,11 @@ final class RollingUpgrade implements NodeListener {
     }
   }
 
-  /** Sends a generation that needs the new level for a new meter, also from a new client. */
+  /** Sends a generation that needs the new level for a new meter. */
   private void sendEarlySwap() {
     Meter meter = cluster.getMeters().add("early-" + oldNodes.size());
     var version = new KeyVersion(cluster.getSimulation().getUnixMillis(), 0, false);
-    Gateway gateway =
-        random.nextBoolean()
-            ? workload.chooseGateway()
-            : cluster.startUnlistedClient(RouterConfig.DEFAULT);
-    cluster.getRequests().write(gateway, List.of(meter.createVersion(version, 16)));
+    cluster.getRequests().write(workload.chooseGateway(), List.of(meter.createVersion(version, 16)));
   }
 
   /** Returns once every node is upgraded. */

@@ -1,5 +1,8 @@
 package io.lumen.simulation.cluster;
 
+import static java.util.Objects.requireNonNull;
+import io.lumen.protocol.KeyVersion;
+import io.lumen.ring.ReplicaSet;
 import io.lumen.membership.MembershipView;
 import io.lumen.membership.NodeState;
 import io.lumen.protocol.Versions;
@@ -13,16 +16,20 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Checks that no other value of a meter's last version follows the one that was SAVED. That holds
- * from feature level 4 on, unless the meter's homes change, or one was ever DOWN or lost its disk.
+ * from feature level 4 on, unless the meter's homes change, one has lost its disk, or one was DOWN
+ * since the first write of that version.
  */
 final class SavedValueChecker implements NodeListener {
-  /** {@code ring} was the latest one when the write began. */
-  record SavedValue(Version version, Ring ring) {}
+  /** The time and the latest ring at the first attempt to write any value of a version. */
+  private record FirstWrite(KeyVersion version, long nanos, Ring ring) {}
 
   private final SimulatedCluster cluster;
-  private final Map<Meter, SavedValue> savedValues = new HashMap<>();
+  private final Map<Meter, FirstWrite> firstWrites = new HashMap<>();
+  private final Map<Meter, Version> savedValues = new HashMap<>();
   private final Map<SimulatedNode, MembershipView> checkedViews = new HashMap<>();
-  private final Set<Long> downDiskIds = new HashSet<>();
+
+  /** When each disk was last DOWN in a view that has since been replaced. */
+  private final Map<Long, Long> downNanosByDiskId = new HashMap<>();
 
   SavedValueChecker(SimulatedCluster cluster) {
     this.cluster = cluster;
@@ -32,43 +39,60 @@ final class SavedValueChecker implements NodeListener {
   @SuppressWarnings("ReferenceEquality") // Views are immutable, and each instance is read once.
   public void onTask(SimulatedNode node) {
     MembershipView view = node.getNode().getMembership().getView();
-    if (checkedViews.put(node, view) != view) {
-      view.getNodes().stream()
+    MembershipView previous = checkedViews.put(node, view);
+    if (previous != null && previous != view) {
+      previous.getNodes().stream()
           .filter(it -> it.state() == NodeState.DOWN)
-          .forEach(it -> downDiskIds.add(it.diskId()));
+          .forEach(it -> downNanosByDiskId.put(it.diskId(), cluster.getSimulation().getNanos()));
     }
   }
 
-  void recordSaved(Version version, Ring ringAtStart) {
+  void recordAttempt(Version version) {
+    FirstWrite first = firstWrites.get(version.meter);
+    if (first == null || version.keyVersion.isAbove(first.version())) {
+      long nowNanos = cluster.getSimulation().getNanos();
+      firstWrites.put(
+          version.meter,
+          new FirstWrite(version.keyVersion, nowNanos, cluster.getRings().getLatest()));
+    }
+  }
+
+  void recordSaved(Version version) {
     if (version.keyVersion.equals(version.meter.getLastVersion())) {
-      checkValue(findSavedValue(version.meter), version, "is SAVED");
-      savedValues.put(version.meter, new SavedValue(version, ringAtStart));
+      checkValue(savedValues.put(version.meter, version), version, "is SAVED");
     }
   }
 
-  @Nullable SavedValue findSavedValue(Meter meter) {
+  @Nullable Version findSavedValue(Meter meter) {
     return savedValues.get(meter);
   }
 
   /** Checks {@code observed}, which a request or an inspection has shown after {@code saved}. */
-  void checkValue(@Nullable SavedValue saved, Version observed, String occasion) {
+  void checkValue(@Nullable Version saved, Version observed, String occasion) {
     if (saved != null
-        && !saved.version().equals(observed)
-        && saved.version().keyVersion.equals(observed.keyVersion)
+        && !saved.equals(observed)
+        && saved.keyVersion.equals(observed.keyVersion)
         && observed.keyVersion.equals(observed.meter.getLastVersion())) {
       Invariant.SAVED_VALUE.check(
-          mayBeReplaced(saved), "another value of %s %s after the SAVED one", observed, occasion);
+          mayBeReplaced(saved.meter), "another value of %s %s after the SAVED one", saved, occasion);
     }
   }
 
-  private boolean mayBeReplaced(SavedValue saved) {
-    Meter meter = saved.version().meter;
-    var set = cluster.getRings().getLatest().getReplicaSet(meter.partition);
-    return saved.ring().getFeatureLevel() < Versions.GENERATION_LEVEL
-        || !saved.ring().isStable()
-        || set.hasChangedSince(saved.ring().getEpoch())
+  private boolean mayBeReplaced(Meter meter) {
+    FirstWrite first = requireNonNull(firstWrites.get(meter));
+    ReplicaSet set = cluster.getRings().getLatest().getReplicaSet(meter.partition);
+    return first.ring().getFeatureLevel() < Versions.GENERATION_LEVEL
+        || set.isMoving()
+        || set.hasChangedSince(first.ring().getEpoch())
         || set.homes().stream()
             .map(Member::diskId)
-            .anyMatch(it -> downDiskIds.contains(it) || cluster.getDurability().wasLost(it));
+            .anyMatch(it -> wasDownSince(it, first.nanos()) || cluster.getDurability().wasLost(it));
+  }
+
+  private boolean wasDownSince(long diskId, long nanos) {
+    return downNanosByDiskId.getOrDefault(diskId, Long.MIN_VALUE) >= nanos
+        || checkedViews.values().stream()
+            .map(view -> view.find(diskId))
+            .anyMatch(node -> node != null && node.state() == NodeState.DOWN);
   }
 }

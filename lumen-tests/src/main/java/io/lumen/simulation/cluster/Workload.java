@@ -276,7 +276,7 @@ public final class Workload {
   /** Checks that the first write of an idle or a new sender reaches all homes without repair. */
   void checkCopiesOfIdleSenders() {
     cluster.getSimulation().runFor(IDLE_NANOS);
-    Gateway newClient = cluster.startUnlistedClient(RouterConfig.DEFAULT);
+    Gateway newClient = cluster.addDirectClient();
     for (Gateway gateway : List.of(newClient, chooseGateway(), chooseGateway())) {
       List<Meter> meters = chooseMeters(cluster.getMeters().getAll());
       List<Version> versions = meters.stream().map(it -> it.createNextVersion(16)).toList();
