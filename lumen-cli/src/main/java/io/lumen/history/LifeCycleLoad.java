@@ -11,10 +11,9 @@ import io.lumen.protocol.Records;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.LinkedHashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
@@ -57,7 +56,11 @@ public final class LifeCycleLoad {
   private final LongSupplier nanoClock;
   private final LongSupplier unixMillisClock;
   private final Consumer<Operation> history;
-  private final Set<Operation> unansweredMutations = new LinkedHashSet<>();
+
+  /** By their answers, because a resend can equal its original in every field. */
+  private final Map<CompletableFuture<Outcome>, Operation> unansweredMutations =
+      new LinkedHashMap<>();
+
   private final List<RecordList> sentRecords = new ArrayList<>();
   private final List<RecordList> exportedRecords = new ArrayList<>();
   private final long[] generations = new long[GROUP_KEYS];
@@ -111,8 +114,9 @@ public final class LifeCycleLoad {
    * Records each unanswered mutation as a TIMEOUT, and throws if a request failed with no outcome.
    */
   public synchronized void finishHistory() {
-    unansweredMutations.forEach(
-        each -> history.accept(each.withResult(nanoClock.getAsLong(), Outcome.TIMEOUT)));
+    unansweredMutations
+        .values()
+        .forEach(each -> history.accept(each.withResult(nanoClock.getAsLong(), Outcome.TIMEOUT)));
     unansweredMutations.clear();
     if (unexpectedFailure != null) {
       throw new IllegalStateException(
@@ -182,10 +186,10 @@ public final class LifeCycleLoad {
   }
 
   private void recordMutation(Operation mutation, CompletableFuture<Outcome> answer) {
-    unansweredMutations.add(mutation);
+    unansweredMutations.put(answer, mutation);
     Consumer<Outcome> recorder =
         outcome -> {
-          if (unansweredMutations.remove(mutation)) {
+          if (unansweredMutations.remove(answer) != null) {
             history.accept(mutation.withResult(nanoClock.getAsLong(), outcome));
           }
         };

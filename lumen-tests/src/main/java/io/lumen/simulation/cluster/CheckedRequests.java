@@ -1,6 +1,5 @@
 package io.lumen.simulation.cluster;
 
-import io.lumen.ring.Ring;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.lumen.client.LumenException;

@@ -2,7 +2,9 @@ package io.lumen.simulation.cluster;
 
 import org.jspecify.annotations.Nullable;
 
-/** What the simulator checks. P1 to P9 are the store's promises, and V1 to V4 the rules of versions. */
+/**
+ * What the simulator checks. P1 to P9 are the store's promises, and V1 to V4 the rules of versions.
+ */
 public enum Invariant {
   P1("an acknowledged write is durable on 2 homes"),
   P2("acknowledged writes survive crashes, a lost disk and ring changes"),

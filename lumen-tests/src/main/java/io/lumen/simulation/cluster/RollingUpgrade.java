@@ -12,7 +12,6 @@ import io.lumen.protocol.RecordBatch;
 import io.lumen.protocol.Records;
 import io.lumen.protocol.Versions;
 import io.lumen.ring.Member;
-import io.lumen.routing.RouterConfig;
 import io.lumen.storage.WriteResult;
 import java.nio.ByteOrder;
 import java.util.ArrayList;
@@ -107,7 +106,9 @@ final class RollingUpgrade implements NodeListener {
   private void sendEarlySwap() {
     Meter meter = cluster.getMeters().add("early-" + oldNodes.size());
     var version = new KeyVersion(cluster.getSimulation().getUnixMillis(), 0, false);
-    cluster.getRequests().write(workload.chooseGateway(), List.of(meter.createVersion(version, 16)));
+    cluster
+        .getRequests()
+        .write(workload.chooseGateway(), List.of(meter.createVersion(version, 16)));
   }
 
   /** Returns once every node is upgraded. */

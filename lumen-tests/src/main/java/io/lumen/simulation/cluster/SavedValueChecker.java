@@ -1,17 +1,16 @@
 package io.lumen.simulation.cluster;
 
 import static java.util.Objects.requireNonNull;
-import io.lumen.protocol.KeyVersion;
-import io.lumen.ring.ReplicaSet;
+
 import io.lumen.membership.MembershipView;
 import io.lumen.membership.NodeState;
+import io.lumen.protocol.KeyVersion;
 import io.lumen.protocol.Versions;
 import io.lumen.ring.Member;
+import io.lumen.ring.ReplicaSet;
 import io.lumen.ring.Ring;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.Map;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -74,7 +73,10 @@ final class SavedValueChecker implements NodeListener {
         && saved.keyVersion.equals(observed.keyVersion)
         && observed.keyVersion.equals(observed.meter.getLastVersion())) {
       Invariant.SAVED_VALUE.check(
-          mayBeReplaced(saved.meter), "another value of %s %s after the SAVED one", saved, occasion);
+          mayBeReplaced(saved.meter),
+          "another value of %s %s after the SAVED one",
+          saved,
+          occasion);
     }
   }
 

@@ -22,6 +22,8 @@ abstract class SeedRangeFixture {
           "member LOST",
           "member REMOVING",
           "upgrades",
+          "returned directories",
+          "racing values",
           "swaps",
           "resets",
           "deletes",
