@@ -88,6 +88,7 @@ final class ClusterStartCommand implements Runnable {
   @Option(
       names = "--host",
       paramLabel = "H",
+      converter = HostConverter.class,
       description = "The nodes' address. Default: loopback.")
   String host = ClusterOptions.DEFAULT_HOST;
 

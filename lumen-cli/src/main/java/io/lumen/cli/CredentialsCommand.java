@@ -61,6 +61,7 @@ final class CredentialsCommand {
     @Option(
         names = "--host",
         paramLabel = "H",
+        converter = HostConverter.class,
         split = ",",
         description =
             "Names, wildcards, addresses or IPv4 subnets at which RESP and HTTP clients reach the"

@@ -91,12 +91,14 @@ final class NodeCommand implements Callable<Integer> {
   @Option(
       names = "--host",
       paramLabel = "H",
+      converter = HostConverter.class,
       description = "The address to listen on, advertise and send from. Default: 127.0.0.1.")
   String host = "127.0.0.1";
 
   @Option(
       names = "--bind",
       paramLabel = "ADDRESS",
+      converter = HostConverter.class,
       description = "Listen here, such as on 0.0.0.0, and only advertise --host.")
   @Nullable String bindHost;
 

@@ -19,8 +19,21 @@ public record Address(String host, int port) {
           "address must be HOST:PORT with a port from 1 to %d, but is '%s'"
               .formatted(MAX_PORT, text));
     }
-    String host = text.substring(0, colon).replaceAll("^\\[(.*)]$", "$1");
-    return new Address(host, Integer.parseInt(portText));
+    return new Address(parseHost(text.substring(0, colon)), Integer.parseInt(portText));
+  }
+
+  /**
+   * Returns the host in {@code text}, without the brackets in which an IPv6 address may be written.
+   *
+   * @hidden
+   */
+  public static String parseHost(String text) {
+    String host = text.replaceAll("^\\[(.+)]$", "$1");
+    if (host.contains("[") || host.contains("]")) {
+      throw new IllegalArgumentException(
+          "host must be a name or an IP address without a port, but is '%s'".formatted(text));
+    }
+    return host;
   }
 
   /**

@@ -10,6 +10,7 @@ import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -75,6 +76,9 @@ class UsageTest {
           node --name a --rack r --data-directory DIR --port 65534 | --port must be 1 to 65533
           node --name a --rack r --data-directory DIR --memory-limit 1x | but got '1x'
           node --name a --rack r --data-directory DIR --memory-limit 200g | at most 131072m
+          node --name a --rack r --data-directory DIR --host [::1]:7400 | without a port
+          node --name a --rack r --data-directory DIR --bind [::1  | but is '[::1'
+          status --seed [::1:7400                                  | but is '[::1'
           node --config DIR/missing                                | no such file or directory
           """)
   void refusesBadInputAndCreatesNothing(String line, String expectedMessage) {
@@ -140,6 +144,25 @@ class UsageTest {
     assertThat(node.seeds).hasSize(2);
     assertThat(node.memoryLimitBytes).isEqualTo(3L << 29);
     assertThat(node.evictionDelay).isEqualTo(Duration.ofSeconds(90));
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "node --name a --rack r --data-directory d --host",
+        "node --name a --rack r --data-directory d --bind",
+        "cluster start --directory d --host",
+        "credentials create --host"
+      })
+  void removesBracketsOfIpv6Host(String line) {
+    String[] arguments = (line + " [fd00::2]").split(" ", -1);
+
+    List<CommandLine> commands =
+        LumenCommand.createCommandLine().parseArgs(arguments).asCommandLineList();
+
+    Object value =
+        commands.getLast().getCommandSpec().findOption(arguments[arguments.length - 2]).getValue();
+    assertThat(value).isIn("fd00::2", List.of("fd00::2"));
   }
 
   @Test
