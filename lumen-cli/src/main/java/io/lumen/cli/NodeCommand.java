@@ -11,6 +11,7 @@ import io.lumen.node.NodeProcess;
 import io.lumen.node.Profile;
 import io.lumen.node.StopReason;
 import io.lumen.storage.WrongOwnerException;
+import io.lumen.transport.NativeTransport;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.UnknownHostException;
@@ -207,6 +208,7 @@ final class NodeCommand implements Callable<Integer> {
     } catch (IllegalArgumentException e) {
       throw new CommandException(requireNonNull(e.getMessage()), ExitCode.USAGE);
     }
+    NativeTransport.checkAvailability();
     WarmUp.checkAotCache();
     Duration defaultWarmUp = profile == Profile.SMALL ? Duration.ZERO : WarmUp.getDefaultDuration();
     WarmUp.warmUpNewNode(

@@ -101,6 +101,18 @@ class PackagingIT {
   }
 
   @Test
+  void nodeNamesTheMissingNativeTransport() throws Exception {
+    ProcessBuilder builder =
+        createLauncher("node", "--name", "a", "--rack", "r", "--data-directory", "unused");
+    builder.environment().put("LUMEN_PORT", Integer.toString(FreePorts.reserve(3)));
+    builder.environment().put("LUMEN_JAVA_OPTIONS", "-Dio.netty.transport.noNative=true");
+
+    runProcess(builder).assertFailure("native epoll transport", "explicit disabled");
+
+    assertThat(directory.resolve("unused")).doesNotExist();
+  }
+
+  @Test
   void relativeLinksOfTheManualResolve() throws IOException {
     assertThat(MarkdownLinks.findBrokenLinks(installation)).isEmpty();
   }
