@@ -75,7 +75,7 @@ public enum FrameType {
   REPORT_METRICS(Role.READ),
   /** Padding; the reply is the int64 count of the sender's datagrams that have arrived by UDP. */
   CHECK_PATH(Role.PEER),
-  /** A membership datagram to or from a node whose UDP is blocked. */
+  /** A membership datagram to or from a node whose UDP is blocked, or a request to a seed. */
   GOSSIP(Role.PEER),
   /** As {@link #WRITE}, for records of any replica sets, to any node. It uses no further relay. */
   RELAY_WRITE(Role.WRITE),

@@ -41,6 +41,7 @@ record FrameAction(FrameType type, String name, @Nullable String target, boolean
         String target = body.getLong() == 0 ? nodeName + " --end" : nodeName;
         yield new FrameAction(type, name, target, false);
       }
+      case GOSSIP -> null; // A node's request to a seed.
       default ->
           type.getRequiredRole().includes(Role.ADMIN)
               ? new FrameAction(type, name, null, false)

@@ -29,9 +29,12 @@ public final class GossipTunnel {
   private final NodeContext context;
   private final Membership membership;
   private final PeerLinks links;
+  private final SeedExchange seedExchange;
   private volatile Map<Address, Long> diskIdsByDestination = Map.of();
 
-  GossipTunnel(NodeContext context, Membership membership, PeerLinks links) {
+  GossipTunnel(
+      NodeContext context, Membership membership, PeerLinks links, SeedExchange seedExchange) {
+    this.seedExchange = seedExchange;
     this.context = context;
     this.membership = membership;
     this.links = links;
@@ -69,11 +72,16 @@ public final class GossipTunnel {
 
   /** Handles GOSSIP. */
   public void handleGossip(Call call, Frame frame) {
-    membership.onTunneledDatagram(copyBuffer(frame.body()));
-    call.replyPaced(Status.OK);
+    ByteBuffer datagram = copyBuffer(frame.body());
+    if (call.caller().getDiskId() == 0) {
+      seedExchange.handleRequest(call, datagram);
+    } else {
+      membership.onTunneledDatagram(datagram);
+      call.replyPaced(Status.OK);
+    }
   }
 
-  private static ByteBuffer copyBuffer(ByteBuffer buffer) {
+  static ByteBuffer copyBuffer(ByteBuffer buffer) {
     return new ByteSink(buffer.remaining()).put(buffer.duplicate()).toBuffer();
   }
 }

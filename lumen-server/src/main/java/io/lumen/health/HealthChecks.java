@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import io.lumen.membership.DataPathReport;
 import io.lumen.membership.LocalHealth;
 import io.lumen.membership.Membership;
+import io.lumen.network.Network;
 import io.lumen.network.Scheduler;
 import io.lumen.peer.NodeContext;
 import io.lumen.peer.PeerLinks;
@@ -21,6 +22,7 @@ public final class HealthChecks {
   private final SlownessCheck slownessCheck;
   private final CopySampler startupSampler;
   private final NetworkCheck networkCheck;
+  private final SeedExchange seedExchange;
   private final GossipTunnel gossipTunnel;
   private final long probeIntervalNanos;
   private final long heartbeatIntervalNanos;
@@ -29,6 +31,7 @@ public final class HealthChecks {
   public HealthChecks(
       NodeContext context,
       Membership membership,
+      Network network,
       PeerLinks links,
       LocalHealth health,
       long heartbeatIntervalNanos) {
@@ -41,7 +44,8 @@ public final class HealthChecks {
     networkCheck = new NetworkCheck(context, membership, links);
     slownessCheck =
         new SlownessCheck(context, membership, health, networkCheck, heartbeatIntervalNanos);
-    gossipTunnel = new GossipTunnel(context, membership, links);
+    seedExchange = new SeedExchange(context.scheduler, network, membership);
+    gossipTunnel = new GossipTunnel(context, membership, links, seedExchange);
     probeIntervalNanos = Math.max(MIN_PROBE_INTERVAL_NANOS, windowNanos);
   }
 
@@ -55,6 +59,7 @@ public final class HealthChecks {
         () -> {
           networkCheck.runRound();
           gossipTunnel.updateDestinations();
+          seedExchange.sendRequests();
         });
   }
 

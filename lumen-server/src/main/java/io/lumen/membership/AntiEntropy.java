@@ -54,7 +54,7 @@ final class AntiEntropy {
     List<Address> targets =
         new ArrayList<>(RandomSample.select(List.copyOf(divergentAddresses), 1, random));
     divergentAddresses.clear();
-    if (random.nextInt(table.getLivePeers().size() + 1) < SEED_CALLER_COUNT) {
+    if (drawSeedCaller()) {
       // A seed or a member that is not live may be the only way to another part of the cluster.
       targets.addAll(selectMissingAddresses(seeds, MAX_SEEDS_PER_TICK));
       targets.addAll(selectMissingAddresses(findDownMemberAddresses(), 1));
@@ -62,6 +62,27 @@ final class AntiEntropy {
     if (!targets.isEmpty()) {
       outbox.send(targets, new SyncRequest(table.getBucketDigests()));
     }
+  }
+
+  /**
+   * Sends the missing seeds a request through {@code transport}, if this node has no ring or lacks
+   * the address of a member.
+   */
+  void requestMissingRecords(Outbox transport) {
+    boolean isIncomplete =
+        localNode.getState().ring() == null
+            || table.getPeers().values().stream()
+                .map(peer -> peer.record)
+                .anyMatch(it -> it.isPlaceholder() && localNode.isRingMember(it.diskId()));
+    if (isIncomplete && drawSeedCaller()) {
+      transport.send(
+          selectMissingAddresses(seeds, MAX_SEEDS_PER_TICK),
+          new SyncRequest(table.getBucketDigests()));
+    }
+  }
+
+  private boolean drawSeedCaller() {
+    return random.nextInt(table.getLivePeers().size() + 1) < SEED_CALLER_COUNT;
   }
 
   private List<Address> findDownMemberAddresses() {
@@ -79,7 +100,8 @@ final class AntiEntropy {
     return RandomSample.select(List.copyOf(missing), maxCount, random);
   }
 
-  void onSyncRequest(Address sender, SyncRequest request) {
+  /** Sends the records that {@code sender} may lack through {@code transport}. */
+  void answerRequest(Address sender, SyncRequest request, Outbox transport) {
     List<Integer> ownDigests = table.getBucketDigests();
     if (ownDigests.equals(request.bucketDigests())) {
       return;
@@ -99,7 +121,7 @@ final class AntiEntropy {
                 Comparator.comparingInt(record -> NodeTable.getBucket(record.diskId() + rotation)))
             .toList();
     if (!records.isEmpty()) {
-      outbox.sendRecords(List.of(sender), Origin.SYNC, records, MAX_DATAGRAMS_PER_ANSWER);
+      transport.sendRecords(List.of(sender), Origin.SYNC, records, MAX_DATAGRAMS_PER_ANSWER);
     }
   }
 }

@@ -118,7 +118,8 @@ public final class Membership {
 
   /** Handles a datagram. The buffer is not used after this call. */
   public void onDatagram(Address source, ByteBuffer buffer) {
-    Peer sender = receiveDatagram(source, buffer);
+    receivedByteCount.addAndGet(buffer.remaining());
+    Peer sender = receiveDatagram(source, buffer, outbox);
     if (sender != null) {
       sender.udpDatagramCount.incrementAndGet();
     }
@@ -126,12 +127,36 @@ public final class Membership {
 
   /** Handles a datagram that came over TCP. The caller must not change the buffer afterwards. */
   public void onTunneledDatagram(ByteBuffer buffer) {
-    scheduler.execute(() -> receiveDatagram(NodeInfo.UNKNOWN_ADDRESS, buffer));
+    receivedByteCount.addAndGet(buffer.remaining());
+    scheduler.execute(() -> receiveDatagram(NodeInfo.UNKNOWN_ADDRESS, buffer, outbox));
   }
 
-  /** Returns the sender, or null if the datagram was dropped. */
-  private @Nullable Peer receiveDatagram(Address source, ByteBuffer buffer) {
-    receivedByteCount.addAndGet(buffer.remaining());
+  /**
+   * Passes {@code sender} a request for each of a few seeds, on the heartbeat thread, while this
+   * node has no ring or lacks the address of a member.
+   */
+  public void createSeedRequests(DatagramSender sender) {
+    scheduler.execute(() -> antiEntropy.requestMissingRecords(new Outbox(localNode, sender)));
+  }
+
+  /**
+   * Handles a request of {@link #createSeedRequests}, or a datagram of its answer. On the heartbeat
+   * thread, it passes the datagrams that answer a request to {@code sender}, and then runs {@code
+   * onHandled}. These bytes are not counted, because they do not show that heartbeats arrive.
+   */
+  public void onSeedDatagram(ByteBuffer buffer, DatagramSender sender, Runnable onHandled) {
+    scheduler.execute(
+        () -> {
+          receiveDatagram(NodeInfo.UNKNOWN_ADDRESS, buffer, new Outbox(localNode, sender));
+          onHandled.run();
+        });
+  }
+
+  /**
+   * Returns the sender, or null if the datagram was dropped. {@code syncOutbox} gets the answer to
+   * a {@link SyncRequest}.
+   */
+  private @Nullable Peer receiveDatagram(Address source, ByteBuffer buffer, Outbox syncOutbox) {
     Datagram datagram;
     try {
       if (!admitVersions(source, buffer)) {
@@ -152,7 +177,7 @@ public final class Membership {
       return null;
     }
     clusterSelector.onPeerDatagram(datagram);
-    return handleDatagram(datagram);
+    return handleDatagram(datagram, syncOutbox);
   }
 
   /**
@@ -352,7 +377,7 @@ public final class Membership {
     return false;
   }
 
-  private Peer handleDatagram(Datagram datagram) {
+  private Peer handleDatagram(Datagram datagram, Outbox syncOutbox) {
     NodeRecord record = datagram.sender();
     Peer sender = merger.mergeSender(record);
     sender.witnessCommit(record, datagram.durableCommit());
@@ -378,7 +403,7 @@ public final class Membership {
         antiEntropy.onViewDigest(record.address(), heartbeat.viewDigest());
       }
       case Update update -> merger.mergeUpdate(record.address(), update);
-      case SyncRequest request -> antiEntropy.onSyncRequest(record.address(), request);
+      case SyncRequest request -> antiEntropy.answerRequest(record.address(), request, syncOutbox);
       case ProbeRequest request -> detector.onProbeRequest(sender, request);
       case ProbeReport report -> detector.onProbeReport(sender, report);
       case ReportRequest request -> surveyor.onRequest(sender, request);

@@ -33,7 +33,7 @@ public enum Problem {
   UDP_BLOCKED(
       Effect.WARNING,
       "its peers answer over TCP, but UDP does not pass, so it gossips over TCP",
-      "allow UDP on the peer port in both directions before the node restarts"),
+      "allow UDP on the peer port in both directions, and delete a NAT's stale entries for that port"),
   DISK_STALLED(
       Effect.STALLED,
       "a write or fsync of its log does not return",
@@ -57,7 +57,8 @@ public enum Problem {
   NO_GOSSIP(
       Effect.WARNING,
       "no other node answers its UDP gossip",
-      "check --seeds and the cluster secret, and allow UDP on the peer port in both directions"),
+      "check --seeds, the cluster secret and that its peers listen on its address family (IPv4 or"
+          + " IPv6), and allow UDP on the peer port in both directions"),
   TOKEN_REJECTED(
       Effect.WARNING,
       "it rejects the token or cluster secret of a client or peer",

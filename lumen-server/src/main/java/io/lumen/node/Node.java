@@ -164,7 +164,12 @@ public final class Node implements StatusSource {
     links = new PeerLinks(context, network, witnesses, events, this::createSession);
     healthChecks =
         new HealthChecks(
-            context, membership, links, health, profile.membership.heartbeatIntervalNanos());
+            context,
+            membership,
+            network,
+            links,
+            health,
+            profile.membership.heartbeatIntervalNanos());
     clusterMonitor =
         new ClusterMonitor(this, scheduler, profile.membership.heartbeatIntervalNanos());
     startupCheck = new StartupCheck(context, voting, links);

@@ -127,15 +127,16 @@ class ProblemReportIT {
   }
 
   @Test
-  void nodeThatStartsWithoutUdpSaysSo() {
-    network.dropDatagrams((from, to) -> List.of(from, to).contains(subject.getAddress()));
+  void nodeThatStartsWithoutNetworkSaysSo() {
+    network.partition(List.of(subject.getAddress()), monitored.cluster.getAddresses());
     subject.kill();
     monitored.runSeconds(1); // The datagrams in flight must not reach the new process.
     subject.start();
 
     monitored.runSeconds(REPORT_SECONDS);
 
-    assertThat(log.toString(UTF_8)).contains(subject + " has the problem NO_GOSSIP", "allow UDP");
+    assertThat(log.toString(UTF_8))
+        .contains(subject + " has the problem NO_GOSSIP", "allow UDP", "address family");
     assertThat(findNode(monitored.fetchStatus(subject), subject).findValuesAsText("code"))
         .containsExactly("NO_GOSSIP");
   }
