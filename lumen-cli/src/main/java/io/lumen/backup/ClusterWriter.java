@@ -68,7 +68,7 @@ final class ClusterWriter implements ImportTarget {
   private static List<Outcome> checkNotRefused(List<Outcome> outcomes, Router router) {
     String refusalReason = router.getRefusalReason();
     if (refusalReason != null) {
-      throw new BackupException("An import requires the role WRITE: " + refusalReason);
+      throw new BackupException("The cluster refuses the writes: " + refusalReason);
     }
     if (outcomes.stream().allMatch(Outcome::isRefusal)) {
       throw new LumenException(outcomes.getFirst());

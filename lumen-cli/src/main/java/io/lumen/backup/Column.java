@@ -24,9 +24,12 @@ enum Column {
 
   final String label = name().toLowerCase(Locale.ROOT);
 
-  /** Returns the column with this label, ignoring case and surrounding spaces, or null. */
+  /**
+   * Returns the column with this label, or null. It ignores case and surrounding spaces, and takes a
+   * space or a hyphen for an underscore.
+   */
   static @Nullable Column find(String text) {
-    String name = Row.trim(text);
+    String name = Row.trim(text).replace(' ', '_').replace('-', '_');
     for (Column column : ALL) {
       if (column.label.equalsIgnoreCase(name)) {
         return column;

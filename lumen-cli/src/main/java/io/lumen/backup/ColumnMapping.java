@@ -103,20 +103,6 @@ public record ColumnMapping(
     }
   }
 
-  /** Returns the generation column that {@code label} names, unless an option selects one. */
-  @Nullable Column findImplicitColumn(String label) {
-    Column column = generationColumn == null ? Column.find(label) : null;
-    return column == Column.GENERATION || column == Column.LUMEN_GENERATION ? column : null;
-  }
-
-  /** Skips a cell of the column named generation that is other data, such as generated energy. */
-  static void setImplicitCell(Row row, Column column, String cell) {
-    String text = removeTextFormula(cell);
-    if (column == Column.LUMEN_GENERATION || GenerationCells.isTimeLike(text)) {
-      row.setCell(column, text);
-    }
-  }
-
   /** Only the last cell may have a colon, so that distinct rows never share a key. */
   private String joinKeyCells(UnaryOperator<String> cellGetter) {
     List<String> parts =
@@ -150,7 +136,7 @@ public record ColumnMapping(
     }
   }
 
-  private static String removeTextFormula(String cell) {
+  static String removeTextFormula(String cell) {
     Matcher matcher = TEXT_FORMULA.matcher(cell);
     return matcher.matches() ? matcher.group(1) : cell;
   }

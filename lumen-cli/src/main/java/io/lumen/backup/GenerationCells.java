@@ -11,9 +11,11 @@ final class GenerationCells {
       Pattern.compile(
           "'?(([1-9]|[12][0-9]|3[01]):[0-9a-f]{16}(:[1-9][0-9]{0,12}(:[0-9a-f]{4})?)?)");
 
-  /** A number from 10^11 on, as people and spreadsheets write Unix milliseconds. */
+  /** A number of 12 or 13 digits, as people and spreadsheets write Unix milliseconds. */
   private static final Pattern TIME_LIKE_NUMBER =
-      Pattern.compile("'?([1-9]([.,'\\h]?[0-9]){11,14}|[1-9]([.,][0-9]+)?[Ee]\\+?0?1[12])");
+      Pattern.compile(
+          "[^\\d.,]*(\\d{12,13}(\\.0+)?|\\d{1,3}([.,'\\h]\\d{3}){3,4}|\\d([.,]\\d+)?[Ee]\\+?0?1[12])",
+          Pattern.UNICODE_CHARACTER_CLASS);
 
   private GenerationCells() {}
 

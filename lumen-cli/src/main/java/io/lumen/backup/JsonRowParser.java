@@ -14,6 +14,7 @@ final class JsonRowParser implements RowParser {
   private final JsonParser parser;
   private final @Nullable ColumnMapping mapping;
   private final List<String> selectors;
+  private final UnselectedGenerations generations = new UnselectedGenerations();
   private long lineNumber;
   private boolean isInsideRow;
 
@@ -61,12 +62,12 @@ final class JsonRowParser implements RowParser {
     for (String name = parser.nextFieldName(); name != null; name = parser.nextFieldName()) {
       ColumnMapping.checkLabel(name);
       String selector = findSelector(name);
-      Column generationColumn = fieldMapping.findImplicitColumn(name);
+      Column generationColumn = UnselectedGenerations.findColumn(fieldMapping, name);
       String text = readValue(selector == null && generationColumn != null ? name : selector);
       if (text != null && selector != null && cells.put(selector, text) != null) {
         throw new IllegalArgumentException(selector + " appears twice");
       } else if (text != null && selector == null && generationColumn != null) {
-        ColumnMapping.setImplicitCell(row, generationColumn, text);
+        generations.setCell(row, generationColumn, text);
       }
     }
     fieldMapping.setSelectedCells(row, selector -> getRequiredCell(cells, selector));

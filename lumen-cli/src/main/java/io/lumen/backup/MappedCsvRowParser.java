@@ -17,7 +17,8 @@ final class MappedCsvRowParser implements RowParser {
   private final Consumer<String> notices;
   private final CsvLayout layout;
   private final Map<String, Integer> indexesBySelector = new HashMap<>();
-  private final Map<Integer, Column> implicitColumnsByIndex = new HashMap<>();
+  private final Map<Integer, Column> generationColumnsByIndex = new HashMap<>();
+  private final UnselectedGenerations generations = new UnselectedGenerations();
   private final CsvCellReader cellReader;
 
   MappedCsvRowParser(BufferedReader reader, ColumnMapping mapping, Consumer<String> notices)
@@ -28,9 +29,9 @@ final class MappedCsvRowParser implements RowParser {
     layout.labels().forEach(ColumnMapping::checkLabel);
     mapping.listSelectors().forEach(it -> indexesBySelector.put(it, layout.getColumnIndex(it)));
     for (int index = 0; index < layout.labels().size(); index++) {
-      Column column = mapping.findImplicitColumn(layout.labels().get(index));
+      Column column = UnselectedGenerations.findColumn(mapping, layout.labels().get(index));
       if (column != null && !indexesBySelector.containsValue(index)) {
-        implicitColumnsByIndex.put(index, column);
+        generationColumnsByIndex.put(index, column);
       }
     }
     int skippedLineCount = layout.skippedLineCount();
@@ -65,9 +66,9 @@ final class MappedCsvRowParser implements RowParser {
         cells, layout.columnCount(), Collections.max(indexesBySelector.values()));
     var row = new Row(getLineNumber());
     mapping.setSelectedCells(row, selector -> getRequiredCell(cells, selector));
-    implicitColumnsByIndex.forEach(
+    generationColumnsByIndex.forEach(
         (index, column) ->
-            ColumnMapping.setImplicitCell(
+            generations.setCell(
                 row, column, index < cells.size() ? cells.get(index) : ""));
     String key = requireNonNull(row.findCell(Column.KEY));
     // A spreadsheet can add up integer sequences, but not times.

@@ -113,8 +113,8 @@ final class ImportCommand implements Callable<Integer> {
                     summary.getConflictCount()));
     if (summary.getConflictCount() > 0) {
       throw new CommandException(
-          String.join("\n", summary.describeConflicts())
-              + "\nThose rows were not imported; see docs/operations/backup.md#conflicts.");
+          "The rows in conflict were not imported; see docs/operations/backup.md#conflicts.\n"
+              + String.join("\n", summary.describeConflicts()));
     }
   }
 }

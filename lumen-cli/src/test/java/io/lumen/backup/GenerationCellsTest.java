@@ -48,7 +48,9 @@ class GenerationCellsTest {
                | key,sequence,value,lumen_generation~a,1,v,2:00000000000000aa:17:0a1f | 2:1
           none | key,sequence,value,lumen_generation~a,1,v,5~b,2,v                    | 5:1 0:2
                | key,sequence,value,Generation~a,1,v,1700000000000.0~b,2,v,0          | 1700000000000:1 0:2
-          none | key,sequence,value,generation~a,1,v,1700000000000~b,2,v,12.5         | 1700000000000:1 0:2
+          none | key,sequence,value,generation~a,1,v,1700000000000~b,2,v,0            | 1700000000000:1 0:2
+          none | key,sequence,value,generation~a,1,v,1.234567890123~b,2,v,12~c,3,v,-  | 0:1 0:2 0:3
+               | Key,Sequence,Value,Lumen Generation~a,1,v,32                         | 32:1
           set  | key,sequence,value,set,generation~a,1,v,="3",1700000000000~b,2,v,,   | 3:1 0:2
                | {"key":"a","generation":"1700000000000","sequence":"1","value":"v"}  | 1700000000000:1
           none | {"key":"a","generation":1700000000000,"sequence":1,"value":"v"}      | 1700000000000:1
@@ -86,5 +88,14 @@ class GenerationCellsTest {
     assertThatThrownBy(() -> parseVersions(selector, lines))
         .isInstanceOf(BackupException.class)
         .hasMessageContainingAll("line 2: ", expectedCause);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1700000000000, n/a", "3, 1700000000000"})
+  void rejectsAnUnselectedColumnWithTimesAndOtherData(String first, String second) {
+    String lines = "key,sequence,value,generation~a,1,v,%s~b,1,v,%s".formatted(first, second);
+
+    assertThatThrownBy(() -> parseVersions("none", lines))
+        .hasMessageContainingAll("line 3: ", "--generation-column generation");
   }
 }
