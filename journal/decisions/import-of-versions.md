@@ -26,6 +26,9 @@ two files with different counts for a key that has no version can then merge wit
 | Below feature level 4 | Any generation above 0 is refused before the first write. | Refusing only times and resets, as the router does: a count above the stored one gets `TIMEOUT` until the import ends. |
 | Old `lumen_generation` cells | Only the count is used. The checksum takes the cell's text. | Keeping cluster IDs and reset times in the record to format it again. |
 
+The first check of the feature level threw inside a router call, which ended the client's I/O thread and looked like `TIMEOUT`. The unit tests use an in-memory
+target; only a run against nodes of 0.3.0 showed it.
+
 ## Generations in other files
 
 - The other interfaces call the field `generation`, so skipping it would silently import generation 0. But meter files also use that word for generated energy.

@@ -7,10 +7,8 @@ import io.lumen.protocol.Generations;
 import io.lumen.protocol.KeyVersion;
 import io.lumen.protocol.Outcome;
 import io.lumen.protocol.Versions;
-import io.lumen.routing.LifeCycleException;
 import io.lumen.routing.Router;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.stream.IntStream;
 
@@ -25,18 +23,11 @@ final class ClusterWriter implements ImportTarget {
   /** Below the generation level, no write can raise a key's generation, not even to a count. */
   @Override
   public void checkGenerationSupport() {
-    try {
-      client.callRouter(
-          router -> {
-            router.getLifeCycle().checkGeneration(Generations.MAX_COUNT + 1);
-            return CompletableFuture.completedFuture(true);
-          });
-    } catch (LifeCycleException e) {
+    if (!client.isGenerationSupported(Generations.MAX_COUNT + 1)) {
       throw new BackupException(
           ("The file has generations, which need feature level %d, but the cluster's level is"
                   + " lower; it rises once every node is upgraded and running")
-              .formatted(Versions.GENERATION_LEVEL),
-          e);
+              .formatted(Versions.GENERATION_LEVEL));
     }
   }
 

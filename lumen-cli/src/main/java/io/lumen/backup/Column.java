@@ -25,8 +25,8 @@ enum Column {
   final String label = name().toLowerCase(Locale.ROOT);
 
   /**
-   * Returns the column with this label, or null. It ignores case and surrounding spaces, and takes a
-   * space or a hyphen for an underscore.
+   * Returns the column with this label, or null. It ignores case and surrounding spaces, and takes
+   * a space or a hyphen for an underscore.
    */
   static @Nullable Column find(String text) {
     String name = Row.trim(text).replace(' ', '_').replace('-', '_');

@@ -68,8 +68,7 @@ final class MappedCsvRowParser implements RowParser {
     mapping.setSelectedCells(row, selector -> getRequiredCell(cells, selector));
     generationColumnsByIndex.forEach(
         (index, column) ->
-            generations.setCell(
-                row, column, index < cells.size() ? cells.get(index) : ""));
+            generations.setCell(row, column, index < cells.size() ? cells.get(index) : ""));
     String key = requireNonNull(row.findCell(Column.KEY));
     // A spreadsheet can add up integer sequences, but not times.
     if (mapping.sequenceFormat().equals(SequenceFormat.INTEGER) && TotalsRowFilter.isLabel(key)) {

@@ -145,6 +145,7 @@ class BackupIT {
       assertThat(csv).hasSize(completeSize);
       assertThat(directory).isDirectoryNotContaining("glob:**.partial");
       runLumen("export", "--directory", dataPath, nodeFile).assertSuccess();
+      assertThat(Files.readAllLines(nodeFile).getFirst()).doesNotContain("lumen_origin");
     }
 
     try (LocalCluster target = startCluster(directory.resolve("target"), 4);
