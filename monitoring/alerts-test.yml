@@ -167,3 +167,14 @@ tests:
             exp_annotations: {summary: "Writes keep being refused as STALE_GENERATION, so a meter's readings are not stored."}
     promql_expr_test:
       - {eval_time: 2m, expr: 'ALERTS{alertname="LumenWritesFailing"}', exp_samples: []}
+  - name: a lost audit entry raises an alert
+    interval: 1m
+    input_series:
+      - {series: 'lumen_audit_dropped_entries_total{instance="a"}', values: 0x5 1x5}
+    alert_rule_test:
+      - {eval_time: 4m, alertname: LumenAuditEntriesDropped, exp_alerts: []}
+      - eval_time: 8m
+        alertname: LumenAuditEntriesDropped
+        exp_alerts:
+          - exp_labels: {instance: a, severity: warning}
+            exp_annotations: {summary: "a could not write entries to its audit log."}

@@ -154,6 +154,11 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} found damaged data on its disk."
+      - alert: LumenAuditEntriesDropped
+        expr: increase(lumen_audit_dropped_entries_total[1h]) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} could not write entries to its audit log."
       - alert: LumenTableAlmostFull
         expr: lumen_table_memory_bytes / lumen_table_memory_limit_bytes > 0.8
         for: 10m

@@ -1,5 +1,6 @@
 package io.lumen.status;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.lumen.membership.NodeInfo;
@@ -26,6 +27,7 @@ final class EventLog {
    *
    * @param kind "state", "problem" or "ring"
    * @param diskId that of the node, or 0 if {@code nodeName} is null
+   * @param isSilence whether the node did not answer in {@code state}
    */
   record Event(
       long unixMillis,
@@ -33,6 +35,7 @@ final class EventLog {
       @Nullable String nodeName,
       long diskId,
       @Nullable NodeState state,
+      boolean isSilence,
       String text) {}
 
   private record Condition(NodeState state, List<Problem> problems) {}
@@ -58,8 +61,9 @@ final class EventLog {
   void recordChanges(ClusterHealth health) {
     Ring newRing = health.getRing();
     if (newRing != null && (ring == null || ring.getEpoch() != newRing.getEpoch())) {
-      addEvent(
-          "ring", null, null, RingEvents.describeEpoch(ring, newRing, scheduler.getUnixMillis()));
+      long nowUnixMillis = scheduler.getUnixMillis();
+      String text = RingEvents.describeEpoch(ring, newRing, nowUnixMillis);
+      appendEvent(new Event(nowUnixMillis, "ring", null, 0, null, false, text));
       ring = newRing;
     }
     Map<Long, Condition> conditions = new HashMap<>();
@@ -89,24 +93,17 @@ final class EventLog {
     String name = node.name();
     NodeState state = health.getState(node);
     if (state != previous.state()) {
-      addEvent(
-          "state",
-          node,
-          state,
-          "%s is %s: %s".formatted(name, state, health.describeEvidence(node)));
+      String text = "%s is %s: %s".formatted(name, state, health.describeEvidence(node));
+      appendEvent(createStateEvent(scheduler.getUnixMillis(), node, state, !health.isResponsive(node), text));
     }
     for (Problem problem : node.problems()) {
       if (!previous.problems().contains(problem)) {
-        addEvent(
-            "problem",
-            node,
-            null,
-            "%s reports %s: %s".formatted(name, problem, problem.getCause()));
+        appendProblemEvent(node, "%s reports %s: %s".formatted(name, problem, problem.getCause()));
       }
     }
     for (Problem problem : previous.problems()) {
       if (!node.problems().contains(problem)) {
-        addEvent("problem", node, null, "%s no longer reports %s".formatted(name, problem));
+        appendProblemEvent(node, "%s no longer reports %s".formatted(name, problem));
       }
     }
   }
@@ -153,26 +150,35 @@ final class EventLog {
     }
   }
 
-  /** The exact beginning replaces the later time at which this node may have found the silence. */
+  /** The exact times replace the later ones at which this node may have found the silence. */
   private void insertPause(NodeInfo node, long startUnixMillis, long endUnixMillis, String text) {
     List<Event> stateEvents =
-        events.stream()
-            .filter(it -> it.state() != null && it.diskId() == node.diskId())
-            .filter(it -> it.unixMillis() <= endUnixMillis)
-            .toList();
-    events.removeAll(
-        stateEvents.stream()
-            .filter(it -> it.unixMillis() >= startUnixMillis)
-            .filter(it -> it.state() == NodeState.BUSY || it.state() == NodeState.SUSPECT)
-            .toList());
-    insertEvent(
-        new Event(startUnixMillis, "state", node.name(), node.diskId(), NodeState.BUSY, text));
-    // If this node found the silence, recordChanges records its end too.
-    if (stateEvents.isEmpty() || stateEvents.getLast().unixMillis() < startUnixMillis) {
-      NodeState state = stateEvents.isEmpty() ? NodeState.ALIVE : stateEvents.getLast().state();
-      String endText = "%s is %s: its process resumed".formatted(node.name(), state);
-      insertEvent(new Event(endUnixMillis, "state", node.name(), node.diskId(), state, endText));
+        events.stream().filter(it -> it.state() != null && it.diskId() == node.diskId()).toList();
+    List<Event> earlier = stateEvents.stream().filter(it -> it.unixMillis() < startUnixMillis).toList();
+    if (!earlier.isEmpty() && earlier.getLast().isSilence()) {
+      return; // A longer silence, such as a network partition, is already recorded.
     }
+    NodeState endState = NodeState.ALIVE;
+    for (Event event : stateEvents) {
+      if (event.unixMillis() > endUnixMillis) {
+        if (event.state() == endState) {
+          events.remove(event);
+        }
+        break;
+      } else if (!event.isSilence()) {
+        endState = requireNonNull(event.state());
+      } else if (event.unixMillis() >= startUnixMillis && event.state() != NodeState.DOWN) {
+        events.remove(event);
+      }
+    }
+    String endText = "%s is %s: its process resumed".formatted(node.name(), endState);
+    insertEvent(createStateEvent(startUnixMillis, node, NodeState.BUSY, true, text));
+    insertEvent(createStateEvent(endUnixMillis, node, endState, false, endText));
+  }
+
+  private static Event createStateEvent(
+      long unixMillis, NodeInfo node, NodeState state, boolean isSilence, String text) {
+    return new Event(unixMillis, "state", node.name(), node.diskId(), state, isSilence, text);
   }
 
   /** Inserts a past event after the last one that is not later. */
@@ -185,17 +191,14 @@ final class EventLog {
     dropOldestEvent();
   }
 
-  private void addEvent(
-      String kind, @Nullable NodeInfo node, @Nullable NodeState state, String text) {
-    events.add(
-        new Event(
-            scheduler.getUnixMillis(),
-            kind,
-            node == null ? null : node.name(),
-            node == null ? 0 : node.diskId(),
-            state,
-            text));
+  private void appendEvent(Event event) {
+    events.add(event);
     dropOldestEvent();
+  }
+
+  private void appendProblemEvent(NodeInfo node, String text) {
+    appendEvent(
+        new Event(scheduler.getUnixMillis(), "problem", node.name(), node.diskId(), null, false, text));
   }
 
   private void dropOldestEvent() {

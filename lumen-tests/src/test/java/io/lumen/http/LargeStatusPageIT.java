@@ -19,7 +19,11 @@ import java.net.InetSocketAddress;
 import java.net.URLConnection;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Map;
+import java.util.function.IntPredicate;
 import java.util.Objects;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
@@ -56,12 +60,19 @@ class LargeStatusPageIT {
   /** Edits each response of /v1/ring. */
   private volatile Consumer<ObjectNode> ringEditor = _ -> {};
 
+  /** Selects the samples of /v1/status/history by ID. */
+  private volatile IntPredicate isSamplePresent = _ -> true;
+
   LargeStatusPageIT() throws IOException {}
 
   @BeforeEach
-  void openPage() {
+  void startServer() {
     server.createContext("/", this::serveRequest);
     server.start();
+    openPage();
+  }
+
+  private void openPage() {
     BROWSER.setWidth(1_400);
     BROWSER.openPage("http://127.0.0.1:" + server.getAddress().getPort() + "/");
     BROWSER.waitForText("#summary", "994 of 1,000 nodes voting · 3 busy · 1 suspect · 6 down");
@@ -132,17 +143,17 @@ class LargeStatusPageIT {
         .containsPattern("Jan 1\\d, \\d\\d:\\d\\d:00");
     assertThat(BROWSER.getText("#notices"))
         .contains(
-            "node-20: catching up; 39 of 49 partitions done",
+            "node-20: catching up; 75% done, about 10 min left.",
             "node-21: its disk is full. Remedy: free space.");
   }
 
   @Test
-  void countsOnlyTheIncomingPartitionsInTheProgressOfACopy() {
+  void showsTheProgressOfARingChangeBeforeAnyCopyIsComplete() {
     ringEditor =
         json -> {
           ObjectNode set = json.withArrayProperty("replica_sets").addObject();
           set.set("homes", json.at("/replica_sets/0/homes"));
-          set.putArray("incoming_homes").add(HexFormat.of().toHexDigits(members.get(20).diskId()));
+          set.putArray("incoming_homes").add(formatDiskId(20));
           set.putArray("ranges").addArray().add(100).add(109);
           json.put("epoch", 2);
         };
@@ -152,7 +163,7 @@ class LargeStatusPageIT {
     BROWSER.waitForText("#notices", "Ring change");
 
     assertThat(BROWSER.getText("#notices"))
-        .contains("node-20: catching up; 0 of 10 partitions done");
+        .contains("0 of 1 new homes have their copy; 75% done, about 10 min left.");
   }
 
   @Test
@@ -196,9 +207,92 @@ class LargeStatusPageIT {
         .isEqualTo(0L);
   }
 
+  @Test
+  void namesAPausedNodeOnAPhonesFirstScreenAndScrollsToItsRow() {
+    BROWSER.setWidth(390);
+
+    assertThat(BROWSER.getText("#notices")).contains("node-4, node-337, node-670: BUSY");
+    assertThat(isInViewport("#notices")).isTrue();
+    assertThat(isInViewport("#nodes")).isFalse();
+    BROWSER.clickElement(".tile[data-name=node-4]");
+    assertThat(BROWSER.getText("#nodes")).startsWith("node-4");
+    assertThat(isInViewport("#nodes")).isTrue();
+  }
+
+  @Test
+  void filtersByTheWordsOfTilesAndRows() {
+    Map.of("not voting", 6, "NOT READY", 10, "disk is full", 1, "DISK_FULL", 1)
+        .forEach(
+            (filter, expectedCount) -> {
+              BROWSER.runScript("return document.getElementById('filter').value = ''");
+              BROWSER.enterText("#filter", filter);
+              assertThat(BROWSER.countElements("#nodes tr")).as(filter).isEqualTo((long) expectedCount);
+            });
+  }
+
+  @Test
+  void listsANodeThatIsNotReadyBeforeTheReadyOnesWithItsReason() {
+    statusEditor =
+        status -> status.withObject("/nodes/999").put("ready", false).put("not_ready_reason", "waiting");
+
+    BROWSER.waitForText("#notices", "node-999: not ready; waiting.");
+
+    assertThat(BROWSER.getText("#nodes tr:nth-child(11)"))
+        .contains("node-999", "not ready: waiting")
+        .doesNotContain("synthetic evidence");
+    assertThat(BROWSER.countElements(".tile.NOT_READY")).isEqualTo(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"unavailable_ranges", "full_ranges"})
+  void showsNothingGreenWhileAllKeysAreImpaired(String rangesField) {
+    statusEditor =
+        status -> {
+          status.withArrayProperty(rangesField).addArray().add(0).add(16_383);
+          status.path("nodes").forEach(node -> ((ObjectNode) node).put("ready", false));
+        };
+
+    BROWSER.waitForText("#legend", "990 IMPAIRED");
+
+    assertThat(BROWSER.countElements(".tile.ALIVE, .badge.ALIVE")).isZero();
+    assertThat(BROWSER.countElements("#ring path.IMPAIRED")).isEqualTo(1);
+  }
+
+  @Test
+  void paintsATimelineGreenOnlyWithEvidence() {
+    assertThat(computeGreenFraction("node-0")).as("the serving node").isGreaterThan(0.99);
+    assertThat(computeGreenFraction("node-1")).as("an observed node").isGreaterThan(0.99);
+    assertThat(computeGreenFraction("node-99")).as("a surveyed node").isBetween(0.001, 0.01);
+
+    isSamplePresent = id -> id <= 100 || id > 250;
+    openPage();
+
+    assertThat(computeGreenFraction("node-0")).as("the paused serving node").isBetween(0.45, 0.5);
+    assertThat(computeGreenFraction("node-1")).as("an observed node").isBetween(0.45, 0.5);
+  }
+
+  private static double computeGreenFraction(String nodeName) {
+    BROWSER.runScript("return document.getElementById('filter').value = ''");
+    BROWSER.enterText("#filter", nodeName);
+    Object width =
+        BROWSER.runScript(
+            "return [...document.querySelectorAll('.timeline rect.ALIVE')]"
+                + ".reduce((sum, rect) => sum + rect.width.baseVal.value, 0)");
+    return ((Number) width).doubleValue() / 300;
+  }
+
+  private static boolean isInViewport(String selector) {
+    return (Boolean)
+        BROWSER.runScript(
+            "const { top, bottom } = document.querySelector(arguments[0]).getBoundingClientRect();"
+                + " return top > -1 && bottom < innerHeight + 1",
+            selector);
+  }
+
   private void serveRequest(HttpExchange exchange) throws IOException {
     String path = exchange.getRequestURI().getPath();
     boolean isFirstPoll = "after=0".equals(exchange.getRequestURI().getQuery());
+    exchange.getResponseHeaders().set("Content-Type", "application/json");
     byte[] body =
         switch (path) {
           case "/v1/status" -> mapper.writeValueAsBytes(createStatus());
@@ -214,10 +308,14 @@ class LargeStatusPageIT {
   }
 
   private static byte[] readResource(HttpExchange exchange, String name) throws IOException {
-    exchange.getResponseHeaders().add("Content-Type", URLConnection.guessContentTypeFromName(name));
+    exchange.getResponseHeaders().set("Content-Type", URLConnection.guessContentTypeFromName(name));
     try (InputStream input = Objects.requireNonNull(HttpService.class.getResourceAsStream(name))) {
       return input.readAllBytes();
     }
+  }
+
+  private static String formatDiskId(int nodeIndex) {
+    return HexFormat.of().toHexDigits(nodeIndex + 1L);
   }
 
   private static String computeState(int nodeIndex, int sampleIndex) {
@@ -248,6 +346,9 @@ class LargeStatusPageIT {
     status.put("cluster_id", "0123456789abcdef").put("epoch", 1).put("ring_kind", "STABLE");
     status.put("name", "node-0").put("voting", true).put("record_count", 120_000);
     status.put("time_ms", NOW_MILLIS).put("full_partitions", 0).putArray("former_nodes");
+    status.put("disk_id", formatDiskId(0));
+    status.putArray("unavailable_ranges");
+    status.putArray("full_ranges");
     status
         .putObject("partitions")
         .put("healthy", 16_090)
@@ -278,17 +379,18 @@ class LargeStatusPageIT {
           .put("name", member.name())
           .put("rack", member.rack())
           .put("address", "10.0.%d.%d:7400".formatted(index / 250, index % 250))
-          .put("disk_id", HexFormat.of().toHexDigits(member.diskId()))
+          .put("disk_id", formatDiskId(index))
           .put("voting", !computeState(index, SAMPLE_COUNT).equals("DOWN"))
           .put("in_ring", true)
           .put("transition", "NONE")
           .put("share", 0.003)
-          .put("ready", true)
+          .put("responsive", computeState(index, SAMPLE_COUNT).equals("ALIVE"))
+.put("ready", computeState(index, SAMPLE_COUNT).equals("ALIVE"))
           .put("state_since_ms", NOW_MILLIS)
           .put("partition_count", 49)
           .putArray("problems");
     }
-    status.withObject("/nodes/20").put("activity", "catching up").put("pending_partitions", 10);
+    status.withObject("/nodes/20").put("activity", "catching up").put("pending_partitions", 10).put("planned_partitions", 40).put("remaining_seconds", 600);
     status
         .withArray("/nodes/21/problems")
         .addObject()
@@ -302,16 +404,16 @@ class LargeStatusPageIT {
   private ObjectNode createHistory(int sampleCount) {
     ObjectNode history = mapper.createObjectNode();
     ArrayNode samples = history.putArray("samples");
-    for (int id = 1; id <= sampleCount; id++) {
+    for (int id : IntStream.rangeClosed(1, sampleCount).filter(isSamplePresent).toArray()) {
       ObjectNode sample =
           samples.addObject().put("id", id).put("age_ms", 1_000 * (sampleCount - id));
       sample.put("writes", 2_700 * id).put("replica_writes", 5_400 * id).put("reads", 400 * id);
-      List.of("failed_writes", "failed_reads", "repair_bytes", "repair_records")
+      List.of("failed_writes", "stale_writes", "failed_reads", "repair_bytes", "repair_records")
           .forEach(name -> sample.put(name, 0));
       ObjectNode peers = sample.put("write_p99_ms", 12 + id % 3).putObject("peers");
       for (int index = 1; index < members.size(); index++) {
         if (index < 9 || !computeState(index, id).equals("ALIVE")) {
-          putHealth(peers.putObject(HexFormat.of().toHexDigits(index + 1L)), index, id);
+          putHealth(peers.putObject(formatDiskId(index)), index, id);
         }
       }
     }

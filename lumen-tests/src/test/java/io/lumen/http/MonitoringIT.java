@@ -8,6 +8,9 @@ import io.lumen.client.Reading;
 import io.lumen.cluster.ClusterOptions;
 import io.lumen.cluster.LocalCluster;
 import io.lumen.credentials.CredentialsWriter;
+import io.lumen.credentials.NamedTokenEditor;
+import io.lumen.protocol.Role;
+import java.time.Instant;
 import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -40,6 +43,8 @@ class MonitoringIT {
     readToken = Files.readString(credentials.resolve("read.token")).strip();
     Files.writeString(
         credentials.resolve("read.token"), readToken + "\n" + String.join("\n", UNUSUAL_TOKENS));
+    new NamedTokenEditor(credentials)
+        .addToken("billing", Role.READ, Instant.now().plus(Duration.ofDays(1)), directory.resolve("billing"));
     cluster =
         LocalCluster.start(
             directory.resolve("cluster"),
@@ -116,6 +121,29 @@ class MonitoringIT {
         browser.waitForText("#summary", "of 3 nodes voting");
         browser.runScript("sessionStorage.clear(); return true");
       }
+    }
+  }
+
+  @Test
+  void statusPageKeepsTheFocusAfterABadTokenAndAcceptsAPastedTokenFile() {
+    try (var browser = new Browser()) {
+      browser.openPage(http.baseUrl() + "/");
+      browser.waitForText("#sign-in", "requires a token");
+      Map.of("   ", "The token is empty", "wrong", "Sign-in failed")
+          .forEach(
+              (token, expectedError) -> {
+                browser.enterText("#token", token);
+                browser.waitForText("#error", expectedError);
+                assertThat(browser.runScript("return document.activeElement.id")).isEqualTo("token");
+              });
+
+      browser.runScript(
+          "return document.execCommand('insertText', false, arguments[0])",
+          "# Rotated in May\n%s\n%s\n".formatted(readToken, UNUSUAL_TOKENS.getFirst()));
+      browser.enterText("#token", "");
+
+      browser.waitForText("#summary", "of 3 nodes voting");
+      assertThat(browser.getText("#notices")).doesNotContain("rejects the token");
     }
   }
 

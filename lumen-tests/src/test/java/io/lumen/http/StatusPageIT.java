@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import io.lumen.cli.Output;
 import io.lumen.client.LumenClient;
 import io.lumen.client.Reading;
@@ -131,11 +132,14 @@ class StatusPageIT {
   }
 
   @Test
-  void doesNotCountAConflictAsAFailure() throws Exception {
+  void doesNotCountAConflictOrAStaleGenerationAsAFailure() throws Exception {
     try (LocalCluster cluster = startCluster(directory)) {
       NodeHttpClient http = createClient(cluster, "node-0");
       openPage(cluster, "node-0");
       var sequence = new AtomicLong();
+      try (var client = LumenClient.connect(cluster.getClientOptions())) {
+        client.reset("swapped", 1_000);
+      }
 
       // Each acknowledged write is followed by a conflict, so both are in the same means.
       await()
@@ -145,11 +149,13 @@ class StatusPageIT {
               () -> {
                 http.putRecord("meter", sequence.incrementAndGet(), "saved");
                 http.putRecord("meter", sequence.get(), "conflicting");
+                http.putRecord("swapped", sequence.get(), "stale");
                 return !BROWSER.getText("#totals span:nth-child(2) b").equals("0");
               });
 
-      assertThat(http.get("/v1/status").getJson().at("/counters/writes/CONFLICT").asInt())
-          .isPositive();
+      JsonNode writeCounts = http.get("/v1/status").getJson().at("/counters/writes");
+      assertThat(writeCounts.path("CONFLICT").asInt()).isPositive();
+      assertThat(writeCounts.path("STALE_GENERATION").asInt()).isPositive();
       assertThat(BROWSER.getText("#headline")).doesNotContain("failing");
       assertThat(BROWSER.getText("#totals span:nth-child(4) b")).isEqualTo("0");
     }
@@ -179,6 +185,8 @@ class StatusPageIT {
 
       assertThat(BROWSER.getText("#headline")).isEqualTo("100% of the keys are unavailable");
       assertThat(BROWSER.getText("#summary")).matches("[01] of 3 nodes voting.*");
+      assertThat(BROWSER.getText("#notices")).contains("node-0: not ready; ");
+      assertThat(BROWSER.countElements("#ring .ALIVE, .tile.ALIVE")).isZero();
       cluster.resumeNodes("node-1", "node-2");
     }
   }
@@ -203,9 +211,31 @@ class StatusPageIT {
 
       for (String name : observers) {
         waitForSamples(createClient(cluster, name), diskId, "ALIVE", 1);
+      }
+      for (String name : List.of("node-0", "node-1", "node-2")) {
         openPage(cluster, name);
         assertThat(BROWSER.getText("#history")).as(name).contains("node-2 is BUSY");
+        BROWSER.enterText("#filter", "node-2");
+        await().atMost(TIMEOUT).until(() -> BROWSER.countElements(".timeline rect.BUSY") > 0);
       }
+    }
+  }
+
+  @Test
+  void namesTheCauseOfAFailedLookupOnceAndRepeatsItAfterRecovery() throws Exception {
+    try (LocalCluster cluster = startCluster(directory)) {
+      createClient(cluster, "node-0").putRecord("meter", 7, "value");
+      openPage(cluster, "node-0");
+
+      cluster.pauseNodes("node-0");
+      lookUpKey("meter", "does not answer within 10 s");
+      assertThat(BROWSER.getText("#reading")).containsOnlyOnce("does not answer").contains("Looked up ");
+      cluster.resumeNodes("node-0");
+      BROWSER.waitForText("#reading", "sequence 7");
+
+      cluster.killNodes("node-0");
+      lookUpKey("meter", "the connection failed");
+      assertThat(BROWSER.getText("#reading")).containsOnlyOnce("does not answer");
     }
   }
 
