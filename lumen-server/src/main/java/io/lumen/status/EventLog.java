@@ -94,7 +94,9 @@ final class EventLog {
     NodeState state = health.getState(node);
     if (state != previous.state()) {
       String text = "%s is %s: %s".formatted(name, state, health.describeEvidence(node));
-      appendEvent(createStateEvent(scheduler.getUnixMillis(), node, state, !health.isResponsive(node), text));
+      appendEvent(
+          createStateEvent(
+              scheduler.getUnixMillis(), node, state, !health.isResponsive(node), text));
     }
     for (Problem problem : node.problems()) {
       if (!previous.problems().contains(problem)) {
@@ -154,7 +156,8 @@ final class EventLog {
   private void insertPause(NodeInfo node, long startUnixMillis, long endUnixMillis, String text) {
     List<Event> stateEvents =
         events.stream().filter(it -> it.state() != null && it.diskId() == node.diskId()).toList();
-    List<Event> earlier = stateEvents.stream().filter(it -> it.unixMillis() < startUnixMillis).toList();
+    List<Event> earlier =
+        stateEvents.stream().filter(it -> it.unixMillis() < startUnixMillis).toList();
     if (!earlier.isEmpty() && earlier.getLast().isSilence()) {
       return; // A longer silence, such as a network partition, is already recorded.
     }
@@ -198,7 +201,8 @@ final class EventLog {
 
   private void appendProblemEvent(NodeInfo node, String text) {
     appendEvent(
-        new Event(scheduler.getUnixMillis(), "problem", node.name(), node.diskId(), null, false, text));
+        new Event(
+            scheduler.getUnixMillis(), "problem", node.name(), node.diskId(), null, false, text));
   }
 
   private void dropOldestEvent() {

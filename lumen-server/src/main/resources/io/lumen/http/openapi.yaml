@@ -253,6 +253,13 @@ paths:
       responses:
         "200": {description: "The epoch, and replica_sets with homes, incoming_homes and ranges."}
         default: {$ref: "#/components/responses/Failure"}
+  /v1/prometheus/targets:
+    get:
+      operationId: getScrapeTargets
+      summary: The ring's members and the other running nodes, for Prometheus's HTTP service discovery
+      responses:
+        "200": {description: "An array with an object for each node: targets has its HTTP address, and labels its node and rack."}
+        default: {$ref: "#/components/responses/Failure"}
   /health/ready:
     get:
       operationId: getReadiness
@@ -398,6 +405,7 @@ components:
         voting: {type: boolean}
         activity: {type: string, description: What this node is doing or waiting for.}
         record_count: {type: integer, format: int64}
+        disk_id: {type: string}
         pending_partitions: {type: integer, description: Those that this node still has to catch up on or copy.}
         ready: {type: boolean}
         time_ms: {type: integer, format: int64, description: This node's Unix time.}
@@ -408,9 +416,11 @@ components:
             degraded: {type: integer, description: A quorum of homes that reach each other votes.}
             unavailable: {type: integer, description: No such quorum exists.}
         full_partitions: {type: integer, description: Degraded partitions that refuse new keys.}
+        unavailable_ranges: {$ref: "#/components/schemas/PartitionRanges"}
+        full_ranges: {$ref: "#/components/schemas/PartitionRanges"}
         cluster:
           type: object
-          description: Each key and request counts once. Rates are means of the last 5 s, and omit CONFLICT.
+          description: Each key and request counts once. Rates are means of the last 5 s, and omit CONFLICT and STALE_GENERATION.
           properties:
             record_count: {type: integer, format: int64}
             counted_partitions: {type: integer, description: "Those with a voting home that answered. With 0, record_count is unknown; below 16384, extrapolated."}
@@ -443,6 +453,10 @@ components:
         nodes:
           type: array
           items: {$ref: "#/components/schemas/Node"}
+    PartitionRanges:
+      type: array
+      description: The partitions in that state, as pairs of the first and the last.
+      items: {type: array, items: {type: integer}}
     Node:
       type: object
       properties:
@@ -461,9 +475,12 @@ components:
               cause: {type: string}
               remedy: {type: string}
         partition_count: {type: integer, description: The partitions of which it is a home.}
-        responsive: {type: boolean, description: "If false, the next seven fields are null."}
+        not_ready_reason: {type: string, nullable: true}
+        responsive: {type: boolean, description: "If false, the next nine fields are null."}
         activity: {type: string, nullable: true}
-        pending_partitions: {type: integer, nullable: true}
+        pending_partitions: {type: integer, nullable: true, description: The remaining work of its catch-up or copy.}
+        planned_partitions: {type: integer, nullable: true, description: All of that work. Null below feature level 4.}
+        remaining_seconds: {type: integer, nullable: true, description: "An estimate from the last 20 s; null without progress."}
         record_count: {type: integer, format: int64, nullable: true}
         memory_bytes: {type: integer, format: int64, nullable: true}
         memory_limit_bytes: {type: integer, format: int64, nullable: true}

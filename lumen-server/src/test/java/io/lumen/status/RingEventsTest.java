@@ -35,7 +35,8 @@ class RingEventsTest {
 
   @Test
   void namesTheOtherEpochsThatMoveNoPartition() {
-    Ring withJoiner = RingChanges.recordAbsentJoiners(ring, List.of(new Member("new", "rack-0", 9)));
+    Ring withJoiner =
+        RingChanges.recordAbsentJoiners(ring, List.of(new Member("new", "rack-0", 9)));
 
     assertThat(RingEvents.describeEpoch(ring, RingChanges.raiseFeatureLevel(ring, 4), 0))
         .isEqualTo("Epoch 2: the feature level is now 4");
@@ -44,6 +45,7 @@ class RingEventsTest {
   }
 
   private static Ring setMaintenance(Ring parent, String name, long endUnixMillis) {
-    return RingChanges.setMaintenance(parent, List.of(new MaintenanceWindow(name, endUnixMillis)), 0);
+    return RingChanges.setMaintenance(
+        parent, List.of(new MaintenanceWindow(name, endUnixMillis)), 0);
   }
 }

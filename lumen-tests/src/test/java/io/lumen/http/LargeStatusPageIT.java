@@ -20,16 +20,16 @@ import java.net.URLConnection;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
-import java.util.function.IntPredicate;
 import java.util.Objects;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 import java.util.function.Consumer;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The status page in Chromium, on synthetic responses of a 1,000-node cluster. */
 class LargeStatusPageIT {
@@ -226,14 +226,17 @@ class LargeStatusPageIT {
             (filter, expectedCount) -> {
               BROWSER.runScript("return document.getElementById('filter').value = ''");
               BROWSER.enterText("#filter", filter);
-              assertThat(BROWSER.countElements("#nodes tr")).as(filter).isEqualTo((long) expectedCount);
+              assertThat(BROWSER.countElements("#nodes tr"))
+                  .as(filter)
+                  .isEqualTo((long) expectedCount);
             });
   }
 
   @Test
   void listsANodeThatIsNotReadyBeforeTheReadyOnesWithItsReason() {
     statusEditor =
-        status -> status.withObject("/nodes/999").put("ready", false).put("not_ready_reason", "waiting");
+        status ->
+            status.withObject("/nodes/999").put("ready", false).put("not_ready_reason", "waiting");
 
     BROWSER.waitForText("#notices", "node-999: not ready; waiting.");
 
@@ -385,12 +388,17 @@ class LargeStatusPageIT {
           .put("transition", "NONE")
           .put("share", 0.003)
           .put("responsive", computeState(index, SAMPLE_COUNT).equals("ALIVE"))
-.put("ready", computeState(index, SAMPLE_COUNT).equals("ALIVE"))
+          .put("ready", computeState(index, SAMPLE_COUNT).equals("ALIVE"))
           .put("state_since_ms", NOW_MILLIS)
           .put("partition_count", 49)
           .putArray("problems");
     }
-    status.withObject("/nodes/20").put("activity", "catching up").put("pending_partitions", 10).put("planned_partitions", 40).put("remaining_seconds", 600);
+    status
+        .withObject("/nodes/20")
+        .put("activity", "catching up")
+        .put("pending_partitions", 10)
+        .put("planned_partitions", 40)
+        .put("remaining_seconds", 600);
     status
         .withArray("/nodes/21/problems")
         .addObject()

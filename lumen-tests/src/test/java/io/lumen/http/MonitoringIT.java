@@ -10,11 +10,11 @@ import io.lumen.cluster.LocalCluster;
 import io.lumen.credentials.CredentialsWriter;
 import io.lumen.credentials.NamedTokenEditor;
 import io.lumen.protocol.Role;
-import java.time.Instant;
 import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.regex.MatchResult;
@@ -44,7 +44,11 @@ class MonitoringIT {
     Files.writeString(
         credentials.resolve("read.token"), readToken + "\n" + String.join("\n", UNUSUAL_TOKENS));
     new NamedTokenEditor(credentials)
-        .addToken("billing", Role.READ, Instant.now().plus(Duration.ofDays(1)), directory.resolve("billing"));
+        .addToken(
+            "billing",
+            Role.READ,
+            Instant.now().plus(Duration.ofDays(1)),
+            directory.resolve("billing"));
     cluster =
         LocalCluster.start(
             directory.resolve("cluster"),
@@ -134,7 +138,8 @@ class MonitoringIT {
               (token, expectedError) -> {
                 browser.enterText("#token", token);
                 browser.waitForText("#error", expectedError);
-                assertThat(browser.runScript("return document.activeElement.id")).isEqualTo("token");
+                assertThat(browser.runScript("return document.activeElement.id"))
+                    .isEqualTo("token");
               });
 
       browser.runScript(

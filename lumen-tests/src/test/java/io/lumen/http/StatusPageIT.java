@@ -127,6 +127,22 @@ class StatusPageIT {
   }
 
   @Test
+  void showsTheGenerationOfASwappedMeter() throws Exception {
+    NodeHttpClient http = createClient(sharedCluster, "node-0");
+    try (var client = LumenClient.connect(sharedCluster.getClientOptions())) {
+      client.reset("swapped", 1_000);
+    }
+    lookUpKey("swapped", "has no reading in generation 1000");
+    String record = "{\"key\":\"swapped\",\"generation\":1000,\"sequence\":7,\"value\":\"new\"}";
+    assertThat(http.post("/v1/meters:batchPut", "{\"records\":[" + record + "]}").status())
+        .isEqualTo(200);
+
+    lookUpKey("swapped", "swapped: generation 1000, sequence 7");
+
+    assertThat(BROWSER.getText("#reading")).contains("has 1000:7");
+  }
+
+  @Test
   void claimsHealthyHomesButNoCopies() {
     BROWSER.waitForText("#headline.ALIVE", "All keys have three healthy homes");
   }
@@ -229,7 +245,9 @@ class StatusPageIT {
 
       cluster.pauseNodes("node-0");
       lookUpKey("meter", "does not answer within 10 s");
-      assertThat(BROWSER.getText("#reading")).containsOnlyOnce("does not answer").contains("Looked up ");
+      assertThat(BROWSER.getText("#reading"))
+          .containsOnlyOnce("does not answer")
+          .contains("Looked up ");
       cluster.resumeNodes("node-0");
       BROWSER.waitForText("#reading", "sequence 7");
 

@@ -50,7 +50,8 @@ class TargetDiscoveryIT {
           .atMost(TIMEOUT)
           .ignoreExceptionsInstanceOf(IOException.class)
           .until(() -> http.get("/v1/prometheus/targets").status() == 401);
-      assertThat(http.get("/v1/prometheus/targets", "Authorization", bearer).status()).isEqualTo(503);
+      assertThat(http.get("/v1/prometheus/targets", "Authorization", bearer).status())
+          .isEqualTo(503);
       cluster.startNodes();
       cluster.initializeRing();
 
@@ -94,7 +95,8 @@ class TargetDiscoveryIT {
             .replace("refresh_interval: 30s", "refresh_interval: 1s");
     assertThat(configuration).doesNotContainPattern("//(?!127\\.0\\.0\\.1:)");
     Path file = directory.resolve("prometheus.yml");
-    Files.writeString(file, "global: {scrape_interval: 2s, evaluation_interval: 1s}\n" + configuration);
+    Files.writeString(
+        file, "global: {scrape_interval: 2s, evaluation_interval: 1s}\n" + configuration);
     Files.copy(ALERTS, directory.resolve("alerts.yml"));
     return new ProcessBuilder(
             "prometheus",
@@ -114,7 +116,9 @@ class TargetDiscoveryIT {
         .untilAsserted(
             () -> {
               JsonNode response =
-                  prometheusClient.get("/api/v1/query?query=" + URLEncoder.encode(query, UTF_8)).getJson();
+                  prometheusClient
+                      .get("/api/v1/query?query=" + URLEncoder.encode(query, UTF_8))
+                      .getJson();
               assertThat(response.path("status").asText()).isEqualTo("success");
               assertThat(response.at("/data/result"))
                   .as(query)

@@ -61,7 +61,9 @@ class CopyProgressTest {
     for (int index = reports.size() / 3; index < 2 * reports.size() / 3; index++) {
       JsonNode report = reports.get(index);
       int remainingSeconds = reports.size() - index;
-      assertThat(report.path("pending_partitions").asDouble() / report.path("planned_partitions").asInt())
+      assertThat(
+              report.path("pending_partitions").asDouble()
+                  / report.path("planned_partitions").asInt())
           .isCloseTo((double) remainingSeconds / reports.size(), within(0.2));
       assertThat(report.path("remaining_seconds").asInt())
           .isBetween(remainingSeconds / 2, 2 * remainingSeconds);
@@ -75,14 +77,13 @@ class CopyProgressTest {
     }
     LoadStream stream =
         monitored.scenario.addStream(
-            "load",
-            List.of(second.getGateway()),
-            new LoadKeys(KEY_COUNT, _ -> true));
+            "load", List.of(second.getGateway()), new LoadKeys(KEY_COUNT, _ -> true));
     stream.setWriteRate(KEY_COUNT / 5.0);
     monitored.runSeconds(8);
     stream.setWriteRate(0);
     monitored.runSeconds(3);
-    SimulatedNode receiver = cause == Cause.JOIN ? monitored.cluster.addNode(first.getRack()) : first;
+    SimulatedNode receiver =
+        cause == Cause.JOIN ? monitored.cluster.addNode(first.getRack()) : first;
     receiver.setLinkBandwidth(LINK_BYTES_PER_SECOND);
     switch (cause) {
       case CATCH_UP, JOIN -> receiver.start();

@@ -28,7 +28,9 @@ class PauseHistoryTest {
       assertThat(events.getFirst().path("text").asText())
           .matches(paused + " is BUSY: its process was paused for 10\\.\\d s");
       assertThat(events.getLast().path("new_state").asText()).isEqualTo("ALIVE");
-      assertThat(events.getLast().path("time_ms").asLong() - events.getFirst().path("time_ms").asLong())
+      assertThat(
+              events.getLast().path("time_ms").asLong()
+                  - events.getFirst().path("time_ms").asLong())
           .isBetween(10_000L, 10_500L);
       assertThat(status.path("events").findValues("time_ms")).map(JsonNode::asLong).isSorted();
     }
@@ -74,7 +76,8 @@ class PauseHistoryTest {
         .endsWith("after 3 earlier pauses");
   }
 
-  private static void pauseNodes(MonitoredCluster monitored, List<SimulatedNode> nodes, int seconds) {
+  private static void pauseNodes(
+      MonitoredCluster monitored, List<SimulatedNode> nodes, int seconds) {
     nodes.forEach(node -> node.getProcess().pause());
     monitored.runSeconds(seconds);
     nodes.forEach(node -> node.getProcess().resume());
