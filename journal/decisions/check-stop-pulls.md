@@ -1,6 +1,6 @@
 # A full home pulls before another one stops
 
-Status: current. It fixes `totalsHideAMissingKey` and [check-stop-circular-remedy](../bug-check-stop-circular-remedy.md).
+Status: current. It fixes `totalsHideAMissingKey` and [check-stop-circular-remedy](../bugs/check-stop/check-stop-circular-remedy.md).
 
 ## Problem
 

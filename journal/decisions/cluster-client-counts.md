@@ -39,7 +39,7 @@ shares would omit keys without an error, which is worse than repeating them. And
 - The peer port + 3 is the next node's peer port in every local cluster.
 - redis-py's `dbsize()`, which asks one node and is exact today, would be refused.
 
-**A map with one primary** makes sums exact, but sends all traffic through one node, and [strands redis-py](../slot-maps.md) when that node stops.
+**A map with one primary** makes sums exact, but sends all traffic through one node, and [strands redis-py](slot-maps.md) when that node stops.
 
 **Decision.** The server is unchanged, and the manual states the limit. `StockClientsIT.onlyAStandaloneClientScansEachKeyOnce` tests both kinds of client.
 A release that may change the ports can take the second port.

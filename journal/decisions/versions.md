@@ -1,6 +1,6 @@
 # The writer names the generation
 
-Status: current. It supersedes restamping, reset times and new seals in [life-cycle.md](../life-cycle.md).
+Status: current. It supersedes restamping, reset times and new seals in [life-cycle.md](life-cycle.md).
 
 ## Problem
 

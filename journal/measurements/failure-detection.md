@@ -55,7 +55,7 @@ run until a peer's `/v1/status` shows the problem. No request failed during the 
 | UDP blocked | `UDP_BLOCKED` | 5 s | 3 s |
 | A 2 s pause every 10 s; all disks, CPUs or links overloaded | Nothing, in 90 s each | | |
 
-[Other limits and loads](../slow-state.md#the-sweep) took 28 to 35 s, and up to 43 s with writes in bursts.
+[Other limits and loads](../decisions/slow-state.md#the-sweep) took 28 to 35 s, and up to 43 s with writes in bursts.
 
 ```sh
 unshare --net lumen-experiments/faults/problem-times.sh /var/tmp/problems  # as root
@@ -73,7 +73,7 @@ the crossings. Lumen's first dot is `SUSPECT`, which costs nothing when it is wr
 first dot, and tolerates a pause of up to 30 s.
 
 Cassandra's dot is its default threshold on these 250 ms heartbeats; with its own 1 s interval, that
-threshold means about 18 s. [The journal](../failure-detection-phi.md) has the commands.
+threshold means about 18 s. [The journal](../decisions/failure-detection-phi.md) has the commands.
 
 ## The rules behind `SLOW`
 

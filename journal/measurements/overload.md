@@ -17,7 +17,7 @@ fleet's 6.4 MB/s for each disk. The hypervisor caps the disks and links.
 | Disks at 10.3 MiB/s: four restarts, each gated on readiness; or half of the keys silent for 10 minutes | No failure |
 
 At saturation, three nodes store 1 to 2% less than they do without flow control, which is
-[within the noise](../flow-control-runs.md#the-cost-of-flow-control-at-saturation). Repair restores 351,000 to
+[within the noise](flow-control-runs.md#the-cost-of-flow-control-at-saturation). Repair restores 351,000 to
 430,000 records/s to an idle node (three runs).
 
 **Three nodes on one machine** have their logs in memory, on 12 cores of a busy 32-core VM. The scripts are in `lumen-experiments/`.
@@ -35,7 +35,7 @@ Each case starts new clients in a new JVM, so its first second includes their ha
 |---|---|
 | `faults/flow-control.sh`: the same bursts with all nodes on one core, whose peak is about 480,000 writes/s | No failure from 2 or 8 clients. **From 200 clients, 2% of the requests fail.** |
 | `overload/run.sh cpu-quota 15`: 250,000 writes/s and 3,000 reads/s on nodes with 15% of a CPU | One client gets 216,000 writes/s. **200 clients get 138,000**, and 0.4% of the requests are `TIMEOUT`. See the [limits](../../docs/internals/flow-control.md#limits). |
-| A 2 s pause of all nodes on two cores, at 300,000 writes/s from 200 clients ([method](../flow-control.md#real-processes-at-ff02a53-and-f45c653)), three times | No failure, and at most 3% more attempts in the 6 s from its start. The backlog drains in 2 to 3 s. Write p99 is normal in the next second, **read p99 after 3 s more**. |
+| A 2 s pause of all nodes on two cores, at 300,000 writes/s from 200 clients ([method](../decisions/flow-control.md#real-processes-at-ff02a53-and-f45c653)), three times | No failure, and at most 3% more attempts in the 6 s from its start. The backlog drains in 2 to 3 s. Write p99 is normal in the next second, **read p99 after 3 s more**. |
 | `connections/cold_start.py`: 400,000 writes/s from a new client to new nodes, twice | No failure. Write p99 is 196 and 287 ms in the first second, and at most 20 ms from the third on. |
 | `faults/memory_limit.py`: uploads, pauses and slow readers in cgroups (v1) of 512 MiB and 1 GiB | No node is killed. The peaks are 443 and 756 MiB, with socket buffers. |
 | `scripts/measure_hash_tags`: 0.5 M and 5 M keys under one hash tag, without TLS | Import, join and repair take at most 1.14 times as long as with spread keys. An export takes up to 4 times as long. |

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Sends the full load from a new client to three new nodes. See journal/warm-start.md."""
+"""Sends the full load from a new client to three new nodes. See journal/decisions/warm-start.md."""
 import json
 import os
 

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Makes many TLS clients reconnect to one node, beside other load. See journal/handshake-thread.md.
+"""Makes many TLS clients reconnect to one node, beside other load. See journal/decisions/handshake-thread.md.
 
 Each client authenticates, and then sends PING every few seconds. After a failure or a timeout of 2 s
 it reconnects, with a random backoff of up to 1 s.

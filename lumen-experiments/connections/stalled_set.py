@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Times RESP batches of a healthy replica set while other connections wait for a stalled one.
 
-Two homes of one set of six nodes are paused. See journal/gateway-isolation.md.
+Two homes of one set of six nodes are paused. See journal/decisions/gateway-isolation.md.
 """
 import asyncio
 import itertools

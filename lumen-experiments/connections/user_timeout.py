@@ -2,7 +2,7 @@
 """Compares TCP_USER_TIMEOUT with the counters of TCP_INFO, for a paused and a lost receiver.
 
 Usage: unshare --net --map-root-user ./user_timeout.py   (needs iproute2 and nftables)
-See journal/dead-connections.md.
+See journal/decisions/dead-connections.md.
 """
 import contextlib
 import socket

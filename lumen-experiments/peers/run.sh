@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # Installs a peer, starts three nodes on loopback, runs the standard load, prints one line of
-# results, and removes the nodes and their data (under TMPDIR). See journal/peers.md.
+# results, and removes the nodes and their data (under TMPDIR). See journal/measurements/peers.md.
 #
 # Usage: run.sh valkey|valkey-checked|cassandra [DRIVER_OPTION...]
 # Needs: Linux, Maven, a JDK 17 at JAVA_17_HOME, and micromamba for Valkey.

@@ -1,6 +1,6 @@
 /*
  * Compares system calls for one durable direct write of 8 KiB. The variants alternate, so that all
- * see the same interference. See journal/storage-small-commits.md.
+ * see the same interference. See journal/measurements/storage-small-commits.md.
  *
  * Usage: cc -O2 -o commit-calls commit-calls.c && ./commit-calls DIRECTORY
  */

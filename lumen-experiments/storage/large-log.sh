@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # Times the commits of three nodes with a large log beside fio with the same file and write sizes.
-# See journal/storage-large-log.md.
+# See journal/measurements/storage-large-log.md.
 #
 # Usage: large-log.sh DIRECTORY [LOG_GIB]     Needs: fio, jq.
 set -euo pipefail

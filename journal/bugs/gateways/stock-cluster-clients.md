@@ -7,7 +7,7 @@ cursor as the key. Any node continues any cursor, so the node that the cursor's 
 
 **No node can prevent the exceptions of a Jedis pipeline in a rolling restart.** In the source of Jedis 8.0.2, `MultiNodePipelineBase` connects to the cached address of a slot,
 and on a failure only drops the connection. Only the executor of single commands, a lookup by slot that pipelines do not use, an explicit call and an optional timer refresh the map; no reply to a pipeline does.
-So the address would have to answer while its process is stopped. The retry of [the earlier entry](../../bug-jedis-pipeline-fails-rolling-restart.md) remains the remedy, and `RollingRestartIT` runs it.
+So the address would have to answer while its process is stopped. The retry of [the earlier entry](jedis-pipeline-fails-rolling-restart.md) remains the remedy, and `RollingRestartIT` runs it.
 
 **GLIDE 2.6.2 keeps sending to a frozen node,** although the other nodes' maps omit it. `lumen-experiments/cluster-counts/frozen_node_glide.js` froze one of 3 nodes
 (small profile, release 0.3.0) for 45 s, with 6 clients for each setting:

@@ -58,7 +58,7 @@ call_valkey() {
 }
 
 # Three consecutive hosts hold a shard on each port, and the n-th of them is the n-th port's primary.
-# Replication has no TLS, with which a replica on a slow disk falls behind (journal/peers.md).
+# Replication has no TLS, with which a replica on a slow disk falls behind (journal/measurements/peers.md).
 start_valkey() {
   local process_count=${VALKEY_PROCESS_COUNT:-1} slot_count=16384 index port primary_index shard_index
   local shard_count=$((${#hosts[@]} * process_count / 3)) group_index=$((host_index / 3))

@@ -15,7 +15,7 @@ import org.slf4j.LoggerFactory;
 /**
  * Gets the request path compiled before a new node opens its ports, by running load on a {@link
  * ScratchCluster} in the same JVM. A node with data skips it, because its cluster may be waiting
- * for it. See journal/warm-start.md.
+ * for it. See journal/decisions/warm-start.md.
  */
 final class WarmUp {
   private static final Logger LOG = LoggerFactory.getLogger(WarmUp.class);

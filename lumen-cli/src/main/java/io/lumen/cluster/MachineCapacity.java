@@ -13,7 +13,7 @@ import java.util.regex.Pattern;
 record MachineCapacity(long memoryMebibytes, long threadCount, long diskMebibytes) {
   /**
    * What one idle node takes besides shared pages, rounded up from the figures in
-   * journal/jvm-options.md.
+   * journal/decisions/jvm-options.md.
    */
   private static final MachineCapacity SMALL_NODE = new MachineCapacity(50, 17, 10);
 

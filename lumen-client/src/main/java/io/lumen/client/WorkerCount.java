@@ -1,6 +1,6 @@
 package io.lumen.client;
 
-/** Decides how many I/O threads share a client's calls. See journal/client-threads.md. */
+/** Decides how many I/O threads share a client's calls. See journal/decisions/client-threads.md. */
 final class WorkerCount {
   /** Above this CPU load, a thread's queueing delay rises steeply. */
   private static final double MAX_LOAD = 0.7;

@@ -16,7 +16,7 @@ import jdk.net.ExtendedSocketOptions;
  * Closes a connection whose remote kernel has stopped acknowledging, as after a firewall has
  * forgotten it or the machine has vanished. A paused process keeps its connection, because its
  * kernel still answers window probes. {@code TCP_USER_TIMEOUT} cannot tell the two apart; see
- * journal/dead-connections.md.
+ * journal/decisions/dead-connections.md.
  *
  * <p>It polls {@code TCP_INFO} only while output is unacknowledged. TCP keepalive covers idle
  * connections, and is all that JDK sockets offer.

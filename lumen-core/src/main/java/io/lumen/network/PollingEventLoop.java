@@ -17,7 +17,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * An event loop that can, for a while, poll its sockets instead of being woken by each packet. A
  * wake-up costs both the sender and the receiver as much as dozens of records. Timers and tasks
- * wake it as usual, and it reads the sockets before it runs them. See journal/batching.md.
+ * wake it as usual, and it reads the sockets before it runs them. See
+ * journal/decisions/batching.md.
  */
 final class PollingEventLoop extends SingleThreadIoEventLoop {
   private static final long POLL_INTERVAL_NANOS = MICROSECONDS.toNanos(1000);

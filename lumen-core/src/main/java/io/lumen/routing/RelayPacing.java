@@ -7,7 +7,7 @@ import io.lumen.network.MovingAverage;
 /**
  * Keeps about four packets of sparse traffic in flight to one replica set. Such packets have so few
  * records that credit never limits them, and a slow node would spend all its time receiving them.
- * See journal/relays.md.
+ * See journal/decisions/relays.md.
  */
 final class RelayPacing {
   private static final int PACKETS_IN_FLIGHT = 4;

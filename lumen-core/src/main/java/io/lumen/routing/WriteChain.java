@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The overlapping writes of one key, in the order of their calls. It decides when each is sent, and
- * gives each the outcome of that order. See journal/bug-false-superseded-in-pipeline.md.
+ * gives each the outcome of that order. See journal/bugs/gateways/false-superseded-in-pipeline.md.
  *
  * <p>Invariant: a write is sent only when each earlier one is finished, or can be <em>judged</em>
  * without its homes' verdict. That takes a <em>cover</em>: a read, or an earlier write that ends as

@@ -17,7 +17,7 @@ import java.util.stream.Stream;
  * Decides where a task reads one topic partition, and which of the records it writes. The records
  * of a full replica set are skipped, so that they delay no others and take no heap: Kafka still has
  * them. Once that set has room, the consumer seeks back and <em>replays</em> them, in time slices
- * that alternate with new records (journal/kafka-isolation.md).
+ * that alternate with new records (journal/decisions/kafka-isolation.md).
  *
  * <p>Invariant: the consumer has delivered every record from the start of the replay to {@code
  * position}, and no set in {@code replayedSets} had a gap before that start.

@@ -90,7 +90,8 @@ final class SinkConfig extends AbstractConfig {
             DELETE_ENABLED,
             ConfigDef.Type.BOOLEAN,
             // Off, because a deletion is final, and compacted topics also use null values merely to
-            // expire keys. Turn it on if a null value retires a meter (journal/kafka-exactness.md).
+            // expire keys. Turn it on if a null value retires a meter
+            // (journal/decisions/kafka-exactness.md).
             false,
             Importance.MEDIUM,
             "Whether a null value deletes its key's readings up to the record's sequence.")

@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
  * the window of its {@link SinkBuffer} is full. It skips the records of a full replica set until
  * the {@link PartitionCursor} replays them, and pauses the consumer only if no set takes records.
  * Pausing is not the usual backpressure, because a resumed topic partition waits for the consumer's
- * long poll of the others (journal/kafka-sink.md).
+ * long poll of the others (journal/decisions/kafka-sink.md).
  *
  * <p>Not thread-safe: Connect calls a task on one thread.
  */

@@ -17,13 +17,15 @@ import java.util.Set;
  * <p>No node's load exceeds {@link #MAX_LOAD_RATIO} times the mean of its rack (the mean rounded up
  * in a fresh ring). While rack sizes differ by at most a factor of 2, no node has more than {@link
  * #MAX_CO_REPLICAS} co-replicas; beyond that, the limit of the smaller racks grows in proportion.
- * The options and measurements are in journal/ring.md.
+ * The options and measurements are in journal/decisions/ring.md.
  */
 public final class TokenAllocator {
   public static final double MAX_LOAD_RATIO = 1.25;
   public static final int MAX_CO_REPLICAS = 32;
 
-  /** The ranges of each node in a fresh ring. The comparison is in journal/token-count.md. */
+  /**
+   * The ranges of each node in a fresh ring. The comparison is in journal/decisions/token-count.md.
+   */
   public static final int TOKENS_PER_NODE = 1;
 
   private static final int BASE_RANGE_LIMIT = 256;

@@ -18,7 +18,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * The way from the RESP and HTTP connections of a node to its router, with the flow control of both
- * ports. See journal/resource-plan.md.
+ * ports. See journal/decisions/resource-plan.md.
  *
  * <p>A request passes three quotas: for its input, and then for a write's records or a read's
  * result. Where one is exhausted, the request waits and its socket is not read. Only unsent replies

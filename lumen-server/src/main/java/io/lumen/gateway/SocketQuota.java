@@ -6,7 +6,7 @@ import io.netty.channel.epoll.EpollChannelOption;
 
 /**
  * A node-wide limit on the kernel's socket buffers, which cgroup v2 counts as the node's memory.
- * See journal/resource-plan.md.
+ * See journal/decisions/resource-plan.md.
  *
  * <p>Each socket has buffers of a fixed size, which are charged only while they can stay full: the
  * receive buffer while the node does not read, and the send buffer while the client does not. A

@@ -5,7 +5,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 /**
  * Intervals and thresholds of failure detection and gossip. Every node of a cluster must use the
- * same heartbeat interval. journal/failure-detection-phi.md derives the thresholds.
+ * same heartbeat interval. journal/decisions/failure-detection-phi.md derives the thresholds.
  *
  * @param heartbeatIntervalNanos between heartbeats, and between evaluations of the evidence
  * @param suspectPhi the low threshold, which starts the probes

@@ -5,7 +5,8 @@ package io.lumen.membership;
  *
  * <p>The model is an exponential tail that begins at the mean heartbeat interval, with the standard
  * deviation as its scale. Phi is then linear in the silence, so it cannot overflow or lose
- * precision. journal/failure-detection-phi.md compares the model with others on recorded traces.
+ * precision. journal/decisions/failure-detection-phi.md compares the model with others on recorded
+ * traces.
  */
 public final class PhiAccrual {
   private static final double LN_10 = Math.log(10);

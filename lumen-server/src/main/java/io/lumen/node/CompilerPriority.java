@@ -9,7 +9,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Keeps the JVM's optimizing compiler from taking half of a single CPU while a node recovers, and
- * from delaying its first requests. It still gets all idle time. See journal/warm-start.md.
+ * from delaying its first requests. It still gets all idle time. See
+ * journal/decisions/warm-start.md.
  */
 public final class CompilerPriority {
   /** The kernel truncates the name to 15 characters. */

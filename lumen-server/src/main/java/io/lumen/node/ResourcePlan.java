@@ -10,7 +10,7 @@ import java.lang.management.ManagementFactory;
 
 /**
  * Divides a node's memory and file descriptors. No other class asks how much there is of either.
- * The sizes are measured in journal/resource-plan.md.
+ * The sizes are measured in journal/decisions/resource-plan.md.
  *
  * <p>The JVM has chosen the heap before this runs, from the same memory size (see
  * node-default.options). The table gets what the other parts leave, so the parts add up unless the

@@ -6,7 +6,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 /**
  * Chooses how long a node with a high write rate collects writes for one commit, and so how much
- * latency it spends to save CPU. See journal/batching.md.
+ * latency it spends to save CPU. See journal/decisions/batching.md.
  *
  * <p>The interval is proportional to the write rate, so a lightly loaded node has none. It is used
  * only while it does not throttle the senders, as it would those that wait for acknowledgements.

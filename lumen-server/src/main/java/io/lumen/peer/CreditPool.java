@@ -11,7 +11,7 @@ import io.lumen.protocol.TrafficClass;
  * Grants the credit of one traffic class. All grants together are what the node has answered in the
  * last {@code queueNanos}, so its queues, socket buffers included, drain in about that time for any
  * number of senders, whether disk, CPU or network is the limit. The rest of a burst waits at the
- * senders, where it can still be refused at no cost. See journal/flow-control.md.
+ * senders, where it can still be refused at no cost. See journal/decisions/flow-control.md.
  *
  * <p>Half of the pool is divided by the senders' own rates, so that small senders do not leave it
  * unused. The other half is divided equally, so the rates of waiting senders converge.

@@ -20,7 +20,7 @@ import java.util.stream.IntStream;
 
 /**
  * Requests an erasure after each delete of a co-replica. If this node has missed the tombstone and
- * the key was written again, it sees only an overwrite. See journal/erasure.md.
+ * the key was written again, it sees only an overwrite. See journal/decisions/erasure.md.
  *
  * <p>Invariant: a source's delete counts as covered only with an erasure that is requested after a
  * complete round of pulls from that source, which began after the delete. The deleted value has

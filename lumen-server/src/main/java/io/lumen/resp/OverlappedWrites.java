@@ -15,7 +15,8 @@ import org.jspecify.annotations.Nullable;
  * Replies are written in order, so those writes have their outcomes by the read's reply, which is
  * the highest version among the read's result, which may be a tombstone, and the acknowledged
  * writes. The result covers all that was acknowledged before the read began, and an acknowledged
- * write is durable on a quorum, so no later read returns less. See journal/resp-hot-keys.md.
+ * write is durable on a quorum, so no later read returns less. See
+ * journal/decisions/resp-hot-keys.md.
  *
  * <p>It holds a value only while its key has a registered read, whose reservation covers that.
  */

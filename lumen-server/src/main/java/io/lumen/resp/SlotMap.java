@@ -15,7 +15,7 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Assigns each slot to one of its homes, for one client. See journal/slot-maps.md.
+ * Assigns each slot to one of its homes, for one client. See journal/decisions/slot-maps.md.
  *
  * <p>In a small cluster the three homes of an arc take a third each. In a larger one the client's
  * rack takes all of it, so that the client fills a third as many packets. In both, the slots of an

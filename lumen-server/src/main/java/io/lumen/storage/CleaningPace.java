@@ -6,7 +6,7 @@ package io.lumen.storage;
  * <p>Copies are a small, steady fraction of the writes. If that is too slow the log grows, so fewer
  * records outlive it, and only near its bound of about 3.5 times the live bytes does the fraction
  * rise. A saturated disk trades more space for fewer copies. The <em>backlog</em> is the cleanable
- * part of the log, in passes. See journal/storage-cleaning.md.
+ * part of the log, in passes. See journal/decisions/storage-cleaning.md.
  */
 final class CleaningPace {
   private static final double STEADY_COPY_RATIO = 1.0 / 8;

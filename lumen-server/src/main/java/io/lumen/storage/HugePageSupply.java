@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  * <p>In a virtual machine whose host backs its memory lazily, the first access to a huge page can
  * take 10 ms. Linux locks the mapping for that time, so a system call that splits or extends it
  * would block too. Pages are therefore slices of regions that are mapped once, and a page is moved
- * or unmapped only while no fault is in flight. See journal/storage-table.md.
+ * or unmapped only while no fault is in flight. See journal/decisions/storage-table.md.
  */
 final class HugePageSupply {
   private static final int THREAD_COUNT = 4;

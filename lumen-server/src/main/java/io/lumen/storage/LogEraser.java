@@ -11,7 +11,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Removes deleted values from the log's files. See journal/erasure.md.
+ * Removes deleted values from the log's files. See journal/decisions/erasure.md.
  *
  * <p>A round takes the end of the log as its boundary, and has the cleaner retire everything before
  * it. Those bytes remain in retired segments, and in recycled ones ahead of the log, so the round

@@ -8,7 +8,7 @@ import java.util.Arrays;
 /**
  * The index of one partition, by extendible hashing: a directory maps the top {@code depth} bits of
  * a key hash to a {@link SubTable}. A full sub-table splits in two, so that no operation depends on
- * the size of the partition. See journal/storage-sub-tables.md.
+ * the size of the partition. See journal/decisions/storage-sub-tables.md.
  */
 final class PartitionIndex {
   /** A sub-table of this size splits instead of growing. */

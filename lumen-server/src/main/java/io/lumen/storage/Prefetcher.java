@@ -8,7 +8,7 @@ import static org.agrona.UnsafeApi.getFloat;
  * <p>Java has no prefetch instruction, and a load blocks the reorder buffer until it completes. So
  * callers first collect addresses, and a loop with nothing else in it then loads from them. It adds
  * the words up as floats, which takes half as long as an integer sum on AMD EPYC. See
- * journal/speed.md.
+ * journal/measurements/speed.md.
  */
 final class Prefetcher {
   private static final int CACHE_LINE_BYTES = 64;

@@ -12,7 +12,7 @@ import io.netty.channel.epoll.EpollTcpInfo;
  * handshake is wasted, and their retries keep it so. A stream of abandoned connections shows how
  * long clients wait; those that have used three quarters of that time are skipped too. Occasional
  * ones, such as health checks during a pause, cause no other connection to be skipped. See
- * journal/handshake-thread.md.
+ * journal/decisions/handshake-thread.md.
  *
  * <p>Not thread-safe: the handshake thread owns it.
  */

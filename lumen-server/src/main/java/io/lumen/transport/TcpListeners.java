@@ -23,7 +23,7 @@ import java.util.function.Consumer;
 
 /**
  * Opens a node's TCP ports. The handshake thread accepts connections and runs their handshakes;
- * each connection then moves to the event loop for good. See journal/handshake-thread.md.
+ * each connection then moves to the event loop for good. See journal/decisions/handshake-thread.md.
  */
 @SuppressWarnings("FutureReturnValueIgnored") // A failed write or close ends the connection.
 public final class TcpListeners {

@@ -28,7 +28,7 @@ import picocli.CommandLine.Option;
 
 /**
  * Runs a producer, a broker and a Connect worker on this machine against a running Lumen cluster.
- * Results are in journal/kafka-sink.md.
+ * Results are in journal/decisions/kafka-sink.md.
  */
 @Command(name = "kafka-benchmark", mixinStandardHelpOptions = true, showDefaultValues = true)
 public final class KafkaBenchmark implements Callable<Integer> {

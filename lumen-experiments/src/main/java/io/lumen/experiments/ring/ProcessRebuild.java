@@ -14,7 +14,7 @@ import java.util.concurrent.TimeoutException;
 
 /**
  * Prints the time from the joint to the final epoch on idle node processes, for a node with 400,000
- * records and this build's token count. Results are in journal/token-count.md.
+ * records and this build's token count. Results are in journal/decisions/token-count.md.
  */
 public final class ProcessRebuild {
   private static final int REPEAT_COUNT = 3;

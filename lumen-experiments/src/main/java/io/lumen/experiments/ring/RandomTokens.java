@@ -7,7 +7,7 @@ import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 
-/** Classic consistent hashing, the alternative that lost in journal/ring.md. */
+/** Classic consistent hashing, the alternative that lost in journal/decisions/ring.md. */
 public final class RandomTokens {
   private RandomTokens() {}
 

@@ -11,7 +11,7 @@ import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.ToDoubleFunction;
 
-/** Prints the tables of journal/ring.md. Arguments: an allocator's name, and a seed. */
+/** Prints the tables of journal/decisions/ring.md. Arguments: an allocator's name, and a seed. */
 public final class RingComparison {
   private final List<Step> steps = new ArrayList<>();
   private final long seed;

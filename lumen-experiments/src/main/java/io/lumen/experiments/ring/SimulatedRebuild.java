@@ -17,7 +17,7 @@ import java.util.concurrent.CompletableFuture;
 /**
  * Prints the virtual time from the joint to the final epoch, for a node with 400,000 records, on a
  * network with a round trip of 2 ms. The simulator charges no CPU time, so this counts round trips
- * and commits. Results are in journal/token-count.md.
+ * and commits. Results are in journal/decisions/token-count.md.
  */
 public final class SimulatedRebuild {
   private final SimulatedCluster cluster;

@@ -10,7 +10,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 
-/** Prints the ring tables of journal/token-count.md. The argument is a seed. */
+/** Prints the ring tables of journal/decisions/token-count.md. The argument is a seed. */
 public final class TokenCountComparison {
   private final long seed;
   private final int nodeCount;

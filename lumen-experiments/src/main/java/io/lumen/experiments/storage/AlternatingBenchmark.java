@@ -14,7 +14,7 @@ import java.util.function.LongSupplier;
 
 /**
  * Compares builds of the store on a busy machine. They run in one process and take turns of 100,000
- * writes, so that all see the same interference. See journal/storage-sub-tables.md.
+ * writes, so that all see the same interference. See journal/decisions/storage-sub-tables.md.
  *
  * <p>Arguments: an empty directory, the key count, the number of writes per key, and a class
  * directory for each build.

@@ -12,7 +12,9 @@ import java.util.SortedMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** Commits through the page cache. It lost to direct I/O: see journal/storage-engine.md. */
+/**
+ * Commits through the page cache. It lost to direct I/O: see journal/decisions/storage-engine.md.
+ */
 record BufferedDisk(Disk disk) implements Disk {
   @Override
   public void commit(List<Write> writes, Consumer<@Nullable Throwable> completion) {

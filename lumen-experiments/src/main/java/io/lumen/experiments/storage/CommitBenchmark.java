@@ -11,7 +11,7 @@ import org.HdrHistogram.Histogram;
 
 /**
  * Commits the load of one node of the fleet every millisecond, in an empty directory. Prints the
- * figures of journal/storage-small-commits.md for each 10,000 commits.
+ * figures of journal/measurements/storage-small-commits.md for each 10,000 commits.
  *
  * <p>Arguments: the directory, and the number of lines to print.
  */

@@ -19,7 +19,7 @@ import java.util.zip.CRC32C;
 
 /**
  * Keeps only key hash, sequence and log position in memory, and reads values from a circular log.
- * It lost: see journal/storage-engine.md.
+ * It lost: see journal/decisions/storage-engine.md.
  *
  * <p>It omits work that a real store needs, which favours it: it trusts the 64-bit key hash, keeps
  * no digests, never grows and cannot recover.

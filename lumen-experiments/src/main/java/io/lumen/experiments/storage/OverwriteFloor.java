@@ -16,7 +16,7 @@ import java.util.SplittableRandom;
 
 /**
  * Times the least that a table must do: overwrite one of 2 M records at random, with each way to
- * prefetch it. For x86-64 only. See journal/storage-table.md.
+ * prefetch it. For x86-64 only. See journal/decisions/storage-table.md.
  */
 @SuppressWarnings("restricted")
 public final class OverwriteFloor {

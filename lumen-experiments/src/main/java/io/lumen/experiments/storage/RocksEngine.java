@@ -18,7 +18,9 @@ import org.rocksdb.RocksDBException;
 import org.rocksdb.WriteBatch;
 import org.rocksdb.WriteOptions;
 
-/** RocksDB with a block cache that holds all data. It lost: see journal/storage-engine.md. */
+/**
+ * RocksDB with a block cache that holds all data. It lost: see journal/decisions/storage-engine.md.
+ */
 final class RocksEngine implements Engine {
   private final RocksDB database;
   private final WriteOptions writeOptions;

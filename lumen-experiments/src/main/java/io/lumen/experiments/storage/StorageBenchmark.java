@@ -17,7 +17,10 @@ import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
-/** Prints the figures of journal/storage-*.md: one replica's storage, without a network. */
+/**
+ * Prints the figures of the storage-* entries of the journal: one replica's storage, without a
+ * network.
+ */
 @Command(name = "StorageBenchmark", mixinStandardHelpOptions = true, showDefaultValues = true)
 public final class StorageBenchmark implements Callable<Integer> {
   enum EngineKind {

@@ -12,7 +12,7 @@ import org.junit.jupiter.api.Test;
 
 /**
  * A client learns new addresses only from a node that it knows. The checks exempt it only if it
- * could not ask one, as in seeds 3954 and 8715 of journal/weakened-tests.md.
+ * could not ask one, as in seeds 3954 and 8715 of journal/bugs/reviews/weakened-tests.md.
  */
 class ClientDiscoveryTest {
   private final SimulatedCluster cluster = new SimulatedCluster(1, 3, ClusterSettings.DEFAULT);

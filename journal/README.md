@@ -1,0 +1,512 @@
+# Journal
+
+One entry for each design decision, measurement or bug, with the options that lost. An entry describes the code of its
+time; its status says whether it still holds. `scripts/index-journal` generates this page.
+
+## decisions
+
+- [Access control](decisions/access-control.md): current
+- [Admission by net growth](decisions/admission.md): current
+- [The audit log](decisions/audit-log.md): current
+- [A budget for background work](decisions/background-budget.md): current
+- [Commit batching, socket polling and TLS in bulk](decisions/batching.md): current
+- [A full home pulls before another one stops](decisions/check-stop-pulls.md): current
+- [Packaging the Java client](decisions/client-packaging.md): current
+- [What the Java client does around the router](decisions/client-requests.md): current
+- [A busy Java client: more threads, or forwarding](decisions/client-threads.md): current
+- [DBSIZE and scans of stock cluster clients](decisions/cluster-client-counts.md): current
+- [The whole cluster's state from any node](decisions/cluster-status.md): current
+- [Reloading credentials](decisions/credentials-reload.md): current
+- [The data path: direct and forwarded, paced output, credit](decisions/data-path.md): current
+- [Dead connections and changed addresses](decisions/dead-connections.md): current
+- [Environments](decisions/environments.md): current
+- [Erasing deleted values](decisions/erasure.md): current
+- [Evicting a slow node, and maintenance](decisions/eviction.md): current
+- [Expected-to-fail tests of open bugs](decisions/expected-failures.md): current
+- [Detecting a truncated export](decisions/export-integrity.md): current
+- [The phi model and its thresholds](decisions/failure-detection-phi.md): current
+- [Dead or busy](decisions/failure-detection.md): current
+- [Flow control: queues that are bounded in time](decisions/flow-control.md): current
+- [Isolation in the gateway](decisions/gateway-isolation.md): current
+- [Gossip](decisions/gossip.md): current
+- [The handshake thread](decisions/handshake-thread.md): current
+- [The HTTP port](decisions/http-port.md): current
+- [Importing files with columns of their own](decisions/import-columns.md): current
+- [An import writes whole versions](decisions/import-of-versions.md): current
+- [JVM options of a node](decisions/jvm-options.md): current
+- [What the Kafka sink accepts](decisions/kafka-exactness.md): current
+- [Generations in the Kafka sink](decisions/kafka-generations.md): current
+- [Isolating replica sets in the Kafka sink](decisions/kafka-isolation.md): current
+- [The Kafka sink rereads a partition after every leader election](decisions/kafka-leader-epochs.md): current
+- [The Kafka sink's flow control](decisions/kafka-sink.md): current
+- [Lasting faults in the random mix](decisions/lasting-faults.md): current
+- [Delete, reset and silent keys](decisions/life-cycle.md): superseded by versions
+- [Of two values for one version, the value that two homes hold wins](decisions/majority-value.md): current
+- [Mutations without branches in protocol code](decisions/mutations.md): current
+- [Named tokens](decisions/named-tokens.md): current
+- [A node reports its own pauses in surveys](decisions/pauses-in-surveys.md): current
+- [A power cut on one machine](decisions/power-cut-test.md): current
+- [Prometheus discovers its targets from any node](decisions/prometheus-target-discovery.md): current
+- [Protocol versions and the feature level](decisions/protocol-versions.md): current
+- [Record format 2](decisions/record-format.md): current
+- [Relays for every sender](decisions/relays.md): current
+- [Catch-up, copying and anti-entropy](decisions/repair.md): current
+- [The replication protocol](decisions/replication-protocol.md): current
+- [One resource plan, and one gateway for RESP and HTTP](decisions/resource-plan.md): current
+- [Export and import](decisions/resp-export.md): current
+- [Hot keys in a RESP pipeline](decisions/resp-hot-keys.md): current
+- [The RESP pipeline](decisions/resp-pipeline.md): current
+- [A returning directory merges, or is suspect](decisions/returning-directories.md): current
+- [Rings that do not descend from each other](decisions/ring-ancestry.md): current
+- [Ring changes that cannot complete](decisions/ring-change-liveness.md): current
+- [Ring changes without a master](decisions/ring-changes.md): current
+- [A client that never fetched the new ring](decisions/ring-refresh.md): current
+- [Token allocation](decisions/ring.md): current
+- [Load, slow nodes and availability in the simulator](decisions/simulated-load.md): current
+- [The cluster simulator](decisions/simulator.md): current
+- [Requests that failed while a link opened](decisions/simultaneous-connect.md): current
+- [Slot maps for Redis cluster clients](decisions/slot-maps.md): current
+- [Finding a node that is neither dead nor busy](decisions/slow-state.md): current
+- [Large requests in the small profile](decisions/small-profile-requests.md): current
+- [Cleaning without bursts](decisions/storage-cleaning.md): current
+- [Storage engine: a table in memory over a recycled log](decisions/storage-engine.md): current
+- [The commit log](decisions/storage-log.md): current
+- [Scrubbing the log, and late moves](decisions/storage-scrub.md): current
+- [Keys under one hash tag (D5)](decisions/storage-sub-tables.md): current
+- [The record table](decisions/storage-table.md): current
+- [One, two or four tokens per node](decisions/token-count.md): current
+- [The test of the rolling upgrade](decisions/upgrade-test.md): current
+- [Protocol 4 keeps release 0.2.0 out](decisions/version-fence.md): current
+- [Versions in RESP and HTTP](decisions/versions-in-gateways.md): current
+- [The writer names the generation](decisions/versions.md): current
+- [Warm starts](decisions/warm-start.md): current
+- [Observers as witnesses](decisions/witnesses.md): current
+
+## measurements
+
+- [What the correctness fixes cost on the hot path](measurements/cost-of-fixes.md): current
+- [Times and costs of failure detection](measurements/failure-detection.md): current
+- [Load, checking and faults on real processes](measurements/fault-tests.md): current
+- [Earlier figures of large clusters](measurements/fleet-earlier-figures.md): superseded by fleet
+- [The fleet: 300 machines, 1,000 nodes, one billion records](measurements/fleet.md): current
+- [Flow control on real processes](measurements/flow-control-runs.md): current
+- [Independent check of the promises](measurements/independent-check.md): current
+- [Checks of the installation and the dashboard](measurements/installation.md): current
+- [Netty's epoll against io_uring](measurements/io-uring.md): current
+- [The testers' scripts against the fixes](measurements/known-bug-scripts.md): current
+- [The direct path on one machine](measurements/one-machine.md): current
+- [Overload on real processes, as of release 0.3.0](measurements/overload.md): current
+- [Paced against immediate commits and flushes](measurements/pacing.md): current
+- [Valkey and Cassandra on the standard run](measurements/peers.md): current
+- [Power cuts and aligned bursts on 30 machines](measurements/power-cut-runs.md): current
+- [The regression tests on the faulty commits](measurements/regression-tests.md): current
+- [CPU per write](measurements/speed.md): current
+- [A large log and a large table](measurements/storage-large-log.md): current
+- [A commit every millisecond](measurements/storage-small-commits.md): current
+- [Aligned against random tokens on 90 processes](measurements/tokens-on-processes.md): current
+
+## bugs/backup
+
+- [After a cancelled reset, an import dropped the key's higher row](bugs/backup/cancelled-reset-drops-imported-row.md): superseded by import-of-versions
+- [An import dropped a higher row whose reset time was in the future](bugs/backup/clamped-reset-time-drops-row.md): superseded by import-of-versions
+- [Concatenated exports erased the live readings of keys that were reset twice](bugs/backup/concatenated-exports-erase-live-reading.md): superseded by import-of-versions
+- [A truncated export was accepted beside a spreadsheet export](bugs/backup/concatenated-exports.md): fixed
+- [Concatenated files were imported under other keys](bugs/backup/concatenated-files-change-keys.md): fixed
+- [After a conflict, an old meter's row replaced the stored version](bugs/backup/conflict-admits-old-meter-row.md): superseded by import-of-versions
+- [An import merged distinct meters into one key](bugs/backup/csv-merged-keys.md): fixed
+- [An import stored keys with a leading space or byte order mark](bugs/backup/csv-prefix-changes-key.md): fixed
+- [An import erased a reading if both clusters had been reset for one meter](bugs/backup/duplicate-reset-erases-reading.md): fixed
+- [An export ran out of memory with a small heap](bugs/backup/export-exhausts-small-heap.md): fixed
+- [An export of escaped text ran out of memory with a small heap](bugs/backup/export-of-escaped-text-exhausts-heap.md): fixed
+- [Exports of commit 8fcc7be were refused](bugs/backup/export-without-receive-times-refused.md): fixed
+- [An export wrote rows that made the import reject it](bugs/backup/export-writes-absent-row.md): fixed
+- [A failback dropped the higher row of a key that 0.2.0 had reset](bugs/backup/failback-drops-row-of-legacy-reset.md): superseded by import-of-versions
+- [A failback undid a reset](bugs/backup/failback-undoes-reset.md): superseded by import-of-versions
+- [An imported time in the future blocked its key](bugs/backup/future-time-blocks-key.md): fixed
+- [An import cancelled its own resets](bugs/backup/import-cancels-own-reset.md): superseded by import-of-versions
+- [An import silently dropped the deletion of a new meter's reading](bugs/backup/import-drops-deletion.md): superseded by import-of-versions
+- [An import dropped a reset key's row after a late lower sequence](bugs/backup/import-drops-higher-row.md): superseded by import-of-versions
+- [An import erased readings that were saved while it ran](bugs/backup/import-erases-concurrent-writes.md): superseded by import-of-versions
+- [Four inputs that an import misread or rejected](bugs/backup/import-misreads-rows.md): fixed
+- [An import with the read token reported UNAVAILABLE](bugs/backup/import-read-role-unavailable.md): fixed
+- [An import repeated a reset that preceded the stored reading](bugs/backup/import-repeats-earlier-reset.md): superseded by import-of-versions
+- [An import did not retry its role lookup](bugs/backup/import-role-not-retried.md): superseded by import-of-versions
+- [An import took a concurrent reset for its own](bugs/backup/import-undoes-concurrent-reset.md): superseded by import-of-versions
+- [An old export undid a reset whose key had no reading yet](bugs/backup/import-undoes-later-reset.md): superseded by import-of-versions
+- [An imported tombstone erased the new meter's reading](bugs/backup/imported-tombstone-undoes-reset.md): superseded by import-of-versions
+- [A failback from a lagging standby undid a reset](bugs/backup/lagging-standby-undoes-reset.md): fixed
+- [An import does not store a higher row of a cluster without the reset](bugs/backup/late-reading-supersedes-row.md): superseded by import-of-versions
+- [The newest export's row was superseded by its generation alone](bugs/backup/newest-export-is-superseded.md): superseded by import-of-versions
+- [Two provisional reset times pass for the same reset](bugs/backup/provisional-times-match.md): superseded by import-of-versions
+- [A file that ended in a repeated hour kept an older reading](bugs/backup/repeated-hour-keeps-older-reading.md): fixed
+- [The restore of 100,000 reset keys failed on an idle cluster](bugs/backup/restore-of-reset-keys-fails.md): superseded by import-of-versions
+- [An import repeated an old reset over a newer reading](bugs/backup/restore-replaces-newer-reading.md): superseded by import-of-versions
+- [An export failed over a link of 10 Mbit/s](bugs/backup/slow-link-fails-export.md): fixed
+- [An import failed over a link of 10 Mbit/s](bugs/backup/slow-link-fails-import.md): fixed
+- [An import dropped new rows of reset keys in or after a spreadsheet export](bugs/backup/spreadsheet-rows-dropped-for-reset-keys.md): superseded by import-of-versions
+- [A standby that lags past the import of a reset undoes it in a failback](bugs/backup/standby-lags-past-import.md): fixed
+- [An import stored shifted cells if a row's last column was empty](bugs/backup/surplus-cell-misread.md): fixed
+- [An export without its receive times undid a reset](bugs/backup/trimmed-export-undoes-reset.md): superseded by import-of-versions
+- [Two exports replace the reading of a meter that is live in a new cluster](bugs/backup/two-exports-block-live-meter.md): superseded by import-of-versions
+- [Exports from before and after a reset left the old meter's reading](bugs/backup/two-exports-undo-reset.md): superseded by import-of-versions
+- [An import guessed the offset of a zone abbreviation](bugs/backup/zone-abbreviation.md): fixed
+
+## bugs/check-stop
+
+- [With more than three nodes, two refusals of check-stop name each other](bugs/check-stop/check-stop-circular-remedy.md): fixed
+- [check-stop approved a stop although each full home lacked other keys](bugs/check-stop/check-stop-equal-full-homes.md): fixed
+- [check-stop approved a stop although the remaining homes could not reach each other](bugs/check-stop/check-stop-ignores-broken-link.md): fixed
+- [check-stop approved a stop although the remaining homes had expired certificates](bugs/check-stop/check-stop-ignores-expired-certificates.md): fixed
+- [check-stop approved a stop although a full home lacked saved keys](bugs/check-stop/check-stop-ignores-full-home.md): superseded by check-stop-pulls
+- [check-stop approved a stop although a full home held smaller, older values](bugs/check-stop/check-stop-ignores-larger-values.md): superseded by check-stop-pulls
+- [check-stop approved a stop although a remaining home needed 4 s for each fsync](bugs/check-stop/check-stop-ignores-slow-disk.md): fixed
+- [`check-stop` approved an outage through a seed that had missed a join](bugs/check-stop/check-stop-uses-outdated-ring.md): fixed
+- [During an upgrade, check-stop missed a broken link between two 0.2.0 nodes](bugs/check-stop/mixed-check-stop-ignores-broken-link.md): superseded by version-fence
+
+## bugs/cli
+
+- [An empty data-directory selected the working directory](bugs/cli/empty-data-directory-setting.md): fixed
+- [An argument that is not UTF-8 named another key](bugs/cli/non-utf8-argument.md): fixed
+- [A setting with `${x}` was silently changed](bugs/cli/setting-expands-variables.md): fixed
+- [Commands exited 0 with incomplete output](bugs/cli/silent-output-error.md): fixed
+- [A switch that was given twice was off](bugs/cli/switch-inverts-setting.md): fixed
+
+## bugs/client
+
+- [A client gets `UNAVAILABLE` for seconds after a power cut of all nodes](bugs/client/client-unavailable-after-power-cut.md): open
+- [One put during a large Java batch exhausted the heap](bugs/client/concurrent-put-fails-large-batch.md): fixed
+- [`connect` failed if its first seed was silent](bugs/client/connect-first-seed-down.md): fixed
+- [`connect` never succeeded at a round trip of 600 ms](bugs/client/connect-high-latency.md): fixed
+- [A client hung for good after a short lack of heap](bugs/client/dead-io-thread-not-replaced.md): fixed
+- [A failed RecordList.add left a record behind](bugs/client/failed-add-writes-other-key.md): fixed
+- [A large forbidden batch returned outcomes that ask for a retry](bugs/client/forbidden-batch-looks-retryable.md): fixed
+- [A Java client's concurrent writes overtook each other](bugs/client/java-calls-overtake-each-other.md): fixed
+- [A large Java batch that repeats a key overtook an earlier call](bugs/client/large-batch-overtakes-earlier-call.md): fixed
+- [With a linger of 250 ms, a large read fails on an idle cluster](bugs/client/linger-times-out-large-read.md): fixed
+- [A null argument failed all callers of a client](bugs/client/null-argument-fails-other-calls.md): fixed
+- [The silent list omitted two kinds of key](bugs/client/silent-list-omits-keys.md): fixed
+- [A silent scan that went on after a failure omitted keys](bugs/client/silent-retry-skips-keys.md): fixed
+- [A silent listing exceeded its client's backpressure limit](bugs/client/silent-scan-overloads-own-client.md): fixed
+- [A String key with an unpaired surrogate named another key](bugs/client/surrogate-key-names-other-meter.md): fixed
+- [A very long maxBlock threw under load](bugs/client/unbounded-max-block-throws.md): fixed
+
+## bugs/erasure
+
+- [A node whose join was aborted kept deleted values](bugs/erasure/aborted-joiner-keeps-deleted-value.md): fixed
+- [A home that missed a tombstone kept the deleted value in its files](bugs/erasure/deleted-value-stays-on-absent-home.md): fixed
+- [The erasure of a large node took more than 10 minutes](bugs/erasure/erasure-exceeds-ten-minutes.md): fixed
+- [A full home and a waiting replacement kept deleted values](bugs/erasure/full-node-keeps-deleted-value.md): open
+- [A join without any delete rewrites the logs](bugs/erasure/join-erasure-saturates-slow-disks.md): open
+- [A home that missed a delete kept the value if one ring change moved both other homes](bugs/erasure/missed-delete-not-erased-after-removal.md): fixed
+- [A waiting replacement, or a node restarted outside the ring, kept deleted values](bugs/erasure/outside-node-keeps-deleted-value.md): fixed
+- [A delete that was answered `SUPERSEDED` erased nothing](bugs/erasure/superseded-delete-not-erased.md): fixed
+- [One replica set without a quorum stopped a replacement's erasure in its other sets](bugs/erasure/waiting-replacement-skips-erasure.md): fixed
+
+## bugs/failure-detection
+
+- [A coordinator with a congested uplink made healthy homes SLOW](bugs/failure-detection/congested-sender-makes-peers-slow.md): open
+- [Delayed probes of a coordinator hide a home's slow link](bugs/failure-detection/delayed-probes-hide-slow-home.md): open
+- [Two groups stayed `DOWN` to each other after a partition](bugs/failure-detection/gossip-split-never-heals.md): fixed
+- [One broken link got a healthy node evicted](bugs/failure-detection/one-broken-link-evicts-node.md): fixed
+- [A long outage just after a short one made a node `SLOW`](bugs/failure-detection/outage-after-partition-makes-node-slow.md): fixed
+- [A pause in each burst of writes made a node `SLOW`](bugs/failure-detection/pause-in-each-burst-makes-node-slow.md): fixed
+- [Recurring pauses made a node `SLOW`](bugs/failure-detection/recurring-pauses-evict-node.md): fixed
+- [Short stalls hid a slow node](bugs/failure-detection/short-stalls-hide-slow-node.md): fixed
+- [A client behind a slow link hides a slow node](bugs/failure-detection/slow-client-hides-slow-home.md): open
+- [A node with a very slow link became SLOW late, or never](bugs/failure-detection/slow-link-is-not-slow.md): fixed
+
+## bugs/gateways
+
+- [Aborted HTTP batches exhausted the heap](bugs/gateways/aborted-batches-exhaust-heap.md): fixed
+- [A cluster client could not start while two homes were busy](bugs/gateways/busy-homes-refuse-slot-map.md): fixed
+- [`DBSIZE` answered without a quorum](bugs/gateways/dbsize-without-quorum.md): fixed
+- [A writer's own increasing sequences got `SUPERSEDED`](bugs/gateways/false-superseded-in-pipeline.md): fixed
+- [Healthy uploads starved at a full input quota](bugs/gateways/healthy-uploads-starve-at-input-quota.md): fixed
+- [A raw `#` in an HTTP target changed another key](bugs/gateways/http-fragment-truncates-key.md): fixed
+- [HTTP applied a write whose precondition was false](bugs/gateways/http-precondition-ignored.md): fixed
+- [An invalid delete shifted a pipeline's replies](bugs/gateways/invalid-delete-swaps-replies.md): fixed
+- [Jedis pipelines and node-redis threw in a rolling restart](bugs/gateways/jedis-pipeline-fails-rolling-restart.md): open
+- [A slot map of one node stranded a redis-py client](bugs/gateways/one-node-slot-map-strands-client.md): fixed
+- [A RESP pipeline of 190 KB exhausted the heap](bugs/gateways/pipelined-read-exhausts-heap.md): fixed
+- [A resent delete erased a later reading](bugs/gateways/resent-pipeline-deletes-new-reading.md): fixed
+- [A rounded RESP cursor skipped keys](bugs/gateways/scan-cursor-rounded-skips-keys.md): fixed
+- [A scan waited for the scans of closed connections](bugs/gateways/scan-waits-for-closed-connections.md): fixed
+- [SIGTERM dropped the requests of busy HTTP connections](bugs/gateways/shutdown-drops-http-requests.md): fixed
+- [Uploads fill the input pool and block other batches](bugs/gateways/slow-uploads-block-batch.md): open
+- [Slow uploads fill the input reserve](bugs/gateways/slow-uploads-fill-reserve.md): open
+- [Three reports about stock cluster clients](bugs/gateways/stock-cluster-clients.md): fixed
+- [A burst of batches on many connections exhausts the heap](bugs/gateways/upload-burst-exhausts-heap.md): open
+- [A reply that the node deferred got its client disconnected](bugs/gateways/withheld-reply-evicts-client.md): fixed
+- [The write quota did not count HTTP's objects for each record](bugs/gateways/write-chains-exceed-quota.md): fixed
+
+## bugs/kafka
+
+- [After a cancelled reset, the sink dropped that key's backlog](bugs/kafka/cancelled-reset-drops-kafka-backlog.md): superseded by kafka-generations
+- [A graceful broker restart replayed stored records](bugs/kafka/clean-election-replays-stored-records.md): superseded by kafka-leader-epochs
+- [With group.protocol=consumer, a rebalance killed the task](bugs/kafka/consumer-protocol-rebalance-kills-task.md): fixed
+- [A valid consumer setting failed every sink task](bugs/kafka/consumer-timeout-fails-task.md): fixed
+- [A Kafka replay undid a reset](bugs/kafka/crash-replay-undoes-reset.md): superseded by kafka-generations
+- [A deleted dead letter topic hung the task](bugs/kafka/deleted-dead-letter-topic-hangs-task.md): fixed
+- [The Kafka sink committed past expired records](bugs/kafka/expired-records.md): fixed
+- [Records that failed in a transformation, or were only logged, were committed](bugs/kafka/failed-transformation-loses-records.md): fixed
+- [A dead letter that was written quickly killed the task](bugs/kafka/fast-dead-letter-fails-task.md): fixed
+- [A partition without a leader paused the whole task](bugs/kafka/filtered-leaderless-partition-pauses-task.md): fixed
+- [A start without a leader commits an expired offset](bugs/kafka/leaderless-start-commits-expired-offset.md): fixed
+- [An election skips records if the committed offset has no leader epoch](bugs/kafka/offset-without-epoch-skips-records.md): fixed
+- [A pause during an assignment killed the task](bugs/kafka/pause-during-rebalance.md): fixed
+- [A pause during a revocation lost one poll of records](bugs/kafka/pause-during-revocation-loses-records.md): fixed
+- [After a resume, the task stalled until the next commit](bugs/kafka/pause-resume-stalls-task.md): fixed
+- [A restarted task missed a recreated cluster](bugs/kafka/recreated-cluster-not-noticed.md): fixed
+- [A topic that was recreated with fewer partitions stalled the task](bugs/kafka/recreated-smaller-topic-stalls-task.md): fixed
+- [The first records of a recreated topic were skipped](bugs/kafka/recreated-topic-skips-records.md): fixed
+- [On full nodes, refused keys delayed the sink's overwrites without limit](bugs/kafka/refused-keys-throttle-overwrites.md): fixed
+- [On full nodes, a few new meters stopped the sink for all meters](bugs/kafka/refused-new-keys-block-overwrites.md): fixed
+- [The sink never read refused records again while writes were slow](bugs/kafka/refused-records-never-replayed.md): fixed
+- [A replay from before a reset failed the sink task](bugs/kafka/replay-before-reset-fails-task.md): superseded by kafka-generations
+- [On full nodes, one reset key stopped the sink's overwrites](bugs/kafka/reset-key-blocks-full-sink.md): fixed
+- [On Connect 3, a converter's retriable error dropped records](bugs/kafka/retriable-converter-error-loses-records.md): fixed
+- [After two unclean leader elections, the sink skips records](bugs/kafka/second-election-skips-records.md): fixed
+- [The sink dropped a higher sequence of a reset key](bugs/kafka/sink-drops-newer-reading-of-reset-key.md): superseded by kafka-generations
+- [A slowly restarted task had no JMX bean](bugs/kafka/slow-restart-loses-metrics.md): fixed
+- [The sink failed at its first string key or value](bugs/kafka/string-converter-fails-task.md): fixed
+- [On full nodes, overwrites that time out can stay in Kafka](bugs/kafka/timed-out-overwrites-wait-for-room.md): fixed
+- [After a log truncation, a restarted sink skipped records](bugs/kafka/truncated-log-skips-records.md): fixed
+- [A task that failed right after a log truncation committed unstored records](bugs/kafka/truncation-then-failure-skips-records.md): fixed
+- [Consumer defaults of the worker lost records](bugs/kafka/unchecked-consumer-settings-lose-records.md): fixed
+- [An unreachable leader blocked the task in every commit](bugs/kafka/unreachable-leader-throttles-task.md): fixed
+
+## bugs/overload
+
+- [Cold processes with little CPU fail their first requests](bugs/overload/cold-cluster-fails-requests.md): open
+- [A connection that died behind a proxy failed requests for 10 s](bugs/overload/dead-proxy-connections.md): fixed
+- [Forwarding senders got a small part of the capacity of CPU-bound homes](bugs/overload/forwarding-senders-reduce-goodput.md): open
+- [Held writes reduced goodput and passed their deadline](bugs/overload/held-writes-reduce-goodput.md): fixed
+- [Forwarded writes failed on a healthy cluster at one-way delays of 300 ms and more](bugs/overload/high-latency-fails-forwarded-writes.md): open
+- [An idle coordinator answers `TIMEOUT` long after the loss of a quorum](bugs/overload/idle-coordinator-late-timeout.md): open
+- [200 new clients got under 10% of the goodput of CPU-bound nodes](bugs/overload/many-clients-cpu-bound-nodes.md): open
+- [700 clients that started at once in one JVM kept failing](bugs/overload/new-clients-collapse.md): open
+- [One of 200 senders doubled its share of a saturated disk](bugs/overload/one-sender-doubles-its-share.md): fixed
+- [Duplicates of a refused write are answered late](bugs/overload/refused-duplicates-wait-for-deadline.md): fixed
+- [A burst with many readings for each key gets needless errors](bugs/overload/repeated-keys-overload-burst.md): fixed
+- [A sender stayed with a slow coordinator, and refused writes that had two healthy homes](bugs/overload/slow-coordinator-keeps-traffic.md): fixed
+- [A slow rack uplink failed requests whose keys have two healthy homes](bugs/overload/slow-rack-uplink-fails-requests.md): fixed
+- [One slow replica set blocked a client's writes to the others](bugs/overload/slow-set-blocks-producer.md): open
+- [Bursts of errors that were never traced](bugs/overload/untraced-error-bursts.md): open
+
+## bugs/recovery
+
+- [Abandoned nodes served, and recovered nodes called themselves abandoned](bugs/recovery/abandoned-ring-still-serves.md): fixed
+- [An abort dropped a copy that a recovery needed](bugs/recovery/abort-drops-partial-copy.md): fixed
+- [`abort-change` of a recovery exited with 1, and the next `recover` reported that abort](bugs/recovery/abort-of-recovery-fails.md): fixed
+- [An evicted node refuses to start after an aborted recovery and a replacement](bugs/recovery/aborted-recovery-blocks-evicted-node.md): fixed
+- [An aborted replacement of a recovery's survivor replaced later writes](bugs/recovery/aborted-replacement-rejoins-after-recovery.md): fixed
+- [An outdated copy kept the partitions that its origin had dropped and regained](bugs/recovery/copy-keeps-regained-partitions.md): fixed
+- [A copy of a directory that had stored its own replacement keeps its records](bugs/recovery/copy-of-resumed-directory-keeps-records.md): fixed
+- [A given-up directory without a readable ring replaced later writes](bugs/recovery/damaged-given-up-disk-rejoins.md): fixed
+- [The proposal of a failed `recover` gave up two homes in a later outage](bugs/recovery/failed-recover-runs-in-later-outage.md): fixed
+- [A dead member blocked a forced recovery](bugs/recovery/forced-recovery-blocked-by-dead-member.md): fixed
+- [A disk that a recovery of release 0.2.0 had given up rejoined after the upgrade](bugs/recovery/given-up-disk-rejoins-after-upgrade.md): fixed
+- [Returning machines that reached only each other served their old ring](bugs/recovery/isolated-minority-serves-old-ring.md): open
+- [Machines that a recovery had given up served their old ring behind a TCP block](bugs/recovery/minority-with-gossip-serves-old-ring.md): fixed
+- [A replacement that ran 0.2.0 stalled a recovery](bugs/recovery/old-replacement-stalls-recovery.md): superseded by version-fence
+- [`recover` waited for a member that it did not name](bugs/recovery/recover-blocked-by-hung-member.md): fixed
+- [`recover` waited for a member that runs 0.2.0](bugs/recovery/recover-blocked-by-old-member.md): superseded by version-fence
+- [`recover` never ended while a node without enough memory waited to join](bugs/recovery/recover-blocked-by-small-joiner.md): fixed
+- [`recover` discarded records that had a surviving copy](bugs/recovery/recover-discards-surviving-records.md): fixed
+- [`recover` gave up a home that was live when the command began](bugs/recovery/recover-gives-up-home-that-was-live.md): fixed
+- [A running `recover` gave up the last intact home when it rebooted](bugs/recovery/recover-gives-up-rebooting-survivor.md): fixed
+- [`recover` reported success without a quorum, and failure during its copy](bugs/recovery/recover-reports-false-success.md): fixed
+- [`recover` through a 0.2.0 seed exited with 0 without a recovery](bugs/recovery/recover-through-old-seed-succeeds.md): superseded by version-fence
+- [A recovery became final although a running node held records that it had not merged](bugs/recovery/recovery-ends-beside-returned-records.md): fixed
+- [A recovery ignored a copied home if an empty replacement had its name](bugs/recovery/recovery-ignores-copy-beside-replacement.md): fixed
+- [A recovery discarded the records of lost homes that had returned](bugs/recovery/recovery-ignores-returned-home.md): fixed
+- [A replaced directory discards the last copy of its records](bugs/recovery/replaced-directory-drops-last-copy.md): fixed
+- [A replaced directory rejoined with its records at its successor's address](bugs/recovery/replaced-directory-rejoins.md): fixed
+- [A restart restored a dropped partition, and undid writes after a recovery](bugs/recovery/restart-restores-dropped-partition.md): fixed
+- [Frozen homes served their old ring after a recovery](bugs/recovery/resumed-homes-serve-after-recover.md): fixed
+- [A disk that missed a recovery replaced later writes](bugs/recovery/returning-disk-undoes-later-writes.md): fixed
+- [A returning majority voted on its conflicting ring until a forced recovery was final](bugs/recovery/returning-majority-votes-during-recovery.md): fixed
+- [After a rollback, the next upgrade replayed an old drop](bugs/recovery/reupgrade-replays-old-drop.md): superseded by version-fence
+- [A copy of a skipped member rejoins after its eviction with the records of other homes](bugs/recovery/skipped-copy-rejoins-after-eviction.md): fixed
+- [A member that is skipped after it adopted a recovery keeps the records of other homes](bugs/recovery/skipped-member-adopted-recovery.md): fixed
+- [A skipped member dropped the last copy of a partition that was not recovered](bugs/recovery/skipped-member-drops-last-copy.md): fixed
+- [A member that a recovery had skipped replayed its unlogged drop](bugs/recovery/skipped-member-undoes-drop.md): superseded by returning-directories
+- [A copy of a skipped member keeps the records of other homes](bugs/recovery/skipped-member-with-new-disk-id.md): fixed
+- [A dead member blocked a recovery that had a Paxos quorum](bugs/recovery/unforced-recovery-blocked-by-dead-member.md): fixed
+- [Below feature level 3, a restart undid a drop and erased writes after a recovery](bugs/recovery/unlogged-drop-erases-later-write.md): superseded by returning-directories
+- [An upgrade reloads the superseded records of a member that returned on 0.2.0](bugs/recovery/upgrade-reloads-superseded-records.md): fixed
+- [A directory that was replaced under 0.1.0 displaced its successor](bugs/recovery/upgrade-revives-replaced-directory.md): fixed
+
+## bugs/replication
+
+- [A write that got CONFLICT during a join replaced the saved value](bugs/replication/conflict-applied-during-join.md): superseded by majority-value
+- [After a partition, a write that got CONFLICT replaced the saved value](bugs/replication/conflict-replaces-saved-value.md): superseded by majority-value
+- [A duplicate during a join renewed the receive time](bugs/replication/duplicate-renews-receive-time.md): fixed
+- [Keys with equal hashes kept a node from catching up](bugs/replication/equal-hash-keys-block-catch-up.md): fixed
+- [Keys with equal hashes were not copied, and were lost with one disk](bugs/replication/equal-hash-keys-lost.md): fixed
+- [Two values with one hash counted as one version](bugs/replication/equal-value-hashes.md): fixed
+- [A node that had missed more than its disk holds never voted](bugs/replication/full-disk-blocks-catch-up.md): fixed
+- [Beside a dead home, a full disk failed reads while every partition counted as available](bugs/replication/full-home-fails-export.md): open
+- [A write was `SAVED` after a higher sequence had been acknowledged](bugs/replication/hedge-hides-higher-sequence.md): fixed
+- [A sender that was not connected to a healthy home dropped its copy](bugs/replication/idle-sender-drops-third-copy.md): fixed
+- [With two full homes, a larger value was stored on the third](bugs/replication/larger-value-two-full-homes.md): fixed
+- [A pause and a disk replacement renewed the receive time](bugs/replication/late-copy-renews-receive-time.md): fixed
+- [A lower write got `SAVED` after a higher one got `SUPERSEDED`](bugs/replication/lower-write-saved-after-superseded.md): fixed
+- [During an upgrade, homes with two values of one sequence do not converge](bugs/replication/mixed-conflict-never-converges.md): fixed
+- [During an upgrade, a conflict in a ring change replaced the saved value](bugs/replication/old-coordinator-conflict-during-copy.md): fixed
+- [A rejoining node's rejected value replaced the one on all three homes](bugs/replication/rejoin-replaces-saved-value.md): superseded by majority-value
+- [Repair of large values stayed at 57 KB/s](bugs/replication/repair-exceeds-ten-minutes.md): fixed
+- [A catch-up with slow steps took more than 10 minutes](bugs/replication/slow-catch-up-exceeds-ten-minutes.md): fixed
+- [A restarted home caught up from a slow home beside a healthy one](bugs/replication/slow-first-source-delays-catch-up.md): fixed
+
+## bugs/restart
+
+- [A delete ruled out the late `--moved` of two copied homes](bugs/restart/late-move-fails-after-delete.md): fixed
+- [One delete defeated a late `--moved` beside a dead home](bugs/restart/late-move-fails-beside-dead-home.md): fixed
+- [A snapshot with memory resumed as the same run, and no witness objected](bugs/restart/memory-snapshot-keeps-run-id.md): open
+- [After partial restarts, the cluster did not form without its seed](bugs/restart/partial-restart-forgets-addresses.md): fixed
+- [A copy of a disk that voted on some replica sets was no evidence against its original](bugs/restart/partly-voting-copy-is-exempt.md): fixed
+- [A restart beside a home with blocked TCP left two healthy homes without a quorum](bugs/restart/restart-beside-blocked-home.md): fixed
+- [A restart beside a home that sends but does not receive left their keys unavailable](bugs/restart/restart-beside-one-way-partition.md): open
+- [After a restart of all nodes, the others wait 15 s for a disk that has been replaced](bugs/restart/restart-waits-for-replaced-disk.md): open
+- [A rolled-back node voted past a paused witness that it had never heard of](bugs/restart/rollback-votes-past-paused-witness.md): fixed
+- [A rolled-back node voted past a witness that was starting too](bugs/restart/rolled-back-node-passes-restarted-witness.md): fixed
+- [A rolled-back node voted past a witness behind a broken link](bugs/restart/rolled-back-node-votes.md): fixed
+- [A started snapshot made the intact node give up its disk](bugs/restart/snapshot-discredits-intact-node.md): fixed
+
+## bugs/reviews
+
+- [Contradictions in the manual of 0.2.0](bugs/reviews/contradictions.md): current
+- [Design review](bugs/reviews/design-review.md): current
+- [Testers' leads on the gateways, the Java client and the sink](bugs/reviews/leads-clients.md): current
+- [Leads of the core and history testers](bugs/reviews/leads-core.md): current
+- [Leads on the operator's tools, backups and standards](bugs/reviews/leads-operator.md): current
+- [Leads of the core tester](bugs/reviews/leads-replication.md): current
+- [Leads on membership, ring changes, recovery and eviction](bugs/reviews/leads-ring.md): current
+- [Leads of the storage and disk testers](bugs/reviews/leads-storage.md): current
+- [A tester's leads on load and failure detection](bugs/reviews/leads-stress.md): current
+- [Review of changes to fault tests](bugs/reviews/test-changes.md): current
+- [Tests and promises that were weakened before 0.2.0](bugs/reviews/weakened-tests.md): current
+
+## bugs/ring
+
+- [An aborted removal delayed that node's eviction by an hour](bugs/ring/aborted-removal-blocks-eviction.md): fixed
+- [A replacement that could not begin prevented the eviction](bugs/ring/blocked-replacement-prevents-eviction.md): fixed
+- [`cluster start` added a removed node again](bugs/ring/cluster-start-readds-removed-node.md): fixed
+- [A node in a crash loop was never evicted](bugs/ring/crash-loop-prevents-eviction.md): fixed
+- [Writes failed for 2 s if a member and a joiner crashed as a join began](bugs/ring/crashes-at-start-of-join.md): fixed
+- [A node whose log writes fail was never evicted](bugs/ring/failing-disk-never-evicted.md): fixed
+- [A joiner in a crash loop kept the ring joint](bugs/ring/failing-joiner-never-aborted.md): fixed
+- [A copy that advances is aborted in its receiver's fifth run](bugs/ring/fifth-run-aborts-advancing-copy.md): open
+- [`remove` did not find a joiner that gossip had forgotten](bugs/ring/forgotten-joiner-not-removed.md): fixed
+- [The replacement of a node with a hung disk exited](bugs/ring/hung-disk-replacement-refused.md): fixed
+- [`init` created a second ring beside an existing cluster](bugs/ring/init-serves-empty-ring.md): fixed
+- [Ring commands timed out if their first seed was cut off](bugs/ring/isolated-first-seed.md): fixed
+- [Commands reported success through an isolated seed](bugs/ring/isolated-seed-reports-success.md): fixed
+- [A join became final onto dead joiners](bugs/ring/join-completes-with-dead-homes.md): fixed
+- [`maintenance --end` left an interrupted `--for` pending](bugs/ring/maintenance-end-keeps-request.md): fixed
+- [init created a ring that its 0.2.0 members could not join](bugs/ring/mixed-init-excludes-old-nodes.md): superseded by version-fence
+- [A new node joined the cluster whose dead member had its address](bugs/ring/new-node-joins-wrong-cluster.md): fixed
+- [One new seed drew a whole new cluster into a foreign one](bugs/ring/new-seed-joins-wrong-cluster.md): fixed
+- [A node that could send but not receive was never evicted](bugs/ring/node-that-receives-nothing-never-evicted.md): fixed
+- [A removal and the replacement of the same node alternated for ever](bugs/ring/removal-and-replacement-alternate.md): fixed
+- [`remove` reported three copies that did not exist, or used a member that was cut off](bugs/ring/remove-counts-down-home.md): fixed
+- [Commands failed beside one slow disk, or a seed without a ring](bugs/ring/remove-fails-beside-slow-disk.md): fixed
+- [`remove` ignored `--timeout` without a Paxos quorum](bugs/ring/remove-never-times-out.md): fixed
+- [`remove` returned while only two copies existed](bugs/ring/remove-returns-with-two-copies.md): fixed
+- [`remove` did not remove a joiner that was down](bugs/ring/removed-dead-joiner-rejoins.md): fixed
+- [No ring change completed while its Paxos majority included a slow disk](bugs/ring/slow-disk-blocks-replacement.md): fixed
+- [One small node blocks an eviction](bugs/ring/small-receiver-blocks-eviction.md): open
+- [Two stalled replacements kept the ring joint](bugs/ring/stalled-replacements-keep-ring-joint.md): fixed
+- [A waiting replacement erased one of only two copies](bugs/ring/waiting-replacement-drops-second-copy.md): fixed
+
+## bugs/routing
+
+- [An idle router refused new keys for homes that were no longer full](bugs/routing/idle-router-remembers-full-homes.md): fixed
+
+## bugs/security
+
+- [A client kept a deleted token after it was revoked](bugs/security/client-keeps-deleted-admin-token.md): fixed
+- [INFO had no redis_version](bugs/security/info-lacks-redis-version.md): fixed
+- [A certificate renewal made a revoked token valid again](bugs/security/issue-restores-revoked-token.md): fixed
+- [A certificate named one authority and was signed by another](bugs/security/issue-signs-with-wrong-authority.md): fixed
+- [A missing node.crt was reported as "File does not contain valid certificates"](bugs/security/missing-certificate-names-no-cause.md): fixed
+- [A missing token file lowered a client's role](bugs/security/missing-token-file-downgrades-role.md): fixed
+- [SIGHUP ended a node that had just been started](bugs/security/reload-during-start-kills-node.md): fixed
+- [Requests failed when all nodes deleted the old cluster secret together](bugs/security/secret-rotation-fails-requests.md): open
+- [A mistyped token raised a cluster notice that advised SIGHUP](bugs/security/typo-raises-token-rejected.md): fixed
+- [A rolling restart onto an untrusted certificate passed every check](bugs/security/untrusted-certificate-looks-healthy.md): fixed
+- [A token file of zeros was a valid token](bugs/security/zeroed-token-file-is-valid.md): fixed
+
+## bugs/status
+
+- [A copy showed no progress until a whole replica set was complete](bugs/status/copy-progress-by-replica-sets.md): fixed
+- [A node that reached no peer stayed ready](bugs/status/isolated-node-stays-ready.md): fixed
+- [/metrics counted healthy partitions after two racks had failed](bugs/status/metrics-healthy-after-two-racks-fail.md): fixed
+- [Metrics counted no unavailable partition beside a cut link](bugs/status/metrics-ignore-cut-link.md): fixed
+- [The status page's colors, notices and errors misled](bugs/status/misleading-page-states.md): fixed
+- [The status page made twelve false statements](bugs/status/status-page.md): fixed
+- [With every node dead, no critical alert fired](bugs/status/total-outage-no-critical-alert.md): fixed
+- [A home that both co-replicas cannot reach made those two not ready](bugs/status/unreachable-home-makes-healthy-homes-unready.md): fixed
+- [The status page and HTTP rejected valid tokens](bugs/status/valid-token-fails-status-page.md): fixed
+
+## bugs/storage
+
+- [A compression attribute on btrfs prevented the start](bugs/storage/btrfs-compression-prevents-start.md): fixed
+- [Damage to the last durable commits passed for a torn tail](bugs/storage/damaged-tail-taken-for-torn.md): fixed
+- [A node exited on a full btrfs after a snapshot was deleted](bugs/storage/deleted-snapshot-stops-blocked-node.md): fixed
+- [A start released the lock on its data directory](bugs/storage/directory-lock-released.md): fixed
+- [A reserve that was created on a full disk stayed empty](bugs/storage/empty-reserve-never-refilled.md): fixed
+- [Another program's file in the data directory stopped the node](bugs/storage/foreign-file-stops-node.md): fixed
+- [A node on a full XFS could not stop cleanly](bugs/storage/full-xfs-blocks-move.md): fixed
+- [A rename on a full XFS stopped the node at every start](bugs/storage/full-xfs-rename-crash.md): fixed
+- [A larger commit buffer made a full disk refuse every write](bugs/storage/larger-buffer-blocks-full-disk.md): fixed
+- [A nearly empty table counted as full](bugs/storage/nearly-empty-table-full.md): fixed
+- [A volume without a free inode stopped the node](bugs/storage/no-free-inode-crash.md): fixed
+- [A full disk refused overwrites after a change to the default profile](bugs/storage/profile-change-blocks-full-disk.md): fixed
+- [A node on a reflink copy exited once XFS was full](bugs/storage/reflink-copy-crash-loop.md): fixed
+- [The original of a reflink copy exited once XFS was full](bugs/storage/reflink-original-crash-loop.md): open
+- [A restart exceeded the memory limit](bugs/storage/restart-exceeds-memory-limit.md): fixed
+- [A damaged segment was recycled as it was](bugs/storage/scrubbed-segment-recycled.md): fixed
+- [A sparse copy whose holes did not fit voted, and then exited at every start](bugs/storage/sparse-copy-crash-loop.md): fixed
+- [A sparse copy of a data directory lost its preallocation](bugs/storage/sparse-move-loses-preallocation.md): fixed
+- [A node did not start on a file system without fallocate](bugs/storage/start-fails-without-fallocate.md): fixed
+- [A failed stat made a start replace an intact segment](bugs/storage/stat-error-destroys-segment.md): fixed
+- [Without an identity file, a value could pass for the last commit](bugs/storage/value-imitates-commit.md): fixed
+- [Writes were acknowledged into a deleted segment](bugs/storage/verify-repairs-into-deleted-segment.md): fixed
+
+## bugs/versions
+
+- [After an aborted recovery, an interrupted reset erased later readings](bugs/versions/aborted-recovery-drops-seals.md): fixed
+- [An applied delete got the error that means "nothing changes"](bugs/versions/applied-delete-reported-as-refused.md): superseded by versions
+- [A reset that an import had cancelled was answered `OK`](bugs/versions/cancelled-reset-reported-as-applied.md): superseded by versions
+- [A cancelled reset was answered OK](bugs/versions/cancelled-reset-reports-success.md): superseded by versions
+- [A write that waited in a node undid a reset](bugs/versions/closed-connection-undoes-reset.md): superseded by versions
+- [Two homes with equal ballots kept a key sealed](bugs/versions/equal-ballots-keep-key-sealed.md): fixed
+- [A new meter's Kafka record got a false `CONFLICT`](bugs/versions/false-conflict-after-reset.md): superseded by versions
+- [A reset timed out with one home paused](bugs/versions/first-reset-waits-for-paused-home.md): superseded by versions
+- [A record late in a large Java batch undid a reset](bugs/versions/large-batch-undoes-reset.md): superseded by versions
+- [One reset ran twice, and erased the new meter's reading](bugs/versions/one-reset-runs-twice.md): superseded by versions
+- [A write late in a paused node's pipeline undid a reset](bugs/versions/paused-pipeline-undoes-reset.md): superseded by versions
+- [A write in a paused node's socket undid a reset](bugs/versions/paused-write-undoes-reset.md): superseded by versions
+- [A briefly pending write undid a reset](bugs/versions/pending-write-undoes-reset.md): superseded by versions
+- [A reset that an import overtakes can be answered as saved](bugs/versions/recent-import-cancels-reset.md): fixed
+- [A delete that threw "Nothing was written" was applied](bugs/versions/refused-delete-is-applied.md): superseded by versions
+- [A late copy of a reset erased the new meter's readings](bugs/versions/repeated-reset-erases-saved-writes.md): superseded by versions
+- [A resent delete erases the new meter's reading after a reset](bugs/versions/resent-delete-blocks-new-meter.md): superseded by versions
+- [An old reading that is sent again undoes a reset](bugs/versions/resent-reading-undoes-reset.md): fixed
+- [A sealed reset erased a write that overlapped it](bugs/versions/reset-erases-overlapping-write.md): superseded by versions
+- [One reset key slowed a RESP pipeline 70 times](bugs/versions/reset-key-slows-pipeline.md): superseded by versions
+- [Small writes of reset keys exhausted the heap](bugs/versions/reset-key-writes-exhaust-heap.md): superseded by versions
+- [Small writes over large values of reset keys timed out](bugs/versions/reset-key-writes-time-out.md): superseded by versions
+- [Reset keys in a batch got `TIMEOUT` on a healthy replica set](bugs/versions/reset-keys-batch-timeout.md): superseded by versions
+- [A reset outlived its deadline](bugs/versions/reset-outlives-deadline.md): superseded by versions
+- [A Java reset failed although its dead connections were replaced in time](bugs/versions/reset-role-request-not-repeated.md): superseded by versions
+- [A write that met a seal lost its age, and undid the reset](bugs/versions/seal-clears-write-age.md): superseded by versions
+- [A sealed key failed the reads of other keys](bugs/versions/sealed-key-fails-other-reads.md): fixed
+- [A write in a briefly paused node undid a reset](bugs/versions/short-pause-undoes-reset.md): superseded by versions
+- [The first write after a reset was stored, but answered `SUPERSEDED`](bugs/versions/superseded-after-reset.md): superseded by versions
+- [A RESP client with no backlog got TIMEOUT after a reset](bugs/versions/synchronous-client-times-out-after-reset.md): fixed
+- [A reset that timed out erased later readings](bugs/versions/timed-out-reset-erases-saved-writes.md): superseded by versions
+- [A timed-out write appears after a delete](bugs/versions/timed-out-write-survives-delete.md): open
+- [A reset during an upgrade could erase later writes](bugs/versions/unsealed-reset-during-upgrade.md): superseded by versions

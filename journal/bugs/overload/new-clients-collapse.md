@@ -1,0 +1,44 @@
+# 700 clients that started at once in one JVM kept failing
+
+Status: open in part; the [known issues](../../../docs/known-issues.md) have what remains.
+
+**Mostly fixed:** five of six runs recovered within 45 s.
+
+**Found by** an independent stress tester (a model), with 75 nodes and a client JVM of 1.4 CPUs.
+
+**Causes**, from thread dumps, profiles and connection counts in the collapse:
+
+1. **Lock convoys.** With hundreds of runnable threads, a contended monitor admits one thread for each scheduling delay. 679 of the 700 handshake threads
+   waited in `ReloadingSupplier`, which read the credentials under a lock, and 10 to 30 connections opened each second. Without that lock, hundreds waited for
+   `SecureRandom` and Netty's session cache, and 274 I/O threads for `ManagementFactory.getThreadMXBean`.
+2. **Idle wake-ups.** Each client's directory ticked 20 times a second. The I/O threads took about one CPU in the first 5 s, when most had no request yet.
+3. **Needless handshakes.** Each client tripled its connections to prepare for failures, with a backoff of at most 3 s. And after 1.5 s without a request, it
+   took a connected home for one that had not answered, and connected to the others.
+
+**Fix.** Credentials are read and certificates validated without a lock, each handshake thread has its own `SecureRandom`, and the session cache is off. An
+application's token supplier is still called by one thread at a time. The directory sleeps until its next poll or hedge. Spare links wait for 30 times what
+the last handshakes took above 250 ms, up to 60 s.
+
+**Cost.** A client with slow handshakes, also one on a distant network, has no spare links for that long. A failure then costs it a handshake.
+
+| Client; one run each on a shared machine, at load averages of 100 to 500 | Result |
+|---|---|
+| Before | 9% goodput in seconds 26 to 46 |
+| No lock in `ReloadingSupplier` | 6% in seconds 25 to 30 |
+| That, and a slower dispatcher tick while timers are late | 3% in seconds 28 to 33 |
+| Causes 1 and 2 fixed | 79% in seconds 31 to 41, with 11,000 connections |
+| Also the backoff of spare links | No failure from second 22 on |
+| The same with the slower tick, which was dropped | No failure from second 28 on |
+
+The last three builds also had the [longer timeouts](many-clients-cpu-bound-nodes.md#a-second-attempt), which were dropped too.
+
+The final client ran the script's load six times, without its reference load, which fails on a busy machine. From about second 25 on, four runs met the script's limits, with 0, 0, 4,524 and 6,754 failures.
+One had full goodput but 33,292 failures. **One had 31% goodput and 32,211 failures**, at the start of a test suite on the other cores; it was not traced. The old client had 21% and 160,762 on the same nodes.
+No answer was wrong.
+
+**What remains.** Handshakes and compilation saturate that JVM for 20 to 30 s, and [requests fail meanwhile](cold-cluster-fails-requests.md). Threads still queue on the JVM's own
+locks: one dump had 297 in the class loader. Only threads that the clients share would remove those queues, which was not tried.
+The fleet's run with 1,000 clients was not repeated.
+
+**Tests.** `ReloadingSupplierTest.stalledReadDoesNotBlockAnotherThread`, `ClientConnectTest.idleClientRunsFewTasks` and
+`RelayTest.clientPostponesItsSpareLinksAfterSlowHandshakes`. `stress/new-clients-collapse` is expected to fail.

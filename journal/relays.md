@@ -1,128 +1,0 @@
-# Relays for every sender
-
-## Problem
-
-200 clients with all keys kept 100 links each: 26 M failures at the start, and then a p99 of 942 ms. And a relay answered
-a frame only as a whole, so one stalled replica set failed the keys of nine others.
-
-## Design
-
-- A relayed frame has its own type, and its receiver never relays again. That is the hop limit.
-- Results come in partial replies. The alternative, one frame for each destination set, needs no new reply, but has ten
-  times the headers and objects for frames of one or two records.
-- A partial reply frees the frame's credit. So credit protects the relay, and its queues protect the homes.
-- `PathPolicy` is the one rule. Its thresholds lie between the two measured cases: 155 and 1,550 records/s for each set.
-
-## On 300 one-core machines
-
-200 clients on 20 four-core machines, at the full load. One run each, on shared hosts; two phases with the same settings
-differed by up to 25%.
-
-| Step | Errors at a cold start | Write p99, ms |
-|---|---|---|
-| Relays, with no send interval, and a bypass after 2 s | 40.8 M, for 60 s | 1,745; about 300 on warm nodes |
-| Limited bypass, links to the column opened in advance, a send interval, later hedges | 3.3 M, for 15 s | 274 |
-| Also a warm-up of these paths, the compiler at nice 10, deferred standby links, and 40 load machines, of which 26 started | 0 | 155 at 65% of the load |
-| The same on warm nodes, with all 40 | 0 | 187 |
-
-The first row was worse than no relays. Every relay was late, so every client bypassed all of them and opened its 100 links
-anyway. RESP batches collapsed in that build too (14.8 M errors, p99 7.4 s), and had a p99 of 303 ms with the last one.
-With 10 cold clients on each load machine, 2.4 M requests failed even on warm nodes: those machines had no idle CPU for
-10 s, and their handshake threads alone took 3.9 CPU-seconds.
-
-Variants as phases of one run (`lumen-experiments/patches/relay-knobs.patch`, written for the commit "Keep cold senders
-from opening links to every node"). The figure is the median of each load machine's p99 in each second.
-
-| Variant | 200 clients | 20 clients |
-|---|---|---|
-| No send interval | 1,434 | **69** |
-| A send interval of a quarter of the latency | 279 | |
-| **That, and twice the hedge delay** | **229 to 274** | |
-| That, and nodes never leave a slow home | 230 | |
-| That, but homes are chosen by their reported load, not by latency | 196 to 219 | 76 to 81 |
-| By reported load, with no send interval | 314 | 86 |
-| By reported load, with twice the nodes' CPU term | 185 to 274 | 79 |
-
-**So the send interval is deleted only for the direct and forwarded paths.** Relayed packets have a dozen records, which
-credit never limits, and without it the slowest machines spend all their time receiving them. Choosing by reported load
-was not shipped: its gain is within the noise, and it cost 20 clients 10%.
-
-## Packets of one node
-
-Counted with `ss` in the first build, on warm nodes: 2,800 packets/s in and 2,400 out on about 32 active links, where the
-grid needs 18. About a sixth were pure ACKs. The event loop took 27% of the core, and the network tunnel 24%. Hedges and
-moves between racks make the further links active. The count was not repeated on the last build.
-
-## 1,000 clients
-
-On warm nodes, 25 cold clients on each of 40 machines failed 6.9 M requests in their first 20 s, and none later. Their
-first calls have two keys, so by reading, each began on the direct path with up to 30 links. A new sender now relays its
-first 32 records. docs/scale.md has the run after that change.
-
-**That change did not help.** At 6bc3477 the same run failed 9.7 M requests, and 12 of 39 load machines still failed some after
-40 s; those with most errors had the highest client CPU time. With 10 clients on each of 99 machines, at d3b3134 and on new
-nodes, every machine had errors in the first 11 s, 92,369 in all, and none later. So the lasting errors are probably a limit
-of the load machines, and those of a cold start are not. Untested guess: a request is refused before its standby links
-have been opened (`OperationQueue.tryHold`).
-
-## Cold starts
-
-The guess above was wrong. A build that counted every handshake and every cause of a failure, on 300 machines with 40 load
-machines, showed three other causes. Load machines had 5 to 60% steal time.
-
-| Cause | Evidence | Change |
-|---|---|---|
-| A client that is short of CPU sees every relay as late. It bypasses and replaces them, and opens standby links, and those handshakes make it later still. | 1,000 clients needed 10,000 links and opened about 85,000. Handshakes took up to 11 s. | `HandshakeLoad`: no optional link for three times the duration of the recent handshakes. A relay is replaced only while most others flow. |
-| After 1 to 2 s a busy client leaves its relays, and all its traffic waited for 90 handshakes. | Acknowledged writes fell from 126,000 to 29,000 in that second. | A set keeps its relay until its own link is confirmed. |
-| The client then shed the records of the sets that were still connecting, because one other queue was flowing. Nothing blocked its producer meanwhile. | All 11,718 errors of 20 clients were shed, as were all 2,335 of a burst. | The first handshakes count as a wait for credit, so producers block. Later: nothing is shed while most queues wait. |
-
-The first three changes were measured together, once each, in one sitting and on the same machines. Only the first run of 200
-clients had new nodes, which favours the second.
-
-| New clients | Errors before; after | Write p99 of the first six seconds before; after, s |
-|---|---|---|
-| 20 | 11,718 and 1,794; **0** | 2.6, 3.3, 3.7, 3.9, 3.7, 3.1; 2.2, 1.5, 0.8, 0.3, 0.4, 0.2 |
-| 200 on 40 machines | 0; 0 | 3.7, 3.4, 2.6, 1.9, 1.3, 0.5; 2.0, 1.7, 1.1, 0.5, 0.3, 0.2 |
-| 1,000 on 40 machines | 4.05 M, for all 30 s; **137,815**, for 15 s | |
-
-Between two bursts a client returned to its relays, so each burst began with five times the load on 10 nodes. It now returns only
-after 20 sparse periods.
-
-Errors of cluster-aware RESP (849,599) and of 3 times the load (4.3 M) in that sitting came from the one or two load machines
-with 20 to 60% steal time. The Java client counted no failure there: `bench` fell behind its own schedule. Those rows need more
-load machines.
-
-## A rack that only the client reaches
-
-The independent check's finding C. A home without a quorum holds a write until its deadline, and after 1 s sends a partial reply.
-That reply stopped every hedge, at the relay and at the client. Now a partly answered attempt at a home is late after 1 s, and a
-relay that has no other home to try hands the records back at 40% of the timeout.
-
-- At first, the client did not hedge a partly answered relayed attempt, because it cannot tell a cut-off rack from a saturated
-  replica set, whose load it would raise. See below.
-- Letting a sender also bypass a relay whose attempt has stalled failed `SlowRelayTest` (124 failures). The probable cause is that
-  the emptied queue got its whole credit again, so the slow relay was replaced later.
-
-## A relay that is itself the limit
-
-Seed 2041 at 19dbbe2 and seed 5821 at 1243477 had a relay with a slow CPU or link. Its partial replies freed the senders' credit
-and hid its lag, so it kept accepting records, and 3.8 s later refused keys whose homes were healthy.
-
-| Change | Result |
-|---|---|
-| A partly answered relayed attempt is hedged after 1 s, and its relay is avoided | Seed 2041 passes with this change alone. No seed of 10,000 fails in the product. **[Reverted](fleet.md#1000-clients-on-40-machines).** |
-| A relay sends no empty partial reply while most of its queues wait | Shipped. On 19dbbe2, seed 2041 passes with this change alone too. Each change reorders seed 5821 into another scenario, so that case is not shown to be fixed. |
-
-Handing back every record that has waited for credit for 2 s was not built. Under uniform overload, every client would then open
-links to all homes.
-
-## Bursts on new nodes
-
-`--burst 3` from 20 new clients, on 300 new nodes, one run each:
-
-| Commit | Errors | Cause |
-|---|---|---|
-| 19dbbe2 | 24,531 | 23,773 records were shed from the queues of late relays in the first 2 s, and 758 from those of cold homes |
-| ff02a53 | 0 | Relayed queues shed nothing, the others only after 45% of the timeout, and a burst leaves its relays within the period |
-
-The price, by reading: one slow set that gets over 30 MB/s from a client can block that client for up to 2.25 s.
