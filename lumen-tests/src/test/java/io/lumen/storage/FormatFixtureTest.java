@@ -56,6 +56,13 @@ class FormatFixtureTest {
       long maxReceiveTime,
       List<Version> lifeCycleVersions) {}
 
+  private static final List<Version> LIFE_CYCLE_VERSIONS =
+      List.of(
+          decodeVersion(new RecordList().addTombstone("deleted".getBytes(UTF_8), 0, 9000)),
+          decodeVersion(new RecordList().addTombstone("reset".getBytes(UTF_8), 1, Records.ABSENT)),
+          decodeVersion(
+              new RecordList().add("rewritten".getBytes(UTF_8), 1, 5, "new".getBytes(UTF_8))));
+
   /** Written by release 0.1.0, commit 5585528. */
   private static final Fixture FORMAT_1 =
       new Fixture(
@@ -84,12 +91,17 @@ class FormatFixtureTest {
           List.of(0x189cc50de8f85054L, 0xfd7385829cc7cd0fL, 0xfa7be8f15fbb0770L),
           1_799_494_331,
           1_799_494_446,
-          List.of(
-              decodeVersion(new RecordList().addTombstone("deleted".getBytes(UTF_8), 0, 9000), 0),
-              decodeVersion(
-                  new RecordList().addTombstone("reset".getBytes(UTF_8), 1, Records.ABSENT), 1),
-              decodeVersion(
-                  new RecordList().add("rewritten".getBytes(UTF_8), 5, "new".getBytes(UTF_8)), 1)));
+          LIFE_CYCLE_VERSIONS);
+
+  /** Written by commit 358eb0c, with the same keys. Its reset keys have a reset time. */
+  private static final Fixture RELEASE_0_3_0 =
+      new Fixture(
+          "0.3.0",
+          0xbea7d24342c908dfL,
+          List.of(0x1296211b6e5cf8bdL, 0x2bde541165927b7cL, 0x89bd0d73832407c8L),
+          1_799_536_558,
+          1_799_536_608,
+          LIFE_CYCLE_VERSIONS);
 
   private static final int[] VALUE_LENGTHS = {0, 1, 17, 200, 1000, 4096};
 
@@ -100,7 +112,7 @@ class FormatFixtureTest {
   @TempDir Path directory;
 
   static List<Fixture> getFixtures() {
-    return List.of(FORMAT_1, FORMAT_2, RELEASE_0_2_0);
+    return List.of(FORMAT_1, FORMAT_2, RELEASE_0_2_0, RELEASE_0_3_0);
   }
 
   @BeforeEach
@@ -168,7 +180,7 @@ class FormatFixtureTest {
       assertThat(reader.findDamage()).isNull();
       for (int partition = 0; partition < Partitions.COUNT; partition++) {
         reader.visitPartition(
-            partition, (buffer, offset, _) -> actual.add(Version.decode(buffer, offset)));
+            partition, (buffer, offset, _) -> actual.add(decodeWithoutResetTime(buffer, offset)));
       }
     }
     assertThat(actual).containsExactlyInAnyOrderElementsOf(createExpectedVersions());
@@ -212,7 +224,9 @@ class FormatFixtureTest {
   private void assertContentIsComplete(RecordStore store) {
     List<Version> actual = new ArrayList<>();
     store.visit(
-        0, Positions.END, (buffer, offset, _) -> actual.add(Version.decode(buffer, offset)));
+        0,
+        Positions.END,
+        (buffer, offset, _) -> actual.add(decodeWithoutResetTime(buffer, offset)));
     assertThat(actual).containsExactlyInAnyOrderElementsOf(createExpectedVersions());
 
     Ring ring = RingCodec.decode(new ByteSource(store.getMetadata("ring")));
@@ -229,10 +243,14 @@ class FormatFixtureTest {
         .allSatisfy(key -> assertThat(store.getMetadata(key)).as(key).isNotEmpty());
   }
 
-  private static Version decodeVersion(RecordList records, int generation) {
+  private static Version decodeWithoutResetTime(ByteBuffer buffer, int offset) {
     var sink = new ByteSink();
-    Records.appendWithGeneration(sink, records.getBuffer(), records.getOffset(0), generation);
+    Records.appendWithGeneration(sink, buffer, offset, Records.getGeneration(buffer, offset));
     return Version.decode(sink.toBuffer(), 0);
+  }
+
+  private static Version decodeVersion(RecordList records) {
+    return Version.decode(records.getBuffer(), records.getOffset(0));
   }
 
   private List<Version> createExpectedVersions() {

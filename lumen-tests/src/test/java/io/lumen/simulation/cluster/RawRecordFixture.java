@@ -8,7 +8,6 @@ import io.lumen.client.RecordList;
 import io.lumen.network.Address;
 import io.lumen.network.Link;
 import io.lumen.network.LinkOwner;
-import io.lumen.protocol.ByteSink;
 import io.lumen.protocol.Fence;
 import io.lumen.protocol.Frame;
 import io.lumen.protocol.FrameType;
@@ -83,13 +82,6 @@ abstract class RawRecordFixture extends RingChangeFixture {
               node.getContext().committer.requestCommit();
             });
     cluster.getSimulation().runFor(MILLISECONDS.toNanos(100));
-  }
-
-  /** Sends a reset marker without a seal, as release 0.2.0 does. */
-  void replicateResetMarker(SimulatedNode home, byte[] key) {
-    RecordList marker = new RecordList().addTombstone(key, 1, Records.ABSENT);
-    ByteBuffer body = new ByteSink().put(marker.getBuffer(), 0, marker.getByteCount()).toBuffer();
-    sendToHome(home, FrameType.REPLICATE, body);
   }
 
   /** Sends a frame with the fence of the first replica set, and returns the reply. */
