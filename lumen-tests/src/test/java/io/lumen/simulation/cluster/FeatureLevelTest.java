@@ -131,10 +131,10 @@ class FeatureLevelTest extends RingChangeFixture {
     SimulatedNode joiner = cluster.addNode("rack-0");
 
     joiner.start();
+    runForSeconds(10);
 
-    assertThatThrownBy(() -> runForSeconds(10))
-        .hasMessageContainingAll(
-            "node-3 stopped", "supports up to level " + LEVEL, "has level " + (LEVEL + 1));
+    assertThat(joiner.getStopReason())
+        .contains("supports up to level " + LEVEL, "has level " + (LEVEL + 1));
     assertThat(getRing().getEpoch()).isEqualTo(2);
   }
 
