@@ -23,10 +23,7 @@ final class HoldPolicy {
    * waits until the probes have failed, and to its deadline if it can no longer be refused.
    */
   boolean tryHold(Operation operation, long nowNanos) {
-    if (mustHandBack(operation, nowNanos)
-        || (operation.kind.isRelayed()
-            && hasRelayTimedOut(operation, nowNanos)
-            && tryAcquireBypass(nowNanos))) {
+    if (mustHandBack(operation, nowNanos) || tryBypassRelay(operation, nowNanos)) {
       return false;
     } else if (routes.isRoutePending(operation, nowNanos)) {
       return true;
@@ -48,6 +45,15 @@ final class HoldPolicy {
   /** Returns whether this relay must fail records, while their sender still has time for them. */
   static boolean mustHandBack(Operation operation, long nowNanos) {
     return hasRelayTimedOut(operation, nowNanos) && operation.hasRelayedRecords();
+  }
+
+  /**
+   * Returns whether this sender passes over a relay that has not answered the operation in time.
+   */
+  boolean tryBypassRelay(Operation operation, long nowNanos) {
+    return operation.kind.isRelayed()
+        && hasRelayTimedOut(operation, nowNanos)
+        && tryAcquireBypass(nowNanos);
   }
 
   static boolean hasRelayTimedOut(Operation operation, long nowNanos) {

@@ -273,7 +273,10 @@ final class OperationQueue implements Operation.Listener, Backlog.Queue {
     }
     int route = routes.selectHedgeRoute(operation, attempt, nowNanos);
     if (route == RouteSelector.NO_ROUTE) {
-      if (attempt.isStalled(nowNanos) && HoldPolicy.mustHandBack(operation, nowNanos)) {
+      // The dispatcher replaces a saturated relay as a whole.
+      if (attempt.isStalled(nowNanos)
+          && (HoldPolicy.mustHandBack(operation, nowNanos)
+              || (!tracker.isSaturated(nowNanos) && holds.tryBypassRelay(operation, nowNanos)))) {
         leaveRelayPath(operation);
       }
     } else if (credit.getAvailableBytes(route, 1, startedOperations.isEmpty(), nowNanos) > 0
