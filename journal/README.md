@@ -11,6 +11,7 @@ time; its status says whether it still holds. `scripts/index-journal` generates 
 - [A budget for background work](decisions/background-budget.md): current
 - [Commit batching, socket polling and TLS in bulk](decisions/batching.md): current
 - [A full home pulls before another one stops](decisions/check-stop-pulls.md): current
+- [How the history checker, the seeds and bench check generations](decisions/checking-generations.md): current
 - [Packaging the Java client](decisions/client-packaging.md): current
 - [What the Java client does around the router](decisions/client-requests.md): current
 - [A busy Java client: more threads, or forwarding](decisions/client-threads.md): current
@@ -100,6 +101,10 @@ time; its status says whether it still holds. `scripts/index-journal` generates 
 - [Valkey and Cassandra on the standard run](measurements/peers.md): current
 - [Power cuts and aligned bursts on 30 machines](measurements/power-cut-runs.md): current
 - [The regression tests on the faulty commits](measurements/regression-tests.md): current
+- [Performance of the interfaces, in release 0.2.0](measurements/release-0.2.0-interfaces-performance.md): current
+- [Lumen, Valkey Cluster and Cassandra, in release 0.2.0](measurements/release-0.2.0-peers.md): current
+- [Performance on one machine, in release 0.2.0](measurements/release-0.2.0-performance.md): current
+- [Scale, in release 0.2.0](measurements/release-0.2.0-scale.md): current
 - [CPU per write](measurements/speed.md): current
 - [A large log and a large table](measurements/storage-large-log.md): current
 - [A commit every millisecond](measurements/storage-small-commits.md): current
@@ -423,6 +428,7 @@ time; its status says whether it still holds. `scripts/index-journal` generates 
 ## bugs/routing
 
 - [An idle router refused new keys for homes that were no longer full](bugs/routing/idle-router-remembers-full-homes.md): fixed
+- [A sender waited until its deadline for a relay that received nothing](bugs/routing/sender-waits-for-a-half-reachable-relay.md): fixed
 
 ## bugs/security
 

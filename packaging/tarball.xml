@@ -44,7 +44,6 @@
         <include>LICENSE</include>
         <include>README.md</include>
         <include>docs/**</include>
-        <include>journal/**</include>
         <include>monitoring/**</include>
       </includes>
     </fileSet>

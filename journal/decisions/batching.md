@@ -7,7 +7,7 @@ Status: current.
 At 1 M writes/s, commit 8fcc7be made about 400,000 writes per server CPU-second. It committed every
 millisecond, woke for every packet, and copied each frame together from 16 KiB TLS records. The target was
 720,000, and then two thirds of the prototype, with write and read p99 at most 25 ms through rotating pauses.
-[docs/performance.md](../../docs/internals/performance.md) has the result.
+[docs/performance.md](../measurements/release-0.2.0-performance.md) has the result.
 
 Unless noted, figures are from an otherwise idle 32-vCPU Zen 3 VM, with the logs on a volume in memory. On its
 virtual disk, commits took 6 to 34 ms and neither version sustained the rate. Variants were phases of one run, in

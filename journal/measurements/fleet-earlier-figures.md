@@ -2,7 +2,7 @@
 
 Status: superseded by [fleet](fleet.md).
 
-The manual had these at commit 5b291d2. Each is one run; [scale](../../docs/internals/scale.md) describes the machines.
+The manual had these at commit 5b291d2. Each is one run; [scale](release-0.2.0-scale.md) describes the machines.
 
 ## 300 one-core machines
 

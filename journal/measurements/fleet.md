@@ -343,7 +343,7 @@ reports one p99 for each load machine and no histogram, so only the median machi
 
 ## Release 0.2.0
 
-[docs/scale.md](../../docs/internals/scale.md) has the figures, and [this page](fleet-earlier-figures.md) those that it had before. The hosts were
+[docs/scale.md](release-0.2.0-scale.md) has the figures, and [this page](fleet-earlier-figures.md) those that it had before. The hosts were
 far noisier than then, and six of the machines were lost within 30 minutes, among them that of the steady hour.
 
 | Commit | Runs | Conditions |

@@ -21,7 +21,7 @@ The 99 scripts outside `stress/` ran again on 3e0cef5b, at load averages of abou
 For the third and fourth columns, a verifier (a model) ran the scripts against the tarball of commit 1641487c plus the fixes of
 the sink's leader epochs and of the Paxos timeout. Other tests shared the 32 cores, at load averages of about 70 to over 500.
 
-Of 102 scripts, 100 passed every run. `history/timed-out-write-survives-delete` shows a [known issue](../../README.md#wrong-answers).
+Of 102 scripts, 100 passed every run. `history/timed-out-write-survives-delete` shows a [known issue](../../docs/known-issues.md).
 `stress/many-clients-cpu-bound-nodes` and `stress/new-clients-collapse` were not run. A script shows one case of its bug, so a pass says nothing about other cases.
 
 **`stress/slow-rack-uplink-fails-requests` failed 3 of 9 runs**, with 22,428 to 37,329 failed requests and no wrong answer, at load averages of 266 to 408.
@@ -75,7 +75,7 @@ Two failed runs of faulty first copies are not counted: one lacked a harness fil
 | `history/rolled-back-node-votes` | Passed | Passed, and once with `moved` and with `observers` | 1 | |
 | `history/superseded-after-reset` | Passed | Passed | 1 | The reset names the key's version, which RESP now requires. The original exits with 2. |
 | `history/timed-out-reset-erases-saved-writes` | Passed | Passed | 1 | The reset names the key's version, which RESP now requires. The original exits with 0, but tests nothing, because its reset is refused. |
-| `history/timed-out-write-survives-delete` | Fails: a [known issue](../../README.md#wrong-answers) | Fails: a known issue | 1 | It uses `lumen delete`, which cannot reach the isolated home. The original exits with 0, but tests nothing, because RESP refuses its deletes. |
+| `history/timed-out-write-survives-delete` | Fails: a [known issue](../../docs/known-issues.md) | Fails: a known issue | 1 | It uses `lumen delete`, which cannot reach the isolated home. The original exits with 0, but tests nothing, because RESP refuses its deletes. |
 | `kafka/consumer-protocol-rebalance-kills-task` | Passed | Passed | 1 | |
 | `kafka/crash-replay-undoes-reset` | Passed | Passed | 1 | |
 | `kafka/deleted-dead-letter-topic-hangs-task` | Passed | Passed | 1 | |
@@ -136,8 +136,8 @@ Two failed runs of faulty first copies are not counted: one lacked a harness fil
 | `storage/repair-exceeds-ten-minutes` | Passed | Passed | 3 | |
 | `storage/restart-exceeds-memory-limit` | Passed | Passed | 3 | |
 | `storage/scrubbed-segment-recycled` | Passed | Passed | 1 | |
-| `stress/many-clients-cpu-bound-nodes` | Fails: a [known issue](../../README.md#needless-errors) | Not run | 0 | |
-| `stress/new-clients-collapse` | Fails: a [known issue](../../README.md#needless-errors) | Not run | 0 | |
+| `stress/many-clients-cpu-bound-nodes` | Fails: a [known issue](../../docs/known-issues.md) | Not run | 0 | |
+| `stress/new-clients-collapse` | Fails: a [known issue](../../docs/known-issues.md) | Not run | 0 | |
 | `stress/pause-in-each-burst-makes-node-slow` | Passed | Passed | 3 | |
 | `stress/recurring-pauses-evict-node` | Passed | Passed | 3 | |
 | `stress/slow-rack-uplink-fails-requests` | Passed | Passed 6, **failed 3** | 9 | |

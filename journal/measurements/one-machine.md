@@ -6,7 +6,7 @@ Problem: release 0.1.0 (commit 5585528, "old") had a write p50 of 8.5 ms at 27,0
 of 0.4 ms. The [new data path](../decisions/data-path.md) was tuned on a fleet. This entry checks it on one machine, and
 records what it costs.
 
-Hardware and cases are in [docs/performance.md](../../docs/internals/performance.md). Old and new ran alternately, by
+Hardware and cases are in [docs/performance.md](release-0.2.0-performance.md). Old and new ran alternately, by
 `measure_one_machine --lumen CHECKOUT/bin/lumen`. Each table is one sitting on its own VM. Each version ran
 its own `bench`. The old one does not mix the keys of a call, so the rise in client CPU below is an upper
 bound on the cost of the direct path.

@@ -395,7 +395,7 @@ None is shipped: each uses up the margin to 25 ms, or is not repeatable, and non
 
 ### The goals, at commit `139182b`
 
-[docs/performance.md](../../docs/internals/performance.md) has this sitting. Two later commits changed the relay path, which three nodes do not use.
+[docs/performance.md](release-0.2.0-performance.md) has this sitting. Two later commits changed the relay path, which three nodes do not use.
 
 | Goal | Three rounds | |
 |---|---|---|

@@ -8,7 +8,7 @@ at load averages of 160 to 450, and had no wrong answer.
 | Earlier burst | Attempt on processes | Result |
 |---|---|---|
 | [Up to 32,193 in rolling restarts](../../decisions/background-budget.md) on a busy host | 3 nodes with TLS, 50 clients, 27,000 writes/s, nine restarts gated on readiness. The disks were not throttled. | No failure of 4.4 M requests |
-| [5,250 over HTTP](../../../docs/internals/scale.md), about when a machine was lost | 9 nodes, `bench --protocol http` at 8,000 writes/s, one node killed | 876 and 1,520 `TIMEOUT`s, and 191 if its packets were dropped too, all due within 2 s of the kill. None with `--retries 2`. |
+| [5,250 over HTTP](../../measurements/release-0.2.0-scale.md), about when a machine was lost | 9 nodes, `bench --protocol http` at 8,000 writes/s, one node killed | 876 and 1,520 `TIMEOUT`s, and 191 if its packets were dropped too, all due within 2 s of the kill. None with `--retries 2`. |
 | [41,000 `TIMEOUT`s](../../measurements/flow-control-runs.md) after a 2 s pause of all nodes | 3 nodes, 200 clients, 40,000 writes/s, four pauses | No failure |
 | | The same with TLS, 60,000 writes/s, twelve pauses | No failed write. After four pauses, 12, 5, 9 and 74 of about 33,000 reads failed. |
 | | The same at 150,000 writes/s, six pauses | 40,000 to 1.3 M failures after each |

@@ -8,7 +8,7 @@ the other two homes, and vanished when the partition healed.
 **Cause.** A marker of generation g+1 outranks all of g, but was stored before a quorum had stopped acknowledging g. An import raised
 generations in the same way.
 
-**Fix.** One Paxos instance for each key and generation decides how it ends; [the manual](../../../docs/clients/versions.md#seals) has the steps. A
+**Fix.** One Paxos instance for each key and generation decides how it ends; [the manual](../../../lumen-core/FORMATS.md#seals) has the steps. A
 promise is a *seal*: the home votes for no version above the one that it held. So a sealed quorum knows every version of g that is ever
 acknowledged or read, and the reset is proposed only if none is above the version that the request names. A home forgets its Paxos state
 when it stores a later generation. Resets and imports both go through `GenerationChanger`.

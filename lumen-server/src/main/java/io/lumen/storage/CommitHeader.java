@@ -5,7 +5,7 @@ import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The start of a commit, which records and then metadata follow. See docs/internals/formats.md.
+ * The start of a commit, which records and then metadata follow. See lumen-server/FORMATS.md.
  *
  * @param logId a random number that no client knows, so that no value can pass for a header
  * @param position the commit's byte position in the log. Positions are never reused by a recycled

@@ -10,7 +10,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The content of the identity file. See docs/internals/formats.md.
+ * The content of the identity file. See lumen-server/FORMATS.md.
  *
  * @param knownDamage the unreadable parts of the log that the disk already had when it took this
  *     disk ID, and that therefore lost nothing that was acknowledged under it

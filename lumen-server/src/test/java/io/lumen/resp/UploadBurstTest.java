@@ -119,7 +119,7 @@ class UploadBurstTest {
     assertThat(maxBufferedBytes).isLessThan(gateway.getLimits().getMaxInputBytes());
   }
 
-  /** Expected to fail: a known issue in README.md. Each later upload has a trial of two ticks. */
+  /** Expected to fail: a known issue of the manual. Each later upload has a trial of two ticks. */
   @ParameterizedTest(name = "earlierCount={0}, laterCount={1}")
   @CsvSource({"20, 20, false", "20, 0, true", "0, 20, true"})
   void stalledUploadsBeforeAndAfterABatchDelayIt(
@@ -137,7 +137,7 @@ class UploadBurstTest {
     assertThat(batch.reply.toString().endsWith("+SAVED\r\n")).isEqualTo(isAnswered);
   }
 
-  /** Expected to fail: a known issue in README.md. The control has no slow uploads. */
+  /** Expected to fail: a known issue of the manual. The control has no slow uploads. */
   @ParameterizedTest(name = "slowUploadCount={0}, recordCount={1}, bytesPerTick={2}")
   @CsvSource({
     "4, 100, 8000000, false",

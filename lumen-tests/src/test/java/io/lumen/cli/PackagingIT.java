@@ -95,7 +95,8 @@ class PackagingIT {
         .isEqualTo(new CommandResult(0, "lumen " + VERSION + "\n", ""));
     assertThat(installation.resolve("CHANGELOG.md"))
         .content()
-        .startsWith("# Changelog\n\n## " + VERSION);
+        .startsWith("# Changelog\n")
+        .contains("\n## " + VERSION);
     assertThat(installation.resolve("kafka/lumen-kafka-" + VERSION + "-plugin.zip"))
         .isNotEmptyFile();
   }
@@ -115,6 +116,7 @@ class PackagingIT {
   @Test
   void relativeLinksOfTheManualResolve() throws IOException {
     assertThat(MarkdownLinks.findBrokenLinks(installation)).isEmpty();
+    assertThat(installation.resolve("journal")).doesNotExist();
   }
 
   @Test

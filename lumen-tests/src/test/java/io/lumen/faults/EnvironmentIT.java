@@ -313,7 +313,7 @@ class EnvironmentIT extends ClusterTestBase {
     assertThat(data.resolve(fileName)).hasBinaryContent(expected);
   }
 
-  /** An expected failure: both failed overwrites are a known issue of the README. */
+  /** An expected failure: both failed overwrites are a known issue of the manual. */
   @Test
   void reflinkCopyOfARunningNodeFailsItsOverwritesOnAFullVolume() throws Exception {
     Path mountPoint = mountImage(Facility.XFS_IMAGES, "mkfs.xfs -q", "320m");

@@ -75,7 +75,7 @@ class ErasurePullTest extends RawRecordFixture {
     assertNodeHolds(node, otherRecord);
   }
 
-  /** The delay is a known issue of the README. */
+  /** The delay is a known issue of the manual. */
   @Test
   void diskWithoutARecoveryReserveErasesOnlyWhenSpaceReturns() {
     node.getDisk().setFull(true);

@@ -60,7 +60,7 @@ class FullDiskCatchUpTest extends RawRecordFixture {
     cluster.getDurability().checkAll(Invariant.P2, "after the join");
   }
 
-  /** The failed reads are a known issue of the README. */
+  /** The failed reads are a known issue of the manual. */
   @Test
   void partitionsAreUnavailableWhileAFullHomeRefusesWriteBacksBesideAStoppedHome() {
     SimulatedNode node = saveRecordsWithoutFullNode();

@@ -33,7 +33,7 @@ class StalledChangeTest extends RingChangeFixture {
     assertWithinSeconds(10, cluster::isStable);
   }
 
-  /** An expected failure: the blocked eviction is a known issue of the README. */
+  /** An expected failure: the blocked eviction is a known issue of the manual. */
   @Test
   void smallReceiverBlocksEvictionUntilItGetsMemory() {
     startCluster(1, 9, new ClusterSettings(Duration.ofSeconds(20), false));

@@ -1,7 +1,9 @@
-# Performance on one machine
+# Performance on one machine, in release 0.2.0
 
-Figures for several machines are in [scale](scale.md), and those for each port in
-[interfaces](interfaces-performance.md). The [journal](../../journal/measurements/speed.md) has the profiles and each change's gain.
+Status: current for that release. [Benchmarks](../../docs/internals/benchmarks.md) has the main figures.
+
+Figures for several machines are in [scale](release-0.2.0-scale.md), and those for each port in
+[interfaces](release-0.2.0-interfaces-performance.md). The [journal](speed.md) has the profiles and each change's gain.
 
 ## Method
 
@@ -64,7 +66,7 @@ At this rate a node commits every 6 ms. The slowest reads are of keys that a pau
 | A write-only prototype without TLS, saturated, for 5 s | Not in this repository | 3.5 to 3.8 | 1,237, 1,353, 1,306 |
 
 In the second round, 105,000 RESP requests failed during the warm-up. Valkey has a primary and two replicas, and waits for
-two disks. Its [settings](../../journal/measurements/peers.md) were tuned only without TLS.
+two disks. Its [settings](peers.md) were tuned only without TLS.
 
 ## Large values
 

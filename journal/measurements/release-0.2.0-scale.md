@@ -1,14 +1,16 @@
-# Scale
+# Scale, in release 0.2.0
+
+Status: current for that release. [Benchmarks](../../docs/internals/benchmarks.md) has the main figures.
 
 Each figure is one run on rented virtual machines, with TLS, default settings and no ramp-up. Every answer was checked, and none
 was wrong. The network is a user-space tunnel with a 2 ms round trip, which takes a fifth to a third of a one-core machine.
 **The machines share hosts, and load machines had up to 50% steal time**, which decides much of each p99.
-[Performance](performance.md) has the figures for one machine, and [the journal](../../journal/measurements/fleet.md#release-020) has the commit
+[Performance](release-0.2.0-performance.md) has the figures for one machine, and [the journal](fleet.md#release-020) has the commit
 and the conditions of each run.
 
 ## 300 one-core machines
 
-40 M meters, 2.7 M writes/s and 400,000 reads/s. Nodes start as in [operations](../operations/cluster.md#deploy-on-three-racks). Each of `N`
+40 M meters, 2.7 M writes/s and 400,000 reads/s. Nodes start as in [operations](../../docs/operations/cluster.md#deploy-on-three-racks). Each of `N`
 four-core load machines runs this command with the row's option, and `lumen bench-merge` adds up their histograms:
 
     lumen bench --seed HOST:7400 --credentials DIR --meters 40000000 --share-count N --share-index I --clients 1 \
@@ -27,7 +29,7 @@ Every row has new client processes, and errors count from their first second. La
 | HTTP batches at arbitrary nodes (`--protocol http`) | 20 | 207 | **660** | 660 | **573** | 250 | **5,250**, about when a machine was lost |
 
 - A call completes with its slowest record, so a batch of mixed keys waits for the slowest replica set.
-  Sharding gives each client an arc of the ring, as the [Kafka partitioner](../clients/kafka.md) does.
+  Sharding gives each client an arc of the ring, as the [Kafka partitioner](../../docs/clients/kafka.md) does.
 - The sharded goal is 1.25 times the prototype that measures the latency limit. On the same machines, that had a write p99 of
   40 ms, and 14 ms on the median load machine.
 - **1,000 new clients at once are too many for these machines.** With 25 on each load machine, 3.1 M requests failed in the first 33 s.
@@ -47,9 +49,9 @@ Every row has new client processes, and errors count from their first second. La
 | Machines | Result |
 |---|---|
 | 15 with two cores, at the whole load, sharded, on new nodes | 0 errors; write p50 13 ms and p99 **221 ms** (goal: 25 ms), or 46 ms on the median load machine |
-| 30 with one core, at a tenth of the load, [three times](../../journal/measurements/power-cut-runs.md) | Bursts of 3 s have 0 errors. After a power cut, all requests succeed within 7.2 s of the processes starting. |
+| 30 with one core, at a tenth of the load, [three times](power-cut-runs.md) | Bursts of 3 s have 0 errors. After a power cut, all requests succeed within 7.2 s of the processes starting. |
 
-[Peers](peers.md) compares Lumen with other stores on 30 machines.
+[Peers](release-0.2.0-peers.md) compares Lumen with other stores on 30 machines.
 
 ## 1,000 nodes
 

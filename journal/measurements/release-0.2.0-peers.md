@@ -1,6 +1,8 @@
-# Lumen, Valkey Cluster and Cassandra
+# Lumen, Valkey Cluster and Cassandra, in release 0.2.0
 
-The three stores ran in turn on the same 30 two-core machines, at the [fleet's](scale.md) load per node:
+Status: current for that release. [Benchmarks](../../docs/internals/benchmarks.md) has the main figures.
+
+The three stores ran in turn on the same 30 two-core machines, at the [fleet's](release-0.2.0-scale.md) load per node:
 4 M meters, 270,000 writes/s and 40,000 reads/s of 200-byte values. Each keeps three copies, and acknowledges
 a write once two are on disk. Latencies are in milliseconds. Each column is one run, with no error and no wrong
 answer.
@@ -18,11 +20,11 @@ answer.
 | Cores of the server machines, of 60 | 17.1 | 20.8 | 31.3 | 37.8 |
 | Cores of the load machines, of 20 | 4.9 | 5.2 | 3.7 | 4.9 |
 
-At this load, Lumen and Valkey use about the same CPU. [Performance](performance.md) compares them at higher rates per node.
+At this load, Lumen and Valkey use about the same CPU. [Performance](release-0.2.0-performance.md) compares them at higher rates per node.
 
 ## Method
 
-- One generator, that of [`lumen bench`](testing.md#bench), drives all three from five four-core machines. The load is
+- One generator, that of [`lumen bench`](../../docs/internals/testing.md#bench), drives all three from five four-core machines. The load is
   open-loop, and every answer is checked. Except in the last column, each client has a fifth of the hash range.
 - There are no reordered writes and no hot writers, because Valkey's `SET` does not compare sequences.
 - Latency and CPU are for 60 s, after 120 s at the full rate. Then three nodes get SIGSTOP for 2 s, 10 s
@@ -39,7 +41,7 @@ At this load, Lumen and Valkey use about the same CPU. [Performance](performance
 | With wide partitions | The client hashes meters into 30 partitions. Every 20 ms it sends each one batch of writes and one query. |
 | With a partition per meter | The usual schema, with one statement for each request |
 
-[The journal](../../journal/measurements/peers.md#thirty-machines) has every setting that was tried.
+[The journal](peers.md#thirty-machines) has every setting that was tried.
 
 ## Commands
 

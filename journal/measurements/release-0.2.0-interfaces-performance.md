@@ -1,4 +1,6 @@
-# Performance of the interfaces
+# Performance of the interfaces, in release 0.2.0
+
+Status: current for that release. [Benchmarks](../../docs/internals/benchmarks.md) has the main figures.
 
 What the same work costs through the Java client, RESP and HTTP. The runs have a fixed, modest
 concurrency, so they compare the interfaces; they are not the cluster's peak throughput.
@@ -41,4 +43,4 @@ Each cell has **Java; RESP; HTTP**. No run had an error.
 | Records/s, CPU | A closed loop of 1 s. CPU is per record: all of the three server processes, and of the client. |
 | Latency | An open loop of 1 s, per request, from the scheduled send time. Requests/s for single records, batches and scans: 1,000, 200 and 50 at 200 B; 250, 25 and 6 at 64 KiB. With so few requests, p99 of a batch or scan is near the maximum. |
 | Figures | The median of three rounds after one of warm-up, at commit ff02a53. A row's slowest round had 55 to 100% of its median rate, and its highest p99 was up to 10 ms higher. |
-| Machine | An otherwise idle 32-vCPU AMD EPYC (Zen 3) VM, with `DIRECTORY` on a [volume in memory](performance.md#method). A commit took 0.4 ms at 200 B and 1.6 ms at 64 KiB. |
+| Machine | An otherwise idle 32-vCPU AMD EPYC (Zen 3) VM, with `DIRECTORY` on a [volume in memory](release-0.2.0-performance.md#method). A commit took 0.4 ms at 200 B and 1.6 ms at 64 KiB. |
