@@ -82,7 +82,7 @@ final class VerifyCommand implements Callable<Integer> {
     return text.toString();
   }
 
-  private static ObjectNode toJson(Verification result, ClusterScrub.Result scrub) {
+  static ObjectNode toJson(Verification result, ClusterScrub.Result scrub) {
     ObjectNode json =
         Output.createObject()
             .put("equal", result.isEqual())
@@ -115,7 +115,7 @@ final class VerifyCommand implements Callable<Integer> {
     return json;
   }
 
-  private static String formatResult(Verification result) {
+  static String formatResult(Verification result) {
     if (result.isEqual()) {
       return "All replicas are equal (ring epoch " + result.epoch() + ").";
     }

@@ -4,7 +4,7 @@ import java.nio.ByteBuffer;
 
 /**
  * The <em>value limit</em> of a key to look up: its reader needs only that many bytes of the value.
- * The value hash field holds it, and 0 means no limit. Release 0.2.0 ignores it.
+ * The value hash field holds it, and 0 means no limit.
  */
 public final class ValueLimits {
   private ValueLimits() {}

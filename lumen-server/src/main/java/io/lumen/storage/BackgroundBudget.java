@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.MINUTES;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import io.lumen.network.Link;
 import java.util.function.LongSupplier;
 
 /**
@@ -37,6 +38,9 @@ public final class BackgroundBudget {
 
   /** Above the latency of two commits of a loaded disk, and below the queue of a saturated one. */
   private static final long TARGET_LATENCY_NANOS = MILLISECONDS.toNanos(40);
+
+  /** A slower step shrinks whatever the minimum rate, because a request would soon time out. */
+  private static final long MAX_LATENCY_NANOS = Link.REQUEST_TIMEOUT_NANOS / 5;
 
   /** Bounds the delay of the first requests that reach an idle node. */
   private static final long URGENT_TARGET_LATENCY_NANOS = MILLISECONDS.toNanos(200);
@@ -132,7 +136,10 @@ public final class BackgroundBudget {
             priority == Priority.CATCH_UP ? MIN_CATCH_UP_FRACTION : MIN_FRACTION_OF_LIVE_WRITES);
     boolean mustYield = mustYield(priority);
     long minRateDelayNanos = computeDelayNanos(minBytesPerNano, costBytes, latencyNanos);
-    double minRateStepBytes = minBytesPerNano * Math.max(latencyNanos, TARGET_LATENCY_NANOS);
+    double minRateStepBytes =
+        latencyNanos > MAX_LATENCY_NANOS
+            ? stepBytes / 2.0
+            : minBytesPerNano * Math.max(latencyNanos, TARGET_LATENCY_NANOS);
     if (mustYield && priority == Priority.MINIMUM) {
       setStepBytes(minRateStepBytes);
       return minRateDelayNanos;

@@ -178,12 +178,7 @@ class EqualHashTest extends RawRecordFixture {
   @Test
   void catchUpFetchesOnePositionThatExceedsTheFrameLimit() {
     startCluster(3);
-    for (SimulatedNode node : cluster.getNodes()) {
-      node.kill();
-      node.setStorageConfig(StorageConfig.SMALL);
-      node.start();
-    }
-    cluster.waitUntilStable();
+    restartNodesWith(StorageConfig.SMALL);
     getNode(2).kill();
     List<byte[]> keys = createCollisions(0, 71);
     keys.forEach(key -> saveRecords(createEqualRecords(List.of(key), Limits.MAX_VALUE_BYTES)));

@@ -16,6 +16,7 @@ import io.lumen.protocol.Partitions;
 import io.lumen.protocol.RecordBatch;
 import io.lumen.protocol.Records;
 import io.lumen.simulation.FrameRule;
+import io.lumen.storage.StorageConfig;
 import io.lumen.storage.WriteResult;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
@@ -120,6 +121,15 @@ abstract class RawRecordFixture extends RingChangeFixture {
   List<SimulatedNode> listHomes(byte[] key) {
     var set = getRing().getReplicaSet(Partitions.compute(key));
     return set.homes().stream().map(cluster::getNode).toList();
+  }
+
+  void restartNodesWith(StorageConfig config) {
+    for (SimulatedNode node : cluster.getNodes()) {
+      node.kill();
+      node.setStorageConfig(config);
+      node.start();
+    }
+    cluster.waitUntilStable();
   }
 
   void isolateNodes(List<SimulatedNode> nodes) {

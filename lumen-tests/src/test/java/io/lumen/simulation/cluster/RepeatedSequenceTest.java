@@ -39,6 +39,13 @@ class RepeatedSequenceTest extends RawRecordFixture {
 
     assertThat(writeRecords(conflicts)).containsOnly(Outcome.CONFLICT);
 
+    runForSeconds(1);
+    for (SimulatedNode joiner : cluster.getNodes().subList(3, cluster.getNodes().size())) {
+      assertThat(keys)
+          .flatMap(key -> listValues(inspectRecord(joiner, key)))
+          .as("value on %s before its copy", joiner)
+          .noneMatch(value -> value.startsWith("second"));
+    }
     finishJoin(rules, restartsJoiners);
     assertHomesHold(createRecords(keys, SEQUENCE, "first"));
   }
