@@ -146,6 +146,25 @@ class SuspectRecordsTest extends RecoveryFixture {
     assertDiscardLetsItVote(member);
   }
 
+  /** Below level 3, the replacement of the joiner could have been a recovery. */
+  @Test
+  void memberThatMissedAMoveAndAReplacementHasSuspectRecordsOfTheMovedPartitions() {
+    SimulatedNode member = startClusterAndSave(3, 2);
+    member.kill();
+    SimulatedNode joiner = cluster.addNode(member.getRack());
+    joiner.start();
+    assertWithinSeconds(60, () -> cluster.isVotingInLatestRing(joiner));
+    eraseAndRestart(joiner);
+    assertWithinSeconds(90, () -> cluster.isVotingInLatestRing(joiner));
+
+    member.start();
+    runForSeconds(10);
+
+    long movedCount = KEYS.stream().filter(it -> listHomes(it).contains(joiner)).count();
+    assertThat(member.getStopReason())
+        .contains("has suspect records", "recordCount=%d,".formatted(movedCount));
+  }
+
   @Test
   void memberKeepsTheLastCopyOfAPartitionThatWasNotRecovered() {
     SimulatedNode home = startClusterAndSave(9, 3);
