@@ -39,7 +39,7 @@ final class StatusCommand implements Callable<Integer> {
     }
   }
 
-  private static String formatStatus(JsonNode status) {
+  static String formatStatus(JsonNode status) {
     List<List<String>> rows = new ArrayList<>();
     rows.add(List.of("NAME", "RACK", "ADDRESS", "STATE", "PHI", "VOTING", "LOAD", "EVIDENCE"));
     int votingCount = 0;
@@ -94,8 +94,7 @@ final class StatusCommand implements Callable<Integer> {
   }
 
   private static String formatTotals(JsonNode totals) {
-    // Release 0.2.0 sends no such field.
-    int countedCount = totals.path("counted_partitions").asInt(Partitions.COUNT);
+    int countedCount = totals.path("counted_partitions").asInt();
     String recordCount =
         (countedCount < Partitions.COUNT ? "about " : "") + totals.path("record_count").asLong();
     return "Totals: %s records, %d writes/s (%d more fail), %d reads/s (%d more fail)"

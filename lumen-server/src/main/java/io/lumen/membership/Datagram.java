@@ -42,8 +42,8 @@ record Datagram(long clusterId, int epoch, long durableCommit, NodeRecord sender
   private static final int PROBE_REPORT = 4;
   private static final int WRONG_CLUSTER = 5;
   private static final int REPORT_REQUEST = 6;
-  private static final int REPORT_ANSWER = 7;
-  private static final int REPORT_ANSWER_WITH_DATA_PATH = 8;
+  // Type 7 was the answer of release 0.2.0.
+  private static final int REPORT_ANSWER = 8;
   private static final int HEARTBEAT_WITH_VOTE_COUNT = 9;
   private static final int REPORT_ANSWER_WITH_TIMING = 10;
 
@@ -138,10 +138,8 @@ record Datagram(long clusterId, int epoch, long durableCommit, NodeRecord sender
       case PROBE_REPORT -> new ProbeReport(source.getLong(), source.getEnum(Evidence.values()));
       case WRONG_CLUSTER -> new WrongCluster();
       case REPORT_REQUEST -> new ReportRequest(source.getLong());
-      case REPORT_ANSWER, REPORT_ANSWER_WITH_DATA_PATH, REPORT_ANSWER_WITH_TIMING ->
-          new ReportAnswer(
-              source.getLong(),
-              NodeReport.decode(source, type != REPORT_ANSWER, type == REPORT_ANSWER_WITH_TIMING));
+      case REPORT_ANSWER, REPORT_ANSWER_WITH_TIMING ->
+          new ReportAnswer(source.getLong(), NodeReport.decode(source, type != REPORT_ANSWER));
       default -> throw new ProtocolException("Unknown message: type=" + type);
     };
   }
@@ -177,16 +175,9 @@ record Datagram(long clusterId, int epoch, long durableCommit, NodeRecord sender
       case WrongCluster _ -> sink.putByte(WRONG_CLUSTER);
       case ReportRequest request -> sink.putByte(REPORT_REQUEST).putLong(request.surveyId());
       case ReportAnswer answer -> {
-        sink.putByte(selectAnswerType(answer.report()));
+        sink.putByte(answer.report().timing() == null ? REPORT_ANSWER : REPORT_ANSWER_WITH_TIMING);
         answer.report().encode(sink.putLong(answer.surveyId()));
       }
     }
-  }
-
-  private static int selectAnswerType(NodeReport report) {
-    if (report.timing() != null) {
-      return REPORT_ANSWER_WITH_TIMING;
-    }
-    return report.dataPath() != null ? REPORT_ANSWER_WITH_DATA_PATH : REPORT_ANSWER;
   }
 }

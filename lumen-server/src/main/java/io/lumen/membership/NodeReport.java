@@ -13,8 +13,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param hasStarted whether it votes, and has kept up with its co-replicas since it began to
  * @param pausedDiskIds the nodes that it observes, whose kernel answers while they are silent
- * @param dataPath null if the asking or the answering node runs release 0.2.0
- * @param timing null below feature level 4; it is sent only with a {@code dataPath}
+ * @param timing null below feature level 4
  */
 public record NodeReport(
     boolean hasStarted,
@@ -23,7 +22,7 @@ public record NodeReport(
     Usage usage,
     ClusterTotals share,
     List<Long> pausedDiskIds,
-    @Nullable DataPathReport dataPath,
+    DataPathReport dataPath,
     @Nullable TimingReport timing) {
   private static final int MAX_ACTIVITY_LENGTH = 180;
   private static final int MAX_ACTIVITY_BYTES = 2 * MAX_ACTIVITY_LENGTH;
@@ -45,20 +44,12 @@ public record NodeReport(
     pausedDiskIds = pausedDiskIds.stream().limit(MAX_PAUSED_COUNT).toList();
   }
 
-  /** Returns the report without the parts that the asking node has not requested. */
-  NodeReport selectParts(boolean hasDataPath, boolean hasTiming) {
+  NodeReport withoutTiming() {
     return new NodeReport(
-        hasStarted,
-        activity,
-        pendingPartitionCount,
-        usage,
-        share,
-        pausedDiskIds,
-        hasDataPath ? dataPath : null,
-        hasDataPath && hasTiming ? timing : null);
+        hasStarted, activity, pendingPartitionCount, usage, share, pausedDiskIds, dataPath, null);
   }
 
-  static NodeReport decode(ByteSource source, boolean hasDataPath, boolean hasTiming) {
+  static NodeReport decode(ByteSource source, boolean hasTiming) {
     return new NodeReport(
         source.getBoolean(),
         source.getString(),
@@ -71,7 +62,7 @@ public record NodeReport(
             source.getLong()),
         ClusterTotals.decode(source),
         Stream.generate(source::getLong).limit(source.getUnsignedByte()).toList(),
-        hasDataPath ? DataPathReport.decode(source) : null,
+        DataPathReport.decode(source),
         hasTiming ? TimingReport.decode(source) : null);
   }
 
@@ -84,9 +75,7 @@ public record NodeReport(
     share.encode(sink);
     sink.putByte(pausedDiskIds.size());
     pausedDiskIds.forEach(sink::putLong);
-    if (dataPath != null) {
-      dataPath.encode(sink);
-    }
+    dataPath.encode(sink);
     if (timing != null) {
       timing.encode(sink);
     }

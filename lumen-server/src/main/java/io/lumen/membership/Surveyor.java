@@ -24,13 +24,10 @@ final class Surveyor {
 
   private static final long BURST_INTERVAL_NANOS = MILLISECONDS.toNanos(10);
 
-  /**
-   * The bit of a survey ID that requests a {@link DataPathReport}. Release 0.2.0 cannot decode one;
-   * it never sets the bit, and returns any ID unchanged.
-   */
+  /** Without this bit of a survey ID, release 0.3.0 answers in the format of 0.2.0. */
   private static final long DATA_PATH_FLAG = 1L << 62;
 
-  /** The bit that also requests a {@link TimingReport}. It is set from feature level 4. */
+  /** The bit that requests a {@link TimingReport}. It is set from feature level 4. */
   private static final long TIMING_FLAG = 1L << 61;
 
   private final Scheduler scheduler;
@@ -158,8 +155,7 @@ final class Surveyor {
           if (isLocal(requester)) {
             onAnswer(requester, new ReportAnswer(surveyId, report));
           } else {
-            NodeReport requested =
-                report.selectParts((surveyId & DATA_PATH_FLAG) != 0, (surveyId & TIMING_FLAG) != 0);
+            NodeReport requested = (surveyId & TIMING_FLAG) != 0 ? report : report.withoutTiming();
             outbox.send(requester.record.address(), new ReportAnswer(surveyId, requested));
           }
         });

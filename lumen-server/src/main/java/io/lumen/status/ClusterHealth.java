@@ -219,13 +219,6 @@ public final class ClusterHealth {
         && (reportsBrokenLink(first, second) || reportsBrokenLink(second, first));
   }
 
-  /** Returns whether neither end would report a link that drops all packets. */
-  boolean isLinkUnreported(NodeInfo first, NodeInfo second) {
-    return first.diskId() != second.diskId()
-        && findDataPath(first) == null
-        && findDataPath(second) == null;
-  }
-
   /** Gossip names no peer, but both ends of a broken link have the problem. */
   private boolean reportsBrokenLink(NodeInfo node, NodeInfo peer) {
     DataPathReport dataPath = findDataPath(node);

@@ -159,11 +159,8 @@ class DatagramTest {
             usage,
             createTotals(random),
             random.longs(pausedCount).boxed().toList(),
-            pausedCount % 2 == 1
-                ? null
-                : new DataPathReport(
-                    random.nextBoolean(), random.longs(pausedCount).boxed().toList()),
-            pausedCount % 4 == 0 ? createTiming(random, pausedCount) : null));
+            new DataPathReport(random.nextBoolean(), random.longs(pausedCount).boxed().toList()),
+            pausedCount % 2 == 0 ? createTiming(random, pausedCount) : null));
   }
 
   private static TimingReport createTiming(RandomGenerator random, int pauseCount) {
