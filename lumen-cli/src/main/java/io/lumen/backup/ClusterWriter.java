@@ -1,13 +1,11 @@
 package io.lumen.backup;
 
 import io.lumen.client.LumenClient;
-import io.lumen.client.LumenException;
 import io.lumen.client.RecordList;
 import io.lumen.protocol.Generations;
 import io.lumen.protocol.KeyVersion;
 import io.lumen.protocol.Outcome;
 import io.lumen.protocol.Versions;
-import io.lumen.routing.Router;
 import java.util.List;
 import java.util.concurrent.CompletionException;
 import java.util.stream.IntStream;
@@ -43,7 +41,6 @@ final class ClusterWriter implements ImportTarget {
     }
   }
 
-  /** The client's public writes would drop the receive times. */
   @Override
   public List<Outcome> writeRecords(List<BackupRecord> records) {
     var versions = new RecordList();
@@ -51,19 +48,6 @@ final class ClusterWriter implements ImportTarget {
     if (versions.findMaxGeneration() > 0) {
       checkGenerationSupport();
     }
-    return client.callRouter(
-        router -> router.write(versions).thenApply(it -> checkNotRefused(List.of(it), router)));
-  }
-
-  /** After a failed call, the client reports credentials that the cluster has rejected. */
-  private static List<Outcome> checkNotRefused(List<Outcome> outcomes, Router router) {
-    String refusalReason = router.getRefusalReason();
-    if (refusalReason != null) {
-      throw new BackupException("The cluster refuses the writes: " + refusalReason);
-    }
-    if (outcomes.stream().allMatch(Outcome::isRefusal)) {
-      throw new LumenException(outcomes.getFirst());
-    }
-    return outcomes;
+    return client.putVersions(versions);
   }
 }

@@ -8,6 +8,7 @@ import io.lumen.routing.RemoteDirectory;
 import io.lumen.routing.Router;
 import io.lumen.routing.RouterConfig;
 import io.lumen.routing.Topology;
+import io.lumen.security.Credentials;
 import java.time.Duration;
 import java.util.Set;
 import java.util.SplittableRandom;
@@ -56,8 +57,14 @@ final class ClientWorker {
   record State(RemoteDirectory directory, Router router, BatchSplitter splitter) {}
 
   /** Without a {@code topology} from another worker, requests must follow {@link #awaitRing}. */
-  ClientWorker(ClientOptions options, @Nullable Topology topology) {
-    eventLoop = new ClientEventLoop(options);
+  ClientWorker(ClientOptions options, @Nullable Topology topology, RoleTracker roleTracker) {
+    Credentials credentials = options.credentials();
+    eventLoop =
+        new ClientEventLoop(
+            credentials == null
+                ? options
+                : options.withCredentials(
+                    credentials.withChannelListener(roleTracker::recordChannel)));
     state = new CompletableFuture<>();
     eventLoop
         .getScheduler()
@@ -65,11 +72,12 @@ final class ClientWorker {
             () -> {
               Thread.currentThread()
                   .setUncaughtExceptionHandler((thread, cause) -> stopAfterFailure(cause));
-              state.complete(createState(options, topology));
+              state.complete(createState(options, topology, roleTracker));
             });
   }
 
-  private State createState(ClientOptions options, @Nullable Topology topology) {
+  private State createState(
+      ClientOptions options, @Nullable Topology topology, RoleTracker roleTracker) {
     Scheduler scheduler = eventLoop.getScheduler();
     var directory =
         new RemoteDirectory(
@@ -77,7 +85,8 @@ final class ClientWorker {
             eventLoop.getNetwork(),
             new SplittableRandom(),
             options.seeds(),
-            options.timeout().toNanos());
+            options.timeout().toNanos(),
+            options.credentials() == null ? null : roleTracker::recordRole);
     if (topology != null) {
       directory.adoptTopology(topology);
     }
@@ -227,7 +236,9 @@ final class ClientWorker {
     }
   }
 
-  /** A token that may not write is a configuration error, which no outcome describes. */
+  /**
+   * Throws if a node has forbidden a write, which also covers connections with an earlier token.
+   */
   void checkWritePermission() {
     String reason = state.join().router().getRefusalReason();
     if (reason != null) {

@@ -37,6 +37,7 @@ final class LifeCycleCalls {
 
   /** If the key cannot be read, the result has that outcome, and no sequence. */
   static CompletableFuture<Deletion> deleteCurrent(RequestSubmitter submitter, byte[] key) {
+    long startNanos = System.nanoTime();
     return translateRefusal(
             submitter.submitQuery(
                 router ->
@@ -49,7 +50,12 @@ final class LifeCycleCalls {
                 LumenException.unwrap(failure) instanceof LumenException e
                     ? CompletableFuture.completedFuture(
                         new Deletion(KeyVersion.NEVER_WRITTEN, e.getOutcome()))
-                    : CompletableFuture.failedFuture(failure));
+                    : CompletableFuture.failedFuture(failure))
+        .thenApply(
+            deletion -> {
+              submitter.checkRole(startNanos, deletion.outcome());
+              return deletion;
+            });
   }
 
   /**

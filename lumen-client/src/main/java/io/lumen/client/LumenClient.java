@@ -401,6 +401,16 @@ public final class LumenClient implements AutoCloseable {
   }
 
   /**
+   * As {@link #putAll(RecordList)}, but the records keep their receive times, as an import needs.
+   *
+   * @hidden
+   */
+  @SuppressWarnings("InvalidBlockTag") // Error Prone does not know the standard hidden tag.
+  public List<Outcome> putVersions(RecordList records) {
+    return ClientEventLoop.await(() -> submitter.submitWrite(records));
+  }
+
+  /**
    * Runs a request of the backup commands on the router, and waits for it.
    *
    * @hidden

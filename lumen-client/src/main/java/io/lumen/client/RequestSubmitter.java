@@ -47,7 +47,8 @@ final class RequestSubmitter {
     if (!admitRequest(writeBackpressure, records)) {
       Outcome[] outcomes = repeatOutcome(records.size(), Outcome.OVERLOADED);
       writes.recordWrite(startNanos, outcomes);
-      return CompletableFuture.completedFuture(Arrays.asList(outcomes));
+      return CompletableFuture.completedFuture(outcomes)
+          .thenApply(refusals -> checkRole(startNanos, refusals));
     }
     AssignedWrite write = assignWorkers(records);
     return write
@@ -60,9 +61,15 @@ final class RequestSubmitter {
                 write.calls().forEach(call -> call.worker.checkConnection());
                 write.calls().forEach(call -> call.worker.checkWritePermission());
               }
-              return Arrays.asList(outcomes);
+              return checkRole(startNanos, outcomes);
             })
         .copy();
+  }
+
+  /** Returns {@code outcomes}, or throws; see {@link RoleTracker#checkWrite}. */
+  List<Outcome> checkRole(long startNanos, Outcome... outcomes) {
+    workers.roleTracker.checkWrite(startNanos, outcomes);
+    return Arrays.asList(outcomes);
   }
 
   /** Divides an admitted write, and its part of the backpressure, among the workers of its keys. */

@@ -28,6 +28,8 @@ final class WorkerPool {
   /** The lookup takes a lock of the whole JVM, for which no I/O thread may wait. */
   private final ThreadMXBean threads = ManagementFactory.getThreadMXBean();
 
+  final RoleTracker roleTracker = new RoleTracker();
+
   private final ClientOptions options;
   private final Backpressure writes;
   private final Backpressure reads;
@@ -101,7 +103,7 @@ final class WorkerPool {
 
   @SuppressWarnings("FutureReturnValueIgnored") // A failed worker is replaced.
   private ClientWorker startWorker(int index) {
-    var worker = new ClientWorker(options, findTopology());
+    var worker = new ClientWorker(options, findTopology(), roleTracker);
     worker.submitCall(
         state -> {
           state.router().setRouterCount(() -> activeCount);

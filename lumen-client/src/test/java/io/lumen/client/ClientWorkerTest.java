@@ -14,7 +14,10 @@ import org.junit.jupiter.api.Test;
 class ClientWorkerTest {
   private final ServerSocket silentSeed = new ServerSocket(0, 1, InetAddress.getLoopbackAddress());
   private final ClientWorker worker =
-      new ClientWorker(ClientOptions.forSeeds("127.0.0.1:" + silentSeed.getLocalPort()), null);
+      new ClientWorker(
+          ClientOptions.forSeeds("127.0.0.1:" + silentSeed.getLocalPort()),
+          null,
+          new RoleTracker());
   private final CompletableFuture<Object> openCall =
       worker.submitCall(_ -> new CompletableFuture<>());
 

@@ -4,10 +4,13 @@ import io.lumen.network.Address;
 import io.lumen.network.Link;
 import io.lumen.network.LinkOwner;
 import io.lumen.network.Network;
+import io.lumen.network.ReplyHandler;
 import io.lumen.network.Scheduler;
+import io.lumen.protocol.ByteSource;
 import io.lumen.protocol.Frame;
 import io.lumen.protocol.FrameType;
 import io.lumen.protocol.Hello;
+import io.lumen.protocol.Role;
 import io.lumen.protocol.Status;
 import io.lumen.ring.Ring;
 import java.util.ArrayDeque;
@@ -21,6 +24,7 @@ import java.util.Objects;
 import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -57,6 +61,7 @@ public final class RemoteDirectory implements Directory, LinkOwner {
   private final Network network;
   private final RandomGenerator random;
   private final List<Address> seeds;
+  private final @Nullable Consumer<Role> roleListener;
   private final long creationNanos;
   private final Map<Long, Topology.Endpoint> endpoints = new LinkedHashMap<>();
   private @Nullable Ring ring;
@@ -108,6 +113,18 @@ public final class RemoteDirectory implements Directory, LinkOwner {
       RandomGenerator random,
       List<Address> seeds,
       long connectTimeoutNanos) {
+    this(scheduler, network, random, seeds, connectTimeoutNanos, null);
+  }
+
+  /** The same; {@code roleListener} gets the role of each poll's connection, before its ring. */
+  public RemoteDirectory(
+      Scheduler scheduler,
+      Network network,
+      RandomGenerator random,
+      List<Address> seeds,
+      long connectTimeoutNanos,
+      @Nullable Consumer<Role> roleListener) {
+    this.roleListener = roleListener;
     this.scheduler = scheduler;
     this.network = network;
     this.random = random;
@@ -269,6 +286,9 @@ public final class RemoteDirectory implements Directory, LinkOwner {
     idleSource = null;
     pendingSources.add(source);
     scheduleHedgeTick();
+    if (roleListener != null) {
+      requestRole(source, roleListener);
+    }
     source
         .link()
         .call(
@@ -276,6 +296,16 @@ public final class RemoteDirectory implements Directory, LinkOwner {
             FrameType.GET_TOPOLOGY,
             Frame.EMPTY_BODY,
             (unused, reply) -> completePoll(source, reply, startNanos));
+  }
+
+  private static void requestRole(Source source, Consumer<Role> listener) {
+    ReplyHandler handler =
+        (unused, reply) -> {
+          if (reply != null && reply.status() == Status.OK) {
+            listener.accept(new ByteSource(reply.body()).getEnum(Role.values()));
+          }
+        };
+    source.link().call(source.address(), FrameType.GET_ROLE, Frame.EMPTY_BODY, handler);
   }
 
   private void completePoll(Source source, @Nullable Frame reply, long startNanos) {

@@ -153,6 +153,16 @@ public final class Credentials {
   }
 
   /**
+   * Returns a copy that passes {@code listener} each established channel with its secret.
+   *
+   * @hidden
+   */
+  public Credentials withChannelListener(BiConsumer<Channel, Secret> listener) {
+    return new Credentials(
+        secret, tls, monitor, channelListener.andThen(listener), rejectionListener);
+  }
+
+  /**
    * Adds the handlers that secure an outbound channel.
    *
    * @hidden

@@ -124,15 +124,26 @@ class ClientCredentialsIT extends SecuredClusterTestBase {
 
     try (LumenClient reader =
         await().atMost(TIMEOUT).ignoreExceptions().until(this::connectClient, _ -> true)) {
-      assertThatThrownBy(() -> writeUntilNoTimeout(reader, readings))
+      assertThatThrownBy(() -> reader.putAll(readings))
           .hasMessageContaining("requires the role WRITE");
     }
   }
 
-  /** On a busy machine, the refusal of a frame can arrive after its deadline. */
-  private static void writeUntilNoTimeout(LumenClient writer, List<Reading> readings) {
-    await().atMost(TIMEOUT).ignoreExceptions().until(() -> writer.get("key"), _ -> true);
-    await().atMost(TIMEOUT).until(() -> !writer.putAll(readings).contains(Outcome.TIMEOUT));
+  /** Stopped nodes stand for those whose refusal would arrive after the deadline. */
+  @Test
+  void reportsTheMissingRoleAlthoughNoNodeAnswersTheWrite() throws Exception {
+    Files.delete(clientDirectory.resolve("write.token"));
+    copyFiles(nodeDirectory, clientDirectory, "read.token");
+
+    try (LumenClient reader =
+        await().atMost(TIMEOUT).ignoreExceptions().until(this::connectClient, _ -> true)) {
+      cluster.stopNodes();
+
+      assertThatThrownBy(() -> reader.put("key", 1, new byte[1]))
+          .hasMessageContaining("requires the role WRITE");
+      assertThatThrownBy(() -> reader.delete("key"))
+          .hasMessageContaining("requires the role WRITE");
+    }
   }
 
   private LumenClient connectClient() {
