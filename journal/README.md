@@ -63,6 +63,7 @@ time; its status says whether it still holds. `scripts/index-journal` generates 
 - [Ring changes without a master](decisions/ring-changes.md): current
 - [A client that never fetched the new ring](decisions/ring-refresh.md): current
 - [Token allocation](decisions/ring.md): current
+- [A node with an incomplete table asks its seeds over TCP](decisions/seed-exchange-over-tcp.md): current
 - [Load, slow nodes and availability in the simulator](decisions/simulated-load.md): current
 - [The cluster simulator](decisions/simulator.md): current
 - [Requests that failed while a link opened](decisions/simultaneous-connect.md): current
@@ -189,6 +190,7 @@ time; its status says whether it still holds. `scripts/index-journal` generates 
 - [A large Java batch that repeats a key overtook an earlier call](bugs/client/large-batch-overtakes-earlier-call.md): fixed
 - [With a linger of 250 ms, a large read fails on an idle cluster](bugs/client/linger-times-out-large-read.md): fixed
 - [A null argument failed all callers of a client](bugs/client/null-argument-fails-other-calls.md): fixed
+- [A write with a read token returned retryable outcomes under load](bugs/client/read-token-times-out-under-load.md): fixed
 - [The silent list omitted two kinds of key](bugs/client/silent-list-omits-keys.md): fixed
 - [A silent scan that went on after a failure omitted keys](bugs/client/silent-retry-skips-keys.md): fixed
 - [A silent listing exceeded its client's backpressure limit](bugs/client/silent-scan-overloads-own-client.md): fixed
@@ -344,6 +346,7 @@ time; its status says whether it still holds. `scripts/index-journal` generates 
 
 ## bugs/replication
 
+- [A catch-up never ended on a link below its minimum rate](bugs/replication/catch-up-never-ends-on-a-slow-link.md): fixed
 - [A write that got CONFLICT during a join replaced the saved value](bugs/replication/conflict-applied-during-join.md): superseded by majority-value
 - [After a partition, a write that got CONFLICT replaced the saved value](bugs/replication/conflict-replaces-saved-value.md): superseded by majority-value
 - [A duplicate during a join renewed the receive time](bugs/replication/duplicate-renews-receive-time.md): fixed
@@ -357,8 +360,8 @@ time; its status says whether it still holds. `scripts/index-journal` generates 
 - [With two full homes, a larger value was stored on the third](bugs/replication/larger-value-two-full-homes.md): fixed
 - [A pause and a disk replacement renewed the receive time](bugs/replication/late-copy-renews-receive-time.md): fixed
 - [A lower write got `SAVED` after a higher one got `SUPERSEDED`](bugs/replication/lower-write-saved-after-superseded.md): fixed
-- [During an upgrade, homes with two values of one sequence do not converge](bugs/replication/mixed-conflict-never-converges.md): fixed
-- [During an upgrade, a conflict in a ring change replaced the saved value](bugs/replication/old-coordinator-conflict-during-copy.md): fixed
+- [During an upgrade, homes with two values of one sequence do not converge](bugs/replication/mixed-conflict-never-converges.md): superseded by majority-value
+- [During an upgrade, a conflict in a ring change replaced the saved value](bugs/replication/old-coordinator-conflict-during-copy.md): superseded by majority-value
 - [A rejoining node's rejected value replaced the one on all three homes](bugs/replication/rejoin-replaces-saved-value.md): superseded by majority-value
 - [Repair of large values stayed at 57 KB/s](bugs/replication/repair-exceeds-ten-minutes.md): fixed
 - [A catch-up with slow steps took more than 10 minutes](bugs/replication/slow-catch-up-exceeds-ten-minutes.md): fixed

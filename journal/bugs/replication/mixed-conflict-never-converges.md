@@ -1,6 +1,6 @@
 # During an upgrade, homes with two values of one sequence do not converge
 
-Status: fixed. The rest needed release 0.2.0, which [version-fence](../../decisions/version-fence.md) keeps out.
+Status: superseded by [majority-value](../../decisions/majority-value.md). What was open needed release 0.2.0, which [version-fence](../../decisions/version-fence.md) keeps out.
 
 **Found by** an independent tester of upgrades (a model), on processes. A 0.2.0 home missed a saved value, and stored a second one of that sequence.
 For about half of the keys, reads then depended on the node, and `verify` failed until the last home was upgraded.

@@ -1,6 +1,6 @@
 # During an upgrade, a conflict in a ring change replaced the saved value
 
-Status: fixed. The rest needed release 0.2.0, which [version-fence](../../decisions/version-fence.md) keeps out.
+Status: superseded by [majority-value](../../decisions/majority-value.md). What was open needed release 0.2.0, which [version-fence](../../decisions/version-fence.md) keeps out.
 
 **Found by** an independent tester of the core (a model): one key in 202,000 checked operations on a mixed cluster, during a removal. The README admitted this only for homes that all run 0.2.0.
 

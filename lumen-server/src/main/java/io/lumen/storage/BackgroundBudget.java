@@ -13,7 +13,7 @@ import java.util.function.LongSupplier;
  * <p>A step waits in the same queues as live traffic: the source's event loop and commit, the link,
  * and the receiver's event loop and commit. So its latency shows whether all of them have capacity
  * left. Steps grow and follow each other at once while that latency is below a target. Otherwise
- * they shrink to the minimum rate. See journal/background-budget.md.
+ * they shrink to the minimum rate. See journal/decisions/background-budget.md.
  *
  * <p>A step's cost is the bytes that it transfers, plus {@link #SCAN_COST_BYTES} for each record
  * that it scans.
