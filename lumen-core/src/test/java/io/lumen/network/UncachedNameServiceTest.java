@@ -63,7 +63,8 @@ class UncachedNameServiceTest {
 
     Files.writeString(file, "nameserver 127.0.0.2 # first\r\nnameserver\t::1\n");
     assertThat(UncachedNameService.readNameServers(file))
-        .containsExactly(new InetSocketAddress("127.0.0.2", 53), new InetSocketAddress("::1", 53));
+        .map(InetSocketAddress::toString)
+        .containsExactly("/127.0.0.2:53", "/[0:0:0:0:0:0:0:1]:53");
   }
 
   private InetSocketAddress startNameServer() {

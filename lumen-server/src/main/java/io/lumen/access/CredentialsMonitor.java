@@ -102,7 +102,8 @@ public final class CredentialsMonitor {
   private List<Metric> collectMetrics() {
     Map<String, Double> expiries = new TreeMap<>();
     for (Grant grant : access.getGrants().getIndex().grants) {
-      if (grant.expiry() instanceof Instant expiry) {
+      Instant expiry = grant.expiry();
+      if (expiry != null) {
         expiries.merge(grant.getPrincipal(), (double) expiry.getEpochSecond(), Math::min);
       }
     }

@@ -118,8 +118,8 @@ public final class FrameAudit {
 
   /** Call it for every reply. */
   public void observeReply(Frame reply) {
-    if (!pendingActions.isEmpty()
-        && pendingActions.remove(reply.requestId()) instanceof FrameAction action) {
+    FrameAction action = pendingActions.isEmpty() ? null : pendingActions.remove(reply.requestId());
+    if (action != null) {
       action.logResult(audit, reply);
     }
     if (!pendingForwarded.isEmpty()) {

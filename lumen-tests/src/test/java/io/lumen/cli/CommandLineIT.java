@@ -76,7 +76,8 @@ class CommandLineIT {
     await().atMost(TIMEOUT).until(() -> runOnSeed("verify").exitCode() == 0);
     runOnSeed("put", "zähler", 7, "other").assertFailure("CONFLICT");
     runOnSeed("put", "k".repeat(257), 1, "v").assertFailure("256", "257");
-    runOnSeed("put", "zähler", -1, "v").assertFailure("sequence must be 0 to");
+    runOnSeed("put", "zähler", -1, "v")
+        .assertFailure("VERSION must be SEQUENCE or GENERATION:SEQUENCE");
 
     try (var client = LumenClient.connect(cluster.getClientOptions())) {
       assertThat(client.put("binary", 1, new byte[] {0, -1})).isEqualTo(Outcome.SAVED);

@@ -5,7 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lumen.client.RecordList;
 import io.lumen.protocol.ByteSink;
+import io.lumen.protocol.Frame;
 import io.lumen.protocol.FrameType;
+import io.lumen.protocol.Outcome;
 import io.lumen.ring.Ring;
 import io.lumen.simulation.FrameRule;
 import io.lumen.simulation.SimulatedDisk;
@@ -98,6 +100,25 @@ class MissedRecoveryTest extends RecoveryFixture {
     assertKeysAreMerged();
   }
 
+  /** Expected to fail: a limit that no design removes. In the control, the key is reset instead. */
+  @ParameterizedTest(name = "isControl={0}")
+  @ValueSource(booleans = {false, true})
+  void lostReadingReturnsAfterADeleteWithoutAVersion(boolean isControl) {
+    loseKeys(Kind.EVICTED, 6, false);
+    byte[] key = keys.getLast();
+    if (isControl) {
+      saveRecords(new RecordList().addReset(key, SWAP_GENERATION));
+    } else {
+      assertThat(callRouter(() -> client.router().getLifeCycle().deleteCurrent(key)).outcome())
+          .isEqualTo(Outcome.SAVED);
+    }
+
+    returningNode.start();
+    runForSeconds(60);
+
+    assertThat(readRecords(List.of(key)).getSequence(0)).isEqualTo(isControl ? -1 : OLD_SEQUENCE);
+  }
+
   /** The second recovery merges the directory, or the directory writes back after it. */
   @ParameterizedTest
   @EnumSource(names = {"EVICTED", "SKIPPED", "REPLACED", "DAMAGED"})
@@ -131,7 +152,7 @@ class MissedRecoveryTest extends RecoveryFixture {
     runForSeconds(40);
 
     // Only the returning directory has a ring.
-    runCommand(machine, FrameType.RECOVER, io.lumen.protocol.Frame.EMPTY_BODY);
+    runCommand(machine, FrameType.RECOVER, Frame.EMPTY_BODY);
 
     assertThat(listValues(readRecords(KEYS))).isEqualTo(listValues(expected));
   }
