@@ -14,8 +14,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 /** {@code scripts/index-journal}. {@link MarkdownLinksTest} checks the journal's links. */
 class JournalIndexTest {
-  private static final Path SCRIPT =
-      Path.of(System.getProperty("lumen.checkout"), "scripts/index-journal");
+  private static final Path SCRIPT = Path.of("../scripts/index-journal");
 
   @TempDir Path journalDirectory;
 

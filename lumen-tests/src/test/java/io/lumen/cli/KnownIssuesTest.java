@@ -14,7 +14,7 @@ import org.junit.jupiter.api.Test;
 
 /** {@code docs/known-issues.md} agrees with the README and the test sources. */
 class KnownIssuesTest {
-  private static final Path CHECKOUT = Path.of(System.getProperty("lumen.checkout"));
+  private static final Path CHECKOUT = Path.of("..");
   private static final Path PAGE = CHECKOUT.resolve("docs/known-issues.md");
   private static final Pattern README_COUNT = Pattern.compile("(?m)^\\|.*\\| ([1-9]\\d*) \\|$");
   private static final Pattern TEST_METHOD = Pattern.compile("(\\w+(?:Test|IT))\\.(\\w+)");
