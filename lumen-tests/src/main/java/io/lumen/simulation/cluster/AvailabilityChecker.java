@@ -30,7 +30,8 @@ import java.util.Objects;
  * were healthy from {@link #RECOVERY_NANOS} before the request until its answer, and its replica
  * set did not change. For a write, a home counts only if it has room, or if the record does not
  * grow. If a client reaches no node that it knows, a home counts only if it already was one when
- * the client last did. A read that meets two values of one version needs all three homes.
+ * the client last did. A read that meets two values of one version needs all three homes, and so
+ * does a write in a joint epoch, which such a read may decide.
  */
 public final class AvailabilityChecker {
   /** How long a fault may still fail new requests after it has ended. */
@@ -144,7 +145,7 @@ public final class AvailabilityChecker {
         }
       }
       boolean needsThirdHome =
-          !isWrite
+          (!isWrite || set.isMoving())
               && (homeMask & ReplicaSet.OLD_HOME_MASK) != ReplicaSet.OLD_HOME_MASK
               && hasTwoValues(quorum, index);
       if (set.isQuorum(homeMask) && !needsThirdHome) {
