@@ -18,4 +18,4 @@ One removal on 9 real nodes (small profile, 1.2 million values of 400 bytes, no 
 | Estimate of the rest | none | 14 s | 10 s | 6 s | 1 s |
 
 `CopyProgressTest` checks a catch-up, an eviction, a join and a removal. Its first version limited the receiver's link to 150 kB/s, at which
-the catch-up, the join and the removal really stalled; the status showed that, with no estimate.
+the catch-up, the join and the removal really stalled; the status showed that, with no estimate. That was a bug of the pulls, and is fixed.

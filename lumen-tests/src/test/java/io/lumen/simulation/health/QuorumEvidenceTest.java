@@ -163,7 +163,7 @@ class QuorumEvidenceTest {
   }
 
   @Test
-  void fullHomeThatLacksKeysMustRestartFirstAndThenTheRollingRestartEnds() {
+  void fullHomeFetchesTheKeysThatItLacksBeforeAStopAndThenTheRollingRestartEnds() {
     var monitored = new MonitoredCluster(3, 0);
     SimulatedNode smallest = monitored.nodes.get(0);
     SimulatedNode larger = monitored.nodes.get(1);
@@ -180,8 +180,10 @@ class QuorumEvidenceTest {
     filler.setWriteRate(0);
     monitored.runSeconds(20);
 
-    assertThat(monitored.checkStop(largest, larger)).isFalse();
-    assertThat(monitored.checkStop(largest, largest)).isFalse();
+    long savedCount = larger.getNode().getStore().getRecordCount();
+    assertThat(smallest.getNode().getStore().getRecordCount()).isLessThan(savedCount);
+    monitored.assertWithin(30, "it may stop", () -> monitored.checkStop(largest, larger));
+    assertThat(smallest.getNode().getStore().getRecordCount()).isGreaterThanOrEqualTo(savedCount);
 
     for (SimulatedNode node : monitored.nodes) {
       monitored.assertWithin(30, node + " may stop", () -> monitored.checkStop(node, node));
