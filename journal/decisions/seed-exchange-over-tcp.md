@@ -34,3 +34,6 @@ Three processes with credentials, one behind an nftables NAT in network namespac
 
 The node then reports `UDP_BLOCKED` and gossips in the tunnel. That report takes 8 to 14 s, during which the node sees its peers
 as `BUSY`. It lasts until the NAT's entries are deleted, because the peers' datagrams keep refreshing them.
+
+A node of this build joined a running 0.3.0 cluster through a load-balanced seed in 4 s. A 0.3.0 seed without a ring is refused,
+because its handshake looks like that of 0.2.0. So a new cluster of mixed releases still depends on UDP to meet.

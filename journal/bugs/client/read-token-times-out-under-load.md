@@ -12,3 +12,4 @@ Refusing before sending was the first idea, and was not built. The audit log wou
 have to read the token on every refused call, since only a new connection notices a replaced one.
 
 The nodes' refusals still count, for the time in which connections with two tokens are open. `RoleTrackerTest` and `ClientCredentialsIT` cover it.
+The latter stops the nodes, because load is no reliable trigger: 0.3.0 threw for 26 of 26 calls on one CPU shared with five busy loops.
