@@ -6,36 +6,19 @@ import io.lumen.protocol.Outcome;
 import io.lumen.simulation.cluster.Gateway;
 import io.lumen.simulation.cluster.SimulatedNode;
 import java.util.Arrays;
-import java.util.DoubleSummaryStatistics;
 import java.util.List;
 import java.util.stream.DoubleStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Three equally limited nodes keep their goodput and their reads under any write load. */
-class OverloadTest {
+/** Overloaded nodes keep their goodput and their reads, with direct and forwarded writes. */
+class OverloadTest extends OverloadFixture {
   /** The replica writes a second of each node of the fleet. */
   private static final double FLEET_WRITE_RATE = 27_000;
-
-  private static final double READS_PER_WRITE = 4.0 / 27;
-  private static final double CAPACITY = 10_000;
-  private static final int CLUSTER_SIZE = 3;
-  private static final int START_SECOND = 3;
-  private static final int END_SECOND = 21;
-
-  /** Goodput is checked in each window of this length, from the start of the overload. */
-  private static final int WINDOW_SECONDS = 3;
-
-  private final LoadScenario scenario = new LoadScenario(1, CLUSTER_SIZE, 50);
-  private final LoadKeys keys = new LoadKeys(50_000, _ -> true);
-
-  @RegisterExtension final TablePrinter tablePrinter = new TablePrinter(scenario);
 
   @ParameterizedTest(name = "fractionOfLoad={0}")
   @ValueSource(doubles = {0.75, 0.25})
@@ -62,39 +45,6 @@ class OverloadTest {
         .isZero();
   }
 
-  @ParameterizedTest(name = "resource={0}, loadFactor={1}, clientCount={2}, capacity={3}")
-  @CsvSource({
-    "DISK, 2, 8, 10000",
-    "DISK, 10, 8, 10000",
-    "CPU, 2, 8, 10000",
-    "CPU, 10, 8, 10000",
-    "DISK, 2, 200, 10000",
-    "DISK, 10, 200, 10000",
-    "CPU, 2, 200, 10000",
-    "CPU, 10, 200, 10000",
-    "DISK, 2, 200, 40000",
-    "DISK, 10, 200, 40000",
-    "CPU, 2, 200, 40000"
-  })
-  void clientsShareTheCapacityFairly(
-      Resource resource, int loadFactor, int clientCount, double capacity) {
-    LoadStream writers = addWriters(clientCount);
-    limitAllNodes(resource, capacity);
-    scenario.runUntilSecond(START_SECOND);
-    writers.setWriteRate(loadFactor * capacity);
-    scenario.runUntilSecond(END_SECOND);
-    scenario.drainStreams();
-
-    // Idle clients refresh their rings, which takes a visible part of so small a CPU share.
-    double idleCpuLoad =
-        scenario.getCount(NodeCounter.BUSY_MS, 0, START_SECOND)
-            / (1e3 * START_SECOND * CLUSTER_SIZE);
-    assertGoodputAndFewTimeouts(writers, (1 - idleCpuLoad) * capacity);
-    DoubleSummaryStatistics shares = writers.getStatistics(START_SECOND, END_SECOND).getShares();
-    assertThat(shares.getMin()).as("lowest share").isGreaterThan(0.8);
-    assertThat(shares.getMax()).as("highest share").isLessThan(1.2);
-  }
-
   @ParameterizedTest
   @EnumSource(names = {"DISK", "CPU"})
   void writingClientsStillRead(Resource resource) {
@@ -108,19 +58,6 @@ class OverloadTest {
     LoadStatistics statistics = writers.getStatistics(0, END_SECOND);
     assertThat(statistics.getFailedReadCount()).as("failed reads").isZero();
     assertThat(statistics.getWriteCount(Outcome.OVERLOADED)).as("refused writes").isPositive();
-  }
-
-  @Test
-  void metricsReportsOfManyClientsLeaveTheCpuToTheirWrites() {
-    double capacity = 4 * CAPACITY;
-    LoadStream writers = addWriters(200);
-    limitAllNodes(Resource.CPU, capacity);
-    scenario.runUntilSecond(START_SECOND);
-    writers.setWriteRate(10 * capacity);
-    scenario.runUntilSecond(END_SECOND);
-
-    assertThat(writers.getStatistics(START_SECOND, END_SECOND).getGoodput())
-        .isGreaterThanOrEqualTo(0.95 * capacity);
   }
 
   @Test
@@ -213,71 +150,5 @@ class OverloadTest {
     writers.setWriteRate(3 * capacity);
     run.runUntilSecond(END_SECOND);
     return writers.getStatistics(0, END_SECOND).getGoodput();
-  }
-
-  /** One call of each client takes the disks longer than a quarter of the timeout. */
-  @Test
-  void writesOfManyClientsDoNotExpireInFlight() {
-    double capacity = 0.4 * CAPACITY;
-    LoadStream writers = addWriters(200);
-    writers.setWriteRate(5 * capacity);
-    scenario.runUntilSecond(START_SECOND);
-    limitAllNodes(Resource.DISK, capacity);
-    scenario.runUntilSecond(END_SECOND);
-
-    assertThat(writers.getStatistics(START_SECOND, END_SECOND).getGoodput())
-        .isGreaterThanOrEqualTo(0.9 * capacity);
-  }
-
-  /** With a packet for each read, the reads alone would take 94% of the CPU. */
-  @Test
-  void singleKeyReadsOfManyClientsLeaveHalfOfTheCpuToTheirWrites() {
-    double capacity = 4 * CAPACITY;
-    List<Gateway> clients = scenario.addClients(200);
-    LoadStream writers = scenario.addStream("Writers", clients, keys);
-    scenario.addStream("Readers", clients, keys, 1).setReadRate(5_000);
-    writers.setWriteRate(2 * capacity);
-    scenario.runUntilSecond(START_SECOND);
-    limitAllNodes(Resource.CPU, capacity);
-    scenario.runUntilSecond(END_SECOND);
-
-    assertThat(writers.getStatistics(START_SECOND, END_SECOND).getGoodput())
-        .isGreaterThanOrEqualTo(0.5 * capacity);
-  }
-
-  /** With a packet for each call, the reads alone would exceed the CPU. */
-  @Test
-  void smallReadsOfManyClientsDoNotStarveTheirSmallWrites() {
-    double writeRate = 5_000;
-    List<Gateway> clients = scenario.addClients(200);
-    LoadStream writers = scenario.addStream("Writers", clients, keys, 10);
-    scenario.addStream("Readers", clients, keys, 2).setReadRate(2_222);
-    writers.setWriteRate(writeRate);
-    scenario.runUntilSecond(START_SECOND);
-    scenario.getNodes().forEach(node -> node.setCpuShare(0.01));
-    scenario.runUntilSecond(END_SECOND);
-
-    assertThat(writers.getStatistics(START_SECOND, END_SECOND).getGoodput())
-        .isGreaterThanOrEqualTo(0.6 * writeRate);
-  }
-
-  private LoadStream addWriters(int clientCount) {
-    return scenario.addStream("Writers", scenario.addClients(clientCount), keys);
-  }
-
-  private void limitAllNodes(Resource resource, double capacity) {
-    scenario.getNodes().forEach(node -> scenario.limitCapacity(node, resource, capacity));
-  }
-
-  private static void assertGoodputAndFewTimeouts(LoadStream writers, double capacity) {
-    for (int second = START_SECOND; second < END_SECOND; second += WINDOW_SECONDS) {
-      assertThat(writers.getStatistics(second, second + WINDOW_SECONDS).getGoodput())
-          .as("goodput from second %d", second)
-          .isGreaterThanOrEqualTo(0.9 * capacity);
-    }
-    LoadStatistics total = writers.getStatistics(START_SECOND, END_SECOND);
-    assertThat(total.getWriteCount(Outcome.TIMEOUT))
-        .as("timeouts")
-        .isLessThan(total.getWriteCount() / 1000);
   }
 }
