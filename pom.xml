@@ -30,7 +30,7 @@
     <maven.compiler.target>25</maven.compiler.target>
     <!-- Tests run with the JVM options of every Lumen process. -->
     <argLine>"@${project.basedir}/../lumen-cli/src/main/resources/jvm/common.options"</argLine>
-    <!-- One test JVM for every four cores: a multi-process test runs several nodes. -->
+    <!-- One test JVM for every four cores: a multi-process test runs several nodes. scripts/test gives unit tests more. -->
     <forkCount>0.25C</forkCount>
     <!-- Lint only the files whose path contains this regular expression. -->
     <lint.files>java</lint.files>
@@ -108,7 +108,7 @@
         <inherited>false</inherited>
         <configuration>
           <java>
-            <includes><include>lumen-*/src/*/java/**/*.java</include><include>lumen-experiments/peers/**/src/**/*.java</include><include>lumen-tests/src/test/bugs/drivers/*.java</include></includes>
+            <includes><include>lumen-*/src/*/java/**/*.java</include><include>lumen-experiments/peers/**/src/**/*.java</include><include>lumen-experiments/races/drivers/*.java</include></includes>
             <googleJavaFormat><version>1.36.1</version></googleJavaFormat>
           </java>
         </configuration>
@@ -237,6 +237,15 @@
             </executions>
           </plugin>
         </plugins>
+      </build>
+    </profile>
+
+    <!-- The build that scripts/lint runs. With its own directory, it can run beside the tests. -->
+    <profile>
+      <id>lint-only</id>
+      <build>
+        <directory>${project.basedir}/target/lint-only</directory>
+        <defaultGoal>clean:clean@discard-lint-output test-compile compiler:testCompile@lint-sources compiler:testCompile@lint-tests</defaultGoal>
       </build>
     </profile>
 

@@ -20,8 +20,8 @@
       <plugin>
         <artifactId>maven-surefire-plugin</artifactId>
         <configuration>
-          <!-- Mutation tests redefine classes. -->
-          <argLine>${argLine} -XX:+EnableDynamicAgentLoading</argLine>
+          <!-- Mutation tests redefine classes. scripts/test runs one of these JVMs for each 4 GiB of memory. -->
+          <argLine>${argLine} -XX:+EnableDynamicAgentLoading -Xmx4g</argLine>
           <!-- Simulated nodes would log millions of state changes. -->
           <systemPropertyVariables><org.slf4j.simpleLogger.defaultLogLevel>off</org.slf4j.simpleLogger.defaultLogLevel></systemPropertyVariables>
         </configuration>

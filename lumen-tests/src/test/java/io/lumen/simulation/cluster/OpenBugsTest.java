@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lumen.client.RecordList;
 import io.lumen.network.Address;
+import io.lumen.protocol.KeyVersion;
 import io.lumen.protocol.Outcome;
 import io.lumen.ring.PartitionRange;
 import io.lumen.simulation.NetworkConditions;
@@ -17,6 +18,8 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * The expected-to-fail tests of the README's known issues that the simulator can show. Each passes
@@ -93,6 +96,34 @@ class OpenBugsTest extends RawRecordFixture {
           runForSeconds(30);
           client = lostHomes.getFirst().getGateway();
           return lostHomes.getFirst().isRunning() && readsSequenceBelow(2);
+        });
+  }
+
+  /**
+   * The only home that has a timed-out write is unreachable during a delete without a version. The
+   * control has no partition, so the write is SAVED before the delete.
+   */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void timedOutWriteSurvivesADelete(boolean hasEarlierReading) {
+    assertBugShows(
+        isControl -> {
+          startSeededCluster(3);
+          client = getNode(0).getGateway();
+          // This write also opens the coordinator's links.
+          saveRecords(new RecordList().add(hasEarlierReading ? KEY : createKey(1), 6, new byte[1]));
+          if (!isControl) {
+            isolateNodes(List.of(getNode(0)));
+          }
+          assertThat(writeRecords(createRecord(7, 1)))
+              .containsExactly(isControl ? Outcome.SAVED : Outcome.TIMEOUT);
+
+          client = getNode(1).getGateway();
+          var deletion = callRouter(() -> client.router().getLifeCycle().deleteCurrent(KEY));
+          assertThat(deletion.outcome()).isEqualTo(Outcome.SAVED);
+          cluster.getNetwork().heal();
+          runForSeconds(60);
+          return readRecords(List.of(KEY)).getVersion(0).equals(new KeyVersion(0, 7, false));
         });
   }
 

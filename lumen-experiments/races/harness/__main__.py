@@ -46,6 +46,7 @@ def run_test():
         cluster.release_resources()
     except Exception:
         traceback.print_exc()
+    log_message(result.name)
     # This does not wait for threads. The exit of process 1 ends every process of the namespace.
     os._exit(result)
 

@@ -1,4 +1,4 @@
-"""One node process: its life cycle, its files, and its HTTP and RESP ports."""
+"""One node process: its life cycle, its files, and its HTTP port."""
 
 import http.client
 import json
@@ -7,7 +7,6 @@ import signal
 
 from harness.checks import log_message
 from harness.release import HTTP_PORT, PEER_PORT, start_lumen
-from harness.resp import RespClient
 
 
 class Node:
@@ -63,18 +62,6 @@ class Node:
     def print_errors(self, line_count=2):
         for line in self.find_log_lines("ERROR", "OutOfMemoryError", "lumen node:", "Cannot ")[-line_count:]:
             log_message(f"  {self.name} log: {line[:420]}")
-
-    def open_client(self):
-        return RespClient(self.host, self.cluster.tls_context, self.cluster.token)
-
-    def execute_command(self, *arguments):
-        """Runs one RESP command on a new connection."""
-        with self.open_client() as client:
-            return client.execute_command(*arguments)
-
-    def execute_with_retry(self, *arguments):
-        with self.open_client() as client:
-            return client.execute_with_retry(*arguments)
 
     def send_request(self, method, path):
         """Returns the HTTP status and body. The status is 0 after a connection error."""

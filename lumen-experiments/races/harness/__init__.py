@@ -1,0 +1,1 @@
+"""The shared code of the scripts that lumen-experiments/races/run starts."""
