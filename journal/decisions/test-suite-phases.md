@@ -13,7 +13,7 @@ Measured on 32 cores that other work kept at a load average of 30 to 70, so all 
 | Part | Cost |
 |---|---|
 | Unit tests | 2,322 s, summed over the classes. The longest: `OverloadTest` 164 s, `SeedsTest` 150 s, `MutationTest` 129 s |
-| Multi-process tests of `lumen-tests` | About 2,100 s, summed over 43 classes; the longest took 155 s. With the build, 62 minutes of CPU |
+| Multi-process tests of `lumen-tests` | About 2,000 s, summed over 43 classes; the longest took 155 s. With the build, 62 minutes of CPU |
 | Lint, with its own compilation | 291 s in 2 Maven threads, and 15 minutes of CPU |
 
 ## Decision
