@@ -23,7 +23,7 @@ time; its status says whether it still holds. `scripts/index-journal` generates 
 - [Environments](decisions/environments.md): current
 - [Erasing deleted values](decisions/erasure.md): current
 - [Evicting a slow node, and maintenance](decisions/eviction.md): current
-- [Expected-to-fail tests of open bugs](decisions/expected-failures.md): current
+- [Expected-to-fail tests of open bugs](decisions/expected-failures.md): superseded by test-suite-phases
 - [Detecting a truncated export](decisions/export-integrity.md): current
 - [The phi model and its thresholds](decisions/failure-detection-phi.md): current
 - [Dead or busy](decisions/failure-detection.md): current
@@ -76,6 +76,7 @@ time; its status says whether it still holds. `scripts/index-journal` generates 
 - [Scrubbing the log, and late moves](decisions/storage-scrub.md): current
 - [Keys under one hash tag (D5)](decisions/storage-sub-tables.md): current
 - [The record table](decisions/storage-table.md): current
+- [The test suite runs in phases, each with its own JVM count](decisions/test-suite-phases.md): current
 - [One, two or four tokens per node](decisions/token-count.md): current
 - [The test of the rolling upgrade](decisions/upgrade-test.md): current
 - [Protocol 4 keeps release 0.2.0 out](decisions/version-fence.md): current
@@ -241,7 +242,7 @@ time; its status says whether it still holds. `scripts/index-journal` generates 
 - [SIGTERM dropped the requests of busy HTTP connections](bugs/gateways/shutdown-drops-http-requests.md): fixed
 - [Uploads fill the input pool and block other batches](bugs/gateways/slow-uploads-block-batch.md): open
 - [Slow uploads fill the input reserve](bugs/gateways/slow-uploads-fill-reserve.md): open
-- [Three reports about stock cluster clients](bugs/gateways/stock-cluster-clients.md): fixed
+- [Three reports about stock cluster clients](bugs/gateways/stock-cluster-clients.md): open
 - [A burst of batches on many connections exhausts the heap](bugs/gateways/upload-burst-exhausts-heap.md): open
 - [A reply that the node deferred got its client disconnected](bugs/gateways/withheld-reply-evicts-client.md): fixed
 - [The write quota did not count HTTP's objects for each record](bugs/gateways/write-chains-exceed-quota.md): fixed

@@ -1,6 +1,6 @@
 # Expected-to-fail tests of open bugs
 
-Status: current for its method. Its lists are of release 0.3.0.
+Status: superseded by [test-suite-phases](test-suite-phases.md) for the scripts; current for the method of `OpenBugsTest`.
 
 Independent testers (models) showed each bug of 0.2.0 with a script, on 13 harnesses that repeated each other. The scripts of the bugs
 that stayed open are now in `lumen-tests/src/test/bugs`, on one harness. [The manual](../../docs/internals/testing.md#open-bugs) says how to run them.

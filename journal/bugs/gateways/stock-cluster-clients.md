@@ -1,6 +1,6 @@
 # Three reports about stock cluster clients
 
-Status: fixed for redis-py; open in the libraries for Jedis and GLIDE.
+Status: open in the libraries for Jedis and GLIDE; fixed for redis-py.
 
 **redis-py refused `METER.SILENT` and `METER.SCAN` with "Missing key".** It routes an unknown command by the key position in `COMMAND`, which was 0. Both now declare their
 cursor as the key. Any node continues any cursor, so the node that the cursor's hash selects is right. `StockClientsIT.runsEveryMeterCommand` sends both.

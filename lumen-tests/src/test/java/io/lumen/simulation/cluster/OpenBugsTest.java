@@ -22,8 +22,8 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /**
- * The expected-to-fail tests of the README's known issues that the simulator can show. Each passes
- * while its bug exists. docs/internals/testing.md describes the convention.
+ * The expected-to-fail tests of the known issues that the simulator can show. Each passes while its
+ * bug exists. docs/internals/testing.md describes the convention.
  */
 class OpenBugsTest extends RawRecordFixture {
   private static final int MAX_SEED = 10;
@@ -335,7 +335,7 @@ class OpenBugsTest extends RawRecordFixture {
     throw new AssertionError(
         """
         The bug no longer shows with seeds 1 to %d. If it is fixed, turn this case into a \
-        regression test, and remove its entry from "Known issues" in README.md. Otherwise adapt \
+        regression test, and remove its entry from docs/known-issues.md. Otherwise adapt \
         the trigger.\
         """
             .formatted(MAX_SEED));
