@@ -21,7 +21,7 @@ Measured on 32 cores that other work kept at a load average of 30 to 70, so all 
 1. Compile once.
 2. Run the unit tests in one JVM for each core, less a quarter of the cores, and at most one for each 4 GiB of available memory.
 3. Package, and run the multi-process tests in one JVM for every four cores, as before. No unit test runs beside them, because they have real timeouts.
-4. Lint beside phases 2 and 3, at the lowest priority, in `target/lint-only`. Its compilers use only C1 and the serial collector.
+4. Lint beside phases 2 and 3, at the lowest priority, in `target/lint-only`. Its compilers use only C1 and the serial collector, which cut its user CPU time from 13.8 to 8.3 minutes (one run each).
 
 Classes start longest first, by Surefire's `balanced` order. Surefire rewrites its statistics file in each run, so the
 durations are committed in another file, `scripts/test-durations.txt`. A stale list costs only time.
