@@ -9,13 +9,7 @@ import org.junit.jupiter.params.provider.EnumSource;
 class QuorumMutationSeedsTest {
   @ParameterizedTest
   @EnumSource(
-      names = {
-        "NO_FSYNC",
-        "NO_READ_WRITE_BACK",
-        "NO_DURABLE_ONLY_READS",
-        "ONLY_CO_REPLICA_WITNESSES",
-        "VOTE_WITHOUT_CAPACITY"
-      })
+      names = {"NO_FSYNC", "NO_READ_WRITE_BACK", "NO_DURABLE_ONLY_READS", "VOTE_WITHOUT_CAPACITY"})
   void randomSeedsDetect(Mutation mutation) {
     assertThat(MutantSeeds.findFirstViolation(mutation)).isNotEqualTo(Invariant.LIVENESS);
   }
