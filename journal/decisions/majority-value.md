@@ -48,7 +48,12 @@ value. Reading again after `SUPERSEDED` would remove it, but could starve the re
 The draft kept the rules of 0.3.0 for a joint epoch. But then any read or repair during a join replaces a saved value on healthy homes, and
 `WRITE_BACK` has two meanings, although a returning directory relies on it never replacing a value. So the old homes' majority decides there too. A copy still
 merges its sources by receive time, and then resolves each conflict that it has met. It does not repeat an undecided read: a ring change must be able to remove a home that
-does not vote. A recovery keeps the old rules, because it may have no quorum to read from.
+does not vote. 
+**That was a loss.** A tester paused one home for 4 s during a join: the copy chose by receive time, its read stayed undecided, and the joiner completed a majority for the rejected
+value in 44 of 200 keys. Repeating only the read would not do, because a pull that restarts no longer sees a conflict with the value that it took. So a copy now
+keeps the first value like every other pull, and repeats a step until it meets no conflict. A home that is being evicted counts as absent, so that an eviction still ends.
+
+A recovery keeps the old rules, because it may have no quorum to read from.
 
 ## Not chosen
 

@@ -17,11 +17,19 @@ final class GenerationCells {
           "[^\\d.,]*(\\d{12,13}(\\.0+)?|\\d{1,3}([.,'\\h]\\d{3}){3,4}|\\d([.,]\\d+)?[Ee]\\+?0?1[12])",
           Pattern.UNICODE_CHARACTER_CLASS);
 
+  /** The start of a date in any order of its fields, which the parser then rejects. */
+  private static final Pattern DATE =
+      Pattern.compile("'?\\d{1,4}([-/])\\w{1,9}\\1\\d{1,4}|\\d\\d?\\.\\d\\d?\\.\\d{2,4}");
+
   private GenerationCells() {}
 
-  /** Returns whether {@code cell} has the magnitude of a time, and so is no amount of energy. */
+  /**
+   * Returns whether {@code cell} is a date or has the magnitude of a time, and so is no amount of
+   * energy.
+   */
   static boolean isTimeLike(String cell) {
-    return TIME_LIKE_NUMBER.matcher(Row.trim(cell)).matches();
+    String text = Row.trim(cell);
+    return TIME_LIKE_NUMBER.matcher(text).matches() || DATE.matcher(text).lookingAt();
   }
 
   /**

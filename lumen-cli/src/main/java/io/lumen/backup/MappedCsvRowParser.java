@@ -28,12 +28,7 @@ final class MappedCsvRowParser implements RowParser {
     layout = CsvLayout.find(CsvCellReader.peekLines(reader), mapping);
     layout.labels().forEach(ColumnMapping::checkLabel);
     mapping.listSelectors().forEach(it -> indexesBySelector.put(it, layout.getColumnIndex(it)));
-    for (int index = 0; index < layout.labels().size(); index++) {
-      Column column = UnselectedGenerations.findColumn(mapping, layout.labels().get(index));
-      if (column != null && !indexesBySelector.containsValue(index)) {
-        generationColumnsByIndex.put(index, column);
-      }
-    }
+    findGenerationColumns(layout.labels());
     int skippedLineCount = layout.skippedLineCount();
     for (int lineIndex = 0; lineIndex < skippedLineCount; lineIndex++) {
       reader.readLine();
@@ -46,6 +41,17 @@ final class MappedCsvRowParser implements RowParser {
     cellReader = new CsvCellReader(reader, layout.delimiter(), skippedLineCount, layout.labels());
   }
 
+  /** A later header may name the unselected columns differently. */
+  private void findGenerationColumns(List<String> labels) {
+    generationColumnsByIndex.clear();
+    for (int index = 0; index < labels.size(); index++) {
+      Column column = UnselectedGenerations.findColumn(mapping, labels.get(index));
+      if (column != null && !indexesBySelector.containsValue(index)) {
+        generationColumnsByIndex.put(index, column);
+      }
+    }
+  }
+
   @Override
   public @Nullable Row readRow() throws IOException {
     for (List<String> cells = cellReader.readRow(); cells != null; cells = cellReader.readRow()) {
@@ -53,6 +59,7 @@ final class MappedCsvRowParser implements RowParser {
         notices.accept(TotalsRowFilter.formatNotice(getLineNumber()));
       } else if (isHeader(cells)) {
         cellReader.checkPadding(cells);
+        findGenerationColumns(cells);
       } else {
         return toRow(cells);
       }

@@ -50,6 +50,7 @@ class GenerationCellsTest {
                | key,sequence,value,Generation~a,1,v,1700000000000.0~b,2,v,0          | 1700000000000:1 0:2
           none | key,sequence,value,generation~a,1,v,1700000000000~b,2,v,0            | 1700000000000:1 0:2
           none | key,sequence,value,generation~a,1,v,1.234567890123~b,2,v,12~c,3,v,-  | 0:1 0:2 0:3
+          none | key,sequence,value,note~a,1,v,x~key,sequence,value,generation~a,2,v,1700000000000 | 0:1 1700000000000:2
                | Key,Sequence,Value,Lumen Generation~a,1,v,32                         | 32:1
           set  | key,sequence,value,set,generation~a,1,v,="3",1700000000000~b,2,v,,   | 3:1 0:2
                | {"key":"a","generation":"1700000000000","sequence":"1","value":"v"}  | 1700000000000:1
@@ -71,6 +72,8 @@ class GenerationCellsTest {
           none | generation       | 1         | 1.79954E+12         | spreadsheet has rounded
           none | generation       | 1         | 2E+12               | spreadsheet has rounded
           none | generation       | 1         | 1,700,000,000,000   | in plain digits
+          none | generation       | 1         | 2026-01-01T00:00Z   | in plain digits
+          none | generation       | 1         | 01.02.2026 10:00    | in plain digits
           set  | set              | 1         | 1.79954E+12         | spreadsheet has rounded
                | note             | 1.7E+12:5 | x                   | or GENERATION:SEQUENCE
                | note             | 1:42:00   | x                   | or GENERATION:SEQUENCE

@@ -10,7 +10,6 @@ import io.lumen.routing.RecordLifeCycle.Deletion;
 import io.lumen.routing.Router;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.IntStream;
 
 /** Starts writes with generations, and deletes; failures have the types of the public API. */
 final class LifeCycleCalls {
@@ -24,15 +23,11 @@ final class LifeCycleCalls {
       return submitter.submitWrite(records);
     }
     Generations.checkClock(maxGeneration, System.currentTimeMillis());
-    if (submitter.getRing().getFeatureLevel() >= Versions.GENERATION_LEVEL
-        || !RecordLifeCycle.needsGenerationLevel(records)) {
-      return translateRefusal(submitter.submitWrite(records));
-    }
-    RecordList copy = records.copyRecords(IntStream.range(0, records.size()).toArray());
+    int featureLevel = submitter.getFeatureLevel();
     return translateRefusal(
-        submitter
-            .submitQuery(router -> router.getLifeCycle().refreshFeatureLevel())
-            .thenCompose(unused -> submitter.submitWrite(copy)));
+        featureLevel < Versions.GENERATION_LEVEL && RecordLifeCycle.needsGenerationLevel(records)
+            ? CompletableFuture.failedFuture(RecordLifeCycle.createLevelFailure(featureLevel))
+            : submitter.submitWrite(records));
   }
 
   /** If the key cannot be read, the result has that outcome, and no sequence. */

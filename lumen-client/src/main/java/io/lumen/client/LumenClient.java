@@ -111,7 +111,7 @@ public final class LumenClient implements AutoCloseable {
       return true;
     }
     Generations.checkClock(generation, System.currentTimeMillis());
-    return submitter.getRing().getFeatureLevel() >= Versions.GENERATION_LEVEL;
+    return submitter.getFeatureLevel() >= Versions.GENERATION_LEVEL;
   }
 
   /** Writes one reading under the UTF-8 encoding of {@code key}. */

@@ -159,6 +159,10 @@ final class RequestSubmitter {
     return readBackpressure.getMaxQueryCount();
   }
 
+  int getFeatureLevel() {
+    return workers.getFeatureLevel();
+  }
+
   Ring getRing() {
     return workers.getRing();
   }

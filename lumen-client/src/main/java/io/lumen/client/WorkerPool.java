@@ -3,6 +3,7 @@ package io.lumen.client;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.lumen.network.Scheduler;
+import io.lumen.protocol.Versions;
 import io.lumen.ring.Ring;
 import io.lumen.routing.Router;
 import io.lumen.routing.Topology;
@@ -40,6 +41,10 @@ final class WorkerPool {
       new WorkerCount(Math.min(MAX_WORKER_COUNT, Runtime.getRuntime().availableProcessors() - 1));
 
   private @Nullable Topology topology;
+
+  /** A level never falls, so writes need no lock once this is set. */
+  private volatile boolean hasGenerationLevel;
+
   private volatile int activeCount = 1;
   private int nextIndex;
   private long replacementNanos = System.nanoTime();
@@ -93,6 +98,23 @@ final class WorkerPool {
 
   Ring getRing() {
     return Objects.requireNonNull(findTopology()).ring();
+  }
+
+  /** Returns the feature level that every worker knows. Each refreshes its ring once a second. */
+  int getFeatureLevel() {
+    return hasGenerationLevel ? Versions.GENERATION_LEVEL : computeFeatureLevel();
+  }
+
+  private synchronized int computeFeatureLevel() {
+    int featureLevel = getRing().getFeatureLevel();
+    for (ClientWorker worker : workers) {
+      ClientWorker.State state = worker.findState();
+      Topology known = state == null ? null : state.directory().getTopology();
+      featureLevel =
+          known == null ? featureLevel : Math.min(featureLevel, known.ring().getFeatureLevel());
+    }
+    hasGenerationLevel = featureLevel >= Versions.GENERATION_LEVEL;
+    return featureLevel;
   }
 
   private synchronized @Nullable Topology findTopology() {

@@ -13,7 +13,8 @@ import java.util.function.LongPredicate;
  *
  * @param isResolving whether the read decides conflicts. It then waits for each old home that it
  *     has asked.
- * @param absentMask the old homes that are DOWN or lost, whose votes a decision does not need
+ * @param absentMask the old homes that are DOWN, lost, replaced or being evicted, whose votes a
+ *     decision does not need
  */
 public record ConflictPolicy(boolean requiresMajority, boolean isResolving, int absentMask) {
   /** Writes back the value with the earlier receive time, as release 0.3.0 does. */
@@ -41,7 +42,10 @@ public record ConflictPolicy(boolean requiresMajority, boolean isResolving, int 
     for (int index = 0; index < Ring.RACK_COUNT; index++) {
       Member home = set.homes().get(index);
       boolean isAbsent =
-          home.transition() == Member.Transition.LOST || isDiskDown.test(home.diskId());
+          home.transition() == Member.Transition.LOST
+              || home.transition() == Member.Transition.EVICTING
+              || home.transition() == Member.Transition.REPLACED
+              || isDiskDown.test(home.diskId());
       absentMask |= isAbsent ? 1 << index : 0;
     }
     return new ConflictPolicy(true, true, absentMask);

@@ -1,7 +1,5 @@
 package io.lumen.routing;
 
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
-
 import io.lumen.client.LumenException;
 import io.lumen.client.RecordList;
 import io.lumen.client.ScanPage;
@@ -25,8 +23,6 @@ import java.util.stream.IntStream;
  * reads and writes. It has that router's threading rules. See journal/decisions/versions.md.
  */
 public final class RecordLifeCycle {
-  /** A client whose ring lacks the feature level waits this long for a newer one. */
-  private static final long REFRESH_TIMEOUT_NANOS = MILLISECONDS.toNanos(500);
 
   /** A delete without a version waits for an unresponsive home for this part of its timeout. */
   private static final int INSPECTION_TIMEOUT_DIVISOR = 10;
@@ -60,7 +56,9 @@ public final class RecordLifeCycle {
   public void checkGeneration(long generation) {
     if (generation > Generations.MAX_COUNT) {
       Generations.checkClock(generation, scheduler.getUnixMillis());
-      checkFeatureLevel();
+      if (lacksGenerationLevel()) {
+        throw createLevelFailure(environment.getFeatureLevel());
+      }
     }
   }
 
@@ -73,36 +71,24 @@ public final class RecordLifeCycle {
                     || Records.isResetMarker(records.getBuffer(), records.getOffset(index)));
   }
 
-  /** Starts {@code write} if the records may be written: at once, unless the ring may be old. */
+  /** Starts {@code write} if the records may be written. A delay would let later writes pass it. */
   <T> CompletableFuture<T> runIfWritable(RecordList records, Supplier<CompletableFuture<T>> write) {
     try {
       Generations.checkClock(records.findMaxGeneration(), scheduler.getUnixMillis());
-    } catch (IllegalArgumentException e) {
+      if (lacksGenerationLevel() && needsGenerationLevel(records)) {
+        throw createLevelFailure(environment.getFeatureLevel());
+      }
+    } catch (IllegalArgumentException | LifeCycleException e) {
       return CompletableFuture.failedFuture(e);
     }
-    return lacksGenerationLevel() && needsGenerationLevel(records)
-        ? refreshFeatureLevel().thenCompose(unused -> write.get())
-        : write.get();
+    return write.get();
   }
 
-  /**
-   * Fetches the ring. The future fails with {@link LifeCycleException} if that is still below
-   * {@link Versions#GENERATION_LEVEL}.
-   */
-  public CompletableFuture<Void> refreshFeatureLevel() {
-    var refreshed = new CompletableFuture<Boolean>();
-    environment.directory().requestRefresh(null);
-    scheduler.schedule(REFRESH_TIMEOUT_NANOS, () -> refreshed.complete(true));
-    return refreshed.thenRun(this::checkFeatureLevel);
-  }
-
-  private void checkFeatureLevel() {
-    if (lacksGenerationLevel()) {
-      throw new LifeCycleException(
-          "a reset, or a generation above %d, needs feature level %d, but the cluster has level %d; it rises once every node is upgraded and running"
-              .formatted(
-                  Generations.MAX_COUNT, Versions.GENERATION_LEVEL, environment.getFeatureLevel()));
-    }
+  /** Creates the refusal of records that {@link #needsGenerationLevel}. */
+  public static LifeCycleException createLevelFailure(int featureLevel) {
+    return new LifeCycleException(
+        "a reset, or a generation above %d, needs feature level %d, but the cluster has level %d; it rises once every node is upgraded and running"
+            .formatted(Generations.MAX_COUNT, Versions.GENERATION_LEVEL, featureLevel));
   }
 
   /** Returns false without a ring, because a write then ends as UNAVAILABLE. */

@@ -368,12 +368,19 @@ public final class CatchUp {
     public @Nullable ConflictRule findConflictRule(long sourceDiskId) {
       if (nextCopy != null) {
         return ConflictRule.PREFER_INCOMING;
-      } else if (!isCopy) {
+      } else if (!isCopy || requiresAgreement(sourceDiskId)) {
         return null;
       }
       return !ReplicaSet.isOldHome(replicaSet.findHome(sourceDiskId)) && prefersOldHomes(replicaSet)
           ? ConflictRule.PREFER_STORED
           : ConflictRule.EARLIER_RECEIVE_TIME;
+    }
+
+    @Override
+    public boolean requiresAgreement(long sourceDiskId) {
+      return isCopy
+          && findResolverLinks() != null
+          && ReplicaSet.isOldHome(replicaSet.findHome(sourceDiskId));
     }
 
     /** A recovery may lack the quorum for a read, and an adoption is followed by its copy. */

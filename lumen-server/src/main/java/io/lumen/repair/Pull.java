@@ -80,6 +80,14 @@ final class Pull {
       return null;
     }
 
+    /**
+     * Returns whether a step that meets two values is repeated until its source and this node
+     * agree. Otherwise a new home could complete a majority for the value that was not saved.
+     */
+    default boolean requiresAgreement(long sourceDiskId) {
+      return false;
+    }
+
     /** Returns the hash that replaces the stored digests and value hashes in a pull, if any. */
     default @Nullable KeyedHash createKeyedHash() {
       return null;
@@ -556,7 +564,12 @@ final class Pull {
       var conflictKeys = new RecordList();
       boolean isBusy = !storeRecords(reply.getRemainder(), maxBytes, refused, conflictKeys);
       Consumer<Boolean> continuation =
-          hasSucceeded -> {
+          isStored -> {
+            boolean hasSucceeded =
+                isStored
+                    && (resolverLinks == null
+                        || conflictKeys.size() == 0
+                        || !owner.requiresAgreement(link.getDiskId()));
             if (hasSucceeded) {
               isOutOfCapacity = false;
               completeIntervals(completedCount, reachedPosition);

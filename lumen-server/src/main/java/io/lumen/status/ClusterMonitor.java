@@ -137,7 +137,10 @@ public final class ClusterMonitor {
     surveyCallbacks.add(callback);
   }
 
-  /** Counts the keys by a survey. It fails unless every partition has a quorum and is counted. */
+  /**
+   * Counts the keys by a survey. It fails unless every partition has a quorum, and is counted by a
+   * home that is not full.
+   */
   public CompletableFuture<Long> countKeys() {
     var surveyed = new CompletableFuture<ClusterHealth>();
     surveyHealth(surveyed::complete);
@@ -148,6 +151,12 @@ public final class ClusterMonitor {
             throw new LumenException(
                 Outcome.UNAVAILABLE,
                 "%d of %d partitions have no quorum".formatted(unavailableCount, Partitions.COUNT));
+          }
+          if (health.listReplicaSets().stream()
+              .anyMatch(set -> health.findHomeMask(set, health::acceptsNewKeys) == 0)) {
+            throw new LumenException(
+                Outcome.UNAVAILABLE,
+                "all homes of some partitions are full, so each may lack keys; count them with a scan");
           }
           ClusterTotals totals = health.computeTotals();
           if (totals.partitionCount() != Partitions.COUNT) {

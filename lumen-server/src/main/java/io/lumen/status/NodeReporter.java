@@ -78,7 +78,10 @@ final class NodeReporter {
             node.getMembership().createPauseReport()));
   }
 
-  /** The first healthy home of a replica set counts its records, or else the first voting one. */
+  /**
+   * The first healthy home of a replica set counts its records, or else the first that is not full,
+   * or else the first voting one.
+   */
   private ClusterTotals computeShare(ClusterHealth health) {
     RecordStore store = node.getStore();
     Ring ring = health.getRing();
@@ -88,8 +91,10 @@ final class NodeReporter {
         ring == null ? List.<ReplicaSet>of() : ring.findReplicaSets(store.getDiskId())) {
       int votingMask = health.findHomeMask(set, health::canVote) & ReplicaSet.OLD_HOME_MASK;
       int currentMask = votingMask & health.findHomeMask(set, health::isHealthy);
+      int acceptingMask = votingMask & health.findHomeMask(set, health::acceptsNewKeys);
       int countingIndex =
-          Integer.numberOfTrailingZeros(currentMask == 0 ? votingMask : currentMask);
+          Integer.numberOfTrailingZeros(
+              currentMask != 0 ? currentMask : acceptingMask != 0 ? acceptingMask : votingMask);
       if (countingIndex == set.findHome(store.getDiskId())) {
         for (PartitionRange range : set.ranges()) {
           partitionCount += range.getSize();

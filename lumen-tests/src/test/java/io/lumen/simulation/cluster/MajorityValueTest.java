@@ -201,6 +201,31 @@ class MajorityValueTest extends RawRecordFixture {
     assertHomesHold(saved);
   }
 
+  /** The joiner copies from one home of each value, and cannot ask the third. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 2})
+  void copyWaitsForASilentHomeThatIsNotDown(int minorityIndex) {
+    var holds = new FrameHolds(cluster);
+    List<FrameRule> rules = new ArrayList<>();
+    cluster.getNodes().forEach(it -> rules.addAll(holds.drop(it, FrameType.GET_DIGESTS)));
+    storeRecords(getNode(minorityIndex), earlier);
+    runForSeconds(2);
+    cluster.getNodes().forEach(node -> storeRecords(node, saved));
+    SimulatedNode joiner = cluster.addNode(getNode(0).getRack());
+    joiner.start();
+    cluster.getNetwork().partition(List.of(joiner.getAddress()), List.of(getNode(1).getAddress()));
+
+    waitUntilJoint();
+    runForSeconds(10);
+    cluster.getNetwork().heal();
+    cluster.waitUntilStable();
+    holds.release(rules);
+    runForSeconds(60);
+
+    assertThat(cluster.isVotingInLatestRing(joiner)).isTrue();
+    assertHomesHold(saved);
+  }
+
   @Test
   void oldHomesKeepTheSavedValueInAJointEpoch() {
     SimulatedNode joiner = cluster.addNode(getNode(0).getRack());

@@ -5,8 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lumen.client.LumenException;
 import io.lumen.simulation.cluster.SimulatedNode;
+import io.lumen.simulation.load.LoadKeys;
+import io.lumen.simulation.load.LoadStream;
 import io.lumen.status.ClusterMonitor;
 import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -21,6 +24,29 @@ class KeyCountTest {
             .thenComposeAsync(ClusterMonitor::countKeys, source.getContext().scheduler::execute)
             .thenApply(String::valueOf)
             .exceptionally(failure -> LumenException.unwrap(failure).getMessage()));
+  }
+
+  /** The first home fills first, and lacks the later keys. */
+  @Test
+  void countIsRefusedWhileAllHomesAreFull() {
+    for (SimulatedNode node : monitored.nodes) {
+      node.restartWithMemoryLimit(node.equals(monitored.nodes.getFirst()) ? 1 << 20 : 2 << 20);
+      monitored.assertWithin(30, "it votes", node::isVoting);
+    }
+    LoadStream filler =
+        monitored.scenario.addStream(
+            "new keys", monitored.cluster.getClients(), new LoadKeys(50_000, _ -> true));
+    filler.setWriteRate(2_000);
+    monitored.assertWithin(
+        80,
+        "all are full",
+        () -> monitored.nodes.stream().allMatch(it -> it.getNode().getStore().refusesNewKeys()));
+    filler.setWriteRate(0);
+    monitored.runSeconds(20);
+
+    assertThat(countKeys(monitored.nodes.getFirst()))
+        .startsWith("UNAVAILABLE")
+        .contains("are full");
   }
 
   @ParameterizedTest
