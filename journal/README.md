@@ -350,6 +350,7 @@ time; its status says whether it still holds. `scripts/index-journal` generates 
 - [A catch-up never ended on a link below its minimum rate](bugs/replication/catch-up-never-ends-on-a-slow-link.md): fixed
 - [A write that got CONFLICT during a join replaced the saved value](bugs/replication/conflict-applied-during-join.md): superseded by majority-value
 - [After a partition, a write that got CONFLICT replaced the saved value](bugs/replication/conflict-replaces-saved-value.md): superseded by majority-value
+- [A write that waited for feature level 4 was overtaken by later ones](bugs/replication/deferred-write-is-overtaken-at-level-4.md): fixed
 - [A duplicate during a join renewed the receive time](bugs/replication/duplicate-renews-receive-time.md): fixed
 - [Keys with equal hashes kept a node from catching up](bugs/replication/equal-hash-keys-block-catch-up.md): fixed
 - [Keys with equal hashes were not copied, and were lost with one disk](bugs/replication/equal-hash-keys-lost.md): fixed
@@ -451,6 +452,7 @@ time; its status says whether it still holds. `scripts/index-journal` generates 
 ## bugs/status
 
 - [A copy showed no progress until a whole replica set was complete](bugs/status/copy-progress-by-replica-sets.md): fixed
+- [`DBSIZE` was a third too low while all homes were full](bugs/status/dbsize-counts-smallest-full-home.md): fixed
 - [A node that reached no peer stayed ready](bugs/status/isolated-node-stays-ready.md): fixed
 - [/metrics counted healthy partitions after two racks had failed](bugs/status/metrics-healthy-after-two-racks-fail.md): fixed
 - [Metrics counted no unavailable partition beside a cut link](bugs/status/metrics-ignore-cut-link.md): fixed
