@@ -57,9 +57,8 @@ public final class LifeCycleLoad {
   private final LongSupplier unixMillisClock;
   private final Consumer<Operation> history;
 
-  /** By their answers, because a resend can equal its original in every field. */
-  private final Map<CompletableFuture<Outcome>, Operation> unansweredMutations =
-      new LinkedHashMap<>();
+  /** By a serial number, because a resend can equal its original in every field. */
+  private final Map<Integer, Operation> unansweredMutations = new LinkedHashMap<>();
 
   private final List<RecordList> sentRecords = new ArrayList<>();
   private final List<RecordList> exportedRecords = new ArrayList<>();
@@ -67,6 +66,7 @@ public final class LifeCycleLoad {
   private final long[] lastSequences = new long[GROUP_KEYS];
   private @Nullable Throwable unexpectedFailure;
   private int requestCount;
+  private int mutationCount;
 
   public LifeCycleLoad(
       String keyPrefix,
@@ -186,10 +186,11 @@ public final class LifeCycleLoad {
   }
 
   private void recordMutation(Operation mutation, CompletableFuture<Outcome> answer) {
-    unansweredMutations.put(answer, mutation);
+    int serial = mutationCount++;
+    unansweredMutations.put(serial, mutation);
     Consumer<Outcome> recorder =
         outcome -> {
-          if (unansweredMutations.remove(answer) != null) {
+          if (unansweredMutations.remove(serial) != null) {
             history.accept(mutation.withResult(nanoClock.getAsLong(), outcome));
           }
         };

@@ -139,7 +139,7 @@ class HistoryCheckerTest {
     KeyVersion stored = KeyVersion.NEVER_WRITTEN;
     for (int instant = 0; instant < 200; instant++) {
       Kind kind = List.of(Kind.WRITE, Kind.DELETE, Kind.RESET, Kind.READ).get(random.nextInt(4));
-      long generation = 28 + instant / 20 + random.nextInt(2);
+      long generation = 28L + instant / 20 + random.nextInt(2);
       long sequence = kind == Kind.RESET ? -1 : instant % 20 + random.nextInt(5);
       KeyVersion version =
           kind == Kind.READ ? stored : new KeyVersion(generation, sequence, kind == Kind.DELETE);
