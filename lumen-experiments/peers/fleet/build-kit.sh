@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # Builds a directory with Lumen, Valkey, Cassandra, the load generator and test credentials, to be
-# copied to each machine. The machines need only JDK 17 and JDK 25. See docs/internals/peers.md.
+# copied to each machine. The machines need only JDK 17 and JDK 25. See docs/internals/benchmarks.md.
 #
 # Usage: build-kit.sh LUMEN_TARBALL KIT_DIRECTORY
 # Needs: Maven, micromamba and openssl.

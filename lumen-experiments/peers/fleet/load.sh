@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Runs one machine's load, or merges histograms, from a kit that build-kit.sh made. See docs/internals/peers.md.
+# Runs one machine's load, or merges histograms, from a kit that build-kit.sh made. See docs/internals/benchmarks.md.
 #
 # Usage: load.sh lumen|valkey|cassandra HOST [OPTION...]   Takes the load options of `lumen bench`.
 #        load.sh report --interval START,END... FILE...

@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Controls one machine's server processes, from a kit that build-kit.sh made. See docs/internals/peers.md.
+# Controls one machine's server processes, from a kit that build-kit.sh made. See docs/internals/benchmarks.md.
 #
 # Usage: server.sh start DIRECTORY lumen|valkey|cassandra HOST_INDEX HOST...
 #        server.sh measure DIRECTORY START END   Prints the cores used between two Unix times.

@@ -143,7 +143,7 @@ final class ConflictModel {
     if (merged != stored && isValue(stored) && isValue(merged) && isSaved(state, stored)) {
       violations.add(Violation.SAVED_VALUE_REPLACED);
     }
-    int histories = state.histories | 1 << merged << Byte.SIZE * home;
+    int histories = state.histories | ((1 << merged) << (Byte.SIZE * home));
     return new State(
         setByte(state.homes, home, merged),
         histories,
@@ -166,7 +166,7 @@ final class ConflictModel {
     for (int first : listPossibleVotes(state, 0)) {
       for (int second : listPossibleVotes(state, 1)) {
         for (int third : listPossibleVotes(state, 2)) {
-          int votes = first | second << Byte.SIZE | third << 2 * Byte.SIZE;
+          int votes = first | (second << Byte.SIZE) | (third << (2 * Byte.SIZE));
           if (hasQuorum(votes)) {
             Decision decision = decide(votes, fault == Fault.NONE ? 0 : LAST_HOME);
             replacements |= decision.action == Action.REPLACE ? 1 << decision.record : 0;
@@ -390,10 +390,10 @@ final class ConflictModel {
   }
 
   private static int getByte(int bytes, int home) {
-    return bytes >> Byte.SIZE * home & 0xFF;
+    return (bytes >> (Byte.SIZE * home)) & 0xFF;
   }
 
   private static int setByte(int bytes, int home, int value) {
-    return (bytes & ~(0xFF << Byte.SIZE * home)) | value << Byte.SIZE * home;
+    return (bytes & ~(0xFF << (Byte.SIZE * home))) | (value << (Byte.SIZE * home));
   }
 }

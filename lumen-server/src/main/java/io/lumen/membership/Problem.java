@@ -70,7 +70,7 @@ public enum Problem {
   ABANDONED_RING(
       Effect.CANNOT_VOTE,
       "the cluster holds a ring that conflicts with its own, because of a forced recovery",
-      "restart it; if the problem remains, set its data directory aside and start it with an empty one"),
+      "restart it; if the problem remains, stop it, save its writes with export --directory and import, and start it with an empty directory"),
   RECOVERY_RESERVE_FULL(
       Effect.REFUSES_NEW_KEYS,
       "its full disk refuses records that it lacks, so their reads need both other homes",

@@ -39,6 +39,9 @@ public final class DirectoryReader implements AutoCloseable {
     try {
       LogRecovery recovery =
           pass.replayLog(identity == null ? LogReader.ANY_LOG_ID : identity.logId());
+      if (identity != null && recovery.getCommit() == 0) {
+        checkNoOtherLog();
+      }
       logId = recovery.getLogId();
       isConverted = recovery.getFormatVersion() == CommitHeader.CONVERTED_FORMAT;
       CleanStopMarker marker = CleanStopMarker.findMarker(disk, fileNames, recovery);
@@ -49,6 +52,17 @@ public final class DirectoryReader implements AutoCloseable {
     } catch (RuntimeException e) {
       pass.table.close();
       throw e;
+    }
+  }
+
+  /** An identity file from another directory would hide every record. */
+  private void checkNoOtherLog() {
+    var recovery = new LogRecovery(disk, CONFIG, (_, _) -> {});
+    recovery.replay(LogReader.ANY_LOG_ID);
+    if (recovery.getCommit() > 0) {
+      throw new StorageException(
+          "The identity file belongs to another log; move it out of the directory, and try again: path="
+              + disk.getPath(Identity.FILE_NAME));
     }
   }
 

@@ -22,6 +22,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -185,6 +186,21 @@ class FormatFixtureTest {
     }
     assertThat(actual).containsExactlyInAnyOrderElementsOf(createExpectedVersions());
     assertThat(readFiles()).isEqualTo(files);
+  }
+
+  @Test
+  void readerRefusesTheIdentityOfAnotherLog(@TempDir Path otherDirectory) throws IOException {
+    Disk disk = FileDisk.open(otherDirectory, scheduler);
+    RecordStore.open(
+            disk, StorageConfig.SMALL, "node-0", "rack-0", new SplittableRandom(2), scheduler)
+        .close();
+    Files.copy(
+        otherDirectory.resolve("identity"),
+        directory.resolve("identity"),
+        StandardCopyOption.REPLACE_EXISTING);
+
+    assertThatThrownBy(() -> DirectoryReader.open(directory, 1 << 20))
+        .hasMessageContaining("belongs to another log");
   }
 
   @Test

@@ -31,9 +31,8 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
 /**
- * Prints the table of docs/internals/interfaces-performance.md. Each cell is a closed-loop run for
- * throughput and CPU, then an open-loop run for latency, at a rate that is the same for every
- * interface.
+ * Prints the table of docs/internals/benchmarks.md. Each cell is a closed-loop run for throughput
+ * and CPU, then an open-loop run for latency, at a rate that is the same for every interface.
  */
 @Command(
     name = "interfaces.InterfaceBenchmark",
