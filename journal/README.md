@@ -285,6 +285,7 @@ time; its status says whether it still holds. `scripts/index-journal` generates 
 
 ## bugs/overload
 
+- [The availability checker missed a record that grew only at its attempt](bugs/overload/availability-checker-misses-transient-growth.md): fixed
 - [Cold processes with little CPU fail their first requests](bugs/overload/cold-cluster-fails-requests.md): open
 - [A connection that died behind a proxy failed requests for 10 s](bugs/overload/dead-proxy-connections.md): fixed
 - [Forwarding senders got a small part of the capacity of CPU-bound homes](bugs/overload/forwarding-senders-reduce-goodput.md): open

@@ -5,6 +5,8 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.lumen.client.RecordList;
 import io.lumen.network.Address;
+import io.lumen.protocol.Frame;
+import io.lumen.protocol.KeyVersion;
 import io.lumen.protocol.Outcome;
 import io.lumen.protocol.RecordBatch;
 import io.lumen.protocol.Records;
@@ -22,6 +24,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.atomic.AtomicInteger;
 
 /**
  * Checks that a record fails only for a cause at its own homes, whatever else is in its request.
@@ -33,7 +36,7 @@ import java.util.Objects;
  * the client last did. A read that meets two values of one version needs all three homes, and so
  * does a write in a joint epoch, which such a read may decide.
  */
-public final class AvailabilityChecker {
+public final class AvailabilityChecker implements NodeListener {
   /** How long a fault may still fail new requests after it has ended. */
   static final long RECOVERY_NANOS = SECONDS.toNanos(3);
 
@@ -43,7 +46,20 @@ public final class AvailabilityChecker {
   private final SimulatedCluster cluster;
   private final NodeHealth health;
   private final RecordBatch lookupBatch = new RecordBatch();
+
+  /** When a nearly full home last received each version while that would have grown its table. */
+  private final Map<Arrival, Long> growthNanosByArrival = new HashMap<>();
+
   private boolean isStarted;
+
+  private record Arrival(SimulatedNode home, ByteBuffer key, KeyVersion version) {
+    Arrival(SimulatedNode home, ByteBuffer buffer, int offset) {
+      this(
+          home,
+          ByteBuffer.wrap(Records.copyKey(buffer, offset)),
+          KeyVersion.fromRecord(buffer, offset));
+    }
+  }
 
   AvailabilityChecker(SimulatedCluster cluster) {
     this.cluster = cluster;
@@ -54,6 +70,39 @@ public final class AvailabilityChecker {
   void start() {
     isStarted = true;
     health.startSampling();
+  }
+
+  /** Another write can make the stored value smaller between a call and its attempt. */
+  @Override
+  public void onRequest(SimulatedNode node, long senderDiskId, Frame request) {
+    if (isStarted && request.type().isReplication() && isNearlyFull(node)) {
+      RecordBatch batch = new RecordBatch().wrapRecords(request.body());
+      for (int index = 0; index < batch.getCount(); index++) {
+        if (isGrowing(node, batch.getBuffer(), batch.getOffset(index))) {
+          growthNanosByArrival.put(
+              new Arrival(node, batch.getBuffer(), batch.getOffset(index)),
+              cluster.getSimulation().getNanos());
+        }
+      }
+    }
+  }
+
+  private static boolean isNearlyFull(SimulatedNode node) {
+    RecordStore store = node.getNode().getStore();
+    return store.getMemoryLimitBytes() - store.getMemoryBytes() < MIN_FREE_BYTES;
+  }
+
+  private boolean isGrowing(SimulatedNode node, ByteBuffer records, int recordOffset) {
+    int recordBytes = Records.getSize(records, recordOffset);
+    ByteBuffer record = records.slice(recordOffset, recordBytes).order(ByteOrder.LITTLE_ENDIAN);
+    var storedBytes = new AtomicInteger();
+    node.getNode()
+        .getStore()
+        .lookUp(
+            lookupBatch.wrapRecords(record),
+            (_, buffer, offset, _) ->
+                storedBytes.set(buffer == null ? 0 : Records.getSize(buffer, offset)));
+    return storedBytes.get() < recordBytes;
   }
 
   /** Call it when the gateway's router gets {@code records}, which must then stay unchanged. */
@@ -137,7 +186,7 @@ public final class AvailabilityChecker {
         SimulatedNode home = cluster.getNode(set.homes().get(homeIndex));
         if (canVote(set, homeIndex)
             && isDiscoverable(set, home)
-            && !growingIndexes.getOrDefault(home, new BitSet()).get(index)
+            && !hasGrown(home, index)
             && isConnected(gateway.getAddress(), home)
             && quorum.stream().allMatch(other -> isConnected(other.getAddress(), home))) {
           quorum.add(home);
@@ -202,27 +251,25 @@ public final class AvailabilityChecker {
         return;
       }
       for (SimulatedNode node : cluster.getRunningNodes()) {
-        RecordStore store = node.getNode().getStore();
-        if (store.getMemoryLimitBytes() - store.getMemoryBytes() < MIN_FREE_BYTES) {
+        if (isNearlyFull(node)) {
           BitSet indexes = growingIndexes.computeIfAbsent(node, _ -> new BitSet());
           for (int index = 0; index < records.size(); index++) {
-            markIfGrowing(store, index, indexes);
+            if (isGrowing(node, records.getBuffer(), records.getOffset(index))) {
+              indexes.set(index);
+            }
           }
         }
       }
     }
 
-    private void markIfGrowing(RecordStore store, int index, BitSet indexes) {
-      int recordOffset = records.getOffset(index);
-      int recordBytes = Records.getSize(records.getBuffer(), recordOffset);
-      ByteBuffer record = records.getBuffer().slice(recordOffset, recordBytes);
-      store.lookUp(
-          lookupBatch.wrapRecords(record.order(ByteOrder.LITTLE_ENDIAN)),
-          (_, buffer, offset, _) -> {
-            if (buffer == null || Records.getSize(buffer, offset) < recordBytes) {
-              indexes.set(index);
-            }
-          });
+    private boolean hasGrown(SimulatedNode home, int index) {
+      Long growthNanos =
+          isWrite
+              ? growthNanosByArrival.get(
+                  new Arrival(home, records.getBuffer(), records.getOffset(index)))
+              : null;
+      return growingIndexes.getOrDefault(home, new BitSet()).get(index)
+          || (growthNanos != null && growthNanos >= sinceNanos + RECOVERY_NANOS);
     }
   }
 }

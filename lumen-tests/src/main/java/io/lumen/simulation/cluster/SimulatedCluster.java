@@ -83,7 +83,7 @@ public final class SimulatedCluster {
     availability = new AvailabilityChecker(this);
     requests = new CheckedRequests(this);
     operator = new Operator(this);
-    listeners.addAll(List.of(evictions, rings, replicas, savedValues));
+    listeners.addAll(List.of(evictions, rings, replicas, savedValues, availability));
     if (settings.isTraced()) {
       listeners.add(new RequestTracer());
     }
