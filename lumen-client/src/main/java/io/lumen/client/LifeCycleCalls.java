@@ -3,6 +3,7 @@ package io.lumen.client;
 import io.lumen.protocol.Generations;
 import io.lumen.protocol.KeyVersion;
 import io.lumen.protocol.Outcome;
+import io.lumen.protocol.Records;
 import io.lumen.protocol.Versions;
 import io.lumen.routing.LifeCycleException;
 import io.lumen.routing.RecordLifeCycle;
@@ -39,7 +40,8 @@ final class LifeCycleCalls {
                     router
                         .getLifeCycle()
                         .deleteCurrent(key)
-                        .thenApply(deletion -> checkNotRefused(deletion, router))))
+                        .thenApply(deletion -> checkNotRefused(deletion, router))
+                        .thenCompose(deletion -> reportIfAbsent(submitter, router, key, deletion))))
         .exceptionallyCompose(
             failure ->
                 LumenException.unwrap(failure) instanceof LumenException e
@@ -51,6 +53,21 @@ final class LifeCycleCalls {
               submitter.checkRole(startNanos, deletion.outcome());
               return deletion;
             });
+  }
+
+  /** Without a write, no node would check the role or log the delete. */
+  private static CompletableFuture<Deletion> reportIfAbsent(
+      RequestSubmitter submitter, Router router, byte[] key, Deletion deletion) {
+    if (deletion.version().sequence() != Records.ABSENT
+        || submitter.getFeatureLevel() < Versions.GENERATION_LEVEL) {
+      return CompletableFuture.completedFuture(deletion);
+    }
+    return router.getLifeCycle().reportAbsentDelete(key).thenApply(refusalReason -> {
+      if (refusalReason != null) {
+        throw new AdminClient.RefusedException(refusalReason);
+      }
+      return deletion;
+    });
   }
 
   /**

@@ -126,7 +126,10 @@ public enum FrameType {
   REPLACE_VALUES(Role.PEER),
 
   /** The full home of a stop check fetches what it lacks. It goes only to a node of level 4. */
-  PREPARE_STOP(Role.PEER);
+  PREPARE_STOP(Role.PEER),
+
+  /** The key of a delete that has found no reading, for the audit log. It needs level 4. */
+  DELETE_ABSENT(Role.WRITE);
 
   private final Role requiredRole;
 

@@ -27,6 +27,7 @@ final class KeyListing extends Operation {
    *
    * @param filter null to list every key
    * @param isExport whether the homes' audit logs show an export instead of a scan
+   * @param isStart whether it begins a scan, which the homes' audit logs always show
    */
   record Query(
       long from,
@@ -34,6 +35,7 @@ final class KeyListing extends Operation {
       int count,
       @Nullable SilenceFilter filter,
       boolean isExport,
+      boolean isStart,
       long deadlineNanos,
       CompletableFuture<KeyUnion> result) {}
 
@@ -94,13 +96,16 @@ final class KeyListing extends Operation {
     long end = Math.min(query.to(), range.getEndPosition());
     var attempt = new ListAttempt(nowNanos, new KeyUnion(end));
     ByteSink sink = new ByteSink().putLong(query.from()).putLong(end).putInt(query.count());
-    if (query.isExport()) {
-      // A home of release 0.3.0 ignores it.
-      sink.putBoolean(true);
-    }
     SilenceFilter filter = query.filter();
     FrameType type = filter == null ? FrameType.LIST_VERSIONS : FrameType.LIST_SILENT;
-    ByteBuffer body = (filter == null ? sink : filter.encode(sink)).toBuffer();
+    if (filter != null) {
+      filter.encode(sink);
+    }
+    if (query.isExport() || query.isStart()) {
+      // A home of release 0.3.0 ignores them.
+      sink.putBoolean(query.isExport()).putBoolean(query.isStart());
+    }
+    ByteBuffer body = sink.toBuffer();
     attempt.round =
         destination
             .coordinator()

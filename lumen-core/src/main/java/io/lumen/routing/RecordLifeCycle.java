@@ -13,6 +13,14 @@ import io.lumen.protocol.Versions;
 import io.lumen.ring.PartitionRange;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
+import java.nio.ByteBuffer;
+import io.lumen.protocol.FrameType;
+import io.lumen.protocol.Partitions;
+import io.lumen.protocol.Status;
+import io.lumen.ring.Member;
+import io.lumen.ring.Ring;
+import org.jspecify.annotations.Nullable;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BinaryOperator;
 import java.util.function.Supplier;
@@ -133,6 +141,25 @@ public final class RecordLifeCycle {
         .thenApply(outcomes -> new Deletion(highest, outcomes[0]));
   }
 
+  /**
+   * Tells the homes that a client's {@link #deleteCurrent} has found no sequence, so that they
+   * check its role and log the delete as they would with a write. The future has the reason for a refusal,
+   * or null. It fails with {@link LumenException} if no home answers. Call it only at {@link Versions#GENERATION_LEVEL}.
+   */
+  public CompletableFuture<@Nullable String> reportAbsentDelete(byte[] key) {
+    var refusalReason = new CompletableFuture<@Nullable String>();
+    Ring ring = Objects.requireNonNull(environment.directory().getRing());
+    for (Member home : ring.getReplicaSet(Partitions.compute(key)).homes()) {
+      environment.links().call(home.diskId(), FrameType.DELETE_ABSENT, ByteBuffer.wrap(key), (unused, reply) -> {
+        if (reply != null) {
+          refusalReason.complete(reply.status() == Status.OK ? null : reply.decodeText());
+        }
+      });
+    }
+    scheduler.schedule(timeoutNanos, () -> refusalReason.completeExceptionally(new LumenException(Outcome.TIMEOUT)));
+    return refusalReason;
+  }
+
   /** Returns the outcome of a reset whose marker got {@code markerOutcome}. */
   public static Outcome convertResetOutcome(Outcome markerOutcome) {
     return markerOutcome == Outcome.SUPERSEDED ? Outcome.SAVED : markerOutcome;
@@ -149,6 +176,6 @@ public final class RecordLifeCycle {
     KeyListing.checkScanArguments(cursor, partitions, count);
     long from = cursor == 0 ? partitions.getStartPosition() : cursor;
     return new SilentScan(scheduler, operations, timeoutNanos, filter, partitions.getEndPosition())
-        .listFrom(from, count);
+        .listFrom(from, count, cursor == 0);
   }
 }

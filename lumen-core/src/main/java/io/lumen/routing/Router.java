@@ -211,6 +211,7 @@ public final class Router {
             Math.min(count, MAX_SCAN_COUNT),
             null,
             isExport,
+            cursor == 0 && !isExport, // One export has many ranges, the first at position 0.
             scheduler.getNanos() + config.timeoutNanos(),
             new CompletableFuture<>());
     return plainOperations.listKeys(query).thenCompose(union -> readPage(union, query.to()));

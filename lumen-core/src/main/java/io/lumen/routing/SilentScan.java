@@ -48,12 +48,12 @@ final class SilentScan {
   }
 
   /** Fills the page up to about {@code count} keys, from the position {@code from} on. */
-  CompletableFuture<ScanPage> listFrom(long from, int count) {
+  CompletableFuture<ScanPage> listFrom(long from, int count, boolean isStart) {
     int pageCount = Math.min(count, Limits.MAX_REQUEST_RECORDS);
     int listingCount = Math.min(pageCount - page.size(), MAX_LISTING_COUNT);
     var query =
         new KeyListing.Query(
-            from, scanEnd, listingCount, filter, false, deadlineNanos, new CompletableFuture<>());
+            from, scanEnd, listingCount, filter, false, isStart, deadlineNanos, new CompletableFuture<>());
     return operations
         .listKeys(query)
         .thenCompose(
@@ -65,7 +65,7 @@ final class SilentScan {
     if (position < scanEnd
         && page.size() < pageCount
         && scheduler.getNanos() - lastListingNanos < 0) {
-      return listFrom(position, pageCount);
+      return listFrom(position, pageCount, false);
     }
     return CompletableFuture.completedFuture(
         new ScanPage(page, position == scanEnd ? 0 : position));

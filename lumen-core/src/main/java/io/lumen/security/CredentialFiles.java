@@ -13,7 +13,7 @@ import java.util.regex.Pattern;
 
 /**
  * The files of a credentials directory, as {@code lumen credentials create} writes them. A client
- * needs {@code ca.crt} and one token; a node needs all but {@code ca.key}.
+ * needs {@code ca.crt} and one token; a node needs the certificates, its key and the cluster secret.
  */
 public record CredentialFiles(Path directory) {
   /** Every node certificate has this name, which Lumen verifies instead of a node's address. */
@@ -92,6 +92,20 @@ public record CredentialFiles(Path directory) {
       throw new IllegalArgumentException("Credentials file %s is empty".formatted(file));
     }
     return secrets;
+  }
+
+  /**
+   * Reads the secrets that a node accepts for a role. A client role has none if its file is missing
+   * or empty, which is how its last shared token is revoked.
+   *
+   * @throws IllegalArgumentException as {@link #readSecrets}, in every other case
+   */
+  public List<Secret> readAcceptedSecrets(Role role) {
+    if (role == Role.PEER) {
+      return readSecrets(role);
+    }
+    Path file = getSecretFile(role);
+    return Files.notExists(file) ? List.of() : parseLines(file, CredentialFiles::parseSecret);
   }
 
   /**

@@ -69,7 +69,7 @@ public final class AccessControl {
     List<Grant> grants = new ArrayList<>();
     files.readNamedTokens().forEach(token -> grants.add(new Grant(token)));
     for (Role role : List.of(Role.READ, Role.WRITE, Role.ADMIN, Role.PEER)) {
-      files.readSecrets(role).forEach(secret -> grants.add(new Grant(role, secret)));
+      files.readAcceptedSecrets(role).forEach(secret -> grants.add(new Grant(role, secret)));
     }
     // A secret that is in two files by mistake gets the lesser role.
     grants.sort(Comparator.comparing(Grant::role));

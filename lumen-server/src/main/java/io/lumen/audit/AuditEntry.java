@@ -43,12 +43,37 @@ record AuditEntry(long time, Origin origin, Event event, long count) {
   }
 
   private static final int OVERHEAD_BYTES = 192;
+  private static final int LINE_OVERHEAD_BYTES = 160;
+  private static final int UNICODE_ESCAPE_BYTES = 6;
 
   /** Returns an upper estimate of the heap memory that the entry retains. */
   int estimateBytes() {
     byte[] key = event.key();
     String target = event.target();
     return OVERHEAD_BYTES + (key == null ? 0 : key.length) + (target == null ? 0 : target.length());
+  }
+
+  /** Returns an estimate of the line's length, in which key and target have their longest form. */
+  int estimateLineBytes() {
+    byte[] key = event.key();
+    String target = event.target();
+    int keyBytes = 0;
+    if (key != null) {
+      for (byte value : key) {
+        keyBytes += getEscapedLength(value);
+      }
+      keyBytes = Math.max(keyBytes, Math.ceilDiv(key.length, 3) * 4); // The length in Base64.
+    }
+    return LINE_OVERHEAD_BYTES
+        + origin.principal().length()
+        + origin.host().length()
+        + keyBytes
+        + (target == null ? 0 : target.chars().map(AuditEntry::getEscapedLength).sum());
+  }
+
+  private static int getEscapedLength(int character) {
+    boolean isLiteral = character >= ' ' && character <= '~' && character != '"' && character != '\\';
+    return isLiteral ? 1 : UNICODE_ESCAPE_BYTES;
   }
 
   void writeLine(JsonGenerator json) throws IOException {

@@ -2,7 +2,7 @@ package io.lumen.audit;
 
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
-import static java.util.concurrent.TimeUnit.SECONDS;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonFactoryBuilder;
@@ -20,6 +20,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
@@ -46,8 +47,11 @@ public final class AuditLog implements AutoCloseable {
   private static final int QUEUE_HEAP_DIVISOR = 16;
   private static final int MAX_LINES_PER_WRITE = 1024;
 
-  /** The period of summaries and of fsync. */
-  private static final long TICK_NANOS = SECONDS.toNanos(1);
+  /**
+   * The period of summaries and of fsync, and the age at which a request is logged as pending. Two
+   * periods are the second that a crash can lose.
+   */
+  private static final long TICK_NANOS = MILLISECONDS.toNanos(500);
 
   private static final Duration CLOSE_TIMEOUT = Duration.ofSeconds(2);
 
@@ -57,6 +61,27 @@ public final class AuditLog implements AutoCloseable {
     long readCount;
   }
 
+  /**
+   * A request that changes state and has no result yet. It may take effect even if it never gets
+   * one, so the writer logs its entry after {@link #TICK_NANOS}, or when the log closes.
+   */
+  public final class PendingRequest {
+    private final AuditEntry entry;
+    private final Limit limit;
+    private final long startNanos = System.nanoTime();
+
+    private PendingRequest(AuditEntry entry, Limit limit) {
+      this.entry = entry;
+      this.limit = limit;
+    }
+
+    /** Call it once the request's result is logged. */
+    public void markCompleted() {
+      pendingRequests.remove(this);
+    }
+  }
+
+  private final Set<PendingRequest> pendingRequests = ConcurrentHashMap.newKeySet();
   private final @Nullable AuditFile file;
   private final EntryQueue queue;
   private final Map<String, RecordCounts> countsByPrincipal = new ConcurrentHashMap<>();
@@ -110,6 +135,25 @@ public final class AuditLog implements AutoCloseable {
     }
   }
 
+  PendingRequest addPendingRequest(Origin origin, Event event, Limit limit) {
+    var request =
+        new PendingRequest(new AuditEntry(Instant.now().getEpochSecond(), origin, event, 1), limit);
+    if (file != null) {
+      pendingRequests.add(request);
+    }
+    return request;
+  }
+
+  private void queuePendingRequests(boolean isFinal) {
+    long nowNanos = System.nanoTime();
+    for (PendingRequest request : pendingRequests) {
+      if ((isFinal || nowNanos - request.startNanos >= TICK_NANOS)
+          && pendingRequests.remove(request)) {
+        queue.addEntry(request.entry, request.limit, getMonotonicMillis());
+      }
+    }
+  }
+
   static long getMonotonicMillis() {
     return NANOSECONDS.toMillis(System.nanoTime());
   }
@@ -156,6 +200,7 @@ public final class AuditLog implements AutoCloseable {
       boolean isTick = isFinal || System.nanoTime() - tickNanos >= 0;
       if (isTick) {
         tickNanos = System.nanoTime() + TICK_NANOS;
+        queuePendingRequests(isFinal);
         queue.addSummaries(getMonotonicMillis(), isFinal);
       }
       List<AuditEntry> entries = queue.takeEntries();
@@ -205,7 +250,7 @@ public final class AuditLog implements AutoCloseable {
     }
   }
 
-  /** Writes the queued entries and all summaries, unless the disk is stalled. */
+  /** Writes the queued entries, the pending requests and all summaries, unless the disk is stalled. */
   @Override
   public void close() {
     isClosed = true;

@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MINUTES;
 
 import io.lumen.audit.AuditEntry.Event;
 import io.lumen.audit.AuditEntry.Origin;
+import io.lumen.audit.AuditLog.PendingRequest;
 import io.lumen.audit.AuditLog.RecordCounts;
 import io.lumen.audit.EntryLimiter.Limit;
 import io.lumen.protocol.KeyVersion;
@@ -28,6 +29,9 @@ public final class ConnectionAudit {
 
   /** The result of a request that the principal's role does not allow. */
   public static final String FORBIDDEN = "FORBIDDEN";
+
+  /** The result of a request that has begun, and may take effect. */
+  static final String PENDING = "PENDING";
 
   private static final AttributeKey<ConnectionAudit> KEY =
       AttributeKey.valueOf(ConnectionAudit.class, "audit");
@@ -112,13 +116,7 @@ public final class ConnectionAudit {
    */
   public void logRequest(
       String action, String result, @Nullable String target, boolean isDistinct) {
-    var event =
-        new Event(
-            action,
-            result,
-            target == null
-                ? null
-                : target.substring(0, Math.min(target.length(), MAX_TARGET_CHARS)));
+    var event = new Event(action, result, truncateTarget(target));
     long nowMillis = AuditLog.getMonotonicMillis();
     if (isDistinct
         || !event.equals(lastRequest)
@@ -129,6 +127,21 @@ public final class ConnectionAudit {
     }
   }
 
+  private static @Nullable String truncateTarget(@Nullable String target) {
+    return target == null ? null : target.substring(0, Math.min(target.length(), MAX_TARGET_CHARS));
+  }
+
+  /** Call it before an administrative command is executed. */
+  PendingRequest beginCommand(String action, @Nullable String target) {
+    return log.addPendingRequest(
+        origin, new Event(action, PENDING, truncateTarget(target)), Limit.REQUESTS);
+  }
+
+  /** Call it when a delete or reset begins; the arguments are those of {@link #logTombstone}. */
+  public PendingRequest beginTombstone(byte[] key, KeyVersion version) {
+    return log.addPendingRequest(origin, createEvent(key, version, PENDING), Limit.RECORD_CHANGES);
+  }
+
   /** Logs a delete up to {@code version}, or a reset if that has no sequence. */
   public void logTombstone(byte[] key, KeyVersion version, Outcome outcome) {
     Outcome result = isReset(version) ? RecordLifeCycle.convertResetOutcome(outcome) : outcome;
@@ -137,8 +150,17 @@ public final class ConnectionAudit {
 
   /** The same, for a result that is no {@link Outcome}. */
   public void logTombstone(byte[] key, KeyVersion version, String result) {
-    var event = new Event(getAction(version), result, null, key, version.toString());
+    log.addEvent(origin, createEvent(key, version, result), Limit.RECORD_CHANGES);
+  }
+
+  /** Logs a delete that has found no reading, and so has no version. */
+  void logAbsentDelete(byte[] key) {
+    var event = new Event("delete", Outcome.SAVED.name(), null, key, null);
     log.addEvent(origin, event, Limit.RECORD_CHANGES);
+  }
+
+  private static Event createEvent(byte[] key, KeyVersion version, String result) {
+    return new Event(getAction(version), result, null, key, version.toString());
   }
 
   static String getAction(KeyVersion tombstone) {

@@ -7,11 +7,11 @@ import java.util.Map;
 import java.util.function.Consumer;
 
 /**
- * A token bucket for the entries of one principal, action and result. Entries beyond it are merged
+ * A token bucket for the entries of one kind, as {@link EntryQueue} groups them. Entries beyond it are merged
  * into one summary for each host, which has their count but no key. Not thread-safe.
  *
  * <p>Invariant: a summary takes a permit like any other line, so no flood exceeds the {@link
- * Limit}, and no flood takes the permits of another principal, action or result.
+ * Limit}, and no flood takes the permits of another kind.
  */
 final class EntryLimiter {
   /** The address of a summary for all hosts beyond {@link #MAX_SUMMARY_COUNT}. */
@@ -19,12 +19,15 @@ final class EntryLimiter {
 
   static final int MAX_SUMMARY_COUNT = 32;
 
-  /** Permits {@code burstCount} lines at once, and one more in each {@code intervalMillis}. */
+  /** A line takes one permit, or proportionally more if it is longer than this. */
+  static final int PERMIT_BYTES = 200;
+
+  /** Has {@code burstCount} permits at once, and one more in each {@code intervalMillis}. */
   record Limit(int burstCount, long intervalMillis) {
-    /** About 90 MB of deletes or resets, which is a seventh of the log's files. */
+    /** 100 MB of deletes and resets, which is about a seventh of the log's files. */
     static final Limit RECORD_CHANGES = new Limit(500_000, 100);
 
-    /** Under 1.5 MB a day. */
+    /** Under 2 MB a day. */
     static final Limit REQUESTS = new Limit(1_000, 10_000);
 
     static final Limit REFUSALS = new Limit(100, 10_000);
@@ -43,13 +46,13 @@ final class EntryLimiter {
     refilledMillis = nowMillis;
   }
 
-  /** Takes a permit for a new entry. Summaries come first, or a flood would starve them. */
-  boolean tryAdmit(long nowMillis) {
-    return summaries.isEmpty() && tryTakePermit(nowMillis);
+  /** Takes the permits for a new entry. Summaries come first, or a flood would starve them. */
+  boolean tryAdmit(int lineBytes, long nowMillis) {
+    return summaries.isEmpty() && tryTakePermits(Math.max(lineBytes, PERMIT_BYTES), nowMillis);
   }
 
-  private boolean tryTakePermit(long nowMillis) {
-    long nextMillis = Math.max(refilledMillis, nowMillis) + limit.intervalMillis();
+  private boolean tryTakePermits(int lineBytes, long nowMillis) {
+    long nextMillis = Math.max(refilledMillis, nowMillis) + limit.intervalMillis() * lineBytes / PERMIT_BYTES;
     if (nextMillis - nowMillis > limit.burstCount() * limit.intervalMillis()) {
       return false;
     }
@@ -80,7 +83,7 @@ final class EntryLimiter {
   /** Removes the oldest summaries for which there are permits; with {@code isFinal}, all. */
   void takeSummaries(long nowMillis, boolean isFinal, Consumer<AuditEntry> consumer) {
     var iterator = summaries.values().iterator();
-    while (iterator.hasNext() && (isFinal || tryTakePermit(nowMillis))) {
+    while (iterator.hasNext() && (isFinal || tryTakePermits(PERMIT_BYTES, nowMillis))) {
       consumer.accept(iterator.next());
       iterator.remove();
     }

@@ -26,11 +26,16 @@ final class EntryQueue {
 
   /** Returns whether the entry has made the queue nonempty. */
   synchronized boolean addEntry(AuditEntry entry, Limit limit, long nowMillis) {
-    var kind = new Kind(entry.origin().principal(), entry.event().action(), entry.event().result());
+    String principal = entry.origin().principal();
+    // A client chooses among the actions and results, so the large burst must not multiply by them.
+    Kind kind =
+        limit.equals(Limit.RECORD_CHANGES)
+            ? new Kind(principal, "", "")
+            : new Kind(principal, entry.event().action(), entry.event().result());
     EntryLimiter limiter = limiters.computeIfAbsent(kind, _ -> new EntryLimiter(limit, nowMillis));
     // A bulk delete leaves half of the queue to the other entries.
     long availableBytes = entry.event().key() == null ? maxBytes : maxBytes / 2;
-    if (byteCount >= availableBytes || !limiter.tryAdmit(nowMillis)) {
+    if (byteCount >= availableBytes || !limiter.tryAdmit(entry.estimateLineBytes(), nowMillis)) {
       limiter.summarizeEntry(entry);
       summarizedCount++;
       return false;

@@ -4,6 +4,7 @@ import io.lumen.protocol.ByteSource;
 import io.lumen.protocol.Frame;
 import io.lumen.protocol.FrameType;
 import io.lumen.protocol.Role;
+import io.lumen.protocol.SilenceFilter;
 import io.lumen.protocol.Status;
 import io.lumen.protocol.TrafficClass;
 import java.util.Locale;
@@ -25,14 +26,17 @@ record FrameAction(FrameType type, String name, @Nullable String target, boolean
     var body = new ByteSource(request.body());
     String name = getName(type);
     return switch (type) {
-      case LIST_VERSIONS -> {
+      case LIST_VERSIONS, LIST_SILENT -> {
         long from = body.getLong();
         body.getLong();
         body.getInt();
+        if (type == FrameType.LIST_SILENT) {
+          SilenceFilter.decode(body);
+        }
         boolean isExport = body.hasRemaining() && body.getBoolean();
-        yield new FrameAction(type, isExport ? "export" : name, null, from == 0);
+        boolean isStart = (body.hasRemaining() && body.getBoolean()) || from == 0;
+        yield new FrameAction(type, isExport ? "export" : name, null, isStart);
       }
-      case LIST_SILENT -> new FrameAction(type, name, null, body.getLong() == 0);
       case GET_DIGESTS, GET_KEYED_DIGESTS, LIST_KEYED_VERSIONS, START_SCRUB ->
           new FrameAction(type, name, null, false);
       case REMOVE, CHECK_STOP -> new FrameAction(type, name, request.decodeText(), false);
@@ -69,7 +73,7 @@ record FrameAction(FrameType type, String name, @Nullable String target, boolean
   void logResult(ConnectionAudit audit, Frame reply) {
     if (type.getRequiredRole() == Role.ADMIN && reply.status() == Status.OK) {
       boolean isComplete = !reply.body().hasRemaining();
-      audit.logRequest(name, isComplete ? ConnectionAudit.OK : "PENDING", target, isComplete);
+      audit.logRequest(name, isComplete ? ConnectionAudit.OK : ConnectionAudit.PENDING, target, isComplete);
     } else {
       audit.logRequest(name, reply.status().name(), target, isDistinct);
     }

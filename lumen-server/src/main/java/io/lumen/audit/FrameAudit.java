@@ -1,9 +1,13 @@
 package io.lumen.audit;
 
+import io.lumen.audit.AuditLog.PendingRequest;
+import io.lumen.protocol.Role;
+import org.jspecify.annotations.Nullable;
 import io.lumen.protocol.ByteSource;
 import io.lumen.protocol.Frame;
 import io.lumen.protocol.FrameType;
 import io.lumen.protocol.KeyVersion;
+import io.lumen.protocol.Limits;
 import io.lumen.protocol.Outcome;
 import io.lumen.protocol.OutcomeCodes;
 import io.lumen.protocol.ProtocolException;
@@ -29,16 +33,21 @@ public final class FrameAudit {
   @SuppressWarnings("ArrayRecordComponent") // Never compared.
   private record Tombstone(byte[] key, KeyVersion version) {}
 
+  private record PendingTombstone(Tombstone tombstone, PendingRequest request) {}
+
+  /** {@code command} is null for a listing, which has no effect without its reply. */
+  private record PendingAction(FrameAction action, @Nullable PendingRequest command) {}
+
   private final ConnectionAudit audit;
 
   /** The requests without a key that have no reply yet, by request ID. */
-  private final Map<Long, FrameAction> pendingActions = new HashMap<>();
+  private final Map<Long, PendingAction> pendingActions = new HashMap<>();
 
   /** The tombstones without a result, by request ID and then by index in their frame. */
-  private final Map<Long, Map<Integer, Tombstone>> pendingForwarded = new HashMap<>();
+  private final Map<Long, Map<Integer, PendingTombstone>> pendingForwarded = new HashMap<>();
 
   /** The same for the direct path, in the order of arrival. */
-  private final Map<Long, Map<Integer, Tombstone>> pendingReplicated = new LinkedHashMap<>();
+  private final Map<Long, Map<Integer, PendingTombstone>> pendingReplicated = new LinkedHashMap<>();
 
   private long lastRequestId;
 
@@ -66,9 +75,14 @@ public final class FrameAudit {
 
   /** Call it before an allowed request of any type is handled. */
   public void observeRequest(Frame request) {
+    if (request.type() == FrameType.DELETE_ABSENT) {
+      audit.logAbsentDelete(copyKey(request));
+    }
     FrameAction action = audit.isEnabled() ? FrameAction.forRequest(request) : null;
     if (action != null) {
-      pendingActions.put(request.requestId(), action);
+      boolean isCommand = request.type().getRequiredRole().includes(Role.ADMIN);
+      PendingRequest command = isCommand ? audit.beginCommand(action.name(), action.target()) : null;
+      pendingActions.put(request.requestId(), new PendingAction(action, command));
     }
   }
 
@@ -76,8 +90,10 @@ public final class FrameAudit {
   public void observeWrite(Frame request, RecordBatch records) {
     audit.countWrites(records.getCount());
     if (records.hasTombstone() && audit.isEnabled()) {
+      Map<Integer, PendingTombstone> tombstones = new LinkedHashMap<>();
+      copyTombstones(records).forEach((index, it) -> tombstones.put(index, new PendingTombstone(it, audit.beginTombstone(it.key(), it.version()))));
       (request.type().isReplication() ? pendingReplicated : pendingForwarded)
-          .put(request.requestId(), copyTombstones(records));
+          .put(request.requestId(), tombstones);
     }
   }
 
@@ -87,6 +103,10 @@ public final class FrameAudit {
 
   /** Logs a request that the connection's role does not allow. */
   public void observeForbidden(Frame request) {
+    if (request.type() == FrameType.DELETE_ABSENT) {
+      audit.logForbidden("delete", copyKey(request));
+      return;
+    }
     if (!FrameAction.isWrite(request.type())) {
       audit.logForbidden(FrameAction.getName(request.type()), null);
       return;
@@ -101,6 +121,17 @@ public final class FrameAudit {
     if (tombstones.isEmpty()) {
       audit.logForbidden("put", null);
     }
+  }
+
+  /** Throws {@link ProtocolException} unless the body has the length of a key. */
+  private static byte[] copyKey(Frame request) {
+    int length = request.body().remaining();
+    if (length < 1 || length > Limits.MAX_KEY_BYTES) {
+      throw new ProtocolException("Invalid key length: length=" + length);
+    }
+    var key = new byte[length];
+    request.body().duplicate().get(key);
+    return key;
   }
 
   private static Map<Integer, Tombstone> copyTombstones(RecordBatch records) {
@@ -118,9 +149,12 @@ public final class FrameAudit {
 
   /** Call it for every reply. */
   public void observeReply(Frame reply) {
-    FrameAction action = pendingActions.isEmpty() ? null : pendingActions.remove(reply.requestId());
-    if (action != null) {
-      action.logResult(audit, reply);
+    PendingAction pending = pendingActions.isEmpty() ? null : pendingActions.remove(reply.requestId());
+    if (pending != null) {
+      pending.action().logResult(audit, reply);
+      if (pending.command() != null) {
+        pending.command().markCompleted();
+      }
     }
     if (!pendingForwarded.isEmpty()) {
       logForwardedResults(reply);
@@ -132,7 +166,7 @@ public final class FrameAudit {
 
   /** See {@link ForwardedReply}. */
   private void logForwardedResults(Frame reply) {
-    Map<Integer, Tombstone> tombstones = pendingForwarded.get(reply.requestId());
+    Map<Integer, PendingTombstone> tombstones = pendingForwarded.get(reply.requestId());
     if (tombstones == null) {
       return;
     }
@@ -153,7 +187,7 @@ public final class FrameAudit {
 
   /** An acknowledgement lists its own request's exceptions, and saves all earlier requests. */
   private void logVotes(Frame reply) {
-    Map<Integer, Tombstone> tombstones = pendingReplicated.remove(reply.requestId());
+    Map<Integer, PendingTombstone> tombstones = pendingReplicated.remove(reply.requestId());
     if (reply.type() == FrameType.ACKNOWLEDGE) {
       for (var earlier = pendingReplicated.entrySet().iterator(); earlier.hasNext(); ) {
         var entry = earlier.next();
@@ -173,17 +207,25 @@ public final class FrameAudit {
     }
   }
 
-  private void logOutcome(Map<Integer, Tombstone> tombstones, int index, int code) {
-    Tombstone tombstone = tombstones.remove(index);
-    if (tombstone != null && code == OutcomeCodes.UNDECIDED) {
+  private void logOutcome(Map<Integer, PendingTombstone> tombstones, int index, int code) {
+    PendingTombstone pending = tombstones.remove(index);
+    if (pending == null) {
+      return;
+    }
+    Tombstone tombstone = pending.tombstone();
+    if (code == OutcomeCodes.UNDECIDED) {
       audit.logTombstone(tombstone.key(), tombstone.version(), "UNDECIDED");
-    } else if (tombstone != null) {
+    } else {
       audit.logTombstone(tombstone.key(), tombstone.version(), OutcomeCodes.decodeOutcome(code));
     }
+    pending.request().markCompleted();
   }
 
-  private void logRemainder(Map<Integer, Tombstone> tombstones, Status status) {
+  private void logRemainder(Map<Integer, PendingTombstone> tombstones, Status status) {
     String result = status == Status.OK ? Outcome.SAVED.name() : status.name();
-    tombstones.values().forEach(it -> audit.logTombstone(it.key(), it.version(), result));
+    for (PendingTombstone pending : tombstones.values()) {
+      audit.logTombstone(pending.tombstone().key(), pending.tombstone().version(), result);
+      pending.request().markCompleted();
+    }
   }
 }

@@ -1,5 +1,6 @@
 package io.lumen.gateway;
 
+import io.lumen.audit.AuditLog.PendingRequest;
 import io.lumen.audit.ConnectionAudit;
 import io.lumen.client.Location;
 import io.lumen.client.LumenException;
@@ -63,12 +64,15 @@ record AuditedBackend(Backend backend, ConnectionAudit audit) implements Backend
       throw e;
     }
     audit.countWrites(1);
+    PendingRequest pending = audit.beginTombstone(key, version);
     return written.whenComplete(
-        (result, failure) ->
+        (result, failure) -> {
             audit.logTombstone(
                 key,
                 version,
-                failure == null ? result.outcome().name() : describeFailure(failure)));
+                failure == null ? result.outcome().name() : describeFailure(failure));
+ pending.markCompleted();
+});
   }
 
   @Override

@@ -56,6 +56,7 @@ record RequestHandlers(
       case LIST_SILENT -> silentLister.handleListSilent(call, frame);
       case RESET ->
           call.refuse("a reset must name its generation; upgrade this client, and every node");
+      case DELETE_ABSENT -> call.reply(Frame.EMPTY_BODY);
       case SEAL -> sealAcceptor.handleSeal(call, frame);
       case GET_ROLE ->
           call.reply(new ByteSink(1).putByte(call.connection().getRole().ordinal()).toBuffer());

@@ -14,6 +14,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -89,6 +90,19 @@ class CredentialsMonitorTest {
     assertThat(channel.isOpen()).isTrue();
     reloadNamedTokens("other read never " + TOKEN);
     assertThat(channel.isOpen()).isFalse();
+  }
+
+  @Test
+  void emptyOrMissingRoleFileRevokesItsTokenAndBlocksNoOtherRevocation() throws IOException {
+    Files.writeString(files.getSecretFile(Role.WRITE), "# retired\n");
+    Files.delete(files.getSecretFile(Role.READ));
+    reloadNamedTokens("");
+
+    for (AccessControl each : List.of(access, AccessControl.load(files.directory(), true))) {
+      assertThat(Stream.of("READ".repeat(10), "WRITE".repeat(10), TOKEN, "ADMIN".repeat(10)))
+          .map(token -> each.authenticateToken(new EmbeddedChannel(), null, token).role())
+          .containsExactly(Role.NONE, Role.NONE, Role.NONE, Role.ADMIN);
+    }
   }
 
   @Test

@@ -32,6 +32,7 @@ import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Except where a test starts it, the writer runs only at the end, as with a stalled disk. */
@@ -233,11 +234,50 @@ class AuditLogTest {
     frames.observeReply(
         createReply(FrameType.ACKNOWLEDGE, Status.OK, 3, 1, 0, superseded, 2, 0, superseded));
 
-    assertThat(writeAndReadResults())
-        .containsExactly(
+    List<String> results = writeAndReadResults();
+    assertThat(results.subList(6, results.size()))
+        .containsExactlyInAnyOrder("delete d4 PENDING", "reset r4 PENDING");
+    assertThat(results)
+        .startsWith(
             "delete d2 STALE_EPOCH", "reset r2 STALE_EPOCH",
             "delete d1 SAVED", "reset r1 SAVED",
             "delete d3 SUPERSEDED", "reset r3 SAVED");
+  }
+
+  @Test
+  @Timeout(60)
+  void requestWithoutAResultIsLoggedWhileTheNodeRuns() throws Exception {
+    log.startWriter();
+    audit.beginTombstone("completed".getBytes(UTF_8), DELETION).markCompleted();
+    audit.beginTombstone("stalled".getBytes(UTF_8), DELETION);
+    new FrameAudit(audit)
+        .observeRequest(new Frame(FrameType.REMOVE, Status.OK, 1, 0, 0, 0, UTF_8.encode("node-1")));
+
+    while (Files.readAllLines(path).size() < 2) {
+ Thread.sleep(20);
+ }
+    log.close();
+
+    assertThat(Files.readAllLines(path))
+        .hasSize(2)
+        .allMatch(line -> line.contains("PENDING"))
+        .anyMatch(line -> line.contains("stalled"))
+        .anyMatch(line -> line.contains("node-1"));
+  }
+
+  @Test
+  void burstOfOnePrincipalIsBoundedInBytesAcrossActionsAndResults() {
+    var queue = new EntryQueue(MAX_QUEUED_BYTES);
+    var origin = new Origin("writer", "resp", "10.0.0.1", 1);
+    byte[] key = new byte[256]; // Each byte is escaped to 6.
+    long keyBytes = 0;
+    for (int index = 0; index < 100_000; index++) {
+      var event = new Event(index % 2 == 0 ? "delete" : "reset", "R" + index % 3, null, key, "0:1");
+      queue.addEntry(new AuditEntry(0, origin, event, 1), Limit.RECORD_CHANGES, 0);
+      keyBytes += 6L * key.length * queue.takeEntries().size();
+    }
+
+    assertThat(keyBytes).isBetween(80_000_000L, 100_000_000L);
   }
 
   @Test

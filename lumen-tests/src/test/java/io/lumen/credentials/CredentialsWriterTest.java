@@ -168,7 +168,7 @@ class CredentialsWriterTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"ca.crt", "node.crt", "node.key", "cluster.secret", "write.token"})
+  @ValueSource(strings = {"ca.crt", "node.crt", "node.key", "cluster.secret"})
   void nodeNamesWhyAFileIsUnusable(String name) throws Exception {
     Path file = directory.resolve(name);
     Files.writeString(file, "");
@@ -209,7 +209,7 @@ class CredentialsWriterTest {
         .hasMessageContaining("admin.token")
         .hasMessageNotContaining("hunter2");
     Files.writeString(directory.resolve("read.token"), "\n");
-    assertThatThrownBy(() -> AccessControl.load(directory, true))
+    assertThatThrownBy(() -> new CredentialFiles(directory).readSecrets(Role.READ))
         .hasMessageContaining("read.token is empty");
   }
 }

@@ -20,6 +20,7 @@ import io.lumen.network.NettyNetwork;
 import io.lumen.network.NettyScheduler;
 import io.lumen.protocol.Outcome;
 import io.lumen.protocol.Role;
+import io.lumen.ring.PartitionRange;
 import io.lumen.routing.RemoteDirectory;
 import io.lumen.routing.Router;
 import io.lumen.routing.RouterConfig;
@@ -319,6 +320,7 @@ class AuditIT {
     runCommand("operator", "put", "c1", 5, VALUE).assertSuccess();
     runCommand("backup", "export", directory.resolve("export.csv")).assertSuccess();
     runCommand("operator", "delete", "c1").assertSuccess();
+    runCommand("operator", "delete", "absent").assertSuccess();
     runCommand("operator", "silent", "--for=0s").assertSuccess();
     runCommand("operator", "maintenance", "node-1", "--for=10m").assertSuccess();
     runCommand("operator", "maintenance", "node-1", "--end").assertSuccess();
@@ -330,6 +332,7 @@ class AuditIT {
     waitForActions(
         "operator",
         "peer delete c1 SAVED",
+        "peer delete absent SAVED",
         "peer silent OK",
         "peer scan OK",
         "peer maintenance node-1 OK",
@@ -338,6 +341,24 @@ class AuditIT {
     waitForActions("admin", "peer init OK");
     assertThat(readActions("backup")).containsOnly("peer auth OK", "peer export OK");
     assertThat(countActions("backup", "peer export OK")).as("lines for 128 ranges").isLessThan(40);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"scan", "silent"})
+  void logsEachListingOfAPartitionRange(String action) throws Exception {
+    String principal = "range-" + action;
+    addToken(principal, "read");
+    var range = new PartitionRange(5, 5);
+    try (LumenClient client = connectClient(principal)) {
+      for (int index = 0; index < 20; index++) {
+        Stream<?> keys =
+            action.equals("scan") ? client.scan(range) : client.scanSilent(Duration.ofDays(1), "*", range);
+        assertThat(keys).doesNotContainNull();
+      }
+    }
+
+    // A quorum of two homes answers each listing.
+    await().atMost(TIMEOUT).until(() -> countActions(principal, "peer " + action + " OK") >= 40);
   }
 
   @Test
@@ -350,6 +371,7 @@ class AuditIT {
     assertThat(sendHttp(token, "POST", "/v1/meters/f2:reset").status()).isEqualTo(403);
     try (LumenClient client = connectClient("analyst")) {
       assertThatThrownBy(() -> client.delete("f3", 5)).hasMessageContaining("requires the role");
+      assertThatThrownBy(() -> client.delete("absent")).hasMessageContaining("requires the role");
     }
     runCommand("analyst", "maintenance", "node-1", "--end").assertFailure("requires the role");
 
@@ -360,6 +382,7 @@ class AuditIT {
         "http delete f2 FORBIDDEN",
         "http reset f2 FORBIDDEN",
         "peer delete f3 FORBIDDEN",
+        "peer delete absent FORBIDDEN",
         "peer maintenance FORBIDDEN");
   }
 
