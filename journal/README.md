@@ -438,6 +438,7 @@ time; its status says whether it still holds. `scripts/index-journal` generates 
 
 ## bugs/security
 
+- [Five gaps in the audit log and the role tokens](bugs/security/audit-gaps.md): fixed
 - [A client kept a deleted token after it was revoked](bugs/security/client-keeps-deleted-admin-token.md): fixed
 - [INFO had no redis_version](bugs/security/info-lacks-redis-version.md): fixed
 - [A certificate renewal made a revoked token valid again](bugs/security/issue-restores-revoked-token.md): fixed

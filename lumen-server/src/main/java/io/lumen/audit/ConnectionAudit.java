@@ -154,7 +154,7 @@ public final class ConnectionAudit {
   }
 
   /** Logs a delete that has found no reading, and so has no version. */
-  void logAbsentDelete(byte[] key) {
+  void logAbsentDelete(byte @Nullable [] key) {
     var event = new Event("delete", Outcome.SAVED.name(), null, key, null);
     log.addEvent(origin, event, Limit.RECORD_CHANGES);
   }

@@ -123,11 +123,11 @@ public final class FrameAudit {
     }
   }
 
-  /** Throws {@link ProtocolException} unless the body has the length of a key. */
-  private static byte[] copyKey(Frame request) {
+  /** Returns the body, or null if it is too long for a key. */
+  private static byte @Nullable [] copyKey(Frame request) {
     int length = request.body().remaining();
-    if (length < 1 || length > Limits.MAX_KEY_BYTES) {
-      throw new ProtocolException("Invalid key length: length=" + length);
+    if (length > Limits.MAX_KEY_BYTES) {
+      return null;
     }
     var key = new byte[length];
     request.body().duplicate().get(key);

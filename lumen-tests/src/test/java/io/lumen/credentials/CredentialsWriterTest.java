@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.lumen.access.AccessControl;
 import io.lumen.protocol.Role;
+import io.lumen.security.CredentialFiles;
 import io.lumen.security.Credentials;
 import io.netty.channel.embedded.EmbeddedChannel;
 import java.io.InputStream;
