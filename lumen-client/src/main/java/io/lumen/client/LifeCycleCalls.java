@@ -62,12 +62,16 @@ final class LifeCycleCalls {
         || submitter.getFeatureLevel() < Versions.GENERATION_LEVEL) {
       return CompletableFuture.completedFuture(deletion);
     }
-    return router.getLifeCycle().reportAbsentDelete(key).thenApply(refusalReason -> {
-      if (refusalReason != null) {
-        throw new AdminClient.RefusedException(refusalReason);
-      }
-      return deletion;
-    });
+    return router
+        .getLifeCycle()
+        .reportAbsentDelete(key)
+        .thenApply(
+            refusalReason -> {
+              if (refusalReason != null) {
+                throw new AdminClient.RefusedException(refusalReason);
+              }
+              return deletion;
+            });
   }
 
   /**

@@ -4,27 +4,27 @@ import io.lumen.client.LumenException;
 import io.lumen.client.RecordList;
 import io.lumen.client.ScanPage;
 import io.lumen.network.Scheduler;
+import io.lumen.protocol.FrameType;
 import io.lumen.protocol.Generations;
 import io.lumen.protocol.KeyVersion;
 import io.lumen.protocol.Outcome;
+import io.lumen.protocol.Partitions;
 import io.lumen.protocol.Records;
 import io.lumen.protocol.SilenceFilter;
+import io.lumen.protocol.Status;
 import io.lumen.protocol.Versions;
+import io.lumen.ring.Member;
 import io.lumen.ring.PartitionRange;
+import io.lumen.ring.Ring;
+import java.nio.ByteBuffer;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
-import java.nio.ByteBuffer;
-import io.lumen.protocol.FrameType;
-import io.lumen.protocol.Partitions;
-import io.lumen.protocol.Status;
-import io.lumen.ring.Member;
-import io.lumen.ring.Ring;
-import org.jspecify.annotations.Nullable;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BinaryOperator;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Checks generations, deletes a key's current version and lists silent keys, by a {@link Router}'s
@@ -143,20 +143,29 @@ public final class RecordLifeCycle {
 
   /**
    * Tells the homes that a client's {@link #deleteCurrent} has found no sequence, so that they
-   * check its role and log the delete as they would with a write. The future has the reason for a refusal,
-   * or null. It fails with {@link LumenException} if no home answers. Call it only at {@link Versions#GENERATION_LEVEL}.
+   * check its role and log the delete as they would with a write. The future has the reason for a
+   * refusal, or null. It fails with {@link LumenException} if no home answers. Call it only at
+   * {@link Versions#GENERATION_LEVEL}.
    */
   public CompletableFuture<@Nullable String> reportAbsentDelete(byte[] key) {
     var refusalReason = new CompletableFuture<@Nullable String>();
     Ring ring = Objects.requireNonNull(environment.directory().getRing());
     for (Member home : ring.getReplicaSet(Partitions.compute(key)).homes()) {
-      environment.links().call(home.diskId(), FrameType.DELETE_ABSENT, ByteBuffer.wrap(key), (unused, reply) -> {
-        if (reply != null) {
-          refusalReason.complete(reply.status() == Status.OK ? null : reply.decodeText());
-        }
-      });
+      environment
+          .links()
+          .call(
+              home.diskId(),
+              FrameType.DELETE_ABSENT,
+              ByteBuffer.wrap(key),
+              (unused, reply) -> {
+                if (reply != null) {
+                  refusalReason.complete(reply.status() == Status.OK ? null : reply.decodeText());
+                }
+              });
     }
-    scheduler.schedule(timeoutNanos, () -> refusalReason.completeExceptionally(new LumenException(Outcome.TIMEOUT)));
+    scheduler.schedule(
+        timeoutNanos,
+        () -> refusalReason.completeExceptionally(new LumenException(Outcome.TIMEOUT)));
     return refusalReason;
   }
 

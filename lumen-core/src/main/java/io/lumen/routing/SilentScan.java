@@ -53,7 +53,14 @@ final class SilentScan {
     int listingCount = Math.min(pageCount - page.size(), MAX_LISTING_COUNT);
     var query =
         new KeyListing.Query(
-            from, scanEnd, listingCount, filter, false, isStart, deadlineNanos, new CompletableFuture<>());
+            from,
+            scanEnd,
+            listingCount,
+            filter,
+            false,
+            isStart,
+            deadlineNanos,
+            new CompletableFuture<>());
     return operations
         .listKeys(query)
         .thenCompose(

@@ -13,7 +13,8 @@ import java.util.regex.Pattern;
 
 /**
  * The files of a credentials directory, as {@code lumen credentials create} writes them. A client
- * needs {@code ca.crt} and one token; a node needs the certificates, its key and the cluster secret.
+ * needs {@code ca.crt} and one token; a node needs the certificates, its key and the cluster
+ * secret.
  */
 public record CredentialFiles(Path directory) {
   /** Every node certificate has this name, which Lumen verifies instead of a node's address. */

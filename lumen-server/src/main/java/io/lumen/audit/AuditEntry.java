@@ -72,7 +72,8 @@ record AuditEntry(long time, Origin origin, Event event, long count) {
   }
 
   private static int getEscapedLength(int character) {
-    boolean isLiteral = character >= ' ' && character <= '~' && character != '"' && character != '\\';
+    boolean isLiteral =
+        character >= ' ' && character <= '~' && character != '"' && character != '\\';
     return isLiteral ? 1 : UNICODE_ESCAPE_BYTES;
   }
 

@@ -1,8 +1,8 @@
 package io.lumen.audit;
 
 import static java.util.Objects.requireNonNull;
-import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonFactoryBuilder;
@@ -250,7 +250,9 @@ public final class AuditLog implements AutoCloseable {
     }
   }
 
-  /** Writes the queued entries, the pending requests and all summaries, unless the disk is stalled. */
+  /**
+   * Writes the queued entries, the pending requests and all summaries, unless the disk is stalled.
+   */
   @Override
   public void close() {
     isClosed = true;

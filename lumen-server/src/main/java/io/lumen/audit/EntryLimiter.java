@@ -7,8 +7,8 @@ import java.util.Map;
 import java.util.function.Consumer;
 
 /**
- * A token bucket for the entries of one kind, as {@link EntryQueue} groups them. Entries beyond it are merged
- * into one summary for each host, which has their count but no key. Not thread-safe.
+ * A token bucket for the entries of one kind, as {@link EntryQueue} groups them. Entries beyond it
+ * are merged into one summary for each host, which has their count but no key. Not thread-safe.
  *
  * <p>Invariant: a summary takes a permit like any other line, so no flood exceeds the {@link
  * Limit}, and no flood takes the permits of another kind.
@@ -52,7 +52,8 @@ final class EntryLimiter {
   }
 
   private boolean tryTakePermits(int lineBytes, long nowMillis) {
-    long nextMillis = Math.max(refilledMillis, nowMillis) + limit.intervalMillis() * lineBytes / PERMIT_BYTES;
+    long nextMillis =
+        Math.max(refilledMillis, nowMillis) + limit.intervalMillis() * lineBytes / PERMIT_BYTES;
     if (nextMillis - nowMillis > limit.burstCount() * limit.intervalMillis()) {
       return false;
     }

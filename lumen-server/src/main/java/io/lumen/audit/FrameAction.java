@@ -73,7 +73,8 @@ record FrameAction(FrameType type, String name, @Nullable String target, boolean
   void logResult(ConnectionAudit audit, Frame reply) {
     if (type.getRequiredRole() == Role.ADMIN && reply.status() == Status.OK) {
       boolean isComplete = !reply.body().hasRemaining();
-      audit.logRequest(name, isComplete ? ConnectionAudit.OK : ConnectionAudit.PENDING, target, isComplete);
+      audit.logRequest(
+          name, isComplete ? ConnectionAudit.OK : ConnectionAudit.PENDING, target, isComplete);
     } else {
       audit.logRequest(name, reply.status().name(), target, isDistinct);
     }

@@ -1,8 +1,6 @@
 package io.lumen.audit;
 
 import io.lumen.audit.AuditLog.PendingRequest;
-import io.lumen.protocol.Role;
-import org.jspecify.annotations.Nullable;
 import io.lumen.protocol.ByteSource;
 import io.lumen.protocol.Frame;
 import io.lumen.protocol.FrameType;
@@ -13,6 +11,7 @@ import io.lumen.protocol.OutcomeCodes;
 import io.lumen.protocol.ProtocolException;
 import io.lumen.protocol.RecordBatch;
 import io.lumen.protocol.Records;
+import io.lumen.protocol.Role;
 import io.lumen.protocol.Status;
 import io.lumen.routing.ForwardedReply;
 import java.util.ArrayList;
@@ -20,6 +19,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Audits the requests that a client sends on one connection to the peer port, and takes their
@@ -81,7 +81,8 @@ public final class FrameAudit {
     FrameAction action = audit.isEnabled() ? FrameAction.forRequest(request) : null;
     if (action != null) {
       boolean isCommand = request.type().getRequiredRole().includes(Role.ADMIN);
-      PendingRequest command = isCommand ? audit.beginCommand(action.name(), action.target()) : null;
+      PendingRequest command =
+          isCommand ? audit.beginCommand(action.name(), action.target()) : null;
       pendingActions.put(request.requestId(), new PendingAction(action, command));
     }
   }
@@ -91,7 +92,12 @@ public final class FrameAudit {
     audit.countWrites(records.getCount());
     if (records.hasTombstone() && audit.isEnabled()) {
       Map<Integer, PendingTombstone> tombstones = new LinkedHashMap<>();
-      copyTombstones(records).forEach((index, it) -> tombstones.put(index, new PendingTombstone(it, audit.beginTombstone(it.key(), it.version()))));
+      copyTombstones(records)
+          .forEach(
+              (index, it) ->
+                  tombstones.put(
+                      index,
+                      new PendingTombstone(it, audit.beginTombstone(it.key(), it.version()))));
       (request.type().isReplication() ? pendingReplicated : pendingForwarded)
           .put(request.requestId(), tombstones);
     }
@@ -149,7 +155,8 @@ public final class FrameAudit {
 
   /** Call it for every reply. */
   public void observeReply(Frame reply) {
-    PendingAction pending = pendingActions.isEmpty() ? null : pendingActions.remove(reply.requestId());
+    PendingAction pending =
+        pendingActions.isEmpty() ? null : pendingActions.remove(reply.requestId());
     if (pending != null) {
       pending.action().logResult(audit, reply);
       if (pending.command() != null) {

@@ -67,12 +67,10 @@ record AuditedBackend(Backend backend, ConnectionAudit audit) implements Backend
     PendingRequest pending = audit.beginTombstone(key, version);
     return written.whenComplete(
         (result, failure) -> {
-            audit.logTombstone(
-                key,
-                version,
-                failure == null ? result.outcome().name() : describeFailure(failure));
- pending.markCompleted();
-});
+          audit.logTombstone(
+              key, version, failure == null ? result.outcome().name() : describeFailure(failure));
+          pending.markCompleted();
+        });
   }
 
   @Override

@@ -254,8 +254,8 @@ class AuditLogTest {
         .observeRequest(new Frame(FrameType.REMOVE, Status.OK, 1, 0, 0, 0, UTF_8.encode("node-1")));
 
     while (Files.readAllLines(path).size() < 2) {
- Thread.sleep(20);
- }
+      Thread.sleep(20);
+    }
     log.close();
 
     assertThat(Files.readAllLines(path))

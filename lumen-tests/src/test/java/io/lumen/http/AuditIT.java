@@ -352,7 +352,9 @@ class AuditIT {
     try (LumenClient client = connectClient(principal)) {
       for (int index = 0; index < 20; index++) {
         Stream<?> keys =
-            action.equals("scan") ? client.scan(range) : client.scanSilent(Duration.ofDays(1), "*", range);
+            action.equals("scan")
+                ? client.scan(range)
+                : client.scanSilent(Duration.ofDays(1), "*", range);
         assertThat(keys).doesNotContainNull();
       }
     }
