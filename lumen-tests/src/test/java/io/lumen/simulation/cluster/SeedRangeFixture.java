@@ -14,7 +14,8 @@ import org.junit.jupiter.api.Test;
 abstract class SeedRangeFixture {
   private static final int SEED_COUNT = 40;
   private static final int THREAD_COUNT = 2;
-  private static final int MAX_EXTRA_SEED_COUNT = 400;
+  private static final int TOTAL_SEED_COUNT = 200;
+  private static final String ORPHAN_COUNTER = "clients with no live address";
   private static final List<String> REQUIRED_COUNTERS =
       List.of(
           "epoch RECOVERY",
@@ -41,14 +42,17 @@ abstract class SeedRangeFixture {
   @Test
   void seedsKeepEveryInvariantAndReachEveryFault() {
     runSeeds(firstSeed, SEED_COUNT);
-    // Any commit changes what a seed executes, so further seeds run until the rare events occur.
-    for (int extraCount = 0; !findZeroCounters().isEmpty(); extraCount += THREAD_COUNT) {
-      assertThat(extraCount).as("%s", findZeroCounters()).isLessThan(MAX_EXTRA_SEED_COUNT);
-      runSeeds(firstSeed + SEED_COUNT + extraCount, THREAD_COUNT);
+    // Both limits are for all ranges together, so the others run until they are decided.
+    for (int count = SEED_COUNT;
+        count < TOTAL_SEED_COUNT
+            && (!findZeroCounters().isEmpty() || totals.containsKey(ORPHAN_COUNTER));
+        count += THREAD_COUNT) {
+      runSeeds((firstSeed - 1 + count) % TOTAL_SEED_COUNT + 1, THREAD_COUNT);
     }
 
+    assertThat(findZeroCounters()).isEmpty();
     // About 1 seed in 10,000 has such a client. More suggests that clients lose addresses.
-    assertThat(totals.getOrDefault("clients with no live address", 0L)).isLessThanOrEqualTo(1);
+    assertThat(totals.getOrDefault(ORPHAN_COUNTER, 0L)).isLessThanOrEqualTo(1);
   }
 
   private void runSeeds(long first, int count) {
