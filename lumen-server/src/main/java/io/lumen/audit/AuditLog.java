@@ -146,7 +146,7 @@ public final class AuditLog implements AutoCloseable {
 
   private void queuePendingRequests(boolean isFinal) {
     long nowNanos = System.nanoTime();
-    for (PendingRequest request : pendingRequests) {
+    for (PendingRequest request : List.copyOf(pendingRequests)) {
       if ((isFinal || nowNanos - request.startNanos >= TICK_NANOS)
           && pendingRequests.remove(request)) {
         queue.addEntry(request.entry, request.limit, getMonotonicMillis());
