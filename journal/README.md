@@ -111,6 +111,7 @@ time; its status says whether it still holds. `scripts/index-journal` generates 
 - [A large log and a large table](measurements/storage-large-log.md): current
 - [A commit every millisecond](measurements/storage-small-commits.md): current
 - [Aligned against random tokens on 90 processes](measurements/tokens-on-processes.md): current
+- [Generations and the audit log against release 0.3.0](measurements/versions-against-0.3.0.md): current
 
 ## bugs/backup
 
@@ -292,6 +293,7 @@ time; its status says whether it still holds. `scripts/index-journal` generates 
 - [Held writes reduced goodput and passed their deadline](bugs/overload/held-writes-reduce-goodput.md): fixed
 - [Forwarded writes failed on a healthy cluster at one-way delays of 300 ms and more](bugs/overload/high-latency-fails-forwarded-writes.md): open
 - [An idle coordinator answers `TIMEOUT` long after the loss of a quorum](bugs/overload/idle-coordinator-late-timeout.md): open
+- [A late write waits behind a larger value that two full homes refuse](bugs/overload/late-write-waits-behind-a-refused-value.md): open
 - [200 new clients got under 10% of the goodput of CPU-bound nodes](bugs/overload/many-clients-cpu-bound-nodes.md): open
 - [700 clients that started at once in one JVM kept failing](bugs/overload/new-clients-collapse.md): open
 - [One of 200 senders doubled its share of a saturated disk](bugs/overload/one-sender-doubles-its-share.md): fixed
@@ -499,6 +501,7 @@ time; its status says whether it still holds. `scripts/index-journal` generates 
 - [Two homes with equal ballots kept a key sealed](bugs/versions/equal-ballots-keep-key-sealed.md): fixed
 - [A new meter's Kafka record got a false `CONFLICT`](bugs/versions/false-conflict-after-reset.md): superseded by versions
 - [A reset timed out with one home paused](bugs/versions/first-reset-waits-for-paused-home.md): superseded by versions
+- [A home whose clock was two days behind refused every swap, and counted as healthy](bugs/versions/home-with-a-slow-clock-refuses-swaps.md): fixed
 - [A record late in a large Java batch undid a reset](bugs/versions/large-batch-undoes-reset.md): superseded by versions
 - [One reset ran twice, and erased the new meter's reading](bugs/versions/one-reset-runs-twice.md): superseded by versions
 - [A write late in a paused node's pipeline undid a reset](bugs/versions/paused-pipeline-undoes-reset.md): superseded by versions

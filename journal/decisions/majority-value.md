@@ -53,6 +53,11 @@ does not vote.
 value in 44 of 200 keys. Repeating only the read would not do, because a pull that restarts no longer sees a conflict with the value that it took. So a copy now
 keeps the first value like every other pull, and repeats a step until it meets no conflict. A home that is being evicted counts as absent, so that an eviction still ends.
 
+
+Repeating until the source agreed was wrong too: the next tester stalled a replacement with a full source that could not take the winner, and a removal with a home that sent
+only heartbeats. The invariant is that *the new home holds the winner*, not that the others do. So the resolver stores the winner itself, and a step is repeated only while a key has none.
+A `SLOW` home that is being removed counts as absent. A removed home that is only paused does not, or the first loss would return.
+
 A recovery keeps the old rules, because it may have no quorum to read from.
 
 ## Not chosen

@@ -43,3 +43,10 @@ would rewrite its logs while it fills.
 | `ResetKeyBatchTest`, `StalledResetKeyTest` | `GenerationTest.otherKeysOfABatchFailNoUndecidedWrite` |
 | `LifeCycleGuardTest` | The feature level cases of `GenerationTest`. The write role may now reset. |
 | `RestoreOrderTest`, `RestoreModelTest` | `GenerationTest.anyPermutationAndDuplicationGivesOneState`, and the import's tests |
+
+## Not yet done
+
+- Pipelined `METER.RESET` commands run one at a time: a tester saw about 30 a second. Java batches and swaps by a plain write do not have that limit.
+- `lumen-experiments/independent-check` still sends the resets of 0.3.0, and its life-cycle checker has their semantics.
+- The random seeds make no suspect records, and do not run `FastPath`. Scripted tests cover both.
+- The availability checker exempts a key with two values also after its third home is `DOWN`. Only `MajorityValueTest` checks that such reads resume.

@@ -11,3 +11,5 @@ smaller a millisecond after the call, both homes rightly refused the record, and
 its answer can tell `OVERLOADED` from `TIMEOUT`.
 
 **Fix of the test.** A home is also excused if it received that same version during the request, and it would have grown the table then. No limit, seed or workload changed.
+
+The seed then fails later, on [a real bug](late-write-waits-behind-a-refused-value.md).

@@ -17,6 +17,7 @@ import java.nio.ByteBuffer;
  *     keys, which saves the receiver its first probe; otherwise 0
  * @param witnessed in a request: the highest commit that the sender has seen from the receiver's
  *     disk
+ * @param unixMillis a node's clock, or 0 from a client or release 0.3.0
  */
 public record Hello(
     long clusterId,
@@ -27,7 +28,8 @@ public record Hello(
     long receiverDiskId,
     Versions versions,
     int votingEpoch,
-    WitnessedCommit witnessed) {
+    WitnessedCommit witnessed,
+    long unixMillis) {
   /** A commit that a run has reported as durable. */
   public record WitnessedCommit(long runId, long commit) {
     public static final WitnessedCommit NONE = new WitnessedCommit(0, 0);
@@ -54,7 +56,8 @@ public record Hello(
         receiverDiskId,
         versions,
         votingEpoch,
-        WitnessedCommit.NONE);
+        WitnessedCommit.NONE,
+        0);
   }
 
   public Hello withReceiver(long expectedDiskId, WitnessedCommit witnessedCommit) {
@@ -67,7 +70,8 @@ public record Hello(
         expectedDiskId,
         versions,
         0,
-        witnessedCommit);
+        witnessedCommit,
+        unixMillis);
   }
 
   public Hello withVersions(Versions newVersions) {
@@ -80,7 +84,22 @@ public record Hello(
         receiverDiskId,
         newVersions,
         votingEpoch,
-        witnessed);
+        witnessed,
+        unixMillis);
+  }
+
+  public Hello withClock(long nowMillis) {
+    return new Hello(
+        clusterId,
+        diskId,
+        runId,
+        recoveredCommit,
+        isReceiverRolledBack,
+        receiverDiskId,
+        versions,
+        votingEpoch,
+        witnessed,
+        nowMillis);
   }
 
   public static Hello forClient(long clusterId) {
@@ -112,7 +131,8 @@ public record Hello(
         source.hasRemaining() ? source.getInt() : 0,
         source.hasRemaining()
             ? new WitnessedCommit(source.getLong(), source.getLong())
-            : WitnessedCommit.NONE);
+            : WitnessedCommit.NONE,
+        source.hasRemaining() ? source.getLong() : 0);
   }
 
   public ByteBuffer encode() {
@@ -131,6 +151,7 @@ public record Hello(
         .putInt(votingEpoch)
         .putLong(witnessed.runId())
         .putLong(witnessed.commit())
+        .putLong(unixMillis)
         .toBuffer();
   }
 }

@@ -31,6 +31,9 @@ public final class ReadRound extends Round {
     /** The homes hold two values of the key's version; see {@link ConflictPolicy#REPORT}. */
     void onConflict(int index);
 
+    /** A resolving read has selected this value, which no quorum may hold yet. */
+    default void onWinningValue(int index, ByteBuffer buffer, int offset) {}
+
     /** The records do not fit in one reply, but those of the first {@code keyCount} keys would. */
     void onTooLarge(int keyCount);
 
@@ -230,6 +233,9 @@ public final class ReadRound extends Round {
     }
 
     void addRecord(int keyIndex, int voteOffset) {
+      if (type == FrameType.REPLACE_VALUES) {
+        listener.onWinningValue(keyIndex, votes.getBuffer(), voteOffset);
+      }
       keyIndexes[count] = keyIndex;
       recordOffsets[count++] = records.getSize();
       Records.appendCopy(records, votes.getBuffer(), voteOffset);

@@ -23,6 +23,7 @@ public final class NodeContext {
   public final CurrentRing currentRing = new CurrentRing();
   public final GossipDirectory directory;
   public final Seals seals;
+  public final PeerClocks clocks;
   public final long runId;
   private final int supportedFeatureLevel;
 
@@ -41,6 +42,7 @@ public final class NodeContext {
     directory = new GossipDirectory(currentRing, viewSupplier);
     this.pacer = pacer;
     seals = new Seals(store);
+    clocks = new PeerClocks(scheduler);
 
     committer =
         new Committer(

@@ -101,6 +101,7 @@ public final class PeerLinks implements LinkOwner {
     for (Member member : ring.findCoReplicas(context.getDiskId())) {
       coReplicaDiskIds.add(member.diskId());
     }
+    context.clocks.selectClocks(coReplicaDiskIds);
     updateAdmittedRunIds();
     connectCoReplicas();
   }
@@ -140,14 +141,15 @@ public final class PeerLinks implements LinkOwner {
 
   public Hello createHello(boolean isReceiverRolledBack, int votingEpoch) {
     return new Hello(
-        context.currentRing.getClusterId(),
-        context.getDiskId(),
-        context.runId,
-        context.store.getRecoveredCommit(),
-        isReceiverRolledBack,
-        0,
-        context.getVersions(),
-        votingEpoch);
+            context.currentRing.getClusterId(),
+            context.getDiskId(),
+            context.runId,
+            context.store.getRecoveredCommit(),
+            isReceiverRolledBack,
+            0,
+            context.getVersions(),
+            votingEpoch)
+        .withClock(context.scheduler.getUnixMillis());
   }
 
   @Override
@@ -183,6 +185,8 @@ public final class PeerLinks implements LinkOwner {
       link.send(FrameType.HELLO, createHello(true, 0).encode(), (unused, reply) -> {});
       link.close("its disk was rolled back");
     } else {
+      context.clocks.recordClock(remote.diskId(), remote.unixMillis());
+      context.clocks.selectClocks(coReplicaDiskIds);
       listener.onLinkEstablished(link);
     }
   }

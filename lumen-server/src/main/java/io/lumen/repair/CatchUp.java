@@ -368,7 +368,7 @@ public final class CatchUp {
     public @Nullable ConflictRule findConflictRule(long sourceDiskId) {
       if (nextCopy != null) {
         return ConflictRule.PREFER_INCOMING;
-      } else if (!isCopy || requiresAgreement(sourceDiskId)) {
+      } else if (!isCopy || requiresDecisions(sourceDiskId)) {
         return null;
       }
       return !ReplicaSet.isOldHome(replicaSet.findHome(sourceDiskId)) && prefersOldHomes(replicaSet)
@@ -377,7 +377,7 @@ public final class CatchUp {
     }
 
     @Override
-    public boolean requiresAgreement(long sourceDiskId) {
+    public boolean requiresDecisions(long sourceDiskId) {
       return isCopy
           && findResolverLinks() != null
           && ReplicaSet.isOldHome(replicaSet.findHome(sourceDiskId));

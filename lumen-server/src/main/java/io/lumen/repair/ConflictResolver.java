@@ -1,19 +1,28 @@
 package io.lumen.repair;
 
 import io.lumen.client.RecordList;
+import io.lumen.membership.NodeInfo;
+import io.lumen.membership.NodeState;
 import io.lumen.network.Link;
 import io.lumen.network.LinkPool;
 import io.lumen.peer.NodeContext;
 import io.lumen.protocol.ByteSink;
+import io.lumen.protocol.ConflictRule;
 import io.lumen.protocol.Frame;
 import io.lumen.protocol.RecordBatch;
+import io.lumen.protocol.Records;
 import io.lumen.quorum.ConflictPolicy;
 import io.lumen.quorum.Coordinator;
 import io.lumen.quorum.HomeGroup;
 import io.lumen.quorum.ReadRound;
 import io.lumen.quorum.Round;
+import io.lumen.ring.Member;
 import io.lumen.ring.ReplicaSet;
+import io.lumen.storage.Admission;
+import io.lumen.storage.WriteResult;
 import java.nio.ByteBuffer;
+import java.util.BitSet;
+import java.util.function.Consumer;
 
 /**
  * Reads keys for which a pull has met a second value of the stored version. The read asks all
@@ -25,13 +34,19 @@ final class ConflictResolver implements ReadRound.RecordListener {
   private final HomeGroup homes;
   private final Coordinator coordinator;
   private final RecordList keys;
-  private final Runnable completion;
+  private final Consumer<Boolean> completion;
+  private final BitSet decidedIndexes = new BitSet();
   private int maxRoundKeyCount = RecordBatch.MAX_RECORDS;
   private int startIndex;
   private int endIndex;
 
+  /** {@code completion} gets whether this node holds the winner of every key. */
   ConflictResolver(
-      NodeContext context, LinkPool links, ReplicaSet set, RecordList keys, Runnable completion) {
+      NodeContext context,
+      LinkPool links,
+      ReplicaSet set,
+      RecordList keys,
+      Consumer<Boolean> completion) {
     this.context = context;
     this.links = links;
     this.keys = keys;
@@ -55,7 +70,7 @@ final class ConflictResolver implements ReadRound.RecordListener {
   private void readNextKeys() {
     int homeMask = coordinator.findWritableMask(homes);
     if (startIndex == keys.size() || !homes.isQuorum(homeMask)) {
-      completion.run();
+      completion.accept(decidedIndexes.cardinality() == keys.size());
       return;
     }
     endIndex = Math.min(keys.size(), startIndex + maxRoundKeyCount);
@@ -67,8 +82,38 @@ final class ConflictResolver implements ReadRound.RecordListener {
         new ByteSink().put(keys.getBuffer(), startOffset, endOffset - startOffset).toBuffer(),
         endIndex - startIndex,
         context.scheduler.getNanos() + Link.REQUEST_TIMEOUT_NANOS,
-        ConflictPolicy.createResolving(homes.getReplicaSet(), context.directory::isDown),
+        ConflictPolicy.createResolving(homes.getReplicaSet(), this::isAbsent),
         this);
+  }
+
+  /** A removal must end although the leaving home answers nothing but heartbeats. */
+  private boolean isAbsent(long diskId) {
+    ReplicaSet set = homes.getReplicaSet();
+    NodeInfo node = context.directory.getView().find(diskId);
+    return context.directory.isDown(diskId)
+        || (node != null
+            && node.state() == NodeState.SLOW
+            && set.homes().get(set.findHome(diskId)).transition() == Member.Transition.REMOVING);
+  }
+
+  /** Stores the value at once, because a full home can keep the read from completing. */
+  @Override
+  public void onWinningValue(int index, ByteBuffer buffer, int offset) {
+    if (context
+            .currentRing
+            .getReplicaSet(Records.computePartition(buffer, offset))
+            .findHome(context.getDiskId())
+        < 0) {
+      return; // A ring change has ended the pull.
+    }
+    var record = new ByteSink();
+    Records.appendCopy(record, buffer, offset);
+    RecordBatch batch = new RecordBatch().wrapRecords(record.toBuffer());
+    var results = new WriteResult[1];
+    context.store.admit(batch, Admission.Purpose.RECOVERY, ConflictRule.PREFER_INCOMING);
+    context.store.writeAdmitted(batch, false, results);
+    context.committer.requestCommit();
+    decidedIndexes.set(startIndex + index, results[0] != WriteResult.REFUSED);
   }
 
   @Override

@@ -81,10 +81,10 @@ final class Pull {
     }
 
     /**
-     * Returns whether a step that meets two values is repeated until its source and this node
-     * agree. Otherwise a new home could complete a majority for the value that was not saved.
+     * Returns whether a step that meets two values is repeated until this node holds the winner.
+     * Otherwise a new home could complete a majority for the value that was not saved.
      */
-    default boolean requiresAgreement(long sourceDiskId) {
+    default boolean requiresDecisions(long sourceDiskId) {
       return false;
     }
 
@@ -564,18 +564,18 @@ final class Pull {
       var conflictKeys = new RecordList();
       boolean isBusy = !storeRecords(reply.getRemainder(), maxBytes, refused, conflictKeys);
       Consumer<Boolean> continuation =
-          isStored -> {
-            boolean hasSucceeded =
-                isStored
-                    && (resolverLinks == null
-                        || conflictKeys.size() == 0
-                        || !owner.requiresAgreement(link.getDiskId()));
-            if (hasSucceeded) {
-              isOutOfCapacity = false;
-              completeIntervals(completedCount, reachedPosition);
-            }
-            resolveConflicts(conflictKeys, () -> completion.accept(hasSucceeded));
-          };
+          isStored ->
+              resolveConflicts(
+                  conflictKeys,
+                  isDecided -> {
+                    boolean hasSucceeded =
+                        isStored && (isDecided || !owner.requiresDecisions(link.getDiskId()));
+                    if (hasSucceeded) {
+                      isOutOfCapacity = false;
+                      completeIntervals(completedCount, reachedPosition);
+                    }
+                    completion.accept(hasSucceeded);
+                  });
       if (!isBusy && isOutOfCapacity && refused != null) {
         isOutOfCapacity = wasOutOfCapacity; // Confirmed records need no space.
         refused.confirmVersions(
@@ -619,9 +619,9 @@ final class Pull {
     }
   }
 
-  private void resolveConflicts(RecordList keys, Runnable continuation) {
+  private void resolveConflicts(RecordList keys, Consumer<Boolean> continuation) {
     if (resolverLinks == null || keys.size() == 0) {
-      continuation.run();
+      continuation.accept(true);
     } else {
       new ConflictResolver(context, resolverLinks, replicaSet, keys, continuation).start();
     }

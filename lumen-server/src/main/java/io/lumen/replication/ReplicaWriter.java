@@ -134,7 +134,7 @@ public final class ReplicaWriter {
     context.seals.markBlockedWrites(batch, sealedIndexes);
     context.store.refuseAdmitted(sealedIndexes);
     context.store.setGenerationLimit(
-        hasGenerationLevel() ? Generations.computeLimit(context.scheduler.getUnixMillis()) : 0);
+        hasGenerationLevel() ? Generations.computeLimit(context.clocks.getUnixMillis()) : 0);
     int exceptionCount = context.store.writeAdmitted(batch, isClientWrite, results);
     context.seals.removeEndedSeals(batch);
     return exceptionCount;

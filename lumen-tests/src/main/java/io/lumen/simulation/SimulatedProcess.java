@@ -18,6 +18,7 @@ public final class SimulatedProcess {
   private final Simulation simulation;
   private final SimulatedNetwork network;
   private final SimulatedHost host;
+  private long clockOffsetMillis;
   private final RandomGenerator random;
   private final long clockOriginNanos;
   private final List<SimulatedThread> threads = new ArrayList<>();
@@ -118,6 +119,15 @@ public final class SimulatedProcess {
 
   public TrafficCounter getReceivedDatagrams() {
     return receivedDatagrams;
+  }
+
+  /** Makes the wall clock of this process wrong by {@code offsetMillis}. */
+  public void setClockOffsetMillis(long offsetMillis) {
+    clockOffsetMillis = offsetMillis;
+  }
+
+  long getClockOffsetMillis() {
+    return clockOffsetMillis;
   }
 
   SimulatedHost getHost() {

@@ -64,7 +64,7 @@ public final class SimulatedThread implements Scheduler {
 
   @Override
   public long getUnixMillis() {
-    return simulation.getUnixMillis();
+    return simulation.getUnixMillis() + process.getClockOffsetMillis();
   }
 
   @Override

@@ -148,7 +148,28 @@ class GenerationTest extends RawRecordFixture {
     assertThat(writeReading(limit, 1)).isEqualTo(SAVED);
   }
 
-  /** The sender's clock is wrong, or that of the home. */
+  @Test
+  void homeWhoseClockIsBehindTakesTheGenerationsOfTheOthers() {
+    startCluster(3);
+    getNode(0).getProcess().setClockOffsetMillis(-TimeUnit.DAYS.toMillis(2));
+    getNode(2).kill();
+
+    assertThat(writeReading(cluster.getSimulation().getUnixMillis(), 1)).isEqualTo(SAVED);
+  }
+
+  @Test
+  void oneClockThatIsAheadRaisesNoOtherHomesLimit() {
+    startCluster(3);
+    getNode(1).getProcess().setClockOffsetMillis(TimeUnit.DAYS.toMillis(400));
+    getNode(1).getProcess().resetConnections();
+    runForSeconds(3);
+    long generation = cluster.getSimulation().getUnixMillis() + TimeUnit.DAYS.toMillis(300);
+
+    assertThat(sendRecord(FrameType.REPLICATE, generation, 1))
+        .isEqualTo(OutcomeCodes.encodeOutcome(Outcome.OVERLOADED));
+  }
+
+  /** The sender's clock is wrong. */
   @Test
   void homeRefusesOnlyAClientsRiseAboveItsClock() {
     startCluster(3);

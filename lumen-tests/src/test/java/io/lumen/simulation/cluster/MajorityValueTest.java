@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lumen.client.RecordList;
+import io.lumen.protocol.Frame;
 import io.lumen.protocol.FrameType;
 import io.lumen.protocol.Limits;
 import io.lumen.protocol.Outcome;
@@ -224,6 +225,43 @@ class MajorityValueTest extends RawRecordFixture {
 
     assertThat(cluster.isVotingInLatestRing(joiner)).isTrue();
     assertHomesHold(saved);
+  }
+
+  /** As with a full disk, the source of the second value never takes the winner. */
+  @Test
+  void replacementEndsAlthoughASourceKeepsTheLosingValue() {
+    var holds = new FrameHolds(cluster);
+    cluster.getNodes().forEach(it -> holds.drop(it, FrameType.GET_DIGESTS));
+    saveRecords(createRecords(keys, 1, "older"));
+    storeRecords(getNode(1), saved);
+    runForSeconds(2);
+    storeRecords(getNode(2), createRecords(keys, SEQUENCE, "later"));
+    for (SimulatedNode sender : cluster.getNodes()) {
+      cluster
+          .getNetwork()
+          .addRule(
+              FrameRule.rewriteFrames(
+                  sender.getAddress(),
+                  getNode(2).getAddress(),
+                  it -> it.type() == FrameType.REPLACE_VALUES,
+                  MajorityValueTest::convertToWriteBack));
+    }
+
+    eraseAndRestart(getNode(0));
+
+    assertWithinSeconds(30, () -> cluster.isVotingInLatestRing(getNode(0)));
+    assertNodeHolds(getNode(0), saved);
+  }
+
+  private static Frame convertToWriteBack(Frame frame) {
+    return new Frame(
+        FrameType.WRITE_BACK,
+        frame.status(),
+        frame.requestId(),
+        frame.epoch(),
+        frame.requiredEpoch(),
+        frame.durableCommit(),
+        frame.body());
   }
 
   @Test

@@ -37,6 +37,29 @@ class OpenBugsTest extends RawRecordFixture {
     boolean reproduceBug(boolean isControl);
   }
 
+  /** Seed 10513 found it. In the control, the larger value is not written. */
+  @ParameterizedTest(name = "isControl={0}")
+  @ValueSource(booleans = {false, true})
+  void lateWriteWaitsBehindAValueThatTwoFullHomesRefuse(boolean isControl) {
+    startCluster(3);
+    client = cluster.addDirectClient();
+    saveRecords(new RecordList().add(KEY, 1, new byte[100]));
+    for (SimulatedNode node : List.of(getNode(1), getNode(2))) {
+      node.restartWithMemoryLimit(1);
+      assertWithinSeconds(30, node::isVoting);
+    }
+    runForSeconds(5);
+    saveRecords(new RecordList().add(KEY, 2, new byte[100]));
+    getNode(0).getProcess().pause();
+    if (!isControl) {
+      var _ = startWrite(new RecordList().add(KEY, 5, new byte[10_000]));
+    }
+
+    List<Outcome> outcomes = writeRecords(new RecordList().add(KEY, 4, new byte[100]));
+
+    assertThat(outcomes.getFirst().isAcknowledged()).isEqualTo(isControl);
+  }
+
   /**
    * A paused process stands for the snapshot, and a second process with its disk for the execution
    * that the restore discards. The control restores only the disk.
