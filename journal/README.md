@@ -377,6 +377,7 @@ time; its status says whether it still holds. `scripts/index-journal` generates 
 - [A delete ruled out the late `--moved` of two copied homes](bugs/restart/late-move-fails-after-delete.md): fixed
 - [One delete defeated a late `--moved` beside a dead home](bugs/restart/late-move-fails-beside-dead-home.md): fixed
 - [A snapshot with memory resumed as the same run, and no witness objected](bugs/restart/memory-snapshot-keeps-run-id.md): open
+- [Two seeds fail P9 after a catch-up on a full disk](bugs/restart/omission-outlasts-a-full-disk.md): open
 - [After partial restarts, the cluster did not form without its seed](bugs/restart/partial-restart-forgets-addresses.md): fixed
 - [A copy of a disk that voted on some replica sets was no evidence against its original](bugs/restart/partly-voting-copy-is-exempt.md): fixed
 - [A restart beside a home with blocked TCP left two healthy homes without a quorum](bugs/restart/restart-beside-blocked-home.md): fixed

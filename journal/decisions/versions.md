@@ -50,3 +50,4 @@ would rewrite its logs while it fills.
 - `lumen-experiments/independent-check` still sends the resets of 0.3.0, and its life-cycle checker has their semantics.
 - The random seeds make no suspect records, and do not run `FastPath`. Scripted tests cover both.
 - The availability checker exempts a key with two values also after its third home is `DOWN`. Only `MajorityValueTest` checks that such reads resume.
+- Of 4,000 new seeds on 258f264f, three fail: [10513](../bugs/overload/late-write-waits-behind-a-refused-value.md), and [21027 and 21222](../bugs/restart/omission-outlasts-a-full-disk.md).

@@ -7,7 +7,7 @@ The question was whether the new versions, the majority rule and the audit log l
     lumen-experiments/scripts/with_ram_disk lumen-experiments/scripts/measure_one_machine standard:1000000
 
 Three nodes and the client ran on an idle 32-vCPU EPYC VM, with TLS, defaults and the log in memory: 1 M writes/s to 20 M meters of generation 0, with rotating pauses, for 60 s after 120 s.
-The two commits alternated. No request failed. The share of copies includes the paused node's, so it is below the 99.9% that an unpaused run needs.
+The two commits alternated. No run reported an error. The share of copies includes the paused node's, so it is below the 99.9% that an unpaused run needs.
 
 | Commit | Writes per server CPU-second | Write p50, p99, ms | p99 of a paused node's writes | Commit latency, ms | Client cores | Copies received | Steal, s |
 |---|---|---|---|---|---|---|---|
