@@ -6,6 +6,7 @@ import io.lumen.protocol.Generations;
 import io.lumen.protocol.KeyVersion;
 import io.lumen.protocol.Outcome;
 import io.lumen.protocol.Versions;
+import io.lumen.protocol.WriterTimes;
 import java.util.List;
 import java.util.concurrent.CompletionException;
 import java.util.stream.IntStream;
@@ -21,7 +22,7 @@ final class ClusterWriter implements ImportTarget {
   /** Below the generation level, no write can raise a key's generation, not even to a count. */
   @Override
   public void checkGenerationSupport() {
-    if (!client.isGenerationSupported(Generations.MAX_COUNT + 1)) {
+    if (!client.isWriteSupported(Generations.MAX_COUNT + 1, WriterTimes.NONE)) {
       throw new BackupException(
           ("The file has generations, which need feature level %d, but the cluster's level is"
                   + " lower; it rises once every node is upgraded and running")

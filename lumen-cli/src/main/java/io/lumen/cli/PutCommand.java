@@ -5,8 +5,11 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.lumen.client.LumenClient;
 import io.lumen.protocol.KeyVersion;
 import io.lumen.protocol.Outcome;
+import java.time.OffsetDateTime;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 @Command(
@@ -37,12 +40,22 @@ final class PutCommand implements Runnable {
   @Parameters(index = "2", paramLabel = "VALUE", description = "Up to 65,536 bytes.")
   String value;
 
+  @Option(
+      names = "--time",
+      paramLabel = "TIME",
+      description =
+          "The time of the reading, such as 2027-01-10T00:00+01:00. Default: its arrival.")
+  @Nullable OffsetDateTime time;
+
   @Override
   public void run() {
     KeyVersion version = KeyVersion.parseWritten("VERSION", versionText);
     try (LumenClient client = connection.connectClient()) {
+      byte[] bytes = value.getBytes(UTF_8);
       Outcome outcome =
-          client.put(key, version.generation(), version.sequence(), value.getBytes(UTF_8));
+          time == null
+              ? client.put(key, version.generation(), version.sequence(), bytes)
+              : client.put(key, version.generation(), version.sequence(), time.toInstant(), bytes);
       WriteReport.printOutcome(output, client, key, outcome);
     }
   }

@@ -2,6 +2,8 @@ package io.lumen.client;
 
 import io.lumen.protocol.KeyVersion;
 import io.lumen.protocol.Records;
+import io.lumen.protocol.WriterTimes;
+import java.time.Instant;
 import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.stream.IntStream;
@@ -23,7 +25,7 @@ final class BatchEncoder {
 
   /**
    * Returns the records as a writer sends them: a read's result is copied without its receive
-   * times.
+   * times, but with its writers' times.
    *
    * @throws IllegalArgumentException for a key with no reading, from a list of keys or a result
    */
@@ -40,15 +42,23 @@ final class BatchEncoder {
   }
 
   private static boolean isCallerWrite(RecordList records, int index) {
-    return records.getReceiveTime(index) == 0
+    return records.getReceiveTime(index) == records.getWriterTime(index)
         && (records.getSequence(index) != Records.ABSENT
             || Records.isTombstone(records.getBuffer(), records.getOffset(index)));
   }
 
   private static void copyWrite(RecordList source, int index, RecordList target) {
     KeyVersion version = source.getVersion(index);
+    long time = source.getWriterTime(index);
     if (isCallerWrite(source, index) && source.getSequence(index) == Records.ABSENT) {
-      target.addTombstone(source.getKey(index), version.generation(), version.sequence());
+      target.addTombstone(source.getKey(index), version.generation(), version.sequence(), time);
+    } else if (time != WriterTimes.NONE) {
+      target.add(
+          source.getKey(index),
+          version.generation(),
+          source.getSequence(index),
+          Instant.ofEpochSecond(time),
+          source.getValue(index));
     } else {
       target.add(
           source.getKey(index),

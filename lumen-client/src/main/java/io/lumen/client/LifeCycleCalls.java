@@ -1,6 +1,5 @@
 package io.lumen.client;
 
-import io.lumen.protocol.Generations;
 import io.lumen.protocol.KeyVersion;
 import io.lumen.protocol.Outcome;
 import io.lumen.protocol.Records;
@@ -19,14 +18,13 @@ final class LifeCycleCalls {
   /** Checks the whole call before it is split, so that a refused one has written nothing. */
   static CompletableFuture<List<Outcome>> writeRecords(
       RequestSubmitter submitter, RecordList records) {
-    long maxGeneration = records.findMaxGeneration();
-    if (maxGeneration == 0) {
+    if (!RecordLifeCycle.needsGenerationLevel(records)) {
       return submitter.submitWrite(records);
     }
-    Generations.checkClock(maxGeneration, System.currentTimeMillis());
+    RecordLifeCycle.checkClock(records, System.currentTimeMillis());
     int featureLevel = submitter.getFeatureLevel();
     return translateRefusal(
-        featureLevel < Versions.GENERATION_LEVEL && RecordLifeCycle.needsGenerationLevel(records)
+        featureLevel < Versions.GENERATION_LEVEL
             ? CompletableFuture.failedFuture(RecordLifeCycle.createLevelFailure(featureLevel))
             : submitter.submitWrite(records));
   }

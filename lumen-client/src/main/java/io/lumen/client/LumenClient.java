@@ -1,6 +1,5 @@
 package io.lumen.client;
 
-import io.lumen.protocol.Generations;
 import io.lumen.protocol.KeyVersion;
 import io.lumen.protocol.Limits;
 import io.lumen.protocol.Outcome;
@@ -14,6 +13,7 @@ import io.lumen.routing.ReadResult;
 import io.lumen.routing.RecordLifeCycle;
 import io.lumen.routing.Router;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
@@ -99,18 +99,18 @@ public final class LumenClient implements AutoCloseable {
   }
 
   /**
-   * Returns whether the present ring's feature level permits {@code generation}. If not, a write
-   * with it fetches the ring, and is refused as a whole unless the level has risen.
+   * Returns whether the present ring's feature level permits a record with these fields. If not, a
+   * write with it fetches the ring, and is refused as a whole unless the level has risen.
    *
-   * @throws IllegalArgumentException if {@code generation} is too far ahead of the clock
+   * @throws IllegalArgumentException if one is too far ahead of the clock
    * @hidden
    */
   @SuppressWarnings("InvalidBlockTag") // Error Prone does not know the standard hidden tag.
-  public boolean isGenerationSupported(long generation) {
-    if (generation <= Generations.MAX_COUNT) {
+  public boolean isWriteSupported(long generation, long writerTime) {
+    if (!Records.needsTrailer(generation, writerTime)) {
       return true;
     }
-    Generations.checkClock(generation, System.currentTimeMillis());
+    RecordLifeCycle.checkClock(generation, writerTime, System.currentTimeMillis());
     return submitter.getFeatureLevel() >= Versions.GENERATION_LEVEL;
   }
 
@@ -136,6 +136,27 @@ public final class LumenClient implements AutoCloseable {
    */
   public Outcome put(byte[] key, long generation, long sequence, byte[] value) {
     return ClientEventLoop.await(() -> putAsync(key, generation, sequence, value));
+  }
+
+  /** Writes one reading with its time, under the UTF-8 encoding of {@code key}. */
+  public Outcome put(String key, long generation, long sequence, Instant time, byte[] value) {
+    return put(Limits.encodeText("key", key), generation, sequence, time, value);
+  }
+
+  /**
+   * Writes one reading with its time, which billing cut-offs and silent listings use in place of
+   * its arrival.
+   *
+   * @param time counted in whole seconds; at most a minute ahead of the clock
+   */
+  public Outcome put(byte[] key, long generation, long sequence, Instant time, byte[] value) {
+    return ClientEventLoop.await(() -> putAsync(key, generation, sequence, time, value));
+  }
+
+  /** Writes one reading with its time. The arrays are copied before this returns. */
+  public CompletableFuture<Outcome> putAsync(
+      byte[] key, long generation, long sequence, Instant time, byte[] value) {
+    return writeRecord(new RecordList(1, 0).add(key, generation, sequence, time, value));
   }
 
   /** Writes one reading of generation 0. The arrays are copied before this returns. */

@@ -14,8 +14,9 @@ import java.util.Objects;
  * @param key 1 to 256 opaque bytes
  * @param sequence 0 to 2^63-1; a higher sequence replaces a lower one
  * @param value up to 65,536 opaque bytes
- * @param receivedAt when a home first stored this version, in whole seconds by that node's clock;
- *     {@link Instant#EPOCH} if release 0.1.0 stored it. A write ignores it.
+ * @param receivedAt the time that the writer stated, or else when a home first stored this version,
+ *     in whole seconds by that node's clock; {@link Instant#EPOCH} if release 0.1.0 stored it. A
+ *     write ignores it.
  */
 @SuppressWarnings("ArrayRecordComponent")
 public record Reading(byte[] key, long sequence, byte[] value, Instant receivedAt) {

@@ -7,6 +7,7 @@ import io.lumen.protocol.KeyVersion;
 import io.lumen.protocol.Limits;
 import io.lumen.protocol.RecordBatch;
 import io.lumen.protocol.Records;
+import io.lumen.protocol.WriterTimes;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.time.Instant;
@@ -99,6 +100,18 @@ public final class RecordList {
     return add(wrap(key), 0, key.length, generation, sequence, wrap(value), 0, value.length);
   }
 
+  /**
+   * Adds a record with the time of its reading, which billing cut-offs and silent listings use in
+   * place of its arrival.
+   *
+   * @param time counted in whole seconds; a write refuses one that is over a minute ahead
+   */
+  public RecordList add(byte[] key, long generation, long sequence, Instant time, byte[] value) {
+    long writerTime = WriterTimes.checkRange(time.getEpochSecond());
+    return add(
+        wrap(key), 0, key.length, generation, sequence, writerTime, wrap(value), 0, value.length);
+  }
+
   /** Adds a record of generation 0 to write, copying it from ranges of little-endian buffers. */
   public RecordList add(
       ByteBuffer key,
@@ -121,17 +134,47 @@ public final class RecordList {
       ByteBuffer value,
       int valueOffset,
       int valueLength) {
+    return add(
+        key,
+        keyOffset,
+        keyLength,
+        generation,
+        sequence,
+        WriterTimes.NONE,
+        value,
+        valueOffset,
+        valueLength);
+  }
+
+  /**
+   * Adds a record to write, copying it from ranges of little-endian buffers.
+   *
+   * @param time the time of the reading in Unix seconds, or 0 for its arrival
+   */
+  public RecordList add(
+      ByteBuffer key,
+      int keyOffset,
+      int keyLength,
+      long generation,
+      long sequence,
+      long time,
+      ByteBuffer value,
+      int valueOffset,
+      int valueLength) {
     Generations.checkRange(generation);
     Limits.checkSequence(sequence);
+    if (time != WriterTimes.NONE) {
+      WriterTimes.checkRange(time);
+    }
     if (value.order() != ByteOrder.LITTLE_ENDIAN) {
       throw new IllegalArgumentException("value buffer must be little-endian");
     }
     checkRange("key", key, keyOffset, keyLength);
     checkRange("value", value, valueOffset, valueLength);
-    reserveRecord(keyLength, generation, valueLength);
+    reserveRecord(keyLength, generation, time, valueLength);
     Records.append(bytes, key, keyOffset, keyLength, sequence, value, valueOffset, valueLength);
-    if (generation != 0) {
-      Records.setLastGeneration(bytes, offsets[size - 1], generation);
+    if ((generation | time) != 0) {
+      Records.setLastGeneration(bytes, offsets[size - 1], generation, time);
     }
     return this;
   }
@@ -167,12 +210,24 @@ public final class RecordList {
    * @hidden
    */
   public RecordList addTombstone(byte[] key, long generation, long sequence) {
+    return addTombstone(key, generation, sequence, WriterTimes.NONE);
+  }
+
+  /**
+   * Adds a tombstone with a writer's time in Unix seconds, or 0.
+   *
+   * @hidden
+   */
+  public RecordList addTombstone(byte[] key, long generation, long sequence, long time) {
     Generations.checkRange(generation);
-    reserveRecord(key.length, generation, 0);
+    if (time != WriterTimes.NONE) {
+      WriterTimes.checkRange(time);
+    }
+    reserveRecord(key.length, generation, time, 0);
     ByteBuffer source = wrap(key);
     Records.append(bytes, source, 0, key.length, Records.ABSENT, source, 0, 0);
     Records.setTombstone(getBuffer(), offsets[size - 1], sequence);
-    Records.setLastGeneration(bytes, offsets[size - 1], generation);
+    Records.setLastGeneration(bytes, offsets[size - 1], generation, time);
     return this;
   }
 
@@ -184,7 +239,7 @@ public final class RecordList {
   /** Adds a key to read, copying it from a range of a buffer. */
   public RecordList addKey(ByteBuffer key, int keyOffset, int keyLength) {
     checkRange("key", key, keyOffset, keyLength);
-    reserveRecord(keyLength, 0, 0);
+    reserveRecord(keyLength, 0, WriterTimes.NONE, 0);
     Records.append(bytes, key, keyOffset, keyLength, Records.ABSENT, Frame.EMPTY_BODY, 0, 0);
     return this;
   }
@@ -198,10 +253,10 @@ public final class RecordList {
   }
 
   /** Counts a record, so the caller must have checked everything else that can fail. */
-  private void reserveRecord(int keyLength, long generation, int valueLength) {
+  private void reserveRecord(int keyLength, long generation, long time, int valueLength) {
     Limits.checkKeyLength(keyLength);
     Limits.checkValueLength(valueLength);
-    bytes.ensureSpace(Records.computeSize(keyLength, generation, valueLength));
+    bytes.ensureSpace(Records.computeSize(keyLength, generation, time, valueLength));
     if (size == offsets.length) {
       offsets = Arrays.copyOf(offsets, 2 * size);
     }
@@ -268,6 +323,15 @@ public final class RecordList {
   /** Returns {@link Reading#receivedAt} of the reading at {@code index}, in Unix seconds. */
   public long getReceiveTime(int index) {
     return Records.getReceiveTime(getBuffer(), getOffset(index));
+  }
+
+  /**
+   * Returns the time that the writer of the record at {@code index} stated, or 0.
+   *
+   * @hidden
+   */
+  public long getWriterTime(int index) {
+    return WriterTimes.getTime(getBuffer(), getOffset(index));
   }
 
   /** Returns the generation at {@code index}, also of a deleted or reset key. */
@@ -348,7 +412,11 @@ public final class RecordList {
    * @hidden
    */
   public void addVersion(ByteBuffer source, int offset) {
-    reserveRecord(Records.getKeyLength(source, offset), Records.getGeneration(source, offset), 0);
+    reserveRecord(
+        Records.getKeyLength(source, offset),
+        Records.getGeneration(source, offset),
+        WriterTimes.getTime(source, offset),
+        0);
     Records.appendVersion(bytes, source, offset);
   }
 

@@ -14,14 +14,15 @@ import java.util.Objects;
  *            generation (27-31)
  *  4  int64  sequence, or ABSENT
  * 12  int64  value hash, computed once by the encoder
- * 20  uint32 receive time in Unix seconds, or 0 if unknown
+ * 20  uint32 receive time, or the writer's time, in Unix seconds; 0 if unknown
  * 24  key bytes, then value bytes
  *     int64  trailer, if the key length field is the length XOR 256
  * </pre>
  *
- * <p>If the descriptor's generation is 0, the <em>trailer</em> has the generation in bits 0 to 42;
- * its other bits are reserved for the writer's time. Otherwise it is a reset time of release 0.3.0,
- * which is ignored. An encoder uses it only for a generation above {@link Generations#MAX_COUNT}.
+ * <p>If the descriptor's generation is 0, the <em>trailer</em> has the generation in bits 0 to 42,
+ * and above them the delay of {@link WriterTimes}. Otherwise it is a reset time of release 0.3.0,
+ * which is ignored. An encoder uses it only for a writer's time, or a generation above {@link
+ * Generations#MAX_COUNT}.
  *
  * <p>Versions are ordered by generation, sequence, tombstone and value hash. The receive time is no
  * part of a version, so equal versions may differ in their bytes; {@link #compareCopies} decides
@@ -107,11 +108,20 @@ public final class Records {
 
   /** Returns the encoded size of a record with these fields. */
   public static int computeSize(int keyLength, long generation, int valueLength) {
-    return HEADER_BYTES + keyLength + valueLength + (needsTrailer(generation) ? TRAILER_BYTES : 0);
+    return computeSize(keyLength, generation, WriterTimes.NONE, valueLength);
   }
 
-  private static boolean needsTrailer(long generation) {
-    return generation > Generations.MAX_COUNT;
+  /** Returns the encoded size of a record with these fields. */
+  public static int computeSize(int keyLength, long generation, long writerTime, int valueLength) {
+    return HEADER_BYTES
+        + keyLength
+        + valueLength
+        + (needsTrailer(generation, writerTime) ? TRAILER_BYTES : 0);
+  }
+
+  /** Returns whether a record with these fields has a trailer, which needs feature level 4. */
+  public static boolean needsTrailer(long generation, long writerTime) {
+    return generation > Generations.MAX_COUNT || writerTime != WriterTimes.NONE;
   }
 
   /** Returns the distance from the start of the record to the end of its value. */
@@ -135,10 +145,15 @@ public final class Records {
   }
 
   public static long getGeneration(ByteBuffer buffer, int offset) {
+    return decodeGeneration(buffer.getInt(offset), getTrailer(buffer, offset));
+  }
+
+  /** Returns 0 unless {@link #hasGenerationTrailer}. */
+  static long getTrailer(ByteBuffer buffer, int offset) {
     int descriptor = buffer.getInt(offset);
-    return decodeGeneration(
-        descriptor,
-        hasGenerationTrailer(descriptor) ? buffer.getLong(offset + decodeValueEnd(descriptor)) : 0);
+    return hasGenerationTrailer(descriptor)
+        ? buffer.getLong(offset + decodeValueEnd(descriptor))
+        : 0;
   }
 
   /** {@code trailer} must be 0 unless {@link #hasGenerationTrailer}. */
@@ -159,7 +174,10 @@ public final class Records {
     return isTombstone(buffer, offset) && getSequence(buffer, offset) == ABSENT;
   }
 
-  /** Returns the Unix seconds at which a home first stored the version, or 0 if unknown. */
+  /**
+   * Returns the writer's time, or else the Unix seconds at which a home first stored the version,
+   * or 0 if unknown.
+   */
   public static long getReceiveTime(ByteBuffer buffer, int offset) {
     return Integer.toUnsignedLong(buffer.getInt(offset + RECEIVE_TIME_OFFSET));
   }
@@ -181,9 +199,22 @@ public final class Records {
         offset + RECEIVE_TIME_OFFSET, unixSeconds == 0 ? RESTORED_UNKNOWN_TIME : (int) unixSeconds);
   }
 
+  /** Gives a home's copy of a client's record its arrival at {@code currentTime}. */
+  public static void stampArrival(ByteBuffer buffer, int offset, int currentTime) {
+    int recordTime = buffer.getInt(offset + RECEIVE_TIME_OFFSET);
+    long trailer = recordTime == 0 ? 0 : getTrailer(buffer, offset);
+    if (WriterTimes.hasDelay(trailer)) {
+      buffer.putLong(
+          offset + getValueEnd(buffer, offset),
+          WriterTimes.stampTrailer(trailer, recordTime, currentTime));
+    } else {
+      buffer.putInt(offset + RECEIVE_TIME_OFFSET, resolveReceiveTime(recordTime, currentTime));
+    }
+  }
+
   /**
-   * Returns the receive time field that a home stores for a client's record: {@code currentTime},
-   * unless the record restores an earlier one.
+   * Returns the receive time field that a home stores for a client's record without a writer's
+   * time: {@code currentTime}, unless the record restores an earlier one.
    */
   public static int resolveReceiveTime(int recordTime, int currentTime) {
     if (recordTime == 0) {
@@ -284,14 +315,18 @@ public final class Records {
   public static int compareCopies(
       ByteBuffer left, int leftOffset, ByteBuffer right, int rightOffset) {
     int order = compareIgnoringValues(left, leftOffset, right, rightOffset);
-    if (order != 0) {
-      return order;
-    } else if (isReceivedEarlier(left, leftOffset, right, rightOffset)) {
-      return 1;
-    } else if (isReceivedEarlier(right, rightOffset, left, leftOffset)) {
-      return -1;
+    if (order == 0) {
+      order =
+          Long.compare(
+              WriterTimes.getArrivalTime(right, rightOffset),
+              WriterTimes.getArrivalTime(left, leftOffset));
     }
-    return Long.compare(getValueHash(left, leftOffset), getValueHash(right, rightOffset));
+    if (order == 0) {
+      order = Long.compare(getValueHash(left, leftOffset), getValueHash(right, rightOffset));
+    }
+    return order != 0
+        ? order
+        : Long.compare(getReceiveTime(right, rightOffset), getReceiveTime(left, leftOffset));
   }
 
   /**
@@ -403,9 +438,20 @@ public final class Records {
    * have generation 0 and no trailer.
    */
   public static void setLastGeneration(ByteSink sink, int offset, long generation) {
+    setLastGeneration(sink, offset, generation, WriterTimes.NONE);
+  }
+
+  /** As {@link #setLastGeneration(ByteSink, int, long)}, with a writer's time. */
+  public static void setLastGeneration(
+      ByteSink sink, int offset, long generation, long writerTime) {
     int descriptor = sink.getBuffer().getInt(offset);
-    if (needsTrailer(generation)) {
-      sink.putLong(generation).getBuffer().putInt(offset, descriptor ^ TRAILER_FLAG);
+    if (needsTrailer(generation, writerTime)) {
+      long trailer = generation;
+      if (writerTime != WriterTimes.NONE) {
+        sink.getBuffer().putInt(offset + RECEIVE_TIME_OFFSET, (int) writerTime);
+        trailer = WriterTimes.stampTrailer(generation, (int) writerTime, (int) writerTime);
+      }
+      sink.putLong(trailer).getBuffer().putInt(offset, descriptor ^ TRAILER_FLAG);
     } else {
       sink.getBuffer().putInt(offset, descriptor | (int) generation << GENERATION_SHIFT);
     }

@@ -13,6 +13,7 @@ import io.lumen.protocol.Records;
 import io.lumen.protocol.SilenceFilter;
 import io.lumen.protocol.Status;
 import io.lumen.protocol.Versions;
+import io.lumen.protocol.WriterTimes;
 import io.lumen.ring.Member;
 import io.lumen.ring.PartitionRange;
 import io.lumen.ring.Ring;
@@ -23,7 +24,6 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BinaryOperator;
 import java.util.function.Supplier;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -55,36 +55,56 @@ public final class RecordLifeCycle {
   }
 
   /**
-   * Checks that a record of {@code generation} may be written now. A gateway calls it for each
-   * request, so that an invalid one fails no other in its batch.
+   * Checks that a record with these fields may be written now. A gateway calls it for each request,
+   * so that an invalid one fails no other in its batch.
    *
-   * @throws IllegalArgumentException if it is too far ahead of the clock
+   * @param writerTime may be {@link WriterTimes#NONE}
+   * @throws IllegalArgumentException if one is too far ahead of the clock
    * @throws LifeCycleException if it needs a feature level that the ring lacks
    */
-  public void checkGeneration(long generation) {
-    if (generation > Generations.MAX_COUNT) {
-      Generations.checkClock(generation, scheduler.getUnixMillis());
+  public void checkWritable(long generation, long writerTime) {
+    if (Records.needsTrailer(generation, writerTime)) {
+      checkClock(generation, writerTime, scheduler.getUnixMillis());
       if (lacksGenerationLevel()) {
         throw createLevelFailure(environment.getFeatureLevel());
       }
     }
   }
 
+  /** Throws {@link IllegalArgumentException} if a field is too far ahead of {@code unixMillis}. */
+  public static void checkClock(long generation, long writerTime, long unixMillis) {
+    Generations.checkClock(generation, unixMillis);
+    WriterTimes.checkClock(writerTime, unixMillis);
+  }
+
+  /** Throws {@link IllegalArgumentException} if a record is too far ahead of {@code unixMillis}. */
+  public static void checkClock(RecordList records, long unixMillis) {
+    for (int index = 0; index < records.size(); index++) {
+      checkClock(records.getGeneration(index), records.getWriterTime(index), unixMillis);
+    }
+  }
+
   /** Returns whether a home of release 0.3.0 cannot store one of the records. */
   public static boolean needsGenerationLevel(RecordList records) {
-    return IntStream.range(0, records.size())
-        .anyMatch(
-            index ->
-                records.getGeneration(index) > Generations.MAX_COUNT
-                    || Records.isResetMarker(records.getBuffer(), records.getOffset(index)));
+    ByteBuffer buffer = records.getBuffer();
+    for (int index = 0; index < records.size(); index++) {
+      int offset = records.getOffset(index);
+      if (Records.hasGenerationTrailer(buffer.getInt(offset))
+          || Records.isResetMarker(buffer, offset)) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** Starts {@code write} if the records may be written. A delay would let later writes pass it. */
   <T> CompletableFuture<T> runIfWritable(RecordList records, Supplier<CompletableFuture<T>> write) {
     try {
-      Generations.checkClock(records.findMaxGeneration(), scheduler.getUnixMillis());
-      if (lacksGenerationLevel() && needsGenerationLevel(records)) {
-        throw createLevelFailure(environment.getFeatureLevel());
+      if (needsGenerationLevel(records)) {
+        checkClock(records, scheduler.getUnixMillis());
+        if (lacksGenerationLevel()) {
+          throw createLevelFailure(environment.getFeatureLevel());
+        }
       }
     } catch (IllegalArgumentException | LifeCycleException e) {
       return CompletableFuture.failedFuture(e);
@@ -95,7 +115,7 @@ public final class RecordLifeCycle {
   /** Creates the refusal of records that {@link #needsGenerationLevel}. */
   public static LifeCycleException createLevelFailure(int featureLevel) {
     return new LifeCycleException(
-        "a reset, or a generation above %d, needs feature level %d, but the cluster has level %d; it rises once every node is upgraded and running"
+        "a reset, a reading's time, or a generation above %d, needs feature level %d, but the cluster has level %d; it rises once every node is upgraded and running"
             .formatted(Generations.MAX_COUNT, Versions.GENERATION_LEVEL, featureLevel));
   }
 

@@ -91,7 +91,7 @@ public final class Router {
 
   /**
    * Writes readings, deletions and reset markers unchanged; the future has one outcome for each. It
-   * fails, and nothing is sent, if {@link RecordLifeCycle#checkGeneration} refuses a record.
+   * fails, and nothing is sent, if {@link RecordLifeCycle#checkWritable} refuses a record.
    */
   public CompletableFuture<Outcome[]> write(RecordList records) {
     return write(records, new Outcome[records.size()]);

@@ -123,7 +123,7 @@ public final class RespCostExperiment implements Backend {
   }
 
   @Override
-  public void checkGeneration(long generation) {}
+  public void checkWritable(long generation, long writerTime) {}
 
   @Override
   public CompletableFuture<Outcome[]> write(RecordList records, Outcome[] outcomes) {

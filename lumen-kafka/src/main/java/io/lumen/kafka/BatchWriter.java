@@ -6,8 +6,11 @@ import io.lumen.client.AdminClient;
 import io.lumen.client.ClusterChangedException;
 import io.lumen.client.LumenException;
 import io.lumen.client.RecordList;
+import io.lumen.protocol.Limits;
 import io.lumen.protocol.Outcome;
+import io.lumen.protocol.WriterTimes;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -82,8 +85,8 @@ final class BatchWriter {
   }
 
   /**
-   * Sends the batch without its invalid records. Those whose generation needs an upgrade of the
-   * cluster are sent as a separate batch, because the client refuses a call as a whole.
+   * Sends the batch without its invalid records. Those whose generation or time needs an upgrade of
+   * the cluster are sent as a separate batch, because the client refuses a call as a whole.
    */
   void sendBatch(PendingBatch batch) {
     int byteCapacity = 0;
@@ -96,7 +99,7 @@ final class BatchWriter {
     List<PendingRecord> unsupportedRecords = new ArrayList<>();
     for (PendingRecord record : batch.getRecords()) {
       try {
-        boolean isSupported = client.isGenerationSupported(record.generation());
+        boolean isSupported = client.isWriteSupported(record.generation(), record.time());
         encodeRecord(record, isSupported ? encodedRecords : encodedUnsupportedRecords);
         (isSupported ? supportedRecords : unsupportedRecords).add(record);
       } catch (IllegalArgumentException e) {
@@ -117,7 +120,15 @@ final class BatchWriter {
 
   private static void encodeRecord(PendingRecord record, RecordList target) {
     if (record.value() == null) {
-      target.addDeletion(record.key(), record.generation(), record.sequence());
+      Limits.checkSequence(record.sequence());
+      target.addTombstone(record.key(), record.generation(), record.sequence(), record.time());
+    } else if (record.time() != WriterTimes.NONE) {
+      target.add(
+          record.key(),
+          record.generation(),
+          record.sequence(),
+          Instant.ofEpochSecond(record.time()),
+          record.value());
     } else {
       target.add(record.key(), record.generation(), record.sequence(), record.value());
     }

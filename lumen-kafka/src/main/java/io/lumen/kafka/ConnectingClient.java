@@ -61,8 +61,8 @@ final class ConnectingClient implements SinkClient, AutoCloseable {
   }
 
   @Override
-  public boolean isGenerationSupported(long generation) {
-    return connection.join().isGenerationSupported(generation);
+  public boolean isWriteSupported(long generation, long writerTime) {
+    return connection.join().isWriteSupported(generation, writerTime);
   }
 
   @Override

@@ -25,7 +25,7 @@ import org.apache.kafka.connect.header.Header;
 import org.apache.kafka.connect.sink.SinkRecord;
 import org.jspecify.annotations.Nullable;
 
-/** Finds the sequence or the generation of a record, in one header or field. */
+/** Finds the sequence, the generation or the time of a record, in one header or field. */
 final class NumberExtractor {
   enum Source {
     HEADER,

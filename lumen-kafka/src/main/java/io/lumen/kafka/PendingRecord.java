@@ -8,6 +8,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param source is kept because the dead letter queue needs the original
  * @param hasGeneration whether the source names a generation; otherwise {@code generation} is 0
+ * @param time of the reading in Unix seconds, or 0
  * @param value null for a deletion
  * @param heapBytes an upper estimate of the heap that the record retains, in all its forms
  */
@@ -17,6 +18,7 @@ record PendingRecord(
     boolean hasGeneration,
     long generation,
     long sequence,
+    long time,
     byte @Nullable [] value,
     long heapBytes) {
   int getPayloadBytes() {

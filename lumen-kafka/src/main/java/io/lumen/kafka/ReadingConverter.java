@@ -1,5 +1,6 @@
 package io.lumen.kafka;
 
+import io.lumen.protocol.WriterTimes;
 import java.util.Map;
 import org.apache.kafka.connect.errors.DataException;
 import org.apache.kafka.connect.json.JsonConverter;
@@ -13,7 +14,11 @@ final class ReadingConverter {
 
   static final String GENERATION_HEADER = "lumen-generation";
 
+  /** As Unix seconds this is in the year 5138, and as milliseconds in 1973. */
+  private static final long MIN_TIME_MILLIS = 100_000_000_000L;
+
   private final NumberExtractor sequences;
+  private final @Nullable NumberExtractor times;
   private final NumberExtractor headerGenerations =
       new NumberExtractor("generation", NumberExtractor.Source.HEADER, GENERATION_HEADER);
   private final @Nullable NumberExtractor fieldGenerations;
@@ -21,13 +26,17 @@ final class ReadingConverter {
   private final JsonConverter json = new JsonConverter();
 
   ReadingConverter(
-      NumberExtractor sequences, @Nullable String generationFieldName, boolean isDeleteEnabled) {
+      NumberExtractor sequences,
+      @Nullable NumberExtractor times,
+      @Nullable String generationFieldName,
+      boolean isDeleteEnabled) {
     fieldGenerations =
         generationFieldName == null
             ? null
             : new NumberExtractor("generation", NumberExtractor.Source.FIELD, generationFieldName);
     this.isDeleteEnabled = isDeleteEnabled;
     this.sequences = sequences;
+    this.times = times;
     json.configure(
         Map.of(
             "schemas.enable",
@@ -64,8 +73,21 @@ final class ReadingConverter {
         generation != null,
         generation == null ? 0 : generation,
         sequence,
+        extractTime(record),
         value,
         heapBytes);
+  }
+
+  private long extractTime(SinkRecord record) {
+    if (times == null) {
+      return WriterTimes.NONE;
+    }
+    long time = times.extractNumber(record);
+    try {
+      return WriterTimes.checkRange(time < MIN_TIME_MILLIS ? time : time / 1000);
+    } catch (IllegalArgumentException e) {
+      throw new DataException(e.getMessage(), e);
+    }
   }
 
   /** Returns null if neither the header nor the field names a generation. */

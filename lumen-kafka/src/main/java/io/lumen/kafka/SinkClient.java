@@ -16,11 +16,11 @@ interface SinkClient {
   int[] getReplicaSetIndexes();
 
   /**
-   * Returns false if a write with {@code generation} may be refused until the cluster is upgraded.
+   * Returns false if a write with these fields may be refused until the cluster is upgraded.
    *
-   * @throws IllegalArgumentException if {@code generation} is too far ahead of the clock
+   * @throws IllegalArgumentException if one is too far ahead of the clock
    */
-  boolean isGenerationSupported(long generation);
+  boolean isWriteSupported(long generation, long writerTime);
 
   CompletableFuture<List<Outcome>> writeRecords(RecordList records);
 }

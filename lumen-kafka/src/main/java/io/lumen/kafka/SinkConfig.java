@@ -20,6 +20,8 @@ final class SinkConfig extends AbstractConfig {
   static final String SEQUENCE_SOURCE = "lumen.sequence.source";
   static final String SEQUENCE_NAME = "lumen.sequence.name";
   static final String GENERATION_NAME = "lumen.generation.name";
+  static final String TIME_SOURCE = "lumen.time.source";
+  static final String TIME_NAME = "lumen.time.name";
   static final String SKIP_EXPIRED = "lumen.skip.expired";
   static final String DELETE_ENABLED = "lumen.delete.enabled";
   static final String BUFFER_BYTES = "lumen.buffer.bytes";
@@ -77,6 +79,20 @@ final class SinkConfig extends AbstractConfig {
             new ConfigDef.NonEmptyString(),
             Importance.HIGH,
             "A field of the value that has the generation, as the header lumen-generation does.")
+        .define(
+            TIME_SOURCE,
+            ConfigDef.Type.STRING,
+            "arrival",
+            ConfigDef.ValidString.in("arrival", "header", "int64_header", "field", "timestamp"),
+            Importance.HIGH,
+            "Where the time of the reading is, which billing cut-offs and silent listings use: Unix seconds or milliseconds, or ISO 8601.")
+        .define(
+            TIME_NAME,
+            ConfigDef.Type.STRING,
+            "time",
+            new ConfigDef.NonEmptyString(),
+            Importance.HIGH,
+            "The name of that header or field.")
         .define(
             SKIP_EXPIRED,
             ConfigDef.Type.BOOLEAN,
@@ -136,11 +152,18 @@ final class SinkConfig extends AbstractConfig {
   }
 
   ReadingConverter createReadingConverter() {
-    var source =
-        NumberExtractor.Source.valueOf(getString(SEQUENCE_SOURCE).toUpperCase(Locale.ROOT));
     return new ReadingConverter(
-        new NumberExtractor("sequence", source, getString(SEQUENCE_NAME)),
+        createExtractor("sequence", SEQUENCE_SOURCE, SEQUENCE_NAME),
+        getString(TIME_SOURCE).equals("arrival")
+            ? null
+            : createExtractor("time", TIME_SOURCE, TIME_NAME),
         getString(GENERATION_NAME),
         getBoolean(DELETE_ENABLED));
+  }
+
+  private NumberExtractor createExtractor(
+      String quantity, String sourceSetting, String nameSetting) {
+    var source = NumberExtractor.Source.valueOf(getString(sourceSetting).toUpperCase(Locale.ROOT));
+    return new NumberExtractor(quantity, source, getString(nameSetting));
   }
 }

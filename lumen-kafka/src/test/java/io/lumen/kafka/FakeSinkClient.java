@@ -3,8 +3,9 @@ package io.lumen.kafka;
 import io.lumen.client.AdminClient;
 import io.lumen.client.LumenClient;
 import io.lumen.client.RecordList;
-import io.lumen.protocol.Generations;
 import io.lumen.protocol.Outcome;
+import io.lumen.protocol.Records;
+import io.lumen.routing.RecordLifeCycle;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -33,7 +34,7 @@ final class FakeSinkClient implements SinkClient {
 
   /** Runs {@code completer}, unless the client would refuse the write for the feature level. */
   void answerWrite(Write write, Runnable completer) {
-    if (isGenerationSupported(write.records().findMaxGeneration())) {
+    if (isUpgraded || !RecordLifeCycle.needsGenerationLevel(write.records())) {
       completer.run();
     } else {
       write.outcomes().completeExceptionally(createRefusal("needs feature level 4"));
@@ -56,9 +57,9 @@ final class FakeSinkClient implements SinkClient {
   }
 
   @Override
-  public boolean isGenerationSupported(long generation) {
-    Generations.checkClock(generation, System.currentTimeMillis());
-    return isUpgraded || generation <= Generations.MAX_COUNT;
+  public boolean isWriteSupported(long generation, long writerTime) {
+    RecordLifeCycle.checkClock(generation, writerTime, System.currentTimeMillis());
+    return isUpgraded || !Records.needsTrailer(generation, writerTime);
   }
 
   @Override

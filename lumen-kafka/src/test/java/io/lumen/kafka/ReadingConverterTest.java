@@ -156,7 +156,7 @@ class ReadingConverterTest {
   @Test
   void deletionTakesItsSequenceFromAHeaderIfTheSourceIsAField() {
     var converter =
-        new ReadingConverter(new NumberExtractor("sequence", Source.FIELD, "n"), null, true);
+        new ReadingConverter(new NumberExtractor("sequence", Source.FIELD, "n"), null, null, true);
     SinkRecord record = createRecord("a", null);
     assertThatExceptionOfType(DataException.class)
         .isThrownBy(() -> converter.convertRecord(record, new byte[1]))
@@ -235,7 +235,7 @@ class ReadingConverterTest {
 
   private static Reading convertRecord(Source source, String name, SinkRecord record) {
     PendingRecord converted =
-        new ReadingConverter(new NumberExtractor("sequence", source, name), null, false)
+        new ReadingConverter(new NumberExtractor("sequence", source, name), null, null, false)
             .convertRecord(record, ReadingConverter.convertKey(record));
     return new Reading(converted.key(), converted.sequence(), converted.value());
   }

@@ -107,8 +107,8 @@ record AuditedBackend(Backend backend, ConnectionAudit audit) implements Backend
   }
 
   @Override
-  public void checkGeneration(long generation) {
-    backend.checkGeneration(generation);
+  public void checkWritable(long generation, long writerTime) {
+    backend.checkWritable(generation, writerTime);
   }
 
   @Override

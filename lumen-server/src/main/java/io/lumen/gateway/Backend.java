@@ -27,12 +27,12 @@ import java.util.function.Supplier;
 public interface Backend {
   /**
    * Puts the records' outcomes at the start of {@code outcomes}. The writes of one key get their
-   * outcomes in the order of the calls. Each generation has passed {@link #checkGeneration}.
+   * outcomes in the order of the calls. Each record has passed {@link #checkWritable}.
    */
   CompletableFuture<Outcome[]> write(RecordList records, Outcome[] outcomes);
 
-  /** See {@link io.lumen.routing.RecordLifeCycle#checkGeneration}. */
-  void checkGeneration(long generation);
+  /** See {@link io.lumen.routing.RecordLifeCycle#checkWritable}. */
+  void checkWritable(long generation, long writerTime);
 
   CompletableFuture<ReadResult> readEach(RecordList keys);
 
@@ -45,9 +45,9 @@ public interface Backend {
    */
   int findSetIndex(int partition);
 
-  /** Writes a list of one record. It throws what {@link #checkGeneration} throws. */
+  /** Writes a list of one record. It throws what {@link #checkWritable} throws. */
   default CompletableFuture<WriteResult> writeRecord(RecordList record) {
-    checkGeneration(record.getGeneration(0));
+    checkWritable(record.getGeneration(0), record.getWriterTime(0));
     return write(record, new Outcome[1])
         .thenCompose(
             outcomes ->
@@ -129,7 +129,7 @@ public interface Backend {
 
     /**
      * Makes all outcomes UNAVAILABLE if the router has refused a generation that had passed {@link
-     * #checkGeneration}: the clock was set back since, or the first ring has a lower feature level.
+     * #checkWritable}: the clock was set back since, or the first ring has a lower feature level.
      * Nothing was sent, and a retry fails only the request of that generation.
      */
     static Outcome[] refuseWrites(Throwable failure, Outcome[] outcomes) {
@@ -142,8 +142,8 @@ public interface Backend {
     }
 
     @Override
-    public void checkGeneration(long generation) {
-      router.getLifeCycle().checkGeneration(generation);
+    public void checkWritable(long generation, long writerTime) {
+      router.getLifeCycle().checkWritable(generation, writerTime);
     }
 
     @Override

@@ -21,6 +21,7 @@ import io.lumen.protocol.Partitions;
 import io.lumen.protocol.Records;
 import io.lumen.protocol.Role;
 import io.lumen.protocol.SilenceFilter;
+import io.lumen.protocol.WriterTimes;
 import io.lumen.ring.PartitionRange;
 import io.lumen.routing.ReadResult;
 import io.lumen.status.JsonWriter;
@@ -45,6 +46,7 @@ final class RecordApi {
   private static final AsciiString SEQUENCE_HEADER = AsciiString.of("Lumen-Sequence");
   private static final AsciiString RECEIVED_AT_HEADER = AsciiString.of("Lumen-Received-At");
   private static final AsciiString GENERATION_HEADER = AsciiString.of("Lumen-Generation");
+  private static final AsciiString TIME_HEADER = AsciiString.of("Lumen-Time");
   private static final String RESET_SUFFIX = ":reset";
   private static final int DEFAULT_SCAN_COUNT = 1_000;
   private static final long REQUEST_OVERHEAD_BYTES = 1 << 10;
@@ -128,22 +130,31 @@ final class RecordApi {
     new Query(request.head()).checkAllTaken();
     KeyVersion version = parseVersion(request);
     byte[] key = decodeKey(request.path(), "");
+    long time = parseTime(request);
     ByteSink value = request.body();
     RecordList records =
         RecordList.createPooled(
-                1, Records.computeSize(key.length, version.generation(), value.getSize()))
+                1, Records.computeSize(key.length, version.generation(), time, value.getSize()))
             .add(
                 ByteBuffer.wrap(key),
                 0,
                 key.length,
                 version.generation(),
                 version.sequence(),
+                time,
                 value.getBuffer(),
                 0,
                 value.getSize());
     value.release();
     return writeAndRelease(request, records, request.account().backend::writeRecord)
         .thenApply(Response::forResult);
+  }
+
+  private static long parseTime(Request request) {
+    List<String> values = request.head().headers().getAll(TIME_HEADER);
+    return values.isEmpty()
+        ? WriterTimes.NONE
+        : RecordJson.parseTime("header " + TIME_HEADER, String.join(",", values));
   }
 
   /** A Lumen-Generation header is refused, because ignoring it would write in generation 0. */
@@ -203,7 +214,10 @@ final class RecordApi {
   private CompletableFuture<Outcome[]> writeBatch(Request request, RecordList records) {
     for (int index = 0; index < records.size(); index++) {
       try {
-        request.account().backend.checkGeneration(records.getGeneration(index));
+        request
+            .account()
+            .backend
+            .checkWritable(records.getGeneration(index), records.getWriterTime(index));
       } catch (IllegalArgumentException e) {
         throw RecordJson.createElementError("records", index, e);
       }

@@ -14,12 +14,14 @@ import io.lumen.client.RecordList;
 import io.lumen.protocol.ByteSink;
 import io.lumen.protocol.Limits;
 import io.lumen.protocol.Records;
+import io.lumen.protocol.WriterTimes;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.util.internal.SWARUtil;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.time.Instant;
 import java.util.Base64;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -94,6 +96,11 @@ final class RecordJson {
         "%s must be an integer from 0 to %d, but is '%s'".formatted(name, Long.MAX_VALUE, text));
   }
 
+  /** Parses a writer's time in Unix seconds. */
+  static long parseTime(String name, String text) {
+    return WriterTimes.checkRange(parseNonNegative(name, text));
+  }
+
   private static RecordList parseBody(ByteSink body, String arrayName, boolean hasValues) {
     try (JsonParser parser =
         PARSER_FACTORY.createParser(body.getBuffer().array(), 0, body.getSize())) {
@@ -153,6 +160,7 @@ final class RecordJson {
     byte[] value = null;
     long generation = Records.ABSENT;
     long sequence = Records.ABSENT;
+    long time = WriterTimes.NONE;
     for (String field = parser.nextFieldName(); field != null; field = parser.nextFieldName()) {
       parser.nextToken();
       switch (field) {
@@ -166,6 +174,10 @@ final class RecordJson {
           require(sequence == Records.ABSENT, "sequence is given twice");
           sequence = parseNonNegative(field, parser.getText());
         }
+        case "time" -> {
+          require(time == WriterTimes.NONE, "time is given twice");
+          time = parseTime(field, parser.getText());
+        }
         // The records of a response can be written again; the homes set their own time.
         case "received_at" -> parseNonNegative(field, parser.getText());
         default -> throw new IllegalArgumentException("unknown field '" + field + "'");
@@ -177,6 +189,8 @@ final class RecordJson {
       records.addKey(key);
     } else if (value == null || sequence == Records.ABSENT) {
       throw new IllegalArgumentException("sequence, and value or value_base64, are required");
+    } else if (time != WriterTimes.NONE) {
+      records.add(key, Math.max(0, generation), sequence, Instant.ofEpochSecond(time), value);
     } else {
       records.add(key, Math.max(0, generation), sequence, value);
     }

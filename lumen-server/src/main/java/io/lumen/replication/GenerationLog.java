@@ -8,7 +8,9 @@ import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Logs the resets that a home applies, and the generations that are ahead of its clock. */
+/**
+ * Logs the resets that a home applies, and the generations and times that are ahead of its clock.
+ */
 final class GenerationLog {
   private static final Logger LOG = LoggerFactory.getLogger(GenerationLog.class);
   private static final long WARNING_INTERVAL_MILLIS = TimeUnit.MINUTES.toMillis(1);
@@ -28,14 +30,24 @@ final class GenerationLog {
     }
   }
 
-  /** Logs at most one warning a minute. */
   void logRefusedGeneration(ByteBuffer buffer, int offset, long unixMillis) {
+    logRefusal("a generation that is over a day ahead", buffer, offset, unixMillis);
+  }
+
+  void logRefusedTime(ByteBuffer buffer, int offset, long unixMillis) {
+    logRefusal("a time that is over two minutes ahead", buffer, offset, unixMillis);
+  }
+
+  /** Logs at most one warning a minute. */
+  private void logRefusal(String field, ByteBuffer buffer, int offset, long unixMillis) {
     if (Math.abs(unixMillis - lastWarningMillis) >= WARNING_INTERVAL_MILLIS) {
       lastWarningMillis = unixMillis;
       LOG.warn(
-          "Refusing a generation that is over a day ahead; correct this clock or the writer's: key={}, generation={}, clockMillis={}",
+          "Refusing {}; correct this clock or the writer's: key={}, generation={}, time={}, clockMillis={}",
+          field,
           escapeKey(Records.copyKey(buffer, offset)),
           Records.getGeneration(buffer, offset),
+          Records.getReceiveTime(buffer, offset),
           unixMillis);
     }
   }

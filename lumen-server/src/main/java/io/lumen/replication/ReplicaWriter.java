@@ -16,6 +16,7 @@ import io.lumen.protocol.OutcomeCodes;
 import io.lumen.protocol.RecordBatch;
 import io.lumen.protocol.Status;
 import io.lumen.protocol.Versions;
+import io.lumen.protocol.WriterTimes;
 import io.lumen.ring.ReplicaSet;
 import io.lumen.storage.Admission;
 import io.lumen.storage.NativeRecordBatch;
@@ -44,6 +45,7 @@ public final class ReplicaWriter {
   private final WriteResult[] results = new WriteResult[RecordBatch.MAX_RECORDS];
   private final ArrayDeque<WaitingWrite> waitingWrites = new ArrayDeque<>();
   private final BitSet sealedIndexes = new BitSet();
+  private final BitSet futureIndexes = new BitSet();
   private final GenerationLog generationLog = new GenerationLog();
   private long waitingBytes;
 
@@ -133,11 +135,27 @@ public final class ReplicaWriter {
     sealedIndexes.clear();
     context.seals.markBlockedWrites(batch, sealedIndexes);
     context.store.refuseAdmitted(sealedIndexes);
+    if (isClientWrite && batch.hasTrailer()) {
+      refuseFutureTimes();
+    }
     context.store.setGenerationLimit(
         hasGenerationLevel() ? Generations.computeLimit(context.clocks.getUnixMillis()) : 0);
     int exceptionCount = context.store.writeAdmitted(batch, isClientWrite, results);
     context.seals.removeEndedSeals(batch);
     return exceptionCount;
+  }
+
+  /** Such a time, from a client whose clock is wrong, would block cut-offs until it has passed. */
+  private void refuseFutureTimes() {
+    long unixMillis = context.clocks.getUnixMillis();
+    futureIndexes.clear();
+    for (int index = 0; index < batch.getCount(); index++) {
+      if (WriterTimes.isAheadOfHome(batch.getBuffer(), batch.getOffset(index), unixMillis)) {
+        futureIndexes.set(index);
+        generationLog.logRefusedTime(batch.getBuffer(), batch.getOffset(index), unixMillis);
+      }
+    }
+    context.store.refuseAdmitted(futureIndexes);
   }
 
   /** Below this level, coordinators of release 0.3.0 guess a key's generation, starting at 0. */

@@ -15,6 +15,8 @@ enum Command {
   METER_GET(Role.READ, Layout.KEYS, 1, 1),
   GET(Role.READ, Layout.KEYS, 1, 1),
   METER_MPUT(Role.WRITE, Layout.RECORDS, 3, Integer.MAX_VALUE),
+  METER_PUTAT(Role.WRITE, Layout.TIMED_RECORDS, 4, 4),
+  METER_MPUTAT(Role.WRITE, Layout.TIMED_RECORDS, 4, Integer.MAX_VALUE),
   METER_MGET(Role.READ, Layout.KEYS, 1, Integer.MAX_VALUE),
   MGET(Role.READ, Layout.KEYS, 1, Integer.MAX_VALUE),
   EXISTS(Role.READ, Layout.KEYS, 1, Integer.MAX_VALUE),
@@ -47,6 +49,8 @@ enum Command {
   enum Layout {
     /** Triples of key, version and value. */
     RECORDS(3),
+    /** Quadruples of key, version, time and value. */
+    TIMED_RECORDS(4),
     KEYS(1),
     /** One key, and a version or a generation. */
     KEY_AND_VERSION(1),
@@ -56,6 +60,10 @@ enum Command {
 
     Layout(int argumentsPerRecord) {
       this.argumentsPerRecord = argumentsPerRecord;
+    }
+
+    boolean hasValues() {
+      return this == RECORDS || this == TIMED_RECORDS;
     }
   }
 
@@ -144,6 +152,8 @@ enum Command {
   String describeArguments() {
     return switch (this) {
       case METER_PUT, METER_MPUT -> "; a record is: key [generation:]sequence value";
+      case METER_PUTAT, METER_MPUTAT ->
+          "; a record is: key [generation:]sequence unix-seconds value";
       case METER_DELETE ->
           "; send METER.DELETE key [generation:]sequence, as from METER.VERSION key";
       case METER_RESET ->
@@ -159,12 +169,16 @@ enum Command {
    * @throws IllegalArgumentException if the length is beyond the argument's limit
    */
   long checkArgumentLength(int index, long length) {
+    int fieldIndex = layout.hasValues() ? index % layout.argumentsPerRecord : index;
     if (layout == Layout.OPTIONS) {
       checkMaxLength("argument", length, Limits.MAX_VALUE_BYTES);
-    } else if (layout == Layout.KEYS || index % 3 == 0) {
+    } else if (layout == Layout.KEYS || fieldIndex == 0) {
       Limits.checkKeyLength(length);
-    } else if (index % 3 == 1) {
+    } else if (fieldIndex == 1) {
       checkMaxLength(this == METER_RESET ? "generation" : "version", length, MAX_VERSION_BYTES);
+      return 0;
+    } else if (fieldIndex == 2 && layout == Layout.TIMED_RECORDS) {
+      checkMaxLength("time", length, MAX_VERSION_BYTES);
       return 0;
     } else {
       Limits.checkValueLength(length);

@@ -5,6 +5,7 @@ import io.lumen.gateway.Quota;
 import io.lumen.gateway.RecordGateway;
 import io.lumen.protocol.Partitions;
 import io.lumen.protocol.Records;
+import io.lumen.protocol.WriterTimes;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -91,17 +92,24 @@ final class CommandPipeline {
 
   /**
    * Parses the versions for the next {@link #add}. It throws {@link IllegalArgumentException} for
-   * an invalid one, and what {@link Backend#checkGeneration} throws, so that no run fails as a
-   * whole.
+   * an invalid one, and what {@link Backend#checkWritable} throws, so that no run fails as a whole.
    */
   void parseVersions(Command command, Arguments arguments) {
     scratch.generations.clear();
     scratch.sequences.clear();
-    if (command.layout == Command.Layout.RECORDS) {
+    scratch.writerTimes.clear();
+    if (command.layout.hasValues()) {
       VersionParser parser = scratch.versionParser;
-      for (int index = 1; index < arguments.getCount(); index += 3) {
+      for (int index = 1;
+          index < arguments.getCount();
+          index += command.layout.argumentsPerRecord) {
         parser.parseArgument(arguments, index);
-        gateway.getBackend().checkGeneration(parser.getGeneration());
+        long time =
+            command.layout == Command.Layout.TIMED_RECORDS
+                ? WriterTimes.checkRange(arguments.parseNumber(index + 1, "time", Long.MAX_VALUE))
+                : WriterTimes.NONE;
+        gateway.getBackend().checkWritable(parser.getGeneration(), time);
+        scratch.writerTimes.addLong(time);
         scratch.generations.addLong(parser.getGeneration());
         scratch.sequences.addLong(parser.getSequence());
       }
@@ -110,18 +118,22 @@ final class CommandPipeline {
 
   /** Adds a command, or returns false if it has to wait for a reply or for the gateway. */
   boolean add(Command command, Arguments arguments, int payloadByteCount) {
-    boolean isWrite = command.layout == Command.Layout.RECORDS;
-    int recordCount = isWrite ? arguments.getCount() / 3 : arguments.getCount();
+    boolean isWrite = command.layout.hasValues();
+    int stride = command.layout.argumentsPerRecord;
+    int recordCount = arguments.getCount() / stride;
     if (isFull()) {
       return false;
     }
     int encodedByteCount = payloadByteCount;
     for (int index = 0; index < recordCount; index++) {
       encodedByteCount +=
-          Records.computeSize(0, isWrite ? scratch.generations.getLong(index) : 0, 0);
+          isWrite
+              ? Records.computeSize(
+                  0, scratch.generations.getLong(index), scratch.writerTimes.getLong(index), 0)
+              : Records.HEADER_BYTES;
     }
     sealGroupIfFull(isWrite, recordCount, encodedByteCount);
-    hashKeys(arguments, isWrite);
+    hashKeys(arguments, stride);
     if (!isWrite && followsDeferredWrite()) {
       sealGroup();
     }
@@ -129,7 +141,7 @@ final class CommandPipeline {
         isWrite
             ? RecordGateway.computeWriteBytes(recordCount, encodedByteCount)
             : gateway.computeResultBytes(recordCount);
-    int stride = isWrite ? 3 : 1;
+
     int setIndex =
         gateway.findSetIndex(recordCount, index -> computePartition(arguments, stride * index));
     Run run =
@@ -138,11 +150,11 @@ final class CommandPipeline {
       return false;
     }
     run.records.ensureSpace(encodedByteCount);
-    if (command == Command.METER_MPUT) {
+    if (command == Command.METER_MPUT || command == Command.METER_MPUTAT) {
       run.batchedIndexes.set(run.records.size(), run.records.size() + recordCount);
     }
     for (int index = 0; index < recordCount; index++) {
-      addRecord(run, arguments, index);
+      addRecord(run, arguments, index, stride);
     }
     enqueue(run, command, recordCount, encodedByteCount);
     return true;
@@ -233,9 +245,9 @@ final class CommandPipeline {
         arguments.getBuffer(), arguments.getOffset(keyIndex), arguments.getLength(keyIndex));
   }
 
-  private void hashKeys(Arguments arguments, boolean isWrite) {
+  private void hashKeys(Arguments arguments, int stride) {
     scratch.keyHashes.clear();
-    for (int index = 0; index < arguments.getCount(); index += isWrite ? 3 : 1) {
+    for (int index = 0; index < arguments.getCount(); index += stride) {
       int keyHash =
           (int)
               Records.hashKey(
@@ -271,20 +283,21 @@ final class CommandPipeline {
     return false;
   }
 
-  private void addRecord(Run run, Arguments arguments, int recordIndex) {
+  private void addRecord(Run run, Arguments arguments, int recordIndex, int stride) {
     ByteBuffer input = arguments.getBuffer();
     int keyHash = scratch.keyHashes.getInt(recordIndex);
     if (run.isWrite) {
-      int keyIndex = 3 * recordIndex;
+      int keyIndex = stride * recordIndex;
       run.records.add(
           input,
           arguments.getOffset(keyIndex),
           arguments.getLength(keyIndex),
           scratch.generations.getLong(recordIndex),
           scratch.sequences.getLong(recordIndex),
+          scratch.writerTimes.getLong(recordIndex),
           input,
-          arguments.getOffset(keyIndex + 2),
-          arguments.getLength(keyIndex + 2));
+          arguments.getOffset(keyIndex + stride - 1),
+          arguments.getLength(keyIndex + stride - 1));
       keyOrder.recordWrite(keyHash, run.readGroup);
     } else {
       if (keyOrder.recordRead(keyHash, group)) {

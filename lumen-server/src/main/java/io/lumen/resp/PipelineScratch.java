@@ -15,6 +15,7 @@ final class PipelineScratch {
 
   final LongArrayList generations = new LongArrayList();
   final LongArrayList sequences = new LongArrayList();
+  final LongArrayList writerTimes = new LongArrayList();
   final VersionParser versionParser = new VersionParser();
 
   /** The commands that are being added together. */

@@ -7,6 +7,7 @@ import io.lumen.gateway.Backend;
 import io.lumen.protocol.Limits;
 import io.lumen.protocol.Partitions;
 import io.lumen.protocol.Records;
+import io.lumen.protocol.WriterTimes;
 import io.lumen.routing.LifeCycleException;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
@@ -75,7 +76,7 @@ final class PutBatch {
 
   private static boolean isWritable(long generation, Backend backend) {
     try {
-      backend.checkGeneration(generation);
+      backend.checkWritable(generation, WriterTimes.NONE);
       return true;
     } catch (IllegalArgumentException | LifeCycleException e) {
       return false;

@@ -170,7 +170,7 @@ final class RespConnection extends ChannelInboundHandlerAdapter {
   /** Uses the keys that have arrived so far. */
   private int predictSetIndex() {
     Arguments arguments = parser.getArguments();
-    return parser.getCommand().layout == Command.Layout.RECORDS && arguments.getCount() > 0
+    return parser.getCommand().layout.hasValues() && arguments.getCount() > 0
         ? service.gateway.findSetIndex(
             Math.ceilDiv(arguments.getCount(), 3),
             index -> CommandPipeline.computePartition(arguments, 3 * index))

@@ -157,11 +157,11 @@ final class Run {
   boolean writeReply(Command command, int recordCount, int maxResultBytes, ReplyWriter writer) {
     int first = repliedCount;
     repliedCount += recordCount;
-    if (command == Command.METER_PUT) {
+    if (command == Command.METER_PUT || command == Command.METER_PUTAT) {
       for (int index = first; index < repliedCount; index++) {
         writePutReply(index, writer);
       }
-    } else if (command == Command.METER_MPUT) {
+    } else if (command == Command.METER_MPUT || command == Command.METER_MPUTAT) {
       // Failures are simple strings too: a nested error makes Lettuce drop the other elements.
       writer.writeArrayHeader(recordCount);
       for (int index = first; index < repliedCount; index++) {

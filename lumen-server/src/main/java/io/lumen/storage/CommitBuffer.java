@@ -36,11 +36,10 @@ final class CommitBuffer {
     int length = batch.getOffset(end) - sourceOffset;
     int targetOffset = copyBytes(batch.getBuffer(), sourceOffset, length);
     if (receiveTime != RecordTable.KEEP_RECEIVE_TIME) {
-      int fieldDistance = targetOffset - sourceOffset + Records.RECEIVE_TIME_OFFSET;
+
       for (int index = start; index < end; index++) {
-        int fieldOffset = batch.getOffset(index) + fieldDistance;
-        buffer.putInt(
-            fieldOffset, Records.resolveReceiveTime(buffer.getInt(fieldOffset), receiveTime));
+        Records.stampArrival(
+            buffer, batch.getOffset(index) + targetOffset - sourceOffset, receiveTime);
       }
     }
     addToPayload(targetOffset, length);

@@ -8,15 +8,16 @@ import io.lumen.client.LumenException;
 import io.lumen.client.Reading;
 import io.lumen.client.RecordList;
 import io.lumen.client.ScanPage;
-import io.lumen.protocol.Generations;
 import io.lumen.protocol.KeyVersion;
 import io.lumen.protocol.Outcome;
+import io.lumen.protocol.Records;
 import io.lumen.protocol.SilenceFilter;
 import io.lumen.protocol.ValueLimits;
 import io.lumen.ring.Member;
 import io.lumen.ring.PartitionRange;
 import io.lumen.routing.LifeCycleException;
 import io.lumen.routing.ReadResult;
+import io.lumen.routing.RecordLifeCycle;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -41,7 +42,7 @@ public final class FakeBackend implements Backend {
   /** The elements of {@link #pendingRequests} that are writes, oldest first, with their keys. */
   private final Map<Runnable, Set<String>> pendingWrites = new LinkedHashMap<>();
 
-  /** The clock of {@link #checkGeneration}. */
+  /** The clock of {@link #checkWritable}. */
   private static final long UNIX_MILLIS = 1_800_000_000_000L;
 
   public boolean hasGenerationLevel = true;
@@ -71,9 +72,9 @@ public final class FakeBackend implements Backend {
   }
 
   @Override
-  public void checkGeneration(long generation) {
-    Generations.checkClock(generation, UNIX_MILLIS);
-    if (generation > Generations.MAX_COUNT && !hasGenerationLevel) {
+  public void checkWritable(long generation, long writerTime) {
+    RecordLifeCycle.checkClock(generation, writerTime, UNIX_MILLIS);
+    if (Records.needsTrailer(generation, writerTime) && !hasGenerationLevel) {
       throw new LifeCycleException("generation needs feature level 4");
     }
   }
