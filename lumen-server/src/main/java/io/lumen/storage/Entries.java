@@ -29,6 +29,23 @@ final class Entries {
     }
   }
 
+  /**
+   * Accepts the records that a commit above {@code afterCommit} may have changed.
+   *
+   * @param lastCopiedCommit no copied record was changed by a later commit
+   */
+  record ChangeFilter(long openCommit, long afterCommit, long lastCopiedCommit) {
+    /** Returns 1 to accept the entry, and otherwise 0. A branch would often be mispredicted. */
+    int countMatch(long entry) {
+      long skippedFlag = afterCommit >= lastCopiedCommit ? COPIED_FLAG : 0;
+      long isMatch =
+          (getAge(entry, openCommit) - (openCommit - afterCommit))
+              & (entry | -entry)
+              & ((entry & skippedFlag) - 1);
+      return (int) (isMatch >>> (Long.SIZE - 1));
+    }
+  }
+
   private Entries() {}
 
   static long create(long address, long commit) {

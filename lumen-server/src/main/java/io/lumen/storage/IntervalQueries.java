@@ -2,6 +2,7 @@ package io.lumen.storage;
 
 import io.lumen.protocol.Positions;
 import io.lumen.protocol.Records;
+import io.lumen.storage.Entries.ChangeFilter;
 import java.util.Arrays;
 import java.util.function.ObjIntConsumer;
 import org.jspecify.annotations.Nullable;
@@ -31,6 +32,9 @@ final class IntervalQueries {
 
   /** Covers the header and the key of a typical record. */
   private static final int HEADER_PREFETCH_BYTES = 48;
+
+  /** 4 MiB of index, which takes about half a millisecond. */
+  private static final int MAX_CHANGE_SCAN_SLOTS = 1 << 18;
 
   private final RecordTable table;
   private final Part part = new Part();
@@ -113,14 +117,57 @@ final class IntervalQueries {
   }
 
   void visit(long from, long to, long openCommit, RecordVisitor visitor) {
-    visitInterval(
-        from,
-        to,
-        (subTable, slot) -> {
-          long entry = subTable.getEntry(slot);
-          long commit = Entries.getRequiredCommit(entry, openCommit);
-          visitor.visit(table.getBuffer(entry), RecordTable.getOffset(entry), commit);
-        });
+    visitInterval(from, to, createSlotVisitor(openCommit, visitor));
+  }
+
+  /** See {@link RecordStore#visitChanges}. */
+  long visitChanges(
+      long from,
+      long to,
+      ChangeFilter filter,
+      long maxRecords,
+      long maxBytes,
+      RecordVisitor visitor) {
+    ObjIntConsumer<SubTable> slotVisitor = createSlotVisitor(filter.openCommit(), visitor);
+    part.setTotals(to, 0, 0, 0);
+    long position = table.skipEmptyPartitions(from);
+    for (long slotCount = 0; position < part.end && slotCount < MAX_CHANGE_SCAN_SLOTS; ) {
+      int partition = Positions.getPartition(position);
+      if (table.getLastChangeCommit(partition) <= filter.afterCommit()) {
+        position = table.skipEmptyPartitions(Positions.getStart(partition + 1));
+        continue;
+      }
+      SubTable subTable = table.getSubTable(position);
+      int count = collectChangedSlots(subTable, position, to, filter);
+      long visitedCount = part.recordCount;
+      long visitedBytes = part.recordBytes;
+      part.recordCount += count;
+      visitSlots(subTable, count, this::addRecordBytes);
+      if (!isPartWithin(maxRecords, maxBytes)) {
+        part.end =
+            limitCollectedSlots(
+                subTable,
+                count,
+                position,
+                Math.min(to, subTable.getEnd()),
+                maxRecords - visitedCount,
+                maxBytes - visitedBytes,
+                visitedCount == 0);
+        count = collectChangedSlots(subTable, position, part.end, filter);
+      }
+      visitSlots(subTable, count, slotVisitor);
+      slotCount += subTable.getSlotCount();
+      position = table.skipEmptyPartitions(subTable.getEnd());
+    }
+    return Math.min(position, part.end);
+  }
+
+  private ObjIntConsumer<SubTable> createSlotVisitor(long openCommit, RecordVisitor visitor) {
+    return (subTable, slot) -> {
+      long entry = subTable.getEntry(slot);
+      long commit = Entries.getRequiredCommit(entry, openCommit);
+      visitor.visit(table.getBuffer(entry), RecordTable.getOffset(entry), commit);
+    };
   }
 
   private void visitInterval(long from, long to, ObjIntConsumer<SubTable> slotVisitor) {
@@ -143,8 +190,14 @@ final class IntervalQueries {
         long end = Math.min(to, subTable.getEnd());
         findPart(position, end, part.recordCount <= maxRecords - recordCount);
         if (!isPartWithin(maxRecords - recordCount, maxBytes - recordBytes)) {
-          return limitWithinSubTable(
-              position, end, maxRecords - recordCount, maxBytes - recordBytes, recordCount == 0);
+          return limitCollectedSlots(
+              subTable,
+              collectSlots(subTable, position, end),
+              position,
+              end,
+              maxRecords - recordCount,
+              maxBytes - recordBytes,
+              recordCount == 0);
         }
       }
       recordCount += part.recordCount;
@@ -158,16 +211,21 @@ final class IntervalQueries {
   }
 
   /**
-   * Returns the position of the first record that exceeds a limit, or {@code to}.
+   * Returns the position of the first record in {@link #slots} that exceeds a limit, or {@code to}.
    *
    * @param includesFirst whether the records of the first position are exempt from the limits
    */
-  private long limitWithinSubTable(
-      long from, long to, long maxRecords, long maxBytes, boolean includesFirst) {
-    SubTable subTable = table.getSubTable(from);
+  private long limitCollectedSlots(
+      SubTable subTable,
+      int slotCount,
+      long from,
+      long to,
+      long maxRecords,
+      long maxBytes,
+      boolean includesFirst) {
     int slotBits = subTable.getSlotBits();
     // Only a narrow sub-table has many slots, so an offset and a slot fit in one word.
-    long[] offsetsAndSlots = new long[collectSlots(subTable, from, to)];
+    long[] offsetsAndSlots = new long[slotCount];
     Arrays.setAll(
         offsetsAndSlots,
         index -> (subTable.getPosition(slots[index]) - from) << slotBits | slots[index]);
@@ -223,9 +281,13 @@ final class IntervalQueries {
   }
 
   private void addToPart(SubTable subTable, int slot) {
+    addRecordBytes(subTable, slot);
+    part.digest ^= computeRecordDigest(subTable, slot);
+  }
+
+  private void addRecordBytes(SubTable subTable, int slot) {
     long entry = subTable.getEntry(slot);
     part.recordBytes += Records.getSize(table.getBuffer(entry), RecordTable.getOffset(entry));
-    part.digest ^= computeRecordDigest(subTable, slot);
   }
 
   private long computeRecordDigest(SubTable subTable, int slot) {
@@ -236,15 +298,25 @@ final class IntervalQueries {
 
   /** Callers limit, count and visit the same interval in turn, which takes only one scan. */
   private int collectSlots(SubTable subTable, long from, long to) {
-    if (slots.length < subTable.getSlotCount()) {
-      slots = new int[subTable.getSlotCount()];
-    }
+    ensureSlotCapacity(subTable);
     var query = new SlotQuery(subTable, subTable.getRecordCount(), from, to);
     if (!query.equals(slotQuery)) {
       slotQuery = query;
       collectedCount = subTable.collectSlots(from, to, slots);
     }
     return collectedCount;
+  }
+
+  private int collectChangedSlots(SubTable subTable, long from, long to, ChangeFilter filter) {
+    ensureSlotCapacity(subTable);
+    slotQuery = null;
+    return subTable.collectChangedSlots(from, to, filter, slots);
+  }
+
+  private void ensureSlotCapacity(SubTable subTable) {
+    if (slots.length < subTable.getSlotCount()) {
+      slots = new int[subTable.getSlotCount()];
+    }
   }
 
   /** Visits the collected slots in groups, so that the cache misses on their records overlap. */

@@ -66,6 +66,7 @@ final class LogCleaner {
   private boolean isStepUrgent;
   private long copyBudgetBytes;
   private long copiedBytes;
+  private long lastCopiedCommit;
 
   /** The size of the record that the sweep reached last, and may be waiting to copy. */
   private int nextCopyBytes;
@@ -99,6 +100,11 @@ final class LogCleaner {
 
   long getCopiedBytes() {
     return copiedBytes;
+  }
+
+  /** Returns an upper bound of the commits whose records this run has logged again. */
+  long getLastCopiedCommit() {
+    return lastCopiedCommit;
   }
 
   long getDamageEnd() {
@@ -299,6 +305,8 @@ final class LogCleaner {
       return false;
     }
     log.getOpenBuffer().append(buffer, offset, size);
+    lastCopiedCommit =
+        Math.max(lastCopiedCommit, Entries.getRequiredCommit(entry, log.getOpenCommit()));
     subTable.setEntry(slot, Entries.markCopied(entry, log.getOpenCommit()));
     copyBudgetBytes -= size;
     copiedBytes += size;

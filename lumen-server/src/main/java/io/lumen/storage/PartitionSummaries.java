@@ -21,6 +21,7 @@ final class PartitionSummaries {
   private final long[] words = new long[2 * Partitions.COUNT];
 
   private final long[][] directories = new long[Partitions.COUNT][];
+  private final long[] lastChangeCommits = new long[Partitions.COUNT];
 
   PartitionSummaries() {
     Arrays.fill(directories, NO_DIRECTORY);
@@ -46,6 +47,14 @@ final class PartitionSummaries {
     if (slots < 0) {
       directories[partition][getPairIndex(slots, keyHash) + 1] ^= change;
     }
+  }
+
+  long getLastChangeCommit(int partition) {
+    return lastChangeCommits[partition];
+  }
+
+  void setLastChangeCommit(int partition, long commit) {
+    lastChangeCommits[partition] = commit;
   }
 
   void setSlots(long start, long end, long nativeAddress, int slotBits) {

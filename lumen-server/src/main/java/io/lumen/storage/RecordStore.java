@@ -2,11 +2,11 @@ package io.lumen.storage;
 
 import io.lumen.network.Scheduler;
 import io.lumen.protocol.ConflictRule;
-import io.lumen.protocol.Generations;
 import io.lumen.protocol.KeyedHash;
 import io.lumen.protocol.Positions;
 import io.lumen.protocol.RecordBatch;
 import io.lumen.protocol.Records;
+import io.lumen.storage.Entries.ChangeFilter;
 import java.util.BitSet;
 import java.util.List;
 import java.util.OptionalLong;
@@ -49,8 +49,7 @@ public final class RecordStore implements AutoCloseable {
   private final LiveTraffic liveTraffic;
   private final LogScrubber scrubber;
   private final LateMove lateMove;
-  private long generationLimit = Generations.MAX;
-  private long appliedBytes;
+  private final RecordApplier applier;
   private boolean isClosed;
 
   private RecordStore(
@@ -87,6 +86,7 @@ public final class RecordStore implements AutoCloseable {
     config = log.getEffectiveConfig();
     cleaner = new LogCleaner(table, metadata, log, recovery, config, eventLoop);
     eraser = new LogEraser(log, cleaner, segments, metadata, eventLoop);
+    applier = new RecordApplier(table, log, this::recordDelete);
     admission =
         new Admission(
             table, allocator, compactor, log, memoryLimitBytes, config.commitBufferBytes());
@@ -282,7 +282,12 @@ public final class RecordStore implements AutoCloseable {
 
   /** Sets the highest generation to which a client's write may raise a key. Copies are exempt. */
   public void setGenerationLimit(long generation) {
-    generationLimit = generation;
+    applier.setGenerationLimit(generation);
+  }
+
+  /** Sets the hook that sees the versions of every later write, or removes it if null. */
+  public void setApplyHook(@Nullable ApplyHook hook) {
+    applier.setHook(hook);
   }
 
   /** Refuses further records of the batch of the latest call of {@link #admit}. */
@@ -315,47 +320,11 @@ public final class RecordStore implements AutoCloseable {
 
   private int write(
       RecordBatch batch, boolean isClientWrite, ConflictRule rule, WriteResult[] results) {
-    long commit = log.getOpenCommit();
     int receiveTime =
         isClientWrite
             ? Records.encodeReceiveTime(eventLoop.getUnixMillis())
             : RecordTable.KEEP_RECEIVE_TIME;
-    int count = batch.getCount();
-    int rejectedCount = 0;
-    int runStart = 0;
-    for (int i = 0; i < count; i++) {
-      for (int end = table.overwrite(batch, i, commit, receiveTime); i < end; i++) {
-        if (results[i] != WriteResult.APPLIED) { // Skips the garbage collector's write barrier.
-          results[i] = WriteResult.APPLIED;
-        }
-      }
-      if (i == count) {
-        break;
-      }
-      long entry = table.findEntryAfterOverwrite(batch, i);
-      WriteResult result = entry == Entries.NONE ? WriteResult.APPLIED : classify(batch, i, entry);
-      if (isClientWrite && exceedsGenerationLimit(batch, i, entry)) {
-        result = WriteResult.GENERATION_ABOVE_LIMIT;
-      } else if (isClientWrite && entry == Entries.NONE && table.isPositionFull(batch, i)) {
-        result = WriteResult.REFUSED;
-      }
-      results[i] = result;
-      if (requiresErasure(batch, i, entry, result, isClientWrite)) {
-        eraser.requestErasure();
-        deleteCommits.recordDelete(batch.getPartition(i), commit);
-      }
-      if (result == WriteResult.APPLIED
-          || (!isClientWrite && table.outranksEntry(batch, i, entry, rule))) {
-        table.store(batch, i, commit, receiveTime);
-      } else {
-        appendRun(batch, runStart, i, receiveTime);
-        runStart = i + 1;
-      }
-      if (result != WriteResult.APPLIED && result != WriteResult.DUPLICATE) {
-        rejectedCount++;
-      }
-    }
-    appendRun(batch, runStart, count, receiveTime);
+    int rejectedCount = applier.applyBatch(batch, receiveTime, rule, results);
     cleaner.onRecordsAppended();
     if (isClientWrite) {
       liveTraffic.recordRequest(batch.getByteCount());
@@ -432,6 +401,21 @@ public final class RecordStore implements AutoCloseable {
   /** Visits the records of the interval, in no particular order. */
   public void visit(long from, long to, RecordVisitor visitor) {
     intervals.visit(from, to, log.getOpenCommit(), visitor);
+  }
+
+  /**
+   * Visits the records of {@code [from, end)} that a commit above {@code afterCommit} has changed,
+   * durable or not, and returns {@code end}. That is in {@code (from, to]}, and the next call
+   * resumes there. It reads no other record, and scans a bounded part of the index.
+   *
+   * <p>It may repeat an unchanged record that cleaning has logged again. The records of one
+   * position are exempt from the limits if they are the first. A pass over an interval lists every
+   * change up to the {@link #getPublishedCommit} of its start; a crash reuses later numbers.
+   */
+  public long visitChanges(
+      long from, long to, long afterCommit, int maxRecords, int maxBytes, RecordVisitor visitor) {
+    var filter = new ChangeFilter(log.getOpenCommit(), afterCommit, cleaner.getLastCopiedCommit());
+    return intervals.visitChanges(from, to, filter, maxRecords, maxBytes, visitor);
   }
 
   /** Forgets a partition. The next commit makes that durable. */
@@ -543,7 +527,7 @@ public final class RecordStore implements AutoCloseable {
 
   /** Returns the record bytes that {@link #write} logged since {@link #open}. */
   public long getAppliedBytes() {
-    return appliedBytes;
+    return applier.getAppliedBytes();
   }
 
   /** Returns the record bytes that cleaning logged again since {@link #open}. */
@@ -576,53 +560,8 @@ public final class RecordStore implements AutoCloseable {
     return getUncommittedBytes() > 0 || metadata.isDirty() || !drops.isEmpty();
   }
 
-  private boolean exceedsGenerationLimit(RecordBatch batch, int i, long entry) {
-    return Records.getGeneration(batch.getBuffer(), batch.getOffset(i)) > generationLimit
-        && (entry == Entries.NONE || compareGenerations(batch, i, entry) > 0);
-  }
-
-  private int compareGenerations(RecordBatch batch, int i, long entry) {
-    return Records.compareGenerations(
-        batch.getBuffer(),
-        batch.getOffset(i),
-        table.getBuffer(entry),
-        RecordTable.getOffset(entry));
-  }
-
-  /**
-   * Returns whether record {@code i} deletes values that the log may still have. A client's delete
-   * does so also if a later reading supersedes it, because an overwrite erases nothing.
-   */
-  private boolean requiresErasure(
-      RecordBatch batch, int i, long entry, WriteResult result, boolean isClientWrite) {
-    boolean isTombstone = Records.isTombstone(batch.getBuffer(), batch.getOffset(i));
-    if (result == WriteResult.APPLIED) {
-      return isTombstone || (entry != Entries.NONE && compareGenerations(batch, i, entry) > 0);
-    }
-    return isClientWrite
-        && isTombstone
-        && result == WriteResult.SUPERSEDED
-        && !Records.isResetMarker(batch.getBuffer(), batch.getOffset(i))
-        && !Records.isTombstone(table.getBuffer(entry), RecordTable.getOffset(entry));
-  }
-
-  private WriteResult classify(RecordBatch batch, int i, long entry) {
-    int order = table.compareIgnoringValues(batch, i, entry);
-    if (order > 0) {
-      return WriteResult.APPLIED;
-    } else if (order < 0) {
-      return compareGenerations(batch, i, entry) < 0
-          ? WriteResult.STALE_GENERATION
-          : WriteResult.SUPERSEDED;
-    }
-    return table.isDuplicate(batch, i, entry) ? WriteResult.DUPLICATE : WriteResult.CONFLICT;
-  }
-
-  /** Logs the records {@code [start, end)} of the batch with one copy. */
-  private void appendRun(RecordBatch batch, int start, int end, int receiveTime) {
-    if (start < end) {
-      log.getOpenBuffer().appendRecords(batch, start, end, receiveTime);
-      appliedBytes += batch.getOffset(end) - batch.getOffset(start);
-    }
+  private void recordDelete(int partition) {
+    eraser.requestErasure();
+    deleteCommits.recordDelete(partition, log.getOpenCommit());
   }
 }

@@ -55,6 +55,13 @@ final class RecordTable {
         keyHash + lifeCycle + sequence * 0x9E3779B97F4A7C15L + Long.rotateLeft(valueHash, 32));
   }
 
+  /** Returns the receive time field with which a record is stored. */
+  static int resolveStoredTime(int recordTime, int receiveTime) {
+    return receiveTime == KEEP_RECEIVE_TIME
+        ? recordTime
+        : Records.resolveReceiveTime(recordTime, receiveTime);
+  }
+
   long getRecordCount() {
     return recordCount;
   }
@@ -84,6 +91,11 @@ final class RecordTable {
   long countReadings(int partition) {
     PartitionIndex index = indexes[partition];
     return index == null ? 0 : index.getRecordCount() - index.getTombstoneCount();
+  }
+
+  /** Returns the last commit that stored a record of the partition. Cleaning does not count. */
+  long getLastChangeCommit(int partition) {
+    return summaries.getLastChangeCommit(partition);
   }
 
   long getDigest(int partition) {
@@ -142,9 +154,13 @@ final class RecordTable {
         getBuffer(entry), getOffset(entry), batch.getBuffer(), batch.getOffset(i));
   }
 
-  /** Stores the plain overwrites from {@code start} on, and returns the index after them. */
-  int overwrite(RecordBatch batch, int start, long commit, int receiveTime) {
-    return fastPath == null ? start : fastPath.overwrite(batch, start, commit, receiveTime);
+  /**
+   * Stores the plain overwrites from {@code start} on that {@code hook} need not see, and returns
+   * the index after them.
+   */
+  int overwrite(
+      RecordBatch batch, int start, long commit, int receiveTime, @Nullable ApplyHook hook) {
+    return fastPath == null ? start : fastPath.overwrite(batch, start, commit, receiveTime, hook);
   }
 
   /** Returns the entry for the key of record {@code i}, or {@link Entries#NONE}. */
@@ -247,6 +263,7 @@ final class RecordTable {
       getBuffer(address).putInt(getOffset(address) + Records.RECEIVE_TIME_OFFSET, storedTime);
     }
     summaries.changeDigest(partition, keyHash, digestChange);
+    summaries.setLastChangeCommit(partition, commit);
     index.addRecordBytes(subTable, size - oldSize);
     recordBytes += size - oldSize;
     if (subTable.isOverloaded()) { // Last, because a split reads the records and the digests.

@@ -3,6 +3,7 @@ package io.lumen.storage;
 import io.lumen.protocol.Limits;
 import io.lumen.protocol.Positions;
 import io.lumen.storage.Entries.AgeFilter;
+import io.lumen.storage.Entries.ChangeFilter;
 import java.nio.ByteBuffer;
 import org.agrona.UnsafeApi;
 
@@ -230,6 +231,24 @@ final class SubTable {
       // Sign bits instead of branches, which would be mispredicted half of the time.
       long isMatch = ~(position - from) & (position - to) & (entry | -entry);
       count += (int) (isMatch >>> (Long.SIZE - 1));
+    }
+    return count;
+  }
+
+  /** Like {@link #collectSlots}, for the entries that pass {@code filter}. */
+  int collectChangedSlots(long from, long to, ChangeFilter filter, int[] slots) {
+    prefetchSlots();
+    int changedCount = 0;
+    for (int slot = 0, slotCount = getSlotCount(); slot < slotCount; slot++) {
+      slots[changedCount] = slot;
+      changedCount += filter.countMatch(getEntry(slot));
+    }
+    int count = 0;
+    for (int index = 0; index < changedCount; index++) {
+      long position = getPosition(slots[index]);
+      if (position >= from && position < to) {
+        slots[count++] = slots[index];
+      }
     }
     return count;
   }

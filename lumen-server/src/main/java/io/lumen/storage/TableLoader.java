@@ -55,9 +55,9 @@ final class TableLoader {
   private void applyRecords(ByteBuffer records, long commit) {
     for (int offset = 0; offset < records.limit(); ) {
       offset = batch.wrapPrefix(records, offset, records.limit(), 0);
-      for (int i = table.overwrite(batch, 0, commit, KEEP_RECEIVE_TIME);
+      for (int i = table.overwrite(batch, 0, commit, KEEP_RECEIVE_TIME, null);
           i < batch.getCount();
-          i = table.overwrite(batch, i + 1, commit, KEEP_RECEIVE_TIME)) {
+          i = table.overwrite(batch, i + 1, commit, KEEP_RECEIVE_TIME, null)) {
         if (isLoaded.test(batch.getPartition(i))) {
           applyRecord(i, commit);
         }

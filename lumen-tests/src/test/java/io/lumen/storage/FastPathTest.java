@@ -48,6 +48,51 @@ class FastPathTest {
     }
   }
 
+  @Test
+  void showsTheHookBothVersionsIfItSeparatesTheirTimes() {
+    List<String> calls = new ArrayList<>();
+    try (RecordStore store = open("fast", StorageConfig.SMALL)) {
+      store.setApplyHook(
+          new ApplyHook() {
+            @Override
+            public boolean separatesTimes(long storedTime, long incomingTime) {
+              return (storedTime > 100) != (incomingTime > 100);
+            }
+
+            @Override
+            public void onApply(
+                RecordBatch batch,
+                int index,
+                int receiveTime,
+                ByteBuffer stored,
+                int storedOffset,
+                WriteResult result,
+                boolean isReplacing) {
+              long storedTime = Records.getReceiveTime(stored, storedOffset);
+              calls.add("%d %d %s %b".formatted(index, storedTime, result, isReplacing));
+            }
+          });
+      write(store, createTimedBatch(90), false);
+
+      write(store, createTimedBatch(95, 100, 101, 102, 99), false);
+    }
+
+    assertThat(calls).containsExactly("2 100 APPLIED true", "4 102 SUPERSEDED false");
+  }
+
+  /** Returns versions of one key whose sequences equal their receive times. */
+  private static RecordBatch createTimedBatch(int... times) {
+    var records = new RecordList();
+    for (int time : times) {
+      records.add(createTaggedKey(0), time, new byte[1]);
+    }
+    RecordBatch batch = wrapDirect(records);
+    for (int index = 0; index < times.length; index++) {
+      batch.getBuffer().putInt(batch.getOffset(index) + Records.RECEIVE_TIME_OFFSET, times[index]);
+    }
+    return batch;
+  }
+
   /**
    * A freed chunk starts with the offset of the next free one. For the 48-byte chunks here, offset
    * 528 equals the encoded lengths, so the freed chunk of record 12 still looks like that record.

@@ -1,0 +1,34 @@
+package io.lumen.storage;
+
+import io.lumen.protocol.RecordBatch;
+import java.nio.ByteBuffer;
+
+/**
+ * Sees the stored and the incoming version of a key, before the table changes. Replay and cleaning
+ * do not call it.
+ */
+public interface ApplyHook {
+  /**
+   * Returns whether {@link #onApply} must see two versions with these times, in Unix seconds. The
+   * pairs for which it is false must form an equivalence relation. It runs for every overwrite.
+   */
+  boolean separatesTimes(long storedTime, long incomingTime);
+
+  /**
+   * Receives record {@code index} of {@code batch} and the stored record of its key, which are
+   * valid only during the call. It may log records and change other tables, but not this one.
+   *
+   * @param receiveTime the argument of {@link io.lumen.protocol.Records#resolveReceiveTime} for a
+   *     client's write, or 0 for a copy, which keeps its time
+   * @param isReplacing whether the incoming record will replace the stored one. For a copy, it may
+   *     also do so with the result {@code DUPLICATE} or {@code CONFLICT}.
+   */
+  void onApply(
+      RecordBatch batch,
+      int index,
+      int receiveTime,
+      ByteBuffer stored,
+      int storedOffset,
+      WriteResult result,
+      boolean isReplacing);
+}

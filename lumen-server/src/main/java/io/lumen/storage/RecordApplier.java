@@ -1,0 +1,160 @@
+package io.lumen.storage;
+
+import io.lumen.protocol.ConflictRule;
+import io.lumen.protocol.Generations;
+import io.lumen.protocol.RecordBatch;
+import io.lumen.protocol.Records;
+import java.nio.ByteBuffer;
+import java.util.function.IntConsumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The apply step of one table: compares each incoming record with the stored version of its key,
+ * and stores and logs it if it ranks higher.
+ *
+ * <p>Invariant: {@link FastPath} takes only records that {@link #applyRecord} would store with no
+ * other effect.
+ */
+final class RecordApplier {
+  private final RecordTable table;
+  private final CommitLog log;
+  private final IntConsumer deleteListener;
+  private @Nullable ApplyHook hook;
+  private long generationLimit = Generations.MAX;
+  private long appliedBytes;
+
+  /** {@code deleteListener} receives the partition of each record that requires an erasure. */
+  RecordApplier(RecordTable table, CommitLog log, IntConsumer deleteListener) {
+    this.table = table;
+    this.log = log;
+    this.deleteListener = deleteListener;
+  }
+
+  void setHook(@Nullable ApplyHook newHook) {
+    hook = newHook;
+  }
+
+  void setGenerationLimit(long generation) {
+    generationLimit = generation;
+  }
+
+  long getAppliedBytes() {
+    return appliedBytes;
+  }
+
+  /**
+   * See {@link RecordStore#write}.
+   *
+   * @param receiveTime the current time for a client's write, and {@link
+   *     RecordTable#KEEP_RECEIVE_TIME} for copies, which {@code rule} ranks
+   */
+  int applyBatch(RecordBatch batch, int receiveTime, ConflictRule rule, WriteResult[] results) {
+    long commit = log.getOpenCommit();
+    int count = batch.getCount();
+    int rejectedCount = 0;
+    int runStart = 0;
+    for (int i = 0; i < count; i++) {
+      for (int end = table.overwrite(batch, i, commit, receiveTime, hook); i < end; i++) {
+        if (results[i] != WriteResult.APPLIED) { // Skips the garbage collector's write barrier.
+          results[i] = WriteResult.APPLIED;
+        }
+      }
+      if (i == count) {
+        break;
+      }
+      if (!applyRecord(batch, i, receiveTime, rule, results)) {
+        appendRun(batch, runStart, i, receiveTime);
+        runStart = i + 1;
+      }
+      if (results[i] != WriteResult.APPLIED && results[i] != WriteResult.DUPLICATE) {
+        rejectedCount++;
+      }
+    }
+    appendRun(batch, runStart, count, receiveTime);
+    return rejectedCount;
+  }
+
+  /** Sets {@code results[i]}, and returns whether record {@code i} was stored. */
+  private boolean applyRecord(
+      RecordBatch batch, int i, int receiveTime, ConflictRule rule, WriteResult[] results) {
+    boolean isClientWrite = receiveTime != RecordTable.KEEP_RECEIVE_TIME;
+    long entry = table.findEntryAfterOverwrite(batch, i);
+    WriteResult result = entry == Entries.NONE ? WriteResult.APPLIED : classify(batch, i, entry);
+    if (isClientWrite && exceedsGenerationLimit(batch, i, entry)) {
+      result = WriteResult.GENERATION_ABOVE_LIMIT;
+    } else if (isClientWrite && entry == Entries.NONE && table.isPositionFull(batch, i)) {
+      result = WriteResult.REFUSED;
+    }
+    results[i] = result;
+    if (requiresErasure(batch, i, entry, result, isClientWrite)) {
+      deleteListener.accept(batch.getPartition(i));
+    }
+    boolean isStored =
+        result == WriteResult.APPLIED
+            || (!isClientWrite && table.outranksEntry(batch, i, entry, rule));
+    if (hook != null && entry != Entries.NONE) {
+      ByteBuffer stored = table.getBuffer(entry);
+      int storedOffset = RecordTable.getOffset(entry);
+      int recordTime = batch.getBuffer().getInt(batch.getOffset(i) + Records.RECEIVE_TIME_OFFSET);
+      if (hook.separatesTimes(
+          Records.getReceiveTime(stored, storedOffset),
+          Integer.toUnsignedLong(RecordTable.resolveStoredTime(recordTime, receiveTime)))) {
+        hook.onApply(batch, i, receiveTime, stored, storedOffset, result, isStored);
+      }
+    }
+    if (isStored) {
+      table.store(batch, i, log.getOpenCommit(), receiveTime);
+    }
+    return isStored;
+  }
+
+  private boolean exceedsGenerationLimit(RecordBatch batch, int i, long entry) {
+    return Records.getGeneration(batch.getBuffer(), batch.getOffset(i)) > generationLimit
+        && (entry == Entries.NONE || compareGenerations(batch, i, entry) > 0);
+  }
+
+  private int compareGenerations(RecordBatch batch, int i, long entry) {
+    return Records.compareGenerations(
+        batch.getBuffer(),
+        batch.getOffset(i),
+        table.getBuffer(entry),
+        RecordTable.getOffset(entry));
+  }
+
+  /**
+   * Returns whether record {@code i} deletes values that the log may still have. A client's delete
+   * does so also if a later reading supersedes it, because an overwrite erases nothing.
+   */
+  private boolean requiresErasure(
+      RecordBatch batch, int i, long entry, WriteResult result, boolean isClientWrite) {
+    boolean isTombstone = Records.isTombstone(batch.getBuffer(), batch.getOffset(i));
+    if (result == WriteResult.APPLIED) {
+      return isTombstone || (entry != Entries.NONE && compareGenerations(batch, i, entry) > 0);
+    }
+    return isClientWrite
+        && isTombstone
+        && result == WriteResult.SUPERSEDED
+        && !Records.isResetMarker(batch.getBuffer(), batch.getOffset(i))
+        && !Records.isTombstone(table.getBuffer(entry), RecordTable.getOffset(entry));
+  }
+
+  private WriteResult classify(RecordBatch batch, int i, long entry) {
+    int order = table.compareIgnoringValues(batch, i, entry);
+    if (order > 0) {
+      return WriteResult.APPLIED;
+    } else if (order < 0) {
+      return compareGenerations(batch, i, entry) < 0
+          ? WriteResult.STALE_GENERATION
+          : WriteResult.SUPERSEDED;
+    }
+    return table.isDuplicate(batch, i, entry) ? WriteResult.DUPLICATE : WriteResult.CONFLICT;
+  }
+
+  /** Logs the records {@code [start, end)} of the batch with one copy. */
+  private void appendRun(RecordBatch batch, int start, int end, int receiveTime) {
+    if (start < end) {
+      log.getOpenBuffer().appendRecords(batch, start, end, receiveTime);
+      appliedBytes += batch.getOffset(end) - batch.getOffset(start);
+    }
+  }
+}
