@@ -75,6 +75,7 @@ public final class Link {
   private long lastUseNanos;
   private long lastReceiveNanos;
   private long receivedRequestCount;
+  private long sendIntervalNanos;
 
   public Link(Scheduler scheduler, Network network, LinkOwner owner, long diskId) {
     this.scheduler = scheduler;
@@ -124,6 +125,14 @@ public final class Link {
   /** Returns the credit of the present connection. The link must be established. */
   public SendWindow getWindow(TrafficClass trafficClass) {
     return Objects.requireNonNull(session).pending.getWindow(trafficClass);
+  }
+
+  /**
+   * Returns the time that the node asks this sender to leave between packets that are not full, or
+   * 0 unless established. The caller applies it, so that its requests also share frames.
+   */
+  public long getSendIntervalNanos() {
+    return isEstablished() ? sendIntervalNanos : 0;
   }
 
   /** Leaves out the requests that a relay has answered in part. */
@@ -460,7 +469,7 @@ public final class Link {
       session = established;
     }
     remoteHello = remote;
-    recordReply(run);
+    recordReply(run, reply);
     connectionNumber++;
     establishedNanos = lastReceiveNanos;
     handshakeNanos = establishedNanos - established.startNanos;
@@ -479,11 +488,12 @@ public final class Link {
 
   /** Called for every reply after the handshake, before its handler. */
   void onReplyReceived(RemoteRun run, Frame reply) {
-    recordReply(run);
+    recordReply(run, reply);
     owner.onReplyReceived(this, reply);
   }
 
-  private void recordReply(RemoteRun run) {
+  private void recordReply(RemoteRun run, Frame reply) {
+    sendIntervalNanos = reply.getSendIntervalNanos();
     remoteRun = run;
     lastReceiveNanos = scheduler.getNanos();
   }

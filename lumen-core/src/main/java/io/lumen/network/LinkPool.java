@@ -102,6 +102,11 @@ public final class LinkPool {
     return links.values().stream().filter(it -> it.isResponsive(nowNanos)).toList();
   }
 
+  /** Returns the longest {@link Link#getSendIntervalNanos} of the links. */
+  public long findMaxSendIntervalNanos() {
+    return links.values().stream().mapToLong(Link::getSendIntervalNanos).max().orElse(0);
+  }
+
   /** Returns whether links that no request needs yet may be opened; see {@link HandshakeLoad}. */
   public boolean tryAdmitOptionalLinks(long nowNanos) {
     return handshakeLoad.tryAdmitOptionalLinks(nowNanos);

@@ -1,6 +1,7 @@
 package io.lumen.protocol;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
@@ -17,13 +18,14 @@ import java.nio.ByteOrder;
  *  8  int48  request ID
  * 14  int16  allowance
  * 16  int32  epoch
- * 20  int32  required epoch
+ * 20  int32  required epoch, or send interval
  * 24  int64  durable commit
  * 32  body
  * </pre>
  *
  * @param epoch the epoch of the sender's ring, or 0 if it has none
- * @param requiredEpoch the epoch at which the request's partitions last changed homes
+ * @param requiredEpoch the epoch at which the request's partitions last changed homes; in a reply,
+ *     the microseconds that the sender should leave between its packets
  * @param durableCommit the sender's last fsynced commit number, or 0 from a client
  * @param allowance in a request, the milliseconds until its deadline; in a reply, the KiB of
  *     requests of its request's {@link TrafficClass} that may be unanswered on the connection.
@@ -78,6 +80,11 @@ public record Frame(
     return toAllowance(creditBytes / CREDIT_UNIT_BYTES);
   }
 
+  /** Returns the {@code requiredEpoch} of a reply. */
+  public static int encodeSendInterval(long intervalNanos) {
+    return (int) NANOSECONDS.toMicros(intervalNanos);
+  }
+
   private static int toAllowance(long value) {
     return (int) Math.max(1, Math.min(value, MAX_ALLOWANCE));
   }
@@ -90,6 +97,11 @@ public record Frame(
   /** Returns the credit that this reply grants. */
   public int getCreditBytes() {
     return CREDIT_UNIT_BYTES * (allowance == 0 ? MAX_ALLOWANCE : allowance);
+  }
+
+  /** Returns the send interval that this reply grants. */
+  public long getSendIntervalNanos() {
+    return MICROSECONDS.toNanos(requiredEpoch);
   }
 
   /** Returns the size of the frame whose header is at {@code offset}, header included. */

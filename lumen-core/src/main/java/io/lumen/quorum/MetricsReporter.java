@@ -32,6 +32,9 @@ public final class MetricsReporter implements RequestMetrics {
    */
   private static final int INTERVAL_PER_LATENCY = 4;
 
+  /** A report also takes at most this fraction of the packets that a node has granted. */
+  private static final int INTERVAL_PER_SEND_INTERVAL = 32;
+
   private static final long MAX_INTERVAL_NANOS = SECONDS.toNanos(4);
 
   /** Beyond this size, a count is added to the last entry of its event, whatever the latency. */
@@ -103,12 +106,17 @@ public final class MetricsReporter implements RequestMetrics {
           INTERVAL_NANOS,
           () -> {
             isScheduled = false;
-            if (scheduler.getNanos() - firstEntryNanos >= intervalNanos) {
+            if (scheduler.getNanos() - firstEntryNanos >= getIntervalNanos()) {
               flush();
             }
             scheduleReport();
           });
     }
+  }
+
+  private long getIntervalNanos() {
+    long pacedNanos = INTERVAL_PER_SEND_INTERVAL * links.findMaxSendIntervalNanos();
+    return Math.max(intervalNanos, Math.min(pacedNanos, MAX_INTERVAL_NANOS));
   }
 
   @Override

@@ -335,10 +335,11 @@ public final class RemoteDirectory implements Directory, LinkOwner {
     untriedAddresses.clear();
     long delayNanos = Math.max(INTERVAL_PER_LATENCY * latencyNanos, firstHedgeDelayNanos * 3 / 4);
     firstHedgeDelayNanos = Math.min(Math.max(delayNanos, HEDGE_DELAY_NANOS), MAX_HEDGE_DELAY_NANOS);
+    long costNanos = Math.max(latencyNanos, 2 * source.link().getSendIntervalNanos());
     long intervalNanos =
         Math.max(
             REFRESH_INTERVAL_NANOS,
-            INTERVAL_PER_LATENCY * Math.min(latencyNanos, REFRESH_INTERVAL_NANOS));
+            INTERVAL_PER_LATENCY * Math.min(costNanos, REFRESH_INTERVAL_NANOS));
     scheduleTickAfter(refreshStartNanos + intervalNanos);
     disagreementStartNanos = null;
     clusterChange = null;

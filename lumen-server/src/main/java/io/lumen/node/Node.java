@@ -279,6 +279,11 @@ public final class Node implements StatusSource {
     context.pacer.recordCpuLoad(load);
   }
 
+  /** See {@link io.lumen.peer.PacketBudget#recordSample}. */
+  public void recordEventLoopLoad(double utilization, double cpuShare) {
+    context.credits.packetBudget.recordSample(utilization, cpuShare);
+  }
+
   /** Begins a graceful stop: requests go to other coordinators, while this node still votes. */
   public void drain() {
     forwarded.drain();

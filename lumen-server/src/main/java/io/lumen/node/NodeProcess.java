@@ -25,6 +25,7 @@ import io.lumen.transport.CpuLoadSampler;
 import io.lumen.transport.FailStop;
 import io.lumen.transport.HeartbeatThread;
 import io.lumen.transport.TcpListeners;
+import io.lumen.transport.ThreadLoadSampler;
 import io.netty.channel.Channel;
 import io.netty.channel.EventLoop;
 import java.io.IOException;
@@ -151,6 +152,9 @@ public final class NodeProcess implements AutoCloseable {
     ClientPorts ports = openPorts(node, plan, listeners, address, access);
     heartbeat.setReceiver(node.getMembership()::onDatagram);
     node.startGossip();
+    var loopLoad = ThreadLoadSampler.forCallingThread(node::recordEventLoopLoad);
+    runOnEventLoop(
+        () -> scheduler.repeat(CPU_SAMPLE_NANOS, () -> loopLoad.sampleLoad(scheduler.getNanos())));
     if (config.profile() == Profile.DEFAULT) {
       var cpu = CpuLoadSampler.forProcess();
       heartbeat

@@ -13,7 +13,7 @@ import java.util.Map;
 
 /**
  * The way back to the client or node that sends requests on one connection. Every reply carries the
- * epoch, the durable commit and the credit of its traffic class.
+ * epoch, the durable commit, the credit of its traffic class and the send interval.
  *
  * <p>Invariant: the runs of its co-replicas that this node has admitted are announced before its
  * next vote, because a coordinator need not be a witness itself.
@@ -117,7 +117,13 @@ public final class Caller {
   Frame createFrame(FrameType type, Status status, long requestId, int allowance, ByteBuffer body) {
     long durableCommit = context.store.getPublishedCommit();
     int epoch = context.currentRing.getEpoch();
-    var reply = new Frame(type, status, requestId, epoch, 0, durableCommit, allowance, body);
+    // A co-replica's packets carry the requests of all its senders, which are paced already.
+    int intervalMicros =
+        diskId != 0 && links.getCoReplicaDiskIds().contains(diskId)
+            ? 0
+            : Frame.encodeSendInterval(creditAccounts.getSendIntervalNanos());
+    var reply =
+        new Frame(type, status, requestId, epoch, intervalMicros, durableCommit, allowance, body);
     audit.observeReply(reply);
     return reply;
   }

@@ -1,7 +1,6 @@
 package io.lumen.peer;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
-import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.lumen.network.DecayingSum;
 import io.lumen.network.SendWindow;
@@ -17,9 +16,6 @@ import io.lumen.protocol.TrafficClass;
  * unused. The other half is divided equally, so the rates of waiting senders converge.
  */
 public final class CreditPool {
-  /** A sender counts for one or two periods, which outlasts its wait for an answer. */
-  private static final long SENDER_PERIOD_NANOS = SECONDS.toNanos(1);
-
   /** The answers to one commit get the same share, whatever their order. */
   private static final long SHARE_LIFETIME_NANOS = MILLISECONDS.toNanos(25);
 
@@ -51,36 +47,23 @@ public final class CreditPool {
   private final int initialCreditBytes;
   private final int maxPoolBytes;
   private final DecayingSum allAnsweredBytes;
+  private final SenderCounter senders;
   private long latestPoolBytes;
   private long sharedPoolBytes;
   private long shareNanos;
-  private long periodStartNanos;
-  private long period = 2;
-  private int senderCount;
-  private int previousSenderCount;
 
   public CreditPool(TrafficClass trafficClass, int maxPoolBytes, long nowNanos) {
     initialCreditBytes = trafficClass.getInitialCreditBytes();
     this.maxPoolBytes = maxPoolBytes;
     allAnsweredBytes = new DecayingSum(nowNanos);
-    periodStartNanos = nowNanos;
+    senders = new SenderCounter(nowNanos);
     shareNanos = nowNanos;
-  }
-
-  private void updatePeriod(long nowNanos) {
-    long periodCount = (nowNanos - periodStartNanos) / SENDER_PERIOD_NANOS;
-    if (periodCount > 0) {
-      period += periodCount;
-      periodStartNanos += periodCount * SENDER_PERIOD_NANOS;
-      previousSenderCount = periodCount == 1 ? senderCount : 0;
-      senderCount = 0;
-    }
   }
 
   /** One connection's part of the pool. */
   public final class Account {
     private final DecayingSum answeredBytes;
-    private long lastActivePeriod;
+    private final SenderCounter.Sender sender = senders.new Sender();
 
     public Account(long nowNanos) {
       answeredBytes = new DecayingSum(nowNanos);
@@ -88,15 +71,12 @@ public final class CreditPool {
 
     /** Returns the number of senders, with this one. */
     public int countSenders(long nowNanos) {
-      updatePeriod(nowNanos);
-      return Math.max(senderCount, previousSenderCount) + (period - lastActivePeriod > 1 ? 1 : 0);
+      return sender.countSenders(nowNanos);
     }
 
     /** Records that requests of {@code byteCount} were served, and returns the new credit. */
     public int grantCredit(int byteCount, long queueNanos, long nowNanos) {
-      updatePeriod(nowNanos);
-      senderCount += lastActivePeriod == period ? 0 : 1;
-      lastActivePeriod = period;
+      sender.recordActivity(nowNanos);
       if (nowNanos - shareNanos >= SHARE_LIFETIME_NANOS) {
         shareNanos = nowNanos;
         sharedPoolBytes = latestPoolBytes;

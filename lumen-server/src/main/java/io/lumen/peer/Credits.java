@@ -6,10 +6,12 @@ import io.lumen.quorum.HomeGroup;
 import java.util.EnumMap;
 import java.util.Map;
 
-/** The credit of one node: a {@link CreditPool} for each traffic class. */
+/** The credit of one node: a {@link CreditPool} for each traffic class, and its packets. */
 public final class Credits {
   /** A sender repeats a report within this time, for as long as it is true. */
   private static final long REPORT_LIFETIME_NANOS = 4 * HomeGroup.REPORT_INTERVAL_NANOS;
+
+  public final PacketBudget packetBudget;
 
   private final Scheduler scheduler;
   private final QueueTime queueTime;
@@ -21,6 +23,7 @@ public final class Credits {
     this.scheduler = scheduler;
     this.queueTime = queueTime;
     this.maxPoolBytes = maxPoolBytes;
+    packetBudget = new PacketBudget(scheduler.getNanos());
     anyWaitNanos = scheduler.getNanos() - REPORT_LIFETIME_NANOS;
   }
 
@@ -28,8 +31,19 @@ public final class Credits {
   public final class Accounts {
     private final Map<TrafficClass, CreditPool.Account> accounts =
         new EnumMap<>(TrafficClass.class);
+    private final SenderCounter.Sender sender = packetBudget.senders.new Sender();
     private long waitNanos = scheduler.getNanos() - REPORT_LIFETIME_NANOS;
     private long missedCopyNanos = waitNanos;
+
+    /** A new connection counts as a sender, because its first requests are about to arrive. */
+    Accounts() {
+      sender.recordActivity(scheduler.getNanos());
+    }
+
+    /** See {@link PacketBudget}. */
+    long getSendIntervalNanos() {
+      return packetBudget.getIntervalNanos(sender.countSenders(scheduler.getNanos()));
+    }
 
     /** Records that this sender's writes wait for credit. */
     public void recordWait() {
@@ -45,9 +59,10 @@ public final class Credits {
     /** See {@link CreditPool.Account#grantCredit}. */
     int grantCredit(TrafficClass trafficClass, int byteCount) {
       long nowNanos = scheduler.getNanos();
-      int creditBytes =
-          getAccount(trafficClass)
-              .grantCredit(byteCount, queueTime.getNanos(trafficClass), nowNanos);
+      sender.recordActivity(nowNanos);
+      // The credit must cover what the sender collects in one interval, and let that grow.
+      long queueNanos = Math.max(queueTime.getNanos(trafficClass), 2 * getSendIntervalNanos());
+      int creditBytes = getAccount(trafficClass).grantCredit(byteCount, queueNanos, nowNanos);
       return trafficClass == TrafficClass.REPLICA_WRITE && mustYield(nowNanos)
           ? Math.min(creditBytes, trafficClass.getInitialCreditBytes())
           : creditBytes;

@@ -173,13 +173,15 @@ public final class SimulatedNode {
     sampleCpuLoad(started, heartbeatLoop);
   }
 
-  private static void sampleCpuLoad(Run run, SimulatedThread samplingThread) {
+  private void sampleCpuLoad(Run run, SimulatedThread samplingThread) {
     long startBusyNanos = run.eventLoop.getBusyNanos();
     samplingThread.schedule(
         CPU_SAMPLE_NANOS,
         () -> {
           long busyNanos = run.eventLoop.getBusyNanos() - startBusyNanos;
-          run.node.recordCpuLoad(Math.min(1, (double) busyNanos / CPU_SAMPLE_NANOS));
+          double load = Math.min(1, (double) busyNanos / CPU_SAMPLE_NANOS);
+          run.node.recordCpuLoad(load);
+          run.node.recordEventLoopLoad(load, Math.min(1, cpuShare));
           sampleCpuLoad(run, samplingThread);
         });
   }
