@@ -18,7 +18,7 @@ public interface ApplyHook {
    * Receives record {@code index} of {@code batch} and the stored record of its key, which are
    * valid only during the call. It may log records and change other tables, but not this one.
    *
-   * @param receiveTime the argument of {@link io.lumen.protocol.Records#resolveReceiveTime} for a
+   * @param receiveTime the argument of {@link io.lumen.protocol.Records#stampArrival} for a
    *     client's write, or 0 for a copy, which keeps its time
    * @param isReplacing whether the incoming record will replace the stored one. For a copy, it may
    *     also do so with the result {@code DUPLICATE} or {@code CONFLICT}.

@@ -96,9 +96,10 @@ final class RecordApplier {
       ByteBuffer stored = table.getBuffer(entry);
       int storedOffset = RecordTable.getOffset(entry);
       int recordTime = batch.getBuffer().getInt(batch.getOffset(i) + Records.RECEIVE_TIME_OFFSET);
+      long trailer = Records.getTrailer(batch.getBuffer(), batch.getOffset(i));
       if (hook.separatesTimes(
           Records.getReceiveTime(stored, storedOffset),
-          Integer.toUnsignedLong(RecordTable.resolveStoredTime(recordTime, receiveTime)))) {
+          RecordTable.resolveStoredTime(recordTime, trailer, receiveTime))) {
         hook.onApply(batch, i, receiveTime, stored, storedOffset, result, isStored);
       }
     }

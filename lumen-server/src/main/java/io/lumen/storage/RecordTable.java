@@ -5,6 +5,7 @@ import io.lumen.protocol.Partitions;
 import io.lumen.protocol.Positions;
 import io.lumen.protocol.RecordBatch;
 import io.lumen.protocol.Records;
+import io.lumen.protocol.WriterTimes;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -55,11 +56,17 @@ final class RecordTable {
         keyHash + lifeCycle + sequence * 0x9E3779B97F4A7C15L + Long.rotateLeft(valueHash, 32));
   }
 
-  /** Returns the receive time field with which a record is stored. */
-  static int resolveStoredTime(int recordTime, int receiveTime) {
-    return receiveTime == KEEP_RECEIVE_TIME
-        ? recordTime
-        : Records.resolveReceiveTime(recordTime, receiveTime);
+  /**
+   * Returns the time with which a record is stored.
+   *
+   * @param recordTime its time field
+   * @param trailer its {@link Records#getTrailer}
+   */
+  static long resolveStoredTime(int recordTime, long trailer, int receiveTime) {
+    boolean keepsTime =
+        receiveTime == KEEP_RECEIVE_TIME || (recordTime != 0 && WriterTimes.hasDelay(trailer));
+    return Integer.toUnsignedLong(
+        keepsTime ? recordTime : Records.resolveReceiveTime(recordTime, receiveTime));
   }
 
   long getRecordCount() {
@@ -258,9 +265,7 @@ final class RecordTable {
     }
     getBuffer(address).put(getOffset(address), source, sourceOffset, size);
     if (receiveTime != KEEP_RECEIVE_TIME) {
-      int recordTime = source.getInt(sourceOffset + Records.RECEIVE_TIME_OFFSET);
-      int storedTime = Records.resolveReceiveTime(recordTime, receiveTime);
-      getBuffer(address).putInt(getOffset(address) + Records.RECEIVE_TIME_OFFSET, storedTime);
+      Records.stampArrival(getBuffer(address), getOffset(address), receiveTime);
     }
     summaries.changeDigest(partition, keyHash, digestChange);
     summaries.setLastChangeCommit(partition, commit);
