@@ -4,6 +4,7 @@ import io.lumen.protocol.ConflictRule;
 import io.lumen.protocol.Generations;
 import io.lumen.protocol.RecordBatch;
 import io.lumen.protocol.Records;
+import io.lumen.protocol.WriterTimes;
 import java.nio.ByteBuffer;
 import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
@@ -96,10 +97,11 @@ final class RecordApplier {
       ByteBuffer stored = table.getBuffer(entry);
       int storedOffset = RecordTable.getOffset(entry);
       int recordTime = batch.getBuffer().getInt(batch.getOffset(i) + Records.RECEIVE_TIME_OFFSET);
-      long trailer = Records.getTrailer(batch.getBuffer(), batch.getOffset(i));
+      boolean hasWriterTime =
+          WriterTimes.getTime(batch.getBuffer(), batch.getOffset(i)) != WriterTimes.NONE;
       if (hook.separatesTimes(
           Records.getReceiveTime(stored, storedOffset),
-          RecordTable.resolveStoredTime(recordTime, trailer, receiveTime))) {
+          RecordTable.resolveStoredTime(recordTime, hasWriterTime, receiveTime))) {
         hook.onApply(batch, i, receiveTime, stored, storedOffset, result, isStored);
       }
     }

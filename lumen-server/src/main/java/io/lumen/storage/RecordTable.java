@@ -5,7 +5,6 @@ import io.lumen.protocol.Partitions;
 import io.lumen.protocol.Positions;
 import io.lumen.protocol.RecordBatch;
 import io.lumen.protocol.Records;
-import io.lumen.protocol.WriterTimes;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -56,15 +55,9 @@ final class RecordTable {
         keyHash + lifeCycle + sequence * 0x9E3779B97F4A7C15L + Long.rotateLeft(valueHash, 32));
   }
 
-  /**
-   * Returns the time with which a record is stored.
-   *
-   * @param recordTime its time field
-   * @param trailer its {@link Records#getTrailer}
-   */
-  static long resolveStoredTime(int recordTime, long trailer, int receiveTime) {
-    boolean keepsTime =
-        receiveTime == KEEP_RECEIVE_TIME || (recordTime != 0 && WriterTimes.hasDelay(trailer));
+  /** Returns the time with which a record with the time field {@code recordTime} is stored. */
+  static long resolveStoredTime(int recordTime, boolean hasWriterTime, int receiveTime) {
+    boolean keepsTime = receiveTime == KEEP_RECEIVE_TIME || hasWriterTime;
     return Integer.toUnsignedLong(
         keepsTime ? recordTime : Records.resolveReceiveTime(recordTime, receiveTime));
   }
