@@ -16,7 +16,7 @@ public record StoreUsage(long recordCount, long memoryBytes, long recordBytes) {
     return new StoreUsage(
         store.getRecordCount(),
         Math.min(store.getLiveMemoryBytes(), store.getMemoryLimitBytes()),
-        store.getRecordBytes());
+        store.getRecordBytes() + store.getSpaces().getRecordBytes());
   }
 
   /** Merges the sources' estimates: the highest record count, at the lowest cost per record. */

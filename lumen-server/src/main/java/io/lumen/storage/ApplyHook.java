@@ -31,4 +31,7 @@ public interface ApplyHook {
       int storedOffset,
       WriteResult result,
       boolean isReplacing);
+
+  /** Follows the last {@link #onApply} of a batch. What it logs joins the batch's commit. */
+  default void onBatchLogged() {}
 }

@@ -30,19 +30,24 @@ final class CommitBuffer {
     addToPayload(copyBytes(source, offset, length), length);
   }
 
-  /** Appends the records {@code [start, end)} of the batch with one copy. */
-  void appendRecords(RecordBatch batch, int start, int end, int receiveTime) {
+  /**
+   * Appends the records {@code [start, end)} of the batch with one copy, and returns the highest of
+   * their stored times.
+   */
+  long appendRecords(RecordBatch batch, int start, int end, int receiveTime) {
     int sourceOffset = batch.getOffset(start);
     int length = batch.getOffset(end) - sourceOffset;
     int targetOffset = copyBytes(batch.getBuffer(), sourceOffset, length);
-    if (receiveTime != RecordTable.KEEP_RECEIVE_TIME) {
-
-      for (int index = start; index < end; index++) {
-        Records.stampArrival(
-            buffer, batch.getOffset(index) + targetOffset - sourceOffset, receiveTime);
+    long highestTime = 0;
+    for (int index = start; index < end; index++) {
+      int offset = batch.getOffset(index) + targetOffset - sourceOffset;
+      if (receiveTime != RecordTable.KEEP_RECEIVE_TIME) {
+        Records.stampArrival(buffer, offset, receiveTime);
       }
+      highestTime = Math.max(highestTime, Records.getReceiveTime(buffer, offset));
     }
     addToPayload(targetOffset, length);
+    return highestTime;
   }
 
   /** Copies the bytes to the end of the payload, and returns their offset in the buffer. */

@@ -37,7 +37,7 @@ final class LogCleaner {
 
   private static final long MAX_TIMED_STEP_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
 
-  private final RecordTable table;
+  private final SpaceTables tables;
   private final MetadataTable metadata;
   private final CommitLog log;
   private final Segments segments;
@@ -46,7 +46,7 @@ final class LogCleaner {
   private final Scheduler eventLoop;
   private final CleaningPace pace = new CleaningPace();
   private Checkpoint target = new Checkpoint(0, 0, 0);
-  private @Nullable TableSweep sweep;
+  private @Nullable SpaceSweep sweep;
 
   /** The start position that the open commit may carry. */
   private long startPosition;
@@ -72,14 +72,14 @@ final class LogCleaner {
   private int nextCopyBytes;
 
   LogCleaner(
-      RecordTable table,
+      SpaceTables tables,
       MetadataTable metadata,
       CommitLog log,
       LogRecovery recovery,
       StorageConfig config,
       Scheduler eventLoop) {
     this.eventLoop = eventLoop;
-    this.table = table;
+    this.tables = tables;
     this.metadata = metadata;
     this.log = log;
     this.config = config;
@@ -125,7 +125,7 @@ final class LogCleaner {
     long passCount = segments.getAll().size() + 1L;
     long stepCount =
         getLiveBytes() / getTimedStepBytes()
-            + passCount * (table.getSlotCount() / MAX_STEP_SLOTS + 2);
+            + passCount * (tables.getSlotCount() / MAX_STEP_SLOTS + 2);
     long intervalNanos = Math.min(durationNanos / 2 / stepCount, MAX_TIMED_STEP_INTERVAL_NANOS);
     long dueNanos = eventLoop.getNanos() + durationNanos / 4;
     eventLoop.schedule(
@@ -197,7 +197,7 @@ final class LogCleaner {
         target = urgentTarget;
       }
     }
-    TableSweep currentSweep = sweep == null ? startPass(isUrgent) : sweep;
+    SpaceSweep currentSweep = sweep == null ? startPass(isUrgent) : sweep;
     int timedBytes = getDueTimedBytes();
     dueStepCount -= timedBytes / getTimedStepBytes();
     if (currentSweep == null) {
@@ -211,7 +211,7 @@ final class LogCleaner {
         log.isDiskSaturated());
     double share = isUrgent ? 1 : pace.getSweepFraction();
     copyBudgetBytes = Math.max(timedBytes, Math.min(computeCopyBudgetBytes(), MAX_STEP_COPY_BYTES));
-    long slotCount = Math.min((long) (table.getSlotCount() * share) + 1, MAX_STEP_SLOTS);
+    long slotCount = Math.min((long) (tables.getSlotCount() * share) + 1, MAX_STEP_SLOTS);
     long minAge = log.getOpenCommit() - target.commit() + 1;
     if (currentSweep.scanSlots(slotCount, new AgeFilter(log.getOpenCommit(), minAge))) {
       sweep = null;
@@ -231,7 +231,7 @@ final class LogCleaner {
   }
 
   private long getLiveBytes() {
-    return table.getRecordBytes() + metadata.getValueBytes();
+    return tables.getRecordBytes() + metadata.getValueBytes();
   }
 
   private long getCleanableEnd() {
@@ -241,7 +241,7 @@ final class LogCleaner {
     return log.getEndPosition() - retainedBytes;
   }
 
-  private @Nullable TableSweep startPass(boolean isUrgent) {
+  private @Nullable SpaceSweep startPass(boolean isUrgent) {
     long cleanableEnd = getCleanableEnd();
     long cleanableBytes = cleanableEnd - startPosition;
     long normalPassBytes = getPassBytes(getLiveBytes(), config);
@@ -257,7 +257,7 @@ final class LogCleaner {
       return null;
     }
     target = checkpoint;
-    sweep = new TableSweep(table, this::copy);
+    sweep = new SpaceSweep(tables, this::copy);
     return sweep;
   }
 
@@ -294,7 +294,7 @@ final class LogCleaner {
     return isWorthwhile ? checkpoints.findAtOrAfter(oldestEnd) : null;
   }
 
-  private boolean copy(SubTable subTable, int slot, long entry) {
+  private boolean copy(int spaceId, RecordTable table, SubTable subTable, int slot, long entry) {
     ByteBuffer buffer = table.getBuffer(entry);
     int offset = RecordTable.getOffset(entry);
     int size = Records.getSize(buffer, offset);
@@ -304,7 +304,9 @@ final class LogCleaner {
         || !(isStepUrgent || pace.tryCopy(size, Entries.isCopied(entry)))) {
       return false;
     }
+    int start = log.getOpenBuffer().getPayloadBytes();
     log.getOpenBuffer().append(buffer, offset, size);
+    tables.addRun(spaceId, start, start + size);
     lastCopiedCommit =
         Math.max(lastCopiedCommit, Entries.getRequiredCommit(entry, log.getOpenCommit()));
     subTable.setEntry(slot, Entries.markCopied(entry, log.getOpenCommit()));

@@ -23,6 +23,7 @@ final class RecordApplier {
   private @Nullable ApplyHook hook;
   private long generationLimit = Generations.MAX;
   private long appliedBytes;
+  private long highestTimeOfBatch;
 
   /** {@code deleteListener} receives the partition of each record that requires an erasure. */
   RecordApplier(RecordTable table, CommitLog log, IntConsumer deleteListener) {
@@ -43,6 +44,11 @@ final class RecordApplier {
     return appliedBytes;
   }
 
+  /** Returns the highest time that the latest {@link #applyBatch} has stored, or 0. */
+  long getHighestTimeOfBatch() {
+    return highestTimeOfBatch;
+  }
+
   /**
    * See {@link RecordStore#write}.
    *
@@ -54,6 +60,7 @@ final class RecordApplier {
     int count = batch.getCount();
     int rejectedCount = 0;
     int runStart = 0;
+    highestTimeOfBatch = 0;
     for (int i = 0; i < count; i++) {
       for (int end = table.overwrite(batch, i, commit, receiveTime, hook); i < end; i++) {
         if (results[i] != WriteResult.APPLIED) { // Skips the garbage collector's write barrier.
@@ -72,6 +79,9 @@ final class RecordApplier {
       }
     }
     appendRun(batch, runStart, count, receiveTime);
+    if (hook != null) {
+      hook.onBatchLogged();
+    }
     return rejectedCount;
   }
 
@@ -156,7 +166,8 @@ final class RecordApplier {
   /** Logs the records {@code [start, end)} of the batch with one copy. */
   private void appendRun(RecordBatch batch, int start, int end, int receiveTime) {
     if (start < end) {
-      log.getOpenBuffer().appendRecords(batch, start, end, receiveTime);
+      long highestTime = log.getOpenBuffer().appendRecords(batch, start, end, receiveTime);
+      highestTimeOfBatch = Math.max(highestTimeOfBatch, highestTime);
       appliedBytes += batch.getOffset(end) - batch.getOffset(start);
     }
   }

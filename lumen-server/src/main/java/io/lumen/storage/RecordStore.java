@@ -33,6 +33,9 @@ public final class RecordStore implements AutoCloseable {
   private final long memoryLimitBytes;
   private final SlabAllocator allocator;
   private final RecordTable table;
+  private final SpaceTables tables;
+  private final KeySpaces spaces;
+  private final HighestTime highestTime;
   private final IntervalQueries intervals;
   private final PartitionReclaimer reclaimer;
   private final TableCompactor compactor;
@@ -65,10 +68,11 @@ public final class RecordStore implements AutoCloseable {
     this.allocator = allocator;
     memoryLimitBytes = plannedConfig.memoryLimitBytes();
     table = new RecordTable(allocator);
+    tables = new SpaceTables(table, allocator);
     intervals = new IntervalQueries(table);
     reclaimer = new PartitionReclaimer(allocator, eventLoop);
-    compactor = new TableCompactor(table, allocator, reclaimer, memoryLimitBytes, eventLoop);
-    var loader = new TableLoader(table, allocator, metadata, _ -> true);
+    compactor = new TableCompactor(tables, allocator, reclaimer, memoryLimitBytes, eventLoop);
+    var loader = new TableLoader(table, tables, allocator, metadata, _ -> true);
     var recovery =
         new LogRecovery(
             disk,
@@ -82,10 +86,12 @@ public final class RecordStore implements AutoCloseable {
     deleteCommits = new DeleteCommits(metadata);
     lateMove = new LateMove(metadata, recovery.getCommit(), directory.getIdentity().original());
     long logId = directory.getIdentity().logId();
-    log = new CommitLog(disk, plannedConfig, recovery, logId, eventLoop, table::getRecordBytes);
+    log = new CommitLog(disk, plannedConfig, recovery, logId, eventLoop, tables::getRecordBytes);
     config = log.getEffectiveConfig();
-    cleaner = new LogCleaner(table, metadata, log, recovery, config, eventLoop);
+    cleaner = new LogCleaner(tables, metadata, log, recovery, config, eventLoop);
     eraser = new LogEraser(log, cleaner, segments, metadata, eventLoop);
+    spaces = new KeySpaces(tables, allocator, log, cleaner, eraser, reclaimer, memoryLimitBytes);
+    highestTime = new HighestTime(intervals, metadata, log, eventLoop, getLossReason() == null);
     applier = new RecordApplier(table, log, this::recordDelete);
     admission =
         new Admission(
@@ -129,6 +135,14 @@ public final class RecordStore implements AutoCloseable {
 
   public LogScrubber getScrubber() {
     return scrubber;
+  }
+
+  public KeySpaces getSpaces() {
+    return spaces;
+  }
+
+  public HighestTime getHighestTime() {
+    return highestTime;
   }
 
   public LiveTraffic getLiveTraffic() {
@@ -253,6 +267,8 @@ public final class RecordStore implements AutoCloseable {
     long startPosition = cleaner.finishCommit();
     int recordBytes = getUncommittedBytes();
     drops.flushDrops(metadata, log.getOpenCommit());
+    tables.flushChanges(metadata, log.getOpenCommit());
+    highestTime.flushBound();
     lateMove.markCommit(log.getOpenCommit());
     metadata.appendDirtyValues(log.getOpenBuffer(), log.getOpenCommit());
     log.startCommit(recordBytes, startPosition);
@@ -325,6 +341,7 @@ public final class RecordStore implements AutoCloseable {
             ? Records.encodeReceiveTime(eventLoop.getUnixMillis())
             : RecordTable.KEEP_RECEIVE_TIME;
     int rejectedCount = applier.applyBatch(batch, receiveTime, rule, results);
+    highestTime.addTime(applier.getHighestTimeOfBatch());
     cleaner.onRecordsAppended();
     if (isClientWrite) {
       liveTraffic.recordRequest(batch.getByteCount());
@@ -423,6 +440,7 @@ public final class RecordStore implements AutoCloseable {
     PartitionIndex index = table.removePartition(partition);
     if (index != null) {
       reclaimer.addIndex(index);
+      tables.finishRun();
       drops.addDrop(partition, getUncommittedBytes());
       eraser.requestErasure(); // Later deletes of its keys will not reach this store.
     }
@@ -552,12 +570,15 @@ public final class RecordStore implements AutoCloseable {
       log.close();
       reclaimer.close();
       compactor.close();
-      table.close();
+      tables.close();
     }
   }
 
   private boolean hasUncommittedChanges() {
-    return getUncommittedBytes() > 0 || metadata.isDirty() || !drops.isEmpty();
+    return getUncommittedBytes() > 0
+        || metadata.isDirty()
+        || !drops.isEmpty()
+        || tables.hasUncommittedChanges();
   }
 
   private void recordDelete(int partition) {

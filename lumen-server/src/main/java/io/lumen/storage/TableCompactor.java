@@ -16,12 +16,12 @@ final class TableCompactor {
   /** The fraction of the memory limit that free chunks may take in a nearly full table. */
   private static final double MAX_FREE_FRACTION = 1.0 / 16;
 
-  private final RecordTable table;
+  private final SpaceTables tables;
   private final SlabAllocator allocator;
   private final PartitionReclaimer reclaimer;
   private final long memoryLimitBytes;
   private final Scheduler eventLoop;
-  private @Nullable TableSweep sweep;
+  private @Nullable SpaceSweep sweep;
   private boolean isStepScheduled;
   private boolean isClosed;
 
@@ -29,12 +29,12 @@ final class TableCompactor {
   private long minMemoryBytes;
 
   TableCompactor(
-      RecordTable table,
+      SpaceTables tables,
       SlabAllocator allocator,
       PartitionReclaimer reclaimer,
       long memoryLimitBytes,
       Scheduler eventLoop) {
-    this.table = table;
+    this.tables = tables;
     this.allocator = allocator;
     this.reclaimer = reclaimer;
     this.memoryLimitBytes = memoryLimitBytes;
@@ -87,7 +87,7 @@ final class TableCompactor {
   private boolean advanceSweep() {
     minMemoryBytes = allocator.getMemoryBytes() - SlabAllocator.MAX_STEP_RELEASE_BYTES;
     if (sweep == null && reclaimer.isIdle() && startEvacuation()) {
-      sweep = new TableSweep(table, this::evacuateSlot);
+      sweep = new SpaceSweep(tables, this::evacuateSlot);
     }
     if (sweep == null) {
       return false;
@@ -98,7 +98,8 @@ final class TableCompactor {
     return true;
   }
 
-  private boolean evacuateSlot(SubTable subTable, int slot, long entry) {
+  private boolean evacuateSlot(
+      int spaceId, RecordTable table, SubTable subTable, int slot, long entry) {
     if (allocator.isEvacuating(subTable.getAddress())) {
       subTable.move(allocator);
     }

@@ -4,7 +4,9 @@ import static io.lumen.storage.RecordTable.KEEP_RECEIVE_TIME;
 
 import io.lumen.protocol.RecordBatch;
 import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
 import java.util.function.IntPredicate;
+import org.jspecify.annotations.Nullable;
 
 /** Applies replayed commits of any format to the record table and the metadata. */
 final class TableLoader {
@@ -12,11 +14,23 @@ final class TableLoader {
   private final SlabAllocator allocator;
   private final MetadataTable metadata;
   private final IntPredicate isLoaded;
+  private final @Nullable SpaceTables spaces;
   private final RecordBatch batch = new RecordBatch();
 
-  /** {@code isLoaded} selects the partitions whose records enter the table. */
+  /** The changes of the current commit whose records {@link #applyRecordRange} has not passed. */
+  private final ArrayDeque<SpaceChange> spaceChanges = new ArrayDeque<>();
+
+  /**
+   * {@code isLoaded} selects the partitions whose records enter the table. Without {@code spaces},
+   * only live records are loaded.
+   */
   TableLoader(
-      RecordTable table, SlabAllocator allocator, MetadataTable metadata, IntPredicate isLoaded) {
+      RecordTable table,
+      @Nullable SpaceTables spaces,
+      SlabAllocator allocator,
+      MetadataTable metadata,
+      IntPredicate isLoaded) {
+    this.spaces = spaces;
     this.table = table;
     this.allocator = allocator;
     this.metadata = metadata;
@@ -27,6 +41,7 @@ final class TableLoader {
     int offset = 0;
     if (header.metadataBytes() > 0) {
       metadata.replay(payload.slice(header.recordBytes(), header.metadataBytes()), header.commit());
+      spaceChanges.addAll(SpaceChange.readChanges(metadata, header.commit()));
       for (var drop : PartitionDrops.readDrops(metadata, header.commit()).entrySet()) {
         applyRecordRange(header, payload, offset, drop.getKey());
         drop.getValue().stream().forEach(this::dropPartition);
@@ -44,6 +59,18 @@ final class TableLoader {
   }
 
   private void applyRecordRange(CommitHeader header, ByteBuffer payload, int from, int to) {
+    while (!spaceChanges.isEmpty() && spaceChanges.getFirst().end() <= to) {
+      SpaceChange change = spaceChanges.removeFirst();
+      applyLiveRange(header, payload, from, change.start());
+      if (spaces != null) {
+        spaces.replayChange(change, payload, header.commit());
+      }
+      from = change.end();
+    }
+    applyLiveRange(header, payload, from, to);
+  }
+
+  private void applyLiveRange(CommitHeader header, ByteBuffer payload, int from, int to) {
     ByteBuffer records = payload.slice(from, to - from).order(payload.order());
     if (header.formatVersion() == Format1.VERSION) {
       Format1.convertRecords(records, converted -> applyRecords(converted, header.commit()));

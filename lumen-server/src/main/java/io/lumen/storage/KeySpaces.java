@@ -1,0 +1,103 @@
+package io.lumen.storage;
+
+import static io.lumen.storage.RecordTable.KEEP_RECEIVE_TIME;
+
+import io.lumen.protocol.ConflictRule;
+import io.lumen.protocol.RecordBatch;
+import java.nio.ByteBuffer;
+import java.util.BitSet;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A store's further tables, each with a positive ID. They share the memory limit and the log with
+ * the live records, and a space exists while it has records. The event loop owns them.
+ */
+public final class KeySpaces {
+  /** Live keys are added up to 60 of 64 shares of the memory limit. */
+  private static final double MAX_MEMORY_FRACTION = 56.0 / 64;
+
+  private final SpaceTables tables;
+  private final SlabAllocator allocator;
+  private final CommitLog log;
+  private final LogCleaner cleaner;
+  private final LogEraser eraser;
+  private final PartitionReclaimer reclaimer;
+  private final long maxMemoryBytes;
+  private final RecordBatch batch = new NativeRecordBatch();
+  private final WriteResult[] results = new WriteResult[RecordBatch.MAX_RECORDS];
+
+  KeySpaces(
+      SpaceTables tables,
+      SlabAllocator allocator,
+      CommitLog log,
+      LogCleaner cleaner,
+      LogEraser eraser,
+      PartitionReclaimer reclaimer,
+      long memoryLimitBytes) {
+    this.tables = tables;
+    this.allocator = allocator;
+    this.log = log;
+    this.cleaner = cleaner;
+    this.eraser = eraser;
+    this.reclaimer = reclaimer;
+    maxMemoryBytes = (long) (memoryLimitBytes * MAX_MEMORY_FRACTION);
+  }
+
+  public List<Integer> getSpaceIds() {
+    return tables.getSpaceIds();
+  }
+
+  /** Returns the space, which is valid until partitions are dropped, or null if it is empty. */
+  public @Nullable KeySpace findSpace(int spaceId) {
+    return tables.findSpace(spaceId);
+  }
+
+  /** Returns the encoded size of the records of all spaces, without the live ones. */
+  public long getRecordBytes() {
+    return tables.getRecordBytes() - tables.getLiveTable().getRecordBytes();
+  }
+
+  /** Returns the memory of the store up to which spaces may grow. */
+  public long getMaxMemoryBytes() {
+    return maxMemoryBytes;
+  }
+
+  /** Returns whether the spaces may grow by records of this size, now or after an allocation. */
+  public boolean hasCapacity(int recordBytes) {
+    return allocator.getAllocatedBytes() + 2L * recordBytes <= maxMemoryBytes
+        && (!log.isDiskFull() || log.getGrowthAllowanceBytes(false) >= recordBytes);
+  }
+
+  /**
+   * Returns whether records of this size can join a write that was admitted without them. They may
+   * take the part of the log's reserve that is kept for one commit.
+   */
+  public boolean canJoinOpenCommit(int recordBytes) {
+    return hasCapacity(recordBytes)
+        && log.hasSpace(recordBytes - log.getEffectiveConfig().commitBufferBytes());
+  }
+
+  /**
+   * Keeps the higher of the stored and the given copy of each key in a space; of two values, the
+   * stored one. The caller has checked the capacity.
+   */
+  public void mergeRecords(int spaceId, ByteBuffer records) {
+    for (int offset = records.position(); offset < records.limit(); ) {
+      offset = batch.wrapPrefix(records, offset, records.limit(), 0);
+      int start = log.getOpenBuffer().getPayloadBytes();
+      new RecordApplier(tables.getOrCreateSpace(spaceId).table, log, _ -> {})
+          .applyBatch(batch, KEEP_RECEIVE_TIME, ConflictRule.PREFER_STORED, results);
+      tables.addRun(spaceId, start, log.getOpenBuffer().getPayloadBytes());
+    }
+    cleaner.onRecordsAppended();
+  }
+
+  /** Forgets partitions of a space, and erases them. The next commit makes that durable. */
+  public void dropPartitions(int spaceId, BitSet partitions) {
+    int offset = log.getOpenBuffer().getPayloadBytes();
+    if (tables.dropPartitions(spaceId, partitions, offset, reclaimer::addIndex)) {
+      eraser.requestErasure();
+    }
+  }
+}

@@ -1,0 +1,166 @@
+package io.lumen.storage;
+
+import static io.lumen.storage.RecordTable.KEEP_RECEIVE_TIME;
+
+import io.lumen.protocol.RecordBatch;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
+
+/** All tables of one allocator and log: the live one, and those of the {@link KeySpaces}. */
+final class SpaceTables {
+  /** The ID of the live table. Those of key spaces are higher. */
+  static final int LIVE_ID = 0;
+
+  private final RecordTable liveTable;
+  private final SlabAllocator allocator;
+  private final NavigableMap<Integer, KeySpace> spacesById = new TreeMap<>();
+  private final List<SpaceChange> uncommittedChanges = new ArrayList<>();
+  private final RecordBatch replayedBatch = new RecordBatch();
+
+  /** The records that the open commit has for one space, and that no change lists yet. */
+  private int runSpaceId = LIVE_ID;
+
+  private int runStart;
+  private int runEnd;
+
+  SpaceTables(RecordTable liveTable, SlabAllocator allocator) {
+    this.liveTable = liveTable;
+    this.allocator = allocator;
+  }
+
+  RecordTable getLiveTable() {
+    return liveTable;
+  }
+
+  List<Integer> getSpaceIds() {
+    return List.copyOf(spacesById.keySet());
+  }
+
+  @Nullable KeySpace findSpace(int spaceId) {
+    return spacesById.get(spaceId);
+  }
+
+  KeySpace getOrCreateSpace(int spaceId) {
+    return spacesById.computeIfAbsent(spaceId, _ -> new KeySpace(allocator));
+  }
+
+  Map.@Nullable Entry<Integer, KeySpace> findSpaceAfter(int spaceId) {
+    return spacesById.higherEntry(spaceId);
+  }
+
+  long getRecordBytes() {
+    return sumTables(RecordTable::getRecordBytes);
+  }
+
+  long getSlotCount() {
+    return sumTables(RecordTable::getSlotCount);
+  }
+
+  private long sumTables(ToLongFunction<RecordTable> getter) {
+    long sum = getter.applyAsLong(liveTable);
+    if (!spacesById.isEmpty()) {
+      for (KeySpace space : spacesById.values()) {
+        sum += getter.applyAsLong(space.table);
+      }
+    }
+    return sum;
+  }
+
+  /** Declares that the open commit's records at the offsets {@code [start, end)} are a space's. */
+  void addRun(int spaceId, int start, int end) {
+    if (spaceId == LIVE_ID || start == end) {
+      return;
+    }
+    if (spaceId != runSpaceId || start != runEnd) {
+      finishRun();
+      runSpaceId = spaceId;
+      runStart = start;
+    }
+    runEnd = end;
+  }
+
+  /** Keeps the next records out of the current run, as a drop between them requires. */
+  void finishRun() {
+    if (runSpaceId != LIVE_ID) {
+      uncommittedChanges.add(new SpaceChange(runSpaceId, runStart, runEnd, new BitSet()));
+      runSpaceId = LIVE_ID;
+    }
+  }
+
+  /**
+   * Drops partitions after {@code offset} record bytes of the open commit, and returns whether they
+   * had records. {@code releaser} must free the chunks of each index.
+   */
+  boolean dropPartitions(
+      int spaceId, BitSet partitions, int offset, Consumer<PartitionIndex> releaser) {
+    BitSet dropped = removePartitions(spaceId, partitions, releaser);
+    if (!dropped.isEmpty()) {
+      finishRun();
+      uncommittedChanges.add(new SpaceChange(spaceId, offset, offset, dropped));
+    }
+    return !dropped.isEmpty();
+  }
+
+  private BitSet removePartitions(
+      int spaceId, BitSet partitions, Consumer<PartitionIndex> releaser) {
+    var removed = new BitSet();
+    KeySpace space = spacesById.get(spaceId);
+    if (space != null) {
+      for (int partition : partitions.stream().toArray()) {
+        PartitionIndex index = space.table.removePartition(partition);
+        if (index != null) {
+          releaser.accept(index);
+          removed.set(partition);
+        }
+      }
+      if (space.getRecordCount() == 0) {
+        spacesById.remove(spaceId);
+      }
+    }
+    return removed;
+  }
+
+  boolean hasUncommittedChanges() {
+    return !uncommittedChanges.isEmpty();
+  }
+
+  /** Moves the changes into the metadata of the open commit, whose number is {@code commit}. */
+  void flushChanges(MetadataTable metadata, long commit) {
+    finishRun();
+    if (hasUncommittedChanges()) {
+      SpaceChange.writeChanges(metadata, commit, uncommittedChanges);
+      uncommittedChanges.clear();
+    }
+  }
+
+  /** Applies a change of {@code commit}, whose records start at offset 0 of {@code payload}. */
+  void replayChange(SpaceChange change, ByteBuffer payload, long commit) {
+    for (int offset = change.start(); offset < change.end(); ) {
+      RecordTable table = getOrCreateSpace(change.spaceId()).table;
+      offset = replayedBatch.wrapPrefix(payload, offset, change.end(), 0);
+      for (int index = table.overwrite(replayedBatch, 0, commit, KEEP_RECEIVE_TIME, null);
+          index < replayedBatch.getCount();
+          index = table.overwrite(replayedBatch, index + 1, commit, KEEP_RECEIVE_TIME, null)) {
+        table.store(replayedBatch, index, commit, KEEP_RECEIVE_TIME);
+      }
+    }
+    removePartitions(
+        change.spaceId(),
+        change.droppedPartitions(),
+        index -> new IndexReleaser(allocator, index).freeAllSlots());
+  }
+
+  /** Releases the memory of all tables, and every reference to it. */
+  void close() {
+    spacesById.clear();
+    liveTable.close();
+  }
+}

@@ -1,0 +1,145 @@
+package io.lumen.storage;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.lumen.protocol.Partitions;
+import io.lumen.protocol.Positions;
+import io.lumen.protocol.RecordBatch;
+import io.lumen.protocol.Records;
+import io.lumen.storage.TestRecords.Version;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.junit.jupiter.api.Test;
+
+/** Key spaces share the log with the live records, and never mix with them. */
+class KeySpacesTest {
+  private static final int KEY_COUNT = 300;
+
+  @Test
+  void keepsEachSpaceThroughCleaningDropsAndCrashes() {
+    for (long seed = 1; seed <= 10; seed++) {
+      var harness = new StoreHarness(seed);
+      List<Map<String, Version>> expectedSpaces = List.of(new TreeMap<>(), new TreeMap<>());
+      for (int step = 1; step <= 600; step++) {
+        for (int index = 0; index < 4; index++) {
+          changeStore(harness, expectedSpaces, step * 4L + index);
+        }
+        harness.commit();
+        harness.simulation.runFor(20 * StoreHarness.MILLISECOND_NANOS);
+        if (step % 100 == 0) {
+          assertThat(harness.store.getCopiedBytes()).isPositive();
+          harness.crashAndReopen();
+          harness.assertContent();
+          assertThat(readSpace(harness, 1)).isEqualTo(expectedSpaces.get(0));
+          assertThat(readSpace(harness, 2)).isEqualTo(expectedSpaces.get(1));
+        }
+      }
+    }
+  }
+
+  private static void changeStore(
+      StoreHarness harness, List<Map<String, Version>> expectedSpaces, long sequence) {
+    int first = harness.random.nextInt(KEY_COUNT);
+    List<Version> versions =
+        TestRecords.createReadings(first, first + 10, sequence, harness.random.nextInt(400));
+    int spaceId = harness.random.nextInt(1, 3);
+    Map<String, Version> expected = expectedSpaces.get(spaceId - 1);
+    int choice = harness.random.nextInt(20);
+    if (choice == 0) {
+      var partitions = new BitSet();
+      partitions.set(0, harness.random.nextInt(Partitions.COUNT));
+      harness.store.getSpaces().dropPartitions(spaceId, partitions);
+      expected.keySet().removeIf(key -> partitions.get(computePartition(key)));
+    } else if (choice == 1) {
+      int partition = computePartition(versions.getFirst().key());
+      harness.store.dropPartition(partition);
+      harness.expected.keySet().removeIf(key -> computePartition(key) == partition);
+    } else if (choice < 10) {
+      harness.tryWrite(versions, false);
+    } else if (mergeVersions(harness, spaceId, versions)) {
+      versions.forEach(version -> expected.put(version.key(), version));
+    }
+  }
+
+  @Test
+  void erasesADroppedSpace() {
+    byte[] secret = "a reading that must be erased;".repeat(20).getBytes(UTF_8);
+    var harness = new StoreHarness(1);
+    harness.writeDurably(TestRecords.createReadings(0, KEY_COUNT, 1, 200));
+    mergeVersions(harness, 7, List.of(TestRecords.createVersion("secret", 1, secret)));
+    harness.commit();
+    assertThat(harness.disk.containsBytes(secret)).isTrue();
+
+    var partitions = new BitSet();
+    partitions.set(0, Partitions.COUNT);
+    harness.store.getSpaces().dropPartitions(7, partitions);
+    harness.simulation.runFor(420 * StoreHarness.SECOND_NANOS);
+
+    assertThat(harness.disk.containsBytes(secret)).isFalse();
+    assertThat(harness.store.getSpaces().getSpaceIds()).isEmpty();
+    harness.assertContent();
+  }
+
+  @Test
+  void keepsTheHighestTimeUntilAScanFindsItGone() {
+    var harness = new StoreHarness(1);
+    harness.store.markConverted();
+    writeCopy(harness, 1, 5000);
+    writeCopy(harness, 2, 1000);
+    harness.crashAndReopen();
+    assertThat(harness.store.getHighestTime().getUnixSeconds()).isEqualTo(5000);
+
+    harness.store.getHighestTime().startScan();
+    harness.simulation.runFor(StoreHarness.SECOND_NANOS);
+
+    assertThat(harness.store.getHighestTime().getUnixSeconds()).isEqualTo(1000);
+  }
+
+  private static void writeCopy(StoreHarness harness, long sequence, long time) {
+    RecordBatch batch = TestRecords.createBatch(TestRecords.createReadings(0, 1, sequence, 10));
+    Records.setRestoredReceiveTime(batch.getBuffer(), batch.getOffset(0), time);
+    harness.store.write(batch, false, new WriteResult[1]);
+    harness.commit();
+  }
+
+  private static boolean mergeVersions(StoreHarness harness, int spaceId, List<Version> versions) {
+    RecordBatch batch = TestRecords.createBatch(versions);
+    boolean hasCapacity = harness.store.getSpaces().canJoinOpenCommit(batch.getByteCount());
+    if (hasCapacity) {
+      harness
+          .store
+          .getSpaces()
+          .mergeRecords(
+              spaceId,
+              batch
+                  .getBuffer()
+                  .duplicate()
+                  .order(batch.getBuffer().order())
+                  .position(batch.getOffset(0))
+                  .limit(batch.getOffset(batch.getCount())));
+    }
+    return hasCapacity;
+  }
+
+  private static Map<String, Version> readSpace(StoreHarness harness, int spaceId) {
+    Map<String, Version> versions = new TreeMap<>();
+    KeySpace space = harness.store.getSpaces().findSpace(spaceId);
+    if (space != null) {
+      space.visit(
+          0,
+          Positions.END,
+          (buffer, offset, _) -> {
+            Version version = Version.decode(buffer, offset);
+            versions.put(version.key(), version);
+          });
+    }
+    return versions;
+  }
+
+  private static int computePartition(String key) {
+    return Partitions.compute(key.getBytes(UTF_8));
+  }
+}
