@@ -32,7 +32,7 @@ public final class ReplicaChecker implements NodeListener {
   private final Map<SimulatedNode, Long> verdictCounts = new HashMap<>();
   private final Set<Omission> omissions = new HashSet<>();
 
-  /** A record that {@code run} voted without on a full disk. It stays missing until its repair. */
+  /** A record that {@code run} lacked while it caught up on a full disk, until its repair. */
   private record Omission(SimulatedNode.Run run, Meter meter) {}
 
   private record Sample(SimulatedNode.Run run, int epoch, StoreContent content) {}
@@ -63,9 +63,23 @@ public final class ReplicaChecker implements NodeListener {
                   && ring.getReplicaSet(it.meter().partition).findHome(node.getDiskId()) < 0);
     }
     for (ReplicaSet set : context.currentRing.getOwnSets()) {
+      if (node.getNode().getStore().isDiskFull() && !node.getNode().getVotingState().isCaughtUp(set)) {
+        recordOmissions(node, ring, set);
+      }
       if (!checked.setIndexes().get(set.index()) && node.getNode().getVotingState().isVoting(set)) {
         checked.setIndexes().set(set.index());
         checkCaughtUp(node, ring, set);
+      }
+    }
+  }
+
+  /** The disk may have space again before the node votes, while a pull or a witness is awaited. */
+  private void recordOmissions(SimulatedNode node, Ring ring, ReplicaSet set) {
+    if (ReplicaSet.isOldHome(set.findHome(node.getDiskId()))) {
+      for (Meter meter : cluster.getMeters().getAll()) {
+        if (ring.getReplicaSetIndex(meter.partition) == set.index()) {
+          omissions.add(new Omission(node.getRun(), meter));
+        }
       }
     }
   }
