@@ -212,6 +212,25 @@ class ReadingConverterTest {
     return converted.hasGeneration() ? converted.generation() : null;
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"1772366400", "1772366400999", "\"2026-03-01T13:00:00+01:00\""})
+  void readsATimeInSecondsMillisecondsOrIso8601(String time) {
+    assertThat(convertTime("field", "{\"time\":" + time + "}")).isEqualTo(1772366400);
+  }
+
+  @Test
+  void takesATimeOnlyOnRequest() {
+    assertThat(convertTime("arrival", "{\"time\":1772366400}")).isZero();
+    assertThat(convertTime("timestamp", "{}")).isEqualTo(TIMESTAMP_MILLIS / 1000);
+    assertThatExceptionOfType(DataException.class).isThrownBy(() -> convertTime("field", "{}")).withMessageContaining("no time field 'time'");
+    assertThatExceptionOfType(DataException.class).isThrownBy(() -> convertTime("field", "{\"time\":0}")).withMessageContaining("Unix seconds");
+  }
+
+  private static long convertTime(String source, String value) {
+    var config = new SinkConfig(Map.of(SinkConfig.SEEDS, "unused:1", SinkConfig.SEQUENCE_SOURCE, "timestamp", SinkConfig.TIME_SOURCE, source));
+    return config.createReadingConverter().convertRecord(createRecord("a", value), new byte[1]).time();
+  }
+
   @Test
   void rejectsAMissingHeaderKeyOrValue() {
     assertRejected(Source.HEADER, createRecord("a", "b"), "no sequence header 'n'");

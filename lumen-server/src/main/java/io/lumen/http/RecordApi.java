@@ -150,6 +150,12 @@ final class RecordApi {
         .thenApply(Response::forResult);
   }
 
+  private static void checkNoTime(Request request) {
+    if (request.head().headers().contains(TIME_HEADER)) {
+      throw new IllegalArgumentException("the header %s is only for a reading".formatted(TIME_HEADER));
+    }
+  }
+
   private static long parseTime(Request request) {
     List<String> values = request.head().headers().getAll(TIME_HEADER);
     return values.isEmpty()
@@ -178,7 +184,8 @@ final class RecordApi {
 
   private CompletableFuture<Response> deleteRecord(Request request) {
     new Query(request.head()).checkAllTaken();
-    KeyVersion deletion = parseVersion(request);
+    checkNoTime(request);
+ KeyVersion deletion = parseVersion(request);
     byte[] key = decodeKey(request.path(), "");
     return reserveResult(request, 1, gateway.getBackend().findSetIndex(Partitions.compute(key)))
         .thenCompose(_ -> request.account().backend.deleteKey(key, deletion))
@@ -187,8 +194,8 @@ final class RecordApi {
 
   private CompletableFuture<Response> resetRecord(Request request) {
     new Query(request.head()).checkAllTaken();
-    String usage =
-        "send the time of the reset in Unix milliseconds, and then write with Lumen-Sequence: GENERATION:SEQUENCE";
+    checkNoTime(request);
+ String usage = "send the time of the reset in Unix milliseconds, and then write with Lumen-Sequence: GENERATION:SEQUENCE";
     long generation =
         RecordJson.parseNonNegative(
             "header " + GENERATION_HEADER, getRequiredHeader(request, GENERATION_HEADER, usage));

@@ -44,6 +44,9 @@ paths:
           in: header
           required: true
           schema: {$ref: "#/components/schemas/WrittenVersion"}
+        - name: Lumen-Time
+          in: header
+          schema: {$ref: "#/components/schemas/ReadingTime"}
       requestBody:
         description: The raw value, 0 to 65,536 bytes.
         content:
@@ -345,10 +348,15 @@ components:
       description: >-
         The Unix milliseconds at which the meter's sequence restarted, at most one day ahead of the
         node's clock. The default is 0, which responses omit.
+    ReadingTime:
+      type: integer
+      format: int64
+      minimum: 1
+      description: The Unix seconds of the reading, at most a minute ahead. The default is its arrival.
     ReceiveTime:
       type: integer
       format: int64
-      description: The Unix seconds at which a home first stored the reading; 0 if release 0.1.0 did.
+      description: The time that the writer stated, or else the Unix seconds at which a home first stored the reading; 0 if release 0.1.0 did.
     SilentKey:
       type: object
       description: Has key if the key is valid UTF-8, and key_base64 otherwise.
@@ -379,6 +387,7 @@ components:
         key_base64: {type: string, format: byte}
         generation: {$ref: "#/components/schemas/Generation"}
         sequence: {$ref: "#/components/schemas/Decimal"}
+        time: {$ref: "#/components/schemas/ReadingTime"}
         value: {type: string}
         value_base64: {type: string, format: byte}
     Record:

@@ -55,6 +55,15 @@ class VersionRequestsTest {
   }
 
   @Test
+  void passesTheTimeOfEachReading() {
+    sendRequest("PUT", "/k", "Lumen-Sequence: 1\r\nLumen-Time: 1700000000");
+    putBatch("{'key':'a','sequence':1,'time':1700000001,'value':''},{'key':'b','sequence':1,'value':''}");
+
+    assertThat(fixture.backend.writerTimes).containsExactly(1700000000L, 1700000001L, 0L);
+    assertThat(putBatch("{'key':'c','sequence':1,'time':4000000000,'value':''}")).startsWith("HTTP/1.1 400").contains("records[0]: time must be at most 60 s ahead");
+  }
+
+  @Test
   void jsonHasEveryGenerationExceptZero() {
     putBatch(
         "{'key':'a','generation':'40','sequence':1,'value':''},"
@@ -87,6 +96,8 @@ class VersionRequestsTest {
     "POST, /k:reset, Lumen-Generation: 31, above 31",
     "POST, /k:reset, Lumen-Generation: 1900000000000, one day ahead",
     "PUT, /k, Lumen-Sequence: 1900000000000:1, one day ahead",
+    "PUT, /k, 'Lumen-Sequence: 1\r\nLumen-Time: 1700000000000', Unix seconds",
+    "DELETE, /k, 'Lumen-Sequence: 1\r\nLumen-Time: 1700000000', only for a reading",
     "PUT, /k, 'Lumen-Sequence: 1\r\nLumen-Generation: 40', only for a reset",
     "DELETE, /k, Lumen-Sequence: 40:none, GENERATION:SEQUENCE"
   })

@@ -1,5 +1,6 @@
 package io.lumen.storage;
 
+import java.time.Instant;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lumen.client.RecordList;
@@ -91,6 +92,24 @@ class FastPathTest {
       batch.getBuffer().putInt(batch.getOffset(index) + Records.RECEIVE_TIME_OFFSET, times[index]);
     }
     return batch;
+  }
+
+  @Test
+  void overwriteKeepsAWritersTimeThatIsAheadOfTheClock() {
+    try (RecordStore fast = open("fast", StorageConfig.SMALL); RecordStore general = open("general", StorageConfig.TINY)) {
+      Instant time = Instant.ofEpochMilli(scheduler.getUnixMillis()).plusSeconds(50);
+      for (int sequence = 1; sequence <= 2; sequence++) {
+        RecordBatch batch = wrapDirect(new RecordList().add(createTaggedKey(0), 0, sequence, time, new byte[1]));
+        write(fast, batch, true);
+        write(general, batch, true);
+
+        for (RecordStore store : List.of(fast, general)) {
+          ByteBuffer stored = lookUp(store, batch).getFirst().order(ByteOrder.LITTLE_ENDIAN);
+          assertThat(Records.getReceiveTime(stored, 0)).isEqualTo(time.getEpochSecond());
+          assertThat(Records.compareCopies(stored, 0, batch.getBuffer(), 0)).as("it arrived before its time").isPositive();
+        }
+      }
+    }
   }
 
   /**

@@ -1,0 +1,83 @@
+package io.lumen.simulation.cluster;
+
+import static io.lumen.protocol.Outcome.OVERLOADED;
+import static io.lumen.protocol.Outcome.SAVED;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.lumen.client.RecordList;
+import io.lumen.protocol.KeyVersion;
+import java.time.Instant;
+import java.util.List;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** A write's own time takes the place of its receive time, on every copy. */
+class WriterTimeTest extends RawRecordFixture {
+  private static final byte[] KEY = (Meters.UNTRACKED_KEY_PREFIX + "timed").getBytes(UTF_8);
+
+  private long startSeconds;
+
+  @BeforeEach
+  void startNodes() {
+    startCluster(3);
+    startSeconds = cluster.getSimulation().getUnixMillis() / 1000;
+  }
+
+  private RecordList createReading(long generation, long leadSeconds, String value) {
+    return new RecordList().add(KEY, generation, 1, Instant.ofEpochSecond(startSeconds + leadSeconds), value.getBytes(UTF_8));
+  }
+
+  @ParameterizedTest(name = "generation={0}, leadSeconds={1}")
+  @CsvSource({"0, 55", "7, -86400", "1700000000000, -31536000"})
+  void timeSurvivesCatchUpAndReplay(long generation, long leadSeconds) {
+    getNode(2).kill();
+    assertThat(writeRecords(createReading(generation, leadSeconds, "a"))).containsExactly(SAVED);
+    getNode(2).start();
+    cluster.waitUntilStable();
+    getNode(0).kill();
+    getNode(0).start();
+    cluster.waitUntilStable();
+
+    assertThat(listHomes(KEY))
+        .extracting(home -> inspectRecord(home, KEY))
+        .allSatisfy(
+            record -> {
+              assertThat(record.getVersion(0)).isEqualTo(new KeyVersion(generation, 1, false));
+              assertThat(record.getWriterTime(0)).isEqualTo(startSeconds + leadSeconds);
+            });
+    assertThat(readRecords(List.of(KEY)).getReceiveTime(0)).isEqualTo(startSeconds + leadSeconds);
+  }
+
+  @Test
+  void valueThatArrivedFirstStaysAlthoughTheOtherHasAnEarlierTime() {
+    storeRecords(getNode(0), createReading(0, -10, "first"));
+    runForSeconds(2);
+    storeRecords(getNode(1), createReading(0, -5000, "second"));
+    storeRecords(getNode(2), createReading(0, -9000, "third"));
+
+    runForSeconds(60);
+
+    assertThat(listHomes(KEY)).extracting(home -> listValues(inspectRecord(home, KEY))).containsOnly(List.of("first"));
+  }
+
+  @Test
+  void routerRefusesATimeOverAMinuteAhead() {
+    assertThat(client.router().write(createReading(0, 62, "a")))
+        .failsWithin(0, TimeUnit.SECONDS)
+        .withThrowableOfType(ExecutionException.class)
+        .withMessageContaining("at most 60 s ahead");
+  }
+
+  @Test
+  void homesRefuseTheTimeOfAClientWhoseClockIsAhead() {
+    client.thread().getProcess().setClockOffsetMillis(TimeUnit.HOURS.toMillis(1));
+
+    assertThat(writeRecords(createReading(0, 3600, "a"))).containsExactly(OVERLOADED);
+    assertThat(writeRecords(createReading(0, 0, "b"))).containsExactly(SAVED);
+  }
+}
