@@ -222,13 +222,28 @@ class ReadingConverterTest {
   void takesATimeOnlyOnRequest() {
     assertThat(convertTime("arrival", "{\"time\":1772366400}")).isZero();
     assertThat(convertTime("timestamp", "{}")).isEqualTo(TIMESTAMP_MILLIS / 1000);
-    assertThatExceptionOfType(DataException.class).isThrownBy(() -> convertTime("field", "{}")).withMessageContaining("no time field 'time'");
-    assertThatExceptionOfType(DataException.class).isThrownBy(() -> convertTime("field", "{\"time\":0}")).withMessageContaining("Unix seconds");
+    assertThatExceptionOfType(DataException.class)
+        .isThrownBy(() -> convertTime("field", "{}"))
+        .withMessageContaining("no time field 'time'");
+    assertThatExceptionOfType(DataException.class)
+        .isThrownBy(() -> convertTime("field", "{\"time\":0}"))
+        .withMessageContaining("Unix seconds");
   }
 
   private static long convertTime(String source, String value) {
-    var config = new SinkConfig(Map.of(SinkConfig.SEEDS, "unused:1", SinkConfig.SEQUENCE_SOURCE, "timestamp", SinkConfig.TIME_SOURCE, source));
-    return config.createReadingConverter().convertRecord(createRecord("a", value), new byte[1]).time();
+    var config =
+        new SinkConfig(
+            Map.of(
+                SinkConfig.SEEDS,
+                "unused:1",
+                SinkConfig.SEQUENCE_SOURCE,
+                "timestamp",
+                SinkConfig.TIME_SOURCE,
+                source));
+    return config
+        .createReadingConverter()
+        .convertRecord(createRecord("a", value), new byte[1])
+        .time();
   }
 
   @Test

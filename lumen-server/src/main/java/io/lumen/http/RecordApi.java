@@ -152,7 +152,8 @@ final class RecordApi {
 
   private static void checkNoTime(Request request) {
     if (request.head().headers().contains(TIME_HEADER)) {
-      throw new IllegalArgumentException("the header %s is only for a reading".formatted(TIME_HEADER));
+      throw new IllegalArgumentException(
+          "the header %s is only for a reading".formatted(TIME_HEADER));
     }
   }
 
@@ -185,7 +186,7 @@ final class RecordApi {
   private CompletableFuture<Response> deleteRecord(Request request) {
     new Query(request.head()).checkAllTaken();
     checkNoTime(request);
- KeyVersion deletion = parseVersion(request);
+    KeyVersion deletion = parseVersion(request);
     byte[] key = decodeKey(request.path(), "");
     return reserveResult(request, 1, gateway.getBackend().findSetIndex(Partitions.compute(key)))
         .thenCompose(_ -> request.account().backend.deleteKey(key, deletion))
@@ -195,7 +196,8 @@ final class RecordApi {
   private CompletableFuture<Response> resetRecord(Request request) {
     new Query(request.head()).checkAllTaken();
     checkNoTime(request);
- String usage = "send the time of the reset in Unix milliseconds, and then write with Lumen-Sequence: GENERATION:SEQUENCE";
+    String usage =
+        "send the time of the reset in Unix milliseconds, and then write with Lumen-Sequence: GENERATION:SEQUENCE";
     long generation =
         RecordJson.parseNonNegative(
             "header " + GENERATION_HEADER, getRequiredHeader(request, GENERATION_HEADER, usage));

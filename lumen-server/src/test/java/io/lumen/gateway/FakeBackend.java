@@ -43,9 +43,9 @@ public final class FakeBackend implements Backend {
   private final Map<Runnable, Set<String>> pendingWrites = new LinkedHashMap<>();
 
   /** The writer's time of each written record, or 0. */
- public final List<Long> writerTimes = new ArrayList<>();
+  public final List<Long> writerTimes = new ArrayList<>();
 
- /** The clock of {@link #checkWritable}. */
+  /** The clock of {@link #checkWritable}. */
   private static final long UNIX_MILLIS = 1_800_000_000_000L;
 
   public boolean hasGenerationLevel = true;
@@ -84,8 +84,10 @@ public final class FakeBackend implements Backend {
 
   @Override
   public CompletableFuture<Outcome[]> write(RecordList records, Outcome[] outcomes) {
- for (int index = 0; index < records.size(); index++) { writerTimes.add(records.getWriterTime(index)); }
- CompletableFuture<Outcome[]> written =
+    for (int index = 0; index < records.size(); index++) {
+      writerTimes.add(records.getWriterTime(index));
+    }
+    CompletableFuture<Outcome[]> written =
         defer(
             () -> {
               for (int index = 0; index < records.size(); index++) {

@@ -57,10 +57,13 @@ class VersionRequestsTest {
   @Test
   void passesTheTimeOfEachReading() {
     sendRequest("PUT", "/k", "Lumen-Sequence: 1\r\nLumen-Time: 1700000000");
-    putBatch("{'key':'a','sequence':1,'time':1700000001,'value':''},{'key':'b','sequence':1,'value':''}");
+    putBatch(
+        "{'key':'a','sequence':1,'time':1700000001,'value':''},{'key':'b','sequence':1,'value':''}");
 
     assertThat(fixture.backend.writerTimes).containsExactly(1700000000L, 1700000001L, 0L);
-    assertThat(putBatch("{'key':'c','sequence':1,'time':4000000000,'value':''}")).startsWith("HTTP/1.1 400").contains("records[0]: time must be at most 60 s ahead");
+    assertThat(putBatch("{'key':'c','sequence':1,'time':4000000000,'value':''}"))
+        .startsWith("HTTP/1.1 400")
+        .contains("records[0]: time must be at most 60 s ahead");
   }
 
   @Test

@@ -37,16 +37,25 @@ class VersionCommandsTest {
   @Test
   void passesTheTimeOfEachReading() {
     assertThat(client.call("METER.PUTAT", "k", "7:1", "1700000000", "v")).isEqualTo("+SAVED\r\n");
-    assertThat(client.call("METER.MPUTAT", "a", "1", "1700000001", "x", "b", "2", "1700000002", "y")).isEqualTo("*2\r\n+SAVED\r\n+SAVED\r\n");
+    assertThat(
+            client.call("METER.MPUTAT", "a", "1", "1700000001", "x", "b", "2", "1700000002", "y"))
+        .isEqualTo("*2\r\n+SAVED\r\n+SAVED\r\n");
 
     assertThat(backend.writerTimes).containsExactly(1700000000L, 1700000001L, 1700000002L);
     assertThat(client.call("METER.GET", "b")).isEqualTo(encode("2", "y"));
   }
 
   @ParameterizedTest
-  @CsvSource({"0, Unix seconds", "1700000000000, Unix seconds", "noon, time must be an integer", "4000000000, 60 s ahead"})
+  @CsvSource({
+    "0, Unix seconds",
+    "1700000000000, Unix seconds",
+    "noon, time must be an integer",
+    "4000000000, 60 s ahead"
+  })
   void invalidTimeRefusesTheWholeCommand(String time, String expectedMessage) {
-    assertThat(client.call("METER.MPUTAT", "a", "1", "1700000001", "x", "b", "2", time, "y")).startsWith("-ERR").contains(expectedMessage);
+    assertThat(client.call("METER.MPUTAT", "a", "1", "1700000001", "x", "b", "2", time, "y"))
+        .startsWith("-ERR")
+        .contains(expectedMessage);
     assertThat(backend.versionsByKey).isEmpty();
   }
 

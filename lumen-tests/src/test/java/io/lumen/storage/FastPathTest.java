@@ -1,6 +1,5 @@
 package io.lumen.storage;
 
-import java.time.Instant;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lumen.client.RecordList;
@@ -12,6 +11,7 @@ import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -96,17 +96,23 @@ class FastPathTest {
 
   @Test
   void overwriteKeepsAWritersTimeThatIsAheadOfTheClock() {
-    try (RecordStore fast = open("fast", StorageConfig.SMALL); RecordStore general = open("general", StorageConfig.TINY)) {
+    try (RecordStore fast = open("fast", StorageConfig.SMALL);
+        RecordStore general = open("general", StorageConfig.TINY)) {
       Instant time = Instant.ofEpochMilli(scheduler.getUnixMillis()).plusSeconds(50);
       for (int sequence = 1; sequence <= 2; sequence++) {
-        RecordBatch batch = wrapDirect(new RecordList().add(createTaggedKey(0), 0, sequence, time, new byte[1]));
+        RecordBatch batch =
+            wrapDirect(new RecordList().add(createTaggedKey(0), 0, sequence, time, new byte[1]));
         write(fast, batch, true);
         write(general, batch, true);
 
         for (RecordStore store : List.of(fast, general)) {
-          ByteBuffer stored = lookUp(store, batch).getFirst().order(ByteOrder.LITTLE_ENDIAN);
+          var found = new RecordList();
+          store.lookUp(batch, (index, buffer, offset, _) -> found.set(index, buffer, offset));
+          ByteBuffer stored = found.getBuffer();
           assertThat(Records.getReceiveTime(stored, 0)).isEqualTo(time.getEpochSecond());
-          assertThat(Records.compareCopies(stored, 0, batch.getBuffer(), 0)).as("it arrived before its time").isPositive();
+          assertThat(Records.compareCopies(stored, 0, batch.getBuffer(), 0))
+              .as("it arrived before its time")
+              .isPositive();
         }
       }
     }

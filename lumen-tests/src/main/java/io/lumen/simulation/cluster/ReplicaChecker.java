@@ -63,7 +63,8 @@ public final class ReplicaChecker implements NodeListener {
                   && ring.getReplicaSet(it.meter().partition).findHome(node.getDiskId()) < 0);
     }
     for (ReplicaSet set : context.currentRing.getOwnSets()) {
-      if (node.getNode().getStore().isDiskFull() && !node.getNode().getVotingState().isCaughtUp(set)) {
+      if (node.getNode().getStore().isDiskFull()
+          && !node.getNode().getVotingState().isCaughtUp(set)) {
         recordOmissions(node, ring, set);
       }
       if (!checked.setIndexes().get(set.index()) && node.getNode().getVotingState().isVoting(set)) {

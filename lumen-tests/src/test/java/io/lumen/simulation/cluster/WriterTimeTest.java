@@ -29,7 +29,13 @@ class WriterTimeTest extends RawRecordFixture {
   }
 
   private RecordList createReading(long generation, long leadSeconds, String value) {
-    return new RecordList().add(KEY, generation, 1, Instant.ofEpochSecond(startSeconds + leadSeconds), value.getBytes(UTF_8));
+    return new RecordList()
+        .add(
+            KEY,
+            generation,
+            1,
+            Instant.ofEpochSecond(startSeconds + leadSeconds),
+            value.getBytes(UTF_8));
   }
 
   @ParameterizedTest(name = "generation={0}, leadSeconds={1}")
@@ -62,7 +68,9 @@ class WriterTimeTest extends RawRecordFixture {
 
     runForSeconds(60);
 
-    assertThat(listHomes(KEY)).extracting(home -> listValues(inspectRecord(home, KEY))).containsOnly(List.of("first"));
+    assertThat(listHomes(KEY))
+        .extracting(home -> listValues(inspectRecord(home, KEY)))
+        .containsOnly(List.of("first"));
   }
 
   @Test
