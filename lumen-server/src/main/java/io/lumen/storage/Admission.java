@@ -120,10 +120,7 @@ public final class Admission {
   private Verdict computeVerdict(RecordBatch batch, Purpose purpose, ConflictRule rule) {
     refusedIndexes.clear();
     int admittedBytes = batch.getByteCount();
-    // A chunk is less than twice as large as its record.
-    long maxTableGrowthBytes = 2L * admittedBytes + (long) batch.getCount() * INDEX_BYTES_PER_KEY;
-    if (maxTableGrowthBytes > getNewKeyAllowanceBytes(purpose)
-        || admittedBytes > getDiskAllowanceBytes(purpose)) {
+    if (!fitsAsNewKeys(batch.getCount(), admittedBytes, purpose)) {
       admittedBytes -= refuseExcessGrowth(batch, purpose, rule);
     }
     boolean isAllocating =
@@ -141,6 +138,14 @@ public final class Admission {
     }
     compactor.runStep(); // If every record is refused, no commit does it.
     return Verdict.FULL;
+  }
+
+  /** Returns whether the table and the disk may grow by these records, if all keys are new. */
+  boolean fitsAsNewKeys(int recordCount, int byteCount, Purpose purpose) {
+    // A chunk is less than twice as large as its record.
+    long maxTableGrowthBytes = 2L * byteCount + (long) recordCount * INDEX_BYTES_PER_KEY;
+    return maxTableGrowthBytes <= getNewKeyAllowanceBytes(purpose)
+        && byteCount <= getDiskAllowanceBytes(purpose);
   }
 
   /** A conflict takes no space, and must be reported, or a new home would get the record. */

@@ -10,7 +10,8 @@ import java.nio.ByteBuffer;
 public interface ApplyHook {
   /**
    * Returns whether {@link #onApply} must see two versions with these times, in Unix seconds. The
-   * pairs for which it is false must form an equivalence relation. It runs for every overwrite.
+   * pairs for which it is false must form an equivalence relation. It runs for every overwrite,
+   * also on workers while the event loop waits for them, and so must change no state.
    */
   boolean separatesTimes(long storedTime, long incomingTime);
 

@@ -3,6 +3,12 @@ package io.lumen.storage;
 import io.lumen.protocol.RecordBatch;
 import io.lumen.protocol.Records;
 import java.nio.ByteBuffer;
+import java.util.BitSet;
+import java.util.Comparator;
+import java.util.Queue;
+import java.util.concurrent.PriorityBlockingQueue;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.LongAccumulator;
 import java.util.zip.CRC32C;
 
 /** The bytes of one commit, as they will be on disk. It grows on demand; callers bound it. */
@@ -11,6 +17,11 @@ final class CommitBuffer {
 
   private final Memory memory;
   private final CRC32C checksum = new CRC32C();
+
+  /** The checksum of the first {@link #prefixBytes}; {@link #checksum} covers those after them. */
+  private int prefixChecksum;
+
+  private int prefixBytes;
   private ByteBuffer buffer;
   private int payloadBytes;
 
@@ -27,7 +38,9 @@ final class CommitBuffer {
   }
 
   void append(ByteBuffer source, int offset, int length) {
-    addToPayload(copyBytes(source, offset, length), length);
+    int targetOffset = ensureCapacity(length);
+    buffer.put(targetOffset, source, offset, length);
+    addToPayload(targetOffset, length);
   }
 
   /**
@@ -35,9 +48,18 @@ final class CommitBuffer {
    * their stored times.
    */
   long appendRecords(RecordBatch batch, int start, int end, int receiveTime) {
+    int length = batch.getOffset(end) - batch.getOffset(start);
+    int targetOffset = ensureCapacity(length);
+    long highestTime = copyRecords(batch, start, end, receiveTime, targetOffset);
+    addToPayload(targetOffset, length);
+    return highestTime;
+  }
+
+  /** Returns the highest of the stored times. */
+  private long copyRecords(
+      RecordBatch batch, int start, int end, int receiveTime, int targetOffset) {
     int sourceOffset = batch.getOffset(start);
-    int length = batch.getOffset(end) - sourceOffset;
-    int targetOffset = copyBytes(batch.getBuffer(), sourceOffset, length);
+    buffer.put(targetOffset, batch.getBuffer(), sourceOffset, batch.getOffset(end) - sourceOffset);
     long highestTime = 0;
     for (int index = start; index < end; index++) {
       int offset = batch.getOffset(index) + targetOffset - sourceOffset;
@@ -46,15 +68,13 @@ final class CommitBuffer {
       }
       highestTime = Math.max(highestTime, Records.getReceiveTime(buffer, offset));
     }
-    addToPayload(targetOffset, length);
     return highestTime;
   }
 
-  /** Copies the bytes to the end of the payload, and returns their offset in the buffer. */
-  private int copyBytes(ByteBuffer source, int offset, int length) {
+  /** Makes {@code length} more bytes fit, and returns the offset of the payload's end. */
+  private int ensureCapacity(int length) {
     int start = CommitHeader.BYTES + payloadBytes;
     buffer = memory.ensureCapacity(buffer, start + length, start);
-    buffer.put(start, source, offset, length);
     return start;
   }
 
@@ -66,7 +86,65 @@ final class CommitBuffer {
   }
 
   int getPayloadChecksum() {
-    return (int) checksum.getValue();
+    return Crc32cMath.combineChecksums(
+        prefixChecksum, (int) checksum.getValue(), payloadBytes - prefixBytes);
+  }
+
+  /** Lets several threads append up to {@code maxBytes}. No other method may run meanwhile. */
+  ConcurrentAppend startConcurrentAppend(int maxBytes) {
+    return new ConcurrentAppend(ensureCapacity(maxBytes));
+  }
+
+  /** Each call reserves the next range of the buffer, and fills and checksums it without a lock. */
+  final class ConcurrentAppend {
+    private record Range(int offset, int length, int checksum) {}
+
+    private final AtomicInteger endOffset;
+    private final LongAccumulator highestTime = new LongAccumulator(Math::max, 0);
+    private final Queue<Range> ranges =
+        new PriorityBlockingQueue<>(1, Comparator.comparingInt(Range::offset));
+
+    private ConcurrentAppend(int startOffset) {
+      endOffset = new AtomicInteger(startOffset);
+    }
+
+    /** Appends the records of the batch that are not in {@code skippedIndexes}. Thread-safe. */
+    void appendRecords(RecordBatch batch, BitSet skippedIndexes, int receiveTime) {
+      int length = batch.getByteCount();
+      for (int index = -1; (index = skippedIndexes.nextSetBit(index + 1)) >= 0; ) {
+        length -= batch.getOffset(index + 1) - batch.getOffset(index);
+      }
+      int rangeOffset = endOffset.getAndAdd(length);
+      int offset = rangeOffset;
+      for (int start = skippedIndexes.nextClearBit(0); start < batch.getCount(); ) {
+        int skippedIndex = skippedIndexes.nextSetBit(start);
+        int end = skippedIndex < 0 ? batch.getCount() : skippedIndex;
+        highestTime.accumulate(copyRecords(batch, start, end, receiveTime, offset));
+        offset += batch.getOffset(end) - batch.getOffset(start);
+        start = skippedIndexes.nextClearBit(end);
+      }
+      var rangeChecksum = new CRC32C();
+      rangeChecksum.update(buffer.slice(rangeOffset, length));
+      ranges.add(new Range(rangeOffset, length, (int) rangeChecksum.getValue()));
+    }
+
+    /** Returns the highest stored time of the appended records, or 0. */
+    long getHighestTime() {
+      return highestTime.get();
+    }
+
+    /** Adds the ranges to the payload, after every thread has ended, and returns their size. */
+    int finishAppend() {
+      int previousBytes = payloadBytes;
+      prefixChecksum = getPayloadChecksum();
+      for (Range range; (range = ranges.poll()) != null; payloadBytes += range.length()) {
+        prefixChecksum =
+            Crc32cMath.combineChecksums(prefixChecksum, range.checksum(), range.length());
+      }
+      prefixBytes = payloadBytes;
+      checksum.reset();
+      return payloadBytes - previousBytes;
+    }
   }
 
   /** Adds the header and the padding, and returns a view that is valid until {@link #clear}. */
@@ -79,6 +157,8 @@ final class CommitBuffer {
 
   void clear() {
     payloadBytes = 0;
+    prefixBytes = 0;
+    prefixChecksum = 0;
     checksum.reset();
   }
 

@@ -180,6 +180,16 @@ final class LogCleaner {
     }
   }
 
+  /** The same for the records of many frames, which get as many steps as they would singly. */
+  void onGroupAppended() {
+    int writtenBytes = log.getOpenBuffer().getPayloadBytes() - steppedBytes;
+    int stepCount = log.isDiskFull() ? 0 : writtenBytes / STEP_INTERVAL_BYTES;
+    for (int step = 0; step < stepCount; step++) {
+      runStep(writtenBytes / stepCount);
+      steppedBytes = log.getOpenBuffer().getPayloadBytes();
+    }
+  }
+
   /** Adds the last copies to the open commit, and returns the start position that it may carry. */
   long finishCommit() {
     runStep(CommitHeader.computeSize(log.getOpenBuffer().getPayloadBytes()) - steppedBytes);

@@ -36,6 +36,15 @@ final class RecordApplier {
     hook = newHook;
   }
 
+  @Nullable ApplyHook getHook() {
+    return hook;
+  }
+
+  /** Counts records that a {@link ParallelApplier} has logged. */
+  void addAppliedBytes(int byteCount) {
+    appliedBytes += byteCount;
+  }
+
   void setGenerationLimit(long generation) {
     generationLimit = generation;
   }
