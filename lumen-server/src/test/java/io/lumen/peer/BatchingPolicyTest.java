@@ -5,14 +5,18 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class BatchingPolicyTest {
   private static final long COMMIT_NANOS = MICROSECONDS.toNanos(500);
   private static final long MIN_CYCLE_NANOS = MICROSECONDS.toNanos(750);
   private static final double HIGH_BYTES_PER_NANO = 0.25;
+  private static final double LOW_BYTES_PER_NANO = 0.0065;
 
   private final BatchingPolicy policy = new BatchingPolicy(0);
   private long nowNanos;
+  private int commitCount;
 
   /** Models a sender that writes at most {@code windowBytes} per commit; returns its mean rate. */
   private double runSender(int seconds, double bytesPerNano, int windowBytes) {
@@ -26,25 +30,66 @@ class BatchingPolicyTest {
       nowNanos += cycleNanos;
       policy.recordCommit(nowNanos - COMMIT_NANOS, nowNanos, cycleBytes, cycleBytes - earlyBytes);
       totalBytes += cycleBytes;
+      commitCount++;
     }
     return totalBytes / (double) (nowNanos - startNanos);
   }
 
-  @Test
-  void addsNoDelayAtLowRate() {
-    runSender(10, 0.0065, Integer.MAX_VALUE);
-
-    assertThat(policy.getIntervalNanos()).isZero();
+  /**
+   * Models a sender that waits for each commit, and then for {@code thinkNanos}; returns the
+   * fraction of its writes that the policy has delayed.
+   */
+  private double runSequentialSender(int seconds, long thinkNanos, int writeBytes) {
+    long endNanos = nowNanos + SECONDS.toNanos(seconds);
+    int writeCount = 0;
+    int delayedCount = 0;
+    for (; nowNanos < endNanos; writeCount++) {
+      delayedCount += policy.getIntervalNanos() > COMMIT_NANOS + thinkNanos ? 1 : 0;
+      nowNanos += Math.max(COMMIT_NANOS + thinkNanos, policy.getIntervalNanos());
+      policy.recordCommit(nowNanos - COMMIT_NANOS, nowNanos, writeBytes, 0);
+    }
+    return (double) delayedCount / writeCount;
   }
 
   @Test
-  void reachesMaximumAtHighRateAndReturnsToZero() {
-    runSender(1, HIGH_BYTES_PER_NANO, Integer.MAX_VALUE);
-    assertThat(policy.getIntervalNanos()).isEqualTo(BatchingPolicy.MAX_INTERVAL_NANOS);
+  void savesMostCommitsOfSteadyStreamAtLowRate() {
+    runSender(10, LOW_BYTES_PER_NANO, Integer.MAX_VALUE);
+    commitCount = 0;
 
-    runSender(1, 0.0001, Integer.MAX_VALUE);
+    runSender(60, LOW_BYTES_PER_NANO, Integer.MAX_VALUE);
 
-    assertThat(policy.getIntervalNanos()).isZero();
+    assertThat(SECONDS.toNanos(60) / commitCount)
+        .isBetween(BatchingPolicy.MAX_INTERVAL_NANOS * 9 / 10, BatchingPolicy.MAX_INTERVAL_NANOS);
+  }
+
+  @Test
+  void usesShortestIntervalAtHighRate() {
+    runSender(3, HIGH_BYTES_PER_NANO, Integer.MAX_VALUE);
+
+    assertThat(policy.getIntervalNanos()).isEqualTo(BatchingPolicy.MIN_INTERVAL_NANOS);
+    assertThat(policy.isRateLow()).isFalse();
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {200, 1000, 4000})
+  void rarelyDelaysSequentialSender(long thinkMicros) {
+    assertThat(runSequentialSender(60, MICROSECONDS.toNanos(thinkMicros), 5000)).isLessThan(0.002);
+  }
+
+  @Test
+  void neverDelaysInfrequentWrites() {
+    assertThat(runSequentialSender(60, MICROSECONDS.toNanos(6000), 5000)).isZero();
+  }
+
+  /** The rate does not change when the sequential sender replaces the stream. */
+  @Test
+  void stopsDelayingSequentialSenderThatFollowsStream() {
+    runSender(30, LOW_BYTES_PER_NANO, Integer.MAX_VALUE);
+    int writeBytes = (int) (LOW_BYTES_PER_NANO * BatchingPolicy.MAX_INTERVAL_NANOS);
+
+    runSequentialSender(7, MIN_CYCLE_NANOS, writeBytes);
+
+    assertThat(runSequentialSender(60, MIN_CYCLE_NANOS, writeBytes)).isLessThan(0.002);
   }
 
   @Test
