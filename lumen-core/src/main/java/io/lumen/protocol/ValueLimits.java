@@ -5,9 +5,26 @@ import java.nio.ByteBuffer;
 /**
  * The <em>value limit</em> of a key to look up: its reader needs only that many bytes of the value.
  * The value hash field holds it, and 0 means no limit.
+ *
+ * <p>A key with a limit may also have the <em>cover</em> flag: the homes answer from memory without
+ * waiting for a commit, and the coordinator returns the highest version without a write-back. That
+ * result is an upper bound on the acknowledged versions, but may be lost, so no caller sees it.
  */
 public final class ValueLimits {
+  private static final long COVER_FLAG = 1L << 62;
+
   private ValueLimits() {}
+
+  /** Sets the cover flag of a key that has a limit. It needs {@link Versions#GENERATION_LEVEL}. */
+  public static void setCoverFlag(ByteBuffer keys, int offset) {
+    keys.putLong(
+        offset + Records.VALUE_HASH_OFFSET, Records.getValueHash(keys, offset) | COVER_FLAG);
+  }
+
+  public static boolean hasCoverFlag(ByteBuffer keys, int offset) {
+    return (Records.getValueHash(keys, offset) & COVER_FLAG) != 0
+        && Records.getSequence(keys, offset) == Records.ABSENT;
+  }
 
   /** {@code maxValueLength} must be positive. */
   public static void setLimit(ByteBuffer keys, int offset, int maxValueLength) {
@@ -16,13 +33,13 @@ public final class ValueLimits {
 
   /** Returns {@link Limits#MAX_VALUE_BYTES} for a key without a limit. */
   public static int getLimit(ByteBuffer keys, int offset) {
-    long limit = Records.getValueHash(keys, offset);
+    long limit = Records.getValueHash(keys, offset) & ~COVER_FLAG;
     return limit > 0 && Records.getSequence(keys, offset) == Records.ABSENT
         ? (int) Math.min(limit, Limits.MAX_VALUE_BYTES)
         : Limits.MAX_VALUE_BYTES;
   }
 
-  /** Removes the limit of each key in the remaining bytes. */
+  /** Removes the limit and the cover flag of each key in the remaining bytes. */
   public static void clearLimits(ByteBuffer keys) {
     for (int offset = keys.position();
         offset < keys.limit();

@@ -20,7 +20,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Invariant: a version is returned only if the homes that reported it form a quorum, or after it
  * was written back to a quorum under the fence of this round. A truncated value is never written
- * back. {@link ConflictPolicy} covers two values of one version.
+ * back. {@link ConflictPolicy} covers two values of one version. A key with the cover flag of
+ * {@link io.lumen.protocol.ValueLimits} needs no write-back, unless it has such a conflict.
  */
 public final class ReadRound extends Round {
   /** Receives the result of each key. */
@@ -30,6 +31,11 @@ public final class ReadRound extends Round {
 
     /** The homes hold two values of the key's version; see {@link ConflictPolicy#REPORT}. */
     void onConflict(int index);
+
+    /** Returns whether the key at {@code index} needs only an upper bound on its version. */
+    default boolean isCover(int index) {
+      return false;
+    }
 
     /** A resolving read has selected this value, which no quorum may hold yet. */
     default void onWinningValue(int index, ByteBuffer buffer, int offset) {}
@@ -162,10 +168,11 @@ public final class ReadRound extends Round {
   private void compareRecords(int index, int voteMask) {
     int newestOffset = votes.findNewestOffset(voteMask);
     int newestMask = votes.findDuplicateMask(voteMask, newestOffset);
-    if (policy.requiresMajority()
-        && votes.findVersionMask(voteMask & ~newestMask, newestOffset) != 0) {
+    boolean hasConflict = votes.findVersionMask(voteMask & ~newestMask, newestOffset) != 0;
+    if (hasConflict && policy.requiresMajority()) {
       handleConflict(index, voteMask, newestOffset);
-    } else if (needsWriteBack(newestMask)) {
+    } else if (needsWriteBack(newestMask)
+        && (hasConflict || policy.isResolving() || !listener.isCover(index))) {
       needsValues |= exceptions != null && exceptions.isTruncated(index);
       getNewestVersions().addRecord(index, newestOffset);
     } else if (policy.isResolving() && Records.getSequence(votes.getBuffer(), newestOffset) >= 0) {

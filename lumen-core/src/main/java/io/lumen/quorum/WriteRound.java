@@ -126,7 +126,7 @@ public final class WriteRound extends Round {
   }
 
   /** The voter with the highest version decides a record's outcome. */
-  private static int getPrecedence(Outcome outcome) {
+  public static int getPrecedence(Outcome outcome) {
     return switch (outcome) {
       case STALE_GENERATION -> 3;
       case SUPERSEDED -> 2;

@@ -2,115 +2,180 @@ package io.lumen.routing;
 
 import io.lumen.client.RecordList;
 import io.lumen.protocol.Records;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A hash table of references to records, by key, with linear probing. It has no object for an
- * element, because every write passes through it.
+ * Finds the unanswered write of a key. Every write passes through it, so it allocates nothing for a
+ * record, stores no reference for it, and never deletes one.
+ *
+ * <p>A slot has a key's hash and serial number, which identifies its owner. Only a matching hash
+ * makes the table ask the owner whether the slot has expired. Once half of the slots may be used,
+ * it is rebuilt from the owners that remain. See journal/decisions/write-order.md.
  */
 final class KeyTable {
-  /** Keeps a record in its list for as long as the table refers to it. */
-  interface Owner {
-    RecordList getRecords();
+  /** The record index of a key that its owner no longer has. */
+  static final int EXPIRED = -1;
+
+  /** Some keys with consecutive serial numbers. */
+  abstract static class Owner {
+    final int[] keyHashes;
+    private int firstSerial;
+
+    Owner(int... keyHashes) {
+      this.keyHashes = keyHashes;
+    }
+
+    abstract RecordList getRecords();
+
+    /** Returns the index in {@link #getRecords} of a record with that key, or {@link #EXPIRED}. */
+    abstract int getRecordIndex(int keyIndex);
   }
 
-  private static final int INITIAL_CAPACITY = 4;
+  private static final int MIN_CAPACITY = 64;
+  private static final int MIN_SLOTS_PER_KEY = 4;
   private static final int MIN_SHRUNK_CAPACITY = 32 << 10;
-  private static final int SHRINK_FACTOR = 16;
+  private static final int MAX_SLOTS_PER_KEY = 64;
 
-  private @Nullable Owner[] owners = new Owner[INITIAL_CAPACITY];
+  /** The key hash in the upper half and the serial in the lower, or 0 if the slot is empty. */
+  private long[] slots = new long[MIN_CAPACITY];
 
-  /** The key hash in the upper half, and the index in the owner's list in the lower. */
-  private long[] elements = new long[INITIAL_CAPACITY];
+  /** In the order of {@link #firstSerials}. A removed owner is null. */
+  private @Nullable Owner[] owners = new Owner[1];
 
-  private int size;
+  private int[] firstSerials = new int[1];
+  private int ownerCount;
+  private int nextSerial = 1;
 
-  /** Adds a record and returns -1, or returns the slot of the record that has its key. */
-  int addIfAbsent(Owner owner, int index) {
-    RecordList records = owner.getRecords();
-    int keyHash = hashKey(records, index);
+  /** The keys of the owners that remain, expired ones included. */
+  private int keyCount;
+
+  static int[] hashKeys(RecordList records) {
+    int[] keyHashes = new int[records.size()];
+    for (int index = 0; index < keyHashes.length; index++) {
+      keyHashes[index] = (int) Records.hashKey(records.getBuffer(), records.getOffset(index));
+    }
+    return keyHashes;
+  }
+
+  /** Reserves the slots for {@link #addIfAbsent} of each key of {@code owner}. */
+  void addOwner(Owner owner) {
+    if (nextSerial + owner.keyHashes.length > slots.length / 2
+        || (slots.length > MIN_SHRUNK_CAPACITY
+            && keyCount + owner.keyHashes.length < slots.length / MAX_SLOTS_PER_KEY)) {
+      rebuildTable(owner.keyHashes.length);
+    }
+    appendOwner(owner);
+  }
+
+  private void appendOwner(Owner owner) {
+    if (ownerCount == owners.length) {
+      owners = Arrays.copyOf(owners, 2 * ownerCount);
+      firstSerials = Arrays.copyOf(firstSerials, 2 * ownerCount);
+    }
+    owner.firstSerial = nextSerial;
+    owners[ownerCount] = owner;
+    firstSerials[ownerCount++] = nextSerial;
+    nextSerial += owner.keyHashes.length;
+    keyCount += owner.keyHashes.length;
+  }
+
+  /** Makes all slots of {@code owner} expire. */
+  void removeOwner(Owner owner) {
+    owners[findOwnerIndex(owner.firstSerial)] = null;
+    keyCount -= owner.keyHashes.length;
+  }
+
+  /**
+   * Adds the key at {@code index} of the owner that was added last, and returns -1; or returns the
+   * slot that has this key.
+   */
+  int addIfAbsent(Owner owner, RecordList records, int index) {
+    int keyHash = owner.keyHashes[index];
+    int expiredSlot = -1;
     int slot = wrapSlot(keyHash);
-    for (Owner other = owners[slot]; other != null; other = owners[slot]) {
-      if (getKeyHash(slot) == keyHash
-          && Records.haveSameKey(
-              records.getBuffer(),
-              records.getOffset(index),
-              other.getRecords().getBuffer(),
-              other.getRecords().getOffset(getIndex(slot)))) {
+    for (; slots[slot] != 0; slot = wrapSlot(slot + 1)) {
+      if ((int) (slots[slot] >> Integer.SIZE) != keyHash) {
+        continue;
+      }
+      Owner other = getOwner(slot);
+      int otherIndex = other == null ? EXPIRED : other.getRecordIndex(getIndex(slot));
+      if (other == null || otherIndex == EXPIRED) {
+        // Without the reuse, each write of a hot key would lengthen its probe sequence.
+        expiredSlot = slot;
+      } else if (Records.haveSameKey(
+          records.getBuffer(),
+          records.getOffset(index),
+          other.getRecords().getBuffer(),
+          other.getRecords().getOffset(otherIndex))) {
         return slot;
       }
-      slot = wrapSlot(slot + 1);
     }
-    owners[slot] = owner;
-    elements[slot] = (long) keyHash << Integer.SIZE | index;
-    if (++size > owners.length / 2) {
-      resizeTable(2 * owners.length);
-    }
+    setSlot(expiredSlot < 0 ? slot : expiredSlot, owner, index);
     return -1;
   }
 
+  /** Returns null if the owner has been removed. */
   @Nullable Owner getOwner(int slot) {
-    return owners[slot];
+    return owners[findOwnerIndex((int) slots[slot])];
   }
 
+  /** Returns the index of the slot's key in its owner. */
   int getIndex(int slot) {
-    return (int) elements[slot];
+    int serial = (int) slots[slot];
+    return serial - firstSerials[findOwnerIndex(serial)];
   }
 
-  /** Makes {@code slot} refer to the first record of {@code owner}, which has the same key. */
+  /** Adds {@code owner}, whose only key is that of {@code slot}. */
   void replaceOwner(int slot, Owner owner) {
-    owners[slot] = owner;
-    elements[slot] -= getIndex(slot);
+    appendOwner(owner);
+    setSlot(slot, owner, 0);
   }
 
-  /** Removes a record that the table refers to. */
-  void removeRecord(Owner owner, int index) {
-    int freeSlot = wrapSlot(hashKey(owner.getRecords(), index));
-    while (!owner.equals(owners[freeSlot]) || getIndex(freeSlot) != index) {
-      if (owners[freeSlot] == null) {
-        throw new IllegalStateException("A record is not in the key table: index=" + index);
-      }
-      freeSlot = wrapSlot(freeSlot + 1);
-    }
-    for (int slot = wrapSlot(freeSlot + 1); owners[slot] != null; slot = wrapSlot(slot + 1)) {
-      if (wrapSlot(slot - getKeyHash(slot)) >= wrapSlot(slot - freeSlot)) {
-        owners[freeSlot] = owners[slot];
-        elements[freeSlot] = elements[slot];
-        freeSlot = slot;
-      }
-    }
-    owners[freeSlot] = null;
-    if (--size < owners.length / SHRINK_FACTOR && owners.length > MIN_SHRUNK_CAPACITY) {
-      resizeTable(owners.length / 2);
-    }
+  private int findOwnerIndex(int serial) {
+    int index = Arrays.binarySearch(firstSerials, 0, ownerCount, serial);
+    return index >= 0 ? index : -index - 2;
   }
 
-  private void resizeTable(int capacity) {
+  private void rebuildTable(int addedKeyCount) {
+    int minCapacity = Math.max(MIN_CAPACITY, MIN_SLOTS_PER_KEY * (keyCount + addedKeyCount));
+    int capacity = Integer.highestOneBit(2 * minCapacity - 1);
+    if (capacity > slots.length || slots.length > Math.max(capacity, MIN_SHRUNK_CAPACITY)) {
+      slots = new long[capacity];
+    } else {
+      Arrays.fill(slots, 0);
+    }
     @Nullable Owner[] oldOwners = owners;
-    long[] oldElements = elements;
-    owners = new Owner[capacity];
-    elements = new long[capacity];
-    for (int oldSlot = 0; oldSlot < oldOwners.length; oldSlot++) {
-      if (oldOwners[oldSlot] != null) {
-        int slot = wrapSlot((int) (oldElements[oldSlot] >> Integer.SIZE));
-        while (owners[slot] != null) {
+    owners = new Owner[Math.max(1, ownerCount)];
+    firstSerials = new int[owners.length];
+    ownerCount = 0;
+    nextSerial = 1;
+    keyCount = 0;
+    for (Owner owner : oldOwners) {
+      if (owner != null) {
+        reinsertOwner(owner);
+      }
+    }
+  }
+
+  private void reinsertOwner(Owner owner) {
+    appendOwner(owner);
+    for (int index = 0; index < owner.keyHashes.length; index++) {
+      if (owner.getRecordIndex(index) != EXPIRED) {
+        int slot = wrapSlot(owner.keyHashes[index]);
+        while (slots[slot] != 0) {
           slot = wrapSlot(slot + 1);
         }
-        owners[slot] = oldOwners[oldSlot];
-        elements[slot] = oldElements[oldSlot];
+        setSlot(slot, owner, index);
       }
     }
   }
 
-  private static int hashKey(RecordList records, int index) {
-    return (int) Records.hashKey(records.getBuffer(), records.getOffset(index));
-  }
-
-  private int getKeyHash(int slot) {
-    return (int) (elements[slot] >> Integer.SIZE);
+  private void setSlot(int slot, Owner owner, int index) {
+    slots[slot] = (long) owner.keyHashes[index] << Integer.SIZE | (owner.firstSerial + index);
   }
 
   private int wrapSlot(int slot) {
-    return slot & (owners.length - 1);
+    return slot & (slots.length - 1);
   }
 }

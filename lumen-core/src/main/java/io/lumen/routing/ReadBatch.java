@@ -88,6 +88,16 @@ final class ReadBatch extends Batch {
       super(route, sendNanos, maxAttemptKeys, excludedSlots);
     }
 
+    /** A key that another attempt has answered needs no write-back either. */
+    @Override
+    public boolean isCover(int index) {
+      Request request = getRequest(getSlot(index));
+      return request == null
+          || ValueLimits.hasCoverFlag(
+              request.getRecords().getBuffer(),
+              request.getRecords().getOffset(getIndex(getSlot(index))));
+    }
+
     @Override
     public void onConflict(int index) {
       conflictSlots = conflictSlots == null ? new BitSet() : conflictSlots;

@@ -37,12 +37,15 @@ abstract sealed class Request {
 
     void markSent(int index);
 
-    /** Ends the record at {@code index}, and returns its outcome in the order of the calls. */
-    Outcome finishRecord(int index, Outcome outcome);
+    /** Takes the verdict of a chained record, which ends later by {@link Write#setOutcome}. */
+    void recordVerdict(int index, Outcome verdict);
+
+    /** Called once the record at {@code index} has its outcome. */
+    void onRecordFinished(int index);
   }
 
-  /** The offset and the outcome of a record. */
-  private static final int RETAINED_BYTES_PER_RECORD = 8;
+  /** The offset, the outcome and the key hash of a record. */
+  private static final int RETAINED_BYTES_PER_RECORD = 12;
 
   final Origin origin;
   final int recordCount;
@@ -204,13 +207,46 @@ abstract sealed class Request {
 
     @Override
     void finishRecord(int index, Outcome verdict) {
-      Outcome outcome = order == null ? verdict : order.finishRecord(index, verdict);
+      if (order != null && order.isChained(index)) {
+        order.recordVerdict(index, verdict);
+      } else {
+        setOutcome(index, verdict);
+      }
+    }
+
+    /** Ends the record at {@code index} with its outcome in the order of the calls. */
+    void setOutcome(int index, Outcome outcome) {
       if (hasOtherOutcomes || outcome != Outcome.SAVED) {
         hasOtherOutcomes = true;
         outcomes[index] =
             outcome.isRefusal() && outcomes[index] == Outcome.TIMEOUT ? Outcome.TIMEOUT : outcome;
       }
       countRecord(index);
+      if (order != null) {
+        order.onRecordFinished(index);
+      }
+    }
+
+    /**
+     * Returns the verdict for the record at {@code index} of a home that holds the record at {@code
+     * storedIndex}, or null if that has a lower version.
+     */
+    @Nullable Outcome findImpliedOutcome(int index, RecordList stored, int storedIndex) {
+      ByteBuffer buffer = getRecords().getBuffer();
+      int offset = getRecords().getOffset(index);
+      ByteBuffer storedBuffer = stored.getBuffer();
+      int storedOffset = stored.getOffset(storedIndex);
+      int versionOrder = Records.compareIgnoringValues(buffer, offset, storedBuffer, storedOffset);
+      if (versionOrder < 0) {
+        return Records.compareGenerations(buffer, offset, storedBuffer, storedOffset) < 0
+            ? Outcome.STALE_GENERATION
+            : Outcome.SUPERSEDED;
+      } else if (versionOrder == 0) {
+        return Records.isDuplicate(buffer, offset, storedBuffer, storedOffset)
+            ? Outcome.SAVED
+            : Outcome.CONFLICT;
+      }
+      return null;
     }
 
     /** Passes a record that only a read can decide to its resolver, or ends it for its sender. */

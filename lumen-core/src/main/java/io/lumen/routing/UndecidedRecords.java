@@ -4,9 +4,7 @@ import io.lumen.client.RecordList;
 import io.lumen.network.Scheduler;
 import io.lumen.protocol.Outcome;
 import io.lumen.protocol.OutcomeCodes;
-import io.lumen.protocol.Records;
 import io.lumen.protocol.Versions;
-import java.nio.ByteBuffer;
 import java.util.BitSet;
 import java.util.Map;
 import java.util.Objects;
@@ -85,21 +83,13 @@ final class UndecidedRecords implements IntConsumer {
 
   /** Returns the outcome that the version on a quorum implies, or null to send the record again. */
   private @Nullable Outcome findOutcome(int index, RecordList stored, int storedIndex) {
-    ByteBuffer buffer = request.getRecords().getBuffer();
-    int offset = request.getRecords().getOffset(index);
-    ByteBuffer storedBuffer = stored.getBuffer();
-    int storedOffset = stored.getOffset(storedIndex);
-    int generationOrder = Records.compareGenerations(buffer, offset, storedBuffer, storedOffset);
-    int order = Records.compareIgnoringValues(buffer, offset, storedBuffer, storedOffset);
-    if (order < 0) {
-      return generationOrder < 0 ? Outcome.STALE_GENERATION : Outcome.SUPERSEDED;
-    } else if (order == 0) {
-      return Records.isDuplicate(buffer, offset, storedBuffer, storedOffset)
-          ? Outcome.SAVED
-          : Outcome.CONFLICT;
+    Outcome impliedOutcome = request.findImpliedOutcome(index, stored, storedIndex);
+    if (impliedOutcome != null) {
+      return impliedOutcome;
     }
     boolean canBeStored =
-        generationOrder == 0 || environment.getFeatureLevel() >= Versions.GENERATION_LEVEL;
+        request.getRecords().getGeneration(index) == stored.getGeneration(storedIndex)
+            || environment.getFeatureLevel() >= Versions.GENERATION_LEVEL;
     return canBeStored && scheduler.getNanos() - request.deadlineNanos < 0 ? null : Outcome.TIMEOUT;
   }
 }

@@ -1,27 +1,40 @@
 package io.lumen.routing;
 
 import io.lumen.client.RecordList;
+import io.lumen.protocol.KeyVersion;
 import io.lumen.protocol.Outcome;
 import io.lumen.protocol.Records;
 import io.lumen.protocol.ValueLimits;
+import io.lumen.quorum.WriteRound;
 import java.util.ArrayList;
-import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The overlapping writes of one key, in the order of their calls. It decides when each is sent, and
- * gives each the outcome of that order. See journal/bugs/gateways/false-superseded-in-pipeline.md.
+ * The overlapping writes of one key, in the order of their calls. Each is sent, needs its own
+ * quorum, and gets the outcome of sequential execution, in whatever order the homes see them. See
+ * journal/decisions/write-order.md.
  *
- * <p>Invariant: a write is sent only when each earlier one is finished, or can be <em>judged</em>
- * without its homes' verdict. That takes a <em>cover</em>: a read, or an earlier write that ends as
- * SAVED, which was sent after that write's call. Either bounds every version acknowledged before
- * the call. A write also waits for the earlier ones that are not below it, or have another
- * generation. So the first unfinished write never waits.
+ * <p>A write is <em>open</em> until it has a <em>verdict</em> from its homes or its queue. A
+ * <em>cover</em> of a write is an upper bound on the versions acknowledged before its call: the
+ * result of a read, or a write with the verdict SAVED, that was sent after that call.
+ *
+ * <p>Invariants:
+ *
+ * <ol>
+ *   <li>A write is held while an earlier open one has another generation, its version with another
+ *       value, or a lower version and no cover. So the first open write is never held.
+ *   <li>The outcome that a write's first cover implies replaces the verdict SUPERSEDED, which a
+ *       later write may have caused.
+ *   <li>A write with a quorum finishes after the earlier ones that are not lower, and takes account
+ *       of their outcomes, because it may have passed them.
+ * </ol>
  */
-final class WriteChain implements KeyTable.Owner {
-  /** A read covers at least this part of the held writes, so a hot key has few reads in flight. */
+final class WriteChain extends KeyTable.Owner {
+  /** A concurrent read covers at least this part of the held writes, so a hot key has few. */
   private static final int READS_PER_ROUND_TRIP = 16;
 
   /** Concurrent reads of a sealed key would use up the budget for its retries. */
@@ -32,32 +45,29 @@ final class WriteChain implements KeyTable.Owner {
     private final Request.Write request;
     private final int index;
     private final int byteCount;
+    private final KeyVersion version;
     private final long serial = nextSerial++;
     private boolean isHeld;
-    private boolean isFinished;
-
-    /** Whether it was compared with the version that a cover has found or saved. */
-    private boolean isCovered;
 
     /** The entries below this serial were added before its first attempt; 0 if that is unknown. */
     private long sentEndSerial;
 
-    /** The outcome that its homes or its queue gave it; null if it ended while it was held. */
+    /** The outcome that its first cover implies. */
+    private @Nullable Outcome coveredOutcome;
+
+    /** The outcome that the finished earlier writes imply, unless a higher version is stored. */
+    private @Nullable Outcome inheritedOutcome;
+
+    /** Whether a quorum holds its version or a higher one, so that no value of it can still win. */
+    private boolean isValueDecided;
+
     private @Nullable Outcome verdict;
-
-    /** The outcome that a durable version implies, or null if none is known to be as high. */
-    private @Nullable Outcome impliedOutcome;
-
-    /** What the caller got for {@link #verdict}. */
-    private @Nullable Outcome finalOutcome;
-
-    /** Its record after a verdict, if held writes need it, because the request may not keep it. */
-    private @Nullable RecordList copy;
 
     private Entry(Request.Write request, int index) {
       this.request = request;
       this.index = index;
       byteCount = request.getRecordSize(index);
+      version = request.getRecords().getVersion(index);
     }
 
     WriteChain getChain() {
@@ -69,81 +79,23 @@ final class WriteChain implements KeyTable.Owner {
     }
 
     void markSent() {
-      if (sentEndSerial == 0) {
+      if (!hasAttempt()) {
         sentEndSerial = nextSerial;
       }
     }
 
-    /** Returns the outcome that it would have had if no later write had been sent. */
-    Outcome finishWrite(Outcome outcome) {
-      RecordList records = request.getRecords();
-      Outcome result = outcome;
-      if (outcome == Outcome.SUPERSEDED && serial < maxSentSerial) {
-        result = impliedOutcome == null ? Outcome.SAVED : impliedOutcome;
-      }
-      isFinished = true;
-      if (!isHeld) {
-        verdict = outcome;
-        finalOutcome = result;
-        if (heldCount > 0) {
-          copy = new RecordList(1, request.getRecordSize(index));
-          copy.set(0, records.getBuffer(), records.getOffset(index));
-        }
-        isLastWriteRejected =
-            result == Outcome.SUPERSEDED
-                || result == Outcome.CONFLICT
-                || result == Outcome.STALE_GENERATION;
-      }
+    private boolean hasAttempt() {
+      return sentEndSerial != 0;
+    }
+
+    /** {@link #advanceWrites} must follow. */
+    void recordVerdict(Outcome newVerdict) {
       setHeld(false);
-      expiryOutcome =
-          result == Outcome.UNAVAILABLE || result == Outcome.TIMEOUT ? result : Outcome.OVERLOADED;
-      hasChanged = true;
-      return result;
-    }
-
-    private RecordList getCopy() {
-      return Objects.requireNonNull(copy);
-    }
-
-    /** Takes account of an earlier write that ended as SUPERSEDED or CONFLICT. */
-    private void recordRejected(Entry earlier) {
-      int order = compareWith(earlier.getCopy(), 0);
-      if (order < 0 || (order == 0 && earlier.finalOutcome == Outcome.SUPERSEDED)) {
-        impliedOutcome = Outcome.SUPERSEDED;
-      } else if (order == 0 && impliedOutcome == null && hasValueOf(earlier.getCopy())) {
-        impliedOutcome = Outcome.CONFLICT;
+      verdict = newVerdict == Outcome.SUPERSEDED && mayBeOvertaken() ? coveredOutcome : newVerdict;
+      if (newVerdict == Outcome.SAVED) {
+        applyCover(sentEndSerial, request.getRecords(), index);
       }
-    }
-
-    private boolean hasGenerationOf(Entry other) {
-      return request.getRecords().getGeneration(index)
-          == other.request.getRecords().getGeneration(other.index);
-    }
-
-    private boolean hasValueOf(RecordList other) {
-      return Arrays.equals(request.getRecords().getValue(index), other.getValue(0));
-    }
-
-    /**
-     * Gives its refusal to the held write {@code later} if that was pending at its attempt, is not
-     * above it, and needs as much space. Such writes would otherwise take one round trip each.
-     */
-    private void propagateRefusal(Entry later) {
-      if (verdict != null
-          && wasAttemptedWith(later)
-          && later.impliedOutcome == null
-          && later.compareWith(getCopy(), 0) <= 0
-          && later.request.getRecordSize(later.index) >= getCopy().getByteCount()) {
-        later.request.finishRecord(later.index, verdict);
-      }
-    }
-
-    private boolean wasAttemptedWith(Entry later) {
-      return later.serial < sentEndSerial || later.request.equals(request);
-    }
-
-    private boolean isExpired(long nowNanos) {
-      return nowNanos - request.deadlineNanos >= 0;
+      openWrites = null;
     }
 
     private void setHeld(boolean isNowHeld) {
@@ -153,85 +105,157 @@ final class WriteChain implements KeyTable.Owner {
       isHeld = isNowHeld;
     }
 
-    private boolean blocksLaterWrites() {
-      return !isFinished && !isCovered && impliedOutcome != Outcome.SUPERSEDED;
+    private boolean mayBeOvertaken() {
+      return coveredOutcome != null;
     }
 
-    private int compareWith(RecordList other, int otherIndex) {
-      return compareRecords(request.getRecords(), index, other, otherIndex);
+    private boolean needsCover() {
+      return coveredOutcome == null && !isBelowStored(inheritedOutcome);
     }
 
-    /** Takes account of the one durable version in {@code stored}. */
-    private void recordStored(RecordList stored) {
-      int order = compareWith(stored, 0);
-      if (order < 0) {
-        impliedOutcome = Outcome.SUPERSEDED;
-      } else if (order == 0 && impliedOutcome == null) {
-        impliedOutcome = hasValueOf(stored) ? Outcome.SAVED : Outcome.CONFLICT;
+    private int compareWith(Entry other) {
+      return version.compareTo(other.version);
+    }
+
+    private boolean isDuplicateOf(Entry other) {
+      return findOutcomeAfter(other) == Outcome.SAVED;
+    }
+
+    private @Nullable Outcome findOutcomeAfter(Entry other) {
+      return request.findImpliedOutcome(index, other.request.getRecords(), other.index);
+    }
+
+    /** Takes account of an earlier write that has finished with a quorum and {@code outcome}. */
+    private void inheritOutcome(Entry earlier, Outcome outcome) {
+      if (compareWith(earlier) > 0) {
+        return;
+      }
+      isValueDecided = true;
+      Outcome implied = Objects.requireNonNull(findOutcomeAfter(earlier));
+      // If the earlier value was rejected, this other one may be the stored value.
+      if (outcome != Outcome.CONFLICT || implied != Outcome.CONFLICT) {
+        inheritedOutcome = selectOutcome(selectOutcome(implied, outcome), inheritedOutcome);
       }
     }
 
-    /** Returns whether its outcome is the same before and after the unfinished {@code earlier}. */
-    private boolean isIndependentOf(Entry earlier) {
-      int order = compareWith(earlier.request.getRecords(), earlier.index);
-      return order > 0
-          || impliedOutcome == Outcome.SUPERSEDED
-          || (order == 0 && impliedOutcome != null);
+    /** A home that missed the saved value may have taken a later one before this duplicate. */
+    private Outcome computeOutcome(Outcome quorumVerdict) {
+      return quorumVerdict == Outcome.CONFLICT && repeatsSavedValue()
+          ? Outcome.SAVED
+          : selectOutcome(quorumVerdict, inheritedOutcome);
+    }
+
+    private boolean repeatsSavedValue() {
+      return inheritedOutcome == Outcome.SAVED;
     }
   }
 
-  private final RecordList key;
+  /** A summary of the open writes among the first entries, which decides about the next entry. */
+  private final class OpenWrites {
+    private @Nullable Entry highest;
+    private @Nullable Entry lowestUncovered;
+    private boolean hasSeveralGenerations;
+
+    /** Whether a held write waits for the cover of an earlier one. */
+    private boolean isCoverAwaited;
+
+    /** Has the first {@link #indexedCount} entries. Rising writes never need it. */
+    private final Map<KeyVersion, Entry> lastEntriesByVersion = new HashMap<>();
+
+    private int indexedCount;
+
+    /** Returns whether the held entry at {@code position}, which is the next one, may be sent. */
+    boolean maySend(int position) {
+      Entry entry = entries.get(position);
+      boolean isAboveUncovered = isAboveUncovered(entry);
+      isCoverAwaited |= isAboveUncovered;
+      return !isAboveUncovered && !hasOtherGeneration(entry) && !hasOtherValue(entry, position);
+    }
+
+    private boolean isAboveUncovered(Entry entry) {
+      return lowestUncovered != null && entry.compareWith(lowestUncovered) > 0;
+    }
+
+    private boolean hasOtherGeneration(Entry entry) {
+      return hasSeveralGenerations
+          || (highest != null && highest.version.generation() != entry.version.generation());
+    }
+
+    private boolean hasOtherValue(Entry entry, int position) {
+      if (entry.isValueDecided || isAboveAll(entry)) {
+        return false;
+      }
+      for (; indexedCount < position; indexedCount++) {
+        Entry earlier = entries.get(indexedCount);
+        if (earlier.verdict == null) {
+          lastEntriesByVersion.put(earlier.version, earlier);
+        }
+      }
+      Entry last = lastEntriesByVersion.get(entry.version);
+      return last != null && (last.isHeld || !entry.isDuplicateOf(last));
+    }
+
+    private boolean isAboveAll(Entry entry) {
+      return highest == null || entry.compareWith(highest) > 0;
+    }
+
+    boolean mayFinish(Entry entry) {
+      return isAboveAll(entry);
+    }
+
+    void addEntry(Entry entry) {
+      hasSeveralGenerations = hasOtherGeneration(entry);
+      highest = isAboveAll(entry) ? entry : highest;
+      if (entry.needsCover() && !isAboveUncovered(entry)) {
+        lowestUncovered = entry;
+      }
+    }
+  }
+
   private final Backlog backlog;
+
+  /** The unfinished writes. */
   private final List<Entry> entries = new ArrayList<>(2);
+
+  /** Has all entries. It is null from a verdict or a cover until {@link #advanceWrites}. */
+  private @Nullable OpenWrites openWrites = new OpenWrites();
+
   private long nextSerial;
-  private long maxSentSerial;
   private int heldCount;
   private int activeReadCount;
 
-  /** The reads that have not failed cover the entries below this serial. */
+  /** The entries below this serial have a cover. */
+  private long coveredEndSerial;
+
+  /** The entries below this serial were added before the last read. */
   private long readEndSerial;
 
-  /** The outcome of a write that is still held at its deadline. */
-  private Outcome expiryOutcome = Outcome.OVERLOADED;
+  /** The outcome of the write that finished last. */
+  private Outcome lastOutcome = Outcome.SAVED;
 
-  /** Whether {@link #releaseWrites} may find work. */
-  private boolean hasChanged;
-
-  private boolean isLastWriteRejected;
-
-  WriteChain(byte[] keyBytes, Backlog backlog) {
+  WriteChain(int keyHash, Backlog backlog) {
+    super(keyHash);
     this.backlog = backlog;
-    key = new RecordList(1, Records.HEADER_BYTES + keyBytes.length).addKey(keyBytes);
   }
 
-  /** Returns a list with the key. */
   @Override
-  public RecordList getRecords() {
-    return key;
+  RecordList getRecords() {
+    return entries.get(0).request.getRecords();
   }
 
-  /** Returns the key with a value limit that suffices to compare each unfinished write. */
-  RecordList createReadKey() {
-    int maxValueLength = 0;
-    for (Entry entry : entries) {
-      if (!entry.isFinished) {
-        RecordList records = entry.request.getRecords();
-        int valueLength =
-            Records.getValueLength(records.getBuffer(), records.getOffset(entry.index));
-        maxValueLength = Math.max(maxValueLength, valueLength);
-      }
-    }
-    RecordList limitedKey = key.copyRecords(new int[] {0});
-    ValueLimits.setLimit(limitedKey.getBuffer(), 0, maxValueLength + 1);
-    return limitedKey;
+  @Override
+  int getRecordIndex(int keyIndex) {
+    return entries.get(0).index;
   }
 
-  /** Adds the first write, which needs no release, or holds a later one. */
+  /** The caller sends the write, unless it is held. */
   Entry addWrite(Request.Write request, int index) {
     var entry = new Entry(request, index);
-    entry.setHeld(!entries.isEmpty());
-    hasChanged |= entry.isHeld && !entries.get(entries.size() - 1).blocksLaterWrites();
     entries.add(entry);
+    entry.setHeld(openWrites == null || !openWrites.maySend(entries.size() - 1));
+    if (openWrites != null) {
+      openWrites.addEntry(entry);
+    }
     return entry;
   }
 
@@ -239,138 +263,110 @@ final class WriteChain implements KeyTable.Owner {
     return entries.isEmpty();
   }
 
-  /** Returns whether the last verdict rejected its write, and so covers no other write. */
+  int getHeldCount() {
+    return heldCount;
+  }
+
+  /** Returns whether the last write that finished was rejected, and so covered no other write. */
   boolean isLastWriteRejected() {
-    return isLastWriteRejected;
-  }
-
-  /** Passes the held writes that may be sent to {@code sink}, and fails the expired ones. */
-  void releaseWrites(Request.Sink sink, long nowNanos) {
-    if (!hasChanged) {
-      return;
-    }
-    hasChanged = false;
-    var pass = new ReleasePass();
-    int position = 0;
-    while (position < entries.size() && !pass.canEndAt(entries.get(position), nowNanos)) {
-      pass.visitEntry(entries.get(position++), sink, nowNanos);
-    }
-    entries.subList(pass.keptCount, position).clear();
-  }
-
-  /** One scan of the entries, which moves the unfinished ones to the front. */
-  private final class ReleasePass {
-    private @Nullable RecordList lastSaved;
-    private @Nullable Entry lastRefused;
-    private @Nullable Entry highestRejected;
-    private long coveredEndSerial;
-    private boolean isBlocked;
-    private int keptCount;
-
-    /** The highest of the first {@link #comparedCount} entries. */
-    private @Nullable Entry highest;
-
-    private int comparedCount;
-    private boolean hasSeveralGenerations;
-
-    /** Returns whether {@code entry} and all later ones stay held and unchanged. */
-    boolean canEndAt(Entry entry, long nowNanos) {
-      return isBlocked
-          && entry.isHeld
-          && lastSaved == null
-          && highestRejected == null
-          && (lastRefused == null || !lastRefused.wasAttemptedWith(entry))
-          && !entry.isExpired(nowNanos);
-    }
-
-    void visitEntry(Entry entry, Request.Sink sink, long nowNanos) {
-      entry.isCovered |= entry.serial < coveredEndSerial;
-      if (entry.isHeld && lastSaved != null) {
-        entry.recordStored(lastSaved);
-      }
-      if (entry.isHeld && highestRejected != null) {
-        entry.recordRejected(highestRejected);
-      }
-      if (entry.isHeld && lastRefused != null) {
-        lastRefused.propagateRefusal(entry);
-      }
-      if (entry.isHeld && entry.isExpired(nowNanos)) {
-        entry.request.finishRecord(entry.index, expiryOutcome);
-      } else if (entry.isHeld && !isBlocked) {
-        sendIfIndependent(entry, sink);
-      }
-      recordState(entry);
-    }
-
-    private void recordState(Entry entry) {
-      if (entry.verdict == Outcome.SAVED) {
-        coveredEndSerial = Math.max(coveredEndSerial, entry.sentEndSerial);
-      }
-      if (entry.copy != null) {
-        recordFinished(entry);
-      } else if (!entry.isFinished) {
-        entries.set(keptCount++, entry);
-        isBlocked |= entry.blocksLaterWrites();
-      }
-    }
-
-    private void recordFinished(Entry entry) {
-      switch (Objects.requireNonNull(entry.finalOutcome)) {
-        case SAVED -> lastSaved = entry.copy;
-        case UNAVAILABLE, OVERLOADED -> lastRefused = entry;
-        case SUPERSEDED, CONFLICT -> {
-          if (highestRejected == null
-              || compareRecords(entry.getCopy(), 0, highestRejected.getCopy(), 0) >= 0) {
-            highestRejected = entry;
-          }
-        }
-        case TIMEOUT, STALE_GENERATION -> {}
-      }
-    }
-
-    private void sendIfIndependent(Entry entry, Request.Sink sink) {
-      while (comparedCount < keptCount) {
-        Entry earlier = entries.get(comparedCount++);
-        hasSeveralGenerations |= highest != null && !earlier.hasGenerationOf(highest);
-        highest = selectHigher(highest, earlier);
-      }
-      if (highest == null
-          || (!hasSeveralGenerations
-              && entry.hasGenerationOf(highest)
-              && entry.isIndependentOf(highest))) {
-        entry.setHeld(false);
-        maxSentSerial = Math.max(maxSentSerial, entry.serial);
-        sink.addRecord(entry.request, entry.index);
-      }
-    }
-  }
-
-  private static int compareRecords(
-      RecordList left, int leftIndex, RecordList right, int rightIndex) {
-    return Records.compareIgnoringValues(
-        left.getBuffer(),
-        left.getOffset(leftIndex),
-        right.getBuffer(),
-        right.getOffset(rightIndex));
-  }
-
-  private static Entry selectHigher(@Nullable Entry earlier, Entry later) {
-    return earlier == null || earlier.compareWith(later.request.getRecords(), later.index) < 0
-        ? later
-        : earlier;
-  }
-
-  /** Returns whether a new read would cover at least {@code minWriteCount} more held writes. */
-  boolean needsRead(int minWriteCount) {
-    long coveredCount = Math.min(heldCount, nextSerial - readEndSerial);
-    return coveredCount >= Math.max(minWriteCount, heldCount / READS_PER_ROUND_TRIP)
-        && (activeReadCount == 0 || coveredCount >= MIN_WRITES_PER_CONCURRENT_READ);
+    return lastOutcome == Outcome.CONFLICT || isBelowStored(lastOutcome);
   }
 
   /**
-   * Records the start of a read, and returns the {@code endSerial} of the writes that it covers.
+   * Finishes the writes whose outcome is known, fails the held ones that have expired, and passes
+   * the held ones that may be sent to {@code sink}.
    */
-  long startRead() {
+  void advanceWrites(Request.Sink sink, long nowNanos) {
+    if (openWrites != null) {
+      return;
+    }
+    var open = new OpenWrites();
+    Entry highestFinished = null;
+    int keptCount = 0;
+    for (int position = 0; position < entries.size(); position++) {
+      Entry entry = entries.get(position);
+      if (highestFinished != null) {
+        entry.inheritOutcome(highestFinished, Objects.requireNonNull(highestFinished.verdict));
+      }
+      if (entry.isHeld && nowNanos - entry.request.deadlineNanos >= 0) {
+        entry.recordVerdict(hasQuorum(lastOutcome) ? Outcome.OVERLOADED : lastOutcome);
+      }
+      Outcome verdict = entry.verdict;
+      if (verdict != null && !hasQuorum(verdict)) {
+        finishWrite(entry, verdict);
+      } else if (verdict != null && open.mayFinish(entry)) {
+        finishWrite(entry, entry.computeOutcome(verdict));
+        highestFinished = selectHigherFinished(highestFinished, entry);
+      } else {
+        entries.set(keptCount++, entry);
+        if (entry.isHeld && open.maySend(keptCount - 1)) {
+          entry.setHeld(false);
+          sink.addRecord(entry.request, entry.index);
+        }
+        if (verdict == null) {
+          open.addEntry(entry);
+        }
+      }
+    }
+    entries.subList(keptCount, entries.size()).clear();
+    openWrites = open;
+  }
+
+  private void finishWrite(Entry entry, Outcome outcome) {
+    entry.verdict = outcome;
+    lastOutcome = outcome;
+    entry.request.setOutcome(entry.index, outcome);
+  }
+
+  /** Among writes of one version, CONFLICT implies the least about a later one. */
+  private static Entry selectHigherFinished(@Nullable Entry earlier, Entry later) {
+    if (earlier == null) {
+      return later;
+    }
+    int order = later.compareWith(earlier);
+    return order > 0 || (order == 0 && later.verdict != Outcome.CONFLICT) ? later : earlier;
+  }
+
+  private static boolean hasQuorum(Outcome outcome) {
+    return outcome != Outcome.TIMEOUT && !outcome.isRefusal();
+  }
+
+  private static boolean isBelowStored(@Nullable Outcome outcome) {
+    return outcome == Outcome.SUPERSEDED || outcome == Outcome.STALE_GENERATION;
+  }
+
+  /** Returns the outcome that stands for the higher stored version. */
+  private static Outcome selectOutcome(Outcome left, @Nullable Outcome right) {
+    return right != null && WriteRound.getPrecedence(right) > WriteRound.getPrecedence(left)
+        ? right
+        : left;
+  }
+
+  /** Returns whether a new read would release held writes. */
+  boolean needsCover() {
+    return openWrites != null
+        && openWrites.isCoverAwaited
+        && (activeReadCount == 0
+            || nextSerial - readEndSerial
+                >= Math.max(MIN_WRITES_PER_CONCURRENT_READ, heldCount / READS_PER_ROUND_TRIP));
+  }
+
+  /** Returns the key with a value limit that suffices to compare each unfinished write. */
+  RecordList createReadKey() {
+    int maxValueLength = 0;
+    for (Entry entry : entries) {
+      RecordList records = entry.request.getRecords();
+      int valueLength = Records.getValueLength(records.getBuffer(), records.getOffset(entry.index));
+      maxValueLength = Math.max(maxValueLength, valueLength);
+    }
+    byte[] keyBytes = getRecords().getKey(getRecordIndex(0));
+    RecordList key = new RecordList(1, Records.HEADER_BYTES + keyBytes.length).addKey(keyBytes);
+    ValueLimits.setLimit(key.getBuffer(), 0, maxValueLength + 1);
+    return key;
+  }
+
+  /** Records the start of a read, and returns the {@code endSerial} of the writes it covers. */
+  long startCover() {
     activeReadCount++;
     readEndSerial = nextSerial;
     return readEndSerial;
@@ -380,21 +376,38 @@ final class WriteChain implements KeyTable.Owner {
     return entries.get(entries.size() - 1).request.deadlineNanos;
   }
 
-  void finishRead(long endSerial, RecordList stored) {
+  /** {@link #advanceWrites} must follow. */
+  void finishCover(long endSerial, RecordList stored) {
     activeReadCount--;
-    for (Entry entry : entries) {
-      if (entry.serial < endSerial && entry.blocksLaterWrites()) {
-        entry.isCovered = true;
-        entry.recordStored(stored);
-        hasChanged = true;
+    applyCover(endSerial, stored, 0);
+    openWrites = null;
+  }
+
+  /** A further cover may have seen the later writes that the first one released. */
+  private void applyCover(long endSerial, RecordList stored, int storedIndex) {
+    if (endSerial <= coveredEndSerial) {
+      return;
+    }
+    for (int position = entries.size() - 1;
+        position >= 0 && !hasCover(entries.get(position));
+        position--) {
+      Entry entry = entries.get(position);
+      if (entry.serial < endSerial) {
+        entry.coveredOutcome =
+            Objects.requireNonNullElse(
+                entry.request.findImpliedOutcome(entry.index, stored, storedIndex), Outcome.SAVED);
       }
     }
+    coveredEndSerial = endSerial;
+  }
+
+  private boolean hasCover(Entry entry) {
+    return entry.serial < coveredEndSerial;
   }
 
   /** Without a quorum, the held writes fail too. Otherwise the next change starts another read. */
-  void failRead(long endSerial, Outcome outcome) {
+  void failCover(long endSerial, Outcome outcome) {
     activeReadCount--;
-    readEndSerial = endSerial == readEndSerial ? 0 : readEndSerial;
     for (Entry entry : entries) {
       if (outcome != Outcome.UNAVAILABLE || entry.serial >= endSerial) {
         break;

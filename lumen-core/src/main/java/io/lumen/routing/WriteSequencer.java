@@ -3,6 +3,8 @@ package io.lumen.routing;
 import io.lumen.client.LumenException;
 import io.lumen.client.RecordList;
 import io.lumen.protocol.Outcome;
+import io.lumen.protocol.ValueLimits;
+import io.lumen.protocol.Versions;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
@@ -17,20 +19,19 @@ import org.jspecify.annotations.Nullable;
  * A key's only unanswered write is sent at once; several form a {@link WriteChain}.
  */
 final class WriteSequencer {
-  /** Bounds the memory of the reads, and keeps a stalled replica set from delaying the others. */
-  private static final int MAX_READS_PER_SET = 256;
+  /**
+   * Bounds the memory of the cover reads, and keeps a stalled replica set from delaying the others.
+   */
+  private static final int MAX_COVERS_PER_SET = 256;
 
   /**
    * While writes wait for credit, a read takes their capacity. A chain of this length still needs
    * one, because its first write may always be too close to its deadline to be sent.
    */
-  private static final int MIN_CONGESTED_WRITES_PER_READ = 64;
+  private static final int MIN_CONGESTED_WRITES_PER_COVER = 64;
 
-  /** One held write only waits for its predecessor, which takes no longer than a read. */
-  private static final int MIN_WRITES_PER_READ = 2;
-
-  /** The reads of the chains of one replica set. */
-  private static final class ReadQueue {
+  /** The cover reads of the chains of one replica set. */
+  private static final class CoverQueue {
     final Set<WriteChain> waitingChains = new LinkedHashSet<>();
     int activeCount;
   }
@@ -45,7 +46,7 @@ final class WriteSequencer {
   private final KeyTable keys = new KeyTable();
 
   private final Set<WriteChain> changedChains = new LinkedHashSet<>();
-  private final Map<Integer, ReadQueue> readQueuesBySetIndex = new HashMap<>();
+  private final Map<Integer, CoverQueue> coverQueuesBySetIndex = new HashMap<>();
 
   WriteSequencer(RouterEnvironment environment, PlainOperations operations, Dispatcher dispatcher) {
     this.environment = environment;
@@ -57,34 +58,36 @@ final class WriteSequencer {
   void addRequest(Request.Write request) {
     var registration = new Registration(request);
     request.order = registration;
+    keys.addOwner(registration);
     for (int index = 0; index < request.recordCount; index++) {
-      int slot = keys.addIfAbsent(registration, index);
-      if (slot >= 0 && dispatcher.mustShedHeldWrite(request, index)) {
-        // The record is not registered, because a chain would retain its request.
-        request.order = null;
-        request.finishRecord(index, Outcome.OVERLOADED);
-        request.order = registration;
-      } else if (slot >= 0) {
-        WriteChain chain = getOrCreateChain(slot);
-        registration.joinChain(index, chain);
-        markChanged(chain);
+      int slot = keys.addIfAbsent(registration, request.getRecords(), index);
+      if (slot >= 0) {
+        addOverlappingWrite(registration, index, getOrCreateChain(slot));
       }
     }
   }
 
   private WriteChain getOrCreateChain(int slot) {
     if (keys.getOwner(slot) instanceof Registration first) {
-      var chain =
-          new WriteChain(
-              first.getRecords().getKey(keys.getIndex(slot)), dispatcher.getBacklog(true));
-      first.joinChain(keys.getIndex(slot), chain);
+      int index = keys.getIndex(slot);
+      var chain = new WriteChain(first.keyHashes[index], dispatcher.getBacklog(true));
+      first.joinChain(index, chain);
       if (first.hasUnchainedAttempt) {
         // Its verdict may come from that attempt, so a later hedge must cover no other write.
-        first.markSent(keys.getIndex(slot));
+        first.markSent(index);
       }
       keys.replaceOwner(slot, chain);
+      return chain;
     }
     return (WriteChain) Objects.requireNonNull(keys.getOwner(slot));
+  }
+
+  private void addOverlappingWrite(Registration registration, int index, WriteChain chain) {
+    if (dispatcher.mustShedHeldWrite(registration.request, index)) {
+      registration.request.setOutcome(index, Outcome.OVERLOADED);
+    } else if (registration.joinChain(index, chain).isHeld()) {
+      markChanged(chain);
+    }
   }
 
   /** Chains advance in a task of their own, because the dispatcher is not reentrant. */
@@ -105,18 +108,19 @@ final class WriteSequencer {
   }
 
   private void releaseWrites(Request.Sink sink) {
+    long nowNanos = environment.scheduler().getNanos();
     while (!changedChains.isEmpty()) {
       WriteChain chain = removeFirst(changedChains);
-      chain.releaseWrites(sink, environment.scheduler().getNanos());
+      chain.advanceWrites(sink, nowNanos);
       if (chain.isEmpty()) {
-        changedChains.remove(chain);
-        keys.removeRecord(chain, 0);
-      } else if (needsRead(chain)) {
-        ReadQueue queue =
-            readQueuesBySetIndex.computeIfAbsent(
-                dispatcher.getSetIndex(chain.getRecords(), 0), unused -> new ReadQueue());
+        keys.removeOwner(chain);
+      } else if (needsCover(chain)) {
+        CoverQueue queue =
+            coverQueuesBySetIndex.computeIfAbsent(
+                dispatcher.getSetIndex(chain.getRecords(), chain.getRecordIndex(0)),
+                unused -> new CoverQueue());
         queue.waitingChains.add(chain);
-        startReads(queue);
+        startCovers(queue);
       }
     }
   }
@@ -127,47 +131,51 @@ final class WriteSequencer {
     return first;
   }
 
-  private boolean needsRead(WriteChain chain) {
-    return chain.needsRead(MIN_WRITES_PER_READ)
+  private boolean needsCover(WriteChain chain) {
+    return chain.needsCover()
         && (chain.isLastWriteRejected()
-            || chain.needsRead(MIN_CONGESTED_WRITES_PER_READ)
+            || chain.getHeldCount() >= MIN_CONGESTED_WRITES_PER_COVER
             || !dispatcher.getBacklog(true).isCongested(environment.scheduler().getNanos()));
   }
 
-  /** Each key has its own request, so that it waits for no other replica set. */
+  /** Each key has its own request, so that it waits for no other key. They share frames. */
   @SuppressWarnings("FutureReturnValueIgnored") // The last stage only schedules a task.
-  private void startReads(ReadQueue queue) {
-    while (queue.activeCount < MAX_READS_PER_SET && !queue.waitingChains.isEmpty()) {
+  private void startCovers(CoverQueue queue) {
+    while (queue.activeCount < MAX_COVERS_PER_SET && !queue.waitingChains.isEmpty()) {
       WriteChain chain = removeFirst(queue.waitingChains);
-      if (needsRead(chain)) {
+      if (needsCover(chain)) {
         queue.activeCount++;
-        long endSerial = chain.startRead();
+        RecordList key = chain.createReadKey();
+        if (environment.getFeatureLevel() >= Versions.GENERATION_LEVEL) {
+          ValueLimits.setCoverFlag(key.getBuffer(), key.getOffset(0));
+        }
+        long endSerial = chain.startCover();
         operations
-            .read(chain.createReadKey(), chain.getDeadlineNanos())
+            .read(key, chain.getDeadlineNanos())
             .thenAccept(
                 read ->
                     environment
                         .scheduler()
-                        .execute(() -> finishRead(queue, chain, endSerial, read)));
+                        .execute(() -> finishCover(queue, chain, endSerial, read)));
       }
     }
   }
 
-  private void finishRead(ReadQueue queue, WriteChain chain, long endSerial, ReadResult read) {
+  private void finishCover(CoverQueue queue, WriteChain chain, long endSerial, ReadResult read) {
     LumenException failure = read.findFailure(0, 1);
     if (failure != null) {
-      chain.failRead(endSerial, failure.getOutcome());
+      chain.failCover(endSerial, failure.getOutcome());
     } else if (!chain.isEmpty()) {
-      chain.finishRead(endSerial, read.records());
+      chain.finishCover(endSerial, read.records());
       markChanged(chain);
     }
     read.records().release();
     queue.activeCount--;
-    startReads(queue);
+    startCovers(queue);
   }
 
   /** The state of one request. */
-  private final class Registration implements KeyTable.Owner, Request.Order {
+  private final class Registration extends KeyTable.Owner implements Request.Order {
     private final Request.Write request;
 
     /** By index, or null while no record is in a chain. */
@@ -177,35 +185,47 @@ final class WriteSequencer {
     private boolean hasUnchainedAttempt;
 
     private Registration(Request.Write request) {
+      super(KeyTable.hashKeys(request.getRecords()));
       this.request = request;
     }
 
     @Override
-    public RecordList getRecords() {
+    RecordList getRecords() {
       return request.getRecords();
     }
 
-    private void joinChain(int index, WriteChain chain) {
+    @Override
+    int getRecordIndex(int keyIndex) {
+      return request.isFinished(keyIndex) || isChained(keyIndex) ? KeyTable.EXPIRED : keyIndex;
+    }
+
+    private WriteChain.Entry joinChain(int index, WriteChain chain) {
       if (entries == null) {
         entries = new WriteChain.Entry[request.recordCount];
       }
-      entries[index] = chain.addWrite(request, index);
+      WriteChain.Entry entry = chain.addWrite(request, index);
+      entries[index] = entry;
+      return entry;
+    }
+
+    private WriteChain.@Nullable Entry findEntry(int index) {
+      return entries == null ? null : entries[index];
     }
 
     @Override
     public boolean isHeld(int index) {
-      WriteChain.Entry entry = entries == null ? null : entries[index];
+      WriteChain.Entry entry = findEntry(index);
       return entry != null && entry.isHeld();
     }
 
     @Override
     public boolean isChained(int index) {
-      return entries != null && entries[index] != null;
+      return findEntry(index) != null;
     }
 
     @Override
     public void markSent(int index) {
-      WriteChain.Entry entry = entries == null ? null : entries[index];
+      WriteChain.Entry entry = findEntry(index);
       if (entry != null) {
         entry.markSent();
       } else {
@@ -214,15 +234,20 @@ final class WriteSequencer {
     }
 
     @Override
-    public Outcome finishRecord(int index, Outcome outcome) {
-      WriteChain.Entry entry = entries == null ? null : entries[index];
-      if (entries == null || entry == null) {
-        keys.removeRecord(this, index);
-        return outcome;
-      }
-      entries[index] = null;
+    public void recordVerdict(int index, Outcome verdict) {
+      WriteChain.Entry entry = Objects.requireNonNull(findEntry(index));
+      entry.recordVerdict(verdict);
       markChanged(entry.getChain());
-      return entry.finishWrite(outcome);
+    }
+
+    @Override
+    public void onRecordFinished(int index) {
+      if (entries != null && entries[index] != null) {
+        entries[index] = null;
+      }
+      if (request.getRemainingCount() == 0) {
+        keys.removeOwner(this);
+      }
     }
   }
 }

@@ -16,11 +16,11 @@ import net.bytebuddy.agent.ByteBuddyAgent;
 import org.jspecify.annotations.Nullable;
 
 /** Replaces the body of one method in the running JVM, until it is closed. */
-final class MethodStub implements AutoCloseable {
+public final class MethodStub implements AutoCloseable {
   private final String className;
 
   /** The method returns {@code result} as an int or a boolean, or nothing if that is null. */
-  MethodStub(String className, String methodName, @Nullable Integer result) {
+  public MethodStub(String className, String methodName, @Nullable Integer result) {
     this.className = className;
     redefineClass(createStubbedClass(className, methodName, result));
   }

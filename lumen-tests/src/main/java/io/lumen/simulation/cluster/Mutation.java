@@ -39,7 +39,7 @@ public enum Mutation {
   NO_WRITE_BACK_AFTER_RECOVERY("topology.RecordWriteBack", "prepareAdoption", null),
   NO_GENERATION_LIMIT("storage.RecordApplier", "exceedsGenerationLimit", 0),
   GENERATIONS_BELOW_FEATURE_LEVEL("routing.RecordLifeCycle", "lacksGenerationLevel", 0),
-  WRITE_PASSES_OTHER_GENERATION("routing.WriteChain$Entry", "hasGenerationOf", 1),
+  WRITE_PASSES_OTHER_GENERATION("routing.WriteChain$OpenWrites", "hasOtherGeneration", 0),
   SEAL_BLOCKS_NO_WRITE("peer.Seals", "markBlockedWrites", null),
   SEAL_BLOCKS_NO_READ("peer.Seals", "blocksRead", 0),
   SEAL_BLOCKS_NO_COPY("peer.Seals", "blocksCopy", 0),
