@@ -129,7 +129,16 @@ public enum FrameType {
   PREPARE_STOP(Role.PEER),
 
   /** The key of a delete that has found no reading, for the audit log. It needs level 4. */
-  DELETE_ABSENT(Role.WRITE);
+  DELETE_ABSENT(Role.WRITE),
+
+  /** An interval; the reply is the durable commit from which a pull begins. It needs level 4. */
+  GET_WATERMARK(Role.PEER),
+
+  /**
+   * A range of commits, fingerprints and intervals. The reply has the records that those commits
+   * have changed, and whose fingerprints are not listed. It needs level 4.
+   */
+  FETCH_CHANGES(Role.PEER);
 
   private final Role requiredRole;
 

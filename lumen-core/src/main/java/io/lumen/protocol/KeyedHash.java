@@ -44,6 +44,28 @@ public final class KeyedHash implements VersionEncoder {
     return hashEncoding(buffer, offset, size);
   }
 
+  /** Covers the key, the version and the stored value hash, and reads no value. */
+  public long hashVersion(ByteBuffer buffer, int offset) {
+    long keyHash =
+        hasher.hashBytesToLong(
+            buffer,
+            offset + Records.HEADER_BYTES,
+            Records.getKeyLength(buffer, offset),
+            Records.BUFFER_ACCESS);
+    long lifeCycle =
+        Records.getGeneration(buffer, offset) << 1 | (Records.isTombstone(buffer, offset) ? 1 : 0);
+    return hasher.hashLongLongLongToLong(
+        keyHash ^ lifeCycle,
+        Records.getSequence(buffer, offset),
+        Records.getValueHash(buffer, offset));
+  }
+
+  /** Covers every byte of the record, so also its receive time. */
+  public long hashCopy(ByteBuffer buffer, int offset) {
+    return hasher.hashBytesToLong(
+        buffer, offset, Records.getSize(buffer, offset), Records.BUFFER_ACCESS);
+  }
+
   private long hashEncoding(ByteBuffer buffer, int offset, int size) {
     return hasher.hashLongLongToLong(
         hasher.hashBytesToLong(buffer, offset, Records.RECEIVE_TIME_OFFSET, Records.BUFFER_ACCESS),

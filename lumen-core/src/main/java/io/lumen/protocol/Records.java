@@ -339,10 +339,6 @@ public final class Records {
     }
   }
 
-  public static boolean hasHighestCopyRank(ByteBuffer buffer, int offset) {
-    return getReceiveTime(buffer, offset) == 0 && getValueHash(buffer, offset) == Long.MAX_VALUE;
-  }
-
   /** As {@link #compareCopies}, for whole records: their values decide if the hashes are equal. */
   public static int compareCopiesWithValues(
       ByteBuffer left, int leftOffset, ByteBuffer right, int rightOffset) {

@@ -357,6 +357,8 @@ public final class Node implements StatusSource {
     Ring ring = context.currentRing.getRing();
     if (ring != null && voting.isVerified()) {
       KnownAddresses.storeIfChanged(context, ring);
+      context.watermarks.persist(ring);
+      context.keyedWatermarks.persist(ring);
       witnesses.persist(ring);
       if (voting.isVotingEverywhere()) {
         inactiveHomes.storeVoteCounts(healthChecks.getNetworkCheck().findUnreachableCoReplicas());

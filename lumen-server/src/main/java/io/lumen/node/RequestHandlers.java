@@ -64,6 +64,8 @@ record RequestHandlers(
       case GET_DIGESTS -> repairSource.handleGetDigests(call, frame);
       case GET_KEYED_DIGESTS -> repairSource.handleGetKeyedDigests(call, frame);
       case FETCH_RECORDS, FETCH_KEYED_RECORDS -> repairSource.handleFetchRecords(call, frame);
+      case GET_WATERMARK -> repairSource.handleGetWatermark(call, frame);
+      case FETCH_CHANGES -> repairSource.handleFetchChanges(call, frame);
       case GET_LAST_DELETE -> repairSource.handleGetLastDelete(call, frame);
       case PREPARE_STOP -> stopPulls.handlePrepareStop(call, frame);
       case GET_TOPOLOGY -> ringLearner.handleGetTopology(call, frame);

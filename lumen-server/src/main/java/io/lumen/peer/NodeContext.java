@@ -24,6 +24,11 @@ public final class NodeContext {
   public final GossipDirectory directory;
   public final Seals seals;
   public final PeerClocks clocks;
+  public final Watermarks watermarks;
+
+  /** The watermarks of the pulls that compare keyed fingerprints, and trust no digest. */
+  public final Watermarks keyedWatermarks;
+
   public final long runId;
   private final int supportedFeatureLevel;
 
@@ -43,12 +48,21 @@ public final class NodeContext {
     this.pacer = pacer;
     seals = new Seals(store);
     clocks = new PeerClocks(scheduler);
+    watermarks = new Watermarks(store, "watermarks");
+    keyedWatermarks = new Watermarks(store, "keyed-watermarks");
 
     committer =
         new Committer(
             scheduler, store, pacer, minCommitIntervalNanos, statistics.commitLatencyMicros);
     copyCounts = new CopyCounts(committer);
     credits = new Credits(scheduler, committer.queueTime, store.getCommitBufferBytes());
+  }
+
+  /** Forgets a partition and its watermarks. Nothing else may drop one from the store. */
+  public void dropPartition(int partition) {
+    watermarks.removePartition(partition);
+    keyedWatermarks.removePartition(partition);
+    store.dropPartition(partition);
   }
 
   public boolean hasRecords(ReplicaSet set) {

@@ -8,12 +8,16 @@ import java.util.concurrent.TimeUnit;
 import java.util.random.RandomGenerator;
 
 /**
- * Runs {@link BackgroundRepair} twice: often with the stored digests, and rarely with keyed ones.
- * Those take a scan, but also show records that were constructed to cancel in the stored digests.
+ * Runs {@link BackgroundRepair} twice. The frequent rounds trust the stored digests and the
+ * watermarks. The rare <em>audit</em> rounds check both: a keyed pull shows records that were
+ * constructed to cancel in the digests, and a pull without watermarks whatever else differs.
  */
 public final class AntiEntropy {
-  /** This, a round's two scans of 100 s and its delay by gaps fit in the promised 10 minutes. */
-  private static final long KEYED_ROUND_INTERVAL_NANOS = TimeUnit.MINUTES.toNanos(5);
+  /** A record is compared by the second round after its last change, so within 5 minutes. */
+  private static final long AUDIT_INTERVAL_NANOS = TimeUnit.MINUTES.toNanos(2);
+
+  /** Below feature level 4, each keyed pull reads all records. */
+  private static final long FULL_AUDIT_INTERVAL_NANOS = TimeUnit.MINUTES.toNanos(5);
 
   private final List<BackgroundRepair> repairs;
 
@@ -25,8 +29,15 @@ public final class AntiEntropy {
       RandomGenerator random) {
     repairs =
         List.of(
-            new BackgroundRepair(context, voting, links, roundIntervalNanos, null),
-            new BackgroundRepair(context, voting, links, KEYED_ROUND_INTERVAL_NANOS, random));
+            new BackgroundRepair(context, voting, links, () -> roundIntervalNanos, false, random),
+            new BackgroundRepair(
+                context,
+                voting,
+                links,
+                () ->
+                    Pull.usesWatermarks(context) ? AUDIT_INTERVAL_NANOS : FULL_AUDIT_INTERVAL_NANOS,
+                true,
+                random));
   }
 
   public void onGap() {

@@ -9,7 +9,7 @@ import io.lumen.peer.NodeContext;
 import io.lumen.peer.PeerLinks;
 import io.lumen.peer.VotingState;
 import io.lumen.protocol.ConflictRule;
-import io.lumen.protocol.KeyedHash;
+import io.lumen.repair.Fingerprinter.Scope;
 import io.lumen.ring.Member;
 import io.lumen.ring.PartitionRange;
 import io.lumen.ring.ReplicaSet;
@@ -47,8 +47,8 @@ import org.jspecify.annotations.Nullable;
  * <p>Invariant: while two old homes remain, no other node's value replaces one that they hold for
  * the same sequence. A new home that may have such a value first adopts those of one old home.
  *
- * <p>No progress is stored: the ring says which copies are due, and after a restart only the
- * version entries are sent again.
+ * <p>No progress is stored: the ring says which copies are due, and after a restart only
+ * fingerprints are sent again.
  */
 public final class CatchUp {
   private static final long SKIP_SOURCE_NANOS = TimeUnit.SECONDS.toNanos(2);
@@ -353,15 +353,27 @@ public final class CatchUp {
           && pulls.stream().noneMatch(Pull::isComplete);
     }
 
-    @Override
-    public boolean usesDigests() {
-      return !isCopy || nextCopy != null;
+    /** Digests omit receive times, and versions with chosen keys or sequences cancel in them. */
+    boolean usesDigests() {
+      return !isCopy;
     }
 
-    /** A keyed pull fetches every differing value, whatever its receive time. */
+    /** An adoption fetches every differing value, whatever its receive time. */
     @Override
-    public @Nullable KeyedHash createKeyedHash() {
-      return nextCopy == null ? null : KeyedHash.create(hashKeySource);
+    public Fingerprinter createFingerprinter() {
+      Scope scope = usesDigests() ? Scope.VERSION : Scope.COPY;
+      return Fingerprinter.create(nextCopy == null ? scope : Scope.VALUE, hashKeySource);
+    }
+
+    /** No watermark covers receive times, or says which of two values this node holds. */
+    @Override
+    public boolean trustsWatermark() {
+      return !isCopy;
+    }
+
+    @Override
+    public int countConcurrentPulls() {
+      return Math.max(1, tasks.size());
     }
 
     @Override

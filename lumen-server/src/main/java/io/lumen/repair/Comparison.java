@@ -16,6 +16,9 @@ final class Comparison {
 
   private static final int MAX_ATTEMPTS = 16;
 
+  /** Writes in flight rarely make all children differ this often in a row. */
+  private static final int MAX_UNMATCHED_ATTEMPTS = 4;
+
   final Interval interval;
 
   /** A bit for each child that has differed in every attempt. */
@@ -55,7 +58,7 @@ final class Comparison {
   boolean isWorthRepeating(RecordStore store) {
     return differingChildren != 0
         && interval.hasPartitionsAsChildren()
-        && attemptCount < MAX_ATTEMPTS
+        && attemptCount < (areAllDiffering() ? MAX_UNMATCHED_ATTEMPTS : MAX_ATTEMPTS)
         && (long) attemptCount * RECORDS_PER_ATTEMPT * Positions.FANOUT
             < store.countRecords(interval.from(), interval.to());
   }

@@ -1,6 +1,7 @@
 package io.lumen.repair;
 
 import io.lumen.protocol.Positions;
+import java.util.stream.Stream;
 
 /** A node of the hash tree: the positions in {@code [from, to)}, which may be none. */
 record Interval(long from, long to) {
@@ -8,6 +9,14 @@ record Interval(long from, long to) {
     return new Interval(
         Positions.getChildStart(from, to, childIndex),
         Positions.getChildStart(from, to, childIndex + 1));
+  }
+
+  static long countPositions(Stream<Interval> intervals) {
+    return intervals.mapToLong(interval -> interval.to - interval.from).sum();
+  }
+
+  long countPositions() {
+    return to - from;
   }
 
   /** Returns whether it spans several partitions, and some child spans only one. */

@@ -15,16 +15,13 @@ final class ListedVersions {
   /** Null unless the entries are keyed. */
   private final @Nullable KeyedHash hash;
 
-  private final boolean reportsConflicts;
-
   /** An entry whose key hash is taken is stored under the next free value. */
   private final Long2LongHashMap offsetsByKeyHash = new Long2LongHashMap(NOT_LISTED);
 
   /** Throws {@link io.lumen.protocol.ProtocolException} if an entry is malformed. */
-  ListedVersions(ByteBuffer versions, @Nullable KeyedHash hash, boolean reportsConflicts) {
+  ListedVersions(ByteBuffer versions, @Nullable KeyedHash hash) {
     this.versions = versions;
     this.hash = hash;
-    this.reportsConflicts = reportsConflicts;
     for (int offset = 0; offset < versions.limit(); ) {
       int size = Records.checkRecord(versions, offset, versions.limit(), 0);
       offsetsByKeyHash.put(findMapKey(versions, offset), offset);
@@ -34,27 +31,19 @@ final class ListedVersions {
 
   /**
    * Returns whether the record's key is not listed, or is listed with a lower copy. With keyed
-   * entries or {@link #reportsConflicts}, any other value of the version counts too.
+   * entries, any other value of the version counts too.
    */
   boolean lacksCopy(ByteBuffer buffer, int offset) {
     int listedOffset = (int) offsetsByKeyHash.get(findMapKey(buffer, offset));
     if (listedOffset == NOT_LISTED) {
       return true;
     } else if (hash == null) {
-      return Records.compareCopies(buffer, offset, versions, listedOffset) > 0
-          || (reportsConflicts && isConflict(buffer, offset, listedOffset));
+      return Records.compareCopies(buffer, offset, versions, listedOffset) > 0;
     }
     int order = Records.compareIgnoringValues(buffer, offset, versions, listedOffset);
     return order == 0
         ? hash.computeValueHash(buffer, offset) != Records.getValueHash(versions, listedOffset)
         : order > 0;
-  }
-
-  /** A puller that resolves no conflicts lists its entries with the highest rank. */
-  private boolean isConflict(ByteBuffer buffer, int offset, int listedOffset) {
-    return Records.compareIgnoringValues(buffer, offset, versions, listedOffset) == 0
-        && Records.getValueHash(buffer, offset) != Records.getValueHash(versions, listedOffset)
-        && !Records.hasHighestCopyRank(versions, listedOffset);
   }
 
   /** Returns the map key that has the record's key, or the free one where it belongs. */

@@ -6,7 +6,6 @@ import io.lumen.peer.NodeContext;
 import io.lumen.peer.VotingState;
 import io.lumen.protocol.ByteSink;
 import io.lumen.protocol.ByteSource;
-import io.lumen.protocol.ConflictRule;
 import io.lumen.protocol.Frame;
 import io.lumen.protocol.KeyedHash;
 import io.lumen.protocol.Positions;
@@ -19,6 +18,7 @@ import io.lumen.storage.RecordStore;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.function.LongBinaryOperator;
 import java.util.stream.IntStream;
 
 /**
@@ -36,6 +36,12 @@ public final class RepairSource {
   private final NodeContext context;
   private final VotingState voting;
   private final EpochFence epochFence;
+
+  /** The record bytes logged in this run as of the latest watermark request, or -1. */
+  private long loggedRecordBytes = -1;
+
+  /** No later commit has one of those bytes. */
+  private long lastRecordCommit;
 
   public RepairSource(NodeContext context, VotingState voting, EpochFence epochFence) {
     this.context = context;
@@ -118,35 +124,87 @@ public final class RepairSource {
    */
   public void handleFetchRecords(Call call, Frame frame) {
     var reply = new ByteSink().putInt(0).putLong(0);
-    int completedCount = 0;
-    long remainingRecords = MAX_FETCH_RECORDS;
     var source = new ByteSource(frame.body());
     KeyedHash hash = frame.type().isKeyed() ? KeyedHash.decode(source) : null;
-    int requestedBytes = source.getInt();
+    int maxBytes = readMaxBytes(context.store, source);
+    long[] remainingRecords = {MAX_FETCH_RECORDS};
+    answerFetch(
+        call,
+        frame,
+        source,
+        reply,
+        (from, to) -> {
+          var listed = new ListedVersions(source.getSlice(source.getInt()), hash);
+          if (remainingRecords[0] <= 0 || reply.getSize() >= maxBytes) {
+            return from;
+          }
+          long end = context.store.limitInterval(from, to, MAX_FETCH_RECORDS, maxBytes);
+          remainingRecords[0] -= context.store.countRecords(from, end);
+          return appendMissingRecords(reply, from, end, listed, maxBytes);
+        });
+  }
+
+  /** The request is that of a {@link ChangeFetcher}, and the reply as for any fetch. */
+  public void handleFetchChanges(Call call, Frame frame) {
+    var reply = new ByteSink().putInt(0).putLong(0);
+    var source = new ByteSource(frame.body());
+    var changes = new ChangeReply(context.store, source, reply);
+    answerFetch(call, frame, source, reply, changes::appendRecords);
+    context.statistics.repairRecordsSent += changes.getRecordCount();
+  }
+
+  /**
+   * The request is an interval of the replica set. The reply is a durable commit. It does not rise
+   * with commits of metadata alone, or idle homes would store each other's watermarks forever.
+   */
+  public void handleGetWatermark(Call call, Frame frame) {
+    var source = new ByteSource(frame.body());
+    if (admit(call, frame, source.getLong(), source.getLong())) {
+      long byteCount = context.store.getAppliedBytes() + context.store.getCopiedBytes();
+      if (byteCount != loggedRecordBytes) {
+        loggedRecordBytes = byteCount;
+        lastRecordCommit = context.store.getPendingCommit();
+      }
+      call.reply(new ByteSink().putLong(limitToDurable(lastRecordCommit)).toBuffer());
+    }
+  }
+
+  /** Further records can join the open commit, and after a crash other ones get its number. */
+  private long limitToDurable(long commit) {
+    return Math.min(commit, context.store.getPublishedCommit());
+  }
+
+  static int readMaxBytes(RecordStore store, ByteSource request) {
+    int requestedBytes = request.getInt();
     if (requestedBytes <= 0) {
       throw new ProtocolException("Invalid fetch request: maxBytes=" + requestedBytes);
     }
-    int maxBytes = Math.min(requestedBytes, computeMaxFetchBytes(context.store));
-    boolean reportsConflicts = ConflictRule.requiresMajority(context.currentRing.getFeatureLevel());
-    while (source.hasRemaining()) {
-      long from = source.getLong();
-      long to = source.getLong();
-      ByteBuffer versions = source.getSlice(source.getInt());
+    return Math.min(requestedBytes, computeMaxFetchBytes(store));
+  }
+
+  static long computePosition(ByteBuffer buffer, int offset) {
+    return Positions.compute(
+        Records.computePartition(buffer, offset), Records.hashKey(buffer, offset));
+  }
+
+  /**
+   * @param appender appends the records of an interval to {@code reply}, and returns the position
+   *     reached
+   */
+  private void answerFetch(
+      Call call, Frame frame, ByteSource intervals, ByteSink reply, LongBinaryOperator appender) {
+    int completedCount = 0;
+    for (; intervals.hasRemaining(); completedCount++) {
+      long from = intervals.getLong();
+      long to = intervals.getLong();
       if (!admit(call, frame, from, to)) {
         return;
       }
-      long end = from;
-      if (remainingRecords > 0 && reply.getSize() < maxBytes) {
-        end = context.store.limitInterval(from, to, MAX_FETCH_RECORDS, maxBytes);
-        remainingRecords -= context.store.countRecords(from, end);
-        var listed = new ListedVersions(versions, hash, reportsConflicts);
-        end = appendMissingRecords(reply, from, end, listed, maxBytes);
-      }
+      long end = appender.applyAsLong(from, to);
       if (end < to) {
         reply.getBuffer().putLong(Integer.BYTES, end);
         break;
       }
-      completedCount++;
     }
     reply.getBuffer().putInt(0, completedCount);
     replyWhenFlushed(call, reply);
@@ -171,9 +229,7 @@ public final class RepairSource {
             Records.appendCopy(reply, buffer, offset);
             context.statistics.repairRecordsSent++;
           } else {
-            reachedPosition[0] =
-                Positions.compute(
-                    Records.computePartition(buffer, offset), Records.hashKey(buffer, offset));
+            reachedPosition[0] = computePosition(buffer, offset);
           }
         });
     return reachedPosition[0];

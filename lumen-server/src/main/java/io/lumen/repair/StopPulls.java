@@ -16,7 +16,9 @@ import io.lumen.storage.BackgroundBudget.Priority;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.SplittableRandom;
 import java.util.concurrent.TimeUnit;
+import java.util.random.RandomGenerator;
 
 /**
  * Lets a full home replace one that is about to stop. It would refuse overwrites of the records
@@ -39,12 +41,14 @@ public final class StopPulls {
   private final VotingState voting;
   private final PeerLinks links;
   private final BackgroundBudget budget;
+  private final RandomGenerator hashKeySource;
   private final Map<PullKey, Task> tasksByKey = new HashMap<>();
 
   public StopPulls(NodeContext context, VotingState voting, PeerLinks links) {
     this.context = context;
     this.voting = voting;
     this.links = links;
+    hashKeySource = new SplittableRandom(context.runId);
     budget = context.store.createBackgroundBudget();
   }
 
@@ -119,6 +123,11 @@ public final class StopPulls {
     @Override
     public Purpose getPurpose() {
       return Purpose.RECOVERY;
+    }
+
+    @Override
+    public Fingerprinter createFingerprinter() {
+      return Fingerprinter.create(Fingerprinter.Scope.VERSION, hashKeySource);
     }
 
     @Override

@@ -23,9 +23,9 @@ public final class BackgroundBudget {
   public enum Priority {
     /** Only the minimum rate. */
     MINIMUM,
-    /** The capacity that live traffic leaves, between the minimum and a maximum rate. */
+    /** The capacity that live traffic leaves, and at least the minimum rate. */
     SPARE_CAPACITY,
-    /** A higher minimum and no maximum, because the node cannot vote until the work ends. */
+    /** A higher minimum, because the node cannot vote until the work ends. */
     CATCH_UP,
     /** All capacity, because live traffic is waiting for this work. */
     URGENT
@@ -35,6 +35,7 @@ public final class BackgroundBudget {
 
   static final int MIN_STEP_BYTES = 16 << 10;
   static final int MAX_STEP_BYTES = 1 << 20;
+  private static final int MAX_WINDOW_BYTES = 4 * MAX_STEP_BYTES;
 
   /** Above the latency of two commits of a loaded disk, and below the queue of a saturated one. */
   private static final long TARGET_LATENCY_NANOS = MILLISECONDS.toNanos(40);
@@ -68,17 +69,6 @@ public final class BackgroundBudget {
    */
   private static final double MIN_CATCH_UP_FRACTION = 1.0 / 4;
 
-  /**
-   * Live requests wait behind a step. At this rate, steps are a small part of each commit and of
-   * each turn of the event loop, also on a machine that could do far more.
-   */
-  private static final double MAX_SPARE_BYTES_PER_NANO = 8e6 / (double) SECONDS.toNanos(1);
-
-  /**
-   * A large node may exceed that, up to this multiple of its minimum rate: all its data in 2 min.
-   */
-  private static final int MAX_SPARE_MULTIPLE = 4;
-
   /** A single slow step may be noise, and delays the next by at most this many of its latency. */
   private static final int MAX_BACKOFF_FACTOR = 3;
 
@@ -86,7 +76,10 @@ public final class BackgroundBudget {
   private final LiveTraffic liveTraffic;
   private final LongSupplier recordCount;
   private final LongSupplier recordBytes;
-  private int stepBytes = 4 * MIN_STEP_BYTES;
+
+  /** The cost of all steps in flight. */
+  private int windowBytes = 4 * MIN_STEP_BYTES;
+
   private long lastFinishNanos;
   private long lastLiveBytes;
   private long missingBytes;
@@ -106,7 +99,12 @@ public final class BackgroundBudget {
 
   /** Returns the cost at which the next step should end. */
   public int getStepBytes() {
-    return stepBytes;
+    return Math.min(windowBytes, MAX_STEP_BYTES);
+  }
+
+  /** Returns how many steps may be in flight. */
+  public int getMaxStepCount() {
+    return windowBytes / getStepBytes();
   }
 
   /** Sets the record bytes that the node may have missed, for the minimum rate. */
@@ -135,38 +133,33 @@ public final class BackgroundBudget {
         measureMinRate(
             priority == Priority.CATCH_UP ? MIN_CATCH_UP_FRACTION : MIN_FRACTION_OF_LIVE_WRITES);
     boolean mustYield = mustYield(priority);
-    long minRateDelayNanos = computeDelayNanos(minBytesPerNano, costBytes, latencyNanos);
-    double minRateStepBytes =
+    long minRateDelayNanos =
+        Math.max(0, (long) (costBytes * getMaxStepCount() / minBytesPerNano) - latencyNanos);
+    double minRateWindowBytes =
         latencyNanos > MAX_LATENCY_NANOS
-            ? stepBytes / 2.0
+            ? windowBytes / 2.0
             : minBytesPerNano * Math.max(latencyNanos, TARGET_LATENCY_NANOS);
     if (mustYield && priority == Priority.MINIMUM) {
-      setStepBytes(minRateStepBytes);
+      setWindowBytes(minRateWindowBytes);
       return minRateDelayNanos;
     }
+    int stepBytes = getStepBytes();
     if (exceedsTargetLatency(priority, latencyNanos, batchingNanos)) {
-      setStepBytes(Math.max(stepBytes / 2.0, Math.min(minRateStepBytes, 2.0 * stepBytes)));
+      setWindowBytes(
+          Math.max(
+              windowBytes - stepBytes / 2.0,
+              Math.min(minRateWindowBytes, windowBytes + stepBytes)));
       return mustYield ? Math.min(minRateDelayNanos, MAX_BACKOFF_FACTOR * latencyNanos) : 0;
     }
     // A step that used little of its budget does not show that a larger one would fit.
     if (2 * costBytes >= stepBytes) {
-      setStepBytes(stepBytes * (mustYield ? 1.25 : 2));
-    }
-    if (mustYield && priority == Priority.SPARE_CAPACITY) {
-      double maxBytesPerNano =
-          Math.max(MAX_SPARE_BYTES_PER_NANO, MAX_SPARE_MULTIPLE * minBytesPerNano);
-      setStepBytes(Math.min(stepBytes, maxBytesPerNano * latencyNanos));
-      return computeDelayNanos(maxBytesPerNano, costBytes, latencyNanos);
+      setWindowBytes(windowBytes + stepBytes * (mustYield ? 0.25 : 1));
     }
     return 0;
   }
 
-  private static long computeDelayNanos(double bytesPerNano, long costBytes, long latencyNanos) {
-    return Math.max(0, (long) (costBytes / bytesPerNano) - latencyNanos);
-  }
-
-  private void setStepBytes(double byteCount) {
-    stepBytes = Math.clamp((long) byteCount, MIN_STEP_BYTES, MAX_STEP_BYTES);
+  private void setWindowBytes(double byteCount) {
+    windowBytes = Math.clamp((long) byteCount, MIN_STEP_BYTES, MAX_WINDOW_BYTES);
   }
 
   /** Returns the minimum rate in bytes per nanosecond, for the time since the previous call. */

@@ -170,7 +170,7 @@ final class PartitionDropper {
   private void dropPartitions(ReplicaSet set) {
     for (PartitionRange range : set.ranges()) {
       for (int partition = range.first(); partition <= range.last(); partition++) {
-        context.store.dropPartition(partition);
+        context.dropPartition(partition);
       }
     }
   }

@@ -52,7 +52,7 @@ public final class SuspectRecords {
       // Release 0.2.0 ignores the stored position, and may have completed a copy.
       BitSet.valueOf(source.getBytes()).stream()
           .filter(it -> !ReplicaSet.isOldHome(findHomeIndex(stored, it)))
-          .forEach(context.store::dropPartition);
+          .forEach(context::dropPartition);
       context.store.putMetadata(
           SUPERSEDED_PARTITIONS_KEY, new ByteSink().putLong(0).putBytes(new byte[0]).toArray());
     }
@@ -79,7 +79,7 @@ public final class SuspectRecords {
       }
       LOG.warn(
           "Discarding suspect records, as --discard-suspect allows: recordCount={}", recordCount);
-      partitions.stream().forEach(context.store::dropPartition);
+      partitions.stream().forEach(context::dropPartition);
     }
     if (isOriginGivenUp(next)) {
       long diskId = DirectoryOrigin.findDiskId(context, next);

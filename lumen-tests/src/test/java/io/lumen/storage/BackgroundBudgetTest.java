@@ -55,9 +55,9 @@ class BackgroundBudgetTest {
   }
 
   @Test
-  void copyBesideLiveTrafficTakesLittleOfAFastDiskAndEndsWithin20Seconds() {
+  void copyBesideLiveTrafficHasNoMaximumRate() {
     assertThat(measureRates(125e6, 6.4e6, Priority.SPARE_CAPACITY).background())
-        .isBetween(RECORD_BYTES / 20.0, 0.1 * 125e6);
+        .isGreaterThan(0.5 * 125e6);
   }
 
   @ParameterizedTest

@@ -16,10 +16,14 @@ final class FrameHolds {
     this.cluster = cluster;
   }
 
-  /** Returns the type by which faults select a frame. Relays and resets count as plain writes. */
+  /**
+   * Returns the type by which faults select a frame. Relays and resets count as plain writes, and
+   * both kinds of fetch as one.
+   */
   static FrameType getTargetType(Frame frame) {
     return switch (frame.type()) {
       case RELAY_WRITE, RESET -> FrameType.WRITE;
+      case FETCH_CHANGES -> FrameType.FETCH_RECORDS;
       case SEAL -> FrameType.REPLICATE;
       default -> frame.type();
     };
@@ -59,7 +63,11 @@ final class FrameHolds {
 
   /** Drops these frames to and from the node. Unlike a hold, it lets all later frames pass. */
   List<FrameRule> drop(SimulatedNode node, FrameType... types) {
-    Predicate<Frame> filter = frame -> List.of(types).contains(frame.type());
+    Predicate<Frame> filter =
+        frame ->
+            List.of(types)
+                .contains(
+                    frame.type() == FrameType.FETCH_CHANGES ? getTargetType(frame) : frame.type());
     List<FrameRule> rules = new ArrayList<>();
     for (Address peer : cluster.getAddresses()) {
       rules.add(FrameRule.dropFrames(peer, node.getAddress(), filter));

@@ -1,0 +1,177 @@
+package io.lumen.repair;
+
+import io.lumen.peer.Watermark;
+import io.lumen.protocol.ByteSink;
+import io.lumen.protocol.ByteSource;
+import io.lumen.protocol.FrameType;
+import io.lumen.protocol.Positions;
+import io.lumen.protocol.Records;
+import io.lumen.storage.BackgroundBudget;
+import io.lumen.storage.RecordStore;
+import java.nio.ByteBuffer;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.agrona.collections.LongArrayList;
+
+/**
+ * Fetches the records that the source last changed between two watermarks. A request lists the
+ * fingerprints of this node's own changes in that time, so that a write which reached both costs 8
+ * bytes. Each interval is read once, however fast it is overwritten.
+ *
+ * <p>Invariant: the source omits a changed record only if this node has listed it. So the list
+ * decides the cost, and never the result. See journal/decisions/watermarks.md.
+ */
+final class ChangeFetcher extends Fetcher {
+  /** A larger interval has enough sub-tables for its children's digests to be stored ones. */
+  private static final int LEAF_RECORDS = 16_384;
+
+  /** The part of the byte limit that a request aims at, so that few replies are cut short. */
+  private static final double TARGET_FRACTION = 0.8;
+
+  private static final int LISTING_COST_BYTES = Long.BYTES + BackgroundBudget.SCAN_COST_BYTES;
+
+  private final RecordStore store;
+  private final Fingerprinter fingerprinter;
+  private final Watermark after;
+  private final Watermark through;
+
+  /** The records received so far of each position that exceeds a reply, stored or not. */
+  private final Map<Long, LongArrayList> receivedByPosition = new HashMap<>();
+
+  /**
+   * Set once a reply has cost more than a list of all records would have. The source has then
+   * logged old records again, by cleaning or by its own repair.
+   */
+  private boolean listsAllRecords;
+
+  /** The positions that the latest exchange covered for each byte of its cost. */
+  private double positionsPerByte = Positions.END;
+
+  ChangeFetcher(
+      RecordStore store,
+      RecordReceiver receiver,
+      Fingerprinter fingerprinter,
+      Watermark after,
+      Watermark through) {
+    super(receiver);
+    this.store = store;
+    this.fingerprinter = fingerprinter;
+    this.after = after;
+    this.through = through;
+  }
+
+  @Override
+  Exchange createExchange(int maxBytes) {
+    return new ChangeExchange(maxBytes);
+  }
+
+  @Override
+  int getLeafRecordCount() {
+    return LEAF_RECORDS;
+  }
+
+  @Override
+  boolean allowsConcurrency() {
+    return true;
+  }
+
+  private final class ChangeExchange extends FetchExchange {
+    private final ChangeScan scan;
+
+    ChangeExchange(int maxBytes) {
+      super(maxBytes);
+      int maxCostBytes = maxBytes / 4 * 3;
+      scan =
+          listsAllRecords
+              ? new ChangeScan(store, 0, Long.MAX_VALUE, maxCostBytes)
+              : new ChangeScan(store, after.localCommit(), through.localCommit(), maxCostBytes);
+    }
+
+    @Override
+    public FrameType getType() {
+      return FrameType.FETCH_CHANGES;
+    }
+
+    @Override
+    public long buildRequest(ByteSink request) {
+      fingerprinter.encode(request).putInt(maxBytes);
+      request.putLong(after.sourceCommit()).putLong(through.sourceCommit());
+      int start = request.putInt(0).getSize();
+      long positionCount = Math.max(1, (long) (positionsPerByte * maxBytes * TARGET_FRACTION));
+      while (positionCount > 0
+          && !queuedIntervals.isEmpty()
+          && intervals.size() < RepairSource.MAX_INTERVALS
+          && !scan.isExhausted()) {
+        positionCount -= listInterval(request, positionCount).countPositions();
+      }
+      request.getBuffer().putInt(start - Integer.BYTES, request.getSize() - start);
+      intervals.forEach(interval -> request.putLong(interval.from()).putLong(interval.to()));
+      return scan.getCostBytes() / BackgroundBudget.SCAN_COST_BYTES;
+    }
+
+    /** Takes up to {@code maxPositionCount} positions from the queue, and returns them. */
+    private Interval listInterval(ByteSink request, long maxPositionCount) {
+      Interval queued = queuedIntervals.removeFirst();
+      long end =
+          scan.visitPage(
+              queued.from(),
+              queued.from() + Math.min(maxPositionCount, queued.countPositions()),
+              Integer.MAX_VALUE,
+              (buffer, offset, _) ->
+                  request.putLong(fingerprinter.computeFingerprint(buffer, offset)));
+      LongArrayList received = receivedByPosition.get(queued.from());
+      if (received != null) {
+        received.forEachOrderedLong(request::putLong);
+      }
+      if (end < queued.to()) {
+        queuedIntervals.addFirst(new Interval(end, queued.to()));
+      }
+      intervals.add(new Interval(queued.from(), end));
+      return intervals.getLast();
+    }
+
+    @Override
+    public void applyReply(ByteSource reply, Consumer<Boolean> completion) {
+      Progress progress = readProgress(reply);
+      ByteBuffer records = reply.getRemainder();
+      updatePositionsPerByte(progress, records.remaining());
+      LongArrayList received = new LongArrayList();
+      if (isWithinOnePosition(progress)) {
+        for (int offset = 0; offset < records.limit(); ) {
+          int size = Records.checkRecord(records, offset, records.limit(), 0);
+          received.addLong(fingerprinter.computeFingerprint(records, offset));
+          offset += size;
+        }
+      }
+      long appliedBytes = store.getAppliedBytes();
+      storeRecords(
+          records,
+          progress,
+          true,
+          hasSucceeded -> {
+            if (hasSucceeded && !received.isEmpty()) {
+              receivedByPosition
+                  .computeIfAbsent(progress.reachedPosition(), _ -> new LongArrayList())
+                  .addAll(received);
+            }
+            completion.accept(hasSucceeded);
+          });
+      long unusedBytes = records.limit() - (store.getAppliedBytes() - appliedBytes);
+      listsAllRecords |=
+          2 * unusedBytes > maxBytes && unusedBytes > LISTING_COST_BYTES * scan.getStoredCount();
+    }
+
+    private void updatePositionsPerByte(Progress progress, int recordBytes) {
+      List<Interval> completed = intervals.subList(0, progress.completedCount());
+      double positionCount = Interval.countPositions(completed.stream());
+      long costBytes = 1 + recordBytes + scan.getCostBytes();
+      if (completed.size() < intervals.size()) {
+        positionCount += progress.reachedPosition() - intervals.get(completed.size()).from();
+        costBytes = Math.max(recordBytes, maxBytes);
+      }
+      positionsPerByte = Math.max(1, positionCount) / costBytes;
+    }
+  }
+}

@@ -1,0 +1,95 @@
+package io.lumen.repair;
+
+import io.lumen.protocol.ByteSource;
+import io.lumen.protocol.Positions;
+import io.lumen.protocol.ProtocolException;
+import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+
+/** Exchanges the queued intervals of a {@link Pull} for the records that this node lacks. */
+abstract class Fetcher {
+  final ArrayDeque<Interval> queuedIntervals = new ArrayDeque<>();
+  final RecordReceiver receiver;
+
+  Fetcher(RecordReceiver receiver) {
+    this.receiver = receiver;
+  }
+
+  /** {@code maxBytes} limits the cost of the request and of its reply. */
+  abstract Exchange createExchange(int maxBytes);
+
+  /** Returns the record count up to which a part of a partition is not subdivided. */
+  abstract int getLeafRecordCount();
+
+  /** Returns whether several exchanges may be in flight. */
+  abstract boolean allowsConcurrency();
+
+  /**
+   * The start of a reply.
+   *
+   * @param reachedPosition where the source stopped in the first incomplete interval, if any
+   */
+  record Progress(int completedCount, long reachedPosition) {}
+
+  abstract class FetchExchange implements Exchange {
+    final List<Interval> intervals = new ArrayList<>();
+    final int maxBytes;
+
+    FetchExchange(int maxBytes) {
+      this.maxBytes = maxBytes;
+    }
+
+    @Override
+    public List<Interval> getIntervals() {
+      return intervals;
+    }
+
+    Progress readProgress(ByteSource reply) {
+      var progress = new Progress(reply.getInt(), reply.getLong());
+      if (progress.completedCount() < 0 || progress.completedCount() > intervals.size()) {
+        throw new ProtocolException(
+            "Invalid fetch reply: completedCount=" + progress.completedCount());
+      }
+      return progress;
+    }
+
+    /** Returns whether the reply has ended within the position at which it began. */
+    boolean isWithinOnePosition(Progress progress) {
+      return progress.completedCount() == 0
+          && progress.reachedPosition() == intervals.getFirst().from();
+    }
+
+    /** Stores {@code records}, and then queues what the source has not reached. */
+    void storeRecords(
+        ByteBuffer records, Progress progress, boolean mayOmit, Consumer<Boolean> completion) {
+      receiver.storeRecords(
+          records,
+          maxBytes,
+          mayOmit,
+          hasSucceeded -> {
+            if (hasSucceeded) {
+              requeueRemainder(progress);
+            }
+            completion.accept(hasSucceeded);
+          });
+    }
+
+    void requeueRemainder(Progress progress) {
+      for (int index = intervals.size() - 1; index >= progress.completedCount(); index--) {
+        Interval interval = intervals.get(index);
+        long from =
+            index == progress.completedCount() ? progress.reachedPosition() : interval.from();
+        Positions.checkInterval(from, interval.to());
+        queuedIntervals.addFirst(new Interval(from, interval.to()));
+      }
+    }
+
+    @Override
+    public void requeueIntervals() {
+      queuedIntervals.addAll(intervals);
+    }
+  }
+}

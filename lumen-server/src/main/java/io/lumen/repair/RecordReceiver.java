@@ -1,0 +1,185 @@
+package io.lumen.repair;
+
+import io.lumen.client.RecordList;
+import io.lumen.network.Link;
+import io.lumen.network.LinkPool;
+import io.lumen.peer.NodeContext;
+import io.lumen.protocol.ConflictRule;
+import io.lumen.protocol.RecordBatch;
+import io.lumen.protocol.Records;
+import io.lumen.ring.ReplicaSet;
+import io.lumen.storage.Admission.Purpose;
+import io.lumen.storage.Admission.Verdict;
+import io.lumen.storage.RecordStore;
+import io.lumen.storage.WriteResult;
+import java.nio.ByteBuffer;
+import java.util.Objects;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Stores the records that one {@link Pull} fetches, and decides their conflicts.
+ *
+ * <p>Background repair skips the records for which there is no capacity, so that they do not block
+ * the overwrites after them. A catch-up skips only confirmed {@link RefusedRecords}.
+ */
+final class RecordReceiver {
+  /** A fetch whose records did not fit is repeated only at this interval. */
+  private static final long FULL_RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+
+  /**
+   * A fetch with fewer new records than this may only have overtaken writes in flight, unless they
+   * take half of its byte limit.
+   */
+  private static final int MIN_RESTORED_RECORDS = 16;
+
+  private final NodeContext context;
+  private final RecordStore store;
+  private final ReplicaSet replicaSet;
+  private final long sourceDiskId;
+  private final Pull.Owner owner;
+  private final ConflictRule conflictRule;
+  private final @Nullable LinkPool resolverLinks;
+  private boolean isRestoring;
+  private boolean isOutOfCapacity;
+  private boolean hasRefusedStoredKey;
+  private boolean hasOmittedRecords;
+  private boolean hasSkippedLatestRecords;
+  private long storeNanos;
+
+  RecordReceiver(NodeContext context, ReplicaSet replicaSet, long sourceDiskId, Pull.Owner owner) {
+    this.context = context;
+    this.store = context.store;
+    this.replicaSet = replicaSet;
+    this.sourceDiskId = sourceDiskId;
+    this.owner = owner;
+    int featureLevel = context.currentRing.getFeatureLevel();
+    conflictRule =
+        Objects.requireNonNullElse(
+            owner.findConflictRule(sourceDiskId), ConflictRule.selectForPeerCopy(featureLevel));
+    resolverLinks = ConflictRule.requiresMajority(featureLevel) ? owner.findResolverLinks() : null;
+  }
+
+  ConflictRule getConflictRule() {
+    return conflictRule;
+  }
+
+  /** Returns whether the latest fetch showed that this node has missed writes. */
+  boolean isRestoring() {
+    return isRestoring;
+  }
+
+  /** Returns whether the table or the disk was too full for the latest records. */
+  boolean isOutOfCapacity() {
+    return isOutOfCapacity;
+  }
+
+  /** Returns whether records have not fit so recently that another fetch is pointless. */
+  boolean isAwaitingCapacity() {
+    return isOutOfCapacity && context.scheduler.getNanos() - storeNanos < FULL_RETRY_NANOS;
+  }
+
+  /** Returns whether a stored version may have stayed because its successor did not fit. */
+  boolean hasRefusedStoredKey() {
+    return hasRefusedStoredKey;
+  }
+
+  /** Returns whether any record may be missing: it did not fit, or its conflict is undecided. */
+  boolean hasOmittedRecords() {
+    return hasOmittedRecords;
+  }
+
+  /** Returns whether repair stored none of the latest records: they were lower, or did not fit. */
+  boolean hasSkippedLatestRecords() {
+    return hasSkippedLatestRecords;
+  }
+
+  /**
+   * Passes false to {@code completion} if the fetch must be repeated.
+   *
+   * @param maxBytes the byte limit of the fetch
+   * @param mayOmit whether the fetch advances without the records that the third home confirms
+   */
+  void storeRecords(
+      ByteBuffer records, int maxBytes, boolean mayOmit, Consumer<Boolean> completion) {
+    Link thirdHome = owner.findThirdHome(sourceDiskId);
+    RefusedRecords refused =
+        thirdHome == null ? null : new RefusedRecords(replicaSet, thirdHome, context.directory);
+    var conflictKeys = new RecordList();
+    Verdict verdict = writeBatches(records, maxBytes, refused, conflictKeys);
+    boolean isFull = verdict == Verdict.FULL && !owner.getPurpose().isRepair();
+    Consumer<Boolean> continuation =
+        isStored ->
+            resolveConflicts(
+                conflictKeys,
+                isDecided -> {
+                  hasOmittedRecords |= !isDecided;
+                  completion.accept(
+                      isStored && (isDecided || !owner.requiresDecisions(sourceDiskId)));
+                });
+    if (isFull && refused != null) {
+      refused.confirmVersions(
+          isConfirmed -> {
+            isOutOfCapacity = !isConfirmed || !mayOmit; // Confirmed records need no space.
+            continuation.accept(!isOutOfCapacity);
+          });
+    } else {
+      isOutOfCapacity = isFull;
+      continuation.accept(verdict != Verdict.BUSY && !isFull);
+    }
+  }
+
+  private void resolveConflicts(RecordList keys, Consumer<Boolean> continuation) {
+    if (resolverLinks == null || keys.size() == 0) {
+      hasOmittedRecords |= keys.size() > 0;
+      continuation.accept(true);
+    } else {
+      new ConflictResolver(context, resolverLinks, replicaSet, keys, continuation).start();
+    }
+  }
+
+  /**
+   * Stores the admitted records, and adds the others to {@code refused}. Returns BUSY if it has
+   * stopped early, and otherwise FULL if it has refused a record.
+   *
+   * @param conflictKeys receives the keys whose stored version has another value
+   */
+  private Verdict writeBatches(
+      ByteBuffer records, int maxBytes, @Nullable RefusedRecords refused, RecordList conflictKeys) {
+    isRestoring = false;
+    hasSkippedLatestRecords = false;
+    if (!records.hasRemaining()) {
+      return Verdict.ADMITTED;
+    }
+    Purpose purpose = owner.getPurpose();
+    var batch = new RecordBatch();
+    var results = new WriteResult[RecordBatch.MAX_RECORDS];
+    Verdict worstVerdict = Verdict.ADMITTED;
+    long appliedBytes = store.getAppliedBytes();
+    int appliedCount = 0;
+    for (int offset = 0; offset < records.limit() && worstVerdict != Verdict.BUSY; ) {
+      offset = batch.wrapPrefix(records, offset, records.limit(), 0);
+      Verdict verdict = store.admit(batch, purpose, conflictRule);
+      store.writeAdmitted(batch, false, results);
+      if (refused != null) {
+        refused.addRecords(batch, results);
+      }
+      for (int index = 0; index < batch.getCount(); index++) {
+        appliedCount += results[index] == WriteResult.APPLIED ? 1 : 0;
+        if (results[index] == WriteResult.CONFLICT) {
+          conflictKeys.addKey(Records.copyKey(batch.getBuffer(), batch.getOffset(index)));
+        }
+      }
+      worstVerdict = verdict == Verdict.ADMITTED ? worstVerdict : verdict;
+      hasOmittedRecords |= verdict == Verdict.FULL;
+      hasRefusedStoredKey |= verdict == Verdict.FULL && store.hasRefusedStoredKey(batch);
+    }
+    long newBytes = store.getAppliedBytes() - appliedBytes;
+    isRestoring = appliedCount >= MIN_RESTORED_RECORDS || 2 * newBytes >= maxBytes;
+    hasSkippedLatestRecords = purpose.isRepair() && newBytes == 0;
+    storeNanos = context.scheduler.getNanos();
+    context.committer.requestCommit();
+    return worstVerdict;
+  }
+}
