@@ -28,6 +28,7 @@ public final class DeadConnectionDetector extends ChannelOutboundHandlerAdapter 
   /** About 25 s: a stock client may not repeat its requests on a new connection. */
   public static final int STOCK_CLIENT_RETRANSMIT_LIMIT = 7;
 
+  private static final int HANDSHAKE_KEEPALIVE_SECONDS = 1;
   private static final int KEEPALIVE_IDLE_SECONDS = 15;
   private static final int KEEPALIVE_INTERVAL_SECONDS = 2;
   private static final int KEEPALIVE_PROBE_COUNT = 5;
@@ -47,22 +48,35 @@ public final class DeadConnectionDetector extends ChannelOutboundHandlerAdapter 
     scheduler = new NettyScheduler(socket.eventLoop());
   }
 
+  /**
+   * Watches a channel until {@link #watchChannel}. A link cannot send its own keepalive during the
+   * TLS handshake, and would not notice that the remote machine has restarted.
+   */
+  public static void watchHandshake(Channel channel) {
+    enableKeepalive(channel, HANDSHAKE_KEEPALIVE_SECONDS, HANDSHAKE_KEEPALIVE_SECONDS);
+  }
+
   /** Starts to watch a connected channel. Call it on the event loop that keeps the channel. */
   public static void watchChannel(Channel channel, int retransmitLimit) {
+    enableKeepalive(channel, KEEPALIVE_IDLE_SECONDS, KEEPALIVE_INTERVAL_SECONDS);
+    if (channel instanceof EpollSocketChannel socket) {
+      socket.pipeline().addFirst(new DeadConnectionDetector(socket, retransmitLimit));
+    }
+  }
+
+  private static void enableKeepalive(Channel channel, int idleSeconds, int intervalSeconds) {
     ChannelConfig config = channel.config();
     config.setOption(ChannelOption.SO_KEEPALIVE, true);
     if (channel instanceof EpollSocketChannel socket) {
       socket
           .config()
-          .setTcpKeepIdle(KEEPALIVE_IDLE_SECONDS)
-          .setTcpKeepIntvl(KEEPALIVE_INTERVAL_SECONDS)
+          .setTcpKeepIdle(idleSeconds)
+          .setTcpKeepIntvl(intervalSeconds)
           .setTcpKeepCnt(KEEPALIVE_PROBE_COUNT);
-      socket.pipeline().addFirst(new DeadConnectionDetector(socket, retransmitLimit));
     } else {
+      config.setOption(NioChannelOption.of(ExtendedSocketOptions.TCP_KEEPIDLE), idleSeconds);
       config.setOption(
-          NioChannelOption.of(ExtendedSocketOptions.TCP_KEEPIDLE), KEEPALIVE_IDLE_SECONDS);
-      config.setOption(
-          NioChannelOption.of(ExtendedSocketOptions.TCP_KEEPINTERVAL), KEEPALIVE_INTERVAL_SECONDS);
+          NioChannelOption.of(ExtendedSocketOptions.TCP_KEEPINTERVAL), intervalSeconds);
       config.setOption(
           NioChannelOption.of(ExtendedSocketOptions.TCP_KEEPCOUNT), KEEPALIVE_PROBE_COUNT);
     }

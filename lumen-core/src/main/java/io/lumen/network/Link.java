@@ -37,6 +37,19 @@ public final class Link {
    */
   private static final long LATE_HANDSHAKE_NANOS = TimeUnit.SECONDS.toNanos(1);
 
+  /**
+   * Bounds the name lookup and the transport's handshakes. Each of their steps has a timeout of its
+   * own, so that a handshake that advances is not abandoned.
+   */
+  private static final long OPEN_TIMEOUT_NANOS = 4 * REQUEST_TIMEOUT_NANOS;
+
+  /**
+   * A link that awaits a reply or its handshake sends a keepalive for each such period of silence.
+   * A machine that has restarted resets the connection only when it receives a packet, and a node
+   * that merely waits for its disk or for other nodes answers.
+   */
+  private static final long KEEPALIVE_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
+
   /** The objects that a deferred call retains, beside its body. */
   private static final int DEFERRED_CALL_OVERHEAD_BYTES = 1024;
 
@@ -76,6 +89,7 @@ public final class Link {
   private long lastReceiveNanos;
   private long receivedRequestCount;
   private long sendIntervalNanos;
+  private long keepaliveNanos;
 
   public Link(Scheduler scheduler, Network network, LinkOwner owner, long diskId) {
     this.scheduler = scheduler;
@@ -84,6 +98,7 @@ public final class Link {
     this.diskId = diskId;
     handshake = new LinkHandshake(owner, diskId);
     lastUseNanos = scheduler.getNanos();
+    keepaliveNanos = lastUseNanos;
   }
 
   /** Sends one request on a connection of its own, which is closed after the reply. */
@@ -296,7 +311,7 @@ public final class Link {
   }
 
   private LinkSession createSession(@Nullable Address address) {
-    return new LinkSession(this, owner, handshake, address, scheduler.getNanos());
+    return new LinkSession(this, owner, handshake, address, scheduler);
   }
 
   private void openSession(Address address) {
@@ -400,17 +415,34 @@ public final class Link {
         : hasDeferredCalls() && !isHandshakeLate(nowNanos);
   }
 
-  /** Closes the connection if its handshake or its oldest request has timed out. */
+  /** Closes the connection if its handshake or its oldest request has timed out, or else sends a due keepalive. */
   public void expire(long nowNanos) {
     if (secondarySession != null
         && secondarySession.pending.getOldestAgeNanos(nowNanos) > REQUEST_TIMEOUT_NANOS) {
       closeSecondarySession();
     }
-    if (Math.max(getOldestRequestAgeNanos(nowNanos), getConnectingNanos(nowNanos))
-        > REQUEST_TIMEOUT_NANOS) {
-      close(
-          "no reply within %d s".formatted(TimeUnit.NANOSECONDS.toSeconds(REQUEST_TIMEOUT_NANOS)));
+    if (session == null) {
+      return;
     }
+    boolean isOpen = session.getConnection() != null;
+    long handshakeWaitNanos = isEstablished() ? 0 : nowNanos - session.getStepStartNanos();
+    long timeoutNanos = isOpen ? REQUEST_TIMEOUT_NANOS : OPEN_TIMEOUT_NANOS;
+    if (Math.max(getOldestRequestAgeNanos(nowNanos), handshakeWaitNanos) > timeoutNanos) {
+      close("no reply within %d s".formatted(TimeUnit.NANOSECONDS.toSeconds(timeoutNanos)));
+    } else if (isOpen
+        && Math.max(getSilenceNanos(nowNanos), handshakeWaitNanos) >= KEEPALIVE_INTERVAL_NANOS
+        && nowNanos - keepaliveNanos >= KEEPALIVE_INTERVAL_NANOS) {
+      sendKeepalive(session, nowNanos);
+    }
+  }
+
+  /** The reply to GET_ROLE waits for no disk and no other node. */
+  private void sendKeepalive(LinkSession target, long nowNanos) {
+    keepaliveNanos = nowNanos;
+    FrameType type = FrameType.GET_ROLE;
+    long id = target.pending.add(type, Frame.HEADER_BYTES, (unused, reply) -> {}, nowNanos);
+    Objects.requireNonNull(target.getConnection())
+        .send(new Frame(type, Status.OK, id, owner.getEpoch(), 0, owner.getDurableCommit(), Frame.EMPTY_BODY));
   }
 
   /** Ends the present connection. Its requests fail in a later task. */

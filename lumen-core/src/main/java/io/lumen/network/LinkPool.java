@@ -9,11 +9,15 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** The links of one client or node, by disk ID. They open on demand, and close when unused. */
 public final class LinkPool {
   private static final long IDLE_TIMEOUT_NANOS = SECONDS.toNanos(30);
+
+  /** A TLS handshake costs a node about as much CPU as this many packets. */
+  private static final int PACKETS_PER_HANDSHAKE = 20;
 
   private final Scheduler scheduler;
   private final Network network;
@@ -22,6 +26,8 @@ public final class LinkPool {
   private final HandshakeLoad handshakeLoad;
   private final SilentLinkChecker silentLinkChecker;
   private final Map<Long, Link> links = new LinkedHashMap<>();
+
+  private long nextOptionalNanos;
 
   /** Tells where a disk is. */
   public interface AddressBook {
@@ -33,6 +39,7 @@ public final class LinkPool {
     this.network = network;
     this.owner = owner;
     this.addresses = addresses;
+    nextOptionalNanos = scheduler.getNanos();
     handshakeLoad = new HandshakeLoad(scheduler.getNanos());
     silentLinkChecker = new SilentLinkChecker(scheduler, network, addresses, links.values());
   }
@@ -40,6 +47,16 @@ public final class LinkPool {
   /** Returns the link to a disk. It stays the same object while it is established. */
   public Link getLink(long diskId) {
     return links.computeIfAbsent(diskId, unused -> new Link(scheduler, network, owner, diskId));
+  }
+
+  /** Returns the link to a disk if a request on it needs no further handshake, or else null. */
+  public @Nullable Link findOpenLink(long diskId) {
+    Link link = links.get(diskId);
+    return link != null
+            && (link.isEstablished()
+                || (!link.hasFailed() && link.getConnectingNanos(scheduler.getNanos()) >= 0))
+        ? link
+        : null;
   }
 
   /** See {@link LinkOwner#areAllPathsDelayed}. */
@@ -109,12 +126,27 @@ public final class LinkPool {
 
   /** Returns whether links that no request needs yet may be opened; see {@link HandshakeLoad}. */
   public boolean tryAdmitOptionalLinks(long nowNanos) {
-    return handshakeLoad.tryAdmitOptionalLinks(nowNanos);
+    return tryAdmit(handshakeLoad::tryAdmitOptionalLinks, nowNanos);
   }
 
   /** The same, for links that only prepare for a later failure. */
   public boolean tryAdmitSpareLinks(long nowNanos) {
-    return handshakeLoad.tryAdmitSpareLinks(nowNanos);
+    return tryAdmit(handshakeLoad::tryAdmitSpareLinks, nowNanos);
+  }
+
+  /** Spaces optional handshakes as the connected nodes space packets, weighted by their cost. */
+  private boolean tryAdmit(LongPredicate localAdmission, long nowNanos) {
+    if (nowNanos - nextOptionalNanos < 0 || !localAdmission.test(nowNanos)) {
+      return false;
+    }
+    double meanIntervalNanos =
+        links.values().stream()
+            .filter(Link::isEstablished)
+            .mapToLong(Link::getSendIntervalNanos)
+            .average()
+            .orElse(0);
+    nextOptionalNanos = nowNanos + (long) (PACKETS_PER_HANDSHAKE * meanIntervalNanos);
+    return true;
   }
 
   /** Closes the links that have timed out or are unused. Call it periodically. */

@@ -23,6 +23,8 @@ final class LinkSession implements ConnectionHandler {
   private final Link link;
   private final LinkOwner owner;
   private final LinkHandshake handshake;
+  private final Scheduler scheduler;
+  private long stepStartNanos;
   private @Nullable Connection connection;
 
   /** Null until the handshake has succeeded. */
@@ -42,12 +44,14 @@ final class LinkSession implements ConnectionHandler {
       LinkOwner owner,
       LinkHandshake handshake,
       @Nullable Address address,
-      long startNanos) {
+      Scheduler scheduler) {
     this.link = link;
     this.owner = owner;
     this.handshake = handshake;
     this.address = address;
-    this.startNanos = startNanos;
+    this.scheduler = scheduler;
+    startNanos = scheduler.getNanos();
+    stepStartNanos = startNanos;
     pending =
         new PendingRequests(
             trafficClass -> owner.getInitialCreditBytes(link.getDiskId(), trafficClass));
@@ -56,6 +60,11 @@ final class LinkSession implements ConnectionHandler {
   /** Returns null until the connection is open. */
   @Nullable Connection getConnection() {
     return connection;
+  }
+
+  /** Returns when the connection was opened, or until then when the attempt began. */
+  long getStepStartNanos() {
+    return stepStartNanos;
   }
 
   /** Returns whether the other end sends its own requests on this connection too. */
@@ -70,6 +79,7 @@ final class LinkSession implements ConnectionHandler {
       return;
     }
     connection = opened;
+    stepStartNanos = scheduler.getNanos();
     pending.setRoundTripNanos(opened.getConnectNanos());
     opened.send(handshake.createRequest());
   }

@@ -142,6 +142,7 @@ public final class NettyNetwork implements Network {
 
   private void addHandshakes(Channel channel, ConnectionHandler handler) {
     if (credentials != null) {
+      DeadConnectionDetector.watchHandshake(channel);
       credentials.initializeChannel(channel);
     }
     Runnable onMoved =

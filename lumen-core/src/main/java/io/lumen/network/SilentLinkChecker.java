@@ -30,6 +30,9 @@ final class SilentLinkChecker {
   /** A node whose handshake was slow is distant or CPU-bound, and may be silent for longer. */
   private static final int SILENCE_PER_HANDSHAKE_TIME = 4;
 
+  /** So may a node that grants a long send interval, which shows that it lacks CPU. */
+  private static final int SILENCE_PER_SEND_INTERVAL = 16;
+
   private static final long PERIOD_NANOS = SECONDS.toNanos(30);
   private static final long CHECK_TIMEOUT_NANOS = SECONDS.toNanos(1);
   private static final long MIN_GRACE_NANOS = MILLISECONDS.toNanos(50);
@@ -72,17 +75,20 @@ final class SilentLinkChecker {
   }
 
   private static boolean isSilent(Link link, LinkSession session, long nowNanos) {
+    long expectedNanos =
+        Math.max(
+            SILENCE_PER_HANDSHAKE_TIME * link.getHandshakeNanos(),
+            SILENCE_PER_SEND_INTERVAL * link.getSendIntervalNanos());
     return Math.min(link.getSilenceNanos(nowNanos), getInputIdleNanos(session))
-        > Math.max(MIN_SILENCE_NANOS, SILENCE_PER_HANDSHAKE_TIME * link.getHandshakeNanos());
+        > Math.max(MIN_SILENCE_NANOS, expectedNanos);
   }
 
-  /** Sends GET_ROLE on both connections, because its reply waits for no disk and no other node. */
+  /** Sends the request of the link's unanswered keepalive on a second connection. */
   private void checkLink(Link link, LinkSession session, long startNanos) {
     Address address = addresses.findAddress(link.getDiskId());
     if (address == null) {
       return;
     }
-    link.send(FrameType.GET_ROLE, Frame.EMPTY_BODY, (unused, reply) -> {});
     var secondLink = new Link(scheduler, network, LinkOwner.ANONYMOUS, link.getDiskId());
     ReplyHandler paddedHandler =
         (unused, reply) -> {

@@ -1,6 +1,7 @@
 package io.lumen.routing;
 
 import io.lumen.network.Address;
+import io.lumen.network.LinkPool;
 import io.lumen.ring.Ring;
 import org.jspecify.annotations.Nullable;
 
@@ -24,6 +25,9 @@ public interface Directory {
   default boolean isDown(long diskId) {
     return false;
   }
+
+  /** Offers a client's links for the directory's own requests. */
+  default void shareLinks(LinkPool links) {}
 
   /** Asks for newer knowledge soon, preferably from the node at {@code source}. */
   void requestRefresh(@Nullable Address source);

@@ -3,6 +3,7 @@ package io.lumen.routing;
 import io.lumen.network.Address;
 import io.lumen.network.Link;
 import io.lumen.network.LinkOwner;
+import io.lumen.network.LinkPool;
 import io.lumen.network.Network;
 import io.lumen.network.ReplyHandler;
 import io.lumen.network.Scheduler;
@@ -16,6 +17,8 @@ import io.lumen.ring.Ring;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -31,7 +34,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * A client's {@link Directory}: it polls one node. While that one is late, it also asks one further
  * address after another, and stays with the first that answers. The earlier polls remain open,
- * because a node that is distant or busy would need as long again for a new connection.
+ * because a node that is distant or busy would need as long again for a new connection. It asks on
+ * the router's links first, because a late poll often means that the nodes cannot afford handshakes.
  *
  * <p>It adopts only descendants of its ring while some node confirms that ring. Otherwise the nodes
  * have lost or abandoned it, and the epoch may fall. That is as safe as starting a new client.
@@ -55,7 +59,14 @@ public final class RemoteDirectory implements Directory, LinkOwner {
   private static final long DISAGREEMENT_TIMEOUT_NANOS = 2 * HEDGE_DELAY_NANOS;
 
   /** A node that is polled, and the connection to it. */
-  private record Source(Address address, Link link) {}
+  private record Source(Address address, Link link) {
+    /** A link of the router has a disk ID, and stays open. */
+    void close(String reason) {
+      if (link.getDiskId() == Link.ANY_DISK) {
+        link.close(reason);
+      }
+    }
+  }
 
   private final Scheduler scheduler;
   private final Network network;
@@ -65,6 +76,7 @@ public final class RemoteDirectory implements Directory, LinkOwner {
   private final long creationNanos;
   private final Map<Long, Topology.Endpoint> endpoints = new LinkedHashMap<>();
   private @Nullable Ring ring;
+  private @Nullable LinkPool routerLinks;
 
   /** The sources whose reply is awaited, in the order of their polls. */
   private final ArrayDeque<Source> pendingSources = new ArrayDeque<>();
@@ -165,6 +177,11 @@ public final class RemoteDirectory implements Directory, LinkOwner {
   }
 
   @Override
+  public void shareLinks(LinkPool links) {
+    routerLinks = links;
+  }
+
+  @Override
   public Hello getHello() {
     return Hello.forClient(ring == null ? 0 : ring.getClusterId());
   }
@@ -260,7 +277,21 @@ public final class RemoteDirectory implements Directory, LinkOwner {
     endpoints.values().forEach(endpoint -> distinctAddresses.add(endpoint.address()));
     List<Address> addresses = new ArrayList<>(distinctAddresses);
     Collections.shuffle(addresses, new Random(random.nextLong()));
+    Set<Address> linkedAddresses = findRouterLinks().keySet();
+    addresses.sort(Comparator.comparing(address -> !linkedAddresses.contains(address)));
     return addresses;
+  }
+
+  private Map<Address, Link> findRouterLinks() {
+    Map<Address, Link> linksByAddress = new HashMap<>();
+    endpoints.forEach(
+        (diskId, endpoint) -> {
+          Link link = routerLinks == null ? null : routerLinks.findOpenLink(diskId);
+          if (link != null) {
+            linksByAddress.put(endpoint.address(), link);
+          }
+        });
+    return linksByAddress;
   }
 
   private boolean isPending(Address address) {
@@ -268,6 +299,10 @@ public final class RemoteDirectory implements Directory, LinkOwner {
   }
 
   private Source createSource(Address address) {
+    Link routerLink = findRouterLinks().get(address);
+    if (routerLink != null) {
+      return new Source(address, routerLink);
+    }
     // Its handshake has no cluster ID, so a node of another cluster answers with its own.
     var owner =
         new LinkOwner() {
@@ -320,7 +355,7 @@ public final class RemoteDirectory implements Directory, LinkOwner {
       return;
     }
     lastFailure = source.address() + ": " + failure;
-    link.close(lastFailure);
+    source.close(lastFailure);
     if (isLatest) {
       hasSwitchedSource = false;
       hedgeNanos = scheduler.getNanos();
@@ -391,9 +426,9 @@ public final class RemoteDirectory implements Directory, LinkOwner {
 
   private void closeSources(String reason) {
     if (idleSource != null) {
-      idleSource.link().close(reason);
+      idleSource.close(reason);
     }
-    pendingSources.forEach(source -> source.link().close(reason));
+    pendingSources.forEach(source -> source.close(reason));
     pendingSources.clear();
   }
 }

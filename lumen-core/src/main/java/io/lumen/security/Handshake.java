@@ -10,6 +10,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.codec.ByteToMessageDecoder;
+import io.netty.handler.ssl.SslHandshakeCompletionEvent;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.security.SecureRandom;
@@ -37,6 +38,8 @@ public abstract class Handshake extends ByteToMessageDecoder {
   private static final int FIELD_BYTES = 32;
 
   private static final int MAX_BODY_BYTES = 512;
+
+  /** Applies to each step, so that a busy node does not lose the work of the earlier ones. */
   private static final int TIMEOUT_SECONDS = 10;
   private static final SecureRandom RANDOM = new SecureRandom();
 
@@ -48,7 +51,20 @@ public abstract class Handshake extends ByteToMessageDecoder {
 
   @Override
   public void channelActive(ChannelHandlerContext context) {
-    var failure = "authentication did not complete within " + TIMEOUT_SECONDS + " s";
+    restartTimeout(context);
+  }
+
+  @Override
+  public void userEventTriggered(ChannelHandlerContext context, Object event) throws Exception {
+    if (event instanceof SslHandshakeCompletionEvent completion && completion.isSuccess()) {
+      restartTimeout(context);
+    }
+    super.userEventTriggered(context, event);
+  }
+
+  private void restartTimeout(ChannelHandlerContext context) {
+    cancelTimeout();
+    var failure = "authentication did not advance within " + TIMEOUT_SECONDS + " s";
     Runnable expiry = () -> context.fireExceptionCaught(new ProtocolException(failure));
     timeout = context.executor().schedule(expiry, TIMEOUT_SECONDS, TimeUnit.SECONDS);
   }
@@ -63,6 +79,7 @@ public abstract class Handshake extends ByteToMessageDecoder {
         int size = Frame.readSize(bytes, 0, MAX_BODY_BYTES);
         if (size <= bytes.limit()) {
           input.skipBytes(size);
+          restartTimeout(context);
           onFrame(context, Frame.decode(bytes, 0));
         }
       } catch (ProtocolException e) {
@@ -74,6 +91,10 @@ public abstract class Handshake extends ByteToMessageDecoder {
 
   @Override
   protected final void handlerRemoved0(ChannelHandlerContext context) {
+    cancelTimeout();
+  }
+
+  private void cancelTimeout() {
     if (timeout != null) {
       timeout.cancel(false);
     }

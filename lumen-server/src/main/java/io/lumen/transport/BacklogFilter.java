@@ -2,6 +2,7 @@ package io.lumen.transport;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import io.lumen.access.Port;
 import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.channel.epoll.EpollTcpInfo;
 
@@ -36,11 +37,14 @@ final class BacklogFilter {
   /** Connections that arrived before this time are skipped. */
   private long cutoffNanos = Long.MIN_VALUE;
 
-  /** Returns whether to close a channel that has just been accepted. */
-  boolean shouldSkip(EpollSocketChannel channel, long nowNanos) {
+  /** Returns whether to close a channel that has just been accepted on {@code port}. */
+  boolean shouldSkip(Port port, EpollSocketChannel channel, long nowNanos) {
     EpollTcpInfo info = channel.tcpInfo();
-    return shouldSkip(
-        info.state() != TCP_ESTABLISHED, MILLISECONDS.toNanos(info.lastDataRecv()), nowNanos);
+    boolean isAbandoned = info.state() != TCP_ESTABLISHED;
+    // On the peer port, the kernel probes during a pause would look like clients that timed out.
+    return port == Port.PEER
+        ? isAbandoned
+        : shouldSkip(isAbandoned, MILLISECONDS.toNanos(info.lastDataRecv()), nowNanos);
   }
 
   boolean shouldSkip(boolean isAbandoned, long waitNanos, long nowNanos) {

@@ -61,8 +61,6 @@ public final class TcpListeners {
             handshakeScheduler,
             admission.getBudget().maxAnonymousCount(),
             listener.config()::setAutoRead);
-    // On the peer port, a kernel probe during a pause would look like a client that timed out.
-    boolean isFiltered = access.usesTls() && port != Port.PEER;
     var backlog = new BacklogFilter();
     ChannelFuture binding =
         new ServerBootstrap()
@@ -75,7 +73,7 @@ public final class TcpListeners {
                 new ChannelInitializer<EpollSocketChannel>() {
                   @Override
                   protected void initChannel(EpollSocketChannel channel) {
-                    if (isFiltered && backlog.shouldSkip(channel, handshakeScheduler.getNanos())) {
+                    if (access.usesTls() && backlog.shouldSkip(port, channel, handshakeScheduler.getNanos())) {
                       channel.close();
                     } else {
                       startHandshake(port, channel, anonymous, initializer);

@@ -217,6 +217,23 @@ class HandshakeTest {
   }
 
   @Test
+  void handshakeThatAdvancesOutlastsTheTimeout() {
+    Side client = createClient(READ_TOKEN);
+    Side server = createServer();
+
+    for (int step = 0; step < 2; step++) {
+      for (Side side : List.of(client, server)) {
+        side.channel.advanceTimeBy(9, TimeUnit.SECONDS);
+        side.channel.runPendingTasks();
+      }
+      server.receiveBytes(client.takeOutput());
+      client.receiveBytes(server.takeOutput());
+    }
+
+    assertThat(List.of(client, server)).allMatch(side -> side.connection != null);
+  }
+
+  @Test
   void serverClosesWhenTheHandshakeTimesOut() {
     Side server = createServer();
     server.receiveBytes(createClient(READ_TOKEN).takeOutput());

@@ -130,6 +130,37 @@ class LinkTest {
   }
 
   @Test
+  void sendsOneKeepaliveForEachSecondOfSilenceAndNoneWhileIdle() {
+    startPeer(DISK_ID);
+    call(FrameType.PROBE);
+    thread.repeat(MILLISECONDS.toNanos(100), () -> link.expire(thread.getNanos()));
+
+    simulation.runFor(MILLISECONDS.toNanos(2500));
+    IntStream.range(0, 3).forEach(index -> reply(index, FrameType.REPLY, Status.OK, ""));
+    simulation.runFor(SECONDS.toNanos(5));
+
+    assertThat(requests)
+        .extracting(Frame::type)
+        .containsExactly(FrameType.PROBE, FrameType.GET_ROLE, FrameType.GET_ROLE);
+  }
+
+  @Test
+  void awaitsATransportWhoseHandshakeOutlastsTheRequestTimeout() {
+    startPeer(DISK_ID);
+    Network endpoint = thread.getProcess().createEndpoint(thread);
+    Network slowNetwork =
+        (address, handler) ->
+            thread.schedule(SECONDS.toNanos(25), () -> endpoint.connect(address, handler));
+    var slowLink = new Link(thread, slowNetwork, LinkOwner.ANONYMOUS, DISK_ID);
+    thread.repeat(MILLISECONDS.toNanos(100), () -> slowLink.expire(thread.getNanos()));
+
+    slowLink.connect(PEER);
+    simulation.runFor(SECONDS.toNanos(26));
+
+    assertThat(slowLink.isEstablished()).isTrue();
+  }
+
+  @Test
   void countsAsConnectingForClockValueFromBeforeAttempt() {
     long passStartNanos = thread.getNanos() - 1_000;
 

@@ -127,6 +127,24 @@ class DeadProxyTest extends RawRecordFixture {
     assertThat(handshakeCount).as("handshakes of the check").isEqualTo(isUpload ? 1 : 0);
   }
 
+  @ParameterizedTest(name = "seed={0}")
+  @ValueSource(longs = {1, 2, 3})
+  void powerCutDuringAHandshakeFailsNoLaterWrite(long seed) {
+    startCluster(seed, 3, ClusterSettings.DEFAULT);
+    client = cluster.addDirectClient();
+    saveRecords(createRecord(1));
+    cluster.getNodes().forEach(node -> node.getProcess().resetConnections());
+    cluster.getNodes().forEach(node -> node.getProcess().pause());
+    var _ = startWrite(createRecord(1));
+    runForSeconds(1);
+
+    cluster.getNodes().forEach(SimulatedNode::powerOff);
+    cluster.getNodes().forEach(SimulatedNode::start);
+    runForSeconds(5);
+
+    assertThat(writeRecords(createRecord(1))).containsExactly(Outcome.SAVED);
+  }
+
   private void countHandshakes() {
     cluster
         .getListeners()

@@ -189,25 +189,6 @@ class OpenBugsTest extends RawRecordFixture {
         });
   }
 
-  /** The nodes lose power before they answer a client's handshakes. The control kills them. */
-  @Test
-  void powerCutDuringAHandshakeKeepsAClientUnavailable() {
-    assertBugShows(
-        isControl -> {
-          startSeededCluster(3);
-          client = cluster.addDirectClient();
-          saveRecords(createRecord(1, 1));
-          cluster.getNodes().forEach(node -> node.getProcess().resetConnections());
-          cluster.getNodes().forEach(node -> node.getProcess().pause());
-          var _ = startWrite(createRecord(1, 1));
-          runForSeconds(1);
-          cluster.getNodes().forEach(isControl ? SimulatedNode::kill : SimulatedNode::powerOff);
-          cluster.getNodes().forEach(SimulatedNode::start);
-          runForSeconds(5);
-          return writeRecords(createRecord(2, 1)).contains(Outcome.UNAVAILABLE);
-        });
-  }
-
   /** In the control, the third node keeps its disk. */
   @Test
   void restartOfAllNodesWaitsForAReplacedDisk() {
