@@ -60,9 +60,9 @@ public final class Credits {
     int grantCredit(TrafficClass trafficClass, int byteCount) {
       long nowNanos = scheduler.getNanos();
       sender.recordActivity(nowNanos);
-      // The credit must cover what the sender collects in one interval, and let that grow.
-      long queueNanos = Math.max(queueTime.getNanos(trafficClass), 2 * getSendIntervalNanos());
-      int creditBytes = getAccount(trafficClass).grantCredit(byteCount, queueNanos, nowNanos);
+      int creditBytes =
+          getAccount(trafficClass)
+              .grantCredit(byteCount, queueTime.getNanos(trafficClass), nowNanos);
       return trafficClass == TrafficClass.REPLICA_WRITE && mustYield(nowNanos)
           ? Math.min(creditBytes, trafficClass.getInitialCreditBytes())
           : creditBytes;
