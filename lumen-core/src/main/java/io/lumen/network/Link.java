@@ -415,7 +415,10 @@ public final class Link {
         : hasDeferredCalls() && !isHandshakeLate(nowNanos);
   }
 
-  /** Closes the connection if its handshake or its oldest request has timed out, or else sends a due keepalive. */
+  /**
+   * Closes the connection if its handshake or its oldest request has timed out, or else sends a due
+   * keepalive.
+   */
   public void expire(long nowNanos) {
     if (secondarySession != null
         && secondarySession.pending.getOldestAgeNanos(nowNanos) > REQUEST_TIMEOUT_NANOS) {
@@ -442,7 +445,15 @@ public final class Link {
     FrameType type = FrameType.GET_ROLE;
     long id = target.pending.add(type, Frame.HEADER_BYTES, (unused, reply) -> {}, nowNanos);
     Objects.requireNonNull(target.getConnection())
-        .send(new Frame(type, Status.OK, id, owner.getEpoch(), 0, owner.getDurableCommit(), Frame.EMPTY_BODY));
+        .send(
+            new Frame(
+                type,
+                Status.OK,
+                id,
+                owner.getEpoch(),
+                0,
+                owner.getDurableCommit(),
+                Frame.EMPTY_BODY));
   }
 
   /** Ends the present connection. Its requests fail in a later task. */

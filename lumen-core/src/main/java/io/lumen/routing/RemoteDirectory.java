@@ -35,7 +35,8 @@ import org.jspecify.annotations.Nullable;
  * A client's {@link Directory}: it polls one node. While that one is late, it also asks one further
  * address after another, and stays with the first that answers. The earlier polls remain open,
  * because a node that is distant or busy would need as long again for a new connection. It asks on
- * the router's links first, because a late poll often means that the nodes cannot afford handshakes.
+ * the router's links first, because a late poll often means that the nodes cannot afford
+ * handshakes.
  *
  * <p>It adopts only descendants of its ring while some node confirms that ring. Otherwise the nodes
  * have lost or abandoned it, and the epoch may fall. That is as safe as starting a new client.

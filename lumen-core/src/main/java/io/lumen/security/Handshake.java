@@ -41,6 +41,7 @@ public abstract class Handshake extends ByteToMessageDecoder {
 
   /** Applies to each step, so that a busy node does not lose the work of the earlier ones. */
   private static final int TIMEOUT_SECONDS = 10;
+
   private static final SecureRandom RANDOM = new SecureRandom();
 
   private @Nullable Future<?> timeout;

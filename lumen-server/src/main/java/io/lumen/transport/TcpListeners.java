@@ -73,7 +73,8 @@ public final class TcpListeners {
                 new ChannelInitializer<EpollSocketChannel>() {
                   @Override
                   protected void initChannel(EpollSocketChannel channel) {
-                    if (access.usesTls() && backlog.shouldSkip(port, channel, handshakeScheduler.getNanos())) {
+                    if (access.usesTls()
+                        && backlog.shouldSkip(port, channel, handshakeScheduler.getNanos())) {
                       channel.close();
                     } else {
                       startHandshake(port, channel, anonymous, initializer);
