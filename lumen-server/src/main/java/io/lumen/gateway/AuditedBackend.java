@@ -12,7 +12,9 @@ import io.lumen.protocol.Records;
 import io.lumen.protocol.SilenceFilter;
 import io.lumen.ring.PartitionRange;
 import io.lumen.routing.ReadResult;
+import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
@@ -24,16 +26,35 @@ import java.util.function.Supplier;
 record AuditedBackend(Backend backend, ConnectionAudit audit) implements Backend {
   private static final String REFUSED = "REFUSED";
 
+  /** A delete or reset in flight, at {@code index} of its records. */
+  @SuppressWarnings("ArrayRecordComponent") // Instances are never compared.
+  private record Tombstone(int index, byte[] key, KeyVersion version, PendingRequest request) {}
+
   @Override
   public CompletableFuture<Outcome[]> write(RecordList records, Outcome[] outcomes) {
     audit.countWrites(records.size());
-    return backend.write(records, outcomes);
+    List<Tombstone> tombstones = new ArrayList<>();
+    for (int index = 0; index < records.size(); index++) {
+      if (Records.isTombstone(records.getBuffer(), records.getOffset(index))) {
+        byte[] key = records.getKey(index);
+        KeyVersion version = records.getVersion(index);
+        tombstones.add(new Tombstone(index, key, version, audit.beginTombstone(key, version)));
+      }
+    }
+    CompletableFuture<Outcome[]> written = backend.write(records, outcomes);
+    return tombstones.isEmpty()
+        ? written
+        : written.whenComplete(
+            (_, failure) -> tombstones.forEach(it -> logTombstone(it, outcomes, failure)));
   }
 
-  @Override
-  public CompletableFuture<WriteResult> writeRecord(RecordList record) {
-    audit.countWrites(1);
-    return backend.writeRecord(record);
+  private void logTombstone(Tombstone tombstone, Outcome[] outcomes, @Nullable Throwable failure) {
+    if (failure == null) {
+      audit.logTombstone(tombstone.key(), tombstone.version(), outcomes[tombstone.index()]);
+    } else {
+      audit.logTombstone(tombstone.key(), tombstone.version(), describeFailure(failure));
+    }
+    tombstone.request().markCompleted();
   }
 
   @Override
@@ -43,34 +64,14 @@ record AuditedBackend(Backend backend, ConnectionAudit audit) implements Backend
   }
 
   @Override
-  public CompletableFuture<WriteResult> deleteKey(byte[] key, KeyVersion version) {
-    var tombstone = new KeyVersion(version.generation(), version.sequence(), true);
-    return auditTombstone(key, tombstone, () -> backend.deleteKey(key, version));
-  }
-
-  @Override
-  public CompletableFuture<WriteResult> resetKey(byte[] key, long generation) {
-    var marker = new KeyVersion(generation, Records.ABSENT, false);
-    return auditTombstone(key, marker, () -> backend.resetKey(key, generation));
-  }
-
-  private CompletableFuture<WriteResult> auditTombstone(
-      byte[] key, KeyVersion version, Supplier<CompletableFuture<WriteResult>> write) {
-    CompletableFuture<WriteResult> written;
+  public void checkTombstone(byte[] key, long generation, long sequence) {
     try {
-      written = write.get();
+      backend.checkTombstone(key, generation, sequence);
     } catch (RuntimeException e) {
+      var version = new KeyVersion(generation, sequence, sequence != Records.ABSENT);
       audit.logTombstone(key, version, REFUSED);
       throw e;
     }
-    audit.countWrites(1);
-    PendingRequest pending = audit.beginTombstone(key, version);
-    return written.whenComplete(
-        (result, failure) -> {
-          audit.logTombstone(
-              key, version, failure == null ? result.outcome().name() : describeFailure(failure));
-          pending.markCompleted();
-        });
   }
 
   @Override

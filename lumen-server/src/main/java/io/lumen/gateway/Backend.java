@@ -6,6 +6,8 @@ import io.lumen.client.RecordList;
 import io.lumen.client.ScanPage;
 import io.lumen.protocol.KeyVersion;
 import io.lumen.protocol.Outcome;
+import io.lumen.protocol.Records;
+import io.lumen.protocol.WriterTimes;
 import io.lumen.protocol.SilenceFilter;
 import io.lumen.protocol.ValueLimits;
 import io.lumen.ring.PartitionRange;
@@ -45,9 +47,21 @@ public interface Backend {
    */
   int findSetIndex(int partition);
 
+  /**
+   * As {@link #checkWritable}, for a delete up to {@code sequence}, or for a reset if that is
+   * absent.
+   */
+  default void checkTombstone(byte[] key, long generation, long sequence) {
+    checkWritable(generation, WriterTimes.NONE);
+  }
+
   /** Writes a list of one record. It throws what {@link #checkWritable} throws. */
   default CompletableFuture<WriteResult> writeRecord(RecordList record) {
-    checkWritable(record.getGeneration(0), record.getWriterTime(0));
+    if (Records.isTombstone(record.getBuffer(), record.getOffset(0))) {
+      checkTombstone(record.getKey(0), record.getGeneration(0), record.getVersion(0).sequence());
+    } else {
+      checkWritable(record.getGeneration(0), record.getWriterTime(0));
+    }
     return write(record, new Outcome[1])
         .thenCompose(
             outcomes ->

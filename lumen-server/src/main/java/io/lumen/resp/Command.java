@@ -53,7 +53,7 @@ enum Command {
     TIMED_RECORDS(4),
     KEYS(1),
     /** One key, and a version or a generation. */
-    KEY_AND_VERSION(1),
+    KEY_AND_VERSION(2),
     OPTIONS(1);
 
     final int argumentsPerRecord;
@@ -115,7 +115,21 @@ enum Command {
 
   /** Returns whether the command runs concurrently with its neighbours in a pipeline. */
   boolean isPipelined() {
-    return layout != Layout.OPTIONS && !isSingleKeyQuery();
+    return layout != Layout.OPTIONS && this != METER_LOCATE;
+  }
+
+  boolean isWrite() {
+    return requiredRole == Role.WRITE;
+  }
+
+  /** Returns whether the command is a delete or a reset. */
+  boolean writesTombstone() {
+    return layout == Layout.KEY_AND_VERSION;
+  }
+
+  /** Returns whether the command writes any number of records, and has an array as its reply. */
+  boolean isBatchWrite() {
+    return this == METER_MPUT || this == METER_MPUTAT;
   }
 
   /**
@@ -124,14 +138,6 @@ enum Command {
    */
   int getRoutingPosition() {
     return layout != Layout.OPTIONS || this == METER_SCAN || this == METER_SILENT ? 1 : 0;
-  }
-
-  /** Returns whether the command is about one key, and waits until the pipeline is empty. */
-  boolean isSingleKeyQuery() {
-    return this == METER_LOCATE
-        || this == METER_DELETE
-        || this == METER_VERSION
-        || this == METER_RESET;
   }
 
   /** Throws {@link IllegalArgumentException} unless this many arguments may follow the name. */

@@ -98,17 +98,26 @@ final class CommandPipeline {
     scratch.generations.clear();
     scratch.sequences.clear();
     scratch.writerTimes.clear();
-    if (command.layout.hasValues()) {
+    if (command.isWrite()) {
       VersionParser parser = scratch.versionParser;
       for (int index = 1;
           index < arguments.getCount();
           index += command.layout.argumentsPerRecord) {
-        parser.parseArgument(arguments, index);
+        if (command == Command.METER_RESET) {
+          parser.parseResetArgument(arguments, index);
+        } else {
+          parser.parseArgument(arguments, index);
+        }
         long time =
             command.layout == Command.Layout.TIMED_RECORDS
                 ? WriterTimes.checkRange(arguments.parseNumber(index + 1, "time", Long.MAX_VALUE))
                 : WriterTimes.NONE;
-        gateway.getBackend().checkWritable(parser.getGeneration(), time);
+        if (command.writesTombstone()) {
+          account.backend.checkTombstone(
+              arguments.copyBytes(0), parser.getGeneration(), parser.getSequence());
+        } else {
+          gateway.getBackend().checkWritable(parser.getGeneration(), time);
+        }
         scratch.writerTimes.addLong(time);
         scratch.generations.addLong(parser.getGeneration());
         scratch.sequences.addLong(parser.getSequence());
@@ -118,7 +127,7 @@ final class CommandPipeline {
 
   /** Adds a command, or returns false if it has to wait for a reply or for the gateway. */
   boolean add(Command command, Arguments arguments, int payloadByteCount) {
-    boolean isWrite = command.layout.hasValues();
+    boolean isWrite = command.isWrite();
     int stride = command.layout.argumentsPerRecord;
     int recordCount = arguments.getCount() / stride;
     if (isFull()) {
@@ -150,11 +159,11 @@ final class CommandPipeline {
       return false;
     }
     run.records.ensureSpace(encodedByteCount);
-    if (command == Command.METER_MPUT || command == Command.METER_MPUTAT) {
+    if (command.isBatchWrite()) {
       run.batchedIndexes.set(run.records.size(), run.records.size() + recordCount);
     }
     for (int index = 0; index < recordCount; index++) {
-      addRecord(run, arguments, index, stride);
+      addRecord(run, command, arguments, index);
     }
     enqueue(run, command, recordCount, encodedByteCount);
     return true;
@@ -283,10 +292,15 @@ final class CommandPipeline {
     return false;
   }
 
-  private void addRecord(Run run, Arguments arguments, int recordIndex, int stride) {
+  private void addRecord(Run run, Command command, Arguments arguments, int recordIndex) {
     ByteBuffer input = arguments.getBuffer();
     int keyHash = scratch.keyHashes.getInt(recordIndex);
-    if (run.isWrite) {
+    if (command.writesTombstone()) {
+      run.records.addTombstone(
+          arguments.copyBytes(0), scratch.generations.getLong(0), scratch.sequences.getLong(0));
+      keyOrder.recordWrite(keyHash, run.readGroup);
+    } else if (run.isWrite) {
+      int stride = command.layout.argumentsPerRecord;
       int keyIndex = stride * recordIndex;
       run.records.add(
           input,

@@ -31,9 +31,6 @@ final class QueryCommands {
       Command command, Arguments arguments, Backend backend, int maxResultBytes) {
     return switch (command) {
       case METER_LOCATE -> startLocate(arguments, backend);
-      case METER_DELETE -> LifeCycleCommands.startDelete(arguments, backend);
-      case METER_VERSION -> LifeCycleCommands.startVersionRead(arguments, backend);
-      case METER_RESET -> LifeCycleCommands.startReset(arguments, backend);
       case DBSIZE -> backend.countKeys().thenApply(count -> writer -> writer.writeInteger(count));
       default -> startScan(command, arguments, backend, maxResultBytes);
     };

@@ -67,7 +67,7 @@ final class RespConnection extends ChannelInboundHandlerAdapter {
   private CommandPipeline pipeline;
 
   /**
-   * The one scan, or the consecutive locates or deletes, in flight; the requests after them wait.
+   * The one scan, or the consecutive locates, in flight; the requests after them wait.
    */
   private final ArrayDeque<CompletableFuture<Consumer<ReplyWriter>>> queries = new ArrayDeque<>(1);
 
@@ -273,7 +273,7 @@ final class RespConnection extends ChannelInboundHandlerAdapter {
       if ((!queries.isEmpty() && !canOverlapQueries(result)) || !channel.isWritable()) {
         return false;
       }
-      if (result == Result.COMMAND && parser.getCommand().isPipelined()) {
+      if (result == Result.COMMAND && parser.getCommand().isPipelined() && session.isAllowed(parser.getCommand())) {
         try {
           pipeline.parseVersions(parser.getCommand(), parser.getArguments());
         } catch (IllegalArgumentException | LifeCycleException e) {
@@ -296,11 +296,11 @@ final class RespConnection extends ChannelInboundHandlerAdapter {
     return false;
   }
 
-  /** Locates commute, and so do deletes, so neither waits for those of its kind before it. */
+  /** Locates commute, so none waits for the locates before it. */
   private boolean canOverlapQueries(Result result) {
     return result == Result.COMMAND
         && parser.getCommand() == queryCommand
-        && (queryCommand == Command.METER_LOCATE || queryCommand == Command.METER_DELETE);
+        && queryCommand == Command.METER_LOCATE;
   }
 
   /** Executes the next commands together if they are METER.PUTs; returns their number. */
@@ -334,7 +334,7 @@ final class RespConnection extends ChannelInboundHandlerAdapter {
       return true;
     }
     try {
-      if (command.isSingleKeyQuery() || command == Command.DBSIZE) {
+      if (command == Command.METER_LOCATE || command == Command.DBSIZE) {
         return startQuery(command, 1);
       } else if (command == Command.SCAN
           || command == Command.METER_SCAN

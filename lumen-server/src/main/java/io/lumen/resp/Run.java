@@ -157,11 +157,12 @@ final class Run {
   boolean writeReply(Command command, int recordCount, int maxResultBytes, ReplyWriter writer) {
     int first = repliedCount;
     repliedCount += recordCount;
-    if (command == Command.METER_PUT || command == Command.METER_PUTAT) {
-      for (int index = first; index < repliedCount; index++) {
-        writePutReply(index, writer);
-      }
-    } else if (command == Command.METER_MPUT || command == Command.METER_MPUTAT) {
+    if (!isWrite) {
+      writeReadReply(command, first, repliedCount, maxResultBytes, writer);
+      newerWritesByIndex = null;
+    } else if (command == Command.METER_RESET && outcomes[first].isAcknowledged()) {
+      writer.writeSimple("OK");
+    } else if (command.isBatchWrite()) {
       // Failures are simple strings too: a nested error makes Lettuce drop the other elements.
       writer.writeArrayHeader(recordCount);
       for (int index = first; index < repliedCount; index++) {
@@ -172,13 +173,14 @@ final class Run {
         }
       }
     } else {
-      writeReadReply(command, first, repliedCount, maxResultBytes, writer);
-      newerWritesByIndex = null;
+      for (int index = first; index < repliedCount; index++) {
+        writeRecordReply(index, writer);
+      }
     }
     return repliedCount == records.size();
   }
 
-  private void writePutReply(int index, ReplyWriter writer) {
+  private void writeRecordReply(int index, ReplyWriter writer) {
     if (outcomes[index] == Outcome.SAVED) {
       writer.writeSaved();
     } else {
@@ -198,10 +200,15 @@ final class Run {
     if (command == Command.EXISTS) {
       int existingCount = 0;
       for (int index = first; index < end; index++) {
-        existingCount +=
-            findNewerWrite(index) != null || found.getSequence(index) != Records.ABSENT ? 1 : 0;
+        RecordList newer = findNewerWrite(index);
+        long sequence = newer == null ? found.getSequence(index) : newer.getSequence(0);
+        existingCount += sequence == Records.ABSENT ? 0 : 1;
       }
       writer.writeInteger(existingCount);
+      return;
+    } else if (command == Command.METER_VERSION) {
+      RecordList newer = findNewerWrite(first);
+      writer.writeBulk((newer == null ? found.getVersion(first) : newer.getVersion(0)).toString());
       return;
     }
     if (newerWritesByIndex != null && computeMergedBytes(found, first, end) > maxResultBytes) {

@@ -59,7 +59,7 @@ final class Session {
     if (role == Role.NONE && command.requiredRole != Role.NONE) {
       ConnectionAudit.forChannel(channel).logMissingToken();
       return "NOAUTH Authentication required.";
-    } else if (!role.includes(command.requiredRole) && !isDeleteOrReset(command)) {
+    } else if (!role.includes(command.requiredRole) && !command.writesTombstone()) {
       return auditForbidden(command, null);
     }
     boolean isAllowed =
@@ -70,13 +70,13 @@ final class Session {
     return isAllowed ? null : TRANSACTION_ERROR;
   }
 
-  private static boolean isDeleteOrReset(Command command) {
-    return command == Command.METER_DELETE || command == Command.METER_RESET;
+  boolean isAllowed(Command command) {
+    return role.includes(command.requiredRole);
   }
 
   /** Writes an error and returns true, unless the role allows this complete command. */
   boolean refuseIfForbidden(Command command, Arguments arguments) {
-    if (role.includes(command.requiredRole)) {
+    if (isAllowed(command)) {
       return false;
     }
     writer.writeError(auditForbidden(command, arguments.copyBytes(0)));

@@ -1,6 +1,7 @@
 package io.lumen.resp;
 
 import io.lumen.protocol.Generations;
+import io.lumen.protocol.Records;
 import io.lumen.protocol.KeyVersion;
 import java.nio.ByteBuffer;
 
@@ -38,6 +39,18 @@ final class VersionParser {
       generation = version.generation();
       sequence = version.sequence();
     }
+  }
+
+  /** Parses the generation of a reset, or throws {@link IllegalArgumentException}. */
+  void parseResetArgument(Arguments arguments, int index) {
+    try {
+      generation = arguments.parseNumber(index, "generation", Generations.MAX);
+      Generations.checkReset(generation);
+    } catch (IllegalArgumentException e) {
+      throw new IllegalArgumentException(
+          e.getMessage() + Command.METER_RESET.describeArguments(), e);
+    }
+    sequence = Records.ABSENT;
   }
 
   long getGeneration() {

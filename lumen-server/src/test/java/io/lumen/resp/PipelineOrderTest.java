@@ -110,6 +110,16 @@ class PipelineOrderTest {
         .isEqualTo(2);
   }
 
+  @Example
+  void answersResetsDeletesAndTheirReadsInOneRoundTrip() {
+    String packetFormat =
+        "METER.RESET k%d 40\r\nMETER.PUT k%<d 40:7 v\r\nMETER.DELETE k%<d 40:7\r\n"
+            + "METER.VERSION k%<d\r\nEXISTS k%<d\r\nGET k%<d\r\n";
+    String replies = "+OK\r\n+SAVED\r\n+SAVED\r\n$12\r\n40:7:deleted\r\n:0\r\n$-1\r\n";
+
+    assertThat(countRoundTrips(packetFormat, replies)).isEqualTo(1);
+  }
+
   private static int countRoundTrips(String packetFormat, String replyFormat) {
     return countRoundTrips(packetFormat, replyFormat, "METER.PUT hot 1 v");
   }
