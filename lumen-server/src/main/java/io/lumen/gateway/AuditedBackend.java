@@ -14,10 +14,9 @@ import io.lumen.ring.PartitionRange;
 import io.lumen.routing.ReadResult;
 import java.util.ArrayList;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The backend of one RESP or HTTP connection. It logs deletes, resets and listings, and counts

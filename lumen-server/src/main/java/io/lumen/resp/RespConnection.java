@@ -66,9 +66,7 @@ final class RespConnection extends ChannelInboundHandlerAdapter {
 
   private CommandPipeline pipeline;
 
-  /**
-   * The one scan, or the consecutive locates, in flight; the requests after them wait.
-   */
+  /** The one scan, or the consecutive locates, in flight; the requests after them wait. */
   private final ArrayDeque<CompletableFuture<Consumer<ReplyWriter>>> queries = new ArrayDeque<>(1);
 
   private Command queryCommand = Command.SCAN;
@@ -273,7 +271,9 @@ final class RespConnection extends ChannelInboundHandlerAdapter {
       if ((!queries.isEmpty() && !canOverlapQueries(result)) || !channel.isWritable()) {
         return false;
       }
-      if (result == Result.COMMAND && parser.getCommand().isPipelined() && session.isAllowed(parser.getCommand())) {
+      if (result == Result.COMMAND
+          && parser.getCommand().isPipelined()
+          && session.isAllowed(parser.getCommand())) {
         try {
           pipeline.parseVersions(parser.getCommand(), parser.getArguments());
         } catch (IllegalArgumentException | LifeCycleException e) {

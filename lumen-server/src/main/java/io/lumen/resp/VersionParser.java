@@ -1,8 +1,8 @@
 package io.lumen.resp;
 
 import io.lumen.protocol.Generations;
-import io.lumen.protocol.Records;
 import io.lumen.protocol.KeyVersion;
+import io.lumen.protocol.Records;
 import java.nio.ByteBuffer;
 
 /**
