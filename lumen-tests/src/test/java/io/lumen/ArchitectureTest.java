@@ -37,6 +37,7 @@ class ArchitectureTest {
           List.of("ring", "network"),
           List.of("allocation", "quorum"),
           List.of("routing", "metrics", "storage", "membership"),
+          List.of("outage"),
           List.of("audit"),
           List.of("access"),
           List.of("peer", "status", "transport", "gateway"),
@@ -53,6 +54,7 @@ class ArchitectureTest {
               "allocation",
               "quorum",
               "routing",
+              "outage",
               "membership",
               "peer",
               "replication",
@@ -72,7 +74,7 @@ class ArchitectureTest {
         .should()
         .beFreeOfCycles()
         .ignoreDependency(
-            resideInAnyPackage("io.lumen.routing"),
+            resideInAnyPackage("io.lumen.routing", "io.lumen.outage"),
             JavaClass.Predicates.belongToAnyOf(
                 RecordList.class, ScanPage.class, Location.class, LumenException.class))
         .check(CLASSES);

@@ -1,16 +1,23 @@
 package io.lumen.cli;
 
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.lumen.client.LumenClient;
+import io.lumen.client.SilentCount;
 import io.lumen.client.SilentKey;
 import java.io.BufferedWriter;
 import java.io.PrintWriter;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.Spec;
 
 @Command(
@@ -22,7 +29,8 @@ import picocli.CommandLine.Spec;
     footer = {
       "%nExamples:",
       "  lumen silent --for 5m",
-      "  lumen silent --for 1h --match 'north-*' --count"
+      "  lumen silent --for 1h --match 'north-*' --count",
+      "  lumen silent --for 15m --count --prefix-length 6"
     })
 final class SilentCommand implements Runnable {
   @Spec CommandSpec command;
@@ -45,16 +53,23 @@ final class SilentCommand implements Runnable {
   @Option(names = "--count", description = "Print only the number of keys.")
   boolean isCountOnly;
 
+  @Option(
+      names = "--prefix-length",
+      paramLabel = "N",
+      description = "With --count: one line for each value of the keys' first N bytes.")
+  @Nullable Integer prefixLength;
+
   @Override
   public void run() {
+    if (prefixLength != null && !isCountOnly) {
+      throw new ParameterException(command.commandLine(), "--prefix-length needs --count");
+    }
     try (LumenClient client = connection.connectClient()) {
-      Stream<SilentKey> keys = client.scanSilent(duration, pattern, LumenClient.ALL_PARTITIONS);
       if (isCountOnly) {
-        long keyCount = keys.count();
-        output.printResult(
-            Output.createObject().put("count", keyCount), () -> Long.toString(keyCount));
+        printCounts(client.countSilent(duration, pattern, prefixLength == null ? 0 : prefixLength));
         return;
       }
+      Stream<SilentKey> keys = client.scanSilent(duration, pattern, LumenClient.ALL_PARTITIONS);
       var writer = new PrintWriter(new BufferedWriter(command.commandLine().getOut()));
       if (output.isJson()) {
         printJson(keys, writer);
@@ -70,6 +85,25 @@ final class SilentCommand implements Runnable {
       }
       writer.flush();
     }
+  }
+
+  private void printCounts(List<SilentCount> counts) {
+    long total = counts.stream().mapToLong(SilentCount::count).sum();
+    ObjectNode json = Output.createObject().put("count", total);
+    if (prefixLength == null) {
+      output.printResult(json, () -> Long.toString(total));
+      return;
+    }
+    ArrayNode prefixes = json.putArray("prefixes");
+    counts.forEach(
+        it ->
+            Output.putBytes(prefixes.addObject(), "prefix", it.prefix()).put("count", it.count()));
+    output.printResult(
+        json,
+        () ->
+            counts.stream()
+                .map(it -> Output.escapeBytes(it.prefix()) + "\t" + it.count())
+                .collect(Collectors.joining("\n")));
   }
 
   /** Streams one object, because the keys may not fit in memory. A failure leaves it unclosed. */

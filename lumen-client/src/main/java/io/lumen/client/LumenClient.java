@@ -1,5 +1,7 @@
 package io.lumen.client;
 
+import io.lumen.outage.CountRequest;
+import io.lumen.outage.SilentQuery;
 import io.lumen.protocol.KeyVersion;
 import io.lumen.protocol.Limits;
 import io.lumen.protocol.Outcome;
@@ -14,6 +16,7 @@ import io.lumen.routing.RecordLifeCycle;
 import io.lumen.routing.Router;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
@@ -408,7 +411,7 @@ public final class LumenClient implements AutoCloseable {
    */
   public Stream<SilentKey> scanSilent(
       Duration duration, String pattern, PartitionRange partitions) {
-    var filter = new SilenceFilter(duration.toSeconds(), Limits.encodeText("pattern", pattern));
+    SilenceFilter filter = createFilter(duration, pattern);
     int setCount = (int) IntStream.of(getReplicaSetIndexes()).distinct().count();
     int maxPartCount = Math.min(MAX_SILENT_PARTS, submitter.getMaxQueryCount());
     return new ParallelScan(
@@ -419,6 +422,52 @@ public final class LumenClient implements AutoCloseable {
         .streamPages(partitions, Math.min(2 * setCount, maxPartCount))
         .flatMap(
             page -> IntStream.range(0, page.size()).mapToObj(index -> new SilentKey(page, index)));
+  }
+
+  /** Counts the keys that {@link #scanSilent(Duration)} would list. */
+  public long countSilent(Duration duration) {
+    return countSilent(duration, "*", 0).get(0).count();
+  }
+
+  /**
+   * Counts the silent keys that match {@code pattern}, by their first {@code prefixLength} bytes,
+   * in the order of those prefixes. With length 0, there is one element. All callers who ask the
+   * same thing share the work.
+   *
+   * @throws LumenException if any partition has no quorum
+   * @throws IllegalArgumentException if there are over 50,000 prefixes
+   */
+  public List<SilentCount> countSilent(Duration duration, String pattern, int prefixLength) {
+    var query = new SilentQuery(createFilter(duration, pattern), prefixLength);
+    return ClientEventLoop.await(
+            () -> submitter.submitQuery(router -> CountRequest.countKeys(router, query)))
+        .getCountsByPrefix()
+        .entrySet()
+        .stream()
+        .map(entry -> new SilentCount(entry.getKey(), entry.getValue()))
+        .toList();
+  }
+
+  /** Streams an event for each key that is silent now, and then the changes. */
+  public Stream<SilenceEvent> watchSilent(Duration duration, String pattern) {
+    return watchSilent(duration, pattern, List.of());
+  }
+
+  /**
+   * Streams an event whenever a key that matches {@code pattern} goes silent, returns or is
+   * removed. It checks every 5 s, keeps the silent keys in memory, and blocks until the stream is
+   * closed or its thread is interrupted.
+   *
+   * @param silentKeys those whose last event in an earlier watch was {@link SilenceEvent.Silent};
+   *     the first events are the difference
+   */
+  public Stream<SilenceEvent> watchSilent(
+      Duration duration, String pattern, Collection<byte[]> silentKeys) {
+    return new SilenceWatch(submitter, createFilter(duration, pattern), silentKeys).streamEvents();
+  }
+
+  private static SilenceFilter createFilter(Duration duration, String pattern) {
+    return new SilenceFilter(duration.toSeconds(), Limits.encodeText("pattern", pattern));
   }
 
   /**

@@ -138,7 +138,17 @@ public enum FrameType {
    * A range of commits, fingerprints and intervals. The reply has the records that those commits
    * have changed, and whose fingerprints are not listed. It needs level 4.
    */
-  FETCH_CHANGES(Role.PEER);
+  FETCH_CHANGES(Role.PEER),
+  /**
+   * Whole partitions and a silent query; the reply has a digest and counts for each. It needs level
+   * 4.
+   */
+  SUMMARIZE_SILENT(Role.READ),
+  /**
+   * A ticket and a silent query; the reply has the counts, or a ticket to poll with. It needs level
+   * 4.
+   */
+  COUNT_SILENT(Role.READ);
 
   private final Role requiredRole;
 

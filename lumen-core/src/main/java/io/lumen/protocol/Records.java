@@ -182,10 +182,15 @@ public final class Records {
     return Integer.toUnsignedLong(buffer.getInt(offset + RECEIVE_TIME_OFFSET));
   }
 
-  /** Orders two copies of one version, of which the one with the earliest receive time counts. */
+  /** Orders two copies of one version, of which the one with the earliest time counts. */
   public static boolean isReceivedEarlier(
       ByteBuffer left, int leftOffset, ByteBuffer right, int rightOffset) {
-    return getReceiveTime(left, leftOffset) < getReceiveTime(right, rightOffset);
+    return compareTimes(getReceiveTime(left, leftOffset), getReceiveTime(right, rightOffset)) > 0;
+  }
+
+  /** The earlier time ranks higher. */
+  private static int compareTimes(long left, long right) {
+    return Long.compare(right, left);
   }
 
   /** Returns the content of the receive time field for a clock reading. It is never 0. */
@@ -317,16 +322,16 @@ public final class Records {
     int order = compareIgnoringValues(left, leftOffset, right, rightOffset);
     if (order == 0) {
       order =
-          Long.compare(
-              WriterTimes.getArrivalTime(right, rightOffset),
-              WriterTimes.getArrivalTime(left, leftOffset));
+          compareTimes(
+              WriterTimes.getArrivalTime(left, leftOffset),
+              WriterTimes.getArrivalTime(right, rightOffset));
     }
     if (order == 0) {
       order = Long.compare(getValueHash(left, leftOffset), getValueHash(right, rightOffset));
     }
     return order != 0
         ? order
-        : Long.compare(getReceiveTime(right, rightOffset), getReceiveTime(left, leftOffset));
+        : compareTimes(getReceiveTime(left, leftOffset), getReceiveTime(right, rightOffset));
   }
 
   /**

@@ -224,7 +224,7 @@ final class Dispatcher {
     }
   }
 
-  void addListing(KeyListing.Query query) {
+  void addListing(KeyListing.Query<?> query) {
     ReplicaSetQueues set = activateSet(getSetIndex(Positions.getPartition(query.from())));
     OperationQueue queue = set.getQueue(OperationKind.LISTING);
     queue.addListing(new KeyListing(query, set.destination, queue, scheduler, this::addListing));

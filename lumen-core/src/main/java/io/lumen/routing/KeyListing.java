@@ -4,51 +4,37 @@ import io.lumen.client.LumenException;
 import io.lumen.network.Scheduler;
 import io.lumen.protocol.ByteSink;
 import io.lumen.protocol.ByteSource;
-import io.lumen.protocol.FrameType;
 import io.lumen.protocol.Outcome;
 import io.lumen.protocol.Partitions;
 import io.lumen.protocol.Positions;
-import io.lumen.protocol.SilenceFilter;
 import io.lumen.quorum.ListRound;
 import io.lumen.quorum.Round;
 import io.lumen.ring.PartitionRange;
 import java.nio.ByteBuffer;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 
-/** Unites the keys that a quorum of homes lists at the start of an interval. */
+/** Collects the replies of a quorum of homes to an {@link IntervalQuery}. */
 final class KeyListing extends Operation {
-  /** A key list is at most this large in the usual case. */
-  private static final int TYPICAL_ENTRY_BYTES = 64;
 
-  /**
-   * About {@code count} keys of the positions {@code [from, to)}, and where they go.
-   *
-   * @param filter null to list every key
-   * @param isExport whether the homes' audit logs show an export instead of a scan
-   * @param isStart whether it begins a scan, which the homes' audit logs always show
-   */
-  record Query(
-      long from,
-      long to,
-      int count,
-      @Nullable SilenceFilter filter,
-      boolean isExport,
-      boolean isStart,
-      long deadlineNanos,
-      CompletableFuture<KeyUnion> result) {}
+  /** A query and where its result goes. */
+  record Query<C extends IntervalQuery.Collector>(
+      IntervalQuery<C> request, long deadlineNanos, CompletableFuture<C> result) {
+    long from() {
+      return request.from();
+    }
+  }
 
-  private final Query query;
+  private final Query<?> query;
   private final Scheduler scheduler;
-  private final Consumer<Query> resubmitter;
+  private final Consumer<Query<?>> resubmitter;
 
   KeyListing(
-      Query query,
+      Query<?> query,
       Destination destination,
       Listener listener,
       Scheduler scheduler,
-      Consumer<Query> resubmitter) {
+      Consumer<Query<?>> resubmitter) {
     super(
         OperationKind.LISTING, destination, listener, scheduler.getNanos(), query.deadlineNanos());
     this.query = query;
@@ -82,7 +68,7 @@ final class KeyListing extends Operation {
 
   @Override
   int getByteCount() {
-    return query.count() * TYPICAL_ENTRY_BYTES;
+    return query.request().replyBytes();
   }
 
   @Override
@@ -93,23 +79,20 @@ final class KeyListing extends Operation {
             .filter(it -> it.last() >= partition)
             .findFirst()
             .orElseThrow();
-    long end = Math.min(query.to(), range.getEndPosition());
-    var attempt = new ListAttempt(nowNanos, new KeyUnion(end));
-    ByteSink sink = new ByteSink().putLong(query.from()).putLong(end).putInt(query.count());
-    SilenceFilter filter = query.filter();
-    FrameType type = filter == null ? FrameType.LIST_VERSIONS : FrameType.LIST_SILENT;
-    if (filter != null) {
-      filter.encode(sink);
-    }
-    if (query.isExport() || query.isStart()) {
-      // A home of release 0.3.0 ignores them.
-      sink.putBoolean(query.isExport()).putBoolean(query.isStart());
-    }
-    ByteBuffer body = sink.toBuffer();
+    IntervalQuery<?> request = query.request();
+    long end = Math.min(request.to(), range.getEndPosition());
+    var attempt = new ListAttempt<>(nowNanos, query, end);
+    ByteBuffer body =
+        new ByteSink()
+            .putLong(request.from())
+            .putLong(end)
+            .put(request.parameters().duplicate())
+            .toBuffer();
     attempt.round =
         destination
             .coordinator()
-            .listKeys(destination.homes(), homeMask, type, body, getDeadlineNanos(), attempt);
+            .listKeys(
+                destination.homes(), homeMask, request.type(), body, getDeadlineNanos(), attempt);
     return attempt;
   }
 
@@ -124,12 +107,15 @@ final class KeyListing extends Operation {
     resubmitter.accept(query);
   }
 
-  private final class ListAttempt extends Attempt implements ListRound.ListListener {
-    private final KeyUnion union;
+  private final class ListAttempt<C extends IntervalQuery.Collector> extends Attempt
+      implements ListRound.ListListener {
+    private final CompletableFuture<C> result;
+    private final C collector;
 
-    ListAttempt(long sendNanos, KeyUnion union) {
+    ListAttempt(long sendNanos, Query<C> query, long end) {
       super(DIRECT, sendNanos);
-      this.union = union;
+      result = query.result();
+      collector = query.request().collectorFactory().apply(end);
     }
 
     @Override
@@ -137,19 +123,16 @@ final class KeyListing extends Operation {
       var source = new ByteSource(reply);
       long listEnd = source.getLong();
       Positions.checkInterval(query.from(), listEnd);
-      if (query.filter() != null) {
-        union.addCutoff(source.getLong());
-      }
-      union.addList(source.getRemainder(), listEnd);
+      collector.addReply(listEnd, source);
     }
 
     @Override
-    public void onEnd(Round.Result result) {
-      if (result == Round.Result.COMPLETE && !isDone()) {
+    public void onEnd(Round.Result roundResult) {
+      if (roundResult == Round.Result.COMPLETE && !isDone()) {
         transitionTo(OperationState.DONE);
-        scheduler.execute(() -> query.result().complete(union));
+        scheduler.execute(() -> result.complete(collector));
       }
-      super.onEnd(result);
+      super.onEnd(roundResult);
     }
   }
 }

@@ -2,17 +2,24 @@ package io.lumen.routing;
 
 import io.lumen.client.RecordList;
 import io.lumen.protocol.ByteSink;
+import io.lumen.protocol.ByteSource;
+import io.lumen.protocol.FrameType;
 import io.lumen.protocol.Positions;
 import io.lumen.protocol.ProtocolException;
 import io.lumen.protocol.Records;
+import io.lumen.protocol.SilenceFilter;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** Merges the key lists of several homes, with no object per key. */
-final class KeyUnion {
+final class KeyUnion implements IntervalQuery.Collector {
+  /** A key list is at most this large in the usual case. */
+  private static final int TYPICAL_ENTRY_BYTES = 64;
+
   /** One home's version entries, which cover the positions before {@code end}. */
   private record KeyList(ByteBuffer versions, long end) {}
 
@@ -31,16 +38,54 @@ final class KeyUnion {
   }
 
   private final List<KeyList> lists = new ArrayList<>();
+  private final boolean hasCutoffs;
   private int entryCount;
   private long end;
   private long cutoff = Long.MAX_VALUE;
 
-  KeyUnion(long requestedEnd) {
+  private KeyUnion(long requestedEnd, boolean hasCutoffs) {
     end = requestedEnd;
+    this.hasCutoffs = hasCutoffs;
+  }
+
+  /**
+   * Creates the query for about {@code count} keys of the positions {@code [from, to)}.
+   *
+   * @param filter null to list every key
+   * @param isExport whether the homes' audit logs show an export instead of a scan
+   * @param isStart whether it begins a scan, which the homes' audit logs always show
+   */
+  static IntervalQuery<KeyUnion> createQuery(
+      long from,
+      long to,
+      int count,
+      @Nullable SilenceFilter filter,
+      boolean isExport,
+      boolean isStart) {
+    ByteSink parameters = new ByteSink().putInt(count);
+    if (filter != null) {
+      filter.encode(parameters);
+    }
+    if (isExport || isStart) {
+      // A home of release 0.3.0 ignores them.
+      parameters.putBoolean(isExport).putBoolean(isStart);
+    }
+    return new IntervalQuery<>(
+        filter == null ? FrameType.LIST_VERSIONS : FrameType.LIST_SILENT,
+        from,
+        to,
+        parameters.toBuffer(),
+        count * TYPICAL_ENTRY_BYTES,
+        end -> new KeyUnion(end, filter != null));
   }
 
   /** Copies a list, or throws {@link ProtocolException} if it is malformed. */
-  void addList(ByteBuffer versions, long listEnd) {
+  @Override
+  public void addReply(long listEnd, ByteSource reply) {
+    if (hasCutoffs) {
+      cutoff = Math.min(cutoff, reply.getLong());
+    }
+    ByteBuffer versions = reply.getRemainder();
     ByteBuffer copy = new ByteSink(versions.remaining()).put(versions).toBuffer();
     for (int offset = 0; offset < copy.limit(); entryCount++) {
       offset += Records.checkRecord(copy, offset, copy.limit(), 0);
@@ -57,11 +102,6 @@ final class KeyUnion {
   /** Returns each key before {@link #getEnd} once, and frees the lists. */
   RecordList takeKeys() {
     return mergeLists((keyIndex, versions, offset) -> {});
-  }
-
-  /** Records the latest receive time that one home counts as silent. */
-  void addCutoff(long homeCutoff) {
-    cutoff = Math.min(cutoff, homeCutoff);
   }
 
   /** Returns the latest receive time that every list counts as silent. */

@@ -24,6 +24,7 @@ interface PlainOperations {
    */
   CompletableFuture<ReadResult> readForComparison(RecordList records, long deadlineNanos);
 
-  /** Starts the listing, and returns its {@link KeyListing.Query#result}. */
-  CompletableFuture<KeyUnion> listKeys(KeyListing.Query query);
+  /** The future has the collector of the attempt that a quorum has answered. */
+  <C extends IntervalQuery.Collector> CompletableFuture<C> queryQuorum(
+      IntervalQuery<C> query, long deadlineNanos);
 }

@@ -85,6 +85,10 @@ public final class Router {
         RouterEnvironment.forClient(scheduler, network, directory, config, random), config);
   }
 
+  public RouterEnvironment getEnvironment() {
+    return environment;
+  }
+
   public RecordLifeCycle getLifeCycle() {
     return lifeCycle;
   }
@@ -205,16 +209,20 @@ public final class Router {
       long cursor, PartitionRange partitions, int count, boolean isExport) {
     KeyListing.checkScanArguments(cursor, partitions, count);
     var query =
-        new KeyListing.Query(
+        KeyUnion.createQuery(
             cursor == 0 ? partitions.getStartPosition() : cursor,
             partitions.getEndPosition(),
             Math.min(count, MAX_SCAN_COUNT),
             null,
             isExport,
-            cursor == 0 && !isExport, // One export has many ranges, the first at position 0.
-            scheduler.getNanos() + config.timeoutNanos(),
-            new CompletableFuture<>());
-    return plainOperations.listKeys(query).thenCompose(union -> readPage(union, query.to()));
+            cursor == 0 && !isExport); // One export has many ranges, the first at position 0.
+    return queryQuorum(query).thenCompose(union -> readPage(union, query.to()));
+  }
+
+  /** The future has the collector of the attempt that a quorum has answered. */
+  public <C extends IntervalQuery.Collector> CompletableFuture<C> queryQuorum(
+      IntervalQuery<C> query) {
+    return plainOperations.queryQuorum(query, scheduler.getNanos() + config.timeoutNanos());
   }
 
   private CompletableFuture<ScanPage> readPage(KeyUnion union, long scanEnd) {
@@ -397,10 +405,12 @@ public final class Router {
     }
 
     @Override
-    public CompletableFuture<KeyUnion> listKeys(KeyListing.Query query) {
+    public <C extends IntervalQuery.Collector> CompletableFuture<C> queryQuorum(
+        IntervalQuery<C> request, long deadlineNanos) {
       if (!dispatcher.updateRing()) {
         return CompletableFuture.failedFuture(new LumenException(Outcome.UNAVAILABLE));
       }
+      var query = new KeyListing.Query<>(request, deadlineNanos, new CompletableFuture<>());
       dispatcher.addListing(query);
       environment.pacer().requestFlush();
       return query.result();

@@ -51,18 +51,11 @@ final class SilentScan {
   CompletableFuture<ScanPage> listFrom(long from, int count, boolean isStart) {
     int pageCount = Math.min(count, Limits.MAX_REQUEST_RECORDS);
     int listingCount = Math.min(pageCount - page.size(), MAX_LISTING_COUNT);
-    var query =
-        new KeyListing.Query(
-            from,
-            scanEnd,
-            listingCount,
-            filter,
-            false,
-            isStart,
-            deadlineNanos,
-            new CompletableFuture<>());
+
     return operations
-        .listKeys(query)
+        .queryQuorum(
+            KeyUnion.createQuery(from, scanEnd, listingCount, filter, false, isStart),
+            deadlineNanos)
         .thenCompose(
             union ->
                 addCandidates(union).thenCompose(unused -> continueAt(union.getEnd(), pageCount)));

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lumen.client.RecordList;
+import io.lumen.protocol.ByteSource;
 import io.lumen.protocol.Positions;
 import io.lumen.protocol.Records;
 import java.nio.ByteBuffer;
@@ -18,7 +19,10 @@ class KeyUnionTest {
   @Property(tries = 200, seed = "1")
   void returnsEachListedKeyBeforeTheLowestEndOnce(@ForAll long seed) {
     var random = new Random(seed);
-    var union = new KeyUnion(Positions.END);
+    var union =
+        KeyUnion.createQuery(0, Positions.END, 1, null, false, false)
+            .collectorFactory()
+            .apply(Positions.END);
     Map<String, Long> positionsByKey = new HashMap<>();
     long lowestEnd = Positions.END;
     for (int home = 0; home < 3; home++) {
@@ -35,7 +39,7 @@ class KeyUnionTest {
           positionsByKey.put(key, position);
         }
       }
-      union.addList(versions.getBuffer().slice(0, versions.getByteCount()), end);
+      union.addReply(end, new ByteSource(versions.getBuffer().slice(0, versions.getByteCount())));
     }
 
     RecordList keys = union.takeKeys();

@@ -10,6 +10,8 @@ import io.lumen.gateway.Backend;
 import io.lumen.gateway.GatewayLimits;
 import io.lumen.gateway.RecordGateway;
 import io.lumen.network.NettyScheduler;
+import io.lumen.outage.PrefixCounts;
+import io.lumen.outage.SilentQuery;
 import io.lumen.protocol.Outcome;
 import io.lumen.protocol.SilenceFilter;
 import io.lumen.ring.PartitionRange;
@@ -124,6 +126,11 @@ public final class RespCostExperiment implements Backend {
 
   @Override
   public void checkWritable(long generation, long writerTime) {}
+
+  @Override
+  public CompletableFuture<PrefixCounts> countSilent(SilentQuery query) {
+    throw new UnsupportedOperationException();
+  }
 
   @Override
   public CompletableFuture<Outcome[]> write(RecordList records, Outcome[] outcomes) {

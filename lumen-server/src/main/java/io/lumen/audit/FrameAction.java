@@ -37,7 +37,12 @@ record FrameAction(FrameType type, String name, @Nullable String target, boolean
         boolean isStart = (body.hasRemaining() && body.getBoolean()) || from == 0;
         yield new FrameAction(type, isExport ? "export" : name, null, isStart);
       }
-      case GET_DIGESTS, GET_KEYED_DIGESTS, LIST_KEYED_VERSIONS, START_SCRUB ->
+      case GET_DIGESTS,
+          GET_KEYED_DIGESTS,
+          LIST_KEYED_VERSIONS,
+          START_SCRUB,
+          SUMMARIZE_SILENT,
+          COUNT_SILENT ->
           new FrameAction(type, name, null, false);
       case REMOVE, CHECK_STOP -> new FrameAction(type, name, request.decodeText(), false);
       case SET_MAINTENANCE -> {
@@ -56,7 +61,7 @@ record FrameAction(FrameType type, String name, @Nullable String target, boolean
   static String getName(FrameType type) {
     return switch (type) {
       case LIST_VERSIONS -> "scan";
-      case LIST_SILENT -> "silent";
+      case LIST_SILENT, SUMMARIZE_SILENT, COUNT_SILENT -> "silent";
       case GET_DIGESTS, GET_KEYED_DIGESTS, LIST_KEYED_VERSIONS -> "verify";
       case START_SCRUB -> "scrub";
       case INITIALIZE -> "init";

@@ -6,6 +6,8 @@ import io.lumen.client.Location;
 import io.lumen.client.LumenException;
 import io.lumen.client.RecordList;
 import io.lumen.client.ScanPage;
+import io.lumen.outage.PrefixCounts;
+import io.lumen.outage.SilentQuery;
 import io.lumen.protocol.KeyVersion;
 import io.lumen.protocol.Outcome;
 import io.lumen.protocol.Records;
@@ -82,6 +84,19 @@ record AuditedBackend(Backend backend, ConnectionAudit audit) implements Backend
   public CompletableFuture<ScanPage> scanSilent(
       long cursor, PartitionRange partitions, int count, SilenceFilter filter) {
     return auditPage("silent", cursor, backend.scanSilent(cursor, partitions, count, filter));
+  }
+
+  @Override
+  public CompletableFuture<PrefixCounts> countSilent(SilentQuery query) {
+    return backend
+        .countSilent(query)
+        .whenComplete(
+            (_, failure) ->
+                audit.logRequest(
+                    "silent",
+                    failure == null ? ConnectionAudit.OK : describeFailure(failure),
+                    null,
+                    false));
   }
 
   private CompletableFuture<ScanPage> auditPage(

@@ -4,6 +4,9 @@ import io.lumen.client.Location;
 import io.lumen.client.LumenException;
 import io.lumen.client.RecordList;
 import io.lumen.client.ScanPage;
+import io.lumen.outage.CountRequest;
+import io.lumen.outage.PrefixCounts;
+import io.lumen.outage.SilentQuery;
 import io.lumen.protocol.KeyVersion;
 import io.lumen.protocol.Outcome;
 import io.lumen.protocol.Records;
@@ -117,6 +120,9 @@ public interface Backend {
   CompletableFuture<ScanPage> scanSilent(
       long cursor, PartitionRange partitions, int count, SilenceFilter filter);
 
+  /** See {@link CountRequest#countKeys}. */
+  CompletableFuture<PrefixCounts> countSilent(SilentQuery query);
+
   /** Counts the keys of the whole cluster. */
   CompletableFuture<Long> countKeys();
 
@@ -126,6 +132,11 @@ public interface Backend {
     @Override
     public CompletableFuture<Long> countKeys() {
       return keyCounter.get();
+    }
+
+    @Override
+    public CompletableFuture<PrefixCounts> countSilent(SilentQuery query) {
+      return CountRequest.countKeys(router, query);
     }
 
     @Override

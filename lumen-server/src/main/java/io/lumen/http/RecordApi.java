@@ -13,6 +13,7 @@ import io.lumen.client.RecordList;
 import io.lumen.gateway.Quota;
 import io.lumen.gateway.RecordGateway;
 import io.lumen.http.Route.Request;
+import io.lumen.outage.SilentQuery;
 import io.lumen.protocol.ByteSink;
 import io.lumen.protocol.KeyVersion;
 import io.lumen.protocol.Limits;
@@ -73,6 +74,7 @@ final class RecordApi {
         new Route(POST, recordPath + RESET_SUFFIX, Role.WRITE, 0, this::resetRecord),
         new Route(GET, "/v1/meters:locate", Role.READ, 0, this::locateKey),
         new Route(GET, "/v1/meters:silent", Role.READ, 0, this::scanSilent),
+        new Route(GET, "/v1/meters:silentCount", Role.READ, 0, this::countSilent),
         new Route(POST, "/v1/meters:batchGet", Role.READ, MAX_REQUEST_BYTES, this::getBatch),
         new Route(POST, "/v1/meters:batchPut", Role.WRITE, MAX_REQUEST_BYTES, this::putBatch),
         new Route(GET, "/v1/meters", Role.READ, 0, this::scanRecords));
@@ -273,11 +275,28 @@ final class RecordApi {
 
   private CompletableFuture<Response> scanSilent(Request request) {
     var query = new Query(request.head());
+    return scanPage(request, query, takeSilenceFilter(query));
+  }
+
+  private CompletableFuture<Response> countSilent(Request request) {
+    var query = new Query(request.head());
+    var silentQuery =
+        new SilentQuery(takeSilenceFilter(query), toInt(query.takeNumber("prefix_length", 0)));
+    query.checkAllTaken();
+    return reserveResult(request, 1, Quota.MIXED_SETS)
+        .thenCompose(_ -> request.account().backend.countSilent(silentQuery))
+        .thenApply(
+            counts ->
+                Response.createJson(
+                    JsonWriter.encodeObject(json -> RecordJson.writeCounts(json, counts))));
+  }
+
+  private static SilenceFilter takeSilenceFilter(Query query) {
     long seconds = query.takeNumber("seconds", -1);
     if (seconds < 0) {
       throw new IllegalArgumentException("the query parameter seconds is required");
     }
-    return scanPage(request, query, new SilenceFilter(seconds, query.takeBytes("match")));
+    return new SilenceFilter(seconds, query.takeBytes("match"));
   }
 
   /** Returns a page of records, or with a {@code filter} one of silent keys. */

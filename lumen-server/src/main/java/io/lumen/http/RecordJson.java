@@ -11,6 +11,7 @@ import com.fasterxml.jackson.core.StreamReadConstraints;
 import com.fasterxml.jackson.core.io.SerializedString;
 import io.lumen.client.Location;
 import io.lumen.client.RecordList;
+import io.lumen.outage.PrefixCounts;
 import io.lumen.protocol.ByteSink;
 import io.lumen.protocol.Limits;
 import io.lumen.protocol.Records;
@@ -24,6 +25,7 @@ import java.nio.ByteBuffer;
 import java.time.Instant;
 import java.util.Base64;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,6 +39,8 @@ final class RecordJson {
   private static final long QUOTES = SWARUtil.compilePattern((byte) '"');
   private static final SerializedString KEY = new SerializedString("key");
   private static final SerializedString KEY_BASE64 = new SerializedString("key_base64");
+  private static final SerializedString PREFIX = new SerializedString("prefix");
+  private static final SerializedString PREFIX_BASE64 = new SerializedString("prefix_base64");
   private static final SerializedString GENERATION = new SerializedString("generation");
   private static final SerializedString SEQUENCE = new SerializedString("sequence");
   private static final SerializedString VALUE_BASE64 = new SerializedString("value_base64");
@@ -265,13 +269,7 @@ final class RecordJson {
         continue;
       }
       json.writeStartObject();
-      byte[] key = records.getKey(index);
-      if (isAscii(key) || ByteBufUtil.isText(Unpooled.wrappedBuffer(key), UTF_8)) {
-        json.writeFieldName(KEY);
-        json.writeUTF8String(key, 0, key.length);
-      } else {
-        writeBase64(json, KEY_BASE64, ByteBuffer.wrap(key));
-      }
+      writeBytes(json, KEY, KEY_BASE64, records.getKey(index));
       writeGeneration(json, records.getGeneration(index));
       json.writeFieldName(SEQUENCE);
       json.writeString(Long.toString(sequence));
@@ -283,6 +281,29 @@ final class RecordJson {
       json.writeEndObject();
     }
     json.writeEndArray();
+  }
+
+  static void writeCounts(JsonGenerator json, PrefixCounts counts) throws IOException {
+    json.writeNumberField("count", counts.sumCounts());
+    json.writeArrayFieldStart("prefixes");
+    for (Map.Entry<byte[], Long> entry : counts.getCountsByPrefix().entrySet()) {
+      json.writeStartObject();
+      writeBytes(json, PREFIX, PREFIX_BASE64, entry.getKey());
+      json.writeNumberField("count", entry.getValue());
+      json.writeEndObject();
+    }
+    json.writeEndArray();
+  }
+
+  private static void writeBytes(
+      JsonGenerator json, SerializedString textField, SerializedString base64Field, byte[] bytes)
+      throws IOException {
+    if (isAscii(bytes) || ByteBufUtil.isText(Unpooled.wrappedBuffer(bytes), UTF_8)) {
+      json.writeFieldName(textField);
+      json.writeUTF8String(bytes, 0, bytes.length);
+    } else {
+      writeBase64(json, base64Field, ByteBuffer.wrap(bytes));
+    }
   }
 
   /** Omits generation 0, so that a node of release 0.3.0 accepts such a record in a write. */

@@ -16,6 +16,7 @@ import io.lumen.network.Link;
 import io.lumen.network.Network;
 import io.lumen.network.Pacer;
 import io.lumen.network.Scheduler;
+import io.lumen.outage.SharedCounts;
 import io.lumen.peer.EpochFence;
 import io.lumen.peer.InactiveHomes;
 import io.lumen.peer.NodeContext;
@@ -210,6 +211,7 @@ public final class Node implements StatusSource {
             new ReplicaReader(
                 context, voting, epochFence, routerConfig.maxQueuedBytes(), repair::onGap),
             new SilentLister(context, voting, epochFence, routerConfig.maxQueuedBytes()),
+            new SharedCounts(router),
             new SealResolver(context, links.getPool(), sealAcceptor, routerConfig.maxQueuedBytes()),
             sealAcceptor,
             new RepairSource(context, voting, epochFence),

@@ -1,6 +1,7 @@
 package io.lumen.node;
 
 import io.lumen.health.HealthChecks;
+import io.lumen.outage.SharedCounts;
 import io.lumen.peer.Call;
 import io.lumen.protocol.ByteSink;
 import io.lumen.protocol.Frame;
@@ -28,6 +29,7 @@ record RequestHandlers(
     ReplicaWriter replicaWriter,
     ReplicaReader replicaReader,
     SilentLister silentLister,
+    SharedCounts silentCounts,
     SealResolver sealResolver,
     SealAcceptor sealAcceptor,
     RepairSource repairSource,
@@ -53,7 +55,8 @@ record RequestHandlers(
       }
       case PROBE -> replicaReader.handleProbe(call, frame);
       case LIST_VERSIONS, LIST_KEYED_VERSIONS -> replicaReader.handleListVersions(call, frame);
-      case LIST_SILENT -> silentLister.handleListSilent(call, frame);
+      case LIST_SILENT, SUMMARIZE_SILENT -> silentLister.handleListSilent(call, frame);
+      case COUNT_SILENT -> call.reply(silentCounts.pollCount(frame.body()));
       case RESET ->
           call.refuse("a reset must name its generation; upgrade this client, and every node");
       case DELETE_ABSENT -> call.reply(Frame.EMPTY_BODY);

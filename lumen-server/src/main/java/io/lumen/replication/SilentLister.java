@@ -4,13 +4,15 @@ import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.lumen.client.RecordList;
+import io.lumen.outage.SilentQuery;
+import io.lumen.outage.SummaryEncoder;
 import io.lumen.peer.Call;
 import io.lumen.peer.EpochFence;
 import io.lumen.peer.NodeContext;
 import io.lumen.peer.VotingState;
-import io.lumen.protocol.ByteSink;
 import io.lumen.protocol.ByteSource;
 import io.lumen.protocol.Frame;
+import io.lumen.protocol.FrameType;
 import io.lumen.protocol.Positions;
 import io.lumen.protocol.Records;
 import io.lumen.protocol.SilenceFilter;
@@ -18,11 +20,10 @@ import io.lumen.protocol.Status;
 import io.lumen.storage.RecordVisitor;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
-import java.util.stream.IntStream;
 
 /**
- * Answers LIST_SILENT as one home: lists the keys at the start of an interval whose version is old
- * by this node's clock, or is a tombstone.
+ * Answers LIST_SILENT and SUMMARIZE_SILENT as one home: finds the keys at the start of an interval
+ * whose version is old by this node's clock, or is a tombstone.
  *
  * <p>That reads every record's header. So listings run one after another, in short steps with a
  * delay between them, and no number of dashboards can stall the event loop.
@@ -105,13 +106,13 @@ public final class SilentLister {
     private final Frame request;
     private final long from;
     private final long to;
-    private final int maxCount;
+
     private final SilenceFilter filter;
     private final long cutoff;
     private final long deadlineNanos;
-    private final RecordList candidates = new RecordList();
+    private final SilentReply reply;
 
-    /** The candidates cover {@code [from, end)}. */
+    /** The reply covers {@code [from, end)}. */
     private long end;
 
     private long requiredCommit;
@@ -125,8 +126,16 @@ public final class SilentLister {
       from = source.getLong();
       to = source.getLong();
       Positions.checkInterval(from, to);
-      maxCount = Math.clamp(source.getInt(), 1, MAX_LISTED_RECORDS);
-      filter = SilenceFilter.decode(source);
+      if (request.type() == FrameType.SUMMARIZE_SILENT) {
+        SilentQuery query = SilentQuery.decode(source);
+        filter = query.filter();
+        reply = new SilentReply.Summary(new SummaryEncoder(query));
+      } else {
+        reply =
+            new SilentReply.Versions(
+                new RecordList(), Math.clamp(source.getInt(), 1, MAX_LISTED_RECORDS));
+        filter = SilenceFilter.decode(source);
+      }
       cutoff = filter.computeCutoff(context.scheduler.getUnixMillis());
       deadlineNanos = context.scheduler.getNanos() + request.getRemainingNanos();
       end = from;
@@ -144,15 +153,28 @@ public final class SilentLister {
       stepRecordCount = 0;
       long start = end;
       end = findStepEnd(start, maxRecords);
-      context.store.visit(start, end, this);
+      visitPartitions(start, end);
       boolean isComplete =
-          end == to || candidates.size() >= maxCount || ++stepCount == MAX_STEPS_PER_LISTING;
+          end == to
+              || ((++stepCount >= MAX_STEPS_PER_LISTING || reply.isFull()) && reply.canEndAt(end));
       if (isComplete) {
-        ByteBuffer reply = encodeReply();
+        ByteBuffer body = reply.encode(end, cutoff);
         context.committer.runWhenDurable(
-            requiredCommit, reply.remaining(), () -> call.replyPaced(Status.OK, reply));
+            requiredCommit, body.remaining(), () -> call.replyPaced(Status.OK, body));
       }
       return isComplete;
+    }
+
+    private void visitPartitions(long start, long stepEnd) {
+      for (long position = start; position < stepEnd; ) {
+        int partition = Positions.getPartition(position);
+        long partitionEnd = Positions.getStart(partition + 1);
+        context.store.visit(position, Math.min(partitionEnd, stepEnd), this);
+        if (partitionEnd <= stepEnd) {
+          reply.endPartition(partition);
+        }
+        position = partitionEnd;
+      }
     }
 
     private Status checkRequest() {
@@ -193,7 +215,7 @@ public final class SilentLister {
       stepRecordCount++;
       if ((Records.getReceiveTime(buffer, offset) <= cutoff || mayHideSilentVersion(buffer, offset))
           && filter.matchesKey(buffer, offset)) {
-        candidates.addVersion(buffer, offset);
+        reply.addVersion(buffer, offset);
         requireCommit(commit);
       }
     }
@@ -205,34 +227,6 @@ public final class SilentLister {
 
     private void requireCommit(long commit) {
       requiredCommit = Math.max(requiredCommit, commit);
-    }
-
-    /** Encodes the candidates of the first {@link #maxCount} positions. */
-    private ByteBuffer encodeReply() {
-      boolean hasExcess = candidates.size() > maxCount;
-      if (hasExcess) {
-        end =
-            IntStream.range(0, candidates.size())
-                    .mapToLong(this::computePosition)
-                    .sorted()
-                    .toArray()[maxCount - 1]
-                + 1;
-      }
-      var reply =
-          new ByteSink(2 * Long.BYTES + candidates.getByteCount()).putLong(end).putLong(cutoff);
-      for (int index = 0; index < candidates.size(); index++) {
-        if (!hasExcess || computePosition(index) < end) {
-          Records.appendCopy(reply, candidates.getBuffer(), candidates.getOffset(index));
-        }
-      }
-      return reply.toBuffer();
-    }
-
-    private long computePosition(int index) {
-      ByteBuffer buffer = candidates.getBuffer();
-      int offset = candidates.getOffset(index);
-      return Positions.compute(
-          Records.computePartition(buffer, offset), Records.hashKey(buffer, offset));
     }
   }
 }

@@ -23,6 +23,7 @@ enum Command {
   METER_LOCATE(Role.READ, Layout.KEYS, 1, 2),
   METER_SCAN(Role.READ, Layout.OPTIONS, 1, 7),
   METER_SILENT(Role.READ, Layout.OPTIONS, 2, 10),
+  METER_SILENTCOUNT(Role.READ, Layout.OPTIONS, 1, 5),
   METER_DELETE(Role.WRITE, Layout.KEY_AND_VERSION, 2, 2),
   METER_VERSION(Role.READ, Layout.KEYS, 1, 1),
   METER_RESET(Role.WRITE, Layout.KEY_AND_VERSION, 2, 2),
@@ -134,10 +135,15 @@ enum Command {
 
   /**
    * Returns the position of the argument by which a cluster client selects a node, or 0 for none. A
-   * listing declares its cursor, because redis-py refuses an unknown command without a key.
+   * listing declares its first argument, because redis-py refuses an unknown command without a key.
    */
   int getRoutingPosition() {
-    return layout != Layout.OPTIONS || this == METER_SCAN || this == METER_SILENT ? 1 : 0;
+    return layout != Layout.OPTIONS
+            || this == METER_SCAN
+            || this == METER_SILENT
+            || this == METER_SILENTCOUNT
+        ? 1
+        : 0;
   }
 
   /** Throws {@link IllegalArgumentException} unless this many arguments may follow the name. */

@@ -1,15 +1,19 @@
 package io.lumen.resp;
 
 import io.lumen.client.Location;
+import io.lumen.client.LumenException;
 import io.lumen.client.RecordList;
 import io.lumen.client.ScanPage;
 import io.lumen.gateway.Backend;
+import io.lumen.outage.SilentQuery;
 import io.lumen.protocol.GlobPattern;
+import io.lumen.protocol.Limits;
 import io.lumen.protocol.Partitions;
 import io.lumen.protocol.Records;
 import io.lumen.protocol.SilenceFilter;
 import io.lumen.ring.PartitionRange;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -31,6 +35,7 @@ final class QueryCommands {
       Command command, Arguments arguments, Backend backend, int maxResultBytes) {
     return switch (command) {
       case METER_LOCATE -> startLocate(arguments, backend);
+      case METER_SILENTCOUNT -> startSilentCount(arguments, backend);
       case DBSIZE -> backend.countKeys().thenApply(count -> writer -> writer.writeInteger(count));
       default -> startScan(command, arguments, backend, maxResultBytes);
     };
@@ -45,6 +50,40 @@ final class QueryCommands {
     return backend
         .locate(arguments.copyBytes(0))
         .thenApply(locations -> writer -> writeLocations(locations, hasVersions, writer));
+  }
+
+  private static CompletableFuture<Consumer<ReplyWriter>> startSilentCount(
+      Arguments arguments, Backend backend) {
+    long seconds = arguments.parseNumber(0, "seconds", SilenceFilter.MAX_SECONDS);
+    byte[] pattern = null;
+    int prefixLength = 0;
+    for (int index = 1; index < arguments.getCount(); index++) {
+      switch (arguments.getKeyword(index)) {
+        case "MATCH" -> {
+          arguments.checkPresent(++index, "pattern");
+          pattern = arguments.copyBytes(index);
+        }
+        case "PREFIX" ->
+            prefixLength = (int) arguments.parseNumber(++index, "PREFIX", Limits.MAX_KEY_BYTES);
+        default -> throw refuseOption(arguments, index);
+      }
+    }
+    return backend
+        .countSilent(new SilentQuery(new SilenceFilter(seconds, pattern), prefixLength))
+        .<Consumer<ReplyWriter>>thenApply(
+            counts -> writer -> writeCounts(counts.getCountsByPrefix(), writer))
+        .exceptionallyCompose(
+            failure ->
+                LumenException.unwrap(failure) instanceof IllegalArgumentException e
+                    ? CompletableFuture.completedFuture(
+                        writer -> writer.writeError("ERR " + e.getMessage()))
+                    : CompletableFuture.failedFuture(failure));
+  }
+
+  private static void writeCounts(Map<byte[], Long> countsByPrefix, ReplyWriter writer) {
+    writer.writeArrayHeader(countsByPrefix.size());
+    countsByPrefix.forEach(
+        (prefix, count) -> writer.writeArrayHeader(2).writeBulk(prefix).writeInteger(count));
   }
 
   private static IllegalArgumentException refuseOption(Arguments arguments, int index) {

@@ -338,7 +338,8 @@ final class RespConnection extends ChannelInboundHandlerAdapter {
         return startQuery(command, 1);
       } else if (command == Command.SCAN
           || command == Command.METER_SCAN
-          || command == Command.METER_SILENT) {
+          || command == Command.METER_SILENT
+          || command == Command.METER_SILENTCOUNT) {
         return startQuery(command, Limits.MAX_REQUEST_RECORDS);
       }
       session.execute(command, parser.getArguments());

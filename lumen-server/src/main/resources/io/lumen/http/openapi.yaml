@@ -86,6 +86,36 @@ paths:
         "200": {$ref: "#/components/responses/Acknowledged"}
         "409": {$ref: "#/components/responses/Conflict"}
         default: {$ref: "#/components/responses/Failure"}
+  /v1/meters:silentCount:
+    get:
+      operationId: countSilentMeters
+      summary: Count the silent meters of the whole cluster, by key prefix
+      description: A partition without a quorum is an error. Callers who ask the same thing share the work.
+      parameters:
+        - {name: seconds, in: query, required: true, schema: {type: integer, format: int64, minimum: 0}}
+        - {name: match, in: query, description: A glob for the keys., schema: {type: string, default: "*"}}
+        - {name: prefix_length, in: query, description: In bytes., schema: {type: integer, minimum: 0, maximum: 256, default: 0}}
+      responses:
+        "200":
+          description: The total, and up to 50,000 prefixes in ascending order.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [count, prefixes]
+                properties:
+                  count: {type: integer, format: int64}
+                  prefixes:
+                    type: array
+                    items:
+                      type: object
+                      description: Has prefix if the prefix is valid UTF-8, and prefix_base64 otherwise.
+                      required: [count]
+                      properties:
+                        prefix: {type: string}
+                        prefix_base64: {type: string, format: byte}
+                        count: {type: integer, format: int64}
+        default: {$ref: "#/components/responses/Failure"}
   /v1/meters:silent:
     get:
       operationId: scanSilentMeters

@@ -1,6 +1,7 @@
 package io.lumen.gateway;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import io.lumen.client.Location;
@@ -8,6 +9,8 @@ import io.lumen.client.LumenException;
 import io.lumen.client.Reading;
 import io.lumen.client.RecordList;
 import io.lumen.client.ScanPage;
+import io.lumen.outage.PrefixCounts;
+import io.lumen.outage.SilentQuery;
 import io.lumen.protocol.KeyVersion;
 import io.lumen.protocol.Outcome;
 import io.lumen.protocol.Records;
@@ -127,6 +130,19 @@ public final class FakeBackend implements Backend {
   @Override
   public CompletableFuture<Long> countKeys() {
     return defer(() -> (long) readingsByKey.size());
+  }
+
+  /** Every reading is silent. */
+  @Override
+  public CompletableFuture<PrefixCounts> countSilent(SilentQuery query) {
+    var counts = new PrefixCounts();
+    for (String key : readingsByKey.keySet()) {
+      if (query.filter().matchesKey(new RecordList().addKey(key.getBytes(UTF_8)).getBuffer(), 0)) {
+        counts.add(
+            key.substring(0, Math.min(key.length(), query.prefixLength())).getBytes(UTF_8), 1);
+      }
+    }
+    return defer(() -> counts);
   }
 
   /** Each partition is a replica set. */

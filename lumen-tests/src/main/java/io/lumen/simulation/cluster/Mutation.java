@@ -51,8 +51,11 @@ public enum Mutation {
   NO_ERASURE_AFTER_RESTART("storage.LogEraser", "resumeErasure", null),
   NO_ERASURE_OF_RECYCLED_SEGMENTS("storage.LogEraser$Round", "hasStaleContentAt", 0),
   COMMIT_DURING_ZEROING("storage.CommitLog", "holdCommitsAt", null),
-  ANY_RECEIVE_TIME("protocol.Records", "isReceivedEarlier", 0),
+  ANY_RECEIVE_TIME("protocol.Records", "compareTimes", 0),
   SILENT_FROM_ONE_LIST("routing.KeyUnion", "isUnanimous", 1),
+  COUNT_FROM_ONE_HOME("outage.SilentSummary", "haveSameDigest", 1),
+  COUNT_FROM_AN_EARLIER_PASS("outage.SharedCounts", "isOlderThanTicket", 0),
+  RETURN_BY_BACKFILL("outage.SilenceEvents", "isRecent", 1),
   SILENT_WITHOUT_FINAL_FILTER("routing.SilentScan", "isSilent", 1),
   SILENT_WITHOUT_TOMBSTONES("replication.SilentLister$Listing", "mayHideSilentVersion", 0),
   SILENT_BEFORE_FSYNC("replication.SilentLister$Listing", "requireCommit", null);

@@ -1,0 +1,47 @@
+package io.lumen.outage;
+
+import io.lumen.client.LumenException;
+import io.lumen.ring.PartitionRange;
+import io.lumen.routing.Router;
+import java.util.Arrays;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.IntPredicate;
+
+/** Counts the silent keys exactly. A range without a quorum fails the whole count. */
+final class CountingPass implements SilentPass.Visitor {
+  private final SilentQuery query;
+  private final PrefixCounts counts = new PrefixCounts();
+
+  private CountingPass(SilentQuery query) {
+    this.query = query;
+    if (query.prefixLength() == 0) {
+      counts.add(new byte[0], 0);
+    }
+  }
+
+  static CompletableFuture<PrefixCounts> countKeys(Router router, SilentQuery query) {
+    var pass = new CountingPass(query);
+    return SilentPass.start(router, query, pass).thenApply(unused -> pass.counts);
+  }
+
+  @Override
+  public IntPredicate visitSummary(SilentSummary summary) {
+    summary.addCounts(counts);
+    return partition -> !summary.isCounted(partition);
+  }
+
+  @Override
+  public SilentPass.PageVisitor startListing(PartitionRange range) {
+    return (versions, isLast) -> {
+      for (int index = 0; index < versions.size(); index++) {
+        byte[] key = versions.getKey(index);
+        counts.add(Arrays.copyOf(key, Math.min(key.length, query.prefixLength())), 1);
+      }
+    };
+  }
+
+  @Override
+  public void visitFailure(PartitionRange range, LumenException failure) {
+    throw failure;
+  }
+}

@@ -1,0 +1,120 @@
+package io.lumen.outage;
+
+import io.lumen.client.LumenException;
+import io.lumen.protocol.ByteSink;
+import io.lumen.protocol.ByteSource;
+import io.lumen.protocol.Frame;
+import io.lumen.protocol.Outcome;
+import io.lumen.routing.Router;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.util.LinkedHashMap;
+import java.util.Map;
+
+/**
+ * Answers COUNT_SILENT on a node, so that all who ask the same thing share one pass. A caller
+ * polls, because a pass can outlast a request, and the node keeps no state for it.
+ *
+ * <p>Invariant: a caller gets only the result of a pass that began after its first request. Passes
+ * are numbered, and its <em>ticket</em> is the number of the last one that had begun by then.
+ */
+public final class SharedCounts {
+  /** The ticket of a first request. */
+  public static final long NO_TICKET = Long.MAX_VALUE;
+
+  private static final int MAX_QUERY_COUNT = 8;
+
+  /** The first byte of a reply. */
+  enum State {
+    /** The ticket follows. */
+    PENDING,
+    /** The {@link PrefixCounts} follow. */
+    COUNTED,
+    /** The {@link Outcome} follows. */
+    FAILED,
+    TOO_MANY_PREFIXES
+  }
+
+  private final Router router;
+
+  /** By the encoded query, in the order of their last use. */
+  private final Map<ByteBuffer, Entry> entries = new LinkedHashMap<>(MAX_QUERY_COUNT, 0.75f, true);
+
+  private long passCount;
+
+  private static final class Entry {
+    boolean isRunning;
+    long resultPassNumber;
+    ByteBuffer result = Frame.EMPTY_BODY;
+  }
+
+  public SharedCounts(Router router) {
+    this.router = router;
+  }
+
+  /** Returns the reply to a request with this body. */
+  public ByteBuffer pollCount(ByteBuffer body) {
+    var source = new ByteSource(body);
+    // A higher ticket is from an earlier run of this node.
+    long ticket = Math.max(0, Math.min(source.getLong(), passCount));
+    SilentQuery query = SilentQuery.decode(source);
+    ByteBuffer key = query.encode(new ByteSink()).toBuffer();
+    Entry entry = entries.get(key);
+    if (entry == null && tryMakeRoom()) {
+      entry = new Entry();
+      entries.put(key, entry);
+    }
+    if (entry != null
+        && entry.resultPassNumber > 0
+        && !isOlderThanTicket(entry.resultPassNumber, ticket)) {
+      return entry.result.duplicate().order(ByteOrder.LITTLE_ENDIAN);
+    } else if (entry != null && !entry.isRunning) {
+      startPass(entry, query);
+    }
+    return createReply(State.PENDING).putLong(ticket).toBuffer();
+  }
+
+  private static boolean isOlderThanTicket(long passNumber, long ticket) {
+    return passNumber <= ticket;
+  }
+
+  /** A result that is evicted before its caller's next poll only costs another pass. */
+  private boolean tryMakeRoom() {
+    if (entries.size() == MAX_QUERY_COUNT) {
+      entries.values().stream()
+          .filter(it -> !it.isRunning)
+          .findFirst()
+          .ifPresent(entries.values()::remove);
+    }
+    return entries.size() < MAX_QUERY_COUNT;
+  }
+
+  @SuppressWarnings("FutureReturnValueIgnored") // The entry takes any failure.
+  private void startPass(Entry entry, SilentQuery query) {
+    long passNumber = ++passCount;
+    entry.isRunning = true;
+    CountingPass.countKeys(router, query)
+        .whenComplete(
+            (counts, failure) -> {
+              entry.isRunning = false;
+              entry.resultPassNumber = passNumber;
+              entry.result =
+                  (failure == null
+                          ? counts.encode(createReply(State.COUNTED))
+                          : encodeFailure(LumenException.unwrap(failure)))
+                      .toBuffer();
+            });
+  }
+
+  private static ByteSink encodeFailure(Throwable failure) {
+    if (failure instanceof IllegalArgumentException) {
+      return createReply(State.TOO_MANY_PREFIXES);
+    }
+    Outcome outcome = failure instanceof LumenException e ? e.getOutcome() : Outcome.UNAVAILABLE;
+    return createReply(State.FAILED).putByte(outcome.ordinal());
+  }
+
+  private static ByteSink createReply(State state) {
+    return new ByteSink().putByte(state.ordinal());
+  }
+}

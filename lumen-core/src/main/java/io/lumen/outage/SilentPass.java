@@ -1,0 +1,160 @@
+package io.lumen.outage;
+
+import io.lumen.client.LumenException;
+import io.lumen.client.RecordList;
+import io.lumen.protocol.Outcome;
+import io.lumen.ring.PartitionRange;
+import io.lumen.ring.ReplicaSet;
+import io.lumen.ring.Ring;
+import io.lumen.routing.Router;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
+
+/**
+ * One pass over the silent keys of all replica sets in parallel. It summarizes each partition, and
+ * lists only those for which its visitor needs more.
+ */
+final class SilentPass {
+  /** While a home's reply is in flight, it works on the other request. */
+  private static final int LANES_PER_SET = 2;
+
+  private static final int MAX_LISTINGS_PER_LANE = 8;
+  private static final int PAGE_KEYS = 5000;
+
+  interface Visitor {
+    /** Takes what the summary has, and returns which of its partitions must be listed. */
+    IntPredicate visitSummary(SilentSummary summary);
+
+    /** Returns the receiver of the pages of {@code range}. */
+    PageVisitor startListing(PartitionRange range);
+
+    /** The pass goes on with the next range, unless this throws. */
+    void visitFailure(PartitionRange range, LumenException failure);
+  }
+
+  interface PageVisitor {
+    void visitPage(RecordList versions, boolean isLast);
+  }
+
+  private final Router router;
+  private final SilentQuery query;
+  private final Visitor visitor;
+  private final CompletableFuture<Void> result = new CompletableFuture<>();
+
+  private SilentPass(Router router, SilentQuery query, Visitor visitor) {
+    this.router = router;
+    this.query = query;
+    this.visitor = visitor;
+  }
+
+  /** The future fails, and the pass ends, as soon as the visitor throws. */
+  static CompletableFuture<Void> start(Router router, SilentQuery query, Visitor visitor) {
+    Ring ring = router.getEnvironment().directory().getRing();
+    if (ring == null) {
+      return CompletableFuture.failedFuture(new LumenException(Outcome.UNAVAILABLE));
+    }
+    return new SilentPass(router, query, visitor).startLanes(ring);
+  }
+
+  @SuppressWarnings("FutureReturnValueIgnored") // The result carries any failure.
+  private CompletableFuture<Void> startLanes(Ring ring) {
+    List<CompletableFuture<Void>> lanes = new ArrayList<>();
+    for (ReplicaSet set : ring.getReplicaSets()) {
+      var ranges = new ArrayDeque<PartitionRange>();
+      set.ranges().forEach(range -> splitRange(range, ranges));
+      lanes.add(runLanes(ranges, LANES_PER_SET, this::summarizeRange));
+    }
+    CompletableFuture.allOf(lanes.toArray(CompletableFuture[]::new)).thenAccept(result::complete);
+    return result;
+  }
+
+  private static void splitRange(PartitionRange range, Queue<PartitionRange> parts) {
+    int size = (range.getSize() + LANES_PER_SET - 1) / LANES_PER_SET;
+    for (int first = range.first(); first <= range.last(); first += size) {
+      parts.add(new PartitionRange(first, Math.min(range.last(), first + size - 1)));
+    }
+  }
+
+  private CompletableFuture<Void> runLanes(
+      Queue<PartitionRange> ranges,
+      int laneCount,
+      Function<PartitionRange, CompletableFuture<Void>> task) {
+    return CompletableFuture.allOf(
+        IntStream.range(0, laneCount)
+            .mapToObj(unused -> runLane(ranges, task))
+            .toArray(CompletableFuture[]::new));
+  }
+
+  /** A task can complete at once, so the next one starts in a later turn, with an empty stack. */
+  private CompletableFuture<Void> runLane(
+      Queue<PartitionRange> ranges, Function<PartitionRange, CompletableFuture<Void>> task) {
+    PartitionRange range = ranges.poll();
+    if (range == null || result.isDone()) {
+      return CompletableFuture.allOf();
+    }
+    return task.apply(range)
+        .whenComplete(
+            (unused, failure) -> {
+              if (failure != null) {
+                result.completeExceptionally(LumenException.unwrap(failure));
+              }
+            })
+        .thenComposeAsync(
+            unused -> runLane(ranges, task), router.getEnvironment().scheduler()::execute);
+  }
+
+  private CompletableFuture<Void> summarizeRange(PartitionRange range) {
+    return SilentSummary.request(router, range, query)
+        .handle(
+            (summary, failure) ->
+                failure != null ? reportFailure(range, failure) : continueAfter(summary, range))
+        .thenCompose(Function.identity());
+  }
+
+  private CompletableFuture<Void> continueAfter(SilentSummary summary, PartitionRange range) {
+    if (result.isDone()) {
+      return CompletableFuture.allOf();
+    }
+    PartitionRange covered = summary.getRange();
+    var listedRanges =
+        new ArrayDeque<>(PartitionRuns.findRuns(covered, visitor.visitSummary(summary)));
+    return runLanes(listedRanges, MAX_LISTINGS_PER_LANE, this::listRange)
+        .thenCompose(
+            unused ->
+                covered.last() == range.last()
+                    ? CompletableFuture.allOf()
+                    : summarizeRange(new PartitionRange(covered.last() + 1, range.last())));
+  }
+
+  private CompletableFuture<Void> listRange(PartitionRange range) {
+    return listPages(range, range.getStartPosition(), visitor.startListing(range))
+        .exceptionallyCompose(failure -> reportFailure(range, failure));
+  }
+
+  private CompletableFuture<Void> listPages(PartitionRange range, long cursor, PageVisitor pages) {
+    return router
+        .getLifeCycle()
+        .scanSilent(cursor, range, PAGE_KEYS, query.filter())
+        .thenCompose(
+            page -> {
+              pages.visitPage(page.records(), page.cursor() == 0);
+              return page.cursor() == 0 || result.isDone()
+                  ? CompletableFuture.allOf()
+                  : listPages(range, page.cursor(), pages);
+            });
+  }
+
+  private CompletableFuture<Void> reportFailure(PartitionRange range, Throwable failure) {
+    if (LumenException.unwrap(failure) instanceof LumenException e) {
+      visitor.visitFailure(range, e);
+      return CompletableFuture.allOf();
+    }
+    return CompletableFuture.failedFuture(failure);
+  }
+}

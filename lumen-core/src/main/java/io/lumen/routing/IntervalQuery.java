@@ -1,0 +1,29 @@
+package io.lumen.routing;
+
+import io.lumen.protocol.ByteSource;
+import io.lumen.protocol.FrameType;
+import java.nio.ByteBuffer;
+import java.util.function.LongFunction;
+
+/**
+ * A request that a quorum of homes answers for the start of the positions {@code [from, to)}. Its
+ * body is the part of that interval in one replica set, then {@code parameters}. A reply begins
+ * with the end of what it covers.
+ *
+ * @param replyBytes the usual size of a reply
+ * @param collectorFactory gets the end of the requested part, once for each attempt
+ */
+public record IntervalQuery<C extends IntervalQuery.Collector>(
+    FrameType type,
+    long from,
+    long to,
+    ByteBuffer parameters,
+    int replyBytes,
+    LongFunction<C> collectorFactory) {
+
+  /** Receives the replies of one attempt. */
+  public interface Collector {
+    /** {@code reply} is valid only during the call, and covers the positions before {@code end}. */
+    void addReply(long end, ByteSource reply);
+  }
+}
