@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param timeout the deadline of each request, and of connecting; 5 s by default
  * @param linger while requests are in flight, batches leave at most this often; 1 ms by default
  * @param maxPendingBytes the limit on the bytes of unanswered writes, and separately of unanswered
- *     reads; 32 MiB by default
+ *     reads; 32 MiB by default. A written record counts as at least 128 bytes.
  * @param maxBlock how long a caller waits at that limit, or below it while the whole cluster is
  *     saturated, before OVERLOADED; null, the default, means {@code timeout}
  * @param credentials null by default, which suits only nodes on loopback that have none

@@ -23,10 +23,9 @@ import org.jspecify.annotations.Nullable;
  * none of the bookkeeping.
  */
 final class RequestSubmitter {
-  /** The charge for the objects with which a router orders a write after an earlier one. */
-  private static final int OVERLAPPING_WRITE_BYTES = 128;
+  /** The least charge of a record, for the memory with which a router orders it. */
+  private static final int MIN_WRITE_BYTES = 128;
 
-  private final KeyAffinity affinity = new KeyAffinity();
   private final Backpressure writeBackpressure;
   private final Backpressure readBackpressure;
   private final WorkerPool workers;
@@ -44,7 +43,7 @@ final class RequestSubmitter {
 
   CompletableFuture<List<Outcome>> submitWrite(RecordList records) {
     long startNanos = System.nanoTime();
-    if (!admitRequest(writeBackpressure, records)) {
+    if (!admitRequest(writeBackpressure, computeWriteBytes(records))) {
       Outcome[] outcomes = repeatOutcome(records.size(), Outcome.OVERLOADED);
       writes.recordWrite(startNanos, outcomes);
       return CompletableFuture.completedFuture(outcomes)
@@ -53,7 +52,7 @@ final class RequestSubmitter {
     AssignedWrite write = assignWorkers(records);
     return write
         .startCalls(records.size())
-        .whenComplete((outcomes, failure) -> affinity.releaseKeys(write.assignment()))
+        .whenComplete((outcomes, failure) -> workers.keyRanges.releaseKeys(write.assignment()))
         .thenApply(
             outcomes -> {
               writes.recordWrite(startNanos, outcomes);
@@ -74,10 +73,10 @@ final class RequestSubmitter {
 
   /** Divides an admitted write, and its part of the backpressure, among the workers of its keys. */
   private AssignedWrite assignWorkers(RecordList records) {
-    KeyAffinity.Assignment assignment = null;
+    KeyRanges.Assignment assignment = null;
     try {
       BatchKeyIndex keyIndex = BatchKeyIndex.createIfLarge(records);
-      assignment = affinity.acquireKeys(records, workers.selectWorkerIndex());
+      assignment = workers.keyRanges.acquireKeys(records);
       int[] byteCounts = new int[Integer.bitCount(assignment.getWorkerMask())];
       var write = new AssignedWrite(assignment, new ArrayList<>(byteCounts.length));
       for (int mask = assignment.getWorkerMask(); mask != 0; mask &= mask - 1) {
@@ -87,19 +86,19 @@ final class RequestSubmitter {
         byteCounts[write.calls().size()] = call.byteCount;
         write.calls().add(call);
       }
-      writeBackpressure.replaceRequest(records.getByteCount(), byteCounts);
+      writeBackpressure.replaceRequest(computeWriteBytes(records), byteCounts);
       return write;
     } catch (RuntimeException | Error e) {
       if (assignment != null) {
-        affinity.releaseKeys(assignment);
+        workers.keyRanges.releaseKeys(assignment);
       }
-      writeBackpressure.finishRequest(records.getByteCount());
+      writeBackpressure.finishRequest(computeWriteBytes(records));
       throw e;
     }
   }
 
   private AdmittedCall createWriteCall(
-      RecordList records, KeyAffinity.Assignment assignment, int workerIndex) {
+      RecordList records, KeyRanges.Assignment assignment, int workerIndex) {
     int callCount = Integer.bitCount(assignment.getWorkerMask());
     int[] indexes = callCount == 1 ? null : assignment.listRecordIndexes(workerIndex);
     // The splitter copies a larger batch part by part.
@@ -107,12 +106,14 @@ final class RequestSubmitter {
     RecordList source = isCopied ? records.copyRecords(Objects.requireNonNull(indexes)) : records;
     var call =
         new AdmittedCall(workers.getWorker(workerIndex), writeBackpressure, source.openSnapshot());
-    long overlapBytes = (long) assignment.getOverlapCount() * OVERLAPPING_WRITE_BYTES / callCount;
-    long byteCount =
-        Math.min(source.getByteCount() + overlapBytes, writeBackpressure.getMaxRequestBytes());
-    call.byteCount = (int) (isCopied ? byteCount : byteCount / callCount);
+    call.byteCount = computeWriteBytes(source) / (isCopied ? 1 : callCount);
     call.indexes = indexes;
     return call;
+  }
+
+  private int computeWriteBytes(RecordList records) {
+    long byteCount = Math.max(records.getByteCount(), (long) records.size() * MIN_WRITE_BYTES);
+    return (int) Math.min(byteCount, writeBackpressure.getMaxRequestBytes());
   }
 
   CompletableFuture<ReadResult> submitRead(RecordList keys) {
@@ -179,14 +180,14 @@ final class RequestSubmitter {
     workers.close();
   }
 
-  private boolean admitRequest(Backpressure backpressure, RecordList records) {
+  private boolean admitRequest(Backpressure backpressure, int byteCount) {
     return backpressure.admitRequest(
-        records.getByteCount(), ClientEventLoop.isIoThread() ? Duration.ZERO : maxBlock);
+        byteCount, ClientEventLoop.isIoThread() ? Duration.ZERO : maxBlock);
   }
 
   private @Nullable AdmittedCall admitCall(Backpressure backpressure, RecordList records) {
     int byteCount = records.getByteCount();
-    if (!admitRequest(backpressure, records)) {
+    if (!admitRequest(backpressure, byteCount)) {
       return null;
     }
     try {
@@ -198,7 +199,7 @@ final class RequestSubmitter {
   }
 
   /** A write as one call for each worker that has some of its keys. */
-  private record AssignedWrite(KeyAffinity.Assignment assignment, List<AdmittedCall> calls) {
+  private record AssignedWrite(KeyRanges.Assignment assignment, List<AdmittedCall> calls) {
     CompletableFuture<Outcome[]> startCalls(int recordCount) {
       if (calls.size() == 1) {
         return calls.get(0).startWrite(recordCount);
@@ -298,7 +299,7 @@ final class RequestSubmitter {
           : state.splitter().readKeys(keys);
     }
 
-    /** The charge for overlapping writes shrinks in proportion to the records. */
+    /** The charge for small records shrinks in proportion to the records. */
     private void onShrunk(int newRecordBytes) {
       int newByteCount =
           (int) Math.max(newRecordBytes, (long) byteCount * newRecordBytes / recordBytes);

@@ -3,13 +3,16 @@ package io.lumen.client;
 /** Decides how many I/O threads share a client's calls. See journal/decisions/client-threads.md. */
 final class WorkerCount {
   /** Above this CPU load, a thread's queueing delay rises steeply. */
-  private static final double MAX_LOAD = 0.7;
+  private static final double MAX_LOAD = 0.85;
 
-  /** A thread is given up if the load of the others would stay below this. */
-  private static final double MAX_LOAD_AFTER_DECREASE = 0.45;
+  /**
+   * A thread is given up if the load of the others would stay below this. That estimate is too
+   * high, because each thread has its own packets and its own part of every write.
+   */
+  private static final double MAX_LOAD_AFTER_DECREASE = 0.8;
 
   private static final int SAMPLES_PER_INCREASE = 2;
-  private static final int SAMPLES_PER_DECREASE = 12;
+  private static final int SAMPLES_PER_DECREASE = 4;
 
   private final int maxCount;
   private int count = 1;

@@ -30,6 +30,7 @@ final class WorkerPool {
   private final ThreadMXBean threads = ManagementFactory.getThreadMXBean();
 
   final RoleTracker roleTracker = new RoleTracker();
+  final KeyRanges keyRanges = new KeyRanges();
 
   private final ClientOptions options;
   private final Backpressure writes;
@@ -66,14 +67,10 @@ final class WorkerPool {
     }
   }
 
-  /** Returns the worker for the next call. */
+  /** Returns the worker for the next call that is no write. */
   synchronized ClientWorker selectWorker() {
-    return getWorker(selectWorkerIndex());
-  }
-
-  synchronized int selectWorkerIndex() {
     nextIndex = nextIndex + 1 < activeCount ? nextIndex + 1 : 0;
-    return nextIndex;
+    return getWorker(nextIndex);
   }
 
   /** Returns the worker at {@code workerIndex}, after starting or replacing it if necessary. */
@@ -137,7 +134,7 @@ final class WorkerPool {
     return worker;
   }
 
-  /** The workers get the calls in turn, so the first one stands for all. */
+  /** The workers get equal shares of the keys and of the reads, so the first one stands for all. */
   private void observeWorker(Scheduler scheduler, Router router) {
     router.setProducerLimitListener(true, limit -> writes.setProducerLimit(scaleLimit(limit)));
     router.setProducerLimitListener(false, limit -> reads.setProducerLimit(scaleLimit(limit)));
@@ -157,6 +154,7 @@ final class WorkerPool {
           double cpuNanos = (double) (threads.getCurrentThreadCpuTime() - startCpuNanos);
           activeCount =
               workerCount.recordLoad(cpuNanos / (double) (scheduler.getNanos() - startNanos));
+          keyRanges.setWorkerCount(activeCount);
           sampleLoad(scheduler);
         });
   }

@@ -12,8 +12,9 @@ class WorkerCountTest {
   void followsTheLoadWithHysteresisAndIgnoresOneBusySample() {
     assertThat(applyLoad(1, 1)).isEqualTo(1);
     assertThat(applyLoad(0.6, 50)).isEqualTo(1);
-    assertThat(applyLoad(1.5, 50)).isEqualTo(3);
-    assertThat(applyLoad(1, 50)).isEqualTo(3);
+    assertThat(applyLoad(1.8, 50)).isEqualTo(3);
+    assertThat(applyLoad(1.65, 50)).isEqualTo(3);
+    assertThat(applyLoad(1, 50)).isEqualTo(2);
     assertThat(applyLoad(10, 50)).isEqualTo(4);
     assertThat(applyLoad(0.3, 50)).isEqualTo(1);
   }
