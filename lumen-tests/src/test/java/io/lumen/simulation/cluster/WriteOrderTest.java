@@ -40,7 +40,7 @@ class WriteOrderTest extends RawRecordFixture {
   private final Map<Integer, Version> versionsByKeyIndex = new HashMap<>();
 
   private static byte[] createKey(int keyIndex) {
-    return ("ordered-" + keyIndex).getBytes(UTF_8);
+    return (Meters.UNTRACKED_KEY_PREFIX + keyIndex).getBytes(UTF_8);
   }
 
   private CompletableFuture<Outcome[]> startWrite(Gateway gateway, RecordList records) {
@@ -186,6 +186,48 @@ class WriteOrderTest extends RawRecordFixture {
         .map(node -> FrameRule.dropFrames(client.getAddress(), node, frame -> frame.type() == type))
         .map(cluster.getNetwork()::addRule)
         .toList();
+  }
+
+  /** Seed 10513 found it. Only the paused home can tell whether the larger value was applied. */
+  @Test
+  void lateWriteIsSavedBehindAValueThatTwoFullHomesRefuse() {
+    startCluster(3);
+    client = cluster.addDirectClient();
+    saveRecords(new RecordList().add(KEY, 1, new byte[100]));
+    for (SimulatedNode node : List.of(getNode(1), getNode(2))) {
+      node.restartWithMemoryLimit(1);
+      assertWithinSeconds(30, node::isVoting);
+    }
+    runForSeconds(5);
+    saveRecords(new RecordList().add(KEY, 2, new byte[100]));
+    getNode(0).getProcess().pause();
+    var largerWrite = startWrite(new RecordList().add(KEY, 5, new byte[10_000]));
+
+    assertThat(writeRecords(new RecordList().add(KEY, 4, new byte[100])))
+        .containsExactly(Outcome.SAVED);
+    assertThat(cluster.join(largerWrite)).containsExactly(Outcome.TIMEOUT);
+  }
+
+  /** The first write takes seconds to commit, and the later ones must not wait for that. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void risingWritesReachTheHomesBeforeTheFirstIsDurable(boolean isForwarded) {
+    startCluster(3);
+    client = isForwarded ? cluster.addForwardingClient() : cluster.addDirectClient();
+    saveRecords(createRisingWrites(1));
+    runForSeconds(1);
+    cluster.getNodes().forEach(node -> node.setDiskBandwidth(4 << 10));
+
+    var first = startWrite(new RecordList().add(KEY, 1, new byte[2000]));
+    cluster.getSimulation().runFor(MILLISECONDS.toNanos(20));
+    var second = startWrite(new RecordList().add(KEY, 2, VALUE));
+    cluster.getSimulation().runFor(MILLISECONDS.toNanos(20));
+
+    assertThat(callRouter(() -> client.router().locate(KEY))).allMatch(it -> it.sequence() == 2);
+    assertThat(first).isNotDone();
+    cluster.getNodes().forEach(SimulatedNode::removeResourceLimits);
+    assertThat(cluster.join(first)).containsExactly(Outcome.SAVED);
+    assertThat(cluster.join(second)).containsExactly(Outcome.SAVED);
   }
 
   /** One write for each round trip would take 400 s. */
