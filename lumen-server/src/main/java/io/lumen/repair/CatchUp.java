@@ -47,8 +47,8 @@ import org.jspecify.annotations.Nullable;
  * <p>Invariant: while two old homes remain, no other node's value replaces one that they hold for
  * the same sequence. A new home that may have such a value first adopts those of one old home.
  *
- * <p>No progress is stored: the ring says which copies are due, and after a restart only
- * fingerprints are sent again.
+ * <p>The ring says which copies are due. After a restart they begin anew, but only fingerprints are
+ * sent again.
  */
 public final class CatchUp {
   private static final long SKIP_SOURCE_NANOS = TimeUnit.SECONDS.toNanos(2);
@@ -71,10 +71,10 @@ public final class CatchUp {
   private final Runnable progressListener;
   private final BackgroundBudget budget;
   private final RandomGenerator hashKeySource;
+  private final CopyStepCounter copySteps;
   private final List<Task> tasks = new ArrayList<>();
   private int plannedPartitionCount;
   private int copiedEpoch;
-  private int copyStepCount;
   private boolean isRetryScheduled;
 
   /** The tasks run concurrently with one step size, so the largest replica set sets their rate. */
@@ -92,6 +92,7 @@ public final class CatchUp {
     this.links = links;
     this.inactiveHomes = inactiveHomes;
     this.progressListener = progressListener;
+    copySteps = new CopyStepCounter(context);
     budget = context.store.createBackgroundBudget();
   }
 
@@ -100,9 +101,9 @@ public final class CatchUp {
     return copiedEpoch;
   }
 
-  /** Returns how many requests of ring changes' copies have succeeded in this run. */
+  /** Returns how many requests of ring changes' copies have succeeded, also in earlier runs. */
   public int getCopyStepCount() {
-    return copyStepCount;
+    return copySteps.getStepCount();
   }
 
   /** Returns the work since the last {@link #restart}, and the part of it that remains. */
@@ -315,7 +316,10 @@ public final class CatchUp {
         pull.step(
             step -> {
               if (step.hasSucceeded()) {
-                copyStepCount += isCopy ? 1 : 0;
+                if (isCopy) {
+                  copySteps.recordStep(
+                      tasks.stream().filter(it -> it.isCopy).mapToDouble(Task::countPending).sum());
+                }
                 resumePulls();
               }
             });

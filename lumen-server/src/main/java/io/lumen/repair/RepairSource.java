@@ -165,13 +165,15 @@ public final class RepairSource {
         loggedRecordBytes = byteCount;
         lastRecordCommit = context.store.getPendingCommit();
       }
-      call.reply(new ByteSink().putLong(limitToDurable(lastRecordCommit)).toBuffer());
+      long commit =
+          isDurable(lastRecordCommit) ? lastRecordCommit : context.store.getPublishedCommit();
+      call.reply(new ByteSink().putLong(commit).toBuffer());
     }
   }
 
   /** Further records can join the open commit, and after a crash other ones get its number. */
-  private long limitToDurable(long commit) {
-    return Math.min(commit, context.store.getPublishedCommit());
+  private boolean isDurable(long commit) {
+    return commit <= context.store.getPublishedCommit();
   }
 
   static int readMaxBytes(RecordStore store, ByteSource request) {

@@ -19,7 +19,10 @@ public final class CopyProgress {
   /** A longer gap between two samples is a pause of this node, and no evidence about another. */
   private static final long MAX_SAMPLE_GAP_NANOS = TimeUnit.SECONDS.toNanos(1);
 
-  /** Each run counts from 0. Without this limit, a crash loop would look like progress. */
+  /**
+   * This many runs may count from a lower number, as those of release 0.3.0 do. A later run must
+   * exceed the highest count, or a crash loop would look like progress.
+   */
   private static final int MAX_RUN_COUNT = 4;
 
   private static final class Entry {

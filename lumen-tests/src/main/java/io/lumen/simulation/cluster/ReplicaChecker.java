@@ -16,8 +16,10 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -118,7 +120,7 @@ public final class ReplicaChecker implements NodeListener {
     }
   }
 
-  /** Checks P5 and P7 periodically from now on. */
+  /** Checks P5, P7 and the watermarks periodically from now on. */
   public void startSampling() {
     boolean hasNewVerdict = false;
     for (SimulatedNode node : cluster.getRunningNodes()) {
@@ -126,6 +128,11 @@ public final class ReplicaChecker implements NodeListener {
       Long count = node.getNode().getMembership().getDownVerdictCount();
       hasNewVerdict |= !count.equals(verdictCounts.put(node, count)) && isAccusingLiveNode(node);
     }
+    Map<SimulatedNode, StoreContent> contents = new LinkedHashMap<>();
+    cluster
+        .getRunningNodes()
+        .forEach(node -> contents.put(node, Objects.requireNonNull(samples.get(node)).content()));
+    WatermarkChecker.checkWatermarks(contents, cluster.getMeters().getAll());
     if (hasNewVerdict) {
       cluster.getDurability().checkAll(Invariant.P7, "after a DOWN verdict on a running node");
     }

@@ -11,12 +11,10 @@ import io.lumen.protocol.KeyVersion;
 import io.lumen.protocol.Outcome;
 import io.lumen.ring.PartitionRange;
 import io.lumen.simulation.NetworkConditions;
-import io.lumen.storage.StorageConfig;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -226,45 +224,6 @@ class OpenBugsTest extends RawRecordFixture {
           Outcome outcome = writeRecords(createRecord(2, 1)).getFirst();
           assertThat(outcome).isIn(Outcome.TIMEOUT, Outcome.UNAVAILABLE);
           return outcome == Outcome.TIMEOUT;
-        });
-  }
-
-  /**
-   * The joiner's slow copy advances in each of its two long runs. The second is its fifth run, and
-   * in the control its fourth.
-   */
-  @Test
-  void advancingCopyIsAbortedInTheFifthRunOfItsReceiver() {
-    assertBugShows(
-        isControl -> {
-          startSeededCluster(3);
-          List<byte[]> keys = IntStream.range(0, 3400).mapToObj(OpenBugsTest::createKey).toList();
-          for (int index = 0; index < keys.size(); index += 20) {
-            saveRecords(createRecords(keys.subList(index, index + 20), 1, "x".repeat(200)));
-          }
-          SimulatedNode joiner = cluster.addNode("rack-0");
-          // A fetch is limited to an eighth of the commit buffer: two records.
-          joiner.setStorageConfig(
-              new StorageConfig(64 << 20, 4 << 10, false, 4 << 10, 32 << 10, 256 << 10, false));
-          long delayNanos = MILLISECONDS.toNanos(100);
-          cluster
-              .getNetwork()
-              .setConditions(new NetworkConditions(delayNanos, delayNanos, 0, 0, 0));
-          joiner.start();
-          waitUntilJoint();
-          for (int runSeconds : isControl ? List.of(6, 6, 90) : List.of(6, 6, 6, 90)) {
-            runForSeconds(runSeconds);
-            joiner.kill();
-            joiner.start();
-          }
-          runForSeconds(30);
-          assertThat(getRing().getEpoch()).isEqualTo(2);
-          long recordCount = joiner.getNode().getStore().getRecordCount();
-          runForSeconds(15);
-          assertThat(joiner.getNode().getStore().getRecordCount()).isGreaterThan(recordCount);
-
-          runForSeconds(25);
-          return getRing().isStable() && getRing().findMember(joiner.getName()) == null;
         });
   }
 
