@@ -9,6 +9,8 @@ import io.lumen.client.ClientOptions;
 import io.lumen.client.LumenClient;
 import io.lumen.client.Reading;
 import io.lumen.client.RecordList;
+import io.lumen.client.SilenceEvent;
+import io.lumen.client.SilentCount;
 import io.lumen.client.SilentKey;
 import io.lumen.cluster.ClusterOptions;
 import io.lumen.cluster.LocalCluster;
@@ -26,6 +28,7 @@ import java.nio.file.StandardCopyOption;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.stream.LongStream;
@@ -259,6 +262,53 @@ class LifeCycleIT {
     assertThat(runCommand(Role.WRITE, "put", "cli", GENERATION + ":1", "v").output())
         .isEqualTo("SAVED\n");
     runCommand(Role.WRITE, "put", "cli", 9000, "v").assertFailure("STALE_GENERATION");
+  }
+
+  @Test
+  void everyInterfaceCountsSilentKeysByPrefix() throws IOException {
+    Instant time = Instant.now().minus(Duration.ofDays(3));
+    client.put("feeder-a1", 0, 1, time, VALUE);
+    assertThat(
+            sendResp(Role.WRITE, "METER.PUTAT feeder-a2 1 %d v".formatted(time.getEpochSecond())))
+        .isEqualTo("SAVED");
+    runCommand(Role.WRITE, "put", "--time=" + time, "feeder-b1", 1, "v").assertSuccess();
+    client.put("feeder-b2", 1, VALUE);
+
+    assertThat(client.countSilent(Duration.ofDays(2), "feeder-*", 8))
+        .containsExactly(
+            new SilentCount("feeder-a".getBytes(UTF_8), 2),
+            new SilentCount("feeder-b".getBytes(UTF_8), 1));
+    assertThat(sendResp(Role.READ, "METER.SILENTCOUNT 172800 MATCH feeder-* PREFIX 8"))
+        .isEqualTo("[[feeder-a, 2], [feeder-b, 1]]");
+    assertThat(sendResp(Role.READ, "METER.SILENTCOUNT 172800 MATCH none")).isEqualTo("[[, 0]]");
+    assertThat(
+            runCommand(
+                    Role.READ,
+                    "silent",
+                    "--for=2d",
+                    "--match=feeder-*",
+                    "--count",
+                    "--prefix-length=8")
+                .output())
+        .isEqualTo("feeder-a\t2\nfeeder-b\t1\n");
+  }
+
+  @Test
+  void javaWatchReportsASilentKeyAndItsReturn() {
+    client.put("watched", 0, 1, Instant.ofEpochSecond(1_700_000_000), VALUE);
+    try (Stream<SilenceEvent> stream = client.watchSilent(Duration.ofDays(2), "watched")) {
+      Iterator<SilenceEvent> events = stream.iterator();
+
+      assertThat(events.next())
+          .isInstanceOfSatisfying(
+              SilenceEvent.Silent.class,
+              event -> assertThat(event.time().getEpochSecond()).isEqualTo(1_700_000_000));
+      client.put("watched", 2, VALUE);
+      assertThat(events.next())
+          .isInstanceOfSatisfying(
+              SilenceEvent.Returned.class,
+              event -> assertThat(event.version().sequence()).isEqualTo(2));
+    }
   }
 
   @Test

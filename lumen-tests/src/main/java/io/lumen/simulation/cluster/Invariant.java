@@ -24,6 +24,7 @@ public enum Invariant {
   UPGRADE("a node of feature level 3 receives only the formats of that level"),
   OUTCOME("SAVED, SUPERSEDED and CONFLICT mean what the interface says"),
   SCAN("a scan returns each acknowledged key of its partitions once"),
+  OUTAGE("a count or an event shows a state that its key had during the request"),
   SCRUB("scrubbing repairs the damage that recovery would meet, and reports no other"),
   LIFE_CYCLE("deletes, resets and silent listings obey the rules of the history checker"),
   SINGLE_RING("every epoch has one ring"),

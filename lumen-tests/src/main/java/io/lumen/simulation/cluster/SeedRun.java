@@ -41,6 +41,9 @@ public final class SeedRun {
   /** Every seed with remainder 1 also runs a {@link LifeCycleTraffic}. */
   private static final int LIFE_CYCLE_SEED_INTERVAL = 2;
 
+  /** Every seed with remainder 3 also runs an {@link OutageTraffic}. */
+  private static final int OUTAGE_SEED_INTERVAL = 4;
+
   /** Every seed with remainder 2 begins at feature level 3, unless it begins with a recovery. */
   private static final int UPGRADE_SEED_INTERVAL = 4;
 
@@ -130,6 +133,9 @@ public final class SeedRun {
             ? Optional.of(new LifeCycleTraffic(cluster))
             : Optional.empty();
     lifeCycle.ifPresent(traffic -> traffic.start(workload));
+    if (simulation.getSeed() % OUTAGE_SEED_INTERVAL == 3) {
+      new OutageTraffic(cluster, workload, counters).start();
+    }
     LastingFaults lastingFaults = injectFaults(EnumSet.allOf(Fault.class), random.nextInt(10, 40));
     simulation.runFor(random.nextLong(SECONDS.toNanos(1)));
     upgrade.ifPresent(RollingUpgrade::waitForUpgrades);

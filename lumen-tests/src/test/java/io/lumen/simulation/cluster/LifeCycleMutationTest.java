@@ -38,6 +38,14 @@ class LifeCycleMutationTest {
             Mutation.SILENT_FROM_ONE_LIST,
             () -> new LifeCycleTest().keyWhoseOldReadingIsOnOneHomeOnlyIsNotSilent()),
         pairWith(
+            Mutation.COUNT_FROM_ONE_HOME,
+            () -> new OutageTest().keyThatHasReturnedOnAQuorumIsNotCounted()),
+        pairWith(
+            Mutation.COUNT_FROM_AN_EARLIER_PASS,
+            () -> new OutageTest().countIncludesAWriteThatFollowedTheLastCount()),
+        pairWith(
+            Mutation.RETURN_BY_BACKFILL, () -> new OutageTest().backfillAfterARefreshIsNoReturn()),
+        pairWith(
             Mutation.SILENT_WITHOUT_TOMBSTONES,
             () -> new LifeCycleTest().keyThatAListingOmitsAsDeletedStaysDeleted()),
         pairWith(
