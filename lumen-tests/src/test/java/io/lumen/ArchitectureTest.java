@@ -41,6 +41,7 @@ class ArchitectureTest {
           List.of("audit"),
           List.of("access"),
           List.of("peer", "status", "transport", "gateway"),
+          List.of("cutoff"),
           List.of("replication", "repair", "topology", "health", "resp", "http"),
           List.of("node"),
           List.of("cli"));
@@ -57,6 +58,7 @@ class ArchitectureTest {
               "outage",
               "membership",
               "peer",
+              "cutoff",
               "replication",
               "repair",
               "topology",

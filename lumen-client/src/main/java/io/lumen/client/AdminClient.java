@@ -8,16 +8,22 @@ import io.lumen.protocol.Frame;
 import io.lumen.protocol.FrameType;
 import io.lumen.protocol.Outcome;
 import io.lumen.protocol.Status;
+import io.lumen.protocol.Versions;
+import io.lumen.ring.Cutoff;
+import io.lumen.ring.CutoffRequest;
+import io.lumen.ring.CutoffSchedule;
 import io.lumen.ring.Member;
 import io.lumen.ring.ReplicaSet;
 import io.lumen.ring.Ring;
 import io.lumen.routing.Topology;
 import java.nio.ByteBuffer;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
@@ -173,6 +179,62 @@ public final class AdminClient implements AutoCloseable {
   public String requestMaintenance(String name, @Nullable Instant end) {
     ByteSink body = new ByteSink().putString(name).putLong(end == null ? 0 : end.toEpochMilli());
     return callSeeds(FrameType.SET_MAINTENANCE, body.toBuffer()).decodeText();
+  }
+
+  /**
+   * Asks for a cut-off at {@code time}, which must be at least 15 s ahead. Repeat it like {@link
+   * #requestRemoval}. It is refused if a node lacks the capacity, or has stored a later reading.
+   *
+   * @param closeAfter how long it takes late readings, before it closes by itself
+   */
+  public String requestCutoff(Instant time, Duration closeAfter) {
+    return changeCutoffs(CutoffRequest.Kind.CREATE, time, closeAfter.toSeconds(), null);
+  }
+
+  /**
+   * Asks for a cut-off on each day; null ends the schedule, and keeps its past cut-offs. Repeat it
+   * like {@link #requestRemoval}.
+   */
+  public String requestCutoffSchedule(@Nullable CutoffSchedule schedule) {
+    return changeCutoffs(CutoffRequest.Kind.SCHEDULE, Instant.EPOCH, 0, schedule);
+  }
+
+  /** Asks to close a cut-off whose time has come. Repeat it like {@link #requestRemoval}. */
+  public String requestCutoffClose(Instant time) {
+    return changeCutoffs(CutoffRequest.Kind.CLOSE, time, 0, null);
+  }
+
+  /** Asks to drop and erase a cut-off, if it exists. Repeat it like {@link #requestRemoval}. */
+  public String requestCutoffDrop(Instant time) {
+    return changeCutoffs(CutoffRequest.Kind.DROP, time, 0, null);
+  }
+
+  private String changeCutoffs(
+      CutoffRequest.Kind kind,
+      Instant time,
+      long closeAfterSeconds,
+      @Nullable CutoffSchedule schedule) {
+    var request =
+        new CutoffRequest(kind, CutoffInfo.toUnixSeconds(time), closeAfterSeconds, schedule);
+    // A node of release 0.3.0 would close the connection.
+    int featureLevel = getTopology().ring().getFeatureLevel();
+    if (featureLevel < Versions.GENERATION_LEVEL) {
+      throw new RefusedException(Cutoff.describeMissingLevel(featureLevel));
+    }
+    return callSeeds(FrameType.CHANGE_CUTOFFS, request.encode()).decodeText();
+  }
+
+  /** Returns the cut-offs in a seed's ring, in the order of their times. */
+  public List<CutoffInfo> listCutoffs() {
+    long nowUnixMillis = System.currentTimeMillis();
+    return getTopology().ring().getCutoffs().cutoffs().stream()
+        .map(cutoff -> CutoffInfo.fromEntry(cutoff, nowUnixMillis))
+        .toList();
+  }
+
+  /** Returns the daily schedule in a seed's ring, if there is one. */
+  public Optional<CutoffSchedule> getCutoffSchedule() {
+    return Optional.ofNullable(getTopology().ring().getCutoffs().schedule());
   }
 
   /** Asks to abort the ring change of a joint epoch. Repeat it like {@link #requestRemoval}. */

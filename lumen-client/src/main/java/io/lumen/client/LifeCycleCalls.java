@@ -86,7 +86,7 @@ final class LifeCycleCalls {
         : new AdminClient.RefusedException(refusalReason);
   }
 
-  private static <T> CompletableFuture<T> translateRefusal(CompletableFuture<T> future) {
+  static <T> CompletableFuture<T> translateRefusal(CompletableFuture<T> future) {
     return future.exceptionallyCompose(
         failure ->
             CompletableFuture.failedFuture(

@@ -345,7 +345,7 @@ public final class LumenClient implements AutoCloseable {
     return submitter.submitRead(keys).thenApply(LumenClient::requireEveryKey);
   }
 
-  private static RecordList requireEveryKey(ReadResult result) {
+  static RecordList requireEveryKey(ReadResult result) {
     if (!result.failures().isEmpty()) {
       new KeyResult(result, Collections.min(result.failures().keySet())).checkSuccess();
     }
@@ -395,6 +395,11 @@ public final class LumenClient implements AutoCloseable {
   public CompletableFuture<ScanPage> scanAsync(long cursor, PartitionRange partitions, int count) {
     Objects.requireNonNull(partitions, "partitions");
     return submitter.submitQuery(router -> router.scan(cursor, partitions, count));
+  }
+
+  /** Returns the reader of the cut-off at {@code time}; {@link AdminClient} creates cut-offs. */
+  public CutoffView getCutoff(Instant time) {
+    return new CutoffView(submitter, time);
   }
 
   /** Streams each key that has had no new reading for {@code duration}, in no useful order. */

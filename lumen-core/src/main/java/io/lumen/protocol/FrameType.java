@@ -148,7 +148,18 @@ public enum FrameType {
    * A ticket and a silent query; the reply has the counts, or a ticket to poll with. It needs level
    * 4.
    */
-  COUNT_SILENT(Role.READ);
+  COUNT_SILENT(Role.READ),
+
+  /** An operator's change of the cut-offs. It needs level 4, as do the next four. */
+  CHANGE_CUTOFFS(Role.ADMIN),
+  /** The reply has what the node holds of each cut-off, and its capacity for another. */
+  GET_CUTOFF_REPORT(Role.PEER),
+  /** An interval of a cut-off; the reply has a home's open answers or its result. */
+  FETCH_CUTOFF(Role.PEER),
+  /** The int64 time of a closed cut-off, and keys; the reply has records for the first keys. */
+  READ_CUTOFF(Role.READ),
+  /** A {@link CutoffScan}; the reply has the position reached, an int32 count, and records. */
+  SCAN_CUTOFF(Role.READ);
 
   private final Role requiredRole;
 

@@ -11,12 +11,17 @@ public final class GlobPattern {
 
   /** Throws {@link IllegalArgumentException} if {@code pattern} is longer than the longest key. */
   public GlobPattern(byte[] pattern) {
+    checkLength(pattern);
+    this.pattern = pattern;
+  }
+
+  /** Throws as the constructor does. */
+  public static void checkLength(byte[] pattern) {
     if (pattern.length > Limits.MAX_KEY_BYTES) {
       throw new IllegalArgumentException(
           "pattern must be at most %d bytes, but is %d bytes"
               .formatted(Limits.MAX_KEY_BYTES, pattern.length));
     }
-    this.pattern = pattern;
   }
 
   public boolean matches(byte[] key) {

@@ -122,6 +122,10 @@ public final class Ring {
     return metadata;
   }
 
+  public CutoffList getCutoffs() {
+    return metadata.cutoffs();
+  }
+
   public int getFeatureLevel() {
     return metadata.featureLevel();
   }

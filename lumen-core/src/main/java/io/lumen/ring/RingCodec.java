@@ -18,14 +18,16 @@ import java.util.stream.Stream;
 public final class RingCodec {
   /**
    * Format 1 lacks the feature level and the backoffs. Format 2 lacks the maintenance windows and
-   * the forced epochs, and its backoffs have one run and no scope.
+   * the forced epochs, and its backoffs have one run and no scope. Format 3 lacks the cut-offs, and
+   * is written for a ring that has none.
    */
-  private static final int FORMAT_VERSION = 3;
+  private static final int FORMAT_VERSION = 4;
 
   private RingCodec() {}
 
   public static byte[] encode(Ring ring) {
-    var sink = new ByteSink().putByte(FORMAT_VERSION);
+    boolean hasCutoffs = !ring.getCutoffs().equals(CutoffList.EMPTY);
+    var sink = new ByteSink().putByte(hasCutoffs ? FORMAT_VERSION : 3);
     sink.putLong(ring.getClusterId()).putInt(ring.getEpoch()).putByte(ring.getKind().ordinal());
     RingMetadata metadata = ring.getMetadata();
     sink.putShort(metadata.featureLevel());
@@ -36,6 +38,9 @@ public final class RingCodec {
         it -> sink.putString(it.name()).putLong(it.endUnixMillis()));
     encodeList(
         sink, metadata.forcedEpochs(), it -> sink.putInt(it.parentEpoch()).putInt(it.epoch()));
+    if (hasCutoffs) {
+      metadata.cutoffs().encode(sink);
+    }
     encodeList(sink, ring.getMembers(), it -> encodeMember(sink, it));
     encodeList(sink, metadata.formerMembers(), it -> encodeMember(sink, it));
     for (Ring.Arc arc : ring.getArcs()) {
@@ -70,9 +75,11 @@ public final class RingCodec {
         version < 3
             ? List.of()
             : decodeList(source, () -> new ForcedEpoch(source.getInt(), source.getInt()));
+    CutoffList cutoffs = version < 4 ? CutoffList.EMPTY : CutoffList.decode(source);
     List<Member> members = decodeList(source, () -> decodeMember(source));
     List<Member> formerMembers = decodeList(source, () -> decodeMember(source));
-    var metadata = new RingMetadata(featureLevel, formerMembers, backoffs, windows, forcedEpochs);
+    var metadata =
+        new RingMetadata(featureLevel, formerMembers, backoffs, windows, forcedEpochs, cutoffs);
     return new Ring(
         clusterId, epoch, kind, metadata, members, decodeArcs(source, kind, members.size()));
   }

@@ -18,7 +18,8 @@ public record RingMetadata(
     List<Member> formerMembers,
     List<ChangeBackoff> backoffs,
     List<MaintenanceWindow> maintenanceWindows,
-    List<ForcedEpoch> forcedEpochs) {
+    List<ForcedEpoch> forcedEpochs,
+    CutoffList cutoffs) {
 
   public RingMetadata {
     formerMembers = List.copyOf(formerMembers);
@@ -28,6 +29,7 @@ public record RingMetadata(
   }
 
   public static RingMetadata createInitial(int featureLevel) {
-    return new RingMetadata(featureLevel, List.of(), List.of(), List.of(), List.of());
+    return new RingMetadata(
+        featureLevel, List.of(), List.of(), List.of(), List.of(), CutoffList.EMPTY);
   }
 }

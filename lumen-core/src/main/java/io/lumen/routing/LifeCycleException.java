@@ -1,6 +1,9 @@
 package io.lumen.routing;
 
-/** A write needs a feature level that the cluster lacks. Nothing was written. */
+/**
+ * A request needs a feature level that the cluster lacks, or a cut-off that is not closed. Nothing
+ * was written.
+ */
 public final class LifeCycleException extends RuntimeException {
   private static final long serialVersionUID = 1;
 

@@ -89,6 +89,10 @@ public final class Router {
     return environment;
   }
 
+  public CutoffReader getCutoffs() {
+    return new CutoffReader(environment, config);
+  }
+
   public RecordLifeCycle getLifeCycle() {
     return lifeCycle;
   }

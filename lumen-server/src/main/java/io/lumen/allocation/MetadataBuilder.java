@@ -1,6 +1,7 @@
 package io.lumen.allocation;
 
 import io.lumen.ring.ChangeBackoff;
+import io.lumen.ring.CutoffList;
 import io.lumen.ring.ForcedEpoch;
 import io.lumen.ring.MaintenanceWindow;
 import io.lumen.ring.Member;
@@ -15,6 +16,7 @@ final class MetadataBuilder {
   private static final int MAX_HISTORY_SIZE = 1000;
 
   int featureLevel;
+  CutoffList cutoffs;
   final List<Member> formerMembers;
   final List<ChangeBackoff> backoffs;
   final List<MaintenanceWindow> maintenanceWindows;
@@ -23,6 +25,7 @@ final class MetadataBuilder {
   MetadataBuilder(Ring ring) {
     RingMetadata metadata = ring.getMetadata();
     featureLevel = metadata.featureLevel();
+    cutoffs = metadata.cutoffs();
     formerMembers = new ArrayList<>(metadata.formerMembers());
     backoffs = new ArrayList<>(metadata.backoffs());
     maintenanceWindows = new ArrayList<>(metadata.maintenanceWindows());
@@ -35,7 +38,8 @@ final class MetadataBuilder {
         trimHistory(formerMembers),
         trimHistory(backoffs),
         maintenanceWindows,
-        forcedEpochs);
+        forcedEpochs,
+        cutoffs);
   }
 
   private static <T> List<T> trimHistory(List<T> entries) {

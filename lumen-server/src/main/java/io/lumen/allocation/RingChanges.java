@@ -5,6 +5,7 @@ import com.dynatrace.hash4j.hashing.Hashing;
 import io.lumen.protocol.Partitions;
 import io.lumen.protocol.Versions;
 import io.lumen.ring.ChangeBackoff;
+import io.lumen.ring.CutoffList;
 import io.lumen.ring.ForcedEpoch;
 import io.lumen.ring.MaintenanceWindow;
 import io.lumen.ring.Member;
@@ -147,10 +148,19 @@ public final class RingChanges {
                 : member);
     if (joint.getKind() == Ring.Kind.RECOVERY) {
       markRecoveryEnd(metadata, joint.getEpoch());
+      failUnclosedCutoffs(metadata);
     }
     metadata.backoffs.removeIf(backoff -> isEndedByChange(backoff, joint));
     metadata.maintenanceWindows.removeIf(window -> !names.contains(window.name()));
     return buildStableRing(joint, remaining, metadata, true);
+  }
+
+  /**
+   * A recovery may lose acknowledged writes, and a forced epoch may forget that of a closing, whose
+   * result clients have read.
+   */
+  private static void failUnclosedCutoffs(MetadataBuilder metadata) {
+    metadata.cutoffs = metadata.cutoffs.failUnclosed("'lumen recover' ran before it was closed");
   }
 
   private static void markRecoveryEnd(MetadataBuilder metadata, int recoveryEpoch) {
@@ -224,6 +234,13 @@ public final class RingChanges {
     return copyRing(next, next.getEpoch(), metadata, next.getArcs());
   }
 
+  /** Returns the next epoch, with other cut-offs. Nothing moves. */
+  public static Ring setCutoffs(Ring stable, CutoffList cutoffs) {
+    var metadata = new MetadataBuilder(stable);
+    metadata.cutoffs = cutoffs;
+    return copyRing(stable, stable.getEpoch() + 1, metadata, stable.getArcs());
+  }
+
   /**
    * Returns the next epoch, with a higher feature level. It counts as a change of every partition,
    * so a replica votes on a request only if both sides have the same level.
@@ -241,6 +258,7 @@ public final class RingChanges {
   public static Ring markForced(Ring proposal, int parentEpoch) {
     var metadata = new MetadataBuilder(proposal);
     metadata.forcedEpochs.add(new ForcedEpoch(parentEpoch, proposal.getEpoch()));
+    failUnclosedCutoffs(metadata);
     return changeAllPartitions(proposal, proposal.getEpoch(), metadata);
   }
 

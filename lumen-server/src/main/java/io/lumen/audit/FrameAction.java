@@ -1,12 +1,14 @@
 package io.lumen.audit;
 
 import io.lumen.protocol.ByteSource;
+import io.lumen.protocol.CutoffScan;
 import io.lumen.protocol.Frame;
 import io.lumen.protocol.FrameType;
 import io.lumen.protocol.Role;
 import io.lumen.protocol.SilenceFilter;
 import io.lumen.protocol.Status;
 import io.lumen.protocol.TrafficClass;
+import io.lumen.ring.CutoffRequest;
 import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 
@@ -50,6 +52,14 @@ record FrameAction(FrameType type, String name, @Nullable String target, boolean
         String target = body.getLong() == 0 ? nodeName + " --end" : nodeName;
         yield new FrameAction(type, name, target, false);
       }
+      case SCAN_CUTOFF -> {
+        CutoffScan scan = CutoffScan.decode(body);
+        String target = "--cutoff " + scan.time();
+        yield new FrameAction(
+            type, scan.isExport() ? "export" : name, target, scan.isStart() || scan.from() == 0);
+      }
+      case CHANGE_CUTOFFS ->
+          new FrameAction(type, name, CutoffRequest.decode(body).describe(), false);
       case GOSSIP -> null; // A node's request to a seed.
       default ->
           type.getRequiredRole().includes(Role.ADMIN)
@@ -63,6 +73,8 @@ record FrameAction(FrameType type, String name, @Nullable String target, boolean
       case LIST_VERSIONS -> "scan";
       case LIST_SILENT, SUMMARIZE_SILENT, COUNT_SILENT -> "silent";
       case GET_DIGESTS, GET_KEYED_DIGESTS, LIST_KEYED_VERSIONS -> "verify";
+      case SCAN_CUTOFF -> "scan";
+      case CHANGE_CUTOFFS -> "cutoff";
       case START_SCRUB -> "scrub";
       case INITIALIZE -> "init";
       case SET_MAINTENANCE -> "maintenance";

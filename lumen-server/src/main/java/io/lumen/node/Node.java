@@ -1,6 +1,7 @@
 package io.lumen.node;
 
 import io.lumen.audit.ConnectionAudit;
+import io.lumen.cutoff.CutoffReplica;
 import io.lumen.health.HealthChecks;
 import io.lumen.membership.CopyReport;
 import io.lumen.membership.DataPathReport;
@@ -103,6 +104,7 @@ public final class Node implements StatusSource {
   private final StartupCheck startupCheck;
   private final ForwardedRequests forwarded;
   private final CatchUp catchUp;
+  private final CutoffReplica cutoffs;
   private final AntiEntropy repair;
   private final RingLearner ringLearner;
   private final CopyChecker copyChecker;
@@ -178,8 +180,10 @@ public final class Node implements StatusSource {
     forwarded = new ForwardedRequests(context, epochFence, router, routerConfig.maxQueuedBytes());
     inactiveHomes = new InactiveHomes(context, membership);
     catchUp = new CatchUp(context, voting, links, inactiveHomes, this::updatePhase);
+    cutoffs = new CutoffReplica(context, voting, links, catchUp::getCopiedEpoch, this::updatePhase);
     lifecycle =
-        new NodeLifecycle(config.name(), context, voting, catchUp, featureSupport, membership);
+        new NodeLifecycle(
+            config.name(), context, voting, catchUp, cutoffs, featureSupport, membership);
     repair =
         new AntiEntropy(
             context, voting, links, profile.repairIntervalNanos, environment.random().split());
@@ -216,6 +220,7 @@ public final class Node implements StatusSource {
             sealAcceptor,
             new RepairSource(context, voting, epochFence),
             new StopPulls(context, voting, links),
+            cutoffs,
             ringLearner,
             new Acceptor(context, voting),
             ringChanger.getOperatorHandlers(),
@@ -325,6 +330,7 @@ public final class Node implements StatusSource {
     verifyDisk();
     ringChanger.tick(nowNanos);
     repair.tick(nowNanos);
+    cutoffs.tick();
     handlers.sealResolver().resolveAbandonedSeals(nowNanos);
     if (lifecycle.getPhase() != NodePhase.STOPPING) {
       checkEligibility();
@@ -392,6 +398,7 @@ public final class Node implements StatusSource {
 
   private void onRingChanged(Ring ring) {
     voting.onRingChanged();
+    cutoffs.onRingChanged(ring);
     context.seals.onRingChanged(ring);
     context.copyCounts.onRingChanged(ring, context.getDiskId());
     featureSupport.onRingChanged(ring);
@@ -427,6 +434,10 @@ public final class Node implements StatusSource {
 
   public NodeContext getContext() {
     return context;
+  }
+
+  public CutoffReplica getCutoffs() {
+    return cutoffs;
   }
 
   public VotingState getVotingState() {

@@ -1,5 +1,6 @@
 package io.lumen.node;
 
+import io.lumen.cutoff.CutoffReplica;
 import io.lumen.membership.LocalState;
 import io.lumen.membership.Membership;
 import io.lumen.membership.TopologyReport;
@@ -24,6 +25,7 @@ final class NodeLifecycle {
   private final NodeContext context;
   private final VotingState voting;
   private final CatchUp catchUp;
+  private final CutoffReplica cutoffs;
   private final FeatureSupport featureSupport;
   private final Membership membership;
   private NodePhase phase = NodePhase.AWAITING_RING;
@@ -34,12 +36,14 @@ final class NodeLifecycle {
       NodeContext context,
       VotingState voting,
       CatchUp catchUp,
+      CutoffReplica cutoffs,
       FeatureSupport featureSupport,
       Membership membership) {
     this.name = name;
     this.context = context;
     this.voting = voting;
     this.catchUp = catchUp;
+    this.cutoffs = cutoffs;
     this.featureSupport = featureSupport;
     this.membership = membership;
   }
@@ -81,9 +85,13 @@ final class NodeLifecycle {
     if (voting.isVotingEverywhere()) {
       return NodePhase.SERVING;
     }
-    return catchUp.getCopiedEpoch() == context.currentRing.getEpoch()
+    return getCopiedEpoch() == context.currentRing.getEpoch()
         ? NodePhase.AWAITING_FINAL_EPOCH
         : NodePhase.CATCHING_UP;
+  }
+
+  private int getCopiedEpoch() {
+    return cutoffs.hasCopied() ? catchUp.getCopiedEpoch() : 0;
   }
 
   private void transitionTo(NodePhase next) {
@@ -104,7 +112,7 @@ final class NodeLifecycle {
     var report =
         new TopologyReport(
             voting.isVerified(),
-            catchUp.getCopyStepCount(),
+            catchUp.getCopyStepCount() + cutoffs.getCopyStepCount(),
             context.getVersions().supportedFeatureLevel(),
             featureSupport.getRecordedLevel(),
             context.store.getRecoveredCommit());
@@ -115,7 +123,7 @@ final class NodeLifecycle {
             context.currentRing.getRing(),
             phase == NodePhase.SERVING,
             // No ring change may become final onto a node that is about to exit.
-            phase == NodePhase.STOPPING ? 0 : catchUp.getCopiedEpoch(),
+            phase == NodePhase.STOPPING ? 0 : getCopiedEpoch(),
             report);
     if (!state.equals(publishedState)) {
       publishedState = state;
@@ -161,7 +169,7 @@ final class NodeLifecycle {
   private String describeCopy(String idleActivity) {
     CatchUpProgress progress = catchUp.getProgress();
     if (progress.getPendingPartitionCount() == 0) {
-      return idleActivity;
+      return cutoffs.hasCopied() ? idleActivity : "copying the records of cut-offs";
     }
     int partitionCount = progress.plannedPartitionCount();
     if (!catchUp.isOutOfCapacity()) {

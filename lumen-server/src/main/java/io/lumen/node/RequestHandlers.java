@@ -1,5 +1,6 @@
 package io.lumen.node;
 
+import io.lumen.cutoff.CutoffReplica;
 import io.lumen.health.HealthChecks;
 import io.lumen.outage.SharedCounts;
 import io.lumen.peer.Call;
@@ -34,6 +35,7 @@ record RequestHandlers(
     SealAcceptor sealAcceptor,
     RepairSource repairSource,
     StopPulls stopPulls,
+    CutoffReplica cutoffs,
     RingLearner ringLearner,
     Acceptor acceptor,
     OperatorHandlers operatorHandlers,
@@ -71,6 +73,11 @@ record RequestHandlers(
       case FETCH_CHANGES -> repairSource.handleFetchChanges(call, frame);
       case GET_LAST_DELETE -> repairSource.handleGetLastDelete(call, frame);
       case PREPARE_STOP -> stopPulls.handlePrepareStop(call, frame);
+      case READ_CUTOFF -> cutoffs.handleRead(call, frame);
+      case SCAN_CUTOFF -> cutoffs.handleScan(call, frame);
+      case FETCH_CUTOFF -> cutoffs.handleFetch(call, frame);
+      case GET_CUTOFF_REPORT -> cutoffs.handleGetReport(call, frame);
+      case CHANGE_CUTOFFS -> operatorHandlers.handleChangeCutoffs(call, frame);
       case GET_TOPOLOGY -> ringLearner.handleGetTopology(call, frame);
       case ANNOUNCE_RING -> ringLearner.handleAnnouncement(call, frame);
       case PREPARE, ACCEPT -> acceptor.handle(call, frame);

@@ -21,6 +21,7 @@ public interface ApplyHook {
    *
    * @param receiveTime the argument of {@link io.lumen.protocol.Records#stampArrival} for a
    *     client's write, or 0 for a copy, which keeps its time
+   * @param incomingTime the time with which the incoming record would be stored
    * @param isReplacing whether the incoming record will replace the stored one. For a copy, it may
    *     also do so with the result {@code DUPLICATE} or {@code CONFLICT}.
    */
@@ -28,6 +29,7 @@ public interface ApplyHook {
       RecordBatch batch,
       int index,
       int receiveTime,
+      long incomingTime,
       ByteBuffer stored,
       int storedOffset,
       WriteResult result,

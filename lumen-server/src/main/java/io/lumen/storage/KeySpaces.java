@@ -23,7 +23,7 @@ public final class KeySpaces {
   private final LogCleaner cleaner;
   private final LogEraser eraser;
   private final PartitionReclaimer reclaimer;
-  private final long maxMemoryBytes;
+  private final long memoryLimitBytes;
   private final RecordBatch batch = new NativeRecordBatch();
   private final WriteResult[] results = new WriteResult[RecordBatch.MAX_RECORDS];
 
@@ -41,7 +41,7 @@ public final class KeySpaces {
     this.cleaner = cleaner;
     this.eraser = eraser;
     this.reclaimer = reclaimer;
-    maxMemoryBytes = (long) (memoryLimitBytes * MAX_MEMORY_FRACTION);
+    this.memoryLimitBytes = memoryLimitBytes;
   }
 
   public List<Integer> getSpaceIds() {
@@ -60,12 +60,17 @@ public final class KeySpaces {
 
   /** Returns the memory of the store up to which spaces may grow. */
   public long getMaxMemoryBytes() {
-    return maxMemoryBytes;
+    return (long) (memoryLimitBytes * MAX_MEMORY_FRACTION);
   }
 
-  /** Returns whether the spaces may grow by records of this size, now or after an allocation. */
-  public boolean hasCapacity(int recordBytes) {
-    return allocator.getAllocatedBytes() + 2L * recordBytes <= maxMemoryBytes
+  /**
+   * Returns whether the spaces may grow by records of this size, now or after an allocation.
+   *
+   * @param isRingChange whether they are a new home's copy, which may fill the memory limit
+   */
+  public boolean hasCapacity(int recordBytes, boolean isRingChange) {
+    return allocator.getAllocatedBytes() + 2L * recordBytes
+            <= (isRingChange ? memoryLimitBytes : getMaxMemoryBytes())
         && (!log.isDiskFull() || log.getGrowthAllowanceBytes(false) >= recordBytes);
   }
 
@@ -74,7 +79,7 @@ public final class KeySpaces {
    * take the part of the log's reserve that is kept for one commit.
    */
   public boolean canJoinOpenCommit(int recordBytes) {
-    return hasCapacity(recordBytes)
+    return hasCapacity(recordBytes, false)
         && log.hasSpace(recordBytes - log.getEffectiveConfig().commitBufferBytes());
   }
 

@@ -118,10 +118,9 @@ final class RecordApplier {
       int recordTime = batch.getBuffer().getInt(batch.getOffset(i) + Records.RECEIVE_TIME_OFFSET);
       boolean hasWriterTime =
           WriterTimes.getTime(batch.getBuffer(), batch.getOffset(i)) != WriterTimes.NONE;
-      if (hook.separatesTimes(
-          Records.getReceiveTime(stored, storedOffset),
-          RecordTable.resolveStoredTime(recordTime, hasWriterTime, receiveTime))) {
-        hook.onApply(batch, i, receiveTime, stored, storedOffset, result, isStored);
+      long incomingTime = RecordTable.resolveStoredTime(recordTime, hasWriterTime, receiveTime);
+      if (hook.separatesTimes(Records.getReceiveTime(stored, storedOffset), incomingTime)) {
+        hook.onApply(batch, i, receiveTime, incomingTime, stored, storedOffset, result, isStored);
       }
     }
     if (isStored) {

@@ -2,6 +2,7 @@ package io.lumen.topology;
 
 import io.lumen.allocation.RingChanges;
 import io.lumen.allocation.TokenAllocator;
+import io.lumen.cutoff.CutoffRequests;
 import io.lumen.membership.NodeInfo;
 import io.lumen.membership.NodeState;
 import io.lumen.peer.Call;
@@ -10,6 +11,7 @@ import io.lumen.peer.PeerLinks;
 import io.lumen.protocol.ByteSource;
 import io.lumen.protocol.Frame;
 import io.lumen.protocol.Status;
+import io.lumen.ring.CutoffRequest;
 import io.lumen.ring.MaintenanceWindow;
 import io.lumen.ring.Member;
 import io.lumen.ring.Ring;
@@ -22,7 +24,7 @@ import java.util.function.Function;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 
-/** Answers the requests of the commands init, remove, maintenance, abort-change and recover. */
+/** Answers the commands init, remove, maintenance, cutoff, abort-change and recover. */
 public final class OperatorHandlers {
   private static final int MAX_MAINTENANCE_HOURS = 30 * 24;
 
@@ -31,6 +33,7 @@ public final class OperatorHandlers {
   private final RingLearner learner;
   private final RecoveryHandler recovery;
   private final OperatorRequests requests;
+  private final CutoffRequests cutoffRequests;
   private final Function<Ring, ClusterSnapshot> snapshotFactory;
   private final Supplier<String> waitReasonSupplier;
   private final LongSupplier gossipedClusterIdSupplier;
@@ -47,6 +50,7 @@ public final class OperatorHandlers {
       RingLearner learner,
       RecoveryHandler recovery,
       OperatorRequests requests,
+      CutoffRequests cutoffRequests,
       Function<Ring, ClusterSnapshot> snapshotFactory,
       Supplier<String> waitReasonSupplier,
       LongSupplier gossipedClusterIdSupplier) {
@@ -55,6 +59,7 @@ public final class OperatorHandlers {
     this.learner = learner;
     this.recovery = recovery;
     this.requests = requests;
+    this.cutoffRequests = cutoffRequests;
     this.snapshotFactory = snapshotFactory;
     this.waitReasonSupplier = waitReasonSupplier;
     this.gossipedClusterIdSupplier = gossipedClusterIdSupplier;
@@ -191,6 +196,27 @@ public final class OperatorHandlers {
           .formatted(MAX_MAINTENANCE_HOURS, window.endUnixMillis(), nowUnixMillis);
     }
     return "";
+  }
+
+  /** Registers the {@link CutoffRequest} in the body, and replies like {@link #handleRemove}. */
+  public void handleChangeCutoffs(Call call, Frame frame) {
+    CutoffRequest request = CutoffRequest.decode(new ByteSource(frame.body()));
+    Ring ring = context.currentRing.getRing();
+    if (ring == null) {
+      call.refuse("the node has no ring yet");
+    } else if (CutoffRequests.isApplied(request, ring.getCutoffs())) {
+      replyWhenRingIsStored(call, ring);
+    } else {
+      String refusal = cutoffRequests.registerRequest(request, ring);
+      Plan quorum = snapshotFactory.apply(ring).checkPaxosQuorum();
+      if (!refusal.isEmpty()) {
+        call.refuse(refusal);
+      } else if (quorum.isBlocked()) {
+        call.reply(Frame.encodeText(quorum.waitReason()));
+      } else {
+        call.reply(Frame.encodeText(CutoffRequests.describeWait(request, ring)));
+      }
+    }
   }
 
   private static String describeUnknownName(Ring ring, String name) {

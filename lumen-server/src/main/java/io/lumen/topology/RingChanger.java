@@ -1,11 +1,13 @@
 package io.lumen.topology;
 
 import io.lumen.allocation.RingChanges;
+import io.lumen.cutoff.CutoffCoordinator;
 import io.lumen.membership.NodeInfo;
 import io.lumen.membership.NodeState;
 import io.lumen.peer.NodeContext;
 import io.lumen.peer.PeerLinks;
 import io.lumen.ring.ChangeBackoff;
+import io.lumen.ring.CutoffList;
 import io.lumen.ring.MaintenanceWindow;
 import io.lumen.ring.Member;
 import io.lumen.ring.Ring;
@@ -50,6 +52,7 @@ public final class RingChanger {
   private final EvictionPolicy evictions;
   private final CopyChecker copyChecker;
   private final CopyCheckCache copyChecks;
+  private final CutoffCoordinator cutoffs;
   private final RecoveryHandler recovery;
   private final OperatorHandlers operatorHandlers;
   private final OperatorRequests requests = new OperatorRequests();
@@ -80,6 +83,7 @@ public final class RingChanger {
     proposer = new Proposer(context, links, learner, random);
     this.copyChecker = copyChecker;
     copyChecks = new CopyCheckCache(context.scheduler, links);
+    cutoffs = new CutoffCoordinator(context, links);
     recovery =
         new RecoveryHandler(
             context,
@@ -98,6 +102,7 @@ public final class RingChanger {
             learner,
             recovery,
             requests,
+            cutoffs.getRequests(),
             this::takeSnapshot,
             this::getWaitReason,
             gossipedClusterIdSupplier);
@@ -116,6 +121,7 @@ public final class RingChanger {
     ringSinceNanos = context.scheduler.getNanos();
     proposer.onRingChanged();
     copyChecks.onRingChanged();
+    cutoffs.onRingChanged(ring);
     progress.onRingChanged(ring);
     requests.onRingChanged(ring, context.scheduler.getUnixMillis());
     for (ChangeBackoff backoff : backoffs.startTimers(ring, ringSinceNanos)) {
@@ -147,7 +153,8 @@ public final class RingChanger {
     if (ring == null || proposer.isBusy() || nowNanos - nextPlanNanos < 0) {
       return;
     }
-    int rank = requests.hasRequests(ring.getEpoch()) ? 0 : findRank(ring);
+    int rank =
+        requests.hasRequests(ring.getEpoch()) || cutoffs.hasRequests(ring) ? 0 : findRank(ring);
     Plan plan;
     if (rank < PROPOSER_COUNT) {
       plan = planNextEpoch(ring, nowNanos);
@@ -197,6 +204,10 @@ public final class RingChanger {
     }
     if (!ring.isStable()) {
       return planJoint(ring, snapshot, nowNanos - ringSinceNanos);
+    }
+    CutoffList nextCutoffs = cutoffs.planList(ring);
+    if (nextCutoffs != null) {
+      return Plan.propose(RingChanges.setCutoffs(ring, nextCutoffs));
     }
     return new Planner(ring, snapshot, copyChecks, blockedPlanCount)
         .planStable(requests.getNamesToRemove(), membersToEvict);

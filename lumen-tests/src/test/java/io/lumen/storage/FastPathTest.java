@@ -65,6 +65,7 @@ class FastPathTest {
                 RecordBatch batch,
                 int index,
                 int receiveTime,
+                long incomingTime,
                 ByteBuffer stored,
                 int storedOffset,
                 WriteResult result,

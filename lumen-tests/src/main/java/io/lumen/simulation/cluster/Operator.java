@@ -11,6 +11,7 @@ import io.lumen.protocol.ByteSink;
 import io.lumen.protocol.Frame;
 import io.lumen.protocol.FrameType;
 import io.lumen.protocol.Status;
+import io.lumen.ring.CutoffRequest;
 import io.lumen.ring.Ring;
 import io.lumen.ring.RingCodec;
 import io.lumen.simulation.SimulatedEndpoint;
@@ -18,6 +19,7 @@ import io.lumen.simulation.SimulatedProcess;
 import io.lumen.simulation.SimulatedThread;
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 
@@ -64,6 +66,19 @@ public final class Operator {
   /** Asks for a recovery until a node has nothing left to wait for. */
   public void recover() {
     repeat(FrameType.RECOVER, Frame.EMPTY_BODY, Operator::isComplete, () -> {});
+  }
+
+  /** Repeats the request until it is complete or refused; the future has the refusal, or "". */
+  public CompletableFuture<String> changeCutoffs(CutoffRequest request) {
+    var refusal = new CompletableFuture<String>();
+    repeat(
+        FrameType.CHANGE_CUTOFFS,
+        request.encode(),
+        reply ->
+            (isComplete(reply) || reply.status() == Status.REFUSED)
+                && refusal.complete(reply.decodeText()),
+        () -> {});
+    return refusal;
   }
 
   /** Sends one request of a recovery to this node. */

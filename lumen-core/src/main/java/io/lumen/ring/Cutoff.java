@@ -1,0 +1,150 @@
+package io.lumen.ring;
+
+import io.lumen.protocol.ByteSink;
+import io.lumen.protocol.ByteSource;
+import io.lumen.protocol.Versions;
+import java.util.List;
+import java.util.Locale;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A ring's entry for one cut-off: each key's highest version whose time is at most {@code time}.
+ * Times are Unix seconds.
+ *
+ * @param closeTime when the closing begins without a request
+ * @param createdEpoch the epoch that listed it, and no other cut-off
+ * @param isDaily whether the schedule has created it, and will drop it
+ * @param storedState never {@code SCHEDULED}; see {@link #getState}
+ * @param failure the cause of {@code FAILED}, and otherwise empty
+ * @param recordCount the readings of a closed cut-off, and otherwise 0
+ * @param attempts in the order of their partitions. Once it is closed they are final, and a failure
+ *     removes only those whose records are lost.
+ */
+public record Cutoff(
+    long time,
+    long closeTime,
+    int createdEpoch,
+    boolean isDaily,
+    State storedState,
+    String failure,
+    long recordCount,
+    List<Attempt> attempts) {
+
+  /** Ordinals are stored: append only. */
+  public enum State {
+    SCHEDULED,
+    OPEN,
+    CLOSING,
+    CLOSED,
+    FAILED;
+
+    /** Returns the name that commands and JSON show. */
+    public String getLabel() {
+      return name().toLowerCase(Locale.ROOT);
+    }
+  }
+
+  /**
+   * One run's task to compute the result of some partitions. It computes each at most once.
+   *
+   * @param epoch the one that assigned it, which identifies the result of a partition
+   */
+  public record Attempt(PartitionRange range, int epoch, long ownerRunId) {}
+
+  public Cutoff {
+    attempts = List.copyOf(attempts);
+  }
+
+  public static Cutoff createOpen(long time, long closeTime, int epoch, boolean isDaily) {
+    return new Cutoff(time, closeTime, epoch, isDaily, State.OPEN, "", 0, List.of());
+  }
+
+  /** Returns the state at a clock reading. Homes treat a scheduled cut-off like an open one. */
+  public State getState(long nowUnixMillis) {
+    return storedState == State.OPEN && nowUnixMillis / 1000 < time ? State.SCHEDULED : storedState;
+  }
+
+  /** Returns whether its result is not final yet. */
+  public boolean isUnclosed() {
+    return storedState == State.OPEN || storedState == State.CLOSING;
+  }
+
+  public boolean isReadable(int partition) {
+    return !isUnclosed() && findAttempt(partition) != null;
+  }
+
+  public @Nullable Attempt findAttempt(int partition) {
+    int low = 0;
+    int high = attempts.size() - 1;
+    while (low <= high) {
+      int middle = (low + high) >>> 1;
+      PartitionRange range = attempts.get(middle).range();
+      if (partition < range.first()) {
+        high = middle - 1;
+      } else if (partition > range.last()) {
+        low = middle + 1;
+      } else {
+        return attempts.get(middle);
+      }
+    }
+    return null;
+  }
+
+  public Cutoff markClosing(List<Attempt> newAttempts) {
+    return new Cutoff(time, closeTime, createdEpoch, isDaily, State.CLOSING, "", 0, newAttempts);
+  }
+
+  public Cutoff markClosed(long readingCount) {
+    return new Cutoff(
+        time, closeTime, createdEpoch, isDaily, State.CLOSED, "", readingCount, attempts);
+  }
+
+  /** {@code readableAttempts} must be empty unless this cut-off was closed. */
+  public Cutoff markFailed(String cause, List<Attempt> readableAttempts) {
+    return new Cutoff(
+        time, closeTime, createdEpoch, isDaily, State.FAILED, cause, 0, readableAttempts);
+  }
+
+  /** Returns a sentence that names the state, and the cause of a failure. */
+  public String describeState(long nowUnixMillis) {
+    return "the cut-off at %d is %s%s"
+        .formatted(
+            time, getState(nowUnixMillis).getLabel(), failure.isEmpty() ? "" : ": " + failure);
+  }
+
+  public static String describeMissingLevel(int featureLevel) {
+    return "cut-offs need feature level %d, but the cluster has %d"
+        .formatted(Versions.GENERATION_LEVEL, featureLevel);
+  }
+
+  public static String describeAbsence(long time) {
+    return "there is no cut-off at %d; it was dropped, or never scheduled".formatted(time);
+  }
+
+  @SuppressWarnings("EnumOrdinal") // Ordinals are the stored codes.
+  public void encode(ByteSink sink) {
+    sink.putLong(time).putLong(closeTime).putInt(createdEpoch).putBoolean(isDaily);
+    sink.putByte(storedState.ordinal()).putString(failure).putLong(recordCount);
+    PartitionRange.encodeRanges(sink, attempts.stream().map(Attempt::range).toList());
+    attempts.forEach(attempt -> sink.putInt(attempt.epoch()).putLong(attempt.ownerRunId()));
+  }
+
+  public static Cutoff decode(ByteSource source) {
+    return new Cutoff(
+        source.getLong(),
+        source.getLong(),
+        source.getInt(),
+        source.getBoolean(),
+        source.getEnum(State.values()),
+        source.getString(),
+        source.getLong(),
+        PartitionRange.decodeRanges(source).stream()
+            .map(range -> new Attempt(range, source.getInt(), source.getLong()))
+            .toList());
+  }
+
+  static List<Cutoff> decodeList(ByteSource source) {
+    return Stream.generate(() -> decode(source)).limit(source.getCount()).toList();
+  }
+}

@@ -1,0 +1,191 @@
+package io.lumen.cutoff;
+
+import static io.lumen.cutoff.PartitionSets.subtract;
+
+import io.lumen.cutoff.CutoffReport.Entry;
+import io.lumen.protocol.Partitions;
+import io.lumen.ring.Cutoff;
+import io.lumen.ring.Cutoff.Attempt;
+import io.lumen.ring.Member;
+import io.lumen.ring.PartitionRange;
+import io.lumen.ring.ReplicaSet;
+import io.lumen.ring.Ring;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Function;
+import java.util.function.IntFunction;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Derives a cut-off's entry in the next epoch from the reports of a stable ring.
+ *
+ * <p>Invariant: a cut-off is closed only if two homes of each replica set have reported its whole
+ * result in the epoch before. All else is policy, and a new attempt is always safe.
+ */
+final class ClosingPlanner {
+  private final ReportPoller reports;
+  private final Ring ring;
+  private final Cutoff cutoff;
+
+  ClosingPlanner(ReportPoller reports, Cutoff cutoff) {
+    this.reports = reports;
+    this.cutoff = cutoff;
+    ring = reports.getRing();
+  }
+
+  /** Returns the entry as failed if the reports show that records are lost, or else unchanged. */
+  Cutoff planFailure() {
+    var lost = new BitSet();
+    for (ReplicaSet set : ring.getReplicaSets()) {
+      Map<Member, Entry> entries = reports.findEntries(set, cutoff.time());
+      BitSet missing = findHeldByFewer(set, entries.values(), Entry::resultPartitions, 1);
+      if (!cutoff.isUnclosed()) {
+        lost.or(entries.size() == Ring.RACK_COUNT ? missing : new BitSet());
+        continue;
+      }
+      // A home that has not reported may vote.
+      int minVoteCount = ReplicaSet.QUORUM_SIZE - (Ring.RACK_COUNT - entries.size());
+      missing.and(findHeldByFewer(set, entries.values(), Entry::votingPartitions, minVoteCount));
+      if (!missing.isEmpty()) {
+        return cutoff.markFailed(describeAbstentions(entries, missing.nextSetBit(0)), List.of());
+      }
+    }
+    lost.and(PartitionSets.fromAttempts(cutoff.attempts()));
+    return lost.isEmpty()
+        ? cutoff
+        : cutoff.markFailed(
+            "no home has its records of %d partitions, the first being %d; the others can be read"
+                .formatted(lost.cardinality(), lost.nextSetBit(0)),
+            collectAttempts(
+                partition -> lost.get(partition) ? null : cutoff.findAttempt(partition)));
+  }
+
+  private static String describeAbstentions(Map<Member, Entry> entries, int partition) {
+    return "two homes of partition %d lack its readings: %s"
+        .formatted(
+            partition,
+            entries.entrySet().stream()
+                .filter(it -> !it.getValue().votingPartitions().get(partition))
+                .map(it -> it.getKey().name() + " " + describeAbstention(it.getValue()))
+                .collect(Collectors.joining(", and ")));
+  }
+
+  private static String describeAbstention(Entry entry) {
+    return entry.abstentionCause().isEmpty()
+        ? "found too few homes to copy them from"
+        : entry.abstentionCause();
+  }
+
+  /** Returns the entry as closing, with new attempts where they are due, or as closed or failed. */
+  Cutoff planClosing() {
+    @Nullable Attempt[] attempts = new Attempt[Partitions.COUNT];
+    boolean isComplete = cutoff.storedState() == Cutoff.State.CLOSING;
+    long readingCount = 0;
+    for (ReplicaSet set : ring.getReplicaSets()) {
+      Map<Member, Entry> entries = reports.findEntries(set, cutoff.time());
+      BitSet partitions = PartitionSets.fromRanges(set.ranges());
+      List<Entry> holders =
+          entries.values().stream()
+              .filter(entry -> subtract(partitions, entry.resultPartitions()).isEmpty())
+              .toList();
+      if (holders.size() >= getRequiredHolderCount()) {
+        readingCount += holders.getFirst().readingCounts().getOrDefault(set.index(), 0L);
+        continue;
+      }
+      isComplete = false;
+      List<Member> owners =
+          entries.keySet().stream()
+              .filter(home -> Objects.requireNonNull(entries.get(home)).scarceResource().isEmpty())
+              .toList();
+      if (reports.isStalled(set) && entries.size() - owners.size() >= ReplicaSet.QUORUM_SIZE) {
+        return cutoff.markFailed(describeShortage(entries), List.of());
+      }
+      BitSet due =
+          reports.isStalled(set)
+              ? findHeldByFewer(
+                  set, entries.values(), Entry::resultPartitions, ReplicaSet.QUORUM_SIZE)
+              : subtract(partitions, PartitionSets.fromAttempts(cutoff.attempts()));
+      due.andNot(
+          findHeldByFewer(set, entries.values(), Entry::votingPartitions, ReplicaSet.QUORUM_SIZE));
+      if (owners.size() >= ReplicaSet.QUORUM_SIZE) {
+        assignPartitions(due, owners, attempts);
+      }
+    }
+    if (isComplete) {
+      return cutoff.markClosed(readingCount);
+    }
+    return cutoff.markClosing(
+        collectAttempts(it -> attempts[it] != null ? attempts[it] : cutoff.findAttempt(it)));
+  }
+
+  private static int getRequiredHolderCount() {
+    return ReplicaSet.QUORUM_SIZE;
+  }
+
+  private static String describeShortage(Map<Member, Entry> entries) {
+    return entries.entrySet().stream()
+        .filter(it -> !it.getValue().scarceResource().isEmpty())
+        .map(it -> it.getKey().name() + " lacks the " + it.getValue().scarceResource())
+        .collect(Collectors.joining(", and ", "its result does not fit: ", ""));
+  }
+
+  /** Divides the partitions equally, and gives none to the owner of its stalled attempt. */
+  private void assignPartitions(BitSet due, List<Member> owners, @Nullable Attempt[] attempts) {
+    long[] runIds =
+        owners.stream()
+            .mapToLong(home -> Objects.requireNonNull(reports.findReport(home)).runId())
+            .toArray();
+    int[] partitions = due.stream().toArray();
+    for (int index = 0; index < partitions.length; index++) {
+      int ownerIndex = index * runIds.length / partitions.length;
+      Attempt previous = cutoff.findAttempt(partitions[index]);
+      if (previous != null && previous.ownerRunId() == runIds[ownerIndex]) {
+        ownerIndex = (ownerIndex + 1) % runIds.length;
+      }
+      attempts[partitions[index]] =
+          new Attempt(PartitionRange.ALL, ring.getEpoch() + 1, runIds[ownerIndex]);
+    }
+  }
+
+  /** Returns the fewest attempts that give each partition the epoch and owner of {@code source}. */
+  private static List<Attempt> collectAttempts(IntFunction<@Nullable Attempt> source) {
+    List<Attempt> attempts = new ArrayList<>();
+    for (int first = 0, end; first < Partitions.COUNT; first = end) {
+      Attempt attempt = source.apply(first);
+      end = first + 1;
+      while (attempt != null && end < Partitions.COUNT && isSame(attempt, source.apply(end))) {
+        end++;
+      }
+      if (attempt != null) {
+        var range = new PartitionRange(first, end - 1);
+        attempts.add(new Attempt(range, attempt.epoch(), attempt.ownerRunId()));
+      }
+    }
+    return attempts;
+  }
+
+  private static boolean isSame(Attempt left, @Nullable Attempt right) {
+    return right != null
+        && left.epoch() == right.epoch()
+        && left.ownerRunId() == right.ownerRunId();
+  }
+
+  /** Returns the set's partitions that fewer than {@code count} entries have; 2 at most. */
+  private static BitSet findHeldByFewer(
+      ReplicaSet set, Collection<Entry> entries, Function<Entry, BitSet> getter, int count) {
+    var heldOnce = new BitSet();
+    var heldTwice = new BitSet();
+    for (Entry entry : entries) {
+      heldTwice.or(PartitionSets.intersect(heldOnce, getter.apply(entry)));
+      heldOnce.or(getter.apply(entry));
+    }
+    return count <= 0
+        ? new BitSet()
+        : subtract(PartitionSets.fromRanges(set.ranges()), count == 1 ? heldOnce : heldTwice);
+  }
+}

@@ -1,0 +1,86 @@
+package io.lumen.cutoff;
+
+import io.lumen.peer.NodeContext;
+import io.lumen.peer.PeerLinks;
+import io.lumen.ring.Cutoff;
+import io.lumen.ring.CutoffList;
+import io.lumen.ring.CutoffSchedule;
+import io.lumen.ring.Ring;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Plans the cut-offs of the next epoch, on each node that proposes rings. It keeps no durable
+ * state, and Paxos makes concurrent plans agree. The event loop owns it.
+ */
+public final class CutoffCoordinator {
+  private final NodeContext context;
+  private final PeerLinks links;
+  private final CutoffRequests requests;
+  private @Nullable ReportPoller poller;
+
+  public CutoffCoordinator(NodeContext context, PeerLinks links) {
+    this.context = context;
+    this.links = links;
+    requests = new CutoffRequests(context.scheduler);
+  }
+
+  public CutoffRequests getRequests() {
+    return requests;
+  }
+
+  public void onRingChanged(Ring ring) {
+    poller = null;
+    requests.removeEndedRequests(ring.getCutoffs());
+  }
+
+  /** Returns whether an operator waits for this node to propose. */
+  public boolean hasRequests(Ring ring) {
+    requests.removeEndedRequests(ring.getCutoffs());
+    return !requests.isEmpty();
+  }
+
+  /** Returns the list that should follow that of a stable ring, or null. Call it periodically. */
+  public @Nullable CutoffList planList(Ring ring) {
+    CutoffList list = ring.getCutoffs();
+    if (list.equals(CutoffList.EMPTY) && requests.isEmpty()) {
+      return null;
+    }
+    ReportPoller reports = poller != null ? poller : new ReportPoller(context, links, ring);
+    poller = reports;
+    long now = context.scheduler.getUnixMillis() / 1000;
+    // The first two steps may each list a cut-off, but an epoch identifies only one.
+    CutoffList next = requests.planList(reports);
+    CutoffSchedule schedule = list.schedule();
+    if (schedule != null && next.equals(list)) {
+      next = new SchedulePlanner(reports, schedule).planList(now);
+    }
+    if (next.equals(list)) {
+      for (Cutoff cutoff : list.cutoffs()) {
+        next = next.putCutoff(planCutoff(reports, cutoff, now));
+      }
+    }
+    return next.equals(list) ? null : next;
+  }
+
+  private Cutoff planCutoff(ReportPoller reports, Cutoff cutoff, long now) {
+    if (!cutoff.isUnclosed() && cutoff.attempts().isEmpty()) {
+      return cutoff;
+    }
+    // Another node's clock must confirm this one's, so that a wrong clock closes nothing early.
+    boolean mayClose =
+        isClosingDue(cutoff, now)
+            && reports.pollActively()
+            && isClosingDue(cutoff, reports.getMedianClock());
+    reports.pollPassively();
+    var planner = new ClosingPlanner(reports, cutoff);
+    Cutoff checked = planner.planFailure();
+    return mayClose && checked.equals(cutoff) ? planner.planClosing() : checked;
+  }
+
+  private boolean isClosingDue(Cutoff cutoff, long now) {
+    return cutoff.storedState() == Cutoff.State.CLOSING
+        || (cutoff.storedState() == Cutoff.State.OPEN
+            && now > cutoff.time()
+            && (now >= cutoff.closeTime() || requests.isCloseRequested(cutoff.time())));
+  }
+}

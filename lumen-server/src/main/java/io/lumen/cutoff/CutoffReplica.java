@@ -1,0 +1,230 @@
+package io.lumen.cutoff;
+
+import static io.lumen.cutoff.PartitionSets.intersect;
+import static io.lumen.cutoff.PartitionSets.subtract;
+
+import io.lumen.peer.Call;
+import io.lumen.peer.NodeContext;
+import io.lumen.peer.PeerLinks;
+import io.lumen.peer.VotingState;
+import io.lumen.protocol.ByteSink;
+import io.lumen.protocol.Frame;
+import io.lumen.protocol.Status;
+import io.lumen.ring.Cutoff;
+import io.lumen.ring.ReplicaSet;
+import io.lumen.ring.Ring;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.IntSupplier;
+
+/**
+ * A node's work as a home of cut-offs. Each ring determines the {@link Transfer}s that are due, and
+ * the {@link CutoffCoordinator} of some node derives the next ring from the homes' reports. See
+ * journal/decisions/cutoffs.md. The event loop owns it.
+ */
+public final class CutoffReplica {
+  /** No writer's time is further ahead of a home's clock. */
+  private static final long MAX_LEAD_SECONDS = 120;
+
+  private final NodeContext context;
+  private final VotingState voting;
+  private final IntSupplier liveCopiedEpoch;
+  private final LocalCutoffs cutoffs;
+  private final PageSource pageSource;
+  private final ResultReader reader;
+  private final ReportBuilder reports;
+  private final Transfer.Environment environment;
+  private final List<Transfer> transfers = new ArrayList<>();
+  private long stepCount;
+  private int copyStepCount;
+
+  /**
+   * @param liveCopiedEpoch gives the last joint epoch whose live records this node has copied
+   * @param progressListener is told when {@link #hasCopied} may have changed
+   */
+  public CutoffReplica(
+      NodeContext context,
+      VotingState voting,
+      PeerLinks links,
+      IntSupplier liveCopiedEpoch,
+      Runnable progressListener) {
+    this.context = context;
+    this.voting = voting;
+    this.liveCopiedEpoch = liveCopiedEpoch;
+    cutoffs = new LocalCutoffs(context);
+    pageSource = new PageSource(context, voting, cutoffs);
+    reader = new ResultReader(context, cutoffs);
+    reports = new ReportBuilder(context, cutoffs);
+    environment =
+        new Transfer.Environment(
+            context,
+            links,
+            cutoffs,
+            pageSource,
+            new PageMerger(),
+            context.store.createBackgroundBudget(),
+            this::countStep,
+            progressListener);
+  }
+
+  /** Call it before any record is written under {@code ring}, and after a change of the disk ID. */
+  public void onRingChanged(Ring ring) {
+    transfers.forEach(Transfer::cancel);
+    transfers.clear();
+    cutoffs.adoptRing(ring);
+    for (LocalCutoff local : cutoffs.getAll()) {
+      for (ReplicaSet set : context.currentRing.getOwnSets()) {
+        planOpenTransfer(ring, local, set);
+        planResultTransfers(ring, local, set);
+      }
+    }
+  }
+
+  private boolean mustCopy(Ring ring, ReplicaSet set) {
+    return ring.mustCopy(set, set.findHome(context.getDiskId()));
+  }
+
+  /** The end of a recovery fails every unclosed cut-off, so a recovery copies no open answers. */
+  private void planOpenTransfer(Ring ring, LocalCutoff local, ReplicaSet set) {
+    if (local.hasOpenSpace() && ring.getKind() != Ring.Kind.RECOVERY) {
+      BitSet partitions = PartitionSets.fromRanges(set.ranges());
+      if (cutoffs.isOldHome(set)) {
+        planRefresh(local, set, intersect(partitions, local.votingPartitions));
+      } else {
+        addTransfer(
+            local,
+            set,
+            Transfer.Kind.COPY_OPEN,
+            subtract(partitions, local.votingPartitions),
+            true);
+      }
+    }
+  }
+
+  private void planRefresh(LocalCutoff local, ReplicaSet set, BitSet partitions) {
+    addTransfer(
+        local,
+        set,
+        Transfer.Kind.REFRESH_OPEN,
+        subtract(partitions, local.mergedPartitions),
+        false);
+  }
+
+  /** Each owner's partitions have a transfer of their own, which follows that owner's progress. */
+  private void planResultTransfers(Ring ring, LocalCutoff local, ReplicaSet set) {
+    boolean isClosing = local.cutoff.isUnclosed();
+    if (isClosing && !cutoffs.isOldHome(set)) {
+      return;
+    }
+    BitSet missing = subtract(PartitionSets.fromRanges(set.ranges()), local.resultPartitions);
+    Map<Long, BitSet> copiedByOwner = new LinkedHashMap<>();
+    var computed = new BitSet();
+    for (Cutoff.Attempt attempt : local.cutoff.attempts()) {
+      // After a change of homes, the owner may have dropped a result that another home has copied.
+      boolean isOwner =
+          isClosing
+              && attempt.ownerRunId() == context.runId
+              && !set.hasChangedSince(attempt.epoch());
+      (isOwner ? computed : copiedByOwner.computeIfAbsent(attempt.ownerRunId(), _ -> new BitSet()))
+          .set(attempt.range().first(), attempt.range().last() + 1);
+    }
+    addTransfer(local, set, Transfer.Kind.COMPUTE_RESULT, intersect(computed, missing), false);
+    for (BitSet copied : copiedByOwner.values()) {
+      addTransfer(
+          local,
+          set,
+          Transfer.Kind.COPY_RESULT,
+          intersect(copied, missing),
+          !isClosing && mustCopy(ring, set));
+    }
+  }
+
+  private void addTransfer(
+      LocalCutoff local,
+      ReplicaSet set,
+      Transfer.Kind kind,
+      BitSet partitions,
+      boolean isRequired) {
+    if (!partitions.isEmpty()) {
+      transfers.add(new Transfer(environment, local, set, kind, partitions, isRequired));
+    }
+  }
+
+  public void tick() {
+    Ring ring = context.currentRing.getRing();
+    if (ring == null || cutoffs.getAll().isEmpty() || !voting.isVerified()) {
+      return;
+    }
+    for (LocalCutoff local : cutoffs.getAll()) {
+      if (local.hasOpenSpace()
+          && context.store.getSpaces().findSpace(local.getOpenSpaceId()) != null
+          && context.store.refusesNewKeys()) {
+        cutoffs.abstainForCapacity(local);
+      }
+    }
+    transfers.removeIf(Transfer::isComplete);
+    for (Transfer transfer : List.copyOf(transfers)) {
+      if (hasLiveRecords(ring, transfer.set)) {
+        transfer.resume();
+      }
+    }
+    context.committer.requestCommit();
+  }
+
+  private boolean hasLiveRecords(Ring ring, ReplicaSet set) {
+    return mustCopy(ring, set)
+        ? liveCopiedEpoch.getAsInt() == ring.getEpoch()
+        : voting.isCaughtUp(set);
+  }
+
+  /** Returns whether this node durably has all that the old homes can give it in this epoch. */
+  public boolean hasCopied() {
+    return transfers.stream().allMatch(it -> !it.isRequired || it.hasFinishedPass());
+  }
+
+  private void countStep(Transfer transfer) {
+    stepCount++;
+    copyStepCount += transfer.isRequired ? 1 : 0;
+  }
+
+  /** Returns how many pages this run has stored for ring changes. */
+  public int getCopyStepCount() {
+    return copyStepCount;
+  }
+
+  /** Returns this node's share of each cut-off, in the order of their times. */
+  public List<CutoffUsage> measureUsage() {
+    return cutoffs.getAll().stream().map(reports::measureUsage).toList();
+  }
+
+  public void handleRead(Call call, Frame frame) {
+    reader.handleRead(call, frame);
+  }
+
+  public void handleScan(Call call, Frame frame) {
+    reader.handleScan(call, frame);
+  }
+
+  public void handleFetch(Call call, Frame frame) {
+    pageSource.handleFetch(call, frame);
+  }
+
+  /** Replies with a {@link CutoffReport} of the sender's epoch, once that is durable. */
+  public void handleGetReport(Call call, Frame frame) {
+    if (frame.epoch() != context.currentRing.getEpoch()) {
+      call.reply(Status.UNKNOWN_EPOCH);
+    } else if (!voting.isVerified() || context.committer.isSaturated()) {
+      call.reply(Status.NOT_VOTING);
+    } else {
+      if (context.store.getHighestTime().getUnixSeconds()
+          > context.scheduler.getUnixMillis() / 1000 + MAX_LEAD_SECONDS) {
+        context.store.getHighestTime().startScan();
+      }
+      ByteSink report = reports.createReport(stepCount).encode();
+      context.committer.runWhenFlushed(report.getSize(), () -> call.reply(report.toBuffer()));
+    }
+  }
+}

@@ -1,0 +1,92 @@
+package io.lumen.cutoff;
+
+import io.lumen.protocol.ByteSink;
+import io.lumen.protocol.ByteSource;
+import java.util.BitSet;
+import java.util.LinkedHashMap;
+import java.util.Map;
+
+/**
+ * What a node has durably of the cut-offs of one epoch, and whether it could take another.
+ *
+ * @param highestTime at least the time of each of its live records, in Unix seconds
+ * @param stepCount the pages that its run has stored
+ * @param entriesByTime one for each cut-off
+ */
+record CutoffReport(
+    long runId,
+    long unixMillis,
+    long highestTime,
+    long stepCount,
+    Capacity capacity,
+    Map<Long, Entry> entriesByTime) {
+
+  /**
+   * The space for further copies of the node's live records, beside its closed cut-offs.
+   *
+   * @param copyMemoryBytes the memory of one copy
+   * @param diskCopyCount the number of copies that fit on the disk
+   */
+  record Capacity(long copyMemoryBytes, long freeMemoryBytes, int diskCopyCount) {}
+
+  /**
+   * The state of a {@link LocalCutoff}.
+   *
+   * @param scarceResource what a result does not fit in, or empty
+   * @param readingCounts those in the result of each replica set, by its index, while it is closing
+   */
+  record Entry(
+      BitSet votingPartitions,
+      BitSet resultPartitions,
+      String abstentionCause,
+      String scarceResource,
+      Map<Integer, Long> readingCounts) {}
+
+  ByteSink encode() {
+    var sink = new ByteSink().putLong(runId).putLong(unixMillis).putLong(highestTime);
+    sink.putLong(stepCount).putLong(capacity.copyMemoryBytes).putLong(capacity.freeMemoryBytes);
+    sink.putInt(capacity.diskCopyCount);
+    entriesByTime.forEach(
+        (time, entry) -> {
+          sink.putLong(time).putBytes(entry.votingPartitions.toByteArray());
+          sink.putBytes(entry.resultPartitions.toByteArray());
+          sink.putString(entry.abstentionCause).putString(entry.scarceResource);
+          sink.putInt(entry.readingCounts.size());
+          entry.readingCounts.forEach((setIndex, count) -> sink.putInt(setIndex).putLong(count));
+        });
+    return sink;
+  }
+
+  static CutoffReport decode(ByteSource source) {
+    return new CutoffReport(
+        source.getLong(),
+        source.getLong(),
+        source.getLong(),
+        source.getLong(),
+        new Capacity(source.getLong(), source.getLong(), source.getInt()),
+        decodeEntries(source));
+  }
+
+  private static Map<Long, Entry> decodeEntries(ByteSource source) {
+    Map<Long, Entry> entries = new LinkedHashMap<>();
+    while (source.hasRemaining()) {
+      entries.put(
+          source.getLong(),
+          new Entry(
+              BitSet.valueOf(source.getBytes()),
+              BitSet.valueOf(source.getBytes()),
+              source.getString(),
+              source.getString(),
+              decodeCounts(source)));
+    }
+    return entries;
+  }
+
+  private static Map<Integer, Long> decodeCounts(ByteSource source) {
+    Map<Integer, Long> counts = new LinkedHashMap<>();
+    for (int remaining = source.getCount(); remaining > 0; remaining--) {
+      counts.put(source.getInt(), source.getLong());
+    }
+    return counts;
+  }
+}

@@ -1,0 +1,187 @@
+package io.lumen.cutoff;
+
+import io.lumen.network.Scheduler;
+import io.lumen.protocol.Versions;
+import io.lumen.ring.Cutoff;
+import io.lumen.ring.CutoffList;
+import io.lumen.ring.CutoffRequest;
+import io.lumen.ring.CutoffSchedule;
+import io.lumen.ring.Ring;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/** The changes of cut-offs that operators are waiting for. Commands repeat their requests. */
+public final class CutoffRequests {
+  /** The time in which every node should learn of a cut-off. One that does not may abstain. */
+  static final long MIN_LEAD_SECONDS = 15;
+
+  /** What must remain of that when the ring lists it. */
+  static final long MIN_LISTING_LEAD_SECONDS = 5;
+
+  /** A request to close waits for the cut-off's time if that is this near. */
+  private static final long MAX_CLOSE_LEAD_SECONDS = 5;
+
+  private static final long LIFETIME_NANOS = TimeUnit.SECONDS.toNanos(10);
+
+  private static final class Pending {
+    long lastRequestNanos;
+    String refusal = "";
+  }
+
+  private final Scheduler scheduler;
+  private final Map<CutoffRequest, Pending> requests = new LinkedHashMap<>();
+
+  CutoffRequests(Scheduler scheduler) {
+    this.scheduler = scheduler;
+  }
+
+  /** Returns whether {@code list} shows the change that {@code request} asks for. */
+  public static boolean isApplied(CutoffRequest request, CutoffList list) {
+    Cutoff cutoff = list.findCutoff(request.time());
+    return switch (request.kind()) {
+      case CREATE ->
+          cutoff != null
+              && cutoff.storedState() != Cutoff.State.FAILED
+              && cutoff.closeTime() == request.time() + request.closeAfterSeconds();
+      case SCHEDULE -> Objects.equals(request.schedule(), list.schedule());
+      case CLOSE -> cutoff != null && cutoff.storedState() == Cutoff.State.CLOSED;
+      case DROP -> cutoff == null;
+    };
+  }
+
+  /** Returns what a registered request is waiting for. */
+  public static String describeWait(CutoffRequest request, Ring ring) {
+    if (!ring.isStable()) {
+      return "waiting for the end of the ring change of epoch " + ring.getEpoch();
+    }
+    return switch (request.kind()) {
+      case CREATE, SCHEDULE -> "checking the capacity of two homes of each partition";
+      case CLOSE -> "storing the result on two homes of each partition";
+      case DROP -> "agreeing on the next epoch";
+    };
+  }
+
+  /** Registers or renews a request that is not applied. Returns why it is refused, or empty. */
+  public String registerRequest(CutoffRequest request, Ring ring) {
+    Pending pending = requests.get(request);
+    String refusal =
+        pending != null && !pending.refusal.isEmpty()
+            ? pending.refusal
+            : checkRequest(request, ring, pending == null);
+    if (refusal.isEmpty()) {
+      requests.computeIfAbsent(request, _ -> new Pending()).lastRequestNanos = scheduler.getNanos();
+    } else {
+      requests.remove(request);
+    }
+    return refusal;
+  }
+
+  private String checkRequest(CutoffRequest request, Ring ring, boolean isNew) {
+    Cutoff cutoff = ring.getCutoffs().findCutoff(request.time());
+    long nowMillis = scheduler.getUnixMillis();
+    long leadSeconds = request.time() - nowMillis / 1000;
+    if (ring.getFeatureLevel() < Versions.GENERATION_LEVEL) {
+      return Cutoff.describeMissingLevel(ring.getFeatureLevel());
+    } else if (request.kind() == CutoffRequest.Kind.CLOSE) {
+      if (cutoff == null) {
+        return Cutoff.describeAbsence(request.time());
+      } else if (cutoff.storedState() == Cutoff.State.FAILED) {
+        return cutoff.describeState(nowMillis);
+      } else if (leadSeconds > MAX_CLOSE_LEAD_SECONDS) {
+        return cutoff.describeState(nowMillis)
+            + ", and cannot close before its time, in %d s".formatted(leadSeconds);
+      }
+    } else if (request.kind() == CutoffRequest.Kind.CREATE) {
+      if (cutoff != null && cutoff.storedState() != Cutoff.State.FAILED) {
+        return "the cut-off at %d exists with another delay: closeAfterSeconds=%d"
+            .formatted(cutoff.time(), cutoff.closeTime() - cutoff.time());
+      } else if (leadSeconds < (isNew ? MIN_LEAD_SECONDS : MIN_LISTING_LEAD_SECONDS)) {
+        return (isNew
+                ? "a cut-off must be at least " + MIN_LEAD_SECONDS + " s ahead"
+                : "the ring could not list the cut-off in time")
+            + ": cutoffTime=%d, nodeTime=%d".formatted(request.time(), nowMillis / 1000);
+      } else if (ring.getCutoffs().cutoffs().size() >= CutoffList.MAX_COUNT) {
+        return "there are %d cut-offs already; drop one".formatted(CutoffList.MAX_COUNT);
+      }
+    }
+    return "";
+  }
+
+  /** Forgets the requests that are applied, so that none undoes a later change, or abandoned. */
+  void removeEndedRequests(CutoffList list) {
+    long nowNanos = scheduler.getNanos();
+    requests
+        .entrySet()
+        .removeIf(
+            it ->
+                isApplied(it.getKey(), list)
+                    || (it.getKey().kind() == CutoffRequest.Kind.CLOSE
+                        && !isOpen(list, it.getKey().time()))
+                    || nowNanos - it.getValue().lastRequestNanos > LIFETIME_NANOS);
+  }
+
+  private static boolean isOpen(CutoffList list, long time) {
+    Cutoff cutoff = list.findCutoff(time);
+    return cutoff != null && cutoff.storedState() == Cutoff.State.OPEN;
+  }
+
+  boolean isEmpty() {
+    return requests.isEmpty();
+  }
+
+  boolean isCloseRequested(long time) {
+    return requests.keySet().stream()
+        .anyMatch(it -> it.kind() == CutoffRequest.Kind.CLOSE && it.time() == time);
+  }
+
+  /** Returns the list with the first request that can be applied, or else unchanged. */
+  CutoffList planList(ReportPoller reports) {
+    Ring ring = reports.getRing();
+    for (Map.Entry<CutoffRequest, Pending> entry : requests.entrySet()) {
+      CutoffRequest request = entry.getKey();
+      Pending pending = entry.getValue();
+      if (pending.refusal.isEmpty()) {
+        pending.refusal = checkRequest(request, ring, false);
+      }
+      if (pending.refusal.isEmpty() && request.kind() != CutoffRequest.Kind.CLOSE) {
+        String refusal = checkAdmission(request, new CutoffAdmission(reports));
+        if ("".equals(refusal)) {
+          return applyRequest(request, ring);
+        }
+        pending.refusal = Objects.requireNonNullElse(refusal, "");
+      }
+    }
+    return ring.getCutoffs();
+  }
+
+  private static @Nullable String checkAdmission(CutoffRequest request, CutoffAdmission admission) {
+    CutoffSchedule schedule = request.schedule();
+    return switch (request.kind()) {
+      case CREATE -> admission.checkCutoff(request.time());
+      case SCHEDULE -> schedule == null ? "" : admission.checkSchedule(schedule);
+      case CLOSE, DROP -> "";
+    };
+  }
+
+  private CutoffList applyRequest(CutoffRequest request, Ring ring) {
+    CutoffList list = ring.getCutoffs();
+    long time = request.time();
+    long now = scheduler.getUnixMillis() / 1000;
+    return switch (request.kind()) {
+      case CREATE ->
+          list.putCutoff(
+              Cutoff.createOpen(
+                  time, time + request.closeAfterSeconds(), ring.getEpoch() + 1, false));
+      // The old schedule's next cut-off stays only if it is too near for the new one to list it.
+      case SCHEDULE ->
+          list.removeCutoffs(it -> it.isDaily() && it.time() >= now + MIN_LEAD_SECONDS)
+              .withSchedule(
+                  request.schedule(), request.schedule() == null ? 0 : now + MIN_LEAD_SECONDS - 1);
+      case DROP -> list.removeCutoffs(it -> it.time() == time);
+      case CLOSE -> list;
+    };
+  }
+}

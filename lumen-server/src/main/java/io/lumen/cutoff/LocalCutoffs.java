@@ -1,0 +1,167 @@
+package io.lumen.cutoff;
+
+import io.lumen.peer.NodeContext;
+import io.lumen.protocol.ByteSink;
+import io.lumen.protocol.ByteSource;
+import io.lumen.ring.Cutoff;
+import io.lumen.ring.PartitionRange;
+import io.lumen.ring.ReplicaSet;
+import io.lumen.ring.Ring;
+import io.lumen.storage.KeySpaces;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The cut-offs of this node's ring, with their durable state.
+ *
+ * <p>Invariant: a change of that state is in the same commit as the records that it describes, and
+ * the {@link OpenRule} applies to each cut-off that has an open space.
+ */
+final class LocalCutoffs {
+  private static final Logger LOG = LoggerFactory.getLogger(LocalCutoffs.class);
+  private static final String METADATA_KEY = "cutoffs";
+
+  private final NodeContext context;
+  private final KeySpaces spaces;
+  private List<LocalCutoff> cutoffs = new ArrayList<>();
+  private long diskId;
+  private int epoch;
+
+  LocalCutoffs(NodeContext context) {
+    this.context = context;
+    spaces = context.store.getSpaces();
+    byte[] stored = context.store.getMetadata(METADATA_KEY);
+    if (stored != null) {
+      var source = new ByteSource(stored);
+      diskId = source.getLong();
+      epoch = source.getInt();
+      while (source.hasRemaining()) {
+        cutoffs.add(LocalCutoff.decode(source));
+      }
+    }
+  }
+
+  List<LocalCutoff> getAll() {
+    return cutoffs;
+  }
+
+  @Nullable LocalCutoff findCutoff(long time) {
+    return cutoffs.stream().filter(it -> it.cutoff.time() == time).findFirst().orElse(null);
+  }
+
+  /** Call it before any record is written under {@code ring}, and after a change of the disk ID. */
+  void adoptRing(Ring ring) {
+    List<Cutoff> entries =
+        context.currentRing.findSelf() == null ? List.of() : ring.getCutoffs().cutoffs();
+    if (diskId != context.getDiskId() || epoch != ring.getEpoch()) {
+      boolean wasEmpty = cutoffs.isEmpty();
+      adoptEntries(entries);
+      diskId = context.getDiskId();
+      epoch = ring.getEpoch();
+      if (!wasEmpty || !cutoffs.isEmpty()) {
+        storeState();
+      }
+    }
+    installOpenRule();
+  }
+
+  private void adoptEntries(List<Cutoff> entries) {
+    List<LocalCutoff> retained =
+        cutoffs.stream()
+            .filter(local -> isOfThisDisk() && entries.stream().anyMatch(it -> isSame(local, it)))
+            .toList();
+    for (int spaceId : spaces.getSpaceIds()) {
+      if (retained.stream().noneMatch(local -> local.getSpaceIds().contains(spaceId))) {
+        spaces.dropPartitions(spaceId, PartitionSets.fromRanges(List.of(PartitionRange.ALL)));
+      }
+    }
+    BitSet ownPartitions = findOwnPartitions(_ -> true);
+    BitSet oldHomePartitions = findOwnPartitions(this::isOldHome);
+    cutoffs = new ArrayList<>();
+    for (Cutoff entry : entries) {
+      LocalCutoff local =
+          retained.stream()
+              .filter(it -> isSame(it, entry))
+              .findFirst()
+              .orElseGet(() -> learnCutoff(entry, oldHomePartitions));
+      local.adoptEntry(entry, ownPartitions, oldHomePartitions, spaces);
+      cutoffs.add(local);
+    }
+  }
+
+  /** A directory with a new disk ID may have lost commits, and merges only its live records. */
+  private boolean isOfThisDisk() {
+    return diskId == context.getDiskId();
+  }
+
+  private static boolean isSame(LocalCutoff local, Cutoff entry) {
+    return local.cutoff.time() == entry.time()
+        && local.cutoff.createdEpoch() == entry.createdEpoch();
+  }
+
+  private LocalCutoff learnCutoff(Cutoff entry, BitSet oldHomePartitions) {
+    var local = new LocalCutoff(entry);
+    if (!hasStoredLaterTime(entry)) {
+      local.votingPartitions.or(oldHomePartitions);
+    } else if (entry.isUnclosed() && !oldHomePartitions.isEmpty()) {
+      dropOpenSpace(local, "had stored a later reading before it learned of the cut-off");
+    }
+    return local;
+  }
+
+  /** Without such a record, each live record is the open answer, whatever came before it. */
+  boolean hasStoredLaterTime(Cutoff entry) {
+    return context.store.getHighestTime().getUnixSeconds() > entry.time();
+  }
+
+  boolean isOldHome(ReplicaSet set) {
+    return ReplicaSet.isOldHome(set.findHome(context.getDiskId()));
+  }
+
+  private BitSet findOwnPartitions(Predicate<ReplicaSet> filter) {
+    return PartitionSets.fromRanges(
+        context.currentRing.getOwnSets().stream()
+            .filter(filter)
+            .flatMap(set -> set.ranges().stream())
+            .toList());
+  }
+
+  /** Frees the open space, so that the live records keep their capacity. */
+  void abstainForCapacity(LocalCutoff local) {
+    abstain(local, "lacked the " + describeScarceResource());
+  }
+
+  void abstain(LocalCutoff local, String cause) {
+    dropOpenSpace(local, cause);
+    storeState();
+    installOpenRule();
+  }
+
+  String describeScarceResource() {
+    return context.store.isDiskFull() ? "disk space" : "memory";
+  }
+
+  private void dropOpenSpace(LocalCutoff local, String cause) {
+    LOG.warn(
+        "This node abstains from a cut-off, because it {}: time={}", cause, local.cutoff.time());
+    local.abstain(cause, spaces);
+  }
+
+  private void installOpenRule() {
+    List<LocalCutoff> open = cutoffs.stream().filter(LocalCutoff::hasOpenSpace).toList();
+    context.store.setApplyHook(
+        open.isEmpty() ? null : new OpenRule(open, spaces, this::abstainForCapacity));
+  }
+
+  /** Adds the state to the open commit. The caller requests that commit. */
+  void storeState() {
+    var sink = new ByteSink().putLong(diskId).putInt(epoch);
+    cutoffs.forEach(local -> local.encode(sink));
+    context.store.putMetadata(METADATA_KEY, sink.toArray());
+  }
+}

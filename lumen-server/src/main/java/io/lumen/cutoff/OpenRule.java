@@ -1,0 +1,105 @@
+package io.lumen.cutoff;
+
+import io.lumen.protocol.ByteSink;
+import io.lumen.protocol.RecordBatch;
+import io.lumen.protocol.Records;
+import io.lumen.storage.ApplyHook;
+import io.lumen.storage.KeySpaces;
+import io.lumen.storage.WriteResult;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.function.Consumer;
+
+/**
+ * Keeps the open answers of the unclosed cut-offs from falling. Of the stored and the incoming
+ * version of a key, one stays live. If its time is after a cut-off's, and the other's is not, the
+ * other enters that cut-off's open space, in the same commit.
+ */
+final class OpenRule implements ApplyHook {
+  private final List<LocalCutoff> cutoffs;
+  private final KeySpaces spaces;
+  private final Consumer<LocalCutoff> capacityListener;
+  private final long[] times;
+
+  /** For each cut-off, the records of the current batch that enter its open space. */
+  private final ByteSink[] displacedRecords;
+
+  /** {@code capacityListener} receives a cut-off whose records did not fit, and are lost. */
+  OpenRule(List<LocalCutoff> cutoffs, KeySpaces spaces, Consumer<LocalCutoff> capacityListener) {
+    this.cutoffs = cutoffs;
+    this.spaces = spaces;
+    this.capacityListener = capacityListener;
+    times = cutoffs.stream().mapToLong(local -> local.cutoff.time()).toArray();
+    displacedRecords = cutoffs.stream().map(_ -> new ByteSink()).toArray(ByteSink[]::new);
+  }
+
+  @Override
+  public boolean separatesTimes(long storedTime, long incomingTime) {
+    for (long time : times) {
+      if ((storedTime > time) != (incomingTime > time)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  @Override
+  public void onApply(
+      RecordBatch batch,
+      int index,
+      int receiveTime,
+      long incomingTime,
+      ByteBuffer stored,
+      int storedOffset,
+      WriteResult result,
+      boolean isReplacing) {
+    if (isRejected(result)) {
+      return;
+    }
+    long storedTime = Records.getReceiveTime(stored, storedOffset);
+    long liveTime = isReplacing ? incomingTime : storedTime;
+    long otherTime = isReplacing ? storedTime : incomingTime;
+    for (int cutoffIndex = 0; cutoffIndex < times.length; cutoffIndex++) {
+      if (liveTime > times[cutoffIndex] && otherTime <= times[cutoffIndex]) {
+        if (isReplacing) {
+          addReplacedRecord(displacedRecords[cutoffIndex], stored, storedOffset);
+        } else {
+          addSupersededRecord(displacedRecords[cutoffIndex], batch, index, receiveTime);
+        }
+      }
+    }
+  }
+
+  /** Of two values for one version, only the one that stays live counts. */
+  private static boolean isRejected(WriteResult result) {
+    return result == WriteResult.CONFLICT || result == WriteResult.GENERATION_ABOVE_LIMIT;
+  }
+
+  private static void addReplacedRecord(ByteSink sink, ByteBuffer stored, int offset) {
+    Records.appendCopy(sink, stored, offset);
+  }
+
+  private static void addSupersededRecord(
+      ByteSink sink, RecordBatch batch, int index, int receiveTime) {
+    int offset = sink.getSize();
+    Records.appendCopy(sink, batch.getBuffer(), batch.getOffset(index));
+    if (receiveTime != 0) {
+      Records.stampArrival(sink.getBuffer(), offset, receiveTime);
+    }
+  }
+
+  @Override
+  public void onBatchLogged() {
+    for (int cutoffIndex = 0; cutoffIndex < times.length; cutoffIndex++) {
+      ByteSink sink = displacedRecords[cutoffIndex];
+      if (sink.getSize() == 0) {
+        continue;
+      } else if (spaces.canJoinOpenCommit(sink.getSize())) {
+        spaces.mergeRecords(cutoffs.get(cutoffIndex).getOpenSpaceId(), sink.toBuffer());
+      } else {
+        capacityListener.accept(cutoffs.get(cutoffIndex));
+      }
+      sink.clear();
+    }
+  }
+}

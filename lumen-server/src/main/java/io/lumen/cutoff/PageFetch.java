@@ -1,0 +1,94 @@
+package io.lumen.cutoff;
+
+import io.lumen.membership.NodeInfo;
+import io.lumen.membership.NodeState;
+import io.lumen.peer.NodeContext;
+import io.lumen.peer.PeerLinks;
+import io.lumen.protocol.ByteSource;
+import io.lumen.protocol.Frame;
+import io.lumen.protocol.FrameType;
+import io.lumen.protocol.Status;
+import io.lumen.ring.Member;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Asks several homes for one page each, and repeats failed requests until it is closed. */
+final class PageFetch {
+  private static final long RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
+  /** As long as a catch-up waits for its second source. */
+  private static final long OVERDUE_NANOS = TimeUnit.SECONDS.toNanos(2);
+
+  final Page.Request request;
+  final long startNanos;
+  private final NodeContext context;
+  private final PeerLinks links;
+  private final List<Member> sources;
+  private final Consumer<PageFetch> listener;
+  private final Map<Member, Page> pages = new LinkedHashMap<>();
+  private boolean isClosed;
+
+  /** {@code listener} is called after each reply and each failure. */
+  PageFetch(
+      NodeContext context,
+      PeerLinks links,
+      List<Member> sources,
+      Page.Request request,
+      Consumer<PageFetch> listener) {
+    this.context = context;
+    this.links = links;
+    this.sources = sources;
+    this.request = request;
+    this.listener = listener;
+    startNanos = context.scheduler.getNanos();
+    sources.forEach(this::requestPage);
+  }
+
+  void close() {
+    isClosed = true;
+  }
+
+  boolean isOverdue() {
+    return context.scheduler.getNanos() - startNanos > OVERDUE_NANOS;
+  }
+
+  /** Returns the pages so far, in their order of arrival. */
+  Map<Member, Page> getPages() {
+    return pages;
+  }
+
+  /** Returns whether every source has answered, or is not known to run. */
+  boolean isSettled() {
+    return sources.stream().allMatch(source -> pages.containsKey(source) || !isRunning(source));
+  }
+
+  private boolean isRunning(Member source) {
+    NodeInfo node = context.directory.getView().find(source.diskId());
+    return node != null && node.state() != NodeState.DOWN;
+  }
+
+  private void requestPage(Member source) {
+    if (!isClosed) {
+      links.call(
+          source.diskId(),
+          FrameType.FETCH_CUTOFF,
+          request.encode(),
+          (_, reply) -> handleReply(source, reply));
+    }
+  }
+
+  private void handleReply(Member source, @Nullable Frame reply) {
+    if (isClosed) {
+      return;
+    } else if (reply != null && reply.status() == Status.OK) {
+      pages.put(source, Page.decode(new ByteSource(reply.copy().body()), request));
+    } else {
+      context.scheduler.schedule(RETRY_NANOS, () -> requestPage(source));
+    }
+    listener.accept(this);
+  }
+}

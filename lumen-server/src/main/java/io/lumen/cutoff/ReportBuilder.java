@@ -1,0 +1,105 @@
+package io.lumen.cutoff;
+
+import io.lumen.peer.NodeContext;
+import io.lumen.ring.Cutoff;
+import io.lumen.ring.CutoffList;
+import io.lumen.ring.ReplicaSet;
+import io.lumen.storage.KeySpace;
+import io.lumen.storage.RecordStore;
+import java.util.LinkedHashMap;
+import java.util.Map;
+
+/** Describes this node's {@link LocalCutoffs}. */
+final class ReportBuilder {
+  private final NodeContext context;
+  private final RecordStore store;
+  private final LocalCutoffs cutoffs;
+
+  ReportBuilder(NodeContext context, LocalCutoffs cutoffs) {
+    this.context = context;
+    this.cutoffs = cutoffs;
+    store = context.store;
+  }
+
+  /** The report shares the bit sets of the cut-offs, so encode it at once. */
+  CutoffReport createReport(long stepCount) {
+    Map<Long, CutoffReport.Entry> entries = new LinkedHashMap<>();
+    for (LocalCutoff local : cutoffs.getAll()) {
+      entries.put(
+          local.cutoff.time(),
+          new CutoffReport.Entry(
+              local.votingPartitions,
+              local.resultPartitions,
+              local.abstentionCause,
+              local.isOutOfCapacity ? cutoffs.describeScarceResource() : "",
+              local.cutoff.storedState() == Cutoff.State.CLOSING
+                  ? countReadings(local)
+                  : Map.of()));
+    }
+    return new CutoffReport(
+        context.runId,
+        context.scheduler.getUnixMillis(),
+        store.getHighestTime().getUnixSeconds(),
+        stepCount,
+        measureCapacity(),
+        entries);
+  }
+
+  CutoffUsage measureUsage(LocalCutoff local) {
+    long partitionCount =
+        context.currentRing.getOwnSets().stream()
+            .mapToLong(set -> PartitionSets.fromRanges(set.ranges()).cardinality())
+            .sum();
+    return new CutoffUsage(
+        local.cutoff,
+        estimateMemoryBytes(countRecordBytes(local)),
+        (double) local.resultPartitions.cardinality() / Math.max(1, partitionCount),
+        local.cutoff.isUnclosed() ? local.abstentionCause : "");
+  }
+
+  private Map<Integer, Long> countReadings(LocalCutoff local) {
+    KeySpace space = store.getSpaces().findSpace(local.getResultSpaceId());
+    Map<Integer, Long> counts = new LinkedHashMap<>();
+    if (space != null) {
+      for (ReplicaSet set : context.currentRing.getOwnSets()) {
+        counts.put(
+            set.index(),
+            PartitionSets.fromRanges(set.ranges()).stream().mapToLong(space::countReadings).sum());
+      }
+    }
+    return counts;
+  }
+
+  private long countRecordBytes(LocalCutoff local) {
+    long byteCount = 0;
+    for (int spaceId : local.getSpaceIds()) {
+      KeySpace space = store.getSpaces().findSpace(spaceId);
+      byteCount += space == null ? 0 : space.getRecordBytes();
+    }
+    return byteCount;
+  }
+
+  private long estimateMemoryBytes(long recordBytes) {
+    long totalBytes = store.getRecordBytes() + store.getSpaces().getRecordBytes();
+    return (long) ((double) store.getLiveMemoryBytes() * recordBytes / Math.max(1, totalBytes));
+  }
+
+  private CutoffReport.Capacity measureCapacity() {
+    long liveBytes = store.getRecordBytes();
+    long retainedBytes =
+        liveBytes
+            + cutoffs.getAll().stream()
+                .filter(local -> !local.cutoff.isUnclosed())
+                .mapToLong(this::countRecordBytes)
+                .sum();
+    int diskCopyCount = 0;
+    while (diskCopyCount < 3 * CutoffList.MAX_COUNT
+        && store.computeMissingDiskBytes(retainedBytes + (diskCopyCount + 1) * liveBytes) == 0) {
+      diskCopyCount++;
+    }
+    return new CutoffReport.Capacity(
+        estimateMemoryBytes(liveBytes),
+        Math.max(0, store.getSpaces().getMaxMemoryBytes() - estimateMemoryBytes(retainedBytes)),
+        diskCopyCount);
+  }
+}

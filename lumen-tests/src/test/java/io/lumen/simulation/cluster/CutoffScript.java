@@ -1,0 +1,183 @@
+package io.lumen.simulation.cluster;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.MINUTES;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.lumen.client.RecordList;
+import io.lumen.client.ScanPage;
+import io.lumen.protocol.FrameType;
+import io.lumen.protocol.Outcome;
+import io.lumen.ring.Cutoff;
+import io.lumen.ring.CutoffRequest;
+import io.lumen.ring.PartitionRange;
+import io.lumen.routing.Router;
+import io.lumen.simulation.SimulatedDisk;
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+
+/**
+ * Three nodes, a client and one cut-off. A is the first to propose. The keys are untracked, and a
+ * value is text.
+ */
+final class CutoffScript {
+  static final String KEY = Meters.UNTRACKED_KEY_PREFIX + "meter";
+
+  final SimulatedCluster cluster = new SimulatedCluster(1, 3, ClusterSettings.DEFAULT);
+  final FrameHolds holds = new FrameHolds(cluster);
+  final SimulatedNode a = cluster.getNodes().get(0);
+  final SimulatedNode b = cluster.getNodes().get(1);
+  final SimulatedNode c = cluster.getNodes().get(2);
+  final Gateway client = cluster.addDirectClient();
+
+  /** That of the cut-off, in Unix seconds. */
+  long time = getNow() + 20;
+
+  long getNow() {
+    return cluster.getSimulation().getUnixMillis() / 1000;
+  }
+
+  void runFor(long millis) {
+    cluster.getSimulation().runFor(MILLISECONDS.toNanos(millis));
+  }
+
+  /** Stops at the event after which {@code condition} first holds. */
+  void runUntil(BooleanSupplier condition) {
+    assertThat(cluster.getSimulation().runUntil(condition, MINUTES.toNanos(2))).isTrue();
+  }
+
+  void runPastTime() {
+    runFor(Math.max(0, time + 1 - getNow()) * 1000);
+  }
+
+  /** Returns the refusal, or an empty string. */
+  String request(CutoffRequest.Kind kind) {
+    return cluster.join(startRequest(kind));
+  }
+
+  CompletableFuture<String> startRequest(CutoffRequest.Kind kind) {
+    long closeAfterSeconds = kind == CutoffRequest.Kind.CREATE ? 3600 : 0;
+    return cluster
+        .getOperator()
+        .changeCutoffs(new CutoffRequest(kind, time, closeAfterSeconds, null));
+  }
+
+  void createCutoff() {
+    assertThat(request(CutoffRequest.Kind.CREATE)).isEmpty();
+  }
+
+  void closeCutoff() {
+    runPastTime();
+    assertThat(request(CutoffRequest.Kind.CLOSE)).isEmpty();
+  }
+
+  Cutoff getCutoff() {
+    return Objects.requireNonNull(cluster.getRings().getLatest().getCutoffs().findCutoff(time));
+  }
+
+  <T> CompletableFuture<T> submit(Gateway gateway, Function<Router, CompletableFuture<T>> request) {
+    var started = new CompletableFuture<CompletableFuture<T>>();
+    gateway.thread().execute(() -> started.complete(request.apply(gateway.router())));
+    return started.thenCompose(Function.identity());
+  }
+
+  List<Outcome> write(Gateway gateway, RecordList records) {
+    return List.of(cluster.join(submit(gateway, router -> router.write(records))));
+  }
+
+  /** Writes {@link #KEY} with a time that is {@code offsetSeconds} after the cut-off's. */
+  Outcome write(long sequence, long offsetSeconds, String value) {
+    return write(client, createRecord(KEY, sequence, offsetSeconds, value)).getFirst();
+  }
+
+  RecordList createRecord(String key, long sequence, long offsetSeconds, String value) {
+    Instant readingTime = Instant.ofEpochSecond(time + offsetSeconds);
+    return new RecordList().add(toBytes(key), 0, sequence, readingTime, toBytes(value));
+  }
+
+  /** Writes a record that reaches only {@code homes}, and returns once the others serve again. */
+  Outcome writeOnlyTo(RecordList record, SimulatedNode... homes) {
+    Gateway writer = cluster.addDirectClient();
+    for (SimulatedNode node : cluster.getRunningNodes()) {
+      if (!List.of(homes).contains(node)) {
+        holds.hold(List.of(writer.getAddress()), List.of(node.getAddress()), FrameType.REPLICATE);
+      }
+    }
+    holds.hold(List.of(writer.getAddress()), cluster.getAddresses(), FrameType.WRITE);
+    Outcome outcome = write(writer, record).getFirst();
+    writer.thread().getProcess().powerOff();
+    cluster.getClients().remove(writer);
+    return outcome;
+  }
+
+  /** Gives {@code count} keys this sequence and value, with the homes' times. */
+  Map<String, String> writeKeys(int count, long sequence, String value) {
+    Map<String, String> values = new TreeMap<>();
+    for (int first = 0; first < count; first += 100) {
+      var records = new RecordList();
+      for (int index = first; index < Math.min(count, first + 100); index++) {
+        records.add(toBytes(KEY + "-" + index), sequence, toBytes(value));
+        values.put(KEY + "-" + index, value);
+      }
+      assertThat(write(client, records)).containsOnly(Outcome.SAVED);
+    }
+    return values;
+  }
+
+  /** Returns the value of {@link #KEY} in the cut-off, or an empty string. */
+  String read() {
+    RecordList keys = new RecordList().addKey(toBytes(KEY));
+    RecordList records =
+        cluster
+            .join(submit(client, router -> router.getCutoffs().readEach(time, keys)))
+            .getRecordsOrThrow();
+    return new String(records.getValue(0), UTF_8);
+  }
+
+  Map<String, String> scan(String pattern) {
+    Map<String, String> values = new TreeMap<>();
+    long cursor = 0;
+    do {
+      long start = cursor;
+      ScanPage page =
+          cluster.join(
+              submit(
+                  client,
+                  it ->
+                      it.getCutoffs()
+                          .scan(time, start, PartitionRange.ALL, 100, toBytes(pattern), false)));
+      RecordList records = page.records();
+      IntStream.range(0, records.size())
+          .forEach(
+              index ->
+                  assertThat(
+                          values.put(
+                              new String(records.getKey(index), UTF_8),
+                              new String(records.getValue(index), UTF_8)))
+                      .isNull());
+      cursor = page.cursor();
+    } while (cursor != 0);
+    return values;
+  }
+
+  /** Replaces the node's disk by an empty one, and returns once the ring is stable again. */
+  void replaceDisk(SimulatedNode node) {
+    node.powerOff();
+    cluster.getDurability().loseDisk(node, SimulatedDisk::erase);
+    node.start();
+    runUntil(() -> cluster.getRings().getLatest().findMember(node.getDiskId()) != null);
+    cluster.waitUntilStable();
+  }
+
+  static byte[] toBytes(String text) {
+    return text.getBytes(UTF_8);
+  }
+}
