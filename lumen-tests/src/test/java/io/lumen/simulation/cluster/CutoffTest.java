@@ -136,6 +136,7 @@ class CutoffTest {
     script.time++;
     script.b.restartWithMemoryLimit(2 * script.b.getContext().store.getMemoryBytes());
     script.cluster.waitUntilStable();
+    script.runFor(3000);
     assertThat(script.request(Kind.CREATE)).contains("node-1 lacks the memory");
   }
 }
