@@ -53,6 +53,8 @@ public final class Link {
   /** The objects that a deferred call retains, beside its body. */
   private static final int DEFERRED_CALL_OVERHEAD_BYTES = 1024;
 
+  private static final long MIN_PACED_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(25);
+
   private static final long MAX_SILENCE_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
 
   private final Scheduler scheduler;
@@ -148,6 +150,11 @@ public final class Link {
    */
   public long getSendIntervalNanos() {
     return isEstablished() ? sendIntervalNanos : 0;
+  }
+
+  /** Returns whether the node's send interval shows that it lacks CPU for its senders. */
+  boolean isPaced() {
+    return getSendIntervalNanos() >= MIN_PACED_INTERVAL_NANOS;
   }
 
   /** Leaves out the requests that a relay has answered in part. */

@@ -5,6 +5,7 @@ import io.lumen.protocol.FrameType;
 import io.lumen.protocol.Hello;
 import io.lumen.protocol.ProtocolException;
 import io.lumen.protocol.Status;
+import io.lumen.protocol.TrafficClass;
 import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -52,9 +53,15 @@ final class LinkSession implements ConnectionHandler {
     this.scheduler = scheduler;
     startNanos = scheduler.getNanos();
     stepStartNanos = startNanos;
-    pending =
-        new PendingRequests(
-            trafficClass -> owner.getInitialCreditBytes(link.getDiskId(), trafficClass));
+    pending = new PendingRequests(this::computeInitialCreditBytes);
+  }
+
+  /** A long send interval shows many senders, whose initial credits together would be seconds of work. */
+  private int computeInitialCreditBytes(TrafficClass trafficClass) {
+    int creditBytes = owner.getInitialCreditBytes(link.getDiskId(), trafficClass);
+    return trafficClass.isForwarded() && link.isPaced()
+        ? TrafficClass.REPLICA_WRITE.getInitialCreditBytes()
+        : creditBytes;
   }
 
   /** Returns null until the connection is open. */

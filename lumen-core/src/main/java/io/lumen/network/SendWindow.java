@@ -3,6 +3,7 @@ package io.lumen.network;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import java.util.function.IntSupplier;
 import java.util.function.LongSupplier;
 
 /** The unanswered bytes of one traffic class on one connection, and the node's limit on them. */
@@ -27,7 +28,7 @@ public final class SendWindow {
   private static final long GRANT_NANOS = MILLISECONDS.toNanos(250);
 
   private final LongSupplier roundTripNanos;
-  private final int initialCreditBytes;
+  private final IntSupplier initialCreditBytes;
   private int creditBytes;
   private long grantNanos;
   private long pendingBytes;
@@ -40,10 +41,10 @@ public final class SendWindow {
   /** No request of this class below this ID is pending; see {@link PendingRequests}. */
   long oldestId;
 
-  SendWindow(int initialCreditBytes, LongSupplier roundTripNanos) {
+  SendWindow(IntSupplier initialCreditBytes, LongSupplier roundTripNanos) {
     this.roundTripNanos = roundTripNanos;
     this.initialCreditBytes = initialCreditBytes;
-    creditBytes = initialCreditBytes;
+    creditBytes = initialCreditBytes.getAsInt();
   }
 
   void addPendingBytes(int delta) {
@@ -99,7 +100,7 @@ public final class SendWindow {
 
   public int getCreditBytes(long nowNanos) {
     if (pendingBytes == 0 && nowNanos - grantNanos > IDLE_GRANT_LIFETIME_NANOS) {
-      creditBytes = initialCreditBytes;
+      creditBytes = initialCreditBytes.getAsInt();
     }
     return (int)
         Math.min(Integer.MAX_VALUE, creditBytes * (1 + roundTripNanos.getAsLong() / GRANT_NANOS));

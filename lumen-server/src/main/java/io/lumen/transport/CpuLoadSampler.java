@@ -8,6 +8,7 @@ import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import java.util.function.DoubleSupplier;
 import java.util.function.LongSupplier;
 
@@ -29,9 +30,15 @@ public final class CpuLoadSampler {
   private static final int IOWAIT_COLUMN = 4;
   private static final int STEAL_COLUMN = 7;
 
+  /** A sample takes up to 2 ms, so a process that uses little CPU is sampled less often. */
+  private static final long MIN_PROCESS_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
+
+  private static final long MAX_SAMPLE_AGE_NANOS = TimeUnit.SECONDS.toNanos(3);
+
   private final Path procDirectory;
   private final LongSupplier processCpuNanos;
   private final DoubleSupplier quotaLoad;
+  private double load;
   private Counters previous = new Counters(0, 0, 0, 0);
 
   private record Counters(long nanos, long processNanos, long busyTicks, long totalTicks) {}
@@ -49,8 +56,17 @@ public final class CpuLoadSampler {
         Path.of("/proc"), system::getProcessCpuTime, system::getProcessCpuLoad);
   }
 
-  /** Returns the load since the previous call, from 0 to 1; 0 if it cannot be measured. */
+  /** Returns the recent load, from 0 to 1; 0 if it cannot be measured. */
   public double sampleLoad(long nowNanos) {
+    if (processCpuNanos.getAsLong() - previous.processNanos >= MIN_PROCESS_NANOS
+        || nowNanos - previous.nanos >= MAX_SAMPLE_AGE_NANOS) {
+      load = measureLoad(nowNanos);
+    }
+    return load;
+  }
+
+  /** Returns the load since the previous call. */
+  double measureLoad(long nowNanos) {
     Counters start = previous;
     Counters end;
     try {

@@ -52,7 +52,7 @@ class CpuLoadSamplerTest {
       }
       Files.writeString(procDirectory.resolve("stat"), stat);
       processNanos += MILLISECONDS.toNanos(processMillis);
-      load = sampler.sampleLoad(SECONDS.toNanos(seconds));
+      load = sampler.measureLoad(SECONDS.toNanos(seconds));
     }
     return load;
   }
