@@ -4,13 +4,13 @@ import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import io.lumen.network.Address;
-import io.lumen.node.CompilerPriority;
 import io.lumen.node.ListenerConfig;
 import io.lumen.node.NodeConfig;
 import io.lumen.node.NodeProcess;
 import io.lumen.node.Profile;
 import io.lumen.node.StopReason;
 import io.lumen.storage.WrongOwnerException;
+import io.lumen.transport.CompilerPriority;
 import io.lumen.transport.NativeTransport;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -216,7 +216,7 @@ final class NodeCommand implements Callable<Integer> {
         listener.bindPort(),
         credentials,
         requireNonNullElse(warmUpDuration, defaultWarmUp));
-    CompilerPriority.lowerOnSingleCpu();
+    CompilerPriority.startMonitoring();
     NodeProcess node;
     try {
       node = NodeProcess.start(config, listener, dataDirectory);

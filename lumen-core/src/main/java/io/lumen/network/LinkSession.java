@@ -56,7 +56,10 @@ final class LinkSession implements ConnectionHandler {
     pending = new PendingRequests(this::computeInitialCreditBytes);
   }
 
-  /** A long send interval shows many senders, whose initial credits together would be seconds of work. */
+  /**
+   * A long send interval shows many senders, whose initial credits together would be seconds of
+   * work.
+   */
   private int computeInitialCreditBytes(TrafficClass trafficClass) {
     int creditBytes = owner.getInitialCreditBytes(link.getDiskId(), trafficClass);
     return trafficClass.isForwarded() && link.isPaced()

@@ -30,7 +30,8 @@ final class PendingRequests {
   PendingRequests(ToIntFunction<TrafficClass> initialCreditBytes) {
     windowFactory =
         trafficClass ->
-            new SendWindow(() -> initialCreditBytes.applyAsInt(trafficClass), () -> minRoundTripNanos);
+            new SendWindow(
+                () -> initialCreditBytes.applyAsInt(trafficClass), () -> minRoundTripNanos);
   }
 
   /** Returns the ID of the new request. */

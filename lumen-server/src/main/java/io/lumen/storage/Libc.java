@@ -11,6 +11,7 @@ import java.lang.foreign.MemorySegment;
 import java.lang.invoke.MethodHandle;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.BitSet;
 
 /**
  * The Linux calls that the JDK does not offer.
@@ -27,6 +28,7 @@ public final class Libc {
   private static final int MREMAP_MAYMOVE_FIXED = 0x3;
   private static final int SCHED_BATCH = 3;
   private static final int PRIO_PROCESS = 0;
+  private static final int CPU_MASK_WORD_COUNT = 128;
   private static final int O_WRONLY_CLOEXEC = 0x80001;
   private static final int AT_FDCWD = -100;
   private static final int STATX_BTIME = 0x800;
@@ -105,6 +107,28 @@ public final class Libc {
   /** Sets the nice value of one thread, by its kernel ID. */
   public static void setNiceValue(int threadId, int niceValue) {
     call("setpriority", PRIO_PROCESS, threadId, niceValue, 0, 0);
+  }
+
+  /** Returns the CPU on which the calling thread runs. */
+  public static int getCurrentCpu() {
+    return (int) call("sched_getcpu", 0, 0, 0, 0, 0);
+  }
+
+  /** Returns the CPUs on which the calling thread may run. */
+  public static BitSet getOwnAffinity() {
+    try (Arena arena = Arena.ofConfined()) {
+      MemorySegment mask = arena.allocate(JAVA_LONG, CPU_MASK_WORD_COUNT);
+      call("sched_getaffinity", 0, mask.byteSize(), mask.address(), 0, 0);
+      return BitSet.valueOf(mask.toArray(JAVA_LONG));
+    }
+  }
+
+  /** Restricts one thread, by its kernel ID, to {@code cpus}. Does nothing if it has ended. */
+  public static void setAffinity(int threadId, BitSet cpus) {
+    try (Arena arena = Arena.ofConfined()) {
+      MemorySegment mask = arena.allocateFrom(JAVA_LONG, cpus.toLongArray());
+      call("sched_setaffinity", threadId, mask.byteSize(), mask.address(), 0, 0);
+    }
   }
 
   /** Allocates the blocks of an existing file. Returns false if the disk or the quota is full. */

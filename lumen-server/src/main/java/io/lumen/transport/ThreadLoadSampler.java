@@ -24,6 +24,7 @@ public final class ThreadLoadSampler {
   private final Listener listener;
   private Counters previous = new Counters(0, 0, 0);
 
+  /** {@code statisticsFile} is the {@code schedstat} of a thread. */
   ThreadLoadSampler(Path statisticsFile, Listener listener) {
     this.statisticsFile = statisticsFile;
     this.listener = listener;
