@@ -10,9 +10,11 @@ import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
 import com.tngtech.archunit.library.dependencies.SliceAssignment;
 import com.tngtech.archunit.library.dependencies.SliceIdentifier;
+import io.lumen.client.ChangePage;
 import io.lumen.client.Location;
 import io.lumen.client.LumenException;
 import io.lumen.client.RecordList;
+import io.lumen.client.RecoveredException;
 import io.lumen.client.ScanPage;
 import io.lumen.ring.Ring;
 import java.time.Clock;
@@ -37,7 +39,7 @@ class ArchitectureTest {
           List.of("ring", "network"),
           List.of("allocation", "quorum"),
           List.of("routing", "metrics", "storage", "membership"),
-          List.of("outage"),
+          List.of("outage", "feed"),
           List.of("audit"),
           List.of("access"),
           List.of("peer", "status", "transport", "gateway"),
@@ -56,6 +58,7 @@ class ArchitectureTest {
               "quorum",
               "routing",
               "outage",
+              "feed",
               "membership",
               "peer",
               "cutoff",
@@ -76,9 +79,14 @@ class ArchitectureTest {
         .should()
         .beFreeOfCycles()
         .ignoreDependency(
-            resideInAnyPackage("io.lumen.routing", "io.lumen.outage"),
+            resideInAnyPackage("io.lumen.routing", "io.lumen.outage", "io.lumen.feed"),
             JavaClass.Predicates.belongToAnyOf(
-                RecordList.class, ScanPage.class, Location.class, LumenException.class))
+                RecordList.class,
+                ScanPage.class,
+                ChangePage.class,
+                RecoveredException.class,
+                Location.class,
+                LumenException.class))
         .check(CLASSES);
   }
 

@@ -1,5 +1,7 @@
 package io.lumen.client;
 
+import io.lumen.feed.ChangeFeed;
+import io.lumen.feed.FeedFilter;
 import io.lumen.outage.CountRequest;
 import io.lumen.outage.SilentQuery;
 import io.lumen.protocol.KeyVersion;
@@ -469,6 +471,32 @@ public final class LumenClient implements AutoCloseable {
   public Stream<SilenceEvent> watchSilent(
       Duration duration, String pattern, Collection<byte[]> silentKeys) {
     return new SilenceWatch(submitter, createFilter(duration, pattern), silentKeys).streamEvents();
+  }
+
+  /** Reads the next page of all changes; start with {@link ChangePage#FIRST_CURSOR}. */
+  public ChangePage pollChanges(String cursor) {
+    return pollChanges(cursor, ALL_PARTITIONS, "*", SCAN_PAGE_RECORDS);
+  }
+
+  /**
+   * Reads about {@code count} changes of the keys in {@code partitions} that match {@code pattern}.
+   * Each version is durable, and a key's versions never decrease; they may repeat, and intermediate
+   * ones are skipped. Disjoint ranges can be read in parallel, each with its own cursor.
+   *
+   * @throws RecoveredException if the cursor is older than a recovery
+   * @throws IllegalArgumentException if the cursor belongs to another cluster, pattern or range
+   */
+  public ChangePage pollChanges(
+      String cursor, PartitionRange partitions, String pattern, int count) {
+    return ClientEventLoop.await(() -> pollChangesAsync(cursor, partitions, pattern, count));
+  }
+
+  /** Starts {@link #pollChanges(String, PartitionRange, String, int)}. */
+  public CompletableFuture<ChangePage> pollChangesAsync(
+      String cursor, PartitionRange partitions, String pattern, int count) {
+    var filter = FeedFilter.create(partitions, Limits.encodeText("pattern", pattern));
+    return LifeCycleCalls.translateRefusal(
+        submitter.submitQuery(router -> ChangeFeed.readPage(router, cursor, filter, count)));
   }
 
   private static SilenceFilter createFilter(Duration duration, String pattern) {

@@ -407,6 +407,18 @@ public final class RecordList {
   }
 
   /**
+   * Adds a copy of an encoded record.
+   *
+   * @hidden
+   */
+  public void addRecord(ByteBuffer source, int offset) {
+    if (size == offsets.length) {
+      offsets = Arrays.copyOf(offsets, 2 * size);
+    }
+    set(size, source, offset);
+  }
+
+  /**
    * Adds the version entry of an encoded record.
    *
    * @hidden

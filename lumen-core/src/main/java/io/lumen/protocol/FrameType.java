@@ -159,7 +159,12 @@ public enum FrameType {
   /** The int64 time of a closed cut-off, and keys; the reply has records for the first keys. */
   READ_CUTOFF(Role.READ),
   /** A {@link CutoffScan}; the reply has the position reached, an int32 count, and records. */
-  SCAN_CUTOFF(Role.READ);
+  SCAN_CUTOFF(Role.READ),
+  /**
+   * An interval and a commit; the reply has the durable entries that have changed since. It needs
+   * level 4.
+   */
+  LIST_CHANGES(Role.READ);
 
   private final Role requiredRole;
 

@@ -1,5 +1,7 @@
 package io.lumen.protocol;
 
+import java.nio.ByteBuffer;
+
 /**
  * The MATCH patterns of Redis, over bytes: {@code *}, {@code ?}, {@code [a-z]}, {@code [^a]} and
  * backslash escapes. Matching takes time proportional to pattern length times key length at most.
@@ -22,6 +24,11 @@ public final class GlobPattern {
           "pattern must be at most %d bytes, but is %d bytes"
               .formatted(Limits.MAX_KEY_BYTES, pattern.length));
     }
+  }
+
+  /** Returns whether the key of the encoded record matches. */
+  public boolean matchesRecord(ByteBuffer buffer, int offset) {
+    return (pattern.length == 1 && pattern[0] == '*') || matches(Records.copyKey(buffer, offset));
   }
 
   public boolean matches(byte[] key) {

@@ -1,7 +1,6 @@
 package io.lumen.protocol;
 
 import java.nio.ByteBuffer;
-import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /** Selects the keys that match a pattern and have had no new reading for a duration. */
@@ -53,6 +52,6 @@ public final class SilenceFilter {
   }
 
   public boolean matchesKey(ByteBuffer buffer, int offset) {
-    return Arrays.equals(pattern, ANY_KEY) || glob.matches(Records.copyKey(buffer, offset));
+    return glob.matchesRecord(buffer, offset);
   }
 }

@@ -12,6 +12,15 @@ public record PartitionRange(int first, int last) {
   /** Every partition. */
   public static final PartitionRange ALL = new PartitionRange(0, Partitions.COUNT - 1);
 
+  /** Throws {@link IllegalArgumentException} unless it has partitions, all of which exist. */
+  public void checkBounds() {
+    if (first < 0 || getSize() < 1 || last >= Partitions.COUNT) {
+      throw new IllegalArgumentException(
+          "partitions must satisfy 0 <= first <= last <= %d, but first=%d, last=%d"
+              .formatted(Partitions.COUNT - 1, first, last));
+    }
+  }
+
   public int getSize() {
     return last - first + 1;
   }

@@ -1,5 +1,7 @@
 package io.lumen.routing;
 
+import io.lumen.protocol.Versions;
+
 /**
  * A request needs a feature level that the cluster lacks, or a cut-off that is not closed. Nothing
  * was written.
@@ -9,5 +11,12 @@ public final class LifeCycleException extends RuntimeException {
 
   public LifeCycleException(String reason) {
     super(reason);
+  }
+
+  /** Creates the refusal of {@code feature} in a cluster at {@code featureLevel}. */
+  public static LifeCycleException forFeatureLevel(String feature, int featureLevel) {
+    return new LifeCycleException(
+        "%s needs feature level %d, but the cluster has level %d; it rises once every node is upgraded and running"
+            .formatted(feature, Versions.GENERATION_LEVEL, featureLevel));
   }
 }

@@ -114,9 +114,9 @@ public final class RecordLifeCycle {
 
   /** Creates the refusal of records that {@link #needsGenerationLevel}. */
   public static LifeCycleException createLevelFailure(int featureLevel) {
-    return new LifeCycleException(
-        "a reset, a reading's time, or a generation above %d, needs feature level %d, but the cluster has level %d; it rises once every node is upgraded and running"
-            .formatted(Generations.MAX_COUNT, Versions.GENERATION_LEVEL, featureLevel));
+    return LifeCycleException.forFeatureLevel(
+        "a reset, a reading's time, or a generation above %d,".formatted(Generations.MAX_COUNT),
+        featureLevel);
   }
 
   /** Returns false without a ring, because a write then ends as UNAVAILABLE. */

@@ -46,6 +46,7 @@ record FrameAction(FrameType type, String name, @Nullable String target, boolean
           SUMMARIZE_SILENT,
           COUNT_SILENT ->
           new FrameAction(type, name, null, false);
+      case LIST_CHANGES -> new FrameAction(type, name, null, false);
       case REMOVE, CHECK_STOP -> new FrameAction(type, name, request.decodeText(), false);
       case SET_MAINTENANCE -> {
         String nodeName = body.getString();
@@ -75,6 +76,7 @@ record FrameAction(FrameType type, String name, @Nullable String target, boolean
       case GET_DIGESTS, GET_KEYED_DIGESTS, LIST_KEYED_VERSIONS -> "verify";
       case SCAN_CUTOFF -> "scan";
       case CHANGE_CUTOFFS -> "cutoff";
+      case LIST_CHANGES -> "watch";
       case START_SCRUB -> "scrub";
       case INITIALIZE -> "init";
       case SET_MAINTENANCE -> "maintenance";

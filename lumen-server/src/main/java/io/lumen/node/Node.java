@@ -35,6 +35,7 @@ import io.lumen.repair.AntiEntropy;
 import io.lumen.repair.CatchUp;
 import io.lumen.repair.RepairSource;
 import io.lumen.repair.StopPulls;
+import io.lumen.replication.ChangeLister;
 import io.lumen.replication.ForwardedRequests;
 import io.lumen.replication.ReplicaReader;
 import io.lumen.replication.ReplicaWriter;
@@ -216,6 +217,7 @@ public final class Node implements StatusSource {
                 context, voting, epochFence, routerConfig.maxQueuedBytes(), repair::onGap),
             new SilentLister(context, voting, epochFence, routerConfig.maxQueuedBytes()),
             new SharedCounts(router),
+            new ChangeLister(context, voting, epochFence, routerConfig.maxQueuedBytes()),
             new SealResolver(context, links.getPool(), sealAcceptor, routerConfig.maxQueuedBytes()),
             sealAcceptor,
             new RepairSource(context, voting, epochFence),

@@ -12,6 +12,7 @@ import io.lumen.quorum.MetricsReporter;
 import io.lumen.repair.RepairSource;
 import io.lumen.repair.StopPulls;
 import io.lumen.replication.Acknowledgements;
+import io.lumen.replication.ChangeLister;
 import io.lumen.replication.ForwardedRequests;
 import io.lumen.replication.ReplicaReader;
 import io.lumen.replication.ReplicaWriter;
@@ -31,6 +32,7 @@ record RequestHandlers(
     ReplicaReader replicaReader,
     SilentLister silentLister,
     SharedCounts silentCounts,
+    ChangeLister changeLister,
     SealResolver sealResolver,
     SealAcceptor sealAcceptor,
     RepairSource repairSource,
@@ -58,6 +60,7 @@ record RequestHandlers(
       case PROBE -> replicaReader.handleProbe(call, frame);
       case LIST_VERSIONS, LIST_KEYED_VERSIONS -> replicaReader.handleListVersions(call, frame);
       case LIST_SILENT, SUMMARIZE_SILENT -> silentLister.handleListSilent(call, frame);
+      case LIST_CHANGES -> changeLister.handleListChanges(call, frame);
       case COUNT_SILENT -> call.reply(silentCounts.pollCount(frame.body()));
       case RESET ->
           call.refuse("a reset must name its generation; upgrade this client, and every node");

@@ -51,17 +51,13 @@ public final class SilentLister {
   private static final int PATTERN_BYTES_PER_RECORD = 16;
 
   private final NodeContext context;
-  private final VotingState voting;
-  private final EpochFence epochFence;
-  private final long maxQueuedBytes;
+  private final ListingAdmission admission;
   private final ArrayDeque<Listing> listings = new ArrayDeque<>();
 
   public SilentLister(
       NodeContext context, VotingState voting, EpochFence epochFence, long maxQueuedBytes) {
     this.context = context;
-    this.voting = voting;
-    this.epochFence = epochFence;
-    this.maxQueuedBytes = maxQueuedBytes;
+    admission = new ListingAdmission(context, voting, epochFence, maxQueuedBytes);
   }
 
   public void handleListSilent(Call call, Frame frame) {
@@ -178,18 +174,10 @@ public final class SilentLister {
     }
 
     private Status checkRequest() {
-      Status status = epochFence.checkInterval(request, from, to);
-      if (status != Status.OK) {
-        return status;
-      } else if (!voting.tryVote(context.currentRing.getReplicaSet(Positions.getPartition(from)))) {
-        return Status.NOT_VOTING;
-      }
-      boolean isOverloaded =
-          context.scheduler.getNanos() - deadlineNanos >= 0
-              || context.committer.isSaturated()
-              || context.seals.blocksListing(from, to)
-              || call.connection().getQueuedBytes() > maxQueuedBytes;
-      return isOverloaded ? Status.OVERLOADED : Status.OK;
+      Status status = admission.checkListing(call, request, from, to);
+      return status == Status.OK && context.scheduler.getNanos() - deadlineNanos >= 0
+          ? Status.OVERLOADED
+          : status;
     }
 
     /** Prefers the end of a partition, because an end within one takes a sort to find. */
