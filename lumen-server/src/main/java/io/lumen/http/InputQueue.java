@@ -18,7 +18,6 @@ final class InputQueue extends ChannelInboundHandlerAdapter {
   /** No quota counts the requests of a decoded slice, so they must fit in a connection's share. */
   private static final int MIN_SLICE_BYTES = 512;
 
-  private static final int MAX_SLICE_BYTES = 4 << 10;
 
   private final Queue<ByteBuf> buffers = new ArrayDeque<>();
   private final RecordGateway.Account account;
@@ -53,7 +52,7 @@ final class InputQueue extends ChannelInboundHandlerAdapter {
    * @param bodyBytes how many of the next bytes are known to belong to a body
    */
   int decodeSlice(long bodyBytes) {
-    int sliceBytes = Math.clamp(bodyBytes, MIN_SLICE_BYTES, MAX_SLICE_BYTES);
+    int sliceBytes = Math.clamp(bodyBytes, MIN_SLICE_BYTES, Integer.MAX_VALUE);
     ByteBuf buffer = buffers.element();
     boolean isLastSlice = buffer.readableBytes() <= sliceBytes;
     capacity -= isLastSlice ? buffer.capacity() : 0;

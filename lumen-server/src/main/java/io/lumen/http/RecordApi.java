@@ -53,7 +53,7 @@ final class RecordApi {
   private static final long REQUEST_OVERHEAD_BYTES = 1 << 10;
 
   /** Larger JSON is parsed and written by the worker, so that it does not delay the event loop. */
-  private static final int MAX_INLINE_JSON_BYTES = 64 << 10;
+  private static final int MAX_INLINE_JSON_BYTES = 128 << 10;
 
   private final RecordGateway gateway;
   private final Executor eventLoop;

@@ -36,7 +36,6 @@ import org.jspecify.annotations.Nullable;
 final class RecordJson {
   private static final int EXPECTED_RECORD_COUNT = 128;
   private static final int MAX_FIELD_OVERHEAD_BYTES = 80;
-  private static final long QUOTES = SWARUtil.compilePattern((byte) '"');
   private static final SerializedString KEY = new SerializedString("key");
   private static final SerializedString KEY_BASE64 = new SerializedString("key_base64");
   private static final SerializedString PREFIX = new SerializedString("prefix");
@@ -69,21 +68,21 @@ final class RecordJson {
   /** The key and value bytes of {@link #records}. */
   private long payloadByteCount;
 
-  private RecordJson(JsonParser parser, ByteSink body, boolean hasValues) {
+  private RecordJson(JsonParser parser, ByteSink body, boolean hasValues, RecordList records) {
     this.body = body;
-    records = RecordList.createPooled(EXPECTED_RECORD_COUNT, body.getSize());
+    this.records = records;
     this.parser = parser;
     this.hasValues = hasValues;
   }
 
   /** Parses {@code {"records": [{"key": ..., "sequence": ..., "value": ...}]}}. */
   static RecordList parseRecords(ByteSink body) {
-    return parseBody(body, "records", true);
+    return parseBody(body, true);
   }
 
   /** Parses {@code {"keys": ["text", {"key_base64": ...}]}}. */
   static RecordList parseKeys(ByteSink body) {
-    return parseBody(body, "keys", false);
+    return parseBody(body, false);
   }
 
   /** Parses a decimal integer from 0 to 2^63-1. */
@@ -105,10 +104,19 @@ final class RecordJson {
     return WriterTimes.checkRange(parseNonNegative(name, text));
   }
 
-  private static RecordList parseBody(ByteSink body, String arrayName, boolean hasValues) {
+  private static RecordList parseBody(ByteSink body, boolean hasValues) {
+    RecordList records = RecordList.createPooled(EXPECTED_RECORD_COUNT, body.getSize());
+    if (!PlainRecordParser.tryParse(body, hasValues, records)) {
+      parseAnyBody(body, hasValues, records);
+    }
+    return records;
+  }
+
+  /** Adds the records of {@code body}, or without {@code hasValues} its keys, to an empty list. */
+  static void parseAnyBody(ByteSink body, boolean hasValues, RecordList records) {
     try (JsonParser parser =
         PARSER_FACTORY.createParser(body.getBuffer().array(), 0, body.getSize())) {
-      return new RecordJson(parser, body, hasValues).parseArray(arrayName);
+      new RecordJson(parser, body, hasValues, records).parseArray(hasValues ? "records" : "keys");
     } catch (JsonProcessingException e) {
       throw new IllegalArgumentException("invalid JSON: " + e.getOriginalMessage(), e);
     } catch (IOException e) {
@@ -116,7 +124,7 @@ final class RecordJson {
     }
   }
 
-  private RecordList parseArray(String arrayName) throws IOException {
+  private void parseArray(String arrayName) throws IOException {
     String expectedShape = "body must be {\"" + arrayName + "\": [...]}";
     require(
         parser.nextToken() == JsonToken.START_OBJECT
@@ -143,7 +151,6 @@ final class RecordJson {
     }
     require(
         parser.nextToken() == JsonToken.END_OBJECT && parser.nextToken() == null, expectedShape);
-    return records;
   }
 
   static IllegalArgumentException createElementError(
@@ -214,7 +221,7 @@ final class RecordJson {
   private byte[] decodeBase64() throws IOException {
     int start = (int) parser.currentTokenLocation().getByteOffset() + 1;
     // The start is 0 for UTF-16 input, which has no byte offsets.
-    int length = findQuote(start) - start;
+    int length = PlainRecordParser.findQuote(body.getBuffer(), start, body.getSize()) - start;
     if (start > 0 && length <= MAX_STRING_LENGTH) {
       try {
         return Base64.getDecoder().decode(body.getBuffer().slice(start, length)).array();
@@ -223,20 +230,6 @@ final class RecordJson {
       }
     }
     return Base64.getDecoder().decode(parser.getText());
-  }
-
-  /** Returns the offset of the first quotation mark from {@code start} on, or the body's size. */
-  private int findQuote(int start) {
-    ByteBuffer bytes = body.getBuffer();
-    int offset = start;
-    while (offset <= body.getSize() - Long.BYTES
-        && SWARUtil.applyPattern(bytes.getLong(offset), QUOTES) == 0) {
-      offset += Long.BYTES;
-    }
-    while (offset < body.getSize() && bytes.get(offset) != '"') {
-      offset++;
-    }
-    return offset;
   }
 
   /** Returns a view of one record's value. */

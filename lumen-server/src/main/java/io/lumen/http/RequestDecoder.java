@@ -1,5 +1,6 @@
 package io.lumen.http;
 
+import io.netty.handler.codec.http.HttpDecoderConfig;
 import io.netty.handler.codec.http.HttpMessage;
 import io.netty.handler.codec.http.HttpRequestDecoder;
 import io.netty.handler.codec.http.TooLongHttpHeaderException;
@@ -14,6 +15,11 @@ final class RequestDecoder extends HttpRequestDecoder {
   private static final int FIELD_OVERHEAD_BYTES = 128;
 
   private int fieldCount;
+
+  /** A chunk of a body is a view of the input, so a limit on its size would save no memory. */
+  RequestDecoder() {
+    super(new HttpDecoderConfig().setMaxChunkSize(Integer.MAX_VALUE));
+  }
 
   /** Returns the memory of the latest request's fields, besides their text. */
   int getFieldOverheadBytes() {
