@@ -18,7 +18,6 @@ final class InputQueue extends ChannelInboundHandlerAdapter {
   /** No quota counts the requests of a decoded slice, so they must fit in a connection's share. */
   private static final int MIN_SLICE_BYTES = 512;
 
-
   private final Queue<ByteBuf> buffers = new ArrayDeque<>();
   private final RecordGateway.Account account;
   private final Runnable listener;

@@ -19,7 +19,6 @@ import io.lumen.protocol.WriterTimes;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.netty.handler.codec.http.HttpResponseStatus;
-import io.netty.util.internal.SWARUtil;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.time.Instant;

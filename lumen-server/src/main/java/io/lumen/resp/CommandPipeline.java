@@ -196,6 +196,7 @@ final class CommandPipeline {
       count++;
     }
     int previousByteCount = run.records.getByteCount();
+    run.records.ensureSpace(puts.getEncodedByteCount());
     puts.consume(input, count, run.records);
     for (int index = 0; index < count; index++) {
       keyOrder.recordWrite(keyHashes[index], run.readGroup);

@@ -13,9 +13,10 @@ import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 
 /**
- * The fast path for what meters send: consecutive, complete and valid {@code METER.PUT}s in upper
- * case. It parses them a word at a time, and lets {@link CommandPipeline} treat them as one entry.
- * Every other input, and every error, is left to {@link RequestParser}. Instances are reused.
+ * The fast path for what meters send: consecutive, complete and valid {@code METER.PUT}s and {@code
+ * METER.PUTAT}s in upper case. It parses them a word at a time, and lets {@link CommandPipeline}
+ * treat them as one entry. Every other input, and every error, is left to {@link RequestParser}.
+ * Instances are reused.
  */
 final class PutBatch {
   static final int MAX_COUNT = 64;
@@ -23,18 +24,28 @@ final class PutBatch {
   /** A batch ends at this size, which bounds by how much it can exceed the write budget. */
   private static final int MAX_ENCODED_BYTES = 16 << 10;
 
-  private static final ByteBuffer PREFIX =
-      ByteBuffer.wrap("*4\r\n$9\r\nMETER.PUT\r\n".getBytes(US_ASCII))
-          .order(ByteOrder.LITTLE_ENDIAN);
-  private static final int PREFIX_BYTES = PREFIX.limit();
-
-  /** The prefix's last word overlaps its second. */
-  private static final int LAST_WORD_OFFSET = PREFIX_BYTES - Long.BYTES;
-
-  private static final long FIRST_WORD = PREFIX.getLong(0);
-  private static final long SECOND_WORD = PREFIX.getLong(Long.BYTES);
-  private static final long LAST_WORD = PREFIX.getLong(LAST_WORD_OFFSET);
+  private static final Prefix PUT = Prefix.encode("*4\r\n$9\r\nMETER.PUT\r\n");
+  private static final Prefix PUT_AT = Prefix.encode("*5\r\n$11\r\nMETER.PUTAT\r\n");
   private static final short CRLF = '\r' | '\n' << Byte.SIZE;
+
+  /** The 16 to 24 bytes before a command's arguments. The last word overlaps the second. */
+  private record Prefix(int length, long firstWord, long secondWord, long lastWord) {
+    static Prefix encode(String text) {
+      ByteBuffer bytes = ByteBuffer.wrap(text.getBytes(US_ASCII)).order(ByteOrder.LITTLE_ENDIAN);
+      return new Prefix(
+          bytes.limit(),
+          bytes.getLong(0),
+          bytes.getLong(Long.BYTES),
+          bytes.getLong(bytes.limit() - Long.BYTES));
+    }
+
+    boolean matches(ByteBuffer input, int offset) {
+      return input.limit() - offset >= length
+          && input.getLong(offset) == firstWord
+          && input.getLong(offset + Long.BYTES) == secondWord
+          && input.getLong(offset + length - Long.BYTES) == lastWord;
+    }
+  }
 
   private final int[] keyOffsets = new int[MAX_COUNT];
   private final int[] keyLengths = new int[MAX_COUNT];
@@ -42,6 +53,7 @@ final class PutBatch {
   private final VersionParser versionParser = new VersionParser();
   private final long[] generations = new long[MAX_COUNT];
   private final long[] sequences = new long[MAX_COUNT];
+  private final long[] writerTimes = new long[MAX_COUNT];
   private final int[] valueOffsets = new int[MAX_COUNT];
   private final int[] valueLengths = new int[MAX_COUNT];
   private int count;
@@ -55,7 +67,7 @@ final class PutBatch {
   /**
    * Parses up to {@code maxCount} commands at the position of the little-endian {@code input},
    * which it does not change; returns whether there is at least one. It stops before a command
-   * whose generation {@code backend} refuses.
+   * whose generation or time {@code backend} refuses.
    */
   boolean parse(ByteBuffer input, int maxCount, Backend backend) {
     count = 0;
@@ -64,19 +76,20 @@ final class PutBatch {
     while (count < maxCount
         && encodedByteCount < MAX_ENCODED_BYTES
         && parseCommand(input, offset)
-        && (generations[count] == 0 || isWritable(generations[count], backend))) {
+        && isWritable(generations[count], writerTimes[count], backend)) {
       keyHashes[count] = (int) Records.hashKey(input, keyOffsets[count], keyLengths[count]);
       encodedByteCount +=
-          Records.computeSize(keyLengths[count], generations[count], valueLengths[count]);
+          Records.computeSize(
+              keyLengths[count], generations[count], writerTimes[count], valueLengths[count]);
       count++;
       offset = getBulkEnd();
     }
     return count > 0;
   }
 
-  private static boolean isWritable(long generation, Backend backend) {
+  private static boolean isWritable(long generation, long writerTime, Backend backend) {
     try {
-      backend.checkWritable(generation, WriterTimes.NONE);
+      backend.checkWritable(generation, writerTime);
       return true;
     } catch (IllegalArgumentException | LifeCycleException e) {
       return false;
@@ -84,17 +97,17 @@ final class PutBatch {
   }
 
   private boolean parseCommand(ByteBuffer input, int offset) {
-    if (input.limit() - offset < PREFIX_BYTES
-        || input.getLong(offset) != FIRST_WORD
-        || input.getLong(offset + Long.BYTES) != SECOND_WORD
-        || input.getLong(offset + LAST_WORD_OFFSET) != LAST_WORD
-        || !parseBulk(input, offset + PREFIX_BYTES, 1, Limits.MAX_KEY_BYTES)) {
+    boolean hasTime = !PUT.matches(input, offset);
+    if ((hasTime && !PUT_AT.matches(input, offset))
+        || !parseBulk(input, offset + (hasTime ? PUT_AT : PUT).length(), 1, Limits.MAX_KEY_BYTES)) {
       return false;
     }
     keyOffsets[count] = bulkOffset;
     keyLengths[count] = bulkLength;
+    writerTimes[count] = WriterTimes.NONE;
     if (!parseBulk(input, getBulkEnd(), 1, Command.MAX_VERSION_BYTES)
         || !versionParser.tryParse(input, bulkOffset, bulkLength)
+        || (hasTime && !parseTime(input))
         || !parseBulk(input, getBulkEnd(), 0, Limits.MAX_VALUE_BYTES)) {
       return false;
     }
@@ -103,6 +116,19 @@ final class PutBatch {
     valueOffsets[count] = bulkOffset;
     valueLengths[count] = bulkLength;
     return true;
+  }
+
+  private boolean parseTime(ByteBuffer input) {
+    if (!parseBulk(input, getBulkEnd(), 1, Command.MAX_VERSION_BYTES)) {
+      return false;
+    }
+    try {
+      writerTimes[count] =
+          WriterTimes.checkRange(Arguments.parseDigits(input, bulkOffset, bulkLength));
+      return true;
+    } catch (IllegalArgumentException e) {
+      return false;
+    }
   }
 
   private boolean parseBulk(ByteBuffer input, int offset, int minLength, int maxLength) {
@@ -157,6 +183,7 @@ final class PutBatch {
           keyLengths[index],
           generations[index],
           sequences[index],
+          writerTimes[index],
           input,
           valueOffsets[index],
           valueLengths[index]);

@@ -31,8 +31,8 @@ import org.jspecify.annotations.Nullable;
  * every error, waits until the pipeline is empty, which keeps the replies in order. While a request
  * waits or the client does not take its replies, the socket is not read.
  *
- * <p>All work happens in {@link #processPendingWork}, which is never reentered: callbacks only
- * schedule it, and the gateway calls it from a task of its own.
+ * <p>All work happens in {@link #processInput}, which is never reentered: callbacks only schedule
+ * it, and the gateway calls it from a task of its own.
  */
 @SuppressWarnings("FutureReturnValueIgnored") // A failure to write or close ends the connection.
 final class RespConnection extends ChannelInboundHandlerAdapter {
@@ -109,7 +109,13 @@ final class RespConnection extends ChannelInboundHandlerAdapter {
       input.append(received);
     }
     received.release();
-    processPendingWork();
+    processInput();
+  }
+
+  /** TLS delivers each record of a read by itself, but their commands form one group. */
+  @Override
+  public void channelReadComplete(ChannelHandlerContext context) {
+    pipeline.sealGroup();
   }
 
   @Override
@@ -199,13 +205,17 @@ final class RespConnection extends ChannelInboundHandlerAdapter {
   }
 
   private void processPendingWork() {
+    processInput();
+    pipeline.sealGroup();
+  }
+
+  private void processInput() {
     pipeline.writeReplies(writer);
     finishQueries();
     boolean needsInput = closingError == null && channel.isOpen() && executeRequests();
     input.shrink();
     // The arguments must not keep a replaced buffer reachable.
     parser.getArguments().bind(input.getBytes());
-    pipeline.sealGroup();
     if (needsInput && isInputShutdown) {
       beginClosing("");
     }

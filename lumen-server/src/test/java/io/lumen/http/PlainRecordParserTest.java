@@ -44,7 +44,9 @@ class PlainRecordParserTest {
     }
   }
 
-  /** Returns whether the fast path accepts {@code text}, in which case the results must be equal. */
+  /**
+   * Returns whether the fast path accepts {@code text}, in which case the results must be equal.
+   */
   private static boolean compareParsers(String text, boolean hasValues) {
     ByteSink body = new ByteSink().put(ByteBuffer.wrap(text.getBytes(ISO_8859_1)));
     var actual = new RecordList();

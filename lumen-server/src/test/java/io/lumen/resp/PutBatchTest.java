@@ -19,7 +19,7 @@ import net.jqwik.api.Property;
 
 class PutBatchTest {
   private static final int[] LENGTHS = {0, 1, 9, 10, 32, 33, 256, 257, 65_536, 65_537};
-  private static final int NAME_END = "*4\r\n$9\r\nMETER.PUT".length();
+  private static final int NAME_END = "*5\r\n$11\r\nMETER.PUTAT".length();
   private static final String SYNTAX_BYTES = "$*\r\n09-:";
 
   @Example
@@ -40,6 +40,20 @@ class PutBatchTest {
     assertThat(records.getReading(0))
         .isEqualTo(
             new Reading(key.getBytes(ISO_8859_1), Long.MAX_VALUE, value.getBytes(ISO_8859_1)));
+  }
+
+  @Example
+  void parsesCommandWithTime() {
+    String command = encode("METER.PUTAT", "k", "7", "1700000000", "value");
+    var input = ByteBuffer.wrap(command.getBytes(ISO_8859_1)).order(ByteOrder.LITTLE_ENDIAN);
+    var puts = new PutBatch();
+    var records = new RecordList();
+
+    assertThat(puts.parse(input, PutBatch.MAX_COUNT, new FakeBackend())).isTrue();
+    puts.consume(input, puts.getCount(), records);
+
+    assertThat(puts.getEncodedByteCount()).isEqualTo(records.getByteCount());
+    assertThat(records.getWriterTime(0)).isEqualTo(1_700_000_000L);
   }
 
   @Example
@@ -68,6 +82,7 @@ class PutBatchTest {
         .isEqualToIgnoringCase(collectReplies(single, input.toString().replace(".PUT", ".PUt")));
     assertThat(batched.backend.readingsByKey).isEqualTo(single.backend.readingsByKey);
     assertThat(batched.backend.versionsByKey).isEqualTo(single.backend.versionsByKey);
+    assertThat(batched.backend.writerTimes).isEqualTo(single.backend.writerTimes);
   }
 
   private static String createCommand(Random random) {
@@ -77,10 +92,14 @@ class PutBatchTest {
             : Long.toUnsignedString(random.nextLong() >>> random.nextInt(64));
     String generation =
         random.nextBoolean() ? "" : (random.nextLong() >>> (19 + random.nextInt(45))) + ":";
+    String key = createText(random, 8);
+    String value = createText(random, 10);
+    String time = Long.toString(random.nextLong() >>> (28 + random.nextInt(36)));
     var command =
         new StringBuilder(
-            encode(
-                "METER.PUT", createText(random, 8), generation + sequence, createText(random, 10)));
+            random.nextBoolean()
+                ? encode("METER.PUT", key, generation + sequence, value)
+                : encode("METER.PUTAT", key, generation + sequence, time, value));
     if (random.nextInt(4) == 0) {
       // The name stays intact. Counting from the end reaches the last terminator of a long command.
       int distance = random.nextInt(Math.min(command.length() - NAME_END, 48));
