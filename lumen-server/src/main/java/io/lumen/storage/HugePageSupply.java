@@ -58,6 +58,13 @@ final class HugePageSupply {
     return readyPages.pollLast();
   }
 
+  /** Like {@link #pollPage}, but waits for a page. */
+  ByteBuffer takePage(long tableBytes) {
+    refill(tableBytes);
+    ByteBuffer page = pollPage();
+    return page != null ? page : faultingPages.removeFirst().join();
+  }
+
   /** Starts the faults that replace the polled pages. */
   void refill(long tableBytes) {
     long share = tableBytes / HUGE_PAGE_BYTES / TABLE_PAGES_PER_READY_PAGE;

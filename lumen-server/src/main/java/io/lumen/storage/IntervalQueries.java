@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  * another query.
  *
  * <p>Whole partitions and sub-tables have stored totals, so a summary scans only the two sub-tables
- * at the ends of its interval.
+ * at the ends of its interval, and once each that has just split.
  */
 final class IntervalQueries {
   /** The totals of the part of an interval that ends at {@code end}. */
@@ -247,7 +247,7 @@ final class IntervalQueries {
    * Sets {@link #part} to the first partition, sub-table or piece of a sub-table in the interval.
    * Returns false if there is none.
    *
-   * @param readsRecords if false, a piece gets no digest, and {@link Long#MAX_VALUE} bytes
+   * @param readsRecords if false, a part without stored totals gets no digest, and {@link Long#MAX_VALUE} bytes
    */
   private boolean findPart(long from, long to, boolean readsRecords) {
     long start = table.skipEmptyPartitions(from);
@@ -264,10 +264,13 @@ final class IntervalQueries {
     }
     SubTable subTable = index.getSubTable(start);
     if (start == subTable.getStart() && to >= subTable.getEnd()) {
+      if (readsRecords) {
+        index.computeTotals(subTable);
+      }
       part.setTotals(
           subTable.getEnd(),
           subTable.getRecordCount(),
-          subTable.getRecordBytes(),
+          subTable.hasTotals() ? subTable.getRecordBytes() : Long.MAX_VALUE,
           subTable.getDigest());
       return true;
     }

@@ -8,7 +8,7 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Provides the table's pages, with arbitrary content, and never blocks on a huge page fault.
+ * Provides the table's pages, with arbitrary content, and blocks on a huge page fault only in a replay.
  *
  * <p>If no huge page is ready, it returns a fallback page, which faults in 4 KiB at a time. {@link
  * #promotePages} later promotes that to a huge page at the same address. Only the caller's thread
@@ -30,11 +30,18 @@ final class PagePool {
   /** One released page, so that a class that alternates around a page boundary does not remap. */
   private @Nullable ByteBuffer sparePage;
 
+  private boolean isBlocking;
+
   /** Takes ownership of {@code supply}. Without one, no page is huge. */
   PagePool(Memory memory, int pageBytes, @Nullable HugePageSupply supply) {
     this.memory = memory;
     this.pageBytes = pageBytes;
     this.supply = supply;
+  }
+
+  /** Sets whether {@link #acquireDensePage} waits for a huge page. */
+  void setBlocking(boolean blocks) {
+    isBlocking = blocks;
   }
 
   /** Returns a page that becomes resident only as it is accessed. */
@@ -54,7 +61,7 @@ final class PagePool {
     if (supply == null) {
       return acquireSparsePage();
     }
-    ByteBuffer page = supply.pollPage();
+    ByteBuffer page = isBlocking ? supply.takePage(tableBytes) : supply.pollPage();
     if (page == null) {
       page = acquireSparsePage();
       fallbackPages.addLast(page);

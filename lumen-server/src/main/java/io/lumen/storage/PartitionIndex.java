@@ -17,6 +17,12 @@ final class PartitionIndex {
   /** Bounds the directory. Beyond about 80 M keys in one partition, the sub-tables grow instead. */
   private static final int MAX_DEPTH = 16;
 
+  /**
+   * Up to this depth, a split leaves the totals of its halves to the first query. A query then
+   * reads the records of at most 8 sub-tables in each partition.
+   */
+  private static final int MAX_DEPTH_WITHOUT_TOTALS = 3;
+
   private final SlabAllocator allocator;
   private final PartitionSummaries summaries;
 
@@ -33,7 +39,7 @@ final class PartitionIndex {
     this.allocator = allocator;
     this.summaries = summaries;
     directory = new SubTable[1];
-    addSubTable(Positions.getStart(partition), 0, 0);
+    addSubTable(Positions.getStart(partition), 0, SubTable.MIN_SLOT_BITS).setTotals(0, 0);
   }
 
   long getRecordCount() {
@@ -80,39 +86,67 @@ final class PartitionIndex {
     } else if (!subTable.canGrow()) {
       return false;
     }
-    slotCount += subTable.getSlotCount();
-    subTable.grow(allocator);
+    grow(subTable);
     return true;
   }
 
-  /** Reads the records of the upper half only; the totals of the lower half are the remainder. */
+  /** Makes {@link SubTable#hasTotals} true, by reading the records if necessary. */
+  void computeTotals(SubTable subTable) {
+    if (!subTable.hasTotals()) {
+      int[] slots = new int[subTable.getRecordCount() + 1];
+      int count = subTable.collectSlots(subTable.getStart(), subTable.getEnd(), slots);
+      subTable.setTotals(
+          sumRecordBytes(subTable, slots, count), computeDigest(subTable, slots, count));
+    }
+  }
+
+  private void grow(SubTable previous) {
+    int[] slots = new int[previous.getRecordCount() + 1];
+    SubTable next = addSubTable(previous.getStart(), previous.getDepth(), previous.getSlotBits() + 1);
+    next.insertAll(previous, slots, previous.collectSlots(next.getStart(), next.getEnd(), slots));
+    if (previous.hasTotals()) {
+      next.setTotals(previous.getRecordBytes(), previous.getDigest());
+    }
+    freeSubTable(previous);
+  }
+
   private boolean split(SubTable parent) {
     if (parent.getDepth() == depth) {
       doubleDirectory();
     }
+    long parentDigest = parent.getDigest();
     long middle = (parent.getStart() + parent.getEnd()) >>> 1;
-    int[] upperSlots = new int[parent.getRecordCount() + 1];
-    int upperCount = parent.collectSlots(middle, parent.getEnd(), upperSlots);
-    long upperBytes = sumRecordBytes(parent, upperSlots, upperCount);
-    long upperDigest = computeDigest(parent, upperSlots, upperCount);
-    summaries.setDigest(parent.getStart(), middle, parent.getDigest() ^ upperDigest);
-    summaries.setDigest(middle, parent.getEnd(), upperDigest);
-
-    int childDepth = parent.getDepth() + 1;
-    SubTable lower =
-        addSubTable(parent.getStart(), childDepth, parent.getRecordCount() - upperCount);
-    SubTable upper = addSubTable(middle, childDepth, upperCount);
-    lower.addRecordBytes(parent.getRecordBytes() - upperBytes);
-    upper.addRecordBytes(upperBytes);
-    for (int slot = 0; slot < parent.getSlotCount(); slot++) {
-      if (parent.getEntry(slot) != Entries.NONE) {
-        SubTable child = parent.getPosition(slot) < middle ? lower : upper;
-        child.insert(parent.getKeyHash(slot), parent.getEntry(slot));
+    SubTable lower = addHalf(parent, parent.getStart(), middle);
+    SubTable upper = addHalf(parent, middle, parent.getEnd());
+    freeSubTable(parent);
+    if (lower.getDepth() > MAX_DEPTH_WITHOUT_TOTALS) {
+      computeTotals(upper);
+      if (parent.hasTotals()) {
+        lower.setTotals(
+            parent.getRecordBytes() - upper.getRecordBytes(), parentDigest ^ upper.getDigest());
       }
+      computeTotals(lower);
     }
-    slotCount -= parent.getSlotCount();
-    allocator.free(parent.getAddress());
     return expand(lower) && expand(upper);
+  }
+
+  /** Gives the half {@code [start, end)} at least two slots for each key, if it may have them. */
+  private SubTable addHalf(SubTable parent, long start, long end) {
+    int[] slots = new int[parent.getRecordCount() + 1];
+    int keyCount = parent.collectSlots(start, end, slots);
+    int slotBits =
+        Math.clamp(
+            Integer.SIZE - Integer.numberOfLeadingZeros(2 * keyCount),
+            SubTable.MIN_SLOT_BITS,
+            SPLIT_SLOT_BITS);
+    SubTable half = addSubTable(start, parent.getDepth() + 1, slotBits);
+    half.insertAll(parent, slots, keyCount);
+    return half;
+  }
+
+  private void freeSubTable(SubTable subTable) {
+    slotCount -= subTable.getSlotCount();
+    allocator.free(subTable.getAddress());
   }
 
   /** A loop of its own, short enough for the cache misses on the records to overlap. */
@@ -136,13 +170,7 @@ final class PartitionIndex {
     return digest;
   }
 
-  /** Creates a sub-table with at least two slots for each of {@code keyCount} keys, if it may. */
-  private SubTable addSubTable(long start, int subTableDepth, int keyCount) {
-    int slotBits =
-        Math.clamp(
-            Integer.SIZE - Integer.numberOfLeadingZeros(2 * keyCount),
-            SubTable.MIN_SLOT_BITS,
-            SPLIT_SLOT_BITS);
+  private SubTable addSubTable(long start, int subTableDepth, int slotBits) {
     var subTable = new SubTable(allocator, summaries, start, subTableDepth, slotBits);
     int endIndex = getDirectoryIndex(subTable.getEnd() - 1) + 1;
     Arrays.fill(directory, getDirectoryIndex(start), endIndex, subTable);

@@ -10,7 +10,7 @@ import java.util.Arrays;
  *
  * <p>Each partition has a pair, with the digest of all its keys. A partition of several sub-tables
  * also has a directory with a pair for each hash prefix. All pairs of one sub-table name its slots,
- * and the XOR of their digests is its digest. Intervals are always those of a sub-table.
+ * and the XOR of their digests is its digest, if {@link SubTable#hasTotals}. Intervals are always those of a sub-table.
  */
 final class PartitionSummaries {
   private static final int SLOT_BITS_SHIFT = 56;
@@ -85,10 +85,12 @@ final class PartitionSummaries {
     return digest;
   }
 
-  /** Sets the digest of one half of a split sub-table. That of the partition stays. */
+  /** Sets the digest of a sub-table. That of the partition stays. */
   void setDigest(long start, long end, long digest) {
     long change = digest ^ getDigest(start, end);
-    directories[Positions.getPartition(start)][findPair(start) + 1] ^= change;
+    if (change != 0) {
+      directories[Positions.getPartition(start)][findPair(start) + 1] ^= change;
+    }
   }
 
   /** Adds one bit to the prefixes of the partition's directory. */

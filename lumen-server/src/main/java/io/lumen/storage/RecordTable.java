@@ -20,9 +20,10 @@ final class RecordTable {
   static final int KEEP_RECEIVE_TIME = 0;
 
   private final SlabAllocator allocator;
-  private final @Nullable PartitionIndex[] indexes = new PartitionIndex[Partitions.COUNT];
-  private final BitSet usedPartitions = new BitSet(Partitions.COUNT);
-  private final PartitionSummaries summaries = new PartitionSummaries();
+  private final ChunkSource recordChunks;
+  private final @Nullable PartitionIndex[] indexes;
+  private final BitSet usedPartitions;
+  private final PartitionSummaries summaries;
   private final @Nullable FastPath fastPath;
   private long recordCount;
   private long recordBytes;
@@ -33,8 +34,46 @@ final class RecordTable {
   private int fullPartition = -1;
 
   RecordTable(SlabAllocator allocator) {
+    this(
+        allocator,
+        allocator,
+        new PartitionIndex[Partitions.COUNT],
+        new BitSet(Partitions.COUNT),
+        new PartitionSummaries());
+  }
+
+  private RecordTable(
+      SlabAllocator allocator,
+      ChunkSource recordChunks,
+      @Nullable PartitionIndex[] indexes,
+      BitSet usedPartitions,
+      PartitionSummaries summaries) {
     this.allocator = allocator;
+    this.recordChunks = recordChunks;
+    this.indexes = indexes;
+    this.usedPartitions = usedPartitions;
+    this.summaries = summaries;
     fastPath = allocator.isOffHeap() ? new FastPath(this, allocator, summaries) : null;
+  }
+
+  /**
+   * Returns a view through which one thread stores records in partitions that no other thread
+   * accesses. This table's totals omit those changes until {@link #mergeView}.
+   */
+  RecordTable createView(ChunkSource viewChunks) {
+    return new RecordTable(allocator, viewChunks, indexes, usedPartitions, summaries);
+  }
+
+  /** Moves the changes of the totals from {@code view} to this table. */
+  void mergeView(RecordTable view) {
+    recordCount += view.recordCount;
+    recordBytes += view.recordBytes;
+    slotCount += view.slotCount;
+    fullPartition = Math.max(fullPartition, view.fullPartition);
+    view.recordCount = 0;
+    view.recordBytes = 0;
+    view.slotCount = 0;
+    view.fullPartition = -1;
   }
 
   /** Returns the contribution of one version to a digest. Nodes compare it, so it is protocol. */
@@ -220,7 +259,9 @@ final class RecordTable {
     if (index == null) {
       index = new PartitionIndex(allocator, summaries, partition);
       indexes[partition] = index;
-      usedPartitions.set(partition);
+      synchronized (usedPartitions) {
+        usedPartitions.set(partition);
+      }
       slotCount += index.getSlotCount();
     }
     return index;
@@ -241,7 +282,7 @@ final class RecordTable {
     int oldSize = 0;
     index.addTombstones(Records.isTombstone(source, sourceOffset) ? 1 : 0);
     if (address == Entries.NONE) {
-      address = allocator.allocate(size);
+      address = recordChunks.allocate(size);
       index.insert(subTable, keyHash, Entries.create(address, commit));
       recordCount++;
     } else {
@@ -250,8 +291,8 @@ final class RecordTable {
       digestChange ^= computeDigest(keyHash, getBuffer(address), getOffset(address));
       if (size != oldSize
           && SlabAllocator.getChunkBytes(size) != allocator.getChunkBytesAt(address)) {
-        allocator.free(address);
-        address = allocator.allocate(size);
+        recordChunks.free(address);
+        address = recordChunks.allocate(size);
         moveCount++;
       }
       subTable.setEntry(slot, Entries.create(address, commit));
@@ -264,7 +305,7 @@ final class RecordTable {
     summaries.setLastChangeCommit(partition, commit);
     index.addRecordBytes(subTable, size - oldSize);
     recordBytes += size - oldSize;
-    if (subTable.isOverloaded()) { // Last, because a split reads the records and the digests.
+    if (subTable.isOverloaded()) { // Last, because a split may read the records and the digests.
       expand(partition, index, subTable);
     }
   }

@@ -15,8 +15,11 @@ import org.jspecify.annotations.Nullable;
  * <p>Classes are 16 bytes apart up to 1 KiB, and at most 3% apart above. An address is a page index
  * and an offset in {@link #ADDRESS_BITS} bits, and is never 0. An empty page is released. Sparse
  * pages are emptied by their owner, which moves every chunk for which {@link #isEvacuating} holds.
+ *
+ * <p>The threads of a replay may allocate, free and resolve addresses concurrently. Every other
+ * method requires that no thread does.
  */
-final class SlabAllocator {
+final class SlabAllocator implements ChunkSource {
   private static final int ALIGNMENT_BITS = 4;
   private static final int OFFSET_BITS = 17;
   private static final int PAGE_INDEX_BITS = 18;
@@ -34,7 +37,7 @@ final class SlabAllocator {
   /** Above the evenly spaced classes, each doubling of the size has 2^5 classes. */
   private static final int CLASS_PRECISION_BITS = 5;
 
-  private static final int CLASS_COUNT = Integer.SIZE << CLASS_PRECISION_BITS;
+  static final int CLASS_COUNT = Integer.SIZE << CLASS_PRECISION_BITS;
   private static final int NO_OFFSET = -1;
 
   private static final class SizeClass {
@@ -105,9 +108,9 @@ final class SlabAllocator {
   private final List<SizeClass> usedClasses = new ArrayList<>();
   private final ArrayDeque<Integer> freePageIndexes = new ArrayDeque<>();
   private Page[] pages = new Page[16];
-  private ByteBuffer[] buffers = new ByteBuffer[16];
-  private long[] nativeAddresses = new long[16];
-  private int[] chunkSizes = new int[16];
+  private volatile ByteBuffer[] buffers = new ByteBuffer[16];
+  private volatile long[] nativeAddresses = new long[16];
+  private volatile int[] chunkSizes = new int[16];
   private int nextPageIndex = 1;
   private long touchedBytes;
 
@@ -122,6 +125,11 @@ final class SlabAllocator {
   static int getChunkBytes(int sizeBytes) {
     int step = 1 << getStepBits(sizeBytes);
     return (sizeBytes + step - 1) & -step;
+  }
+
+  static int getClassIndex(int sizeBytes) {
+    int stepBits = getStepBits(sizeBytes);
+    return (stepBits << CLASS_PRECISION_BITS) + ((sizeBytes - 1) >>> stepBits);
   }
 
   static int getOffset(long address) {
@@ -155,8 +163,13 @@ final class SlabAllocator {
     return usedClasses.stream().mapToLong(it -> it.usedChunkCount * it.chunkBytes).sum();
   }
 
-  /** Returns the address of a chunk with arbitrary content. */
-  long allocate(int sizeBytes) {
+  /** Sets whether an allocation waits for a huge page, as suits a replay. */
+  void setBlocking(boolean isBlocking) {
+    pagePool.setBlocking(isBlocking);
+  }
+
+  @Override
+  public synchronized long allocate(int sizeBytes) {
     SizeClass sizeClass = getSizeClass(sizeBytes);
     Page page = sizeClass.availablePages.peekFirst();
     if (page == null) {
@@ -178,7 +191,8 @@ final class SlabAllocator {
     return (long) page.index << OFFSET_BITS | offset >>> ALIGNMENT_BITS;
   }
 
-  void free(long address) {
+  @Override
+  public synchronized void free(long address) {
     Page page = pages[getPageIndex(address)];
     SizeClass sizeClass = page.sizeClass;
     buffers[page.index].putInt(getOffset(address), page.freeOffset);
@@ -264,8 +278,7 @@ final class SlabAllocator {
   }
 
   private SizeClass getSizeClass(int sizeBytes) {
-    int stepBits = getStepBits(sizeBytes);
-    int classIndex = (stepBits << CLASS_PRECISION_BITS) + ((sizeBytes - 1) >>> stepBits);
+    int classIndex = getClassIndex(sizeBytes);
     SizeClass sizeClass = classesByIndex[classIndex];
     if (sizeClass == null) {
       sizeClass = new SizeClass(getChunkBytes(sizeBytes), pageBytes);

@@ -6,6 +6,7 @@ import io.lumen.storage.Entries.AgeFilter;
 import io.lumen.storage.Entries.ChangeFilter;
 import java.nio.ByteBuffer;
 import org.agrona.UnsafeApi;
+import org.agrona.concurrent.UnsafeBuffer;
 
 /**
  * The hash table of the keys of one partition whose hashes share their top {@code depth} bits,
@@ -34,8 +35,10 @@ final class SubTable {
   /** The most slots that fit in one buffer. */
   private static final int MAX_SLOT_BITS = 26;
 
-  /** Counting keys by the low bits of their positions bounds the count of each position. */
-  private static final int POSITION_BUCKET_COUNT = 256;
+  /** With ordinary keys, a bucket of {@link #bucketKeyCounts} stays far below a full position. */
+  private static final int SLOTS_PER_BUCKET = 64;
+
+  private static final byte[] NO_BUCKETS = {};
 
   private final PartitionSummaries summaries;
   private final long start;
@@ -47,19 +50,32 @@ final class SubTable {
   /** The first slot in the process's memory, which saves the buffer's checks; 0 on the heap. */
   private long nativeAddress;
 
-  private int slotBits;
+  private final int slotBits;
   private int recordCount;
   private long recordBytes;
 
-  /** No position is full while the record count is below this. */
-  private int nextCheckRecordCount = Limits.MAX_KEYS_PER_POSITION;
+  /** Whether {@link #recordBytes} and the digest are valid. A split leaves them unknown. */
+  private boolean hasTotals;
+
+  /**
+   * The keys by the low bits of their positions, which bounds the count of each position. A count
+   * saturates. It is empty if no position can be full.
+   */
+  private final byte[] bucketKeyCounts;
 
   SubTable(
       SlabAllocator allocator, PartitionSummaries summaries, long start, int depth, int slotBits) {
     this.summaries = summaries;
     this.start = start;
     this.depth = depth;
-    allocateSlots(allocator, slotBits);
+    this.slotBits = slotBits;
+    bucketKeyCounts =
+        getSlotCount() > Limits.MAX_KEYS_PER_POSITION
+            ? new byte[getSlotCount() / SLOTS_PER_BUCKET]
+            : NO_BUCKETS;
+    allocateSlots(allocator);
+    new UnsafeBuffer(buffer, baseOffset, getSlotCount() * SLOT_BYTES)
+        .setMemory(0, getSlotCount() * SLOT_BYTES, (byte) 0);
   }
 
   long getStart() {
@@ -88,6 +104,16 @@ final class SubTable {
 
   int getRecordCount() {
     return recordCount;
+  }
+
+  boolean hasTotals() {
+    return hasTotals;
+  }
+
+  void setTotals(long newRecordBytes, long digest) {
+    recordBytes = newRecordBytes;
+    summaries.setDigest(start, getEnd(), digest);
+    hasTotals = true;
   }
 
   long getRecordBytes() {
@@ -132,27 +158,36 @@ final class SubTable {
 
   /** Adds a key that is absent. The caller then checks {@link #isOverloaded}. */
   void insert(long keyHash, long entry) {
-    fillEmptySlot(keyHash, entry);
-    recordCount++;
+    int slot = getHomeSlot(keyHash);
+    while (getEntry(slot) != Entries.NONE) {
+      slot = wrapSlot(slot + 1);
+    }
+    fillSlot(slot, keyHash, entry);
   }
 
-  /** With ordinary keys, this scans the slots only about once in 100 insertions. */
-  boolean isPositionFull(long position) {
-    if (recordCount < nextCheckRecordCount) {
-      return false;
-    }
-    int[] bucketCounts = new int[POSITION_BUCKET_COUNT];
-    int maxBucketCount = 0;
-    int keyCount = 0;
-    for (int slot = 0; slot < getSlotCount(); slot++) {
-      if (getEntry(slot) != Entries.NONE) {
-        int bucketIndex = (int) (getPosition(slot) % POSITION_BUCKET_COUNT);
-        maxBucketCount = Math.max(maxBucketCount, ++bucketCounts[bucketIndex]);
-        keyCount += getPosition(slot) == position ? 1 : 0;
+  /** Fills this empty sub-table with the keys in the first {@code count} of {@code slots}. */
+  void insertAll(SubTable source, int[] slots, int count) {
+    // Counting the occupied slots of each line avoids a mispredicted probe for each key.
+    byte[] lineKeyCounts = new byte[getSlotCount() / SLOTS_PER_LINE];
+    for (int index = 0; index < count; index++) {
+      long keyHash = source.getKeyHash(slots[index]);
+      int line = getHomeSlot(keyHash) / SLOTS_PER_LINE;
+      while (lineKeyCounts[line] == SLOTS_PER_LINE) {
+        line = (line + 1) & (lineKeyCounts.length - 1);
       }
+      fillSlot(line * SLOTS_PER_LINE + lineKeyCounts[line]++, keyHash, source.getEntry(slots[index]));
     }
-    nextCheckRecordCount = recordCount + Limits.MAX_KEYS_PER_POSITION - maxBucketCount;
-    return keyCount >= Limits.MAX_KEYS_PER_POSITION;
+  }
+
+  /** Returns an upper bound of the keys at {@code position}, or {@link Byte#MAX_VALUE}. */
+  int getBucketKeyCount(long position) {
+    return bucketKeyCounts.length == 0 ? 0 : bucketKeyCounts[getBucket(position)];
+  }
+
+  boolean isPositionFull(long position) {
+    return getBucketKeyCount(position) >= Math.min(Byte.MAX_VALUE, Limits.MAX_KEYS_PER_POSITION)
+        && collectSlots(position, position + 1, new int[recordCount + 1])
+            >= Limits.MAX_KEYS_PER_POSITION;
   }
 
   void addRecordBytes(long byteCount) {
@@ -177,24 +212,8 @@ final class SubTable {
     long oldAddress = address;
     ByteBuffer oldBuffer = buffer;
     int oldStart = baseOffset;
-    allocateSlots(allocator, slotBits);
+    allocateSlots(allocator);
     buffer.put(baseOffset, oldBuffer, oldStart, getSlotCount() * SLOT_BYTES);
-    allocator.free(oldAddress);
-  }
-
-  /** Doubles the number of slots. */
-  void grow(SlabAllocator allocator) {
-    long oldAddress = address;
-    ByteBuffer oldBuffer = buffer;
-    int oldStart = baseOffset;
-    int oldEnd = baseOffset + getSlotCount() * SLOT_BYTES;
-    allocateSlots(allocator, slotBits + 1);
-    for (int offset = oldStart; offset < oldEnd; offset += SLOT_BYTES) {
-      long entry = oldBuffer.getLong(offset + ENTRY_OFFSET);
-      if (entry != Entries.NONE) {
-        fillEmptySlot(oldBuffer.getLong(offset), entry);
-      }
-    }
     allocator.free(oldAddress);
   }
 
@@ -269,12 +288,8 @@ final class SubTable {
     }
   }
 
-  private void fillEmptySlot(long keyHash, long entry) {
-    int slot = getHomeSlot(keyHash);
-    while (getEntry(slot) != Entries.NONE) {
-      slot = wrapSlot(slot + 1);
-    }
-    setSlot(slot, keyHash, entry);
+  private int getBucket(long position) {
+    return (int) position & (bucketKeyCounts.length - 1);
   }
 
   private long getWord(int offset) {
@@ -291,20 +306,21 @@ final class SubTable {
     }
   }
 
-  private void setSlot(int slot, long keyHash, long entry) {
+  private void fillSlot(int slot, long keyHash, long entry) {
     setWord(slot * SLOT_BYTES, keyHash);
     setEntry(slot, entry);
+    recordCount++;
+    long position = Positions.compute(0, keyHash);
+    if (bucketKeyCounts.length > 0 && getBucketKeyCount(position) < Byte.MAX_VALUE) {
+      bucketKeyCounts[getBucket(position)]++;
+    }
   }
 
-  private void allocateSlots(SlabAllocator allocator, int newSlotBits) {
-    slotBits = newSlotBits;
-    address = allocator.allocate(SLOT_BYTES << newSlotBits);
+  private void allocateSlots(SlabAllocator allocator) {
+    address = allocator.allocate(SLOT_BYTES << slotBits);
     buffer = allocator.getBuffer(address);
     baseOffset = SlabAllocator.getOffset(address);
     nativeAddress = allocator.isOffHeap() ? allocator.getNativeAddress(address) : 0;
     summaries.setSlots(start, getEnd(), nativeAddress, slotBits);
-    for (int slot = 0; slot < getSlotCount(); slot++) {
-      setSlot(slot, 0, Entries.NONE);
-    }
   }
 }

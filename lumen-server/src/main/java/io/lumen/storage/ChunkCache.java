@@ -1,0 +1,57 @@
+package io.lumen.storage;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.agrona.collections.LongArrayList;
+import org.jspecify.annotations.Nullable;
+
+/** One thread's free chunks, so that it takes the allocator's lock once for many records. */
+final class ChunkCache implements ChunkSource {
+  private static final int REFILL_BYTES = 16 << 10;
+
+  private final SlabAllocator allocator;
+  private final @Nullable LongArrayList[] listsByClass =
+      new LongArrayList[SlabAllocator.CLASS_COUNT];
+  private final List<LongArrayList> usedLists = new ArrayList<>();
+
+  ChunkCache(SlabAllocator allocator) {
+    this.allocator = allocator;
+  }
+
+  @Override
+  public long allocate(int sizeBytes) {
+    LongArrayList addresses = getFreeList(sizeBytes);
+    if (addresses.isEmpty()) {
+      synchronized (allocator) {
+        for (int bytes = 0; bytes < REFILL_BYTES; bytes += sizeBytes) {
+          addresses.addLong(allocator.allocate(sizeBytes));
+        }
+      }
+    }
+    return addresses.popLong();
+  }
+
+  @Override
+  public void free(long address) {
+    getFreeList(allocator.getChunkBytesAt(address)).addLong(address);
+  }
+
+  /** Returns every cached chunk to the allocator. */
+  void releaseChunks() {
+    for (LongArrayList addresses : usedLists) {
+      addresses.forEachOrderedLong(allocator::free);
+      addresses.clear();
+    }
+  }
+
+  private LongArrayList getFreeList(int sizeBytes) {
+    int classIndex = SlabAllocator.getClassIndex(sizeBytes);
+    LongArrayList addresses = listsByClass[classIndex];
+    if (addresses == null) {
+      addresses = new LongArrayList();
+      listsByClass[classIndex] = addresses;
+      usedLists.add(addresses);
+    }
+    return addresses;
+  }
+}
