@@ -22,11 +22,7 @@ final class ChunkCache implements ChunkSource {
   public long allocate(int sizeBytes) {
     LongArrayList addresses = getFreeList(sizeBytes);
     if (addresses.isEmpty()) {
-      synchronized (allocator) {
-        for (int bytes = 0; bytes < REFILL_BYTES; bytes += sizeBytes) {
-          addresses.addLong(allocator.allocate(sizeBytes));
-        }
-      }
+      allocator.allocateChunks(sizeBytes, Math.ceilDiv(REFILL_BYTES, sizeBytes), addresses);
     }
     return addresses.popLong();
   }

@@ -118,7 +118,12 @@ public final class DirectoryReader implements AutoCloseable {
     final SlabAllocator allocator = new SlabAllocator(Memory.select(CONFIG), CONFIG.pageBytes());
     final RecordTable table = new RecordTable(allocator);
     final TableLoader loader =
-        new TableLoader(table, null, allocator, new MetadataTable(), this::isLoaded);
+        new TableLoader(
+            table,
+            null,
+            allocator,
+            new MetadataTable(),
+            new SerialLoader(this::isLoaded, () -> {}));
     final int firstPartition;
     int endPartition = Partitions.COUNT;
 

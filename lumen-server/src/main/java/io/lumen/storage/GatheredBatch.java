@@ -25,10 +25,16 @@ final class GatheredBatch extends RecordBatch {
   int addRecord(RecordBatch source, int index) {
     int offset = source.getOffset(index);
     int size = source.getOffset(index + 1) - offset;
-    records.put(gatheredBytes, source.getBuffer(), offset, size);
+    return addRecord(
+        source.getBuffer(), offset, size, source.getPartition(index), source.getKeyHash(index));
+  }
+
+  /** The same for the record at {@code offset}. */
+  int addRecord(ByteBuffer source, int offset, int size, int partition, long keyHash) {
+    records.put(gatheredBytes, source, offset, size);
     gatheredBytes += size;
-    gatheredPartitions[gatheredCount] = source.getPartition(index);
-    gatheredKeyHashes[gatheredCount] = source.getKeyHash(index);
+    gatheredPartitions[gatheredCount] = partition;
+    gatheredKeyHashes[gatheredCount] = keyHash;
     return gatheredCount++;
   }
 

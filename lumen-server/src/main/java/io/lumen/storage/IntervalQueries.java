@@ -188,6 +188,7 @@ final class IntervalQueries {
       if (!isPartWithin(maxRecords - recordCount, maxBytes - recordBytes)) {
         SubTable subTable = table.getSubTable(position);
         long end = Math.min(to, subTable.getEnd());
+        findPart(position, end, false);
         findPart(position, end, part.recordCount <= maxRecords - recordCount);
         if (!isPartWithin(maxRecords - recordCount, maxBytes - recordBytes)) {
           return limitCollectedSlots(
@@ -247,7 +248,8 @@ final class IntervalQueries {
    * Sets {@link #part} to the first partition, sub-table or piece of a sub-table in the interval.
    * Returns false if there is none.
    *
-   * @param readsRecords if false, a part without stored totals gets no digest, and {@link Long#MAX_VALUE} bytes
+   * @param readsRecords if false, a part without stored totals gets no digest, and {@link
+   *     Long#MAX_VALUE} bytes
    */
   private boolean findPart(long from, long to, boolean readsRecords) {
     long start = table.skipEmptyPartitions(from);

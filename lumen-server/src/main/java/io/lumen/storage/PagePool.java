@@ -8,7 +8,8 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Provides the table's pages, with arbitrary content, and blocks on a huge page fault only in a replay.
+ * Provides the table's pages, with arbitrary content, and blocks on a huge page fault only in a
+ * replay.
  *
  * <p>If no huge page is ready, it returns a fallback page, which faults in 4 KiB at a time. {@link
  * #promotePages} later promotes that to a huge page at the same address. Only the caller's thread

@@ -72,8 +72,8 @@ final class PartitionIndex {
     recordBytes += byteCount;
   }
 
-  void insert(SubTable subTable, long keyHash, long entry) {
-    subTable.insert(keyHash, entry);
+  void insert(SubTable subTable, int slot, long keyHash, long entry) {
+    subTable.insert(slot, keyHash, entry);
     recordCount++;
   }
 
@@ -102,7 +102,8 @@ final class PartitionIndex {
 
   private void grow(SubTable previous) {
     int[] slots = new int[previous.getRecordCount() + 1];
-    SubTable next = addSubTable(previous.getStart(), previous.getDepth(), previous.getSlotBits() + 1);
+    SubTable next =
+        addSubTable(previous.getStart(), previous.getDepth(), previous.getSlotBits() + 1);
     next.insertAll(previous, slots, previous.collectSlots(next.getStart(), next.getEnd(), slots));
     if (previous.hasTotals()) {
       next.setTotals(previous.getRecordBytes(), previous.getDigest());

@@ -10,7 +10,8 @@ import java.util.Arrays;
  *
  * <p>Each partition has a pair, with the digest of all its keys. A partition of several sub-tables
  * also has a directory with a pair for each hash prefix. All pairs of one sub-table name its slots,
- * and the XOR of their digests is its digest, if {@link SubTable#hasTotals}. Intervals are always those of a sub-table.
+ * and the XOR of their digests is its digest, if {@link SubTable#hasTotals}. Intervals are always
+ * those of a sub-table.
  */
 final class PartitionSummaries {
   private static final int SLOT_BITS_SHIFT = 56;

@@ -1,6 +1,7 @@
 package io.lumen.storage;
 
 import io.lumen.network.Scheduler;
+import io.lumen.network.WorkerThreads;
 import io.lumen.protocol.ConflictRule;
 import io.lumen.protocol.KeyedHash;
 import io.lumen.protocol.Positions;
@@ -62,6 +63,7 @@ public final class RecordStore implements AutoCloseable {
       String rack,
       RandomGenerator random,
       Scheduler eventLoop,
+      WorkerThreads workers,
       SlabAllocator allocator) {
     this.disk = disk;
     this.eventLoop = eventLoop;
@@ -72,16 +74,20 @@ public final class RecordStore implements AutoCloseable {
     intervals = new IntervalQueries(table);
     reclaimer = new PartitionReclaimer(allocator, eventLoop);
     compactor = new TableCompactor(tables, allocator, reclaimer, memoryLimitBytes, eventLoop);
-    var loader = new TableLoader(table, tables, allocator, metadata, _ -> true);
-    var recovery =
-        new LogRecovery(
-            disk,
-            plannedConfig,
-            (header, payload) -> {
-              loader.applyCommit(header, payload);
-              compactor.compactTable();
-            });
-    directory = new DataDirectory(disk, plannedConfig, nodeName, rack, random, recovery, metadata);
+    LogRecovery recovery;
+    allocator.setBlocking(true);
+    try (RecordLoader loader =
+        workers.getWorkerCount() == 0
+            ? new SerialLoader(_ -> true, compactor::compactNearlyFullTable)
+            : new ParallelLoader(workers, allocator, compactor::compactNearlyFullTable)) {
+      var tableLoader = new TableLoader(table, tables, allocator, metadata, loader);
+      recovery = new LogRecovery(disk, plannedConfig, tableLoader::applyCommit);
+      directory =
+          new DataDirectory(disk, plannedConfig, nodeName, rack, random, recovery, metadata);
+      loader.flush();
+    }
+    compactor.compactTable();
+    allocator.setBlocking(false);
     segments = recovery.getSegments();
     deleteCommits = new DeleteCommits(metadata);
     lateMove = new LateMove(metadata, recovery.getCommit(), directory.getIdentity().original());
@@ -116,9 +122,21 @@ public final class RecordStore implements AutoCloseable {
       String rack,
       RandomGenerator random,
       Scheduler eventLoop) {
+    return open(disk, config, nodeName, rack, random, eventLoop, WorkerThreads.NONE);
+  }
+
+  /** The same, with {@code workers} that help to replay the log. */
+  public static RecordStore open(
+      Disk disk,
+      StorageConfig config,
+      String nodeName,
+      String rack,
+      RandomGenerator random,
+      Scheduler eventLoop,
+      WorkerThreads workers) {
     SlabAllocator allocator = new SlabAllocator(Memory.select(config), config.pageBytes());
     try {
-      return new RecordStore(disk, config, nodeName, rack, random, eventLoop, allocator);
+      return new RecordStore(disk, config, nodeName, rack, random, eventLoop, workers, allocator);
     } catch (RuntimeException e) {
       allocator.close();
       disk.close();

@@ -188,6 +188,13 @@ final class RecordTable {
     }
   }
 
+  /** Loads what storing the first {@link FastPath#KEY_COUNT} records accesses into the cache. */
+  void prefetchEntries(RecordBatch batch) {
+    if (fastPath != null) {
+      fastPath.prefetch(batch, 0);
+    }
+  }
+
   private boolean hasKey(long entry, RecordBatch batch, int i) {
     return Records.haveSameKey(
         getBuffer(entry), getOffset(entry), batch.getBuffer(), batch.getOffset(i));
@@ -269,21 +276,43 @@ final class RecordTable {
 
   /** Stores record {@code i}, whatever version its key has. */
   void store(RecordBatch batch, int i, long commit, int receiveTime) {
+    SubTable subTable = getOrCreateSubTable(batch, i);
+    storeInSlot(batch, i, subTable, findSlot(subTable, batch, i), commit, receiveTime);
+  }
+
+  /**
+   * Stores the logged record {@code i} unless its key has a higher version. That is so only if
+   * release 0.2.0 or earlier dropped its partition in between.
+   */
+  void replayRecord(RecordBatch batch, int i, long commit) {
+    SubTable subTable = getOrCreateSubTable(batch, i);
+    int slot = findSlot(subTable, batch, i);
+    long entry = subTable.getEntry(slot);
+    if (entry == Entries.NONE || compareIgnoringValues(batch, i, entry) >= 0) {
+      storeInSlot(batch, i, subTable, slot, commit, KEEP_RECEIVE_TIME);
+    }
+  }
+
+  private SubTable getOrCreateSubTable(RecordBatch batch, int i) {
+    return getOrCreateIndex(batch.getPartition(i))
+        .getSubTable(Positions.compute(0, batch.getKeyHash(i)));
+  }
+
+  private void storeInSlot(
+      RecordBatch batch, int i, SubTable subTable, int slot, long commit, int receiveTime) {
     ByteBuffer source = batch.getBuffer();
     int sourceOffset = batch.getOffset(i);
     int size = batch.getOffset(i + 1) - sourceOffset;
     int partition = batch.getPartition(i);
     long keyHash = batch.getKeyHash(i);
-    PartitionIndex index = getOrCreateIndex(partition);
-    SubTable subTable = index.getSubTable(Positions.compute(partition, keyHash));
-    int slot = findSlot(subTable, batch, i);
+    PartitionIndex index = getIndex(partition);
     long digestChange = computeDigest(keyHash, source, sourceOffset);
     long address = Entries.getAddress(subTable.getEntry(slot));
     int oldSize = 0;
     index.addTombstones(Records.isTombstone(source, sourceOffset) ? 1 : 0);
     if (address == Entries.NONE) {
       address = recordChunks.allocate(size);
-      index.insert(subTable, keyHash, Entries.create(address, commit));
+      index.insert(subTable, slot, keyHash, Entries.create(address, commit));
       recordCount++;
     } else {
       oldSize = Records.getSize(getBuffer(address), getOffset(address));

@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import org.agrona.collections.LongArrayList;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -170,7 +171,18 @@ final class SlabAllocator implements ChunkSource {
 
   @Override
   public synchronized long allocate(int sizeBytes) {
+    return allocateChunk(getSizeClass(sizeBytes));
+  }
+
+  /** Adds the addresses of {@code count} new chunks to {@code addresses}. */
+  synchronized void allocateChunks(int sizeBytes, int count, LongArrayList addresses) {
     SizeClass sizeClass = getSizeClass(sizeBytes);
+    for (int index = 0; index < count; index++) {
+      addresses.addLong(allocateChunk(sizeClass));
+    }
+  }
+
+  private long allocateChunk(SizeClass sizeClass) {
     Page page = sizeClass.availablePages.peekFirst();
     if (page == null) {
       page = addPage(sizeClass);

@@ -1,8 +1,5 @@
 package io.lumen.storage;
 
-import static io.lumen.storage.RecordTable.KEEP_RECEIVE_TIME;
-
-import io.lumen.protocol.RecordBatch;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -23,7 +20,6 @@ final class SpaceTables {
   private final SlabAllocator allocator;
   private final NavigableMap<Integer, KeySpace> spacesById = new TreeMap<>();
   private final List<SpaceChange> uncommittedChanges = new ArrayList<>();
-  private final RecordBatch replayedBatch = new RecordBatch();
 
   /** The records that the open commit has for one space, and that no change lists yet. */
   private int runSpaceId = LIVE_ID;
@@ -142,20 +138,19 @@ final class SpaceTables {
   }
 
   /** Applies a change of {@code commit}, whose records start at offset 0 of {@code payload}. */
-  void replayChange(SpaceChange change, ByteBuffer payload, long commit) {
-    for (int offset = change.start(); offset < change.end(); ) {
-      RecordTable table = getOrCreateSpace(change.spaceId()).table;
-      offset = replayedBatch.wrapPrefix(payload, offset, change.end(), 0);
-      for (int index = table.overwrite(replayedBatch, 0, commit, KEEP_RECEIVE_TIME, null);
-          index < replayedBatch.getCount();
-          index = table.overwrite(replayedBatch, index + 1, commit, KEEP_RECEIVE_TIME, null)) {
-        table.store(replayedBatch, index, commit, KEEP_RECEIVE_TIME);
-      }
+  void replayChange(SpaceChange change, ByteBuffer payload, long commit, RecordLoader loader) {
+    if (change.start() < change.end()) {
+      ByteBuffer records = payload.slice(change.start(), change.end() - change.start());
+      loader.loadRecords(
+          getOrCreateSpace(change.spaceId()).table, records.order(payload.order()), commit);
     }
-    removePartitions(
-        change.spaceId(),
-        change.droppedPartitions(),
-        index -> new IndexReleaser(allocator, index).freeAllSlots());
+    if (!change.droppedPartitions().isEmpty()) {
+      loader.flush();
+      removePartitions(
+          change.spaceId(),
+          change.droppedPartitions(),
+          index -> new IndexReleaser(allocator, index).freeAllSlots());
+    }
   }
 
   /** Releases the memory of all tables, and every reference to it. */

@@ -6,7 +6,6 @@ import io.lumen.storage.Entries.AgeFilter;
 import io.lumen.storage.Entries.ChangeFilter;
 import java.nio.ByteBuffer;
 import org.agrona.UnsafeApi;
-import org.agrona.concurrent.UnsafeBuffer;
 
 /**
  * The hash table of the keys of one partition whose hashes share their top {@code depth} bits,
@@ -39,6 +38,7 @@ final class SubTable {
   private static final int SLOTS_PER_BUCKET = 64;
 
   private static final byte[] NO_BUCKETS = {};
+  private static final byte[] ZEROS = new byte[4096];
 
   private final PartitionSummaries summaries;
   private final long start;
@@ -74,8 +74,9 @@ final class SubTable {
             ? new byte[getSlotCount() / SLOTS_PER_BUCKET]
             : NO_BUCKETS;
     allocateSlots(allocator);
-    new UnsafeBuffer(buffer, baseOffset, getSlotCount() * SLOT_BYTES)
-        .setMemory(0, getSlotCount() * SLOT_BYTES, (byte) 0);
+    for (int offset = 0, end = getSlotCount() * SLOT_BYTES; offset < end; offset += ZEROS.length) {
+      buffer.put(baseOffset + offset, ZEROS, 0, Math.min(ZEROS.length, end - offset));
+    }
   }
 
   long getStart() {
@@ -156,13 +157,18 @@ final class SubTable {
     return slot;
   }
 
-  /** Adds a key that is absent. The caller then checks {@link #isOverloaded}. */
-  void insert(long keyHash, long entry) {
-    int slot = getHomeSlot(keyHash);
-    while (getEntry(slot) != Entries.NONE) {
-      slot = wrapSlot(slot + 1);
+  /**
+   * Adds an absent key in the empty slot at which its probe ends. The caller then checks {@link
+   * #isOverloaded}.
+   */
+  void insert(int slot, long keyHash, long entry) {
+    setWord(slot * SLOT_BYTES, keyHash);
+    setEntry(slot, entry);
+    recordCount++;
+    long position = Positions.compute(0, keyHash);
+    if (bucketKeyCounts.length > 0 && getBucketKeyCount(position) < Byte.MAX_VALUE) {
+      bucketKeyCounts[getBucket(position)]++;
     }
-    fillSlot(slot, keyHash, entry);
   }
 
   /** Fills this empty sub-table with the keys in the first {@code count} of {@code slots}. */
@@ -175,7 +181,7 @@ final class SubTable {
       while (lineKeyCounts[line] == SLOTS_PER_LINE) {
         line = (line + 1) & (lineKeyCounts.length - 1);
       }
-      fillSlot(line * SLOTS_PER_LINE + lineKeyCounts[line]++, keyHash, source.getEntry(slots[index]));
+      insert(line * SLOTS_PER_LINE + lineKeyCounts[line]++, keyHash, source.getEntry(slots[index]));
     }
   }
 
@@ -303,16 +309,6 @@ final class SubTable {
       UnsafeApi.putLong(nativeAddress + offset, value);
     } else {
       buffer.putLong(baseOffset + offset, value);
-    }
-  }
-
-  private void fillSlot(int slot, long keyHash, long entry) {
-    setWord(slot * SLOT_BYTES, keyHash);
-    setEntry(slot, entry);
-    recordCount++;
-    long position = Positions.compute(0, keyHash);
-    if (bucketKeyCounts.length > 0 && getBucketKeyCount(position) < Byte.MAX_VALUE) {
-      bucketKeyCounts[getBucket(position)]++;
     }
   }
 

@@ -50,6 +50,13 @@ final class TableCompactor {
     }
   }
 
+  /** Like {@link #compactTable}, if a replay could otherwise exceed the memory limit. */
+  void compactNearlyFullTable() {
+    if (isNearlyFull()) {
+      compactTable();
+    }
+  }
+
   /** Runs whole sweeps for as long as they release memory. */
   void compactTable() {
     long previousBytes = Long.MAX_VALUE;

@@ -3,6 +3,7 @@ package io.lumen.storage;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lumen.network.Scheduler;
+import io.lumen.network.WorkerThreads;
 import io.lumen.protocol.RecordBatch;
 import io.lumen.protocol.Records;
 import io.lumen.simulation.SimulatedDisk;
@@ -30,6 +31,7 @@ final class StoreHarness implements Scheduler, StorageListener {
   final Map<String, Version> expected = new TreeMap<>();
   final List<Throwable> failures = new ArrayList<>();
   StorageConfig config;
+  WorkerThreads workers = WorkerThreads.NONE;
   RecordStore store;
 
   StoreHarness(long seed) {
@@ -45,7 +47,8 @@ final class StoreHarness implements Scheduler, StorageListener {
   }
 
   RecordStore openAs(String nodeName, String rack) {
-    RecordStore opened = RecordStore.open(disk.open(this), config, nodeName, rack, random, this);
+    RecordStore opened =
+        RecordStore.open(disk.open(this), config, nodeName, rack, random, this, workers);
     opened.setListener(this);
     return opened;
   }

@@ -6,6 +6,7 @@ import static io.lumen.storage.TestRecords.createBatch;
 import static io.lumen.storage.TestRecords.createVersion;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.lumen.network.WorkerThreads;
 import io.lumen.protocol.Positions;
 import io.lumen.protocol.RecordBatch;
 import io.lumen.protocol.Records;
@@ -35,9 +36,13 @@ class SubTableTest {
     for (int round = 1; round <= 6; round++) {
       List<Version> versions = createTaggedVersions(KEY_COUNT * round / 6, round, 20 * (round / 3));
       write(harness, isSorted ? sortByPosition(versions) : versions);
+      if (round == 1) { // Computes totals that the next overwrites and splits must maintain.
+        assertSummaries(harness);
+      }
     }
     assertSummaries(harness);
 
+    harness.workers = new WorkerThreads(hasFastPath ? 2 : 0);
     harness.crashAndReopen();
 
     assertSummaries(harness);
@@ -70,7 +75,9 @@ class SubTableTest {
     long entry = Entries.create(allocator.allocate(Records.HEADER_BYTES), 1);
 
     for (long keyHash = 0; keyHash < 5000; keyHash++) {
-      index.insert(index.getSubTable(0), keyHash, entry);
+      SubTable subTable = index.getSubTable(0);
+      index.insert(
+          subTable, subTable.probe(subTable.getHomeSlot(keyHash), keyHash), keyHash, entry);
       assertThat(index.expand(index.getSubTable(0))).isTrue();
     }
 
@@ -129,6 +136,8 @@ class SubTableTest {
       int maxBytes = harness.random.nextInt(1, 200_000);
 
       assertThat(harness.store.countRecords(from, to)).isEqualTo(expected.size());
+      assertThat(harness.store.countRecordBytes(from, to))
+          .isEqualTo(expected.stream().mapToLong(it -> it.encoded().limit()).sum());
       assertThat(harness.store.getDigest(from, to)).isEqualTo(computeDigest(expected));
       long[] childDigests = harness.store.getChildDigests(from, to);
       for (int child = 0; child < Positions.FANOUT; child++) {

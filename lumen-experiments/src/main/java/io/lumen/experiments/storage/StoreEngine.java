@@ -1,5 +1,6 @@
 package io.lumen.experiments.storage;
 
+import io.lumen.network.WorkerThreads;
 import io.lumen.protocol.RecordBatch;
 import io.lumen.simulation.BlockingScheduler;
 import io.lumen.storage.Admission.Purpose;
@@ -28,7 +29,9 @@ final class StoreEngine implements Engine {
             "node",
             "rack",
             new SplittableRandom(),
-            scheduler);
+            scheduler,
+            new WorkerThreads(Runtime.getRuntime().availableProcessors() - 1));
+    store.markConverted();
   }
 
   RecordStore getStore() {
