@@ -1,7 +1,6 @@
 package io.lumen.protocol;
 
 import java.nio.ByteBuffer;
-import java.util.Comparator;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -23,10 +22,6 @@ public record KeyVersion(long generation, long sequence, boolean isDeleted)
       Pattern.compile("(\\d{1,13}):(?:none|(\\d{1,19})(:deleted)?)");
   private static final Pattern WRITTEN_TEXT = Pattern.compile("(?:(\\d{1,13}):)?\\+?0*(\\d{1,19})");
   private static final int MAX_QUOTED_LENGTH = 64;
-  private static final Comparator<KeyVersion> ORDER =
-      Comparator.comparingLong(KeyVersion::generation)
-          .thenComparingLong(KeyVersion::sequence)
-          .thenComparing(KeyVersion::isDeleted);
 
   /**
    * Returns the version of an encoded record.
@@ -90,7 +85,9 @@ public record KeyVersion(long generation, long sequence, boolean isDeleted)
 
   @Override
   public int compareTo(KeyVersion other) {
-    return ORDER.compare(this, other);
+    int order = Long.compare(generation, other.generation);
+    order = order != 0 ? order : Long.compare(sequence, other.sequence);
+    return order != 0 ? order : Boolean.compare(isDeleted, other.isDeleted);
   }
 
   @Override

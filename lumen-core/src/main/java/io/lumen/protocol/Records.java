@@ -367,6 +367,11 @@ public final class Records {
     int size = getValueEnd(left, leftOffset);
     int order = Integer.compare(size, getValueEnd(right, rightOffset));
     int index = HEADER_BYTES + getKeyLength(left, leftOffset);
+    if (order == 0
+        && left.slice(leftOffset + index, size - index)
+            .equals(right.slice(rightOffset + index, size - index))) {
+      return 0; // The usual result, which the library finds with vector instructions.
+    }
     for (; order == 0 && index + Long.BYTES <= size; index += Long.BYTES) {
       order = Long.compare(left.getLong(leftOffset + index), right.getLong(rightOffset + index));
     }

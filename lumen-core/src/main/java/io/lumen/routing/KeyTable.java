@@ -50,6 +50,10 @@ final class KeyTable {
   /** The keys of the owners that remain, expired ones included. */
   private int keyCount;
 
+  /** Storing the loaded values keeps the compiler from removing the loads. */
+  @SuppressWarnings("UnusedVariable")
+  private long prefetchedSum;
+
   static int[] hashKeys(RecordList records) {
     int[] keyHashes = new int[records.size()];
     for (int index = 0; index < keyHashes.length; index++) {
@@ -66,6 +70,12 @@ final class KeyTable {
       rebuildTable(owner.keyHashes.length);
     }
     appendOwner(owner);
+    // Record data evicts the slots from the cache, and misses overlap only in a loop this short.
+    long slotSum = 0;
+    for (int keyHash : owner.keyHashes) {
+      slotSum += slots[wrapSlot(keyHash)];
+    }
+    prefetchedSum = slotSum;
   }
 
   private void appendOwner(Owner owner) {

@@ -92,7 +92,7 @@ final class WriteChain extends KeyTable.Owner {
     void recordVerdict(Outcome newVerdict) {
       setHeld(false);
       verdict = newVerdict == Outcome.SUPERSEDED && mayBeOvertaken() ? coveredOutcome : newVerdict;
-      if (newVerdict == Outcome.SAVED) {
+      if (newVerdict == Outcome.SAVED && heldCount > 0) {
         applyCover(sentEndSerial, request.getRecords(), index);
       }
       openWrites = null;
@@ -219,6 +219,9 @@ final class WriteChain extends KeyTable.Owner {
 
   /** Has all entries. It is null from a verdict or a cover until {@link #advanceWrites}. */
   private @Nullable OpenWrites openWrites = new OpenWrites();
+
+  /** Whether it is in its sequencer's queue for {@link #advanceWrites}. */
+  boolean isQueued;
 
   private long nextSerial;
   private int heldCount;

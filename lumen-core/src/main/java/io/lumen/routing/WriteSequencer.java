@@ -5,6 +5,7 @@ import io.lumen.client.RecordList;
 import io.lumen.protocol.Outcome;
 import io.lumen.protocol.ValueLimits;
 import io.lumen.protocol.Versions;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
@@ -45,7 +46,7 @@ final class WriteSequencer {
   /** For each key with an unanswered write, its chain, or else that write. */
   private final KeyTable keys = new KeyTable();
 
-  private final Set<WriteChain> changedChains = new LinkedHashSet<>();
+  private final ArrayDeque<WriteChain> changedChains = new ArrayDeque<>();
   private final Map<Integer, CoverQueue> coverQueuesBySetIndex = new HashMap<>();
 
   WriteSequencer(RouterEnvironment environment, PlainOperations operations, Dispatcher dispatcher) {
@@ -95,7 +96,10 @@ final class WriteSequencer {
     if (changedChains.isEmpty()) {
       environment.scheduler().execute(this::advanceChains);
     }
-    changedChains.add(chain);
+    if (!chain.isQueued) {
+      chain.isQueued = true;
+      changedChains.add(chain);
+    }
   }
 
   /** Released writes are queued request by request, so that a frame completes whole requests. */
@@ -110,7 +114,8 @@ final class WriteSequencer {
   private void releaseWrites(Request.Sink sink) {
     long nowNanos = environment.scheduler().getNanos();
     while (!changedChains.isEmpty()) {
-      WriteChain chain = removeFirst(changedChains);
+      WriteChain chain = changedChains.remove();
+      chain.isQueued = false;
       chain.advanceWrites(sink, nowNanos);
       if (chain.isEmpty()) {
         keys.removeOwner(chain);
