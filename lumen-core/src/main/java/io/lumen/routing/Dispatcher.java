@@ -242,12 +242,17 @@ final class Dispatcher {
     return Objects.requireNonNull(ring).getReplicaSetIndex(partition);
   }
 
-  private ReplicaSetQueues activateSet(int setIndex) {
+  private ReplicaSetQueues getOrCreateSet(int setIndex) {
     ReplicaSetQueues set = sets[setIndex];
     if (set == null) {
       set = createSet(Objects.requireNonNull(ring), setIndex);
       sets[setIndex] = set;
     }
+    return set;
+  }
+
+  private ReplicaSetQueues activateSet(int setIndex) {
+    ReplicaSetQueues set = getOrCreateSet(setIndex);
     if (set.activate()) {
       activeSets.add(set);
       scheduleTick();
@@ -344,7 +349,23 @@ final class Dispatcher {
         Objects.requireNonNullElse(paths.findPath(set.getSetIndex()), PathPolicy.Path.RELAYED));
   }
 
+  /**
+   * Probes the connected homes of this node's idle sets that are not known to vote, so that its
+   * first forwarded request takes no extra round trip. It opens no link.
+   */
+  private void confirmIdleOwnSets(Ring current) {
+    for (ReplicaSet replicaSet : current.findReplicaSets(localDiskId)) {
+      ReplicaSetQueues set = getOrCreateSet(replicaSet.index());
+      if (!activeSets.contains(set)) {
+        set.tracker.homes.refresh(scheduler.getNanos(), 0);
+      }
+    }
+  }
+
   private void endPeriod() {
+    if (environment.isNode() && updateRing()) {
+      confirmIdleOwnSets(Objects.requireNonNull(ring));
+    }
     List<HomeTracker> trackers = listSets().stream().map(set -> set.tracker).toList();
     paths.endPeriod(trackers.stream().anyMatch(it -> it.homes.isUplinkCongested()));
     balancer.leaveSlowHomes(trackers.stream().map(it -> it.preference).toList());

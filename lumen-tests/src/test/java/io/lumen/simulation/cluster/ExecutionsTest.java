@@ -280,7 +280,11 @@ class ExecutionsTest {
 
   static void writeToOldQuorum(Script script) {
     script.beginJoin();
-    List<FrameRule> rules = script.holdPaxos();
+    // A held PREPARE could stall the connection from a to b, which the old quorum needs.
+    List<FrameRule> rules =
+        script.cluster.getNodes().stream()
+            .flatMap(node -> script.holds.drop(node, FrameType.PREPARE).stream())
+            .toList();
     script.runUntil(() -> script.getReportedEpoch(script.b, script.d) == Script.JOINT_EPOCH);
     script.holds.holdInbound(script.c, FrameType.REPLICATE);
     script.holds.holdInbound(script.d, FrameType.REPLICATE);

@@ -10,11 +10,9 @@ import io.lumen.network.Address;
 import io.lumen.protocol.KeyVersion;
 import io.lumen.protocol.Outcome;
 import io.lumen.ring.PartitionRange;
-import io.lumen.simulation.NetworkConditions;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -33,29 +31,6 @@ class OpenBugsTest extends RawRecordFixture {
   private interface Scenario {
     /** Returns whether the bug shows. With {@code isControl}, the trigger is omitted. */
     boolean reproduceBug(boolean isControl);
-  }
-
-  /** Seed 10513 found it. In the control, the larger value is not written. */
-  @ParameterizedTest(name = "isControl={0}")
-  @ValueSource(booleans = {false, true})
-  void lateWriteWaitsBehindAValueThatTwoFullHomesRefuse(boolean isControl) {
-    startCluster(3);
-    client = cluster.addDirectClient();
-    saveRecords(new RecordList().add(KEY, 1, new byte[100]));
-    for (SimulatedNode node : List.of(getNode(1), getNode(2))) {
-      node.restartWithMemoryLimit(1);
-      assertWithinSeconds(30, node::isVoting);
-    }
-    runForSeconds(5);
-    saveRecords(new RecordList().add(KEY, 2, new byte[100]));
-    getNode(0).getProcess().pause();
-    if (!isControl) {
-      var _ = startWrite(new RecordList().add(KEY, 5, new byte[10_000]));
-    }
-
-    List<Outcome> outcomes = writeRecords(new RecordList().add(KEY, 4, new byte[100]));
-
-    assertThat(outcomes.getFirst().isAcknowledged()).isEqualTo(isControl);
   }
 
   /**
@@ -224,26 +199,6 @@ class OpenBugsTest extends RawRecordFixture {
           Outcome outcome = writeRecords(createRecord(2, 1)).getFirst();
           assertThat(outcome).isIn(Outcome.TIMEOUT, Outcome.UNAVAILABLE);
           return outcome == Outcome.TIMEOUT;
-        });
-  }
-
-  /** Overlapping writes of one key. The one-way delay is 400 ms, and in the control 150 ms. */
-  @Test
-  void highLatencyFailsForwardedWrites() {
-    assertBugShows(
-        isControl -> {
-          startSeededCluster(3);
-          long delayNanos = MILLISECONDS.toNanos(isControl ? 150 : 400);
-          client = cluster.addForwardingClient();
-          cluster
-              .getNetwork()
-              .setConditions(NetworkConditions.HEALTHY.withDelay(delayNanos, delayNanos));
-          List<CompletableFuture<Outcome[]>> writes = new ArrayList<>();
-          for (int sequence = 1; sequence <= 4500; sequence++) {
-            writes.add(startWrite(createRecord(sequence, 8)));
-            runForMillis(2);
-          }
-          return !writes.stream().allMatch(write -> cluster.join(write)[0].isAcknowledged());
         });
   }
 

@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lumen.client.RecordList;
+import io.lumen.protocol.Frame;
 import io.lumen.protocol.FrameType;
 import io.lumen.protocol.Outcome;
 import io.lumen.simulation.FrameRule;
@@ -16,6 +17,7 @@ import java.util.Map;
 import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -154,9 +156,13 @@ class WriteOrderTest extends RawRecordFixture {
     startCluster(3);
     client = cluster.addForwardingClient();
     saveRecords(createRisingWrites(1));
+    // Only the reply to the write grants credit; those to probes and reports must not match.
+    Predicate<Frame> isWriteReply = it -> it.type() == FrameType.REPLY && it.allowance() != 0;
     List<FrameRule> replyRules =
-        new FrameHolds(cluster)
-            .hold(cluster.getSeeds(), List.of(client.getAddress()), FrameType.REPLY);
+        cluster.getSeeds().stream()
+            .map(node -> FrameRule.holdFrames(node, client.getAddress(), isWriteReply))
+            .map(cluster.getNetwork()::addRule)
+            .toList();
     var firstWrite = startWrite(client, new RecordList().add(KEY, 1, VALUE));
     cluster
         .getSimulation()
@@ -286,6 +292,16 @@ class WriteOrderTest extends RawRecordFixture {
     assertThat(writeOverSlowLinks(delayMillis)).containsOnly(Outcome.SAVED);
   }
 
+  /** The handshake, the cover and the write take six round trips, which leaves none for a probe. */
+  @Test
+  void newForwardingClientSavesRisingWritesOnSlowLinks() {
+    startCluster(3);
+    client = cluster.addForwardingClient();
+    setOneWayDelay(400);
+
+    assertThat(writeRisingSequences(client)).containsOnly(Outcome.SAVED);
+  }
+
   private List<Outcome> writeOverSlowLinks(int delayMillis) {
     startCluster(6);
     Gateway gateway =
@@ -296,7 +312,10 @@ class WriteOrderTest extends RawRecordFixture {
             .getGateway();
     cluster.join(startWrite(gateway, createRisingWrites(1)));
     setOneWayDelay(delayMillis);
+    return writeRisingSequences(gateway);
+  }
 
+  private List<Outcome> writeRisingSequences(Gateway gateway) {
     List<CompletableFuture<Outcome[]>> writes = new ArrayList<>();
     for (int sequence = 1; sequence <= 4500; sequence++) {
       writes.add(startWrite(gateway, new RecordList().add(KEY, sequence, VALUE)));
