@@ -121,7 +121,10 @@ public final class Caller {
     int intervalMicros =
         diskId != 0 && links.getCoReplicaDiskIds().contains(diskId)
             ? 0
-            : Frame.encodeSendInterval(creditAccounts.getSendIntervalNanos());
+            : Frame.encodeSendInterval(
+                Math.max(
+                    creditAccounts.getSendIntervalNanos(),
+                    context.committer.getSendIntervalNanos()));
     var reply =
         new Frame(type, status, requestId, epoch, intervalMicros, durableCommit, allowance, body);
     audit.observeReply(reply);
