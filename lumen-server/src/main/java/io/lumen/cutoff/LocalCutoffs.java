@@ -56,6 +56,7 @@ final class LocalCutoffs {
 
   /** Call it before any record is written under {@code ring}, and after a change of the disk ID. */
   void adoptRing(Ring ring) {
+    // A directory with a new disk ID is no member at first, so it keeps only its live records.
     List<Cutoff> entries =
         context.currentRing.findSelf() == null ? List.of() : ring.getCutoffs().cutoffs();
     if (diskId != context.getDiskId() || epoch != ring.getEpoch()) {
@@ -73,7 +74,7 @@ final class LocalCutoffs {
   private void adoptEntries(List<Cutoff> entries) {
     List<LocalCutoff> retained =
         cutoffs.stream()
-            .filter(local -> isOfThisDisk() && entries.stream().anyMatch(it -> isSame(local, it)))
+            .filter(local -> entries.stream().anyMatch(it -> isSame(local, it)))
             .toList();
     for (int spaceId : spaces.getSpaceIds()) {
       if (retained.stream().noneMatch(local -> local.getSpaceIds().contains(spaceId))) {
@@ -92,11 +93,6 @@ final class LocalCutoffs {
       local.adoptEntry(entry, ownPartitions, oldHomePartitions, spaces);
       cutoffs.add(local);
     }
-  }
-
-  /** A directory with a new disk ID may have lost commits, and merges only its live records. */
-  private boolean isOfThisDisk() {
-    return diskId == context.getDiskId();
   }
 
   private static boolean isSame(LocalCutoff local, Cutoff entry) {

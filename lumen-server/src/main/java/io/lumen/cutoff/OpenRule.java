@@ -53,7 +53,7 @@ final class OpenRule implements ApplyHook {
       int storedOffset,
       WriteResult result,
       boolean isReplacing) {
-    if (isRejected(result)) {
+    if (!isReplacing && isRejected(result)) {
       return;
     }
     long storedTime = Records.getReceiveTime(stored, storedOffset);
@@ -70,7 +70,7 @@ final class OpenRule implements ApplyHook {
     }
   }
 
-  /** Of two values for one version, only the one that stays live counts. */
+  /** A stored value that loses a conflict is kept nevertheless, as it has replaced a lower one. */
   private static boolean isRejected(WriteResult result) {
     return result == WriteResult.CONFLICT || result == WriteResult.GENERATION_ABOVE_LIMIT;
   }

@@ -26,7 +26,7 @@ final class ReportPoller {
   private static final long ACTIVE_INTERVAL_NANOS = MILLISECONDS.toNanos(250);
   private static final long PASSIVE_INTERVAL_NANOS = SECONDS.toNanos(10);
 
-  /** A decision waits this long for a member that is not known to be down. */
+  /** A decision waits this long for a member that neither reports nor refuses the connection. */
   private static final long REPLY_WAIT_NANOS = SECONDS.toNanos(2);
 
   /** Exceeds the time for which a transfer waits for a source, several times. */
@@ -35,6 +35,7 @@ final class ReportPoller {
   private static final class Poll {
     @Nullable CutoffReport report;
     boolean isPending;
+    boolean isUnreachable;
     long requestNanos;
     long reportNanos;
     long stepCount;
@@ -74,22 +75,22 @@ final class ReportPoller {
     long nowNanos = context.scheduler.getNanos();
     if (nowNanos - lastActiveNanos > REPLY_WAIT_NANOS) {
       activeSinceNanos = nowNanos;
-      polls.values().forEach(poll -> poll.report = null);
+      for (Poll poll : polls.values()) {
+        poll.report = null;
+        poll.isUnreachable = false;
+      }
     }
     lastActiveNanos = nowNanos;
     sendRequests(ACTIVE_INTERVAL_NANOS);
     return nowNanos - activeSinceNanos > REPLY_WAIT_NANOS
-        || ring.getMembers().stream()
-            .allMatch(it -> findReport(it) != null || context.directory.isDown(it.diskId()));
+        || polls.values().stream().allMatch(poll -> poll.report != null || poll.isUnreachable);
   }
 
   private void sendRequests(long intervalNanos) {
     long nowNanos = context.scheduler.getNanos();
     polls.forEach(
         (member, poll) -> {
-          if (context.directory.isDown(member.diskId())) {
-            poll.report = null;
-          } else if (!poll.isPending && nowNanos - poll.requestNanos >= intervalNanos) {
+          if (!poll.isPending && nowNanos - poll.requestNanos >= intervalNanos) {
             poll.isPending = true;
             poll.requestNanos = nowNanos;
             links.call(
@@ -103,6 +104,7 @@ final class ReportPoller {
 
   private void handleReply(Poll poll, @Nullable Frame reply) {
     poll.isPending = false;
+    poll.isUnreachable = reply == null;
     poll.report = null;
     if (reply != null && reply.status() == Status.OK) {
       CutoffReport report = CutoffReport.decode(new ByteSource(reply.body()));

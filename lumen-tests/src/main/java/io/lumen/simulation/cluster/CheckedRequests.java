@@ -67,8 +67,7 @@ public final class CheckedRequests {
     var records = new RecordList();
     rows.forEach(row -> row.addTo(records));
     List<Version> versions = rows.stream().map(Version.Row::version).toList();
-    List<WriteAttempt> attempts =
-        versions.stream().map(version -> new WriteAttempt(gateway, version)).toList();
+    List<WriteAttempt> attempts = rows.stream().map(row -> new WriteAttempt(gateway, row)).toList();
     var request = cluster.getAvailability().beginWrite(gateway, records);
     cluster.trace("%s writes %s", gateway, versions);
     await(
@@ -176,6 +175,7 @@ public final class CheckedRequests {
 
   private final class WriteAttempt {
     final Router router;
+    final Version.Row row;
     final Version version;
     final long attemptIndex = attemptCount++;
 
@@ -185,8 +185,11 @@ public final class CheckedRequests {
     final int epochAtStart = cluster.getRings().getLatest().getEpoch();
     final boolean isCertainConflict;
 
-    WriteAttempt(Gateway gateway, Version version) {
-      this.version = version;
+    WriteAttempt(Gateway gateway, Version.Row row) {
+      this.row = row;
+      version = row.version();
+      version.minTime =
+          Math.min(version.minTime, row.resolveTime(cluster.getSimulation().getUnixMillis()));
       router = gateway.router();
       version.recordAttempt(router, attemptIndex);
       cluster.getSavedValues().recordAttempt(version);
@@ -227,6 +230,9 @@ public final class CheckedRequests {
       if (outcome != Outcome.CONFLICT) {
         cluster.getDurability().check(Invariant.P1, version.meter, written, "at " + outcome);
         version.meter.recordAcknowledgement(written, cluster.getSimulation().getNanos());
+        long maxTime = row.resolveTime(cluster.getSimulation().getUnixMillis());
+        version.meter.timedWrites.add(
+            new Meter.TimedWrite(written, maxTime, cluster.getSimulation().getNanos()));
       }
     }
 

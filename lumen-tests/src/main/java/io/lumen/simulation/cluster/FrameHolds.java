@@ -18,12 +18,12 @@ final class FrameHolds {
 
   /**
    * Returns the type by which faults select a frame. Relays and resets count as plain writes, and
-   * both kinds of fetch as one.
+   * all kinds of fetch as one.
    */
   static FrameType getTargetType(Frame frame) {
     return switch (frame.type()) {
       case RELAY_WRITE, RESET -> FrameType.WRITE;
-      case FETCH_CHANGES -> FrameType.FETCH_RECORDS;
+      case FETCH_CHANGES, FETCH_CUTOFF -> FrameType.FETCH_RECORDS;
       case SEAL -> FrameType.REPLICATE;
       default -> frame.type();
     };

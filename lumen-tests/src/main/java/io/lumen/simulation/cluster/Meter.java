@@ -42,6 +42,11 @@ public final class Meter {
 
   @Nullable ReplicatedVersion replicatedVersion;
 
+  /** An acknowledged write, which its homes have taken with a time of at most {@code maxTime}. */
+  record TimedWrite(KeyVersion version, long maxTime, long answerNanos) {}
+
+  final List<TimedWrite> timedWrites = new ArrayList<>();
+
   Meter(byte[] key) {
     this.key = key;
     partition = Partitions.compute(key);
@@ -161,6 +166,7 @@ public final class Meter {
   /** Lowers what must be kept to {@code version}, because an operator accepts data loss. */
   void acceptLossAbove(KeyVersion version) {
     acknowledgements.replaceAll((_, it) -> it.isAbove(version) ? version : it);
+    timedWrites.removeIf(write -> write.version().isAbove(version));
     readVersion = readVersion.isAbove(version) ? version : readVersion;
     replicatedVersion = null;
   }

@@ -50,6 +50,9 @@ public final class SeedRun {
   /** Every seed with remainder 1 writes again after its links have closed. */
   private static final int IDLE_SEED_INTERVAL = 5;
 
+  /** Every seed with a remainder below 4 also runs a {@link CutoffTraffic}. */
+  private static final int CUTOFF_SEED_INTERVAL = 7;
+
   /** One seed in this many ends with a {@link LoadPhase}. */
   private static final int SEEDS_PER_LOAD_PHASE = 4;
 
@@ -121,6 +124,11 @@ public final class SeedRun {
     cluster.getAvailability().start();
     var generations = new GenerationTraffic(cluster, workload, counters);
     generations.start();
+    Optional<CutoffTraffic> cutoffs =
+        simulation.getSeed() % CUTOFF_SEED_INTERVAL < 4
+            ? Optional.of(new CutoffTraffic(cluster, workload, counters))
+            : Optional.empty();
+    cutoffs.ifPresent(CutoffTraffic::start);
     workload.start();
     if (simulation.getSeed() % RECOVERY_SEED_INTERVAL == 0) {
       injectFaults(EnumSet.range(Fault.LOSSY_NETWORK, Fault.FULL_DISK), random.nextInt(2, 10));
@@ -166,6 +174,7 @@ public final class SeedRun {
     if (orphanCount > 0) {
       counters.put("clients with no live address", orphanCount);
     }
+    cutoffs.ifPresent(CutoffTraffic::checkCutoffsAndEnd);
     generations.checkReplay();
     workload.checkService();
     if (simulation.getSeed() % IDLE_SEED_INTERVAL == 1) {

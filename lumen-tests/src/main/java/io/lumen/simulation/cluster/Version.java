@@ -3,7 +3,9 @@ package io.lumen.simulation.cluster;
 import io.lumen.client.RecordList;
 import io.lumen.protocol.KeyVersion;
 import io.lumen.protocol.Records;
+import io.lumen.protocol.WriterTimes;
 import io.lumen.routing.Router;
+import java.time.Instant;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -11,9 +13,19 @@ import org.jspecify.annotations.Nullable;
 public final class Version {
   /** A version to write, with the receive time that it restores; 0 asks for the homes' clocks. */
   record Row(Version version, long receiveTime) {
+    /** Returns the time that a home stores for it while its clock is {@code unixMillis}. */
+    long resolveTime(long unixMillis) {
+      return receiveTime == 0 ? unixMillis / 1000 : receiveTime;
+    }
+
     void addTo(RecordList records) {
       KeyVersion written = version.keyVersion;
-      if (written.hasReading()) {
+      if (version.hasWriterTime) {
+        Instant time = Instant.ofEpochSecond(version.foreignReceiveTime);
+        records.add(
+            version.meter.key, written.generation(), written.sequence(), time, version.value);
+        return;
+      } else if (written.hasReading()) {
         records.add(version.meter.key, written.generation(), written.sequence(), version.value);
       } else {
         records.addTombstone(version.meter.key, written.generation(), written.sequence());
@@ -31,6 +43,12 @@ public final class Version {
 
   /** The receive time that every attempt restores, or 0. */
   long foreignReceiveTime;
+
+  /** Whether {@link #foreignReceiveTime} is sent as the writer's time. */
+  boolean hasWriterTime;
+
+  /** No home can have stored it with an earlier time, in Unix seconds. */
+  long minTime = Long.MAX_VALUE;
 
   int attemptCount;
   private int refusalCount;
@@ -53,7 +71,11 @@ public final class Version {
 
   /** Returns the size of its encoded record. */
   int computeSize() {
-    return Records.computeSize(meter.key.length, keyVersion.generation(), value.length);
+    return Records.computeSize(
+        meter.key.length,
+        keyVersion.generation(),
+        hasWriterTime ? foreignReceiveTime : WriterTimes.NONE,
+        value.length);
   }
 
   /** {@code attemptIndex} rises with each attempt of any version. */
@@ -94,6 +116,7 @@ public final class Version {
   /** Adds this version to a write whose outcome is not checked. */
   public void addUncheckedAttempt(RecordList records) {
     recordAttempt(null, 0);
+    minTime = 0;
     toRow().addTo(records);
   }
 

@@ -7,14 +7,18 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lumen.client.RecordList;
 import io.lumen.client.ScanPage;
+import io.lumen.protocol.Frame;
 import io.lumen.protocol.FrameType;
 import io.lumen.protocol.Outcome;
+import io.lumen.protocol.Partitions;
 import io.lumen.ring.Cutoff;
 import io.lumen.ring.CutoffRequest;
 import io.lumen.ring.PartitionRange;
 import io.lumen.routing.Router;
+import io.lumen.simulation.FrameRule;
 import io.lumen.simulation.SimulatedDisk;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -134,7 +138,11 @@ final class CutoffScript {
 
   /** Returns the value of {@link #KEY} in the cut-off, or an empty string. */
   String read() {
-    RecordList keys = new RecordList().addKey(toBytes(KEY));
+    return read(KEY);
+  }
+
+  String read(String key) {
+    RecordList keys = new RecordList().addKey(toBytes(key));
     RecordList records =
         cluster
             .join(submit(client, router -> router.getCutoffs().readEach(time, keys)))
@@ -166,6 +174,59 @@ final class CutoffScript {
       cursor = page.cursor();
     } while (cursor != 0);
     return values;
+  }
+
+  /** Returns a key whose first attempt is that of C. */
+  String findKeyOfLastThird() {
+    return IntStream.iterate(0, index -> index + 1)
+        .mapToObj(index -> KEY + index)
+        .filter(key -> Partitions.compute(toBytes(key)) > Partitions.COUNT * 3 / 4)
+        .findFirst()
+        .orElseThrow();
+  }
+
+  double getResultFraction(SimulatedNode node) {
+    return node.getNode().getCutoffs().measureUsage().getFirst().resultFraction();
+  }
+
+  /** Keeps repair from copying live records. */
+  List<FrameRule> dropRepair() {
+    return cluster.getNodes().stream()
+        .flatMap(node -> holds.drop(node, FrameType.FETCH_RECORDS).stream())
+        .toList();
+  }
+
+  /** Keeps every node from getting a page of these sources. */
+  List<FrameRule> blockFetchesTo(SimulatedNode... sources) {
+    return blockFetches(cluster.getNodes(), sources);
+  }
+
+  List<FrameRule> blockFetches(List<SimulatedNode> requesters, SimulatedNode... sources) {
+    List<FrameRule> rules = new ArrayList<>();
+    for (SimulatedNode requester : requesters) {
+      for (SimulatedNode source : sources) {
+        rules.add(
+            FrameRule.rewriteFrames(
+                requester.getAddress(),
+                source.getAddress(),
+                frame -> frame.type() == FrameType.FETCH_CUTOFF,
+                CutoffScript::clearEpoch));
+      }
+    }
+    rules.forEach(cluster.getNetwork()::addRule);
+    return rules;
+  }
+
+  /** The source then refuses the request, and the connection stays usable. */
+  private static Frame clearEpoch(Frame request) {
+    return new Frame(
+        request.type(),
+        request.status(),
+        request.requestId(),
+        0,
+        0,
+        request.durableCommit(),
+        request.body());
   }
 
   /** Replaces the node's disk by an empty one, and returns once the ring is stable again. */

@@ -1,0 +1,128 @@
+package io.lumen.simulation.cluster;
+
+import io.lumen.client.RecordList;
+import io.lumen.protocol.Frame;
+import io.lumen.protocol.FrameType;
+import io.lumen.protocol.KeyVersion;
+import io.lumen.ring.Cutoff;
+import io.lumen.ring.Ring;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.Stream;
+
+/** Checks C1 to C4 for the cut-offs of the rings that nodes adopt, and for what is read of them. */
+final class CutoffChecker implements NodeListener {
+  /** {@code time} is 0 for a key without a version. */
+  private record Answer(Optional<Version> version, long time) {}
+
+  /** What is known of the cut-off of one time. */
+  private static final class History {
+    long closingStartNanos = Long.MAX_VALUE;
+    boolean wasClosed;
+    boolean hasAbstention;
+    final Map<Meter, Answer> answers = new HashMap<>();
+  }
+
+  private final SimulatedCluster cluster;
+  private final Map<Long, History> historiesByTime = new HashMap<>();
+  private final Map<SimulatedNode, Ring> checkedRings = new HashMap<>();
+
+  CutoffChecker(SimulatedCluster cluster) {
+    this.cluster = cluster;
+  }
+
+  private History getHistory(long time) {
+    return historiesByTime.computeIfAbsent(time, _ -> new History());
+  }
+
+  @Override
+  @SuppressWarnings("ReferenceEquality") // Rings are immutable, and each instance is checked once.
+  public void onTask(SimulatedNode node) {
+    Ring ring = node.getRing();
+    if (ring != null && checkedRings.put(node, ring) != ring) {
+      ring.getCutoffs().cutoffs().forEach(cutoff -> checkEntry(ring, cutoff));
+    }
+  }
+
+  @Override
+  public void onRequest(SimulatedNode node, long senderDiskId, Frame request) {
+    if (request.type() == FrameType.FETCH_CUTOFF || request.type() == FrameType.GET_CUTOFF_REPORT) {
+      node.getNode().getCutoffs().measureUsage().stream()
+          .filter(usage -> !usage.abstentionCause().isEmpty())
+          .forEach(usage -> getHistory(usage.cutoff().time()).hasAbstention = true);
+    }
+  }
+
+  private void checkEntry(Ring ring, Cutoff cutoff) {
+    History history = getHistory(cutoff.time());
+    switch (cutoff.storedState()) {
+      case CLOSING -> {
+        Invariant.C1.check(
+            cluster.getSimulation().getUnixMillis() / 1000 > cutoff.time(),
+            "the closing began before its time: %s",
+            cutoff);
+        history.closingStartNanos =
+            Math.min(history.closingStartNanos, cluster.getSimulation().getNanos());
+      }
+      case CLOSED -> history.wasClosed = true;
+      case FAILED ->
+          Invariant.C4.check(
+              !ring.getMetadata().forcedEpochs().isEmpty()
+                  || (!history.wasClosed
+                      && (history.hasAbstention || cutoff.failure().contains("does not fit"))),
+              "%s has failed without a recovery, an abstention or a lack of capacity",
+              cutoff);
+      default -> {}
+    }
+  }
+
+  /** Checks a record that a read or a scan of the cut-off has returned for {@code meter}. */
+  void checkRecord(long time, Meter meter, RecordList records, int index) {
+    Invariant.P7.check(
+        Arrays.equals(meter.key, records.getKey(index)),
+        "the answer for %s has another key",
+        meter);
+    if (records.getVersion(index).equals(KeyVersion.NEVER_WRITTEN)) {
+      checkAbsence(time, meter);
+      return;
+    }
+    Version version = meter.identify(records.getBuffer(), records.getOffset(index));
+    Invariant.C1.check(
+        records.getReceiveTime(index) <= time && version.minTime <= time,
+        "the cut-off at %d has %s, whose time is %d",
+        time,
+        version,
+        Math.max(records.getReceiveTime(index), version.minTime));
+    checkAnswer(time, meter, new Answer(Optional.of(version), records.getReceiveTime(index)));
+  }
+
+  void checkAbsence(long time, Meter meter) {
+    checkAnswer(time, meter, new Answer(Optional.empty(), 0));
+  }
+
+  private void checkAnswer(long time, Meter meter, Answer answer) {
+    History history = getHistory(time);
+    Invariant.C3.check(history.wasClosed, "the cut-off at %d was read before it was closed", time);
+    Answer first = history.answers.putIfAbsent(meter, answer);
+    if (first != null) {
+      Invariant.C3.check(
+          first.equals(answer), "the cut-off at %d had %s, and now has %s", time, first, answer);
+      return;
+    }
+    KeyVersion version = answer.version().map(it -> it.keyVersion).orElse(KeyVersion.NEVER_WRITTEN);
+    Stream<Meter.TimedWrite> required =
+        meter.timedWrites.stream()
+            .filter(it -> it.maxTime() <= time && it.answerNanos() < history.closingStartNanos);
+    required.forEach(
+        write ->
+            Invariant.C2.check(
+                !write.version().isAbove(version),
+                "the cut-off at %d has %s#%s, but lacks %s",
+                time,
+                meter,
+                version,
+                write));
+  }
+}
