@@ -1,6 +1,5 @@
 package io.lumen.client;
 
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.lumen.network.NettyNetwork;
@@ -11,17 +10,17 @@ import io.lumen.security.AuthenticationMonitor;
 import io.lumen.security.Credentials;
 import io.netty.channel.EventLoop;
 import io.netty.util.concurrent.AbstractEventExecutor;
+import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
 
 /** The I/O thread of one client, and the passage of calls to it from other threads. */
-final class ClientEventLoop implements AutoCloseable {
+final class ClientEventLoop implements WorkerThread {
   private static final ThreadLocal<Boolean> IS_IO_THREAD = ThreadLocal.withInitial(() -> false);
-
-  /** Beside a latency of this length, waiting for a poll adds little. */
-  private static final long MIN_POLLED_LATENCY_NANOS = MILLISECONDS.toNanos(6);
 
   private final EventLoop eventLoop = NettyNetwork.startEventLoop("lumen-client");
   private final EventLoop handshakeLoop = NettyNetwork.startEventLoop("lumen-client-handshake");
@@ -36,16 +35,28 @@ final class ClientEventLoop implements AutoCloseable {
     scheduler.execute(() -> IS_IO_THREAD.set(true));
   }
 
-  Scheduler getScheduler() {
+  @Override
+  public Scheduler getScheduler() {
     return scheduler;
   }
 
-  Network getNetwork() {
+  @Override
+  public Network getNetwork() {
     return network;
   }
 
-  /** Call it after a failure: it throws if the credentials are the cause. */
-  void checkAuthentication() {
+  @Override
+  public RandomGenerator createRandom() {
+    return new SplittableRandom();
+  }
+
+  @Override
+  public void setFailureListener(Consumer<Throwable> listener) {
+    Thread.currentThread().setUncaughtExceptionHandler((thread, cause) -> listener.accept(cause));
+  }
+
+  @Override
+  public void checkAuthentication() {
     String reason = monitor.findFailureReason();
     if (reason != null) {
       throw new AuthenticationException(reason);
@@ -66,25 +77,13 @@ final class ClientEventLoop implements AutoCloseable {
     return CompletableFuture.supplyAsync(operation, eventLoop).thenCompose(future -> future);
   }
 
-  /**
-   * Runs a task on the I/O thread, without waking it if it is about to wake by itself. A wake-up
-   * costs more than a small request.
-   */
-  void execute(Runnable task, BooleanSupplier isWakeUpDue) {
+  /** A wake-up costs more than a small request. */
+  @Override
+  public void execute(Runnable task, BooleanSupplier isWakeUpDue) {
     ((AbstractEventExecutor) eventLoop).lazyExecute(task);
     // Checked after queueing the task, so that a wake-up that has just passed cannot miss it.
     if (!isWakeUpDue.getAsBoolean()) {
       scheduler.execute(() -> {});
-    }
-  }
-
-  /**
-   * After a slow call, frequent replies are polled for, instead of each waking the I/O thread. Call
-   * it on that thread.
-   */
-  void recordCallLatency(long latencyNanos) {
-    if (latencyNanos >= MIN_POLLED_LATENCY_NANOS) {
-      scheduler.pollInputFor(MIN_POLLED_LATENCY_NANOS);
     }
   }
 
@@ -100,14 +99,14 @@ final class ClientEventLoop implements AutoCloseable {
     }
   }
 
-  /** Returns whether a thread is ending, which Netty also does after an error of its own. */
-  boolean isShuttingDown() {
+  @Override
+  public boolean isShuttingDown() {
     return eventLoop.isShuttingDown() || handshakeLoop.isShuttingDown();
   }
 
-  /** As {@link #close}, without waiting, so the I/O thread may call it. */
+  @Override
   @SuppressWarnings("FutureReturnValueIgnored") // Nothing depends on the threads' end.
-  void beginClose() {
+  public void beginClose() {
     handshakeLoop.parent().shutdownGracefully(0, 1, SECONDS);
     eventLoop.parent().shutdownGracefully(0, 1, SECONDS);
   }

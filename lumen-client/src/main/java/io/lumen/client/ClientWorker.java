@@ -11,7 +11,6 @@ import io.lumen.routing.Topology;
 import io.lumen.security.Credentials;
 import java.time.Duration;
 import java.util.Set;
-import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
@@ -31,6 +30,9 @@ final class ClientWorker {
   private static final long CONNECT_POLL_NANOS = MILLISECONDS.toNanos(2);
   private static final long FULL_HEAP_RETRY_NANOS = MILLISECONDS.toNanos(50);
 
+  /** Beside a latency of this length, waiting for a poll adds little. */
+  private static final long MIN_POLLED_LATENCY_NANOS = MILLISECONDS.toNanos(6);
+
   static {
     // Resolving a class allocates, so the retry on a full heap must not be the first use.
     LockSupport.parkNanos(0);
@@ -45,7 +47,7 @@ final class ClientWorker {
     }
   }
 
-  final ClientEventLoop eventLoop;
+  final WorkerThread eventLoop;
 
   /** Completed by the thread's first task, so every call finds it complete. */
   private final CompletableFuture<State> state;
@@ -56,22 +58,27 @@ final class ClientWorker {
   /** What lives on the I/O thread. */
   record State(RemoteDirectory directory, Router router, BatchSplitter splitter) {}
 
-  /** Without a {@code topology} from another worker, requests must follow {@link #awaitRing}. */
-  ClientWorker(ClientOptions options, @Nullable Topology topology, RoleTracker roleTracker) {
+  /** Without a {@code topology} from another worker, requests must follow {@link #fetchRing}. */
+  ClientWorker(
+      ClientPlatform platform,
+      ClientOptions options,
+      @Nullable Topology topology,
+      RoleTracker roleTracker) {
     Credentials credentials = options.credentials();
     eventLoop =
-        new ClientEventLoop(
-            credentials == null
-                ? options
-                : options.withCredentials(
-                    credentials.withChannelListener(roleTracker::recordChannel)));
+        platform
+            .threadFactory()
+            .apply(
+                credentials == null
+                    ? options
+                    : options.withCredentials(
+                        credentials.withChannelListener(roleTracker::recordChannel)));
     state = new CompletableFuture<>();
     eventLoop
         .getScheduler()
         .execute(
             () -> {
-              Thread.currentThread()
-                  .setUncaughtExceptionHandler((thread, cause) -> stopAfterFailure(cause));
+              eventLoop.setFailureListener(this::stopAfterFailure);
               state.complete(createState(options, topology, roleTracker));
             });
   }
@@ -83,7 +90,7 @@ final class ClientWorker {
         new RemoteDirectory(
             scheduler,
             eventLoop.getNetwork(),
-            new SplittableRandom(),
+            eventLoop.createRandom(),
             options.seeds(),
             options.timeout().toNanos(),
             options.credentials() == null ? null : roleTracker::recordRole);
@@ -95,7 +102,7 @@ final class ClientWorker {
             options.timeout().toNanos(), options.linger().toNanos(), options.maxPendingBytes());
     var router =
         Router.forClient(
-            scheduler, eventLoop.getNetwork(), directory, config, new SplittableRandom());
+            scheduler, eventLoop.getNetwork(), directory, config, eventLoop.createRandom());
     BatchSplitter.PartWriter writer = router::write;
     Executor timeoutExecutor = task -> scheduler.schedule(config.timeoutNanos(), task);
     return new State(
@@ -113,24 +120,26 @@ final class ClientWorker {
     return failure != null;
   }
 
-  /** Waits until a seed has supplied the ring. */
-  void awaitRing(Duration timeout) {
-    long deadlineNanos = System.nanoTime() + timeout.toNanos();
+  /** Returns a future that completes when a seed has supplied the ring. */
+  CompletableFuture<Boolean> fetchRing(Duration timeout) {
+    long deadlineNanos = getNanos() + timeout.toNanos();
     var found = new CompletableFuture<Boolean>();
-    ClientEventLoop.await(
-        () ->
-            submitCall(
-                current -> {
-                  pollRing(current.directory(), deadlineNanos, found);
-                  return found;
-                }));
+    return submitCall(
+        current -> {
+          pollRing(current.directory(), deadlineNanos, found);
+          return found;
+        });
+  }
+
+  long getNanos() {
+    return eventLoop.getScheduler().getNanos();
   }
 
   private void pollRing(
       RemoteDirectory directory, long deadlineNanos, CompletableFuture<Boolean> found) {
     if (directory.getRing() != null) {
       found.complete(true);
-    } else if (System.nanoTime() - deadlineNanos >= 0) {
+    } else if (getNanos() - deadlineNanos >= 0) {
       String detail = "no seed supplied a ring; " + directory.getLastFailure();
       found.completeExceptionally(new LumenException(Outcome.UNAVAILABLE, detail));
     } else {
@@ -169,19 +178,26 @@ final class ClientWorker {
     if (hasFailed()) {
       return;
     }
-    long startNanos = System.nanoTime();
+    long startNanos = getNanos();
     try {
       operation
           .apply(state.join())
           .whenComplete(
               (result, cause) -> {
-                eventLoop.recordCallLatency(System.nanoTime() - startNanos);
+                recordCallLatency(getNanos() - startNanos);
                 endCall(call, result, cause);
               });
     } catch (IllegalArgumentException e) {
       endCall(call, null, e);
     } catch (RuntimeException | Error e) {
       stopAfterFailure(e);
+    }
+  }
+
+  /** After a slow call, frequent replies are polled for, instead of each waking the thread. */
+  private void recordCallLatency(long latencyNanos) {
+    if (latencyNanos >= MIN_POLLED_LATENCY_NANOS) {
+      eventLoop.getScheduler().pollInputFor(MIN_POLLED_LATENCY_NANOS);
     }
   }
 

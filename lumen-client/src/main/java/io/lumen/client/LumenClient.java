@@ -61,7 +61,8 @@ public final class LumenClient implements AutoCloseable {
   private final RequestSubmitter submitter;
 
   private LumenClient(ClientOptions options) {
-    submitter = new RequestSubmitter(options);
+    submitter = new RequestSubmitter(ClientPlatform.createSystemPlatform(), options);
+    submitter.workers.awaitConnection();
   }
 
   /** Connects with default settings to seeds of the form {@code HOST:PORT[,HOST:PORT...]}. */

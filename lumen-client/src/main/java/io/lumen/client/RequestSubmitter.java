@@ -28,17 +28,17 @@ final class RequestSubmitter {
 
   private final Backpressure writeBackpressure;
   private final Backpressure readBackpressure;
-  private final WorkerPool workers;
+  final WorkerPool workers;
   private final Duration maxBlock;
   private final StatisticsRecorder writes = new StatisticsRecorder();
   private final StatisticsRecorder reads = new StatisticsRecorder();
 
-  /** Connects, and waits for the ring. */
-  RequestSubmitter(ClientOptions options) {
+  /** Calls must follow {@link WorkerPool#connect}. */
+  RequestSubmitter(ClientPlatform platform, ClientOptions options) {
     writeBackpressure = new Backpressure(options.maxPendingBytes());
     readBackpressure = new Backpressure(options.maxPendingBytes());
     maxBlock = Objects.requireNonNullElse(options.maxBlock(), options.timeout());
-    workers = new WorkerPool(options, writeBackpressure, readBackpressure);
+    workers = new WorkerPool(platform, options, writeBackpressure, readBackpressure);
   }
 
   CompletableFuture<List<Outcome>> submitWrite(RecordList records) {
@@ -229,7 +229,7 @@ final class RequestSubmitter {
     final Backpressure backpressure;
 
     /** The deadline runs from here, so it includes the wait for a busy I/O thread. */
-    final long startNanos = System.nanoTime();
+    final long startNanos;
 
     /** Null once the router has copied the records that have no answer yet. */
     @Nullable RecordList snapshot;
@@ -245,6 +245,7 @@ final class RequestSubmitter {
 
     AdmittedCall(ClientWorker worker, Backpressure backpressure, RecordList snapshot) {
       this.worker = worker;
+      startNanos = worker.getNanos();
       this.backpressure = backpressure;
       this.snapshot = snapshot;
       recordBytes = snapshot.getByteCount();

@@ -7,8 +7,6 @@ import io.lumen.protocol.Versions;
 import io.lumen.ring.Ring;
 import io.lumen.routing.Router;
 import io.lumen.routing.Topology;
-import java.lang.management.ManagementFactory;
-import java.lang.management.ThreadMXBean;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -26,20 +24,16 @@ final class WorkerPool {
   /** While the cause of a failure lasts, calls fail at once instead of each starting a thread. */
   private static final long MIN_REPLACEMENT_INTERVAL_NANOS = MILLISECONDS.toNanos(100);
 
-  /** The lookup takes a lock of the whole JVM, for which no I/O thread may wait. */
-  private final ThreadMXBean threads = ManagementFactory.getThreadMXBean();
-
   final RoleTracker roleTracker = new RoleTracker();
   final KeyRanges keyRanges = new KeyRanges();
 
+  private final ClientPlatform platform;
   private final ClientOptions options;
   private final Backpressure writes;
   private final Backpressure reads;
   private final List<ClientWorker> workers = new ArrayList<>();
 
-  /** One core is left for the application. */
-  private final WorkerCount workerCount =
-      new WorkerCount(Math.min(MAX_WORKER_COUNT, Runtime.getRuntime().availableProcessors() - 1));
+  private final WorkerCount workerCount;
 
   private @Nullable Topology topology;
 
@@ -48,21 +42,34 @@ final class WorkerPool {
 
   private volatile int activeCount = 1;
   private int nextIndex;
-  private long replacementNanos = System.nanoTime();
+  private long replacementNanos;
 
-  /** Connects, and waits for the ring. */
-  WorkerPool(ClientOptions options, Backpressure writes, Backpressure reads) {
+  /** Starts the first worker. Calls must follow the completion of {@link #connect}. */
+  WorkerPool(
+      ClientPlatform platform, ClientOptions options, Backpressure writes, Backpressure reads) {
+    this.platform = platform;
     this.options = options;
     this.writes = writes;
     this.reads = reads;
-    ClientWorker first = startWorker(0);
-    workers.add(first);
+    // One core is left for the application.
+    workerCount = new WorkerCount(Math.min(MAX_WORKER_COUNT, platform.processorCount() - 1));
+    workers.add(startWorker(0));
+    replacementNanos = workers.get(0).getNanos();
+  }
+
+  /** Returns a future that completes once the ring is known. */
+  CompletableFuture<Boolean> connect() {
+    return getWorker(0).fetchRing(options.timeout()).thenApply(unused -> findTopology() != null);
+  }
+
+  /** Waits for {@link #connect}. If that fails, it ends the worker's thread. */
+  void awaitConnection() {
+    WorkerThread firstThread = getWorker(0).eventLoop;
     try {
-      first.awaitRing(options.timeout());
-      topology = findTopology();
+      ClientEventLoop.await(this::connect);
     } catch (RuntimeException e) {
-      first.eventLoop.close();
-      first.eventLoop.checkAuthentication();
+      firstThread.close();
+      firstThread.checkAuthentication();
       throw e;
     }
   }
@@ -79,8 +86,9 @@ final class WorkerPool {
     while (workerIndex >= workers.size()) {
       workers.add(startWorker(workers.size()));
     }
-    if (workers.get(workerIndex).hasFailed() && System.nanoTime() - replacementNanos >= 0) {
-      replacementNanos = System.nanoTime() + MIN_REPLACEMENT_INTERVAL_NANOS;
+    ClientWorker worker = workers.get(workerIndex);
+    if (worker.hasFailed() && worker.getNanos() - replacementNanos >= 0) {
+      replacementNanos = worker.getNanos() + MIN_REPLACEMENT_INTERVAL_NANOS;
       workers.set(workerIndex, startWorker(workerIndex));
     }
     return workers.get(workerIndex);
@@ -122,7 +130,7 @@ final class WorkerPool {
 
   @SuppressWarnings("FutureReturnValueIgnored") // A failed worker is replaced.
   private ClientWorker startWorker(int index) {
-    var worker = new ClientWorker(options, findTopology(), roleTracker);
+    var worker = new ClientWorker(platform, options, findTopology(), roleTracker);
     worker.submitCall(
         state -> {
           state.router().setRouterCount(() -> activeCount);
@@ -147,11 +155,11 @@ final class WorkerPool {
 
   private void sampleLoad(Scheduler scheduler) {
     long startNanos = scheduler.getNanos();
-    long startCpuNanos = threads.getCurrentThreadCpuTime();
+    long startCpuNanos = platform.threadCpuClock().getAsLong();
     scheduler.schedule(
         LOAD_SAMPLE_NANOS,
         () -> {
-          double cpuNanos = (double) (threads.getCurrentThreadCpuTime() - startCpuNanos);
+          double cpuNanos = (double) (platform.threadCpuClock().getAsLong() - startCpuNanos);
           activeCount =
               workerCount.recordLoad(cpuNanos / (double) (scheduler.getNanos() - startNanos));
           keyRanges.setWorkerCount(activeCount);

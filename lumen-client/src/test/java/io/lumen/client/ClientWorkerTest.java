@@ -15,6 +15,7 @@ class ClientWorkerTest {
   private final ServerSocket silentSeed = new ServerSocket(0, 1, InetAddress.getLoopbackAddress());
   private final ClientWorker worker =
       new ClientWorker(
+          ClientPlatform.createSystemPlatform(),
           ClientOptions.forSeeds("127.0.0.1:" + silentSeed.getLocalPort()),
           null,
           new RoleTracker());
