@@ -92,7 +92,7 @@ public final class AccessControl {
     }
     try {
       if (usesTls()) {
-        tls = NodeTls.loadVerified(requireNonNull(files));
+        tls = getTls().reload(requireNonNull(files));
       }
     } catch (IllegalArgumentException e) {
       errors.add(e.getMessage());

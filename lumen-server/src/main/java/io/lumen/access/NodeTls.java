@@ -2,11 +2,13 @@ package io.lumen.access;
 
 import io.lumen.security.ClientTls;
 import io.lumen.security.CredentialFiles;
+import io.lumen.security.Secret;
 import io.netty.channel.embedded.EmbeddedChannel;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.util.concurrent.Future;
 import java.io.IOException;
 import java.io.InputStream;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
@@ -24,25 +26,50 @@ import java.util.stream.Stream;
  * One version of a node's certificate, key and trusted authorities.
  *
  * @param expiry when the first certificate of the node's chain expires, its authority included
+ * @param fileDigests of the files that it was loaded from, or empty if they changed meanwhile
  */
-record NodeTls(ServerTls server, ClientTls client, Instant expiry) {
+record NodeTls(ServerTls server, ClientTls client, Instant expiry, List<ByteBuffer> fileDigests) {
   /** Throws {@link IllegalArgumentException}, naming the file, if one is missing or invalid. */
   private static NodeTls load(CredentialFiles files) {
+    List<ByteBuffer> digests = digestFiles(files);
     ClientTls client = ClientTls.createSupplier(files.getAuthorityCertificate()).get();
     // This checks node.crt, so that ServerTls can attribute any failure to node.key.
     Instant expiry = readExpiry(files);
-    return new NodeTls(new ServerTls(files), client, expiry);
+    var server = new ServerTls(files);
+    return new NodeTls(
+        server, client, expiry, digests.equals(digestFiles(files)) ? digests : List.of());
   }
 
-  /** As {@link #loadVerified}, but accepts an expired certificate, which makes a node not ready. */
+  private static List<ByteBuffer> digestFiles(CredentialFiles files) {
+    return Stream.of(
+            files.getAuthorityCertificate(), files.getNodeCertificate(), files.getNodeKey())
+        .map(NodeTls::digestFile)
+        .toList();
+  }
+
+  private static ByteBuffer digestFile(Path file) {
+    try {
+      return Secret.computeDigest(Files.readAllBytes(file));
+    } catch (IOException e) {
+      throw CredentialFiles.createReadFailure(file, e);
+    }
+  }
+
+  /** As {@link #reload}, but accepts an expired certificate, which makes a node not ready. */
   static NodeTls loadAtStart(CredentialFiles files) {
     NodeTls tls = load(files);
     return tls.expiry.isAfter(Instant.now()) ? verifyHandshake(tls, files) : tls;
   }
 
-  /** As {@link #load}, but also throws unless a node with these files could connect to itself. */
-  static NodeTls loadVerified(CredentialFiles files) {
-    return verifyHandshake(load(files), files);
+  /**
+   * Returns this version if it is valid and the files are unchanged, because loading them takes 100
+   * ms of CPU. Otherwise as {@link #load}, but also throws unless a node with these files could
+   * connect to itself.
+   */
+  NodeTls reload(CredentialFiles files) {
+    return expiry.isAfter(Instant.now()) && fileDigests.equals(digestFiles(files))
+        ? this
+        : verifyHandshake(load(files), files);
   }
 
   private static NodeTls verifyHandshake(NodeTls tls, CredentialFiles files) {
