@@ -20,7 +20,7 @@ import javax.net.ssl.SSLException;
  */
 final class BulkTls extends ChannelInboundHandlerAdapter {
   /** Bounds the plaintext of the incomplete record that the engine keeps from earlier reads. */
-  private static final int MAX_RECORD_BYTES = 16 << 10;
+  static final int MAX_RECORD_BYTES = 16 << 10;
 
   /** Above the high mark, {@link SslHandler} splits a flush into several system calls. */
   private static final WriteBufferWaterMark WATER_MARK =
@@ -67,17 +67,27 @@ final class BulkTls extends ChannelInboundHandlerAdapter {
     ByteBuf plaintext = tlsContext.alloc().directBuffer(source.remaining() + MAX_RECORD_BYTES);
     try {
       ByteBuffer target = plaintext.nioBuffer(0, plaintext.capacity());
-      SSLEngineResult result;
-      do {
-        result = engine.unwrap(source, target);
-      } while (source.hasRemaining() && result.bytesConsumed() > 0);
-      if (source.hasRemaining() && !engine.isInboundDone()) {
-        throw new SSLException("The TLS engine consumed no input: " + result);
-      }
+      decrypt(source, target);
       return plaintext.writerIndex(target.position()).retain();
     } finally {
       plaintext.release();
     }
+  }
+
+  /** Consumes all of {@code source}. One thread at a time may call it, beside the channel's own. */
+  void decrypt(ByteBuffer source, ByteBuffer target) throws SSLException {
+    SSLEngineResult result;
+    do {
+      result = engine.unwrap(source, target);
+    } while (source.hasRemaining() && result.bytesConsumed() > 0);
+    if (source.hasRemaining() && !engine.isInboundDone()) {
+      throw new SSLException("The TLS engine consumed no input: " + result);
+    }
+  }
+
+  /** Returns whether the remote end's close_notify has been decrypted. */
+  boolean isInboundDone() {
+    return engine.isInboundDone();
   }
 
   @Override

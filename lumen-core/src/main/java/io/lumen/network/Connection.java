@@ -2,6 +2,7 @@ package io.lumen.network;
 
 import io.lumen.protocol.Frame;
 import io.lumen.protocol.Role;
+import org.jspecify.annotations.Nullable;
 
 /** An ordered, reliable stream of frames. All methods run on the owner's event loop. */
 public interface Connection {
@@ -29,6 +30,15 @@ public interface Connection {
    * also while its output is queued, because it carries replies too.
    */
   default void prioritize() {}
+
+  /**
+   * Keeps the body of the frame that is being delivered valid until the returned action runs, at
+   * the latest in the next task. Returns null unless workers have read the frame, which shows that
+   * the event loop is saturated.
+   */
+  default @Nullable Runnable retainFrame() {
+    return null;
+  }
 
   /** Returns whether input arrives faster than this end reads it. */
   default boolean hasInputBacklog() {

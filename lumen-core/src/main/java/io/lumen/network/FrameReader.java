@@ -21,6 +21,9 @@ final class FrameReader {
   /** The undelivered input, from the start of a frame. Null if there is none. */
   private @Nullable ByteBuf buffered;
 
+  /** The buffer of the frame that is being delivered. */
+  private @Nullable ByteBuf source;
+
   FrameReader(ByteBufAllocator allocator, BooleanSupplier isReady, Consumer<Frame> consumer) {
     this.allocator = allocator;
     this.isReady = isReady;
@@ -65,6 +68,7 @@ final class FrameReader {
     }
     ByteBuffer bytes = toByteBuffer(input);
     int offset = 0;
+    source = input;
     while (bytes.limit() - offset >= Frame.HEADER_BYTES && isReady.getAsBoolean()) {
       int size = readFrameSize(bytes, offset);
       if (size > bytes.limit() - offset) {
@@ -74,7 +78,17 @@ final class FrameReader {
       consumer.accept(Frame.decode(bytes, offset));
       offset += size;
     }
+    source = null;
     return offset > 0;
+  }
+
+  /** See {@link Connection#retainFrame}. */
+  @SuppressWarnings("ReferenceEquality") // Buffers with the same content are equal.
+  @Nullable Runnable retainFrame() {
+    // Undelivered input may still be moved to the start of the buffer.
+    return source == null || (source == buffered && source.isReadable())
+        ? null
+        : source.retain()::release;
   }
 
   private static int readFrameSize(ByteBuffer bytes, int offset) {

@@ -3,7 +3,6 @@ package io.lumen.network;
 import io.netty.channel.DefaultSelectStrategyFactory;
 import io.netty.channel.IoHandle;
 import io.netty.channel.IoHandler;
-import io.netty.channel.IoHandlerContext;
 import io.netty.channel.IoHandlerFactory;
 import io.netty.channel.IoOps;
 import io.netty.channel.IoRegistration;
@@ -17,7 +16,11 @@ import io.netty.channel.epoll.EpollIoOps;
  * but still counts it as added, so the next wait for writability fails with ENOENT and truncates
  * the reply. An edge-triggered mask without events keeps it added, and causes no repeated wake-ups.
  */
-record HalfCloseEpollHandler(IoHandler delegate) implements IoHandler {
+final class HalfCloseEpollHandler extends ForwardingIoHandler {
+  private HalfCloseEpollHandler(IoHandler delegate) {
+    super(delegate);
+  }
+
   static IoHandlerFactory createFactory(int maxEventCount) {
     IoHandlerFactory factory =
         EpollIoHandler.newFactory(maxEventCount, DefaultSelectStrategyFactory.INSTANCE);
@@ -26,37 +29,7 @@ record HalfCloseEpollHandler(IoHandler delegate) implements IoHandler {
 
   @Override
   public IoRegistration register(IoHandle handle) throws Exception {
-    return new Registration(delegate.register(handle));
-  }
-
-  @Override
-  public void initialize() {
-    delegate.initialize();
-  }
-
-  @Override
-  public int run(IoHandlerContext context) {
-    return delegate.run(context);
-  }
-
-  @Override
-  public void prepareToDestroy() {
-    delegate.prepareToDestroy();
-  }
-
-  @Override
-  public void destroy() {
-    delegate.destroy();
-  }
-
-  @Override
-  public void wakeup() {
-    delegate.wakeup();
-  }
-
-  @Override
-  public boolean isCompatible(Class<? extends IoHandle> handleType) {
-    return delegate.isCompatible(handleType);
+    return new Registration(super.register(handle));
   }
 
   private record Registration(IoRegistration delegate) implements IoRegistration {

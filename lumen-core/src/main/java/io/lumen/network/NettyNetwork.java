@@ -7,6 +7,7 @@ import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
+import io.netty.channel.IoHandlerFactory;
 import io.netty.channel.epoll.Epoll;
 import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.channel.nio.NioIoHandler;
@@ -19,6 +20,7 @@ import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -75,6 +77,23 @@ public final class NettyNetwork implements Network {
             ? HalfCloseEpollHandler.createFactory(maxSocketsPerTurn)
             : NioIoHandler.newFactory();
     return PollingEventLoop.create(threadFactory, ioFactory);
+  }
+
+  /**
+   * Creates the event loop of a node, on epoll. While {@code isSaturated}, {@code workers} read
+   * about {@code maxTurnBytes} for it in each turn.
+   */
+  public static EventLoop startNodeEventLoop(
+      String threadName, WorkerThreads workers, BooleanSupplier isSaturated, long maxTurnBytes) {
+    if (workers.getWorkerCount() == 0) {
+      return startEventLoop(threadName, NODE_SOCKETS_PER_TURN);
+    }
+    IoHandlerFactory epoll = HalfCloseEpollHandler.createFactory(NODE_SOCKETS_PER_TURN);
+    return PollingEventLoop.create(
+        new DefaultThreadFactory(threadName, true),
+        executor ->
+            new ReadAheadHandler(
+                epoll.newHandler(executor), executor, workers, isSaturated, maxTurnBytes));
   }
 
   /** Closes the loop's channels, and waits for its thread to end. */

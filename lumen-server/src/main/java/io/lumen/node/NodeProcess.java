@@ -12,8 +12,8 @@ import io.lumen.network.Address;
 import io.lumen.network.ClientBufferLimiter;
 import io.lumen.network.NettyNetwork;
 import io.lumen.network.NettyScheduler;
-import io.lumen.network.Network;
 import io.lumen.network.Scheduler;
+import io.lumen.network.WorkerThreads;
 import io.lumen.protocol.Versions;
 import io.lumen.resp.RespService;
 import io.lumen.routing.RouterConfig;
@@ -61,9 +61,9 @@ public final class NodeProcess implements AutoCloseable {
   private static final StorageConfig SCRATCH_STORAGE =
       new StorageConfig(48 << 20, 2 << 20, true, 4 << 20, 2 << 20, 4 << 20, false);
 
-  private final EventLoop eventLoop =
-      NettyNetwork.startEventLoop("lumen-event-loop", Network.NODE_SOCKETS_PER_TURN);
-  private final Scheduler scheduler = new NettyScheduler(eventLoop);
+  private final WorkerThreads workers;
+  private final EventLoop eventLoop;
+  private final Scheduler scheduler;
   private final CompletableFuture<Optional<StopReason>> stopReason = new CompletableFuture<>();
 
   /** Run last to first by {@link #close}. */
@@ -73,15 +73,27 @@ public final class NodeProcess implements AutoCloseable {
   private Runnable credentialsReload = () -> {};
   private BooleanSupplier votingState = () -> false;
 
-  private NodeProcess(boolean isScratch) {
+  private NodeProcess(EventLoop eventLoop, WorkerThreads workers, boolean isScratch) {
+    this.eventLoop = eventLoop;
+    this.workers = workers;
     this.isScratch = isScratch;
+    scheduler = new NettyScheduler(eventLoop);
     closeActions.push(() -> NettyNetwork.stopEventLoop(eventLoop));
   }
 
   /** Recovers the data directory, opens the ports, and returns while the node finds its cluster. */
   public static NodeProcess start(NodeConfig config, ListenerConfig listener, Path dataDirectory)
       throws IOException {
-    return start(config, listener, dataDirectory, false);
+    FailStop.installPolicy();
+    var workers =
+        new WorkerThreads(ResourcePlan.countWorkers(Runtime.getRuntime().availableProcessors()));
+    return start(
+        config,
+        listener,
+        dataDirectory,
+        workers,
+        SaturationDetector.forCallingThread(workers),
+        false);
   }
 
   /**
@@ -90,16 +102,26 @@ public final class NodeProcess implements AutoCloseable {
    */
   public static NodeProcess startScratch(
       NodeConfig config, ListenerConfig listener, Path dataDirectory) throws IOException {
-    return start(config, listener, dataDirectory, true);
+    FailStop.installPolicy();
+    return start(config, listener, dataDirectory, WorkerThreads.NONE, () -> false, true);
   }
 
-  private static NodeProcess start(
-      NodeConfig config, ListenerConfig listener, Path dataDirectory, boolean isScratch)
+  /** The event loop uses {@code workers} while {@code isSaturated}, which it calls in each turn. */
+  static NodeProcess start(
+      NodeConfig config,
+      ListenerConfig listener,
+      Path dataDirectory,
+      WorkerThreads workers,
+      BooleanSupplier isSaturated,
+      boolean isScratch)
       throws IOException {
-    FailStop.installPolicy();
-    var process = new NodeProcess(isScratch);
+    ResourcePlan plan = planResources(config);
+    EventLoop eventLoop =
+        NettyNetwork.startNodeEventLoop(
+            "lumen-event-loop", workers, isSaturated, plan.getReadAheadBytes());
+    var process = new NodeProcess(eventLoop, workers, isScratch);
     try {
-      process.open(config, listener, dataDirectory);
+      process.open(config, plan, listener, dataDirectory);
     } catch (IOException | RuntimeException e) {
       process.close();
       throw e;
@@ -107,12 +129,12 @@ public final class NodeProcess implements AutoCloseable {
     return process;
   }
 
-  private void open(NodeConfig config, ListenerConfig listener, Path dataDirectory)
+  private void open(
+      NodeConfig config, ResourcePlan plan, ListenerConfig listener, Path dataDirectory)
       throws IOException {
     AccessControl access = listener.loadAccessControl();
     var address = new Address(config.address().host(), listener.bindPort());
     InetAddress bindAddress = InetAddress.getByName(listener.bindHost());
-    ResourcePlan plan = planResources(config);
     var admission = new ConnectionAdmission(plan.descriptors, scheduler);
     var random = new SplittableRandom(new SecureRandom().nextLong());
     RecordStore store =
@@ -224,7 +246,7 @@ public final class NodeProcess implements AutoCloseable {
         (isScratch ? SCRATCH_STORAGE : plan.storage).withMovedDirectory(config.isMovedDirectory());
     FileDisk disk = FileDisk.open(dataDirectory, scheduler);
     RecordStore opened =
-        RecordStore.open(disk, storage, config.name(), config.rack(), random, scheduler);
+        RecordStore.open(disk, storage, config.name(), config.rack(), random, scheduler, workers);
     if (opened.getLossReason() != null) {
       LOG.atLevel(opened.wasEmpty() ? Level.INFO : Level.WARN)
           .log("Taking a new disk ID. {}", opened.getLossReason());

@@ -42,6 +42,11 @@ public final class ResourcePlan {
 
   private static final long MIN_TABLE_BYTES = 16 * MIB;
 
+  private static final long MAX_READ_AHEAD_BYTES = 8 * MIB;
+
+  /** With this many, the event loop's own steps take most of a turn. */
+  private static final int MAX_WORKER_COUNT = 7;
+
   final StorageConfig storage;
   final GatewayLimits gateway;
   final DescriptorBudget descriptors;
@@ -137,6 +142,16 @@ public final class ResourcePlan {
   /** For page tables, and for the peer port's socket buffers, which credit bounds. */
   private long getReserveBytes() {
     return memoryBytes / 64;
+  }
+
+  /** Returns the input of one turn. Two turns are in flight, in place of those socket buffers. */
+  long getReadAheadBytes() {
+    return Math.min(getReserveBytes() / 8, MAX_READ_AHEAD_BYTES);
+  }
+
+  /** Returns the threads that help a saturated event loop. The small profile's JVM has one CPU. */
+  static int countWorkers(int cpuCount) {
+    return Math.min(cpuCount - 1, MAX_WORKER_COUNT);
   }
 
   private long sumBytesBesidesStorage() {

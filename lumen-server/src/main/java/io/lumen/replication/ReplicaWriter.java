@@ -16,14 +16,14 @@ import io.lumen.protocol.OutcomeCodes;
 import io.lumen.protocol.RecordBatch;
 import io.lumen.protocol.Status;
 import io.lumen.protocol.Versions;
-import io.lumen.protocol.WriterTimes;
 import io.lumen.ring.ReplicaSet;
 import io.lumen.storage.Admission;
-import io.lumen.storage.NativeRecordBatch;
+import io.lumen.storage.BatchWrite;
 import io.lumen.storage.WriteResult;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.BitSet;
+import java.util.List;
 
 /**
  * Stores coordinators' writes as one home replica. A write that finds the open commit full waits
@@ -37,20 +37,22 @@ public final class ReplicaWriter {
   private static final long RETRY_DELAY_NANOS = MILLISECONDS.toNanos(2);
   private static final int WAITING_OVERHEAD_BYTES = 256;
 
+  /** Leaves space for the copies with which cleaning follows a run. */
+  private static final int RUNS_PER_COMMIT_BUFFER = 8;
+
   private final NodeContext context;
   private final VotingState voting;
   private final EpochFence epochFence;
   private final long maxWaitingBytes;
-  private final RecordBatch batch = new NativeRecordBatch();
-  private final WriteResult[] results = new WriteResult[RecordBatch.MAX_RECORDS];
+  private final BatchWrite singleRecords = new BatchWrite();
+  private final WriteGroup group = new WriteGroup();
   private final ArrayDeque<WaitingWrite> waitingWrites = new ArrayDeque<>();
   private final BitSet sealedIndexes = new BitSet();
   private final BitSet futureIndexes = new BitSet();
   private final GenerationLog generationLog = new GenerationLog();
   private long waitingBytes;
 
-  private record WaitingWrite(
-      Call call, Frame frame, Acknowledgements acknowledgements, long deadlineNanos) {}
+  private record WaitingWrite(Write write, long deadlineNanos) {}
 
   public ReplicaWriter(
       NodeContext context, VotingState voting, EpochFence epochFence, long maxWaitingBytes) {
@@ -62,17 +64,83 @@ public final class ReplicaWriter {
 
   /** Handles the frames for which {@link FrameType#isReplication} is true. */
   public void handleWrite(Call call, Frame frame, Acknowledgements acknowledgements) {
-    call.caller().getAudit().observeWrite(frame, batch.wrapRecords(frame.body()));
-    if (waitingWrites.isEmpty() && tryApply(call, frame, acknowledgements)) {
+    boolean isFirst = group.isEmpty();
+    if (frame.type() != FrameType.REPLICATE || !group.tryAddWrite(call, frame, acknowledgements)) {
+      drainGroup();
+      var write = new Write(call, frame, acknowledgements, singleRecords);
+      write.indexRecords();
+      write.auditRecords();
+      applyOrQueue(write);
+    } else if (group.isFull()) {
+      drainGroup();
+    } else if (isFirst) {
+      context.scheduler.execute(this::drainGroup);
+    }
+  }
+
+  private void drainGroup() {
+    if (!group.isEmpty()) {
+      group.drainWrites(context.store.getWorkers(), this::applyGroup);
+    }
+  }
+
+  /** Applies each run of writes in parallel, or singly if it is short or has an unusual write. */
+  private void applyGroup(List<Write> writes) {
+    writes.forEach(Write::auditRecords);
+    for (int start = 0, end; start < writes.size(); start = end) {
+      end = findRunEnd(writes, start);
+      List<Write> run = writes.subList(start, end);
+      if (!tryApplyInParallel(run)) {
+        run.forEach(this::applyOrQueue);
+      }
+    }
+  }
+
+  /** A run ends with the write that fills the open commit, or an eighth of its buffer. */
+  private int findRunEnd(List<Write> writes, int start) {
+    long remainingBytes =
+        Math.min(
+            context.committer.getOpenCommitRemainingBytes(),
+            context.store.getCommitBufferBytes() / RUNS_PER_COMMIT_BUFFER);
+    int end = start;
+    do {
+      remainingBytes -= writes.get(end++).frame().getSize();
+    } while (end < writes.size() && remainingBytes > 0);
+    return end;
+  }
+
+  private boolean tryApplyInParallel(List<Write> run) {
+    sealedIndexes.clear();
+    for (Write write : run) {
+      context.seals.markBlockedWrites(write.getBatch(), sealedIndexes);
+      if (checkWrite(write) != Status.OK) {
+        return false;
+      }
+    }
+    updateGenerationLimit();
+    if (!waitingWrites.isEmpty()
+        || !sealedIndexes.isEmpty()
+        || isCommitterBusy()
+        || !context.store.tryWriteInParallel(run.stream().map(Write::records).toList())) {
+      return false;
+    }
+    run.forEach(write -> acknowledgeWrite(write, write.records().getRejectedCount() > 0));
+    return true;
+  }
+
+  private void applyOrQueue(Write write) {
+    if (waitingWrites.isEmpty() && tryApply(write)) {
       return;
     } else if (waitingBytes > maxWaitingBytes) {
-      call.replyPaced(Status.OVERLOADED);
+      write.call().replyPaced(Status.OVERLOADED);
       return;
     } else if (waitingWrites.isEmpty()) {
       scheduleRetry();
     }
+    Frame frame = write.frame();
     long deadlineNanos = context.scheduler.getNanos() + frame.getRemainingNanos();
-    waitingWrites.add(new WaitingWrite(call, frame.copy(), acknowledgements, deadlineNanos));
+    var copy = new Write(write.call(), frame.copy(), write.acknowledgements(), singleRecords);
+    waitingWrites.add(new WaitingWrite(copy, deadlineNanos));
     waitingBytes += frame.getSize() + WAITING_OVERHEAD_BYTES;
   }
 
@@ -83,79 +151,87 @@ public final class ReplicaWriter {
 
   private void applyWaitingWrites() {
     while (!waitingWrites.isEmpty()) {
-      WaitingWrite write = waitingWrites.element();
-      if (context.scheduler.getNanos() - write.deadlineNanos() >= 0) {
+      Write write = waitingWrites.element().write();
+      if (context.scheduler.getNanos() - waitingWrites.element().deadlineNanos() >= 0) {
         write.call().replyPaced(Status.OVERLOADED);
       } else {
-        batch.wrapRecords(write.frame().body());
-        if (!tryApply(write.call(), write.frame(), write.acknowledgements())) {
+        write.indexRecords();
+        if (!tryApply(write)) {
           scheduleRetry();
           return;
         }
       }
-      waitingBytes -= waitingWrites.remove().frame().getSize() + WAITING_OVERHEAD_BYTES;
+      waitingWrites.remove();
+      waitingBytes -= write.frame().getSize() + WAITING_OVERHEAD_BYTES;
     }
   }
 
-  /** Answers the write that {@link #batch} indexes, or returns false if it must wait. */
-  private boolean tryApply(Call call, Frame frame, Acknowledgements acknowledgements) {
-    Status status = epochFence.checkBatch(frame.epoch(), frame.requiredEpoch(), batch);
-    if (status != Status.OK || !voting.isVerified()) {
-      call.replyPaced(status == Status.OK ? Status.UNAVAILABLE : status);
+  /** Returns the status with which this home rejects the indexed write, or OK. */
+  private Status checkWrite(Write write) {
+    Frame frame = write.frame();
+    Status status = epochFence.checkBatch(frame.epoch(), frame.requiredEpoch(), write.getBatch());
+    return status == Status.OK && !voting.isVerified() ? Status.UNAVAILABLE : status;
+  }
+
+  private boolean isCommitterBusy() {
+    return context.committer.isSaturated() || context.committer.isOpenCommitFull();
+  }
+
+  /** Answers the indexed write, or returns false if it must wait. */
+  private boolean tryApply(Write write) {
+    Status status = checkWrite(write);
+    if (status != Status.OK) {
+      write.call().replyPaced(status);
       return true;
     }
-
-    Admission.Purpose purpose = getPurpose(frame.type());
-    if (context.committer.isSaturated()
-        || context.committer.isOpenCommitFull()
-        || context.store.admit(batch, purpose, getConflictRule(frame.type()))
+    RecordBatch batch = write.getBatch();
+    FrameType type = write.frame().type();
+    if (isCommitterBusy()
+        || context.store.admit(batch, getPurpose(type), getConflictRule(type))
             == Admission.Verdict.BUSY) {
       return false;
     }
-    boolean isClientWrite = purpose != Admission.Purpose.RECOVERY;
-    boolean hasExceptions = writeUnsealedRecords(isClientWrite) > 0;
+    sealedIndexes.clear();
+    context.seals.markBlockedWrites(batch, sealedIndexes);
+    context.store.refuseAdmitted(sealedIndexes);
+    updateGenerationLimit();
+    int exceptionCount =
+        context.store.writeAdmitted(batch, isClientWrite(type), write.records().getResults());
+    acknowledgeWrite(write, exceptionCount > 0);
+    return true;
+  }
+
+  /** Records an applied write, and answers it after its commit. */
+  private void acknowledgeWrite(Write write, boolean hasExceptions) {
+    RecordBatch batch = write.getBatch();
+    WriteResult[] results = write.records().getResults();
+    context.seals.removeEndedSeals(batch);
     generationLog.logResets(batch, results);
     context.statistics.replicaWriteCount += batch.getCount();
     ReplicaSet set = context.currentRing.getReplicaSet(batch.getPartition(0));
     context.copyCounts.recordCopies(set, batch.getCount());
+    // A duplicate or superseded record waits too: the stored version may not be durable yet.
+    // A reply without a vote renews credit, so it too waits for the disk.
+    ByteBuffer exceptions = null;
     if (voting.tryVote(set)) {
-      // A duplicate or superseded record waits too: the stored version may not be durable yet.
-      ByteBuffer exceptions = hasExceptions ? encodeExceptions(isClientWrite) : Frame.EMPTY_BODY;
-      acknowledgements.add(context.committer, call, context.store.getPendingCommit(), exceptions);
-    } else {
-      // The reply renews credit, so it too waits for the disk.
-      acknowledgements.add(context.committer, call, context.store.getPendingCommit(), null);
+      exceptions =
+          hasExceptions
+              ? encodeExceptions(batch, results, isClientWrite(write.frame().type()))
+              : Frame.EMPTY_BODY;
     }
+    write
+        .acknowledgements()
+        .add(context.committer, write.call(), context.store.getPendingCommit(), exceptions);
     context.committer.requestCommit();
-    return true;
   }
 
-  /** Writes the admitted records that no seal blocks, and returns the number of exceptions. */
-  private int writeUnsealedRecords(boolean isClientWrite) {
-    sealedIndexes.clear();
-    context.seals.markBlockedWrites(batch, sealedIndexes);
-    context.store.refuseAdmitted(sealedIndexes);
-    if (isClientWrite && batch.hasTrailer()) {
-      refuseFutureTimes();
-    }
+  private void updateGenerationLimit() {
     context.store.setGenerationLimit(
         hasGenerationLevel() ? Generations.computeLimit(context.clocks.getUnixMillis()) : 0);
-    int exceptionCount = context.store.writeAdmitted(batch, isClientWrite, results);
-    context.seals.removeEndedSeals(batch);
-    return exceptionCount;
   }
 
-  /** Such a time, from a client whose clock is wrong, would block cut-offs until it has passed. */
-  private void refuseFutureTimes() {
-    long unixMillis = context.clocks.getUnixMillis();
-    futureIndexes.clear();
-    for (int index = 0; index < batch.getCount(); index++) {
-      if (WriterTimes.isAheadOfHome(batch.getBuffer(), batch.getOffset(index), unixMillis)) {
-        futureIndexes.set(index);
-        generationLog.logRefusedTime(batch.getBuffer(), batch.getOffset(index), unixMillis);
-      }
-    }
-    context.store.refuseAdmitted(futureIndexes);
+  private static boolean isClientWrite(FrameType type) {
+    return getPurpose(type) != Admission.Purpose.RECOVERY;
   }
 
   /** Below this level, coordinators of release 0.3.0 guess a key's generation, starting at 0. */
@@ -179,7 +255,8 @@ public final class ReplicaWriter {
   }
 
   /** See {@link io.lumen.quorum.WriteRound}. */
-  private ByteBuffer encodeExceptions(boolean isClientWrite) {
+  private ByteBuffer encodeExceptions(
+      RecordBatch batch, WriteResult[] results, boolean isClientWrite) {
     var sink = new ByteSink();
     for (int index = 0; index < batch.getCount(); index++) {
       WriteResult result = results[index];

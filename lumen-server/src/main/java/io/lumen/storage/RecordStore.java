@@ -54,6 +54,8 @@ public final class RecordStore implements AutoCloseable {
   private final LogScrubber scrubber;
   private final LateMove lateMove;
   private final RecordApplier applier;
+  private final WorkerThreads workers;
+  private final @Nullable ParallelApplier parallelApplier;
   private boolean isClosed;
 
   private RecordStore(
@@ -99,6 +101,11 @@ public final class RecordStore implements AutoCloseable {
     spaces = new KeySpaces(tables, allocator, log, cleaner, eraser, reclaimer, memoryLimitBytes);
     highestTime = new HighestTime(intervals, metadata, log, eventLoop, getLossReason() == null);
     applier = new RecordApplier(table, log, this::recordDelete);
+    this.workers = workers;
+    parallelApplier =
+        workers.getWorkerCount() == 0
+            ? null
+            : new ParallelApplier(table, allocator, log, applier, highestTime, workers);
     admission =
         new Admission(
             table, allocator, compactor, log, memoryLimitBytes, config.commitBufferBytes());
@@ -125,7 +132,7 @@ public final class RecordStore implements AutoCloseable {
     return open(disk, config, nodeName, rack, random, eventLoop, WorkerThreads.NONE);
   }
 
-  /** The same, with {@code workers} that help to replay the log. */
+  /** The same, with {@code workers} for the replay and for {@link #tryWriteInParallel}. */
   public static RecordStore open(
       Disk disk,
       StorageConfig config,
@@ -365,6 +372,30 @@ public final class RecordStore implements AutoCloseable {
       liveTraffic.recordRequest(batch.getByteCount());
     }
     return rejectedCount;
+  }
+
+  public WorkerThreads getWorkers() {
+    return workers;
+  }
+
+  /**
+   * Like {@link #write} for each of several client writes in turn, but on several threads. Returns
+   * false and writes nothing if they are too few for that, or might not all be admitted.
+   */
+  public boolean tryWriteInParallel(List<BatchWrite> writes) {
+    int recordCount = writes.stream().mapToInt(write -> write.getBatch().getCount()).sum();
+    int byteCount = writes.stream().mapToInt(write -> write.getBatch().getByteCount()).sum();
+    if (parallelApplier == null
+        || !parallelApplier.isWorthwhile(recordCount)
+        || !admission.fitsAsNewKeys(recordCount, byteCount, Admission.Purpose.WRITE)
+        || admitOverwrites(byteCount, Admission.Purpose.WRITE) != Admission.Verdict.ADMITTED) {
+      return false;
+    }
+    int receiveTime = Records.encodeReceiveTime(eventLoop.getUnixMillis());
+    parallelApplier.applyGroup(writes, recordCount, byteCount, receiveTime);
+    cleaner.onGroupAppended();
+    liveTraffic.recordRequest(byteCount);
+    return true;
   }
 
   /** Visits the stored version of each key, in the order of the batch. */

@@ -1,0 +1,208 @@
+package io.lumen.network;
+
+import io.netty.channel.Channel;
+import io.netty.channel.IoEvent;
+import io.netty.channel.IoHandle;
+import io.netty.channel.IoHandler;
+import io.netty.channel.IoHandlerContext;
+import io.netty.channel.IoRegistration;
+import io.netty.channel.epoll.EpollIoEvent;
+import io.netty.channel.epoll.EpollIoHandle;
+import io.netty.channel.epoll.EpollIoOps;
+import io.netty.channel.unix.FileDescriptor;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Executor;
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Lets workers read and decrypt the input of {@link NettyConnection}s one turn ahead, while the
+ * event loop is saturated. Otherwise Netty reads the sockets, and no other thread wakes. See
+ * journal/decisions/node-threads.md.
+ *
+ * <p>A turn joins the reads of the previous turn, polls, and delivers the joined input. The reads
+ * of the readable sockets start when the workers have applied its writes, and so overlap with the
+ * steps that only the event loop can run. The channels stay on the event loop.
+ *
+ * <p>Invariants: no read runs while Netty handles an event, or after its channel has left epoll,
+ * which precedes the close of the descriptor. A connection's input is delivered before Netty reads
+ * more of it. The buffers of one turn exceed {@code maxTurnBytes} by at most one read.
+ */
+final class ReadAheadHandler extends ForwardingIoHandler {
+  /** Bounds the time until the loop runs its tasks, while many senders each have little input. */
+  private static final int MAX_READS_PER_TURN = 64;
+
+  /** One sender with a backlog leaves the rest of a turn to the others. */
+  private static final int MIN_READS_PER_TURN = 4;
+
+  /** Less input than this does not repay the wake-up of another worker. */
+  private static final int MIN_BYTES_PER_WORKER = 128 << 10;
+
+  private final Executor eventLoop;
+  private final WorkerThreads workers;
+  private final BooleanSupplier isSaturated;
+  private final long maxTurnBytes;
+
+  /** The sockets with a read that {@link #job} runs, or that waits for delivery. */
+  private List<Socket> readingSockets = new ArrayList<>();
+
+  /** The sockets that this turn's polls have found readable. */
+  private List<Socket> readableSockets = new ArrayList<>();
+
+  private WorkerThreads.@Nullable Job job;
+  private long turnBytes;
+  private boolean isEnabled;
+
+  /** {@code isSaturated} is asked once in each turn. */
+  ReadAheadHandler(
+      IoHandler delegate,
+      Executor eventLoop,
+      WorkerThreads workers,
+      BooleanSupplier isSaturated,
+      long maxTurnBytes) {
+    super(delegate);
+    this.eventLoop = eventLoop;
+    this.workers = workers;
+    this.isSaturated = isSaturated;
+    this.maxTurnBytes = maxTurnBytes;
+  }
+
+  @Override
+  public IoRegistration register(IoHandle handle) throws Exception {
+    return super.register(new Socket((EpollIoHandle) handle));
+  }
+
+  /** The result is not 0 while a read is in flight, so the loop does not sleep on that input. */
+  @Override
+  public int run(IoHandlerContext context) {
+    isEnabled = isSaturated.getAsBoolean();
+    joinReads();
+    turnBytes = 0;
+    int eventCount = super.run(readingSockets.isEmpty() ? context : NON_BLOCKING);
+    // A poll returns a limited number of sockets, and the next one continues with the others.
+    for (int previousCount = 0;
+        readableSockets.size() - previousCount >= Network.NODE_SOCKETS_PER_TURN / 2
+            && hasCapacity(); ) {
+      previousCount = readableSockets.size();
+      super.run(NON_BLOCKING);
+    }
+    List<Socket> joinedSockets = readingSockets;
+    readingSockets = readableSockets;
+    readableSockets = joinedSockets;
+    deferReads();
+    eventCount += joinedSockets.size();
+    joinedSockets.forEach(Socket::deliverInput);
+    joinedSockets.clear();
+    readingSockets.forEach(Socket::advanceRead);
+    if (!readingSockets.isEmpty()) {
+      // Follows the task that applies this turn's writes, which may start the reads sooner.
+      eventLoop.execute(workers::startDeferredJob);
+    }
+    return eventCount;
+  }
+
+  private boolean hasCapacity() {
+    return turnBytes < maxTurnBytes && readableSockets.size() < MAX_READS_PER_TURN;
+  }
+
+  private void deferReads() {
+    List<SocketRead> reads = new ArrayList<>();
+    for (Socket socket : readingSockets) {
+      if (socket.nextRead != null) {
+        reads.add(socket.nextRead);
+      }
+    }
+    if (!reads.isEmpty()) {
+      int workerCount = (int) Math.min(reads.size(), 1 + turnBytes / MIN_BYTES_PER_WORKER);
+      job = workers.deferTasks(reads.size(), workerCount, index -> reads.get(index).readSocket());
+    }
+  }
+
+  private void joinReads() {
+    if (job != null) {
+      job.join();
+      job = null;
+    }
+  }
+
+  /** One registered channel, which intercepts its events. */
+  private final class Socket implements EpollIoHandle {
+    private final EpollIoHandle delegate;
+
+    /** The read of the previous turn, until its delivery. */
+    private @Nullable SocketRead currentRead;
+
+    /** The read of this turn, until the turn ends. */
+    private @Nullable SocketRead nextRead;
+
+    Socket(EpollIoHandle delegate) {
+      this.delegate = delegate;
+    }
+
+    @Override
+    public void handle(IoRegistration registration, IoEvent event) {
+      boolean isOnlyReadable = ((EpollIoEvent) event).ops().equals(EpollIoOps.EPOLLIN);
+      if (!(isEnabled && isOnlyReadable && (nextRead != null || tryAddRead()))) {
+        deliverInput();
+        if (registration.isValid()) {
+          delegate.handle(registration, event);
+        }
+      }
+    }
+
+    private boolean tryAddRead() {
+      Channel channel = ((Channel.Unsafe) delegate).voidPromise().channel();
+      if (hasCapacity() && channel.pipeline().last() instanceof NettyConnection connection) {
+        nextRead = connection.prepareRead(fd(), maxTurnBytes / MIN_READS_PER_TURN);
+      }
+      if (nextRead != null) {
+        turnBytes += nextRead.getCapacity();
+        readableSockets.add(this);
+      }
+      return nextRead != null;
+    }
+
+    void deliverInput() {
+      SocketRead read = currentRead;
+      currentRead = null;
+      if (read != null) {
+        read.deliverInput();
+      }
+    }
+
+    void advanceRead() {
+      currentRead = nextRead;
+      nextRead = null;
+    }
+
+    /** Discards the undelivered input, as the kernel does with that of a closed socket. */
+    @Override
+    public void unregistered() {
+      for (SocketRead read : new SocketRead[] {currentRead, nextRead}) {
+        if (read != null) {
+          joinReads();
+          read.discardInput();
+        }
+      }
+      currentRead = null;
+      nextRead = null;
+      delegate.unregistered();
+    }
+
+    @Override
+    public void registered() {
+      delegate.registered();
+    }
+
+    @Override
+    public FileDescriptor fd() {
+      return delegate.fd();
+    }
+
+    @Override
+    public void close() throws Exception {
+      delegate.close();
+    }
+  }
+}

@@ -1,0 +1,37 @@
+package io.lumen.storage;
+
+import io.lumen.protocol.RecordBatch;
+
+/** One batch of {@link RecordStore#tryWriteInParallel}, and its results. It is reused. */
+public final class BatchWrite {
+  private final RecordBatch batch = new NativeRecordBatch();
+  private final WriteResult[] results = new WriteResult[RecordBatch.MAX_RECORDS];
+  private int rejectedCount;
+
+  public RecordBatch getBatch() {
+    return batch;
+  }
+
+  public WriteResult[] getResults() {
+    return results;
+  }
+
+  /** Returns the number of results other than {@code APPLIED} and {@code DUPLICATE}. */
+  public int getRejectedCount() {
+    return rejectedCount;
+  }
+
+  void markAllApplied() {
+    rejectedCount = 0;
+    for (int index = 0, count = batch.getCount(); index < count; index++) {
+      if (results[index] != WriteResult.APPLIED) { // Skips the garbage collector's write barrier.
+        results[index] = WriteResult.APPLIED;
+      }
+    }
+  }
+
+  void setResult(int index, WriteResult result) {
+    results[index] = result;
+    rejectedCount += result == WriteResult.APPLIED || result == WriteResult.DUPLICATE ? 0 : 1;
+  }
+}
