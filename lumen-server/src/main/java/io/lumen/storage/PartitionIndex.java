@@ -62,6 +62,15 @@ final class PartitionIndex {
     return slotCount;
   }
 
+  /** Reads a field in each cache line of this object, and returns a meaningless value. */
+  int loadFields() {
+    return depth + (int) (recordCount + slotCount);
+  }
+
+  int getDirectoryLength() {
+    return directory.length;
+  }
+
   /** Returns the sub-table of a position, whose partition is ignored. */
   SubTable getSubTable(long position) {
     return directory[getDirectoryIndex(position)];

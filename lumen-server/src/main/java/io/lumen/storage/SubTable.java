@@ -125,6 +125,11 @@ final class SubTable {
     return summaries.getDigest(start, getEnd());
   }
 
+  /** Reads a field in each cache line of this object, and returns a meaningless value. */
+  int loadFields() {
+    return depth + (int) recordBytes + (hasTotals ? slotBits : recordCount);
+  }
+
   int getHomeSlot(long keyHash) {
     return wrapSlot((int) keyHash * SLOTS_PER_LINE);
   }
