@@ -46,6 +46,7 @@ record Datagram(long clusterId, int epoch, long durableCommit, NodeRecord sender
   private static final int REPORT_ANSWER = 8;
   private static final int HEARTBEAT_WITH_VOTE_COUNT = 9;
   private static final int REPORT_ANSWER_WITH_TIMING = 10;
+  private static final int HEARTBEAT_WITH_DELETE_EPOCH = 11;
 
   /** Decodes the header. It has no ring level, so only the handshake restricts the protocols. */
   static Versions decodeVersions(ByteSource source) {
@@ -115,7 +116,7 @@ record Datagram(long clusterId, int epoch, long durableCommit, NodeRecord sender
   private static Message decodeMessage(ByteSource source) {
     int type = source.getUnsignedByte();
     return switch (type) {
-      case HEARTBEAT, HEARTBEAT_WITH_VOTE_COUNT ->
+      case HEARTBEAT, HEARTBEAT_WITH_VOTE_COUNT, HEARTBEAT_WITH_DELETE_EPOCH ->
           new Heartbeat(
               source.getBoolean(),
               source.getBoolean(),
@@ -123,7 +124,8 @@ record Datagram(long clusterId, int epoch, long durableCommit, NodeRecord sender
               new CopyReport(source.getLong(), source.getLong()),
               VersionedTotals.decode(source),
               source.getLong(),
-              type == HEARTBEAT ? OptionalLong.empty() : OptionalLong.of(source.getLong()));
+              type == HEARTBEAT ? OptionalLong.empty() : OptionalLong.of(source.getLong()),
+ type == HEARTBEAT_WITH_DELETE_EPOCH ? source.getInt() : 0);
       case UPDATE -> {
         Origin origin = source.getEnum(Origin.values());
         List<NodeRecord> records = new ArrayList<>();
@@ -144,13 +146,21 @@ record Datagram(long clusterId, int epoch, long durableCommit, NodeRecord sender
     };
   }
 
+  private static int selectType(Heartbeat heartbeat) {
+    if (heartbeat.voteCount().isEmpty()) {
+      return HEARTBEAT;
+    }
+    return heartbeat.deleteEpoch() == 0 ? HEARTBEAT_WITH_VOTE_COUNT : HEARTBEAT_WITH_DELETE_EPOCH;
+  }
+
   void encode(ByteSink sink) {
     encodeVersions(sink, Versions.CURRENT).putLong(clusterId).putInt(epoch).putLong(durableCommit);
     sender.encode(sink);
     switch (message) {
       case Heartbeat heartbeat -> {
         LoadReport load = heartbeat.load();
-        sink.putByte(heartbeat.voteCount().isPresent() ? HEARTBEAT_WITH_VOTE_COUNT : HEARTBEAT);
+        int type = selectType(heartbeat);
+        sink.putByte(type);
         sink.putBoolean(heartbeat.isPeriodic());
         sink.putBoolean(heartbeat.isSubscribing()).putLong(load.eventLoopLagNanos());
         sink.putLong(load.pendingCommitAgeNanos()).putLong(load.queuedBytes());
@@ -158,6 +168,9 @@ record Datagram(long clusterId, int epoch, long durableCommit, NodeRecord sender
         heartbeat.totals().encode(sink);
         sink.putLong(heartbeat.viewDigest());
         heartbeat.voteCount().ifPresent(sink::putLong);
+        if (type == HEARTBEAT_WITH_DELETE_EPOCH) {
+ sink.putInt(heartbeat.deleteEpoch());
+ }
       }
       case Update update -> {
         sink.putByte(UPDATE).putByte(update.origin().ordinal()).putByte(update.records().size());

@@ -7,6 +7,7 @@ import io.lumen.membership.Message.ProbeReport;
 import io.lumen.membership.Message.ProbeRequest;
 import io.lumen.membership.NodeRecord.Status;
 import io.lumen.network.Address;
+import io.lumen.protocol.Versions;
 import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -288,7 +289,8 @@ final class FailureDetector {
             localNode.readCopies(peer),
             surveyor.getLatestTotals(),
             table.getViewDigest(),
-            localNode.readVoteCount()));
+            localNode.readVoteCount(),
+ localNode.hasFeatureLevel(Versions.GENERATION_LEVEL) ? localNode.getDeleteEpoch() : 0));
   }
 
   private static List<Address> getAddresses(Collection<Peer> peers) {

@@ -6,6 +6,7 @@ import io.lumen.membership.NodeRecord.Status;
 import io.lumen.network.Address;
 import io.lumen.ring.Ring;
 import java.util.OptionalLong;
+import java.util.concurrent.atomic.AtomicInteger;
 
 /** This node's own record: its incarnation, its cluster, and what it concludes from its health. */
 final class LocalNode {
@@ -18,6 +19,7 @@ final class LocalNode {
   private final String name;
   private final String rack;
   private final Address address;
+  private final AtomicInteger deleteEpoch = new AtomicInteger();
   private volatile LocalState requestedState;
   private LocalState state;
   private NodeRecord record;
@@ -99,6 +101,15 @@ final class LocalNode {
 
   OptionalLong readVoteCount() {
     return OptionalLong.of(health.getVoteCount());
+  }
+
+  /** Thread-safe, as is {@link #raiseDeleteEpoch}. */
+  int getDeleteEpoch() {
+    return deleteEpoch.get();
+  }
+
+  void raiseDeleteEpoch(int epoch) {
+    deleteEpoch.accumulateAndGet(epoch, Math::max);
   }
 
   CopyReport readCopies(Peer peer) {

@@ -210,6 +210,15 @@ public final class Membership {
     return clusterSelector.getGossipedClusterId();
   }
 
+  /** Returns the highest ring epoch in which a node is known to have stored a delete, or 0. */
+  public int getDeleteEpoch() {
+    return localNode.getDeleteEpoch();
+  }
+
+  public void raiseDeleteEpoch(int epoch) {
+    localNode.raiseDeleteEpoch(epoch);
+  }
+
   public LocalProblems getLocalProblems() {
     return localNode.getProblems();
   }
@@ -398,6 +407,7 @@ public final class Membership {
             .voteCount()
             .ifPresent(
                 count -> sender.recordVoteCount(record.runId(), count, scheduler.getNanos()));
+        localNode.raiseDeleteEpoch(heartbeat.deleteEpoch());
         detector.onHeartbeat(sender, heartbeat);
         surveyor.mergeTotals(heartbeat.totals());
         antiEntropy.onViewDigest(record.address(), heartbeat.viewDigest());

@@ -24,6 +24,7 @@ public final class NodeContext {
   public final GossipDirectory directory;
   public final Seals seals;
   public final PeerClocks clocks;
+  public final DeferredErasure deferredErasure;
   public final Watermarks watermarks;
 
   /** The watermarks of the pulls that compare keyed fingerprints, and trust no digest. */
@@ -47,6 +48,7 @@ public final class NodeContext {
     directory = new GossipDirectory(currentRing, viewSupplier);
     this.pacer = pacer;
     seals = new Seals(store);
+    deferredErasure = new DeferredErasure(store, currentRing);
     clocks = new PeerClocks(scheduler);
     watermarks = new Watermarks(store, "watermarks");
     keyedWatermarks = new Watermarks(store, "keyed-watermarks");
@@ -58,11 +60,25 @@ public final class NodeContext {
     credits = new Credits(scheduler, committer.queueTime, store.getCommitBufferBytes());
   }
 
-  /** Forgets a partition and its watermarks. Nothing else may drop one from the store. */
+  /** Forgets a partition and its watermarks, and erases its records. */
   public void dropPartition(int partition) {
+    if (removePartition(partition)) {
+      store.requestErasure();
+    }
+  }
+
+  /** Like {@link #dropPartition}, but erases the records only once a key is deleted. */
+  public void handOverPartition(int partition) {
+    if (removePartition(partition)) {
+      deferredErasure.deferErasure();
+    }
+  }
+
+  /** Returns whether it had records. Nothing else may drop a partition from the store. */
+  private boolean removePartition(int partition) {
     watermarks.removePartition(partition);
     keyedWatermarks.removePartition(partition);
-    store.dropPartition(partition);
+    return store.dropPartition(partition);
   }
 
   public boolean hasRecords(ReplicaSet set) {

@@ -30,13 +30,13 @@ final class MissedDeletes {
   private static final String METADATA_KEY = "covered-deletes";
   private static final String SOURCE_EPOCHS_KEY = "covered-source-epochs";
   private static final int INITIAL_EPOCH = 1;
-  private static final Report NO_REPLY = new Report(-1, new BitSet());
+  private static final Report NO_REPLY = new Report(0, -1, new BitSet());
 
   /** Two ring changes, of two epochs each, can replace both homes that have stored a delete. */
   private static final int REPLACEMENT_EPOCH_COUNT = 4;
 
-  /** A source's last delete, and the partitions in which it has uncovered ones. */
-  private record Report(long commit, BitSet partitions) {}
+  /** A source's ring epoch, its last delete, and the partitions in which it has uncovered ones. */
+  private record Report(int epoch, long commit, BitSet partitions) {}
 
   private final NodeContext context;
   private final PeerLinks links;
@@ -100,7 +100,7 @@ final class MissedDeletes {
                 && reply.epoch() <= context.currentRing.getEpoch()) {
               var source = new ByteSource(reply.body());
               roundReports.replace(
-                  diskId, new Report(source.getLong(), BitSet.valueOf(source.getBytes())));
+                  diskId, new Report(reply.epoch(), source.getLong(), BitSet.valueOf(source.getBytes())));
             } else {
               roundReports.remove(diskId);
             }
@@ -159,26 +159,40 @@ final class MissedDeletes {
             .filter(diskId -> !refusedSourceIds.contains(diskId))
             .filter(diskId -> !incompleteSourceIds.contains(diskId))
             .toList();
+    int lowestEpoch = reports.values().stream().mapToInt(Report::epoch).min().orElseThrow();
     reports
         .entrySet()
         .removeIf(it -> it.getValue().partitions().isEmpty() && !sharesChangedSet(it.getKey()));
     incompleteSourceIds.stream()
         .filter(diskId -> reports.getOrDefault(diskId, NO_REPLY).partitions().isEmpty())
         .forEach(this::postponeCoverage);
-    boolean mustErase = mayHaveLostSources();
+    if (mayHaveLostSources()) {
+      context.deferredErasure.deferErasure();
+    }
     for (long diskId : refusedSourceIds) {
       Report report = reports.remove(diskId);
-      mustErase |=
-          report != null
-              && !Objects.equals(postponedCommits.put(diskId, report.commit()), report.commit());
+      if (report != null
+          && !Objects.equals(postponedCommits.put(diskId, report.commit()), report.commit())) {
+        requestErasure(report);
+      }
     }
-    if (!reports.isEmpty() || mustErase) {
-      context.store.requestErasure();
-    }
+    reports.values().forEach(this::requestErasure);
     if (!reports.isEmpty() || coveredEpoch != ring.getEpoch()) {
       storeCoverage(ring);
     }
     storeSourceEpochs(ring, coveredSourceIds);
+    if (refusedSourceIds.isEmpty() && coveredSourceIds.containsAll(links.getCoReplicaDiskIds())) {
+      context.deferredErasure.setCoveredEpoch(lowestEpoch);
+    }
+  }
+
+  /** A report without partitions comes from a changed set, in which a delete is only possible. */
+  private void requestErasure(Report report) {
+    if (report.partitions().isEmpty()) {
+      context.deferredErasure.deferErasure();
+    } else {
+      context.store.requestErasure();
+    }
   }
 
   /**

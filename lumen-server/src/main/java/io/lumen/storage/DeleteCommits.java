@@ -27,6 +27,10 @@ final class DeleteCommits {
     return commitsByPartition[partition];
   }
 
+  long getHighestCommit() {
+    return highestCommit;
+  }
+
   void recordDelete(int partition, long commit) {
     commitsByPartition[partition] = commit;
     if (commit > highestCommit) {

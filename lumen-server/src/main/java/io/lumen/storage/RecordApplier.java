@@ -22,6 +22,7 @@ final class RecordApplier {
   private final IntConsumer deleteListener;
   private @Nullable ApplyHook hook;
   private long generationLimit = Generations.MAX;
+  private boolean isCopying;
   private long appliedBytes;
   private long highestTimeOfBatch;
 
@@ -43,6 +44,11 @@ final class RecordApplier {
   /** Counts records that a {@link ParallelApplier} has logged. */
   void addAppliedBytes(int byteCount) {
     appliedBytes += byteCount;
+  }
+
+  /** In a copy of whole partitions, the tombstone of an absent key is no new delete. */
+  void setCopying(boolean isCopy) {
+    isCopying = isCopy;
   }
 
   void setGenerationLimit(long generation) {
@@ -150,7 +156,7 @@ final class RecordApplier {
       RecordBatch batch, int i, long entry, WriteResult result, boolean isClientWrite) {
     boolean isTombstone = Records.isTombstone(batch.getBuffer(), batch.getOffset(i));
     if (result == WriteResult.APPLIED) {
-      return isTombstone || (entry != Entries.NONE && compareGenerations(batch, i, entry) > 0);
+      return entry == Entries.NONE ? isTombstone && !isCopying : isTombstone || compareGenerations(batch, i, entry) > 0;
     }
     return isClientWrite
         && isTombstone

@@ -50,6 +50,7 @@ public final class RecordStore implements AutoCloseable {
   private final LogEraser eraser;
   private final Admission admission;
   private ConflictRule admittedBatchRule = ConflictRule.EARLIER_RECEIVE_TIME;
+  private boolean isAdmittedBatchCopy;
   private final LiveTraffic liveTraffic;
   private final LogScrubber scrubber;
   private final LateMove lateMove;
@@ -308,6 +309,7 @@ public final class RecordStore implements AutoCloseable {
   /** The same, for a batch of copies that is judged and written by {@code rule}. */
   public Admission.Verdict admit(RecordBatch batch, Admission.Purpose purpose, ConflictRule rule) {
     admittedBatchRule = rule;
+    isAdmittedBatchCopy = purpose == Admission.Purpose.COPY;
     return admission.admit(batch, purpose, rule);
   }
 
@@ -341,8 +343,11 @@ public final class RecordStore implements AutoCloseable {
    * admitted get {@code REFUSED}, and count in the returned number.
    */
   public int writeAdmitted(RecordBatch batch, boolean isClientWrite, WriteResult[] results) {
-    return admission.writeAdmitted(
+    applier.setCopying(isAdmittedBatchCopy);
+    int rejectedCount = admission.writeAdmitted(
         batch, results, admitted -> write(admitted, isClientWrite, admittedBatchRule, results));
+    applier.setCopying(false);
+    return rejectedCount;
   }
 
   /**
@@ -484,15 +489,18 @@ public final class RecordStore implements AutoCloseable {
     return intervals.visitChanges(from, to, filter, maxRecords, maxBytes, visitor);
   }
 
-  /** Forgets a partition. The next commit makes that durable. */
-  public void dropPartition(int partition) {
+  /**
+   * Forgets a partition, and returns whether it had records. The next commit makes that durable.
+   * They stay in the log, where no later delete reaches them, until {@link #requestErasure}.
+   */
+  public boolean dropPartition(int partition) {
     PartitionIndex index = table.removePartition(partition);
     if (index != null) {
       reclaimer.addIndex(index);
       tables.finishRun();
       drops.addDrop(partition, getUncommittedBytes());
-      eraser.requestErasure(); // Later deletes of its keys will not reach this store.
     }
+    return index != null;
   }
 
   /** Returns the log position at which a replay would start. */
@@ -503,6 +511,11 @@ public final class RecordStore implements AutoCloseable {
   /** Returns an upper bound of the last commit that deleted or reset a key of the partition. */
   public long getLastDeleteCommit(int partition) {
     return deleteCommits.getCommit(partition);
+  }
+
+  /** The same for all partitions, or 0. */
+  public long getLastDeleteCommit() {
+    return deleteCommits.getHighestCommit();
   }
 
   /** Asks for the erasure of every logged version that is no longer in the table. */

@@ -10,7 +10,7 @@ final class TableCompactor {
   private static final int STEP_SLOTS = 4096;
   private static final long STEP_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
 
-  /** Above this fraction of the memory limit, compaction is thorough, and needs no commits. */
+  /** Above this fraction of the memory limit, compaction is thorough. */
   private static final double NEARLY_FULL_FRACTION = 3.0 / 4;
 
   /** The fraction of the memory limit that free chunks may take in a nearly full table. */
@@ -41,10 +41,10 @@ final class TableCompactor {
     this.eventLoop = eventLoop;
   }
 
-  /** Does a bounded amount of work, if there is any. */
+  /** Does a bounded amount of work, if there is any, and schedules the rest. */
   void runStep() {
     allocator.promotePages();
-    if (advanceSweep() && isNearlyFull() && !isStepScheduled) {
+    if ((advanceSweep() || !reclaimer.isIdle()) && !isStepScheduled) {
       isStepScheduled = true;
       eventLoop.schedule(STEP_DELAY_NANOS, this::runScheduledStep);
     }

@@ -56,6 +56,7 @@ final class PartitionDropper {
   }
 
   void onRingChanged(Ring ring) {
+    context.deferredErasure.onRingChanged();
     retainedSets.clear();
     convertDirectory();
     if (ring.getKind() == Ring.Kind.RECOVERY || !canDrop()) {
@@ -170,7 +171,11 @@ final class PartitionDropper {
   private void dropPartitions(ReplicaSet set) {
     for (PartitionRange range : set.ranges()) {
       for (int partition = range.first(); partition <= range.last(); partition++) {
-        context.dropPartition(partition);
+        if (context.currentRing.findSelf() != null) {
+          context.handOverPartition(partition);
+        } else {
+          context.dropPartition(partition);
+        }
       }
     }
   }

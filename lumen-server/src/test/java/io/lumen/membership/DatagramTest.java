@@ -104,6 +104,7 @@ class DatagramTest {
 
   private static Datagram createDatagram(RandomGenerator random) {
     LoadReport load = new LoadReport(random.nextLong(), random.nextLong(), random.nextLong());
+    boolean hasVoteCount = random.nextBoolean();
     List<Message> messages =
         List.of(
             new Heartbeat(
@@ -113,7 +114,8 @@ class DatagramTest {
                 new CopyReport(random.nextLong(), random.nextLong()),
                 new VersionedTotals(random.nextLong(), createTotals(random)),
                 random.nextLong(),
-                random.nextBoolean() ? OptionalLong.of(random.nextLong()) : OptionalLong.empty()),
+                hasVoteCount ? OptionalLong.of(random.nextLong()) : OptionalLong.empty(),
+ hasVoteCount ? random.nextInt(3) : 0),
             new Update(
                 selectConstant(Origin.values(), random),
                 Stream.generate(() -> createRecord(random)).limit(random.nextInt(8)).toList()),

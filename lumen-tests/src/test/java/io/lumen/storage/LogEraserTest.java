@@ -141,6 +141,7 @@ class LogEraserTest {
 
   private static void dropPartition(StoreHarness harness, int partition) {
     harness.store.dropPartition(partition);
+    harness.store.requestErasure();
     harness
         .expected
         .values()

@@ -3,6 +3,7 @@ package io.lumen.storage;
 import static io.lumen.storage.TestRecords.createReadings;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.lumen.protocol.Partitions;
 import org.junit.jupiter.api.Test;
 
 /** Free chunks do not make a table full. */
@@ -33,6 +34,21 @@ class TableCompactorTest {
 
     assertThat(harness.store.isTableFull()).isFalse();
     harness.assertContent();
+  }
+
+  @Test
+  void idleStoreReleasesTheMemoryOfDroppedPartitions() {
+    var harness = new StoreHarness(1);
+    harness.writeDurably(createReadings(0, 40_000, 1, 100));
+    long memoryBytes = harness.store.getMemoryBytes();
+
+    for (int partition = 0; partition < Partitions.COUNT / 2; partition++) {
+      harness.store.dropPartition(partition);
+    }
+    harness.commit();
+    harness.simulation.runFor(5 * StoreHarness.SECOND_NANOS);
+
+    assertThat(harness.store.getMemoryBytes()).isLessThan(memoryBytes * 55 / 100);
   }
 
   @Test

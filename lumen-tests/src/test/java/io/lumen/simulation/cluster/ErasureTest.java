@@ -188,15 +188,41 @@ class ErasureTest {
         .isFalse();
   }
 
-  /** Expected to fail: a known issue. */
   @Test
-  void joinRewritesTheLogsWithoutAnyDelete() {
+  void formerHomeErasesOnlyOnceAKeyIsDeleted() {
     sendRequest(target -> target.writeRecord(new RecordList().add(KEY, 9, VALUE)));
-    assertThat(cluster.pollUntil(this::isAnyNodeErasing, MINUTES.toNanos(3))).isFalse();
+    SimulatedNode formerHome = cluster.getNodes().getFirst();
+    for (int joinCount = 0; formerHome.getNode().getStore().getRecordCount() > 0 || joinCount == 0; joinCount++) {
+      assertThat(joinCount).as("joins that left the key on its home").isLessThan(8);
+      cluster.addNode("rack-0").start();
+      assertThat(cluster.pollUntil(this::isAnyNodeErasing, MINUTES.toNanos(2))).isFalse();
+    }
+    assertThat(findNodesWithValue()).hasSize(4);
+    formerHome.powerOff();
+    formerHome.start();
+
+    deleteAndRewriteKey();
+    cluster.getSimulation().runFor(MINUTES.toNanos(10));
+
+    assertThat(findNodesWithValue()).isEmpty();
+  }
+
+  @Test
+  void oldHomesDoNotEraseForADeleteBeforeThePreviousRingChange() {
+    sendRequest(target -> target.writeRecord(new RecordList().addDeletion(KEY, 9)));
+    cluster.addNode("rack-1").start();
+    cluster.getSimulation().runFor(MINUTES.toNanos(10));
+    List<SimulatedNode> oldNodes = List.copyOf(cluster.getNodes());
+    int epoch = cluster.getRings().getLatest().getEpoch();
 
     cluster.addNode("rack-0").start();
 
-    assertThat(cluster.pollUntil(this::isAnyNodeErasing, MINUTES.toNanos(3))).isTrue();
+    assertThat(
+            cluster.pollUntil(
+                () -> oldNodes.stream().anyMatch(it -> it.getNode().getStore().isErasurePending()),
+                MINUTES.toNanos(3)))
+        .isFalse();
+    assertThat(cluster.getRings().getLatest().getEpoch()).isEqualTo(epoch + 2);
   }
 
   private void deleteAndRewriteKey() {
