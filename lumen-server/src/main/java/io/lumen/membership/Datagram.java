@@ -125,7 +125,7 @@ record Datagram(long clusterId, int epoch, long durableCommit, NodeRecord sender
               VersionedTotals.decode(source),
               source.getLong(),
               type == HEARTBEAT ? OptionalLong.empty() : OptionalLong.of(source.getLong()),
- type == HEARTBEAT_WITH_DELETE_EPOCH ? source.getInt() : 0);
+              type == HEARTBEAT_WITH_DELETE_EPOCH ? source.getInt() : 0);
       case UPDATE -> {
         Origin origin = source.getEnum(Origin.values());
         List<NodeRecord> records = new ArrayList<>();
@@ -169,8 +169,8 @@ record Datagram(long clusterId, int epoch, long durableCommit, NodeRecord sender
         sink.putLong(heartbeat.viewDigest());
         heartbeat.voteCount().ifPresent(sink::putLong);
         if (type == HEARTBEAT_WITH_DELETE_EPOCH) {
- sink.putInt(heartbeat.deleteEpoch());
- }
+          sink.putInt(heartbeat.deleteEpoch());
+        }
       }
       case Update update -> {
         sink.putByte(UPDATE).putByte(update.origin().ordinal()).putByte(update.records().size());

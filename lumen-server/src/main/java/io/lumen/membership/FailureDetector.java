@@ -290,7 +290,7 @@ final class FailureDetector {
             surveyor.getLatestTotals(),
             table.getViewDigest(),
             localNode.readVoteCount(),
- localNode.hasFeatureLevel(Versions.GENERATION_LEVEL) ? localNode.getDeleteEpoch() : 0));
+            localNode.hasFeatureLevel(Versions.GENERATION_LEVEL) ? localNode.getDeleteEpoch() : 0));
   }
 
   private static List<Address> getAddresses(Collection<Peer> peers) {

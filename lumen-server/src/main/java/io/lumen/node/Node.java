@@ -332,7 +332,8 @@ public final class Node implements StatusSource {
     verifyDisk();
     ringChanger.tick(nowNanos);
     repair.tick(nowNanos);
-    membership.raiseDeleteEpoch(context.deferredErasure.updateDeleteEpoch(membership.getDeleteEpoch()));
+    membership.raiseDeleteEpoch(
+        context.deferredErasure.updateDeleteEpoch(membership.getDeleteEpoch()));
     cutoffs.tick();
     handlers.sealResolver().resolveAbandonedSeals(nowNanos);
     if (lifecycle.getPhase() != NodePhase.STOPPING) {

@@ -100,7 +100,8 @@ final class MissedDeletes {
                 && reply.epoch() <= context.currentRing.getEpoch()) {
               var source = new ByteSource(reply.body());
               roundReports.replace(
-                  diskId, new Report(reply.epoch(), source.getLong(), BitSet.valueOf(source.getBytes())));
+                  diskId,
+                  new Report(reply.epoch(), source.getLong(), BitSet.valueOf(source.getBytes())));
             } else {
               roundReports.remove(diskId);
             }

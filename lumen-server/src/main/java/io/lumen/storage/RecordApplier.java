@@ -156,7 +156,9 @@ final class RecordApplier {
       RecordBatch batch, int i, long entry, WriteResult result, boolean isClientWrite) {
     boolean isTombstone = Records.isTombstone(batch.getBuffer(), batch.getOffset(i));
     if (result == WriteResult.APPLIED) {
-      return entry == Entries.NONE ? isTombstone && !isCopying : isTombstone || compareGenerations(batch, i, entry) > 0;
+      return entry == Entries.NONE
+          ? isTombstone && !isCopying
+          : isTombstone || compareGenerations(batch, i, entry) > 0;
     }
     return isClientWrite
         && isTombstone

@@ -344,8 +344,9 @@ public final class RecordStore implements AutoCloseable {
    */
   public int writeAdmitted(RecordBatch batch, boolean isClientWrite, WriteResult[] results) {
     applier.setCopying(isAdmittedBatchCopy);
-    int rejectedCount = admission.writeAdmitted(
-        batch, results, admitted -> write(admitted, isClientWrite, admittedBatchRule, results));
+    int rejectedCount =
+        admission.writeAdmitted(
+            batch, results, admitted -> write(admitted, isClientWrite, admittedBatchRule, results));
     applier.setCopying(false);
     return rejectedCount;
   }

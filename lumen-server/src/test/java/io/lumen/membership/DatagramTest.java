@@ -115,7 +115,7 @@ class DatagramTest {
                 new VersionedTotals(random.nextLong(), createTotals(random)),
                 random.nextLong(),
                 hasVoteCount ? OptionalLong.of(random.nextLong()) : OptionalLong.empty(),
- hasVoteCount ? random.nextInt(3) : 0),
+                hasVoteCount ? random.nextInt(3) : 0),
             new Update(
                 selectConstant(Origin.values(), random),
                 Stream.generate(() -> createRecord(random)).limit(random.nextInt(8)).toList()),

@@ -192,7 +192,9 @@ class ErasureTest {
   void formerHomeErasesOnlyOnceAKeyIsDeleted() {
     sendRequest(target -> target.writeRecord(new RecordList().add(KEY, 9, VALUE)));
     SimulatedNode formerHome = cluster.getNodes().getFirst();
-    for (int joinCount = 0; formerHome.getNode().getStore().getRecordCount() > 0 || joinCount == 0; joinCount++) {
+    for (int joinCount = 0;
+        formerHome.getNode().getStore().getRecordCount() > 0 || joinCount == 0;
+        joinCount++) {
       assertThat(joinCount).as("joins that left the key on its home").isLessThan(8);
       cluster.addNode("rack-0").start();
       assertThat(cluster.pollUntil(this::isAnyNodeErasing, MINUTES.toNanos(2))).isFalse();
