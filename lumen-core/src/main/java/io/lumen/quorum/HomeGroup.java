@@ -1,7 +1,6 @@
 package io.lumen.quorum;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
-import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.lumen.network.Link;
 import io.lumen.network.LinkPool;
@@ -12,92 +11,46 @@ import io.lumen.network.SendWindow;
 import io.lumen.protocol.ByteSink;
 import io.lumen.protocol.Frame;
 import io.lumen.protocol.FrameType;
-import io.lumen.protocol.Hello;
 import io.lumen.protocol.Status;
 import io.lumen.protocol.TrafficClass;
 import io.lumen.ring.Member;
 import io.lumen.ring.ReplicaSet;
 import io.lumen.ring.Ring;
-import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What a sender knows about the homes of one replica set: which of them vote, as shown by their
- * replies on the present connections. It probes the others. Sets of homes are bit masks.
- *
- * <p>This knowledge only decides whether and where to send. It never changes a quorum.
+ * The {@link PeerState} of each home of one replica set, and the probes that keep them current.
+ * Sets of homes are bit masks.
  */
 public final class HomeGroup {
   /** How often a home is told that it misses copies. */
   public static final long REPORT_INTERVAL_NANOS = MILLISECONDS.toNanos(500);
 
-  /** A home that owes a reply and sends nothing for this long no longer counts as reachable. */
-  private static final long UNRESPONSIVE_NANOS = SECONDS.toNanos(2);
-
-  private static final long PROBE_INTERVAL_NANOS = MILLISECONDS.toNanos(25);
-
   /** Within this time, each connected home answers a new probe. */
-  public static final long PROBE_ROUND_NANOS = 2 * PROBE_INTERVAL_NANOS;
+  public static final long PROBE_ROUND_NANOS = 2 * PeerState.PROBE_INTERVAL_NANOS;
 
-  /** A link with this much unanswered, for this long, has a queue in the network or at the home. */
+  /** A link with this much unanswered for a probe round has a queue, on the way or at the home. */
   private static final long CONGESTED_BYTES = 512 << 10;
 
-  private static final long CONGESTED_NANOS = MILLISECONDS.toNanos(50);
-
-  /** A home whose oldest copy is younger than this may only have been interrupted briefly. */
+  /** A shorter delay of a home, or of this process, may be only a brief interruption. */
   private static final long MIN_LAG_NANOS = MILLISECONDS.toNanos(250);
 
   private final Scheduler scheduler;
   private final LinkPool links;
-  private final Home[] homes;
+  private final PeerState[] peers;
   private final int localIndex;
   private final Pacer pacer;
   private ReplicaSet replicaSet;
-  private int confirmedMask;
 
   /** When a write last waited for the credit of a quorum. */
   private long quorumWaitNanos;
 
-  /** The homes whose last probe reply said that they refuse new keys. */
-  private int fullMask;
-
-  /** The homes whose last probe reply said that they may refuse larger values. */
-  private int growthLimitedMask;
-
-  /** The homes that have refused a record since their last probe. */
-  private int refusingMask;
-
-  /** The homes whose last reply showed that one of the two sides lacks the newest ring. */
-  private int skewedMask;
-
-  /** The homes that keep up with their input, but whose last probe was delayed on the way. */
-  private int congestedMask;
-
-  private static final class Home {
-    Link link;
-
-    /** Identifies the connection that the masks describe. */
-    int connectionNumber;
-
-    /** The copies that it has missed, and has not been told of yet. */
-    long missedCopyCount;
-
-    /** The senders that forward to it, with this one. */
-    int senderCount = 1;
-
-    boolean isProbing;
-    long probeNanos;
-    long probeLatencyNanos;
-    long confirmedNanos;
-
-    Home(Link link, long nowNanos) {
-      this.link = link;
-      probeNanos = nowNanos - PROBE_INTERVAL_NANOS;
-      confirmedNanos = nowNanos;
-    }
-  }
+  private long refreshNanos;
+  private int refreshedVotingMask;
+  private long stableSinceNanos;
 
   /** {@code localDiskId} is the disk of the node in this process, or 0 in a client. */
   public HomeGroup(
@@ -105,14 +58,15 @@ public final class HomeGroup {
     this.pacer = pacer;
     this.scheduler = scheduler;
     this.links = links;
-
     this.replicaSet = replicaSet;
-    quorumWaitNanos = scheduler.getNanos() - MIN_LAG_NANOS;
+    stableSinceNanos = scheduler.getNanos();
+    refreshNanos = stableSinceNanos;
+    quorumWaitNanos = stableSinceNanos - MIN_LAG_NANOS;
     localIndex = replicaSet.findHome(localDiskId);
-    homes =
+    peers =
         replicaSet.homes().stream()
-            .map(it -> new Home(links.getLink(it.diskId()), scheduler.getNanos()))
-            .toArray(Home[]::new);
+            .map(it -> new PeerState(links.getLink(it.diskId()), scheduler.getNanos()))
+            .toArray(PeerState[]::new);
   }
 
   public ReplicaSet getReplicaSet() {
@@ -136,11 +90,11 @@ public final class HomeGroup {
   }
 
   public int getHomeCount() {
-    return homes.length;
+    return peers.length;
   }
 
   public int getAllMask() {
-    return (1 << homes.length) - 1;
+    return (1 << peers.length) - 1;
   }
 
   /** Returns the index of the node in this process among the homes, or -1. */
@@ -148,8 +102,12 @@ public final class HomeGroup {
     return localIndex;
   }
 
+  public PeerState getPeer(int homeIndex) {
+    return peers[homeIndex];
+  }
+
   public Link getLink(int homeIndex) {
-    return homes[homeIndex].link;
+    return peers[homeIndex].link;
   }
 
   /** See {@link LinkPool#deferCall}. */
@@ -161,17 +119,35 @@ public final class HomeGroup {
     return replicaSet.isQuorum(mask);
   }
 
+  public int findMask(Predicate<PeerState> predicate) {
+    int mask = 0;
+    for (int index = 0; index < peers.length; index++) {
+      mask |= predicate.test(peers[index]) ? 1 << index : 0;
+    }
+    return mask;
+  }
+
   /** Returns the homes that vote. As of {@link #refresh}, their links are established. */
-  public int getConfirmedMask() {
-    return confirmedMask;
+  public int getVotingMask() {
+    return findMask(PeerState::isVoting);
+  }
+
+  /** Returns the homes that vote, or may do so once their handshake or probe has ended. */
+  public int getCandidateMask() {
+    return findMask(peer -> peer.getStatus() != PeerState.Status.UNAVAILABLE);
   }
 
   public int findConnectedMask() {
-    int mask = 0;
-    for (int index = 0; index < homes.length; index++) {
-      mask |= getLink(index).isEstablished() ? 1 << index : 0;
-    }
-    return mask;
+    return findMask(peer -> peer.link.isEstablished());
+  }
+
+  private int getFullMask() {
+    return findMask(PeerState::isFull);
+  }
+
+  /** Returns for how long continuous refreshes have found the same voting homes. */
+  public long getStableNanos(long nowNanos) {
+    return nowNanos - stableSinceNanos;
   }
 
   /** Returns whether one of these connected homes has admitted a different run of another. */
@@ -188,40 +164,37 @@ public final class HomeGroup {
     return false;
   }
 
-  public long getUnconfirmedNanos(int homeIndex, long nowNanos) {
-    return nowNanos - homes[homeIndex].confirmedNanos;
-  }
-
-  /**
-   * Returns whether the ways to homes in two racks are congested, which points to the sender's own
-   * link.
-   */
+  /** Returns whether the paths to a quorum are congested, which points to the sender's own link. */
   public boolean isUplinkCongested() {
-    return isQuorum(confirmedMask & congestedMask);
+    return isQuorum(findMask(peer -> peer.isVoting() && peer.isPathCongested));
   }
 
-  public int getFullMask() {
-    return fullMask;
+  /** Returns whether a quorum of {@code writableMask} is expected to accept new keys. */
+  public boolean hasCapacity(int writableMask) {
+    int fullMask = getFullMask();
+    return fullMask == 0 || isQuorum(writableMask & getCandidateMask() & ~fullMask);
   }
 
-  /** Returns whether a quorum of the connected homes is expected to have room for new keys. */
-  public boolean hasRoom(int writableMask, long nowNanos) {
-    return fullMask == 0 || isQuorum(writableMask & findCandidateMask(nowNanos) & ~fullMask);
+  /** Returns whether new keys would be refused, but a handshake or probe may be about to end. */
+  public boolean isCapacityPending(long nowNanos) {
+    boolean isNew = getStableNanos(nowNanos) < MIN_LAG_NANOS;
+    return !hasCapacity(findConnectedMask())
+        && findMask(peer -> peer.isCapacityPending(MIN_LAG_NANOS, isNew, nowNanos)) != 0;
   }
 
   /**
-   * Returns the old homes of {@code homeMask} that have room for larger values, if they are no
-   * quorum and another may refuse those. Otherwise returns 0.
+   * Returns the old homes of {@code homeMask} that accept larger values, if they are no quorum and
+   * another may refuse those. Otherwise returns 0.
    */
-  int findMinorityWithRoom(int homeMask) {
+  int findMinorityWithCapacity(int homeMask) {
     int oldMask = homeMask & ReplicaSet.OLD_HOME_MASK;
-    int roomMask = oldMask & ~(fullMask & growthLimitedMask);
-    return roomMask == oldMask || ReplicaSet.isOldQuorum(roomMask) ? 0 : roomMask;
+    int acceptingMask = oldMask & findMask(peer -> peer.capacity != PeerState.Capacity.NO_GROWTH);
+    return acceptingMask == oldMask || ReplicaSet.isOldQuorum(acceptingMask) ? 0 : acceptingMask;
   }
 
   /** Returns whether the node in this process is full, and a quorum of other homes may not be. */
-  public boolean mayHaveRoomOnlyRemotely() {
-    return localIndex >= 0 && (fullMask & 1 << localIndex) != 0 && isQuorum(~fullMask);
+  public boolean mayHaveCapacityOnlyRemotely() {
+    return localIndex >= 0 && peers[localIndex].isFull() && isQuorum(~getFullMask());
   }
 
   /** Returns the most bytes for which a quorum of these homes votes and has credit. */
@@ -232,7 +205,7 @@ public final class HomeGroup {
     while (!isQuorum(quorumMask)) {
       int bestIndex = 0;
       bestBytes = 0;
-      for (int mask = homeMask & confirmedMask & ~quorumMask; mask != 0; mask &= mask - 1) {
+      for (int mask = homeMask & getVotingMask() & ~quorumMask; mask != 0; mask &= mask - 1) {
         int index = Integer.numberOfTrailingZeros(mask);
         int byteCount =
             getLink(index).getWindow(trafficClass).getAvailableBytes(waitingBytes, nowNanos);
@@ -273,7 +246,7 @@ public final class HomeGroup {
       int otherMask = homeMask & ~Integer.lowestOneBit(mask);
       if (getWriteWindow(Integer.numberOfTrailingZeros(mask))
               .wasAwaitedSince(nowNanos - MIN_LAG_NANOS)
-          && isQuorum(otherMask & confirmedMask & ~fullMask)) {
+          && isQuorum(otherMask & getVotingMask() & ~getFullMask())) {
         return otherMask;
       }
     }
@@ -283,7 +256,7 @@ public final class HomeGroup {
   /** Records that a write waits for those of the voting homes that are late and have no credit. */
   public void recordQuorumCreditWait(long waitingBytes, long nowNanos) {
     quorumWaitNanos = nowNanos;
-    for (int mask = confirmedMask; mask != 0; mask &= mask - 1) {
+    for (int mask = getVotingMask(); mask != 0; mask &= mask - 1) {
       int index = Integer.numberOfTrailingZeros(mask);
       SendWindow window = getWriteWindow(index);
       // A burst also exhausts the credit of a prompt home, which must not lose copies for that.
@@ -304,80 +277,6 @@ public final class HomeGroup {
     return link.getWindow(TrafficClass.REPLICA_WRITE).checkLag(ageNanos > MIN_LAG_NANOS, nowNanos);
   }
 
-  /** Returns {@link ProbeReply#senderCount} of each home. */
-  public int[] getSenderCounts() {
-    return Arrays.stream(homes).mapToInt(home -> home.senderCount).toArray();
-  }
-
-  /**
-   * Returns the homes whose probe has not failed: the voting ones, those that only differ from this
-   * side in their ring, and those whose first connection or probe is still in progress.
-   */
-  public int findCandidateMask(long nowNanos) {
-    int mask = confirmedMask;
-    for (int index = 0; index < homes.length; index++) {
-      Home home = homes[index];
-      boolean isCandidate =
-          home.link.isEstablished()
-              ? isResponsive(home, nowNanos) && (!isCurrent(home) || (skewedMask & 1 << index) != 0)
-              : home.link.isOpening(nowNanos);
-      mask |= isCandidate ? 1 << index : 0;
-    }
-    return mask;
-  }
-
-  /** Returns how long the last probe took. Its reply waits for no disk and no other node. */
-  public long getProbeLatencyNanos(int homeIndex, long nowNanos) {
-    Home home = homes[homeIndex];
-    return Math.max(home.probeLatencyNanos, home.isProbing ? nowNanos - home.probeNanos : 0);
-  }
-
-  public boolean isProbing(int homeIndex) {
-    return homes[homeIndex].isProbing;
-  }
-
-  /** Forgets the homes that were lost, and connects to and probes those of {@code neededMask}. */
-  public void refresh(long nowNanos, int neededMask) {
-    for (int index = 0; index < homes.length; index++) {
-      Home home = homes[index];
-      int bit = 1 << index;
-      if (!isCurrent(home) && isConfirmedByHandshake(home.link, nowNanos)) {
-        fullMask &= ~bit;
-        skewedMask &= ~bit;
-        confirmedMask |= bit;
-        home.connectionNumber = home.link.getConnectionNumber();
-      } else if (!isCurrent(home) || !isResponsive(home, nowNanos)) {
-        confirmedMask &= ~bit;
-      }
-      if (((confirmedMask | ~neededMask) & bit) != 0) {
-        home.confirmedNanos = nowNanos;
-      }
-      home.link.markUsed(nowNanos);
-      if (home.link.isEstablished()) {
-        boolean isBacklogged =
-            home.link.getWindow(TrafficClass.REPLICA_WRITE).getPendingBytes() > CONGESTED_BYTES
-                && home.link.getOldestRequestAgeNanos(nowNanos) > CONGESTED_NANOS;
-        congestedMask &= isBacklogged ? ~0 : ~bit;
-        if (isBacklogged || ((~confirmedMask | fullMask | refusingMask) & bit) != 0) {
-          probe(index, nowNanos);
-        }
-      } else if ((neededMask & bit) != 0) {
-        home.link = links.openLink(home.link.getDiskId());
-        home.connectionNumber = 0;
-      }
-    }
-  }
-
-  /** Tells each connected home that has missed a copy. */
-  public void reportGaps(long nowNanos) {
-    for (int index = 0; index < homes.length; index++) {
-      if (homes[index].missedCopyCount > 0
-          && nowNanos - homes[index].probeNanos >= 2 * REPORT_INTERVAL_NANOS) {
-        probe(index, nowNanos);
-      }
-    }
-  }
-
   /** A saturated home may miss copies without being slower than the others, so it must know. */
   public void recordCreditWait(int homeMask, TrafficClass trafficClass) {
     for (int mask = homeMask & findConnectedMask(); mask != 0; mask &= mask - 1) {
@@ -385,126 +284,106 @@ public final class HomeGroup {
     }
   }
 
-  /** Sends the due reports to these homes, in the packet of the write that they were just sent. */
-  public void sendReports(int homeMask, long nowNanos) {
+  /** Updates each status, connects to the homes of {@code neededMask}, and sends due probes. */
+  public void refresh(long nowNanos, int neededMask) {
+    for (int index = 0; index < peers.length; index++) {
+      PeerState peer = peers[index];
+      boolean isNeeded = (neededMask & 1 << index) != 0;
+      if (isNeeded && !peer.link.isEstablished()) {
+        peer.link = links.openLink(peer.link.getDiskId());
+      }
+      peer.link.markUsed(nowNanos);
+      peer.refresh(replicaSet.fence().epoch(), isNeeded, nowNanos);
+      boolean isBacklogged = isBacklogged(peer.link, nowNanos);
+      peer.isPathCongested &= isBacklogged;
+      if (isBacklogged || !peer.isVoting() || peer.isFull() || peer.isProbeRequested) {
+        probe(peer, nowNanos);
+      }
+    }
+    int votingMask = getVotingMask();
+    if (votingMask != refreshedVotingMask || nowNanos - refreshNanos > MIN_LAG_NANOS) {
+      stableSinceNanos = nowNanos;
+    }
+    refreshedVotingMask = votingMask;
+    refreshNanos = nowNanos;
+  }
+
+  private static boolean isBacklogged(Link link, long nowNanos) {
+    return link.isEstablished()
+        && link.getWindow(TrafficClass.REPLICA_WRITE).getPendingBytes() > CONGESTED_BYTES
+        && link.getOldestRequestAgeNanos(nowNanos) > PROBE_ROUND_NANOS;
+  }
+
+  /** Tells each of these homes of its missed copies, if its last probe is that old. */
+  public void reportMissedCopies(int homeMask, long minAgeNanos, long nowNanos) {
     for (int mask = homeMask; mask != 0; mask &= mask - 1) {
-      int index = Integer.numberOfTrailingZeros(mask);
-      if (homes[index].missedCopyCount > 0
-          && nowNanos - homes[index].probeNanos >= REPORT_INTERVAL_NANOS) {
-        probe(index, nowNanos);
+      PeerState peer = peers[Integer.numberOfTrailingZeros(mask)];
+      if (peer.missedCopyCount > 0 && nowNanos - peer.probeNanos >= minAgeNanos) {
+        probe(peer, nowNanos);
       }
     }
-  }
-
-  public void probeAll(long nowNanos) {
-    for (int index = 0; index < homes.length; index++) {
-      probe(index, nowNanos);
-    }
-  }
-
-  /**
-   * Probes the homes whose last probe is older than {@code maxAgeNanos}, or that have answered
-   * none.
-   */
-  public void renewProbes(long maxAgeNanos, long nowNanos) {
-    for (int index = 0; index < homes.length; index++) {
-      Home home = homes[index];
-      if (home.probeLatencyNanos == 0 || nowNanos - home.probeNanos > maxAgeNanos) {
-        probe(index, nowNanos);
-      }
-    }
-  }
-
-  /** Returns whether the handshake has just said all that a probe would. */
-  private boolean isConfirmedByHandshake(Link link, long nowNanos) {
-    Hello hello = link.getRemoteHello();
-    return hello != null
-        && hello.votingEpoch() == replicaSet.fence().epoch()
-        && nowNanos - link.getEstablishedNanos() < PROBE_ROUND_NANOS;
-  }
-
-  private static boolean isCurrent(Home home) {
-    return home.link.isEstablished() && home.connectionNumber == home.link.getConnectionNumber();
-  }
-
-  private static boolean isResponsive(Home home, long nowNanos) {
-    return home.link.getSilenceNanos(nowNanos) <= UNRESPONSIVE_NANOS;
   }
 
   /** Asks a connected home whether it votes, unless it was just asked. */
-  private void probe(int homeIndex, long nowNanos) {
-    Home home = homes[homeIndex];
-    // A machine that has restarted resets the old connection only when it receives a packet.
-    long intervalNanos = home.isProbing ? UNRESPONSIVE_NANOS / 2 : PROBE_INTERVAL_NANOS;
-    if (!home.link.isEstablished() || nowNanos - home.probeNanos < intervalNanos) {
+  private void probe(PeerState peer, long nowNanos) {
+    long intervalNanos =
+        peer.isProbing ? PeerState.UNRESPONSIVE_NANOS / 2 : PeerState.PROBE_INTERVAL_NANOS;
+    if (!peer.link.isEstablished()
+        || nowNanos - peer.probeNanos < Math.max(intervalNanos, peer.link.getSendIntervalNanos())) {
       return;
     }
-    home.isProbing = true;
-    home.probeNanos = nowNanos;
-    refusingMask &= ~(1 << homeIndex);
-    long reportedCount = home.missedCopyCount;
-    home.missedCopyCount = 0;
+    peer.isProbing = true;
+    peer.isProbeRequested = false;
+    peer.probeNanos = nowNanos;
+    long reportedCount = peer.missedCopyCount;
+    peer.missedCopyCount = 0;
     var body = new ByteSink().putShort(replicaSet.ranges().get(0).first()).putLong(reportedCount);
     if (reportedCount > 0 && links.areAllPathsDelayed()) {
       body.putBoolean(true);
     }
-    home.link.sendPaced(
+    peer.link.sendPaced(
         pacer,
         FrameType.PROBE,
         replicaSet.fence(),
-        nowNanos + UNRESPONSIVE_NANOS,
+        nowNanos + PeerState.UNRESPONSIVE_NANOS,
         body.toBuffer(),
         (link, reply) -> {
-          home.missedCopyCount += reply == null ? reportedCount : 0;
-          handleProbeReply(homeIndex, reply);
+          peer.missedCopyCount += reply == null ? reportedCount : 0;
+          handleProbeReply(peer, reply);
         });
   }
 
-  private void handleProbeReply(int homeIndex, @Nullable Frame reply) {
-    Home home = homes[homeIndex];
-    int bit = 1 << homeIndex;
+  private void handleProbeReply(PeerState peer, @Nullable Frame reply) {
+    long nowNanos = scheduler.getNanos();
     if (reply != null && reply.status() == Status.OK) {
       ProbeReply state = ProbeReply.decode(reply.body());
-      home.senderCount = state.senderCount();
-      fullMask = state.refusesNewKeys() ? fullMask | bit : fullMask & ~bit;
-      growthLimitedMask =
-          state.mayRefuseLargerValues() ? growthLimitedMask | bit : growthLimitedMask & ~bit;
-      boolean isCongested =
-          !state.hasInputBacklog() && scheduler.getNanos() - home.probeNanos > CONGESTED_NANOS;
-      congestedMask = isCongested ? congestedMask | bit : congestedMask & ~bit;
+      peer.capacity = state.getCapacity();
+      peer.isPathCongested =
+          !state.hasInputBacklog() && nowNanos - peer.probeNanos > PROBE_ROUND_NANOS;
     }
-    home.isProbing = false;
-    home.probeLatencyNanos = scheduler.getNanos() - home.probeNanos;
-    int previousMask = confirmedMask;
-    observe(homeIndex, reply);
-    if (confirmedMask > previousMask) {
+    peer.isProbing = false;
+    boolean wasVoting = peer.isVoting();
+    peer.recordReply(reply, nowNanos);
+    if (peer.isVoting() && !wasVoting) {
       pacer.expediteFlush();
     }
   }
 
   /** Learns from a home's reply as a replica. */
   void observe(int homeIndex, @Nullable Frame reply) {
-    int bit = 1 << homeIndex;
-    Status status = reply == null ? Status.UNAVAILABLE : reply.status();
-    boolean isSkewed = status == Status.UNKNOWN_EPOCH || status == Status.STALE_EPOCH;
-    boolean isVoting = !isSkewed && status != Status.UNAVAILABLE && status != Status.NOT_VOTING;
-    skewedMask = isSkewed ? skewedMask | bit : skewedMask & ~bit;
-    confirmedMask = isVoting ? confirmedMask | bit : confirmedMask & ~bit;
-    if (reply != null) {
-      homes[homeIndex].connectionNumber = homes[homeIndex].link.getConnectionNumber();
-    }
+    peers[homeIndex].recordReply(reply, scheduler.getNanos());
   }
 
   /**
    * A home is full only if it says so: it may have refused a record for its size, or on request.
    */
   void requestProbe(int homeIndex) {
-    refusingMask |= 1 << homeIndex;
-    probe(homeIndex, scheduler.getNanos());
+    peers[homeIndex].isProbeRequested = true;
+    probe(peers[homeIndex], scheduler.getNanos());
   }
 
   /** The next probe tells the home that it has missed copies, so that its repair starts. */
   void recordMissedCopies(int homeIndex, int recordCount) {
-    homes[homeIndex].missedCopyCount += recordCount;
+    peers[homeIndex].missedCopyCount += recordCount;
   }
 }

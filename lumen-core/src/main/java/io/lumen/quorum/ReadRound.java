@@ -107,7 +107,7 @@ public final class ReadRound extends Round {
 
   @Override
   public boolean canSucceed() {
-    return super.canSucceed() && (getAwaitedMask() & ~homes.getConfirmedMask()) == 0;
+    return super.canSucceed() && (getAwaitedMask() & ~homes.getVotingMask()) == 0;
   }
 
   private int getAwaitedMask() {

@@ -86,7 +86,7 @@ public abstract class Round implements ReplyHandler {
 
   /** Returns whether the homes that are known to vote could complete it. */
   public boolean canSucceed() {
-    return homes.isQuorum(getPossibleMask() & homes.getConfirmedMask());
+    return homes.isQuorum(getPossibleMask() & homes.getVotingMask());
   }
 
   final int getPendingMask() {

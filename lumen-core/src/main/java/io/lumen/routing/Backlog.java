@@ -10,12 +10,15 @@ import java.util.function.LongConsumer;
 /**
  * The unanswered writes, or the unanswered reads, of one router. It decides who gives way when
  * queues wait for credit. While as many queues flow as wait, a slow one is refused what it could
- * not send in time, once it has more memory than is free. Otherwise the producers are slowed.
+ * not send in time, once it exceeds its share of the memory. Otherwise the producers are slowed.
  */
 final class Backlog {
   /** What a queue tells its backlog. */
   interface Queue {
-    /** Returns whether it has recently been sending, without waiting for credit. */
+    /**
+     * Returns whether it has sent within the last timeout, and does not wait. A producer that is
+     * blocked for less must not make its other queues look idle, which would prolong the block.
+     */
     boolean isFlowing(long nowNanos);
 
     /** Returns whether it has recently waited for credit, or is waiting for a route. */
@@ -27,6 +30,8 @@ final class Backlog {
 
   /** How long a wait for credit, or a send, describes a queue. */
   static final long RECENT_NANOS = SECONDS.toNanos(1);
+
+  private static final int MAX_SLOW_SET_COUNT = 3;
 
   private static final long MIN_PRODUCER_LIMIT_BYTES = 64 << 10;
 
@@ -108,30 +113,24 @@ final class Backlog {
     return isMostlyFlowing && waitingCount > 0;
   }
 
-  /** Returns whether a queue with this many unsent bytes must refuse further records. */
-  boolean mustShed(Queue queue, long unsentBytes, long nowNanos) {
-    return isMostlyFlowing
-        && unsentBytes
-            > Math.max(maxBytes - pendingBytes, maxBytes / (2L * Math.max(1, waitingCount)))
-        && isTooSlowFor(queue, unsentBytes, nowNanos);
+  /** Returns whether so few queues wait that their homes, and not this router, are the limit. */
+  boolean hasFewWaitingQueues() {
+    return waitingCount <= MAX_SLOW_SET_COUNT;
   }
 
   /**
-   * The same for a queue whose records already expire unsent. Such queues keep half of this
-   * router's memory. Held writes count for the waiting queues, because a flowing one has few.
+   * Returns whether a queue whose records expire unsent must refuse further ones: it has more than
+   * it can send in time, and more than its share. The waiting queues share half of this router's
+   * memory. Held writes count for them, because a flowing queue has few.
    */
-  boolean mustShedAfterExpiry(Queue queue, long unsentBytes, long nowNanos) {
+  boolean mustShed(Queue queue, long unsentBytes, long nowNanos) {
     if (!mayShed()) {
       return false;
     }
     long byteCount = unsentBytes + heldBytes / waitingCount;
+    long maxWaitNanos = LatencyEstimator.getMaxWaitNanos(timeoutNanos);
     return byteCount > maxBytes / (2L * waitingCount * routerCount.getAsInt())
-        && isTooSlowFor(queue, byteCount, nowNanos);
-  }
-
-  private boolean isTooSlowFor(Queue queue, long byteCount, long nowNanos) {
-    return byteCount
-        > queue.predictAnsweredBytes(SendMargin.getMaxWaitNanos(timeoutNanos), nowNanos);
+        && byteCount > queue.predictAnsweredBytes(maxWaitNanos, nowNanos);
   }
 
   /** Call it after the queues have sent what they can. */

@@ -230,7 +230,7 @@ abstract class Batch extends Operation {
     private Round.Result forwardedResult = Round.Result.COMPLETE;
 
     /** Takes up to {@code maxCount} slots with no answer, but none of {@code excludedSlots}. */
-    BatchAttempt(int route, long sendNanos, int maxCount, @Nullable BitSet excludedSlots) {
+    BatchAttempt(Route route, long sendNanos, int maxCount, @Nullable BitSet excludedSlots) {
       super(route, sendNanos);
       slots =
           excludedSlots == null && Math.min(remainingCount, maxCount) == slotCount
@@ -270,12 +270,12 @@ abstract class Batch extends Operation {
       return body.limit(frameBytes);
     }
 
-    final void forward() {
+    final void forward(int homeIndex) {
       Fence fence = destination.homes().getReplicaSet().fence();
       FrameType type = kind.getFrameType(false);
       destination
           .homes()
-          .getLink(route)
+          .getLink(homeIndex)
           .sendPaced(destination.pacer(), type, fence, getDeadlineNanos(), gatherBody(), this);
     }
 

@@ -1,7 +1,6 @@
 package io.lumen.routing;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
-import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.lumen.client.RecordList;
 import io.lumen.network.Pacer;
@@ -15,11 +14,8 @@ import io.lumen.ring.ReplicaSet;
 import io.lumen.ring.Ring;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
-import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -32,35 +28,24 @@ final class Dispatcher {
   private static final long MIN_TICK_NANOS = MILLISECONDS.toNanos(3);
   private static final long MAX_TICK_NANOS = MILLISECONDS.toNanos(25);
 
-  /** Standby connections open over this time, so that they do not delay the first requests. */
-  private static final long MIN_STANDBY_DELAY_NANOS = SECONDS.toNanos(2);
-
-  private static final long STANDBY_DELAY_NANOS_PER_MEMBER = MILLISECONDS.toNanos(60);
-
-  /** Clients compare the racks at random times, or they would all move together. */
-  private static final int MEAN_PERIODS_PER_COMPARISON = 3;
-
-  private static final long PROBE_WAIT_NANOS = MILLISECONDS.toNanos(50);
+  private static final int TICKS_PER_TIME_SCALE = 4;
 
   private final RouterEnvironment environment;
   private final Scheduler scheduler;
   private final QueueEnvironment queueEnvironment;
   private final Coordinator coordinator;
   private final PathPolicy paths;
-  private final HomeBalancer balancer;
+  private final Relays relays;
   private final BodyBuffer bodyBuffer = new BodyBuffer();
-  private final long relaySeed;
+
+  /** Spreads the clients over the racks. */
+  private final int rackOffset;
+
   private final List<ReplicaSetQueues> activeSets = new ArrayList<>();
   private final Runnable tickTask = this::tick;
 
   /** Indexed by replica set. */
   private @Nullable ReplicaSetQueues[] sets = new ReplicaSetQueues[0];
-
-  /** See {@link RelayGrid}. */
-  private int[] relaySets = new int[0];
-
-  /** A node stays connected to these, so that it needs no handshake to serve as a relay. */
-  private List<Member> columnPeers = List.of();
 
   private @Nullable Ring ring;
   private long localDiskId;
@@ -79,6 +64,8 @@ final class Dispatcher {
             environment.metrics(),
             config.maxQueuedBytes(),
             environment.isNode());
+    rackOffset = environment.random().nextInt(Ring.RACK_COUNT);
+    relays = new Relays(environment, config);
     queueEnvironment =
         new QueueEnvironment(
             scheduler,
@@ -86,14 +73,13 @@ final class Dispatcher {
             environment.metrics(),
             config,
             new ResendBudget(lastFlushNanos),
-            new BypassPermits(environment.links(), lastFlushNanos),
+            relays,
+            () -> mayCoordinate(config),
             new Backlog(config.maxPendingBytes(), config.timeoutNanos(), lastFlushNanos),
             new Backlog(config.maxPendingBytes(), config.timeoutNanos(), lastFlushNanos),
             this::resubmitRecord,
             reason -> refusalReason = reason);
     paths = new PathPolicy(config);
-    balancer = new HomeBalancer(environment.random());
-    relaySeed = environment.random().nextLong();
     scheduler.repeat(PathPolicy.PERIOD_NANOS, this::endPeriod);
   }
 
@@ -119,21 +105,13 @@ final class Dispatcher {
   }
 
   private void rebuildQueues(Ring newRing) {
-    Member self = newRing.findMember(localDiskId);
-    if (self != null) {
-      balancer.setRackIndex(newRing.getRacks().indexOf(self.rack()));
-    }
-    relaySets = RelayGrid.computeRelaySets(newRing, localDiskId, relaySeed);
-    columnPeers =
-        self == null || relaySets.length < queueEnvironment.config().minRelaySetCount()
-            ? List.of()
-            : RelayGrid.findColumnPeers(newRing, self);
+    relays.adoptRing(newRing, localDiskId);
     paths.adoptRing(newRing, localDiskId);
     List<ReplicaSetQueues> oldSets = listSets();
     List<ReplicaSetQueues> changedSets = new ArrayList<>();
     sets = new ReplicaSetQueues[newRing.getReplicaSets().size()];
     for (ReplicaSetQueues set : oldSets) {
-      if (set.tracker.homes.tryAdopt(newRing, localDiskId)) {
+      if (set.state.homes.tryAdopt(newRing, localDiskId)) {
         sets[set.getSetIndex()] = set;
       } else {
         changedSets.add(set);
@@ -160,7 +138,7 @@ final class Dispatcher {
     ReplicaSetQueues set = getBacklog(true).mayShed() ? sets[getSetIndex(request, index)] : null;
     return set != null
         && set.hasQueue(OperationKind.WRITE)
-        && set.getQueue(OperationKind.WRITE).mustShedAfterExpiry();
+        && set.getQueue(OperationKind.WRITE).mustShed();
   }
 
   /** Adds a record that {@link #addRequest} has skipped. */
@@ -184,7 +162,7 @@ final class Dispatcher {
     }
     boolean usesRelay =
         path == PathPolicy.Path.RELAYED || (mayRelay && tryKeepRelay(setIndex, request.isWrite()));
-    int nextIndex = usesRelay ? relaySets[setIndex] : setIndex;
+    int nextIndex = usesRelay ? relays.getRelaySet(setIndex) : setIndex;
     addRecord(request, index, nextIndex, nextIndex != setIndex);
   }
 
@@ -194,13 +172,13 @@ final class Dispatcher {
    */
   private boolean tryKeepRelay(int setIndex, boolean isWrite) {
     ReplicaSetQueues set = sets[setIndex];
-    if (set != null && set.tracker.hasReachedHome()) {
+    if (set != null && set.state.hasReachedHome()) {
       return false;
     }
     activateSet(setIndex);
-    ReplicaSetQueues relay = sets[relaySets[setIndex]];
+    ReplicaSetQueues relay = sets[relays.getRelaySet(setIndex)];
     return relay != null
-        && relay.tracker.hasReachedHome()
+        && relay.state.hasReachedHome()
         && relay.hasQueue(OperationKind.forRecords(isWrite, true));
   }
 
@@ -255,7 +233,7 @@ final class Dispatcher {
     ReplicaSetQueues set = getOrCreateSet(setIndex);
     if (set.activate()) {
       activeSets.add(set);
-      scheduleTick();
+      scheduleTick(0);
     }
     return set;
   }
@@ -264,89 +242,66 @@ final class Dispatcher {
     Pacer pacer = environment.pacer();
     ReplicaSet replicaSet = current.getReplicaSets().get(setIndex);
     var homes = new HomeGroup(scheduler, environment.links(), replicaSet, localDiskId, pacer);
-    long spreadNanos = STANDBY_DELAY_NANOS_PER_MEMBER * current.getMembers().size();
-    var tracker =
-        new HomeTracker(
-            homes,
-            balancer.new Preference(),
-            environment.directory(),
-            environment.links(),
-            scheduler.getNanos(),
-            MIN_STANDBY_DELAY_NANOS + environment.random().nextLong(spreadNanos));
+    Member self = current.findMember(localDiskId);
+    // A node forwards within its own rack, so that requests and replies share their packets.
+    int preferredIndex = self == null ? rackOffset : current.getRacks().indexOf(self.rack());
     return new ReplicaSetQueues(
         new Destination(homes, environment.directory(), coordinator, pacer, bodyBuffer),
-        tracker,
+        new ReplicaSetState(homes, preferredIndex, current.getMembers().size(), environment),
         queueEnvironment);
+  }
+
+  /** Under general overload, direct writes would need links to all nodes, and gain little. */
+  private boolean mayCoordinate(RouterConfig config) {
+    return (environment.isNode() || config.maxDirectLinks() > 0)
+        && !paths.isUplinkLimited()
+        && getBacklog(true).hasFewWaitingQueues();
   }
 
   /** Sends the open batches. */
   void flush() {
     lastFlushNanos = scheduler.getNanos();
-    processQueues(lastFlushNanos);
+    processQueues(false, lastFlushNanos);
   }
 
-  private void scheduleTick() {
+  private void scheduleTick(long delayNanos) {
     if (!isTickScheduled && !activeSets.isEmpty()) {
       isTickScheduled = true;
-      scheduler.schedule(getTickNanos(), tickTask);
+      long minNanos = Math.max(MIN_TICK_NANOS, environment.pacer().getIntervalNanos());
+      scheduler.schedule(Math.min(Math.max(delayNanos, minNanos), MAX_TICK_NANOS), tickTask);
     }
-  }
-
-  private long getTickNanos() {
-    return Math.min(
-        Math.max(MIN_TICK_NANOS, 4 * environment.pacer().getIntervalNanos()), MAX_TICK_NANOS);
   }
 
   private void tick() {
     long nowNanos = scheduler.getNanos();
-    if (nowNanos - lastFlushNanos >= getTickNanos() / 2) {
-      processQueues(nowNanos);
+    relays.replaceLateRelays(activeSets, sets, nowNanos);
+    processQueues(true, nowNanos);
+    long scaleNanos = Long.MAX_VALUE;
+    for (ReplicaSetQueues set : activeSets) {
+      scaleNanos = Math.min(scaleNanos, set.getTimeScaleNanos());
     }
     isTickScheduled = false;
-    scheduleTick();
+    scheduleTick(scaleNanos / TICKS_PER_TIME_SCALE);
   }
 
-  private void processQueues(long nowNanos) {
+  /** Only a tick visits the sets that have nothing to send. */
+  private void processQueues(boolean isTick, long nowNanos) {
     updateRing();
     queueEnvironment.budget().update(nowNanos);
-    // Resubmitted records append their sets to the list.
-    for (int index = 0; index < activeSets.size(); index++) {
-      ReplicaSetQueues set = activeSets.get(index);
-      if (set.tracker.isSaturated(nowNanos) && set.isLateRelay(nowNanos)) {
-        replaceRelay(set, nowNanos);
-      }
-    }
     activeSets.removeIf(
         set -> {
+          if (!isTick && !set.hasDueWork(nowNanos)) {
+            return false;
+          }
           refreshHomes(set, nowNanos);
-          return !set.processOperations(nowNanos, lastFlushNanos);
+          return !set.processOperations(lastFlushNanos, nowNanos);
         });
     queueEnvironment.writeBacklog().update(nowNanos);
     queueEnvironment.readBacklog().update(nowNanos);
   }
 
-  /** Makes the next row the relay of this column, unless that row or most relays are late too. */
-  private void replaceRelay(ReplicaSetQueues relay, long nowNanos) {
-    int oldIndex = relay.getSetIndex();
-    int newIndex = RelayGrid.computeNextRowSet(oldIndex, sets.length);
-    ReplicaSetQueues next = sets[newIndex];
-    long lateCount = activeSets.stream().filter(set -> set.isLateRelay(nowNanos)).count();
-    if ((next == null || !next.tracker.isSaturated(nowNanos))
-        && !relay.tracker.hasUntriedHomes()
-        && 2 * lateCount <= RelayGrid.computeWidth(sets.length)
-        && queueEnvironment.bypassPermits().tryAcquire(oldIndex, nowNanos)) {
-      Arrays.setAll(relaySets, index -> relaySets[index] == oldIndex ? newIndex : relaySets[index]);
-      // Its own keys need no relay, as their links are open.
-      relaySets[oldIndex] = oldIndex;
-      relay.closeRelayedQueues();
-    }
-  }
-
   private void refreshHomes(ReplicaSetQueues set, long nowNanos) {
-    // A set that no caller uses has only relayed traffic.
-    set.tracker.refresh(
-        nowNanos,
-        Objects.requireNonNullElse(paths.findPath(set.getSetIndex()), PathPolicy.Path.RELAYED));
+    set.state.refresh(paths.findPath(set.getSetIndex()) == PathPolicy.Path.DIRECT, nowNanos);
   }
 
   /**
@@ -357,7 +312,7 @@ final class Dispatcher {
     for (ReplicaSet replicaSet : current.findReplicaSets(localDiskId)) {
       ReplicaSetQueues set = getOrCreateSet(replicaSet.index());
       if (!activeSets.contains(set)) {
-        set.tracker.homes.refresh(scheduler.getNanos(), 0);
+        set.state.homes.refresh(scheduler.getNanos(), 0);
       }
     }
   }
@@ -366,30 +321,13 @@ final class Dispatcher {
     if (environment.isNode() && updateRing()) {
       confirmIdleOwnSets(Objects.requireNonNull(ring));
     }
-    List<HomeTracker> trackers = listSets().stream().map(set -> set.tracker).toList();
-    paths.endPeriod(trackers.stream().anyMatch(it -> it.homes.isUplinkCongested()));
-    balancer.leaveSlowHomes(trackers.stream().map(it -> it.preference).toList());
+    List<HomeGroup> groups = listSets().stream().map(set -> set.state.homes).toList();
+    paths.endPeriod(groups.stream().anyMatch(HomeGroup::isUplinkCongested));
     // An idle sender still tells a home about the copies that it missed.
-    trackers.forEach(it -> it.homes.reportGaps(scheduler.getNanos()));
-    columnPeers.forEach(peer -> environment.links().openLink(peer.diskId()));
-    RandomGenerator random = environment.random();
-    if (!environment.isNode() && random.nextInt(MEAN_PERIODS_PER_COMPARISON) == 0) {
-      scheduler.schedule(random.nextLong(PathPolicy.PERIOD_NANOS), this::probeRacks);
+    for (HomeGroup homes : groups) {
+      homes.reportMissedCopies(
+          homes.getAllMask(), 2 * HomeGroup.REPORT_INTERVAL_NANOS, scheduler.getNanos());
     }
-  }
-
-  private void probeRacks() {
-    List<HomeTracker> trackers =
-        activeSets.stream().map(set -> set.tracker).filter(it -> !it.isDirect()).toList();
-    trackers.forEach(it -> it.homes.probeAll(scheduler.getNanos()));
-    scheduler.schedule(
-        PROBE_WAIT_NANOS,
-        () -> {
-          Map<HomeBalancer.Preference, int[]> senderCounts = new LinkedHashMap<>();
-          trackers.stream()
-              .filter(it -> it.homes.getConfirmedMask() == ReplicaSet.OLD_HOME_MASK)
-              .forEach(it -> senderCounts.put(it.preference, it.homes.getSenderCounts()));
-          balancer.selectRack(senderCounts);
-        });
+    relays.openColumnLinks();
   }
 }

@@ -72,7 +72,7 @@ final class KeyListing extends Operation {
   }
 
   @Override
-  Attempt sendAttempt(int route, int homeMask, long nowNanos) {
+  Attempt sendAttempt(Route route, int homeMask, long nowNanos) {
     int partition = Positions.getPartition(query.from());
     PartitionRange range =
         destination.homes().getReplicaSet().ranges().stream()
@@ -113,7 +113,7 @@ final class KeyListing extends Operation {
     private final C collector;
 
     ListAttempt(long sendNanos, Query<C> query, long end) {
-      super(DIRECT, sendNanos);
+      super(Route.DIRECT, sendNanos);
       result = query.result();
       collector = query.request().collectorFactory().apply(end);
     }

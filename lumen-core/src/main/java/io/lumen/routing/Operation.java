@@ -3,6 +3,7 @@ package io.lumen.routing;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.lumen.protocol.Outcome;
+import io.lumen.quorum.HomeGroup;
 import io.lumen.quorum.Round;
 import org.jspecify.annotations.Nullable;
 
@@ -13,11 +14,8 @@ import org.jspecify.annotations.Nullable;
  * have been applied.
  */
 abstract class Operation {
-  /** The route of an attempt that the local coordinator runs. Any other route is a home's index. */
-  static final int DIRECT = -1;
-
   /** An attempt that has taken this long has met a stall, whatever the usual latency. */
-  private static final long STALL_NANOS = MILLISECONDS.toNanos(1000);
+  static final long STALL_NANOS = MILLISECONDS.toNanos(1000);
 
   private static final long MIN_RETRY_DELAY_NANOS = MILLISECONDS.toNanos(10);
   private static final long MAX_RETRY_DELAY_NANOS = MILLISECONDS.toNanos(500);
@@ -27,7 +25,7 @@ abstract class Operation {
     void onAttemptEnded(Operation operation, Attempt attempt, Round.Result result);
 
     /** A home could not serve a forwarded request. */
-    void onHomeRefused(int homeIndex);
+    void onHomeRefused(Route route);
 
     void onForbidden(String reason);
   }
@@ -69,7 +67,7 @@ abstract class Operation {
   }
 
   /** Sends whatever has no answer yet. A direct attempt asks the homes of {@code homeMask}. */
-  abstract Attempt sendAttempt(int route, int homeMask, long nowNanos);
+  abstract Attempt sendAttempt(Route route, int homeMask, long nowNanos);
 
   /** Ends whatever has no answer yet with a failure. */
   abstract void failRemainder(Outcome outcome);
@@ -94,7 +92,7 @@ abstract class Operation {
   /** Sets {@link Request#isForbidden} for the remaining records. */
   void markRequestsForbidden() {}
 
-  final void send(int route, int homeMask, long nowNanos) {
+  final void send(Route route, int homeMask, long nowNanos) {
     lastAttempt = sendAttempt(route, homeMask, nowNanos);
     retryNanos = nowNanos + retryDelayNanos;
     if (state == OperationState.READY) {
@@ -201,7 +199,7 @@ abstract class Operation {
 
   /** One round of the local coordinator, or one forwarded request. */
   abstract class Attempt implements Round.Listener {
-    final int route;
+    final Route route;
     final long sendNanos;
     final int byteCount = getByteCount();
     final int costBytes = getCostBytes();
@@ -212,20 +210,37 @@ abstract class Operation {
     private boolean isOpen = true;
     private long partialReplyDelayNanos = -1;
 
-    Attempt(int route, long sendNanos) {
+    Attempt(Route route, long sendNanos) {
       this.route = route;
       this.sendNanos = sendNanos;
       openAttemptCount++;
-      openForwardMask |= getRouteMask();
-      triedMask |= getRouteMask();
+      openForwardMask |= route.getHomeMask();
+      triedMask |= route.getHomeMask();
     }
 
-    final int getRouteMask() {
-      return route == DIRECT ? 0 : 1 << route;
+    /** Returns whether it is open, and the homes that it waits for could complete it. */
+    final boolean canSucceed() {
+      return isOpen
+          && (round == null
+              ? (route.getHomeMask() & destination.homes().getVotingMask()) != 0
+              : round.canSucceed());
     }
 
-    final boolean isOpen() {
-      return isOpen;
+    /** Returns whether the connections that it needed were dead, and have been replaced. */
+    final boolean wasLost() {
+      HomeGroup homes = destination.homes();
+      int mask = homes.findMask(peer -> peer.getLink().hasReplacedDeadConnectionSince(sendNanos));
+      return route.isDirect() ? homes.isQuorum(mask) : (mask & route.getHomeMask()) != 0;
+    }
+
+    /** All that was forwarded to one home counts as equally old, so it is hedged in order. */
+    final long getWaitedNanos(long nowNanos) {
+      return route instanceof Route.Forwarded forwarded && !isPartlyAnswered()
+          ? destination
+              .homes()
+              .getLink(forwarded.homeIndex())
+              .getOldestRequestAgeNanos(kind.getTrafficClass(false), nowNanos)
+          : nowNanos - sendNanos;
     }
 
     /** Returns whether a node has answered a part, and so is itself waiting for the rest. */
@@ -250,7 +265,7 @@ abstract class Operation {
     public void onEnd(Round.Result result) {
       isOpen = false;
       openAttemptCount--;
-      openForwardMask &= ~getRouteMask();
+      openForwardMask &= ~route.getHomeMask();
       switch (result) {
         case COMPLETE, REJECTED -> {}
         case DISPUTED -> {
@@ -273,7 +288,7 @@ abstract class Operation {
     /** This attempt has done its part, and another must follow. */
     final void continueOperation() {
       transitionTo(OperationState.READY);
-      triedMask &= ~getRouteMask();
+      triedMask &= ~route.getHomeMask();
     }
 
     final void reportRefusal() {

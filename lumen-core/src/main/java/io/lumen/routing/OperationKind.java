@@ -1,6 +1,7 @@
 package io.lumen.routing;
 
 import io.lumen.protocol.FrameType;
+import io.lumen.protocol.TrafficClass;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -37,6 +38,10 @@ enum OperationKind {
 
   boolean isRelayed() {
     return directType == null;
+  }
+
+  TrafficClass getTrafficClass(boolean isDirect) {
+    return getFrameType(isDirect).getTrafficClass();
   }
 
   FrameType getFrameType(boolean isDirect) {

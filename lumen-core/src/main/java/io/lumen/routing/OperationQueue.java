@@ -1,129 +1,139 @@
 package io.lumen.routing;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
-import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.lumen.network.DecayingSum;
+import io.lumen.network.Link;
+import io.lumen.network.SendWindow;
 import io.lumen.protocol.Limits;
 import io.lumen.protocol.Outcome;
 import io.lumen.quorum.HomeGroup;
 import io.lumen.quorum.RequestMetrics;
 import io.lumen.quorum.Round;
+import io.lumen.ring.ReplicaSet;
 import java.util.ArrayDeque;
 import java.util.Objects;
 
 /**
  * The operations of one kind for one replica set, from their submission to their answer. It decides
- * when each is sent, hedged, retried and given up. A burst waits here, until there is credit for
- * it.
+ * when each is sent, hedged, retried and failed; {@link RoutePolicy} decides where it goes. A burst
+ * waits here until there is credit for it, and is refused unsent once it cannot meet its deadline.
  *
- * <p>Invariant: writes are first sent in the order of their submission, and take a new route only
- * when the earlier ones are complete, are on that route too, or have met a failure or a stall.
+ * <p>Invariant: writes are first sent in the order of their submission. They may arrive in another,
+ * which {@link WriteChain} allows for.
  */
 final class OperationQueue implements Operation.Listener, Backlog.Queue {
-  /** Longer than a saturated replica set takes to answer what it has granted credit for. */
-  private static final long OVERLOAD_HEDGE_DELAY_NANOS = SECONDS.toNanos(2);
+  /** A relayed record that has no route after this part of its timeout is sent to its homes. */
+  private static final int RELAY_TIMEOUT_PERCENT = 40;
 
-  /** Until a burst has waited this part of the timeout, the rate says little about the capacity. */
-  private static final int SHED_TIMEOUT_PERCENT = 45;
+  /** Twice the round trips of a forwarded request. */
+  private static final int ROUND_TRIPS_PER_LATE_ATTEMPT = 4;
 
-  private static final long RATE_TIME_CONSTANT_NANOS = SECONDS.toNanos(1);
+  /** The frames that a coordinator's credit is divided into, so that their hops overlap. */
+  private static final int PIPELINED_FRAME_COUNT = 4;
 
-  private static final long COALESCING_LATENCY_NANOS = MILLISECONDS.toNanos(100);
-  private static final int READ_SPACING_PER_EXCESS_LATENCY = 2;
-  private static final int TIMEOUT_PER_MAX_READ_SPACING = 5;
+  /** A burst waits for less, while the credit of homes with spare capacity grows. */
+  private static final long MIN_REPORTED_WAIT_NANOS = MILLISECONDS.toNanos(100);
 
   private final OperationKind kind;
   private final Destination destination;
-  private final HomeTracker tracker;
+  private final HomeGroup homes;
+  private final ReplicaSetState state;
   private final Backlog backlog;
   private final QueueEnvironment environment;
-  private final LatencyEstimator latencies = new LatencyEstimator();
-  private final SustainedLatency sustainedLatency;
-  private final RouteSelector routes;
-  private final CreditGate credit;
-  private final HoldPolicy holds;
+  private final LatencyEstimator latencies;
   private final UnsentBatches unsent;
   private final ArrayDeque<Operation> startedOperations = new ArrayDeque<>();
   private final DecayingSum answeredBytes;
   private final ResendBudget.Account budget;
-  private int writeRoute = RouteSelector.NO_ROUTE;
+  private Route lastRoute = Route.NONE;
   private long lastProcessNanos;
   private long lastSendNanos;
+  private long lastCreditWaitNanos;
 
   /** When a batch was last refused because it had waited too long for credit. */
   private long lastExpiryNanos;
 
+  /** Whether a started operation needs another attempt before the next tick. */
+  private boolean hasDueOperation;
+
   OperationQueue(
       OperationKind kind,
       Destination destination,
-      HomeTracker tracker,
+      ReplicaSetState state,
       QueueEnvironment environment) {
     this.kind = kind;
     this.destination = destination;
-    this.tracker = tracker;
+    this.state = state;
     this.environment = environment;
+    homes = destination.homes();
     backlog = environment.getBacklog(kind.isWrite());
-    routes = new RouteSelector(kind, tracker, latencies);
-    holds = new HoldPolicy(destination.homes(), routes, environment.bypassPermits());
     unsent = new UnsentBatches(kind, destination, this);
     lastProcessNanos = environment.scheduler().getNanos();
-    sustainedLatency = new SustainedLatency(lastProcessNanos);
+    latencies = new LatencyEstimator(lastProcessNanos);
     answeredBytes = new DecayingSum(lastProcessNanos);
     budget = environment.budget().new Account(lastProcessNanos);
-    lastSendNanos = lastProcessNanos - Backlog.RECENT_NANOS;
-    long initialWaitNanos = lastSendNanos - 2 * environment.config().timeoutNanos();
-    lastExpiryNanos = initialWaitNanos;
-    credit = new CreditGate(kind, destination, routes, backlog, initialWaitNanos);
+    lastSendNanos = lastProcessNanos - environment.config().timeoutNanos();
+    lastCreditWaitNanos = lastSendNanos - environment.config().timeoutNanos();
+    lastExpiryNanos = lastCreditWaitNanos;
   }
 
   /** Adds or refuses one record, and returns whether that has filled a batch. */
   boolean addRecord(Request request, int index) {
-    if (mustShed() || mustShedAfterExpiry()) {
+    if (mustShed()) {
       request.finishRecord(index, Outcome.OVERLOADED);
       return false;
     }
     return unsent.addRecord(request, index);
   }
 
-  /** A late relay says nothing about a record's homes, and is replaced instead. */
-  private boolean mustShed() {
-    return backlog.mustShed(this, unsent.getByteCount(), lastProcessNanos)
-        && !kind.isRelayed()
-        && lastProcessNanos - unsent.getFirst().startNanos
-            > environment.config().timeoutNanos() * SHED_TIMEOUT_PERCENT / 100;
-  }
-
   /**
-   * A fast producer fills the memory at once, so its records also expire at once, and the age of
-   * the queue starts at 0 again. The expiry itself shows that the set is too slow.
+   * Returns whether to refuse new records: one has expired unsent within the last timeout, and the
+   * queue exceeds its share of the memory. Always false for a relay's queue, which is replaced.
    */
-  boolean mustShedAfterExpiry() {
+  boolean mustShed() {
     return lastProcessNanos - lastExpiryNanos < environment.config().timeoutNanos()
         && !kind.isRelayed()
         && isWaiting(environment.scheduler().getNanos())
-        && backlog.mustShedAfterExpiry(this, unsent.getByteCount(), lastProcessNanos);
-  }
-
-  private boolean hasStandingQueue() {
-    return lastProcessNanos - unsent.getFirst().startNanos > RATE_TIME_CONSTANT_NANOS;
+        && backlog.mustShed(this, unsent.getByteCount(), lastProcessNanos);
   }
 
   void addListing(KeyListing listing) {
-    tracker.requireAllHomes();
+    state.requireAllHomes();
     startedOperations.add(listing);
+    hasDueOperation = true;
+  }
+
+  boolean hasDueOperation() {
+    return hasDueOperation;
+  }
+
+  long getUnsentBytes() {
+    return unsent.getByteCount();
+  }
+
+  long getLastSendNanos() {
+    return lastSendNanos;
+  }
+
+  /** Returns the time between two packets that the present route grants. */
+  long getSendIntervalNanos() {
+    return state.getSendIntervalNanos(lastRoute);
+  }
+
+  long getSustainedLatencyNanos() {
+    return latencies.getSustainedNanos();
   }
 
   /**
-   * Hedges, retries and expires operations, and sends the waiting batches. Returns whether any
-   * operation remains.
-   *
-   * @param flushNanos batches that were opened after this time wait for the next flush
+   * Hedges, retries and expires operations, and sends the waiting batches if {@code maySend} and
+   * the first was opened by {@code flushNanos}. Returns whether any operation remains.
    */
-  boolean processOperations(long nowNanos, long flushNanos) {
+  boolean processOperations(boolean maySend, long flushNanos, long nowNanos) {
     lastProcessNanos = nowNanos;
-    if (!unsent.isEmpty() && hasStandingQueue()) {
-      tracker.recordSaturation(nowNanos);
+    hasDueOperation = false;
+    if (hasStandingQueue()) {
+      state.recordSaturation(nowNanos);
     }
     for (int remaining = startedOperations.size(); remaining > 0; remaining--) {
       Operation operation = startedOperations.remove();
@@ -132,7 +142,7 @@ final class OperationQueue implements Operation.Listener, Backlog.Queue {
         startedOperations.add(operation);
       }
     }
-    if (!unsent.isEmpty() && unsent.getFirst().startNanos - flushNanos <= 0) {
+    if (maySend && !unsent.isEmpty() && unsent.getFirst().startNanos - flushNanos <= 0) {
       sendBatches(nowNanos);
     }
     return !startedOperations.isEmpty() || !unsent.isEmpty();
@@ -158,35 +168,23 @@ final class OperationQueue implements Operation.Listener, Backlog.Queue {
         unsent.removeFirst(Integer.MAX_VALUE).fail();
         continue;
       }
-      int route = routes.selectRoute(first, nowNanos);
-      if (mustGiveUp(first, route, nowNanos)) {
-        lastExpiryNanos = credit.hasWaitedSince(first.startNanos) ? nowNanos : lastExpiryNanos;
-        giveUp(unsent.removeFirst(Integer.MAX_VALUE), route, nowNanos);
+      RoutePolicy policy = createPolicy(first, false, nowNanos);
+      Route route = policy.selectRoute();
+      if (mustAbandon(first, policy, route)) {
+        lastExpiryNanos = hasWaitedForCreditSince(first.startNanos) ? nowNanos : lastExpiryNanos;
+        failOrReroute(unsent.removeFirst(Integer.MAX_VALUE), route, nowNanos);
         continue;
       }
-      if (mustCoalesce(route, nowNanos)) {
-        return;
-      }
       int availableBytes = requestCredit(first, route, waitingBytes, nowNanos);
-      if (kind == OperationKind.WRITE
-          && route >= 0
-          && route == writeRoute
-          && hasStandingQueue()
-          && credit.hasWaitedSince(first.startNanos)) {
-        tracker.recordSaturatedCoordinator(route, nowNanos);
-      }
       if (availableBytes == 0) {
+        if (kind == OperationKind.WRITE && !state.isLocal() && hasStandingQueue()) {
+          state.relieveCoordinator(route, environment.mayCoordinate().getAsBoolean(), nowNanos);
+        }
         return;
       }
-      if (kind.isWrite() && route != writeRoute && hasEarlierWriteOnOtherRoute(route, nowNanos)) {
-        // Otherwise a slow coordinator's penalty would end before its writes do.
-        tracker.extendPenalty(writeRoute, nowNanos);
-        return;
-      }
-      writeRoute = route;
+      lastRoute = route;
       lastSendNanos = nowNanos;
-      int maxBytes =
-          hasStandingQueue() ? credit.getPipelinedFrameBytes(route, nowNanos) : Integer.MAX_VALUE;
+      int maxBytes = hasStandingQueue() ? getPipelinedFrameBytes(route, nowNanos) : availableBytes;
       Batch batch = unsent.removeFirst(Math.min(availableBytes, maxBytes));
       startedOperations.add(batch);
       send(batch, route, nowNanos);
@@ -195,57 +193,55 @@ final class OperationQueue implements Operation.Listener, Backlog.Queue {
     }
   }
 
-  /**
-   * Credit counts bytes, but small packets can take all the CPU of the homes. So while those are
-   * late, small packets are spaced.
-   */
-  private boolean mustCoalesce(int route, long nowNanos) {
-    return route == Operation.DIRECT
-        && nowNanos != lastSendNanos
-        && unsent.getByteCount() < UnsentBatches.CUT_TOLERANCE_BYTES
-        && !startedOperations.isEmpty()
-        && nowNanos - lastSendNanos < computeSpacingNanos();
+  private boolean hasStandingQueue() {
+    return !unsent.isEmpty()
+        && lastProcessNanos - unsent.getFirst().startNanos > Backlog.RECENT_NANOS;
   }
 
-  /**
-   * Returns half of the excess latency. Reads are too small for credit to limit them, so they wait
-   * longer. Otherwise they would keep the latency high, and the credit of the writes would decay.
-   */
-  private long computeSpacingNanos() {
-    long excessNanos = sustainedLatency.getNanos() - COALESCING_LATENCY_NANOS;
-    if (kind.isWrite() || tracker.isLocal() || excessNanos <= 0) {
-      return excessNanos / 2;
+  private RoutePolicy createPolicy(Operation operation, boolean isDirect, long nowNanos) {
+    return state.createPolicy(operation, getLateNanos(isDirect), nowNanos);
+  }
+
+  private long getLateNanos(boolean isDirect) {
+    return Math.max(latencies.getHedgeDelayNanos(isDirect), getMinLateNanos());
+  }
+
+  /** Returns the delay that the distance to the nearest connected home explains. */
+  private long getMinLateNanos() {
+    long minNanos = Long.MAX_VALUE;
+    for (int index = 0; index < homes.getHomeCount(); index++) {
+      Link link = homes.getLink(index);
+      minNanos = link.isEstablished() ? Math.min(minNanos, link.getMinRoundTripNanos()) : minNanos;
     }
-    long readNanos = READ_SPACING_PER_EXCESS_LATENCY * (excessNanos - routes.getMinLateNanos());
-    long maxNanos = environment.config().timeoutNanos() / TIMEOUT_PER_MAX_READ_SPACING;
-    return Math.max(excessNanos / 2, Math.min(readNanos, maxNanos));
+    return minNanos == Long.MAX_VALUE ? 0 : ROUND_TRIPS_PER_LATE_ATTEMPT * minNanos;
   }
 
   private void resendIfDue(Operation operation, long nowNanos) {
     Operation.Attempt attempt = operation.getLastAttempt();
-    OperationState state = operation.getState();
+    OperationState operationState = operation.getState();
     if (nowNanos - operation.getDeadlineNanos() >= 0
-        || (state == OperationState.FORBIDDEN && !operation.mayHaveApplied())) {
+        || (operationState == OperationState.FORBIDDEN && !operation.mayHaveApplied())) {
       operation.fail();
-    } else if (state == OperationState.FORBIDDEN) {
+    } else if (operationState == OperationState.FORBIDDEN) {
       return;
-    } else if (attempt != null && routes.canSucceed(attempt)) {
-      if (routes.isLate(attempt, nowNanos) && !isLateByOverload(attempt, nowNanos)) {
+    } else if (attempt != null && attempt.canSucceed()) {
+      if (isLate(attempt, nowNanos) && !isLateByOverload(attempt, nowNanos)) {
         hedge(operation, attempt, nowNanos);
       }
-    } else if (state == OperationState.BYPASSING) {
+    } else if (operationState == OperationState.BYPASSING) {
       // Open attempts are awaited for a while, so that a refusal stays certain.
-      if (operation.hasOpenAttempt() && !HoldPolicy.hasRelayTimedOut(operation, nowNanos)) {
+      if (operation.hasOpenAttempt() && !hasRelayTimedOut(operation, nowNanos)) {
         return;
-      } else if (holds.tryAcquireBypass(nowNanos)) {
+      } else if (environment.relays().tryBypass(homes.getReplicaSet().index(), nowNanos)) {
         leaveRelayPath(operation);
       } else {
         operation.transitionTo(OperationState.SENT);
       }
     } else if (operation.isRetryDue(nowNanos)) {
-      int route = routes.selectRoute(operation, nowNanos);
-      if (mustGiveUp(operation, route, nowNanos)) {
-        giveUp(operation, route, nowNanos);
+      RoutePolicy policy = createPolicy(operation, false, nowNanos);
+      Route route = policy.selectRoute();
+      if (mustAbandon(operation, policy, route)) {
+        failOrReroute(operation, route, nowNanos);
       } else if (requestCredit(operation, route, 1, nowNanos) > 0
           && tryTakeBudget(operation, nowNanos)) {
         send(operation, route, nowNanos);
@@ -254,33 +250,41 @@ final class OperationQueue implements Operation.Listener, Backlog.Queue {
   }
 
   /**
+   * Returns whether the attempt has exceeded the hedge delay. A node that has answered in part is
+   * waiting for other nodes, so it is late only once that has become a stall.
+   */
+  private boolean isLate(Operation.Attempt attempt, long nowNanos) {
+    return attempt.isPartlyAnswered()
+        ? attempt.isStalled(nowNanos)
+        : attempt.getWaitedNanos(nowNanos) > getLateNanos(attempt.route.isDirect());
+  }
+
+  /**
    * Returns whether an attempt is probably late because its replica set is saturated. A hedge would
    * then only add to the load of every home.
    */
   private boolean isLateByOverload(Operation.Attempt attempt, long nowNanos) {
     boolean lacksQuorumCredit =
-        kind.isWrite()
-            && attempt.route == Operation.DIRECT
-            && credit.hasWaitedSince(attempt.sendNanos);
-    return (lacksQuorumCredit || tracker.isSaturated(nowNanos))
-        && nowNanos - attempt.sendNanos < OVERLOAD_HEDGE_DELAY_NANOS;
+        kind.isWrite() && attempt.route.isDirect() && hasWaitedForCreditSince(attempt.sendNanos);
+    return (lacksQuorumCredit || state.isSaturated(nowNanos))
+        && nowNanos - attempt.sendNanos < LatencyEstimator.MAX_HEDGE_DELAY_NANOS;
   }
 
   private void hedge(Operation operation, Operation.Attempt attempt, long nowNanos) {
     // Handshakes with further homes would only add to the load of nodes that have just started.
     if (latencies.hasConverged(attempt.route) || attempt.isStalled(nowNanos)) {
-      tracker.requestStandbyLinks();
+      state.requestStandbyLinks();
     }
-    int route = routes.selectHedgeRoute(operation, attempt, nowNanos);
-    if (route == RouteSelector.NO_ROUTE) {
-      // The dispatcher replaces a saturated relay as a whole.
+    Route route =
+        createPolicy(operation, attempt.route.isDirect(), nowNanos)
+            .selectHedgeRoute(attempt, attempt.getWaitedNanos(nowNanos));
+    if (route.isNone()) {
+      // A saturated relay is replaced as a whole.
       if (attempt.isStalled(nowNanos)
-          && (HoldPolicy.mustHandBack(operation, nowNanos)
-              || (!tracker.isSaturated(nowNanos) && holds.tryBypassRelay(operation, nowNanos)))) {
+          && tryLeaveRelayPath(operation, !state.isSaturated(nowNanos), nowNanos)) {
         leaveRelayPath(operation);
       }
-    } else if (credit.getAvailableBytes(route, 1, startedOperations.isEmpty(), nowNanos) > 0
-        && tryTakeBudget(operation, nowNanos)) {
+    } else if (getAvailableBytes(route, 1, nowNanos) > 0 && tryTakeBudget(operation, nowNanos)) {
       environment
           .metrics()
           .recordEvents(RequestMetrics.Event.HEDGED_READ, kind.isWrite() ? 0 : 1, 0);
@@ -289,114 +293,137 @@ final class OperationQueue implements Operation.Listener, Backlog.Queue {
   }
 
   /**
-   * A late resend to a saturated set would expire, and take the capacity of another operation. What
-   * a dead connection has lost needs no budget: it is seconds of traffic, and is repeated only once
-   * for each new connection.
+   * Returns whether the operation may be sent again. A late resend to a saturated set would expire,
+   * and take the capacity of another operation. What a dead connection has lost needs no budget: it
+   * is seconds of traffic, and is repeated only once for each new connection.
    */
   private boolean tryTakeBudget(Operation operation, long nowNanos) {
     boolean isTooLate =
-        tracker.isSaturated(nowNanos)
-            && !unsent.isEmpty()
-            && hasStandingQueue()
+        hasStandingQueue()
             && nowNanos - operation.startNanos
-                > SendMargin.getMaxWaitNanos(operation.getTimeoutNanos());
+                > LatencyEstimator.getMaxWaitNanos(operation.getTimeoutNanos());
     return !operation.isResend()
         || (!isTooLate
-            && (routes.wasLost(Objects.requireNonNull(operation.getLastAttempt()))
+            && (Objects.requireNonNull(operation.getLastAttempt()).wasLost()
                 || budget.tryTake(operation.getCostBytes(), nowNanos)));
   }
 
-  private void send(Operation operation, int route, long nowNanos) {
+  private void send(Operation operation, Route route, long nowNanos) {
     if (operation.isResend()) {
       environment
           .metrics()
           .recordEvents(RequestMetrics.Event.RESENT, operation.getRecordCount(), 0);
     }
-    int homeMask = route == Operation.DIRECT ? selectHomes(operation, nowNanos) : 1 << route;
+    int homeMask = route.isDirect() ? selectHomes(operation, nowNanos) : route.getHomeMask();
     operation.send(route, homeMask, nowNanos);
-    routes.recordAttempt(Objects.requireNonNull(operation.getLastAttempt()));
-    destination.homes().sendReports(homeMask, nowNanos);
+    homes.reportMissedCopies(homeMask, HomeGroup.REPORT_INTERVAL_NANOS, nowNanos);
   }
 
   /** A resend leaves out no home, because the first attempt may have failed for lack of it. */
   private int selectHomes(Operation operation, long nowNanos) {
-    HomeGroup homes = destination.homes();
     if (kind.isWrite()) {
       int writableMask = destination.coordinator().findWritableMask(homes);
       return operation.isResend() ? writableMask : homes.removeLaggingHomes(writableMask, nowNanos);
     }
     return operation.isResend() || kind == OperationKind.LISTING
-        ? homes.getConfirmedMask()
-        : routes.selectReadHomes(nowNanos);
+        ? homes.getVotingMask()
+        : createPolicy(operation, true, nowNanos).selectReadHomes();
   }
 
   /** Returns the available bytes of the route. If there are none, the operation waits for them. */
-  private int requestCredit(Operation operation, int route, long waitingBytes, long nowNanos) {
-    if (route == RouteSelector.NO_ROUTE) {
-      if (!tracker.hasReachedHome()) {
-        // The first handshakes slow a producer as a lack of credit does.
-        backlog.recordCreditWait(nowNanos);
-      }
+  private int requestCredit(Operation operation, Route route, long waitingBytes, long nowNanos) {
+    int byteCount = getAvailableBytes(route, waitingBytes, nowNanos);
+    // The first handshakes slow a producer as a lack of credit does.
+    if (byteCount > 0 || (route.isNone() && state.hasReachedHome())) {
+      return byteCount;
+    }
+    backlog.recordCreditWait(nowNanos);
+    lastCreditWaitNanos = route.isNone() ? lastCreditWaitNanos : nowNanos;
+    if (kind == OperationKind.WRITE && nowNanos - operation.startNanos >= MIN_REPORTED_WAIT_NANOS) {
+      homes.recordCreditWait(
+          route.isDirect() ? homes.getAllMask() : route.getHomeMask(),
+          kind.getTrafficClass(route.isDirect()));
+    }
+    if (kind == OperationKind.WRITE && route.isDirect()) {
+      homes.recordQuorumCreditWait(waitingBytes, nowNanos);
+    }
+    return 0;
+  }
+
+  /** Returns the bytes that the nodes on the route accept. A third home need not accept any. */
+  private int getAvailableBytes(Route route, long waitingBytes, long nowNanos) {
+    if (route instanceof Route.Forwarded forwarded) {
+      long requiredBytes = Math.min(waitingBytes, getPipelinedFrameBytes(route, nowNanos));
+      return getWindow(forwarded).getAvailableBytes(requiredBytes, nowNanos);
+    } else if (route.isNone()) {
       return 0;
     }
-    int byteCount =
-        credit.getAvailableBytes(route, waitingBytes, startedOperations.isEmpty(), nowNanos);
-    if (byteCount == 0) {
-      credit.recordWait(operation, route, waitingBytes, nowNanos);
-    }
-    return byteCount;
+    int writableMask = destination.coordinator().findWritableMask(homes);
+    return homes.findQuorumCredit(writableMask, kind.getTrafficClass(true), waitingBytes, nowNanos);
   }
 
-  private boolean hasEarlierWriteOnOtherRoute(int route, long nowNanos) {
-    for (Operation operation : startedOperations) {
-      Operation.Attempt attempt = operation.getLastAttempt();
-      if (!operation.isDone()
-          && attempt != null
-          && attempt.route != route
-          && routes.canSucceed(attempt)
-          && !mayOvertake(attempt, nowNanos)) {
-        return true;
-      }
-    }
-    return false;
+  /**
+   * Returns the largest frame of a standing queue. A coordinator replicates a frame only once it
+   * has received all of it, so if one frame took all the credit, its inbound and outbound links
+   * would be idle in turn.
+   */
+  private int getPipelinedFrameBytes(Route route, long nowNanos) {
+    return kind == OperationKind.WRITE && route instanceof Route.Forwarded forwarded
+        ? Math.max(
+            SendWindow.EFFICIENT_PACKET_BYTES,
+            getWindow(forwarded).getCreditBytes(nowNanos) / PIPELINED_FRAME_COUNT)
+        : Integer.MAX_VALUE;
   }
 
-  private boolean mayOvertake(Operation.Attempt attempt, long nowNanos) {
-    return nowNanos - attempt.sendNanos >= routes.getMinLateNanos()
-        && (attempt.isStalled(nowNanos)
-            || attempt.isPartlyAnswered()
-            || (attempt.route != Operation.DIRECT && routes.isLate(attempt, nowNanos)));
+  private SendWindow getWindow(Route.Forwarded route) {
+    return homes.getLink(route.homeIndex()).getWindow(kind.getTrafficClass(false));
   }
 
-  private boolean mustGiveUp(Operation operation, int route, long nowNanos) {
-    return !canMeetDeadline(operation, route, nowNanos)
-        || (route == RouteSelector.NO_ROUTE && !tryHold(operation, nowNanos));
+  private boolean hasWaitedForCreditSince(long startNanos) {
+    return lastCreditWaitNanos - startNanos >= 0;
   }
 
-  private boolean canMeetDeadline(Operation operation, int route, long nowNanos) {
+  private boolean mustAbandon(Operation operation, RoutePolicy policy, Route route) {
+    return !canMeetDeadline(operation, route, policy.nowNanos())
+        || (route.isNone() && !tryHold(operation, policy));
+  }
+
+  private boolean canMeetDeadline(Operation operation, Route route, long nowNanos) {
     long marginNanos =
-        credit.hasWaitedSince(operation.startNanos) && !operation.hasOpenAttempt()
-            ? SendMargin.computeNanos(
-                operation.getTimeoutNanos(),
-                latencies.getMeanNanos(route),
-                sustainedLatency.getNanos())
+        hasWaitedForCreditSince(operation.startNanos) && !operation.hasOpenAttempt()
+            ? latencies.getSendMarginNanos(route, operation.getTimeoutNanos())
             : 0;
     return operation.getDeadlineNanos() - nowNanos > marginNanos;
   }
 
-  private boolean tryHold(Operation operation, long nowNanos) {
+  /**
+   * Returns whether an operation with no route waits for one. Suspicion alone refuses nothing: it
+   * waits until the probes have failed, and to its deadline if it can no longer be refused.
+   */
+  private boolean tryHold(Operation operation, RoutePolicy policy) {
     environment.directory().requestRefresh(null);
     // The largest request must fit, because the first one of a router waits for its probes.
     long maxHeldBytes = environment.config().maxQueuedBytes() + Limits.MAX_REQUEST_BYTES;
     if (operation.getLastAttempt() == null && unsent.getByteCount() > maxHeldBytes) {
       operation.recordOverload();
       return false;
+    } else if (tryLeaveRelayPath(operation, true, policy.nowNanos())) {
+      return false;
+    } else if (policy.isRoutePending()) {
+      return true;
+    } else if (operation.mayHaveApplied() || operation.getState() == OperationState.RETRYABLE) {
+      operation.forgetRefusals();
+      return true;
     }
-    return holds.tryHold(operation, nowNanos);
+    // One home's refusal can arrive before the others have reconnected and answered a probe.
+    int triedMask = operation.getTriedMask();
+    return triedMask != ReplicaSet.OLD_HOME_MASK
+        && (policy.nowNanos() - operation.startNanos < HomeGroup.PROBE_ROUND_NANOS
+            || (triedMask == 0 && !policy.isSettled()));
   }
 
-  private void giveUp(Operation operation, int route, long nowNanos) {
-    if (route != RouteSelector.NO_ROUTE) {
+  private void failOrReroute(Operation operation, Route route, long nowNanos) {
+    if (!route.isNone()) {
       operation.recordOverload();
       operation.fail();
     } else if (canMeetDeadline(operation, route, nowNanos)
@@ -405,6 +432,23 @@ final class OperationQueue implements Operation.Listener, Backlog.Queue {
     } else {
       operation.fail();
     }
+  }
+
+  /**
+   * Returns whether a relay must fail records while their sender still has time for them, or
+   * whether this sender, if {@code mayBypass}, passes over a relay that has not answered in time.
+   */
+  private boolean tryLeaveRelayPath(Operation operation, boolean mayBypass, long nowNanos) {
+    return hasRelayTimedOut(operation, nowNanos)
+        && (operation.hasRelayedRecords()
+            || (mayBypass
+                && kind.isRelayed()
+                && environment.relays().tryBypass(homes.getReplicaSet().index(), nowNanos)));
+  }
+
+  private static boolean hasRelayTimedOut(Operation operation, long nowNanos) {
+    return nowNanos - operation.startNanos
+        > operation.getTimeoutNanos() * RELAY_TIMEOUT_PERCENT / 100;
   }
 
   /**
@@ -424,10 +468,11 @@ final class OperationQueue implements Operation.Listener, Backlog.Queue {
       recordSuccess(attempt, environment.scheduler().getNanos());
     }
     if (!operation.isDone()) {
-      tracker.requireAllHomes();
+      state.requireAllHomes();
+      hasDueOperation = true;
     }
     if (!operation.isDone()
-        || (!unsent.isEmpty() && credit.hasWaitedSince(unsent.getFirst().startNanos))) {
+        || (!unsent.isEmpty() && hasWaitedForCreditSince(unsent.getFirst().startNanos))) {
       destination.pacer().expediteFlush();
     } else if (!unsent.isEmpty()) {
       destination.pacer().requestFlush();
@@ -435,22 +480,23 @@ final class OperationQueue implements Operation.Listener, Backlog.Queue {
   }
 
   private void recordSuccess(Operation.Attempt attempt, long nowNanos) {
-    answeredBytes.addAndGet(attempt.byteCount, nowNanos, RATE_TIME_CONSTANT_NANOS);
+    answeredBytes.addAndGet(attempt.byteCount, nowNanos, Backlog.RECENT_NANOS);
     environment.budget().recordSuccess(attempt.costBytes);
-    sustainedLatency.addSample(attempt.sendNanos, attempt.getFirstReplyDelayNanos(nowNanos));
-    latencies.addSample(attempt.route, attempt.getFirstReplyDelayNanos(nowNanos));
-
+    latencies.addSample(
+        attempt.route, attempt.sendNanos, attempt.getFirstReplyDelayNanos(nowNanos));
     if (kind.isWrite()) {
       // The token may have been replaced since a write was forbidden.
       environment.refusalListener().accept(null);
     }
-    tracker.pacing.recordLatency(attempt.getFirstReplyDelayNanos(nowNanos));
-    tracker.preference.recordLatency(attempt.route, nowNanos - attempt.sendNanos);
   }
 
   @Override
-  public void onHomeRefused(int homeIndex) {
-    tracker.recordRefusal(homeIndex, environment.scheduler().getNanos());
+  public void onHomeRefused(Route route) {
+    if (route instanceof Route.Forwarded forwarded) {
+      homes
+          .getPeer(forwarded.homeIndex())
+          .avoidFor(Operation.STALL_NANOS, environment.scheduler().getNanos());
+    }
   }
 
   @Override
@@ -460,19 +506,19 @@ final class OperationQueue implements Operation.Listener, Backlog.Queue {
 
   @Override
   public boolean isFlowing(long nowNanos) {
-    return nowNanos - lastSendNanos < Backlog.RECENT_NANOS && !isWaiting(nowNanos);
+    return nowNanos - lastSendNanos < environment.config().timeoutNanos() && !isWaiting(nowNanos);
   }
 
   @Override
   public boolean isWaiting(long nowNanos) {
-    return credit.hasWaitedSince(nowNanos - Backlog.RECENT_NANOS)
-        || (!unsent.isEmpty() && (hasStandingQueue() || !tracker.hasReachedHome()));
+    return hasWaitedForCreditSince(nowNanos - Backlog.RECENT_NANOS)
+        || hasStandingQueue()
+        || (!unsent.isEmpty() && !state.hasReachedHome());
   }
 
   @Override
   public long predictAnsweredBytes(long durationNanos, long nowNanos) {
-    long recentBytes = answeredBytes.addAndGet(0, nowNanos, RATE_TIME_CONSTANT_NANOS);
-    return (long)
-        ((double) recentBytes * (double) durationNanos / (double) RATE_TIME_CONSTANT_NANOS);
+    long recentBytes = answeredBytes.addAndGet(0, nowNanos, Backlog.RECENT_NANOS);
+    return (long) ((double) recentBytes * (double) durationNanos / (double) Backlog.RECENT_NANOS);
   }
 }

@@ -162,6 +162,11 @@ final class PathPolicy {
     assignPaths();
   }
 
+  /** Returns whether this sender's own link has recently been too slow for three copies. */
+  boolean isUplinkLimited() {
+    return remainingLimitedPeriods > 0;
+  }
+
   private List<Usage> listUsages() {
     return Arrays.stream(usages)
         .filter(Objects::nonNull)
@@ -175,17 +180,18 @@ final class PathPolicy {
     remote.removeIf(usage -> usage.replicaSet.findHome(localDiskId) >= 0);
     remote.sort(Comparator.comparingLong(usage -> -usage.recordCount));
     boolean hasRelays = usages.length >= config.minRelaySetCount();
-    boolean isNew = hasRelays && sampleCount < MIN_SAMPLE_COUNT;
+    boolean isNew =
+        sampleCount < MIN_SAMPLE_COUNT
+            && (hasRelays || Ring.RACK_COUNT * usages.length > config.maxDirectLinks());
     int directCount = isNew ? 0 : countDirectSets(remote);
     List<Usage> others = remote.subList(directCount, remote.size());
     long recordCount = others.stream().mapToLong(usage -> usage.recordCount).sum();
     long maxSparseCount = isSparse() ? END_RELAY_RECORD_COUNT : BEGIN_RELAY_RECORD_COUNT;
     sparsePeriodCount = recordCount > others.size() * maxSparseCount ? 0 : sparsePeriodCount;
     boolean isRelayed =
-        isNew
-            || (hasRelays
-                && isSparse()
-                && usedCount - directCount > RelayGrid.computeWidth(usages.length));
+        hasRelays
+            && (isNew
+                || (isSparse() && usedCount - directCount > RelayGrid.computeWidth(usages.length)));
     others.forEach(usage -> usage.path = isRelayed ? Path.RELAYED : Path.FORWARDED);
   }
 

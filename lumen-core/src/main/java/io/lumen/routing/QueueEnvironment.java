@@ -2,12 +2,14 @@ package io.lumen.routing;
 
 import io.lumen.network.Scheduler;
 import io.lumen.quorum.RequestMetrics;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
  * What the queues of one router share.
  *
+ * @param mayCoordinate tells whether the writes of a saturated set may take the direct path
  * @param resubmitter takes the records that must go to their own homes under the newest ring
  * @param refusalListener gets the reason of a forbidden request, and null after a write succeeds
  */
@@ -17,7 +19,8 @@ record QueueEnvironment(
     RequestMetrics metrics,
     RouterConfig config,
     ResendBudget budget,
-    BypassPermits bypassPermits,
+    Relays relays,
+    BooleanSupplier mayCoordinate,
     Backlog writeBacklog,
     Backlog readBacklog,
     Request.Sink resubmitter,

@@ -37,10 +37,10 @@ final class ReadBatch extends Batch {
   }
 
   @Override
-  Attempt sendAttempt(int route, int homeMask, long nowNanos) {
-    if (route != DIRECT) {
+  Attempt sendAttempt(Route route, int homeMask, long nowNanos) {
+    if (route instanceof Route.Forwarded forwarded) {
       var attempt = new ReadAttempt(route, nowNanos, null);
-      attempt.forward();
+      attempt.forward(forwarded.homeIndex());
       return attempt;
     }
     HomeGroup homes = destination.homes();
@@ -55,7 +55,7 @@ final class ReadBatch extends Batch {
             .coordinator()
             .read(
                 homes,
-                isResolving ? homes.getConfirmedMask() : homeMask,
+                isResolving ? homes.getVotingMask() : homeMask,
                 keys,
                 attempt.count,
                 getDeadlineNanos(),
@@ -84,7 +84,7 @@ final class ReadBatch extends Batch {
   private final class ReadAttempt extends BatchAttempt implements ReadRound.RecordListener {
     private int answeredCount;
 
-    ReadAttempt(int route, long sendNanos, @Nullable BitSet excludedSlots) {
+    ReadAttempt(Route route, long sendNanos, @Nullable BitSet excludedSlots) {
       super(route, sendNanos, maxAttemptKeys, excludedSlots);
     }
 
@@ -153,7 +153,7 @@ final class ReadBatch extends Batch {
     @Override
     public void onEnd(Round.Result result) {
       boolean hasOmittedKeys =
-          route != DIRECT && result == Round.Result.COMPLETE && answeredCount < count;
+          !route.isDirect() && result == Round.Result.COMPLETE && answeredCount < count;
       if ((answeredCount == count || hasOmittedKeys) && !isDone()) {
         maxAttemptKeys = hasOmittedKeys ? Math.max(1, answeredCount) : maxAttemptKeys;
         continueOperation();

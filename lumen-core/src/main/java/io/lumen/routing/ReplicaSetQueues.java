@@ -1,5 +1,6 @@
 package io.lumen.routing;
 
+import io.lumen.network.SendWindow;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -11,15 +12,15 @@ final class ReplicaSetQueues {
       Stream.of(OperationKind.values()).filter(OperationKind::isRelayed).toList();
 
   final Destination destination;
-  final HomeTracker tracker;
+  final ReplicaSetState state;
 
   private final QueueEnvironment environment;
   private final @Nullable OperationQueue[] queues = new OperationQueue[KIND_COUNT];
   private boolean isActive;
 
-  ReplicaSetQueues(Destination destination, HomeTracker tracker, QueueEnvironment environment) {
+  ReplicaSetQueues(Destination destination, ReplicaSetState state, QueueEnvironment environment) {
     this.destination = destination;
-    this.tracker = tracker;
+    this.state = state;
     this.environment = environment;
   }
 
@@ -31,7 +32,7 @@ final class ReplicaSetQueues {
   OperationQueue getQueue(OperationKind kind) {
     OperationQueue queue = queues[kind.ordinal()];
     if (queue == null) {
-      queue = new OperationQueue(kind, destination, tracker, environment);
+      queue = new OperationQueue(kind, destination, state, environment);
       queues[kind.ordinal()] = queue;
       environment.getBacklog(kind.isWrite()).addQueue(queue);
     }
@@ -45,13 +46,54 @@ final class ReplicaSetQueues {
     return !wasActive;
   }
 
+  /** Returns whether a flush has anything to send. */
+  boolean hasDueWork(long nowNanos) {
+    for (OperationQueue queue : queues) {
+      if (queue != null && (queue.hasDueOperation() || maySendBatches(queue, nowNanos))) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /**
+   * Returns whether the queue has batches that fill a packet, or can share that of another queue,
+   * or have waited for the interval that their node grants.
+   */
+  private boolean maySendBatches(OperationQueue queue, long nowNanos) {
+    long unsentBytes = queue.getUnsentBytes();
+    if (unsentBytes == 0 || unsentBytes >= SendWindow.EFFICIENT_PACKET_BYTES) {
+      return unsentBytes > 0;
+    }
+    long idleNanos = Long.MAX_VALUE;
+    for (OperationQueue other : queues) {
+      idleNanos =
+          other == null ? idleNanos : Math.min(idleNanos, nowNanos - other.getLastSendNanos());
+    }
+    return idleNanos <= 0 || idleNanos >= queue.getSendIntervalNanos();
+  }
+
+  /** Returns the time that a tick should resolve: the shortest latency or granted interval. */
+  long getTimeScaleNanos() {
+    long minNanos = Long.MAX_VALUE;
+    for (OperationQueue queue : queues) {
+      if (queue != null) {
+        long intervalNanos = queue.getSendIntervalNanos();
+        minNanos =
+            Math.min(
+                minNanos, intervalNanos > 0 ? intervalNanos : queue.getSustainedLatencyNanos());
+      }
+    }
+    return minNanos;
+  }
+
   /** See {@link OperationQueue#processOperations}. */
-  boolean processOperations(long nowNanos, long flushNanos) {
-    long releasedNanos =
-        tracker.isSparse() ? tracker.pacing.releaseFlush(flushNanos, nowNanos) : flushNanos;
+  boolean processOperations(long flushNanos, long nowNanos) {
     isActive = false;
     for (OperationQueue queue : queues) {
-      isActive |= queue != null && queue.processOperations(nowNanos, releasedNanos);
+      isActive |=
+          queue != null
+              && queue.processOperations(maySendBatches(queue, nowNanos), flushNanos, nowNanos);
     }
     return isActive;
   }

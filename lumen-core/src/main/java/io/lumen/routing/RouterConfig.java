@@ -25,6 +25,13 @@ public record RouterConfig(
     int maxResultBytes,
     int maxDirectLinks,
     int minRelaySetCount) {
+  /**
+   * The default minRelaySetCount. Relays save a node packets only if it has hundreds of senders,
+   * and otherwise concentrate the traffic on a few nodes. Use 25 if they win the comparison on 300
+   * machines; see journal/decisions/relays.md.
+   */
+  private static final int NO_RELAYS = Integer.MAX_VALUE;
+
   public static final RouterConfig DEFAULT =
       new RouterConfig(
           SECONDS.toNanos(5),
@@ -33,7 +40,7 @@ public record RouterConfig(
           32 << 20,
           ReadResult.MAX_BYTES,
           32,
-          25);
+          NO_RELAYS);
 
   /** A longer linger would leave a request too little of its timeout. */
   private static final int MIN_TIMEOUT_PER_LINGER = 10;

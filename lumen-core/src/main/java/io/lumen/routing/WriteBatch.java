@@ -22,15 +22,15 @@ final class WriteBatch extends Batch {
   }
 
   @Override
-  Attempt sendAttempt(int route, int homeMask, long nowNanos) {
+  Attempt sendAttempt(Route route, int homeMask, long nowNanos) {
     var attempt = new WriteAttempt(route, nowNanos);
-    if (route == DIRECT) {
+    if (route instanceof Route.Forwarded forwarded) {
+      attempt.forward(forwarded.homeIndex());
+    } else {
       HomeGroup homes = destination.homes();
       // A new key that only a minority stored would be TIMEOUT instead of OVERLOADED.
       FrameType type =
-          isDisputed() || homes.hasRoom(homeMask, nowNanos)
-              ? FrameType.REPLICATE
-              : FrameType.OVERWRITE;
+          isDisputed() || homes.hasCapacity(homeMask) ? FrameType.REPLICATE : FrameType.OVERWRITE;
       attempt.round =
           destination
               .coordinator()
@@ -42,14 +42,12 @@ final class WriteBatch extends Batch {
                   attempt.count,
                   getDeadlineNanos(),
                   attempt);
-    } else {
-      attempt.forward();
     }
     return attempt;
   }
 
   private final class WriteAttempt extends BatchAttempt implements WriteRound.OutcomeListener {
-    WriteAttempt(int route, long sendNanos) {
+    WriteAttempt(Route route, long sendNanos) {
       super(route, sendNanos, RecordBatch.MAX_RECORDS, null);
     }
 
@@ -77,7 +75,7 @@ final class WriteBatch extends Batch {
       Request request = getRequest(slot);
       return request != null
               && request.origin != Request.Origin.CALLER
-              && destination.homes().mayHaveRoomOnlyRemotely()
+              && destination.homes().mayHaveCapacityOnlyRemotely()
           ? Outcome.UNAVAILABLE
           : Outcome.OVERLOADED;
     }

@@ -60,10 +60,10 @@ class BacklogTest {
   void queueWithExpiredWritesKeepsHalfOfItsRoutersShare() {
     backlog.addQueue(new FakeQueue(true, MIB));
     backlog.update(0);
-    assertThat(backlog.mustShedAfterExpiry(slowQueue, 7 * MIB, 0)).isFalse();
+    assertThat(backlog.mustShed(slowQueue, 7 * MIB, 0)).isFalse();
 
     backlog.setRouterCount(() -> 4);
-    assertThat(backlog.mustShedAfterExpiry(slowQueue, 7 * MIB, 0)).isTrue();
+    assertThat(backlog.mustShed(slowQueue, 7 * MIB, 0)).isTrue();
   }
 
   @Test

@@ -21,7 +21,7 @@ class PathPolicyTest {
               .mapToObj(it -> new Member("n" + it, "r" + it % 3, it + 1))
               .toList());
 
-  private final PathPolicy policy = new PathPolicy(RouterConfig.DEFAULT);
+  private final PathPolicy policy = new PathPolicy(RouterConfig.DEFAULT.withMinRelaySetCount(25));
 
   PathPolicyTest() {
     policy.adoptRing(RING, 0);
@@ -74,6 +74,17 @@ class PathPolicyTest {
       Arrays.stream(relaySets).distinct().forEach(it -> clientCounts[it]++);
     }
     assertThat(Arrays.stream(clientCounts)).allMatch(count -> count > 60 && count < 140);
+  }
+
+  @Test
+  void senderWithoutRelaysForwardsItsFirstRecordsAndThoseOfManySets() {
+    var defaultPolicy = new PathPolicy(RouterConfig.DEFAULT);
+    defaultPolicy.adoptRing(RING, 0);
+
+    defaultPolicy.addSets(3, 4);
+    assertThat(defaultPolicy.findPath(3)).isEqualTo(FORWARDED);
+    defaultPolicy.addSets(IntStream.range(0, SET_COUNT).toArray());
+    assertThat(defaultPolicy.findPath(3)).isEqualTo(FORWARDED);
   }
 
   private List<PathPolicy.Path> runPeriods(

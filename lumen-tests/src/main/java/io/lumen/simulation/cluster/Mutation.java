@@ -31,7 +31,6 @@ public enum Mutation {
   REFUSAL_AFTER_STORED_COPY("quorum.WriteRound", "mayHaveStored", 0),
   REFUSAL_AFTER_EARLIER_ATTEMPT("routing.Operation", "mayOtherAttemptHaveApplied", 0),
   REFUSAL_AFTER_RING_CHANGE("routing.Request$Write", "markIndeterminate", null),
-  UNORDERED_PATH_CHANGE("routing.OperationQueue", "hasEarlierWriteOnOtherRoute", 0),
   UNORDERED_WRITES("routing.WriteSequencer", "addRequest", null),
   ANY_HALF_OF_ACCEPTORS("topology.PaxosQuorum", "spansMoreRacks", 1),
   NO_RECOVERY_RESERVE("repair.CatchUp$Task", "needsRecoveryReserve", 0),

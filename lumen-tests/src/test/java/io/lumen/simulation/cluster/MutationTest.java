@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
-import java.util.function.Supplier;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -129,13 +128,8 @@ class MutationTest {
     ThrowingCallable execution =
         new PathChangeOrderTest()::writesKeepTheirOrderWhenTheClientReturnsToTheDirectPath;
 
-    // The sequencer would correct the outcomes of the overtaken writes.
-    Supplier<Throwable> unsequencedRun =
-        () -> Mutation.UNORDERED_WRITES.applyDuring(() -> catchThrowable(execution));
+    Throwable failure = Mutation.UNORDERED_WRITES.applyDuring(() -> catchThrowable(execution));
 
-    Throwable failure = Mutation.UNORDERED_PATH_CHANGE.applyDuring(unsequencedRun);
-
-    assertThat(unsequencedRun.get()).isNull();
     assertThat(failure).hasMessageContaining("SUPERSEDED");
   }
 

@@ -10,7 +10,6 @@ import io.lumen.network.Address;
 import io.lumen.protocol.KeyVersion;
 import io.lumen.protocol.Outcome;
 import io.lumen.ring.PartitionRange;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -182,26 +181,6 @@ class OpenBugsTest extends RawRecordFixture {
         });
   }
 
-  /** Two homes are silent for 10 s. In the control, the coordinator sends a write meanwhile. */
-  @Test
-  void idleCoordinatorTimesOutLongAfterTheLossOfAQuorum() {
-    assertBugShows(
-        isControl -> {
-          client = startClusterAndFindNonHome().getGateway();
-          saveRecords(createRecord(1, 1));
-          runForSeconds(1);
-          listHomes(KEY).subList(0, 2).forEach(home -> home.getProcess().pause());
-          if (isControl) {
-            writeRecords(createRecord(1, 1));
-          }
-          runForSeconds(10);
-
-          Outcome outcome = writeRecords(createRecord(2, 1)).getFirst();
-          assertThat(outcome).isIn(Outcome.TIMEOUT, Outcome.UNAVAILABLE);
-          return outcome == Outcome.TIMEOUT;
-        });
-  }
-
   /**
    * A producer sends 120 MB/s to a slow replica set, and in the control 12 MB/s. It blocks while
    * the router has no memory left, as with the Java client. Any fix would refuse the writes of
@@ -301,12 +280,6 @@ class OpenBugsTest extends RawRecordFixture {
 
   private static RecordList createRecord(long sequence, int valueBytes) {
     return new RecordList().add(KEY, sequence, new byte[valueBytes]);
-  }
-
-  private SimulatedNode startClusterAndFindNonHome() {
-    startCluster(seed, 6, new ClusterSettings(Duration.ofSeconds(90), false));
-    List<SimulatedNode> homes = listHomes(KEY);
-    return cluster.getNodes().stream().filter(it -> !homes.contains(it)).findFirst().orElseThrow();
   }
 
   private static byte[] createKey(int index) {

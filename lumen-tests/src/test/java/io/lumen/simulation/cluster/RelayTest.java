@@ -35,7 +35,7 @@ class RelayTest {
   private static final int METER_COUNT = 500;
 
   private final SimulatedCluster cluster =
-      new SimulatedCluster(1, CLUSTER_SIZE, ClusterSettings.DEFAULT);
+      new SimulatedCluster(1, CLUSTER_SIZE, ClusterSettings.DEFAULT.withMinRelaySetCount(25));
   private final Ring ring = cluster.getRings().getLatest();
   private final SimulatedNode origin =
       cluster.getNode(ring.getReplicaSets().getLast().homes().getFirst());

@@ -102,18 +102,12 @@ class OverloadTest extends OverloadFixture {
     assertThat(measureMeanGoodputOfEightNodes(2, capacity)).isGreaterThanOrEqualTo(0.8 * capacity);
   }
 
-  /** With three copies and the coordinator's work, these homes could deliver about 75%. */
+  /** The measurement includes the seconds in which the senders still leave their coordinators. */
   @Test
-  void eightForwardingNodesGetUnderHalfOfTheCapacityOfThreeSlowHomes() {
+  void eightForwardingNodesGetOverHalfOfTheCapacityOfThreeSlowHomes() {
     double capacity = 0.2 * CAPACITY;
 
-    double meanGoodput = measureMeanGoodputOfEightNodes(3, capacity);
-
-    assertThat(meanGoodput).isGreaterThanOrEqualTo(0.3 * capacity);
-    assertThat(meanGoodput)
-        .as(
-            "expected failure: if the mean now reaches 60%, require that, and remove the known issue")
-        .isLessThan(0.6 * capacity);
+    assertThat(measureMeanGoodputOfEightNodes(3, capacity)).isGreaterThanOrEqualTo(0.6 * capacity);
   }
 
   private static double measureMeanGoodputOfEightNodes(int slowHomeCount, double capacity) {

@@ -1,0 +1,201 @@
+package io.lumen.routing;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.lumen.network.LinkPool;
+import io.lumen.quorum.HomeGroup;
+import io.lumen.quorum.PeerState;
+import io.lumen.ring.ReplicaSet;
+import io.lumen.ring.Ring;
+
+/**
+ * What the queues of one replica set share beside its {@link HomeGroup}: the path, the homes to
+ * connect to and to avoid, and whether the set is saturated.
+ */
+final class ReplicaSetState {
+  /** Standby links open over this time, so that they do not delay the first requests. */
+  private static final long MIN_STANDBY_DELAY_NANOS = SECONDS.toNanos(2);
+
+  private static final long STANDBY_DELAY_NANOS_PER_MEMBER = MILLISECONDS.toNanos(60);
+
+  /** A preferred home that is paused accepts a connection, but never completes its handshake. */
+  private static final long MAX_CONNECT_WAIT_NANOS = MILLISECONDS.toNanos(1500);
+
+  /** How long a sender keeps the route that it has taken because of a fault, at most. */
+  private static final long MAX_DETOUR_NANOS = SECONDS.toNanos(20);
+
+  final HomeGroup homes;
+
+  private final Directory directory;
+  private final LinkPool links;
+  private final int preferredIndex;
+
+  /** From 1 to 2. It differs between senders, so a home that has recovered gets them gradually. */
+  private final double avoidancePerOutage;
+
+  /** Until then, a forwarding sender connects only to its preferred home, unless that one fails. */
+  private final long standbyConnectNanos;
+
+  private long suspicionCheckNanos;
+  private long saturationEndNanos;
+  private long directWriteEndNanos;
+  private boolean isDirect;
+  private boolean hasReachedHome;
+  private boolean hasStandbyLinks;
+  private boolean areStandbyLinksRequested;
+
+  ReplicaSetState(
+      HomeGroup homes, int preferredIndex, int memberCount, RouterEnvironment environment) {
+    this.homes = homes;
+    this.preferredIndex = homes.getLocalIndex() >= 0 ? homes.getLocalIndex() : preferredIndex;
+    directory = environment.directory();
+    links = environment.links();
+    long nowNanos = environment.scheduler().getNanos();
+    suspicionCheckNanos = nowNanos;
+    saturationEndNanos = nowNanos;
+    directWriteEndNanos = nowNanos;
+    double fraction = environment.random().nextDouble();
+    avoidancePerOutage = 1 + fraction;
+    standbyConnectNanos =
+        nowNanos
+            + MIN_STANDBY_DELAY_NANOS
+            + (long) (fraction * STANDBY_DELAY_NANOS_PER_MEMBER * memberCount);
+  }
+
+  /** Brings the state of each home up to date. Call it before {@link #createPolicy}. */
+  void refresh(boolean isDirectPath, long nowNanos) {
+    isDirect = isDirectPath;
+    if (nowNanos - suspicionCheckNanos >= 0) {
+      suspicionCheckNanos = nowNanos + HomeGroup.PROBE_ROUND_NANOS;
+      for (int index = 0; index < homes.getHomeCount(); index++) {
+        PeerState peer = homes.getPeer(index);
+        peer.setSuspected(directory.isSuspected(peer.getLink().getDiskId()));
+        avoidAfterOutage(peer, nowNanos);
+      }
+    }
+    boolean needsAllHomes = isDirect || isLocal();
+    hasStandbyLinks = hasStandbyLinks || (!needsAllHomes && needsStandbyLinks(nowNanos));
+    homes.refresh(
+        nowNanos, needsAllHomes || hasStandbyLinks ? homes.getAllMask() : 1 << preferredIndex);
+    hasReachedHome = hasReachedHome || (homes.getVotingMask() & ReplicaSet.OLD_HOME_MASK) != 0;
+  }
+
+  /** A home that resumes has a backlog and lacks versions, and one that restarts is cold too. */
+  private void avoidAfterOutage(PeerState peer, long nowNanos) {
+    long outageNanos =
+        peer.getStatus() == PeerState.Status.UNAVAILABLE && peer.getLink().hasFailed()
+            ? peer.getOutageNanos(nowNanos)
+            : peer.getLink().getSilenceNanos(nowNanos);
+    if (outageNanos > Operation.STALL_NANOS) {
+      long baseNanos = Math.min(outageNanos, MAX_DETOUR_NANOS / 2);
+      peer.avoidFor((long) (avoidancePerOutage * (double) baseNanos), nowNanos);
+    }
+  }
+
+  private boolean needsStandbyLinks(long nowNanos) {
+    PeerState preferred = homes.getPeer(preferredIndex);
+    boolean isOverdue =
+        !preferred.isVoting() && preferred.getOutageNanos(nowNanos) > MAX_CONNECT_WAIT_NANOS;
+    return preferred.getLink().hasFailed()
+        || preferred.isSuspected()
+        || (nowNanos - standbyConnectNanos >= 0 && links.tryAdmitSpareLinks(nowNanos))
+        || ((areStandbyLinksRequested || isOverdue) && links.tryAdmitOptionalLinks(nowNanos));
+  }
+
+  /** {@code lateNanos} is the lag from which a home is late for this operation. */
+  RoutePolicy createPolicy(Operation operation, long lateNanos, long nowNanos) {
+    return new RoutePolicy(
+        homes,
+        operation.kind,
+        selectMode(operation, nowNanos),
+        preferredIndex,
+        operation.getTriedMask(),
+        lateNanos,
+        nowNanos);
+  }
+
+  private RoutePolicy.Mode selectMode(Operation operation, long nowNanos) {
+    if (isLocal() || operation.kind.forwardedType == null) {
+      return RoutePolicy.Mode.DIRECT_ONLY;
+    }
+    boolean prefersDirect =
+        switch (operation.kind) {
+          case WRITE ->
+              isDirect
+                  || (nowNanos - directWriteEndNanos < 0 && homes.isQuorum(homes.getVotingMask()));
+          // Only a node may write back the result of a disputed read.
+          case READ, LISTING -> isDirect && !operation.isDisputed();
+          case RELAYED_WRITE, RELAYED_READ -> false;
+        };
+    return prefersDirect ? RoutePolicy.Mode.DIRECT_FIRST : RoutePolicy.Mode.FORWARDED;
+  }
+
+  /** Returns the time between two packets that the coordinator, or a quorum of homes, grants. */
+  long getSendIntervalNanos(Route route) {
+    if (route instanceof Route.Forwarded forwarded) {
+      return homes.getLink(forwarded.homeIndex()).getSendIntervalNanos();
+    }
+    long sumNanos = 0;
+    long minNanos = Long.MAX_VALUE;
+    long maxNanos = 0;
+    for (int index = 0; index < Ring.RACK_COUNT; index++) {
+      long intervalNanos = homes.getLink(index).getSendIntervalNanos();
+      sumNanos += intervalNanos;
+      minNanos = Math.min(minNanos, intervalNanos);
+      maxNanos = Math.max(maxNanos, intervalNanos);
+    }
+    return sumNanos - minNanos - maxNanos;
+  }
+
+  boolean isLocal() {
+    return homes.getLocalIndex() >= 0;
+  }
+
+  /** Returns false while the first links to these homes are being opened. */
+  boolean hasReachedHome() {
+    return hasReachedHome;
+  }
+
+  /** Returns whether the preferred home has never answered, and no other has been tried. */
+  boolean hasUntriedHomes() {
+    return !hasReachedHome && !hasStandbyLinks;
+  }
+
+  /** Connects to every home from the next refresh on. */
+  void requireAllHomes() {
+    hasStandbyLinks = true;
+  }
+
+  /** The same, once few other links are opening. */
+  void requestStandbyLinks() {
+    areStandbyLinksRequested = true;
+  }
+
+  /** Records that one of the queues for these homes has been waiting for long. */
+  void recordSaturation(long nowNanos) {
+    saturationEndNanos = nowNanos + Backlog.RECENT_NANOS;
+  }
+
+  boolean isSaturated(long nowNanos) {
+    return nowNanos - saturationEndNanos < 0;
+  }
+
+  /**
+   * Records that a standing queue of writes waits for the credit of {@code route}. A coordinator
+   * needs twice the CPU of a replica, so the sender takes over if {@code mayCoordinate}. Otherwise
+   * it uses the credit of each home in turn: this one alone may be the limit, and is never late,
+   * because its credit keeps its latency constant.
+   */
+  void relieveCoordinator(Route route, boolean mayCoordinate, long nowNanos) {
+    if (route.isNone()) {
+      return;
+    }
+    requestStandbyLinks();
+    if (mayCoordinate) {
+      directWriteEndNanos = nowNanos + MAX_DETOUR_NANOS;
+    } else if (route instanceof Route.Forwarded forwarded) {
+      homes.getPeer(forwarded.homeIndex()).avoidFor(MAX_DETOUR_NANOS, nowNanos);
+    }
+  }
+}

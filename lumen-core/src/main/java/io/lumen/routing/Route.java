@@ -1,0 +1,29 @@
+package io.lumen.routing;
+
+/** Where the next attempt of an {@link Operation} goes. */
+sealed interface Route {
+  Route DIRECT = new Direct();
+  Route NONE = new None();
+
+  /** This process coordinates. */
+  record Direct() implements Route {}
+
+  /** One home coordinates, or relays. */
+  record Forwarded(int homeIndex) implements Route {}
+
+  /** No attempt can be made at present. */
+  record None() implements Route {}
+
+  default boolean isDirect() {
+    return this instanceof Direct;
+  }
+
+  default boolean isNone() {
+    return this instanceof None;
+  }
+
+  /** Returns the bit of the home that it is forwarded to, or 0. */
+  default int getHomeMask() {
+    return this instanceof Forwarded forwarded ? 1 << forwarded.homeIndex() : 0;
+  }
+}

@@ -1,0 +1,158 @@
+package io.lumen.routing;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.lumen.protocol.TrafficClass;
+import io.lumen.quorum.HomeGroup;
+import io.lumen.quorum.PeerState;
+import io.lumen.ring.ReplicaSet;
+
+/**
+ * Chooses the route of one operation, as a pure function of these components and the {@link
+ * PeerState} of each home. See journal/decisions/router.md.
+ *
+ * @param preferredIndex the home that coordinates, and is read first, unless another is clearly
+ *     better
+ * @param triedMask the homes that the operation must not be forwarded to again
+ * @param lateNanos a home that lags by more than this is late
+ */
+record RoutePolicy(
+    HomeGroup homes,
+    OperationKind kind,
+    Mode mode,
+    int preferredIndex,
+    int triedMask,
+    long lateNanos,
+    long nowNanos) {
+  /** Who should coordinate. */
+  enum Mode {
+    /** This process, which is a home. */
+    DIRECT_ONLY,
+    /** This process, unless a home is better connected. */
+    DIRECT_FIRST,
+    FORWARDED
+  }
+
+  /**
+   * Homes that were paused together answer within this time of each other. Until the voting homes
+   * have been the same for as long, an operation waits for more.
+   */
+  private static final long SETTLE_NANOS = MILLISECONDS.toNanos(850);
+
+  /** Longer than the directory takes to learn of a node that has failed for everyone. */
+  private static final long CUT_OFF_NANOS = SECONDS.toNanos(3);
+
+  Route selectRoute() {
+    boolean hasQuorum = homes.isQuorum(homes.getVotingMask());
+    return switch (mode) {
+      case DIRECT_ONLY -> hasQuorum ? selectDirectRoute() : Route.NONE;
+      case FORWARDED -> selectCoordinator(getUntriedMask());
+      case DIRECT_FIRST -> {
+        if (!hasQuorum) {
+          yield isQuorumPending() ? Route.NONE : selectCoordinator(getUntriedMask());
+        }
+        boolean mustForward = getUntriedMask() != 0 && isCutOffFromLiveHome();
+        yield mustForward ? selectCoordinator(getUntriedMask()) : selectDirectRoute();
+      }
+    };
+  }
+
+  /**
+   * Returns the route of a hedge for an attempt that has waited for {@code waitedNanos}. It must
+   * use a further home that is answering later requests, so a stall of all homes causes no hedge.
+   */
+  Route selectHedgeRoute(Operation.Attempt attempt, long waitedNanos) {
+    int responsiveMask = findResponsiveMask(attempt.route, waitedNanos / 2);
+    if (attempt.round == null) {
+      return selectCoordinator(responsiveMask & getUntriedMask());
+    }
+    boolean addsHome = (responsiveMask & ~attempt.round.getPossibleMask()) != 0;
+    return addsHome && homes.isQuorum(findResponsiveMask(attempt.route, waitedNanos))
+        ? Route.DIRECT
+        : Route.NONE;
+  }
+
+  /**
+   * Returns the smallest quorum of the best homes, or all voting homes if one of its votes would be
+   * discarded. There must be a quorum.
+   */
+  int selectReadHomes() {
+    int votingMask = homes.getVotingMask();
+    int mask = 0;
+    while (!homes.isQuorum(mask)) {
+      mask |= 1 << selectBestHome(votingMask & ~mask, kind.getTrafficClass(true));
+    }
+    return homes.hasDisputedRun(mask) ? votingMask : mask;
+  }
+
+  /** Returns whether a handshake or a probe that could give the operation a route is pending. */
+  boolean isRoutePending() {
+    return mode == Mode.DIRECT_ONLY
+        ? homes.isQuorum(homes.getCandidateMask())
+        : (homes.getCandidateMask() & ReplicaSet.OLD_HOME_MASK & ~triedMask) != 0;
+  }
+
+  /** Returns whether probes have had the time to find every home that votes. */
+  boolean isSettled() {
+    return homes.getStableNanos(nowNanos) > SETTLE_NANOS;
+  }
+
+  private Route selectDirectRoute() {
+    return kind.isWrite() && homes.isCapacityPending(nowNanos) ? Route.NONE : Route.DIRECT;
+  }
+
+  private Route selectCoordinator(int homeMask) {
+    return homeMask == 0
+        ? Route.NONE
+        : new Route.Forwarded(selectBestHome(homeMask, kind.getTrafficClass(false)));
+  }
+
+  private int getUntriedMask() {
+    return homes.getVotingMask() & ReplicaSet.OLD_HOME_MASK & ~triedMask;
+  }
+
+  private boolean isQuorumPending() {
+    return homes.isQuorum(homes.getCandidateMask())
+        || (homes.isQuorum(homes.findConnectedMask()) && !isSettled());
+  }
+
+  /** Such a home would miss every direct write, although the other homes can reach it. */
+  private boolean isCutOffFromLiveHome() {
+    return homes.findMask(it -> it.getOutageNanos(nowNanos) > CUT_OFF_NANOS && !it.isSuspected())
+        != 0;
+  }
+
+  private int findResponsiveMask(Route route, long maxLagNanos) {
+    TrafficClass trafficClass = kind.getTrafficClass(route.isDirect());
+    return homes.findMask(
+        peer -> peer.isVoting() && peer.getLagNanos(trafficClass, nowNanos) < maxLagNanos);
+  }
+
+  /**
+   * Returns the home of the non-empty {@code homeMask} that is least late; among equals, the least
+   * avoided; among those, the first from the preferred one on.
+   */
+  private int selectBestHome(int homeMask, TrafficClass trafficClass) {
+    int bestIndex = -1;
+    long bestLagNanos = Long.MAX_VALUE;
+    long bestAvoidanceNanos = Long.MAX_VALUE;
+    for (int step = 0; step < homes.getHomeCount(); step++) {
+      int index = (preferredIndex + step) % homes.getHomeCount();
+      if ((homeMask & 1 << index) == 0) {
+        continue;
+      }
+      PeerState peer = homes.getPeer(index);
+      long lagNanos = peer.getLagNanos(trafficClass, nowNanos);
+      lagNanos = lagNanos > lateNanos ? lagNanos : 0;
+      long avoidanceNanos = peer.getAvoidanceNanos(nowNanos);
+      if (lagNanos < bestLagNanos
+          || (lagNanos == bestLagNanos && avoidanceNanos < bestAvoidanceNanos)) {
+        bestIndex = index;
+        bestLagNanos = lagNanos;
+        bestAvoidanceNanos = avoidanceNanos;
+      }
+    }
+    return bestIndex;
+  }
+}

@@ -1,0 +1,36 @@
+package io.lumen.simulation.cluster;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.lumen.client.RecordList;
+import io.lumen.protocol.Outcome;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A sender's route follows what it knows of each home. */
+class RouteChoiceTest extends RawRecordFixture {
+  private static final byte[] KEY = (Meters.UNTRACKED_KEY_PREFIX + "key").getBytes(UTF_8);
+
+  @ParameterizedTest(name = "seed={0}")
+  @ValueSource(longs = {1, 2, 3, 4, 5})
+  void idleSenderRefusesAWriteAfterTheLossOfAQuorum(long seed) {
+    startCluster(seed, 6, new ClusterSettings(Duration.ofSeconds(90), false));
+    List<SimulatedNode> homes = listHomes(KEY);
+    client =
+        cluster.getNodes().stream()
+            .filter(it -> !homes.contains(it))
+            .findFirst()
+            .orElseThrow()
+            .getGateway();
+    saveRecords(new RecordList().add(KEY, 1, new byte[1]));
+    runForSeconds(1);
+    homes.subList(0, 2).forEach(home -> home.getProcess().pause());
+    runForSeconds(10);
+
+    assertThat(writeRecords(new RecordList().add(KEY, 2, new byte[1])))
+        .containsExactly(Outcome.UNAVAILABLE);
+  }
+}
