@@ -1,5 +1,11 @@
 package io.lumen.simulation.cluster;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
+
 import io.lumen.client.ChangePage;
 import io.lumen.client.LumenException;
 import io.lumen.client.RecoveredException;
@@ -14,12 +20,7 @@ import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import static java.nio.charset.StandardCharsets.UTF_8;
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
-import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import static org.assertj.core.api.Assertions.catchThrowable;
 /** Scripted executions of the change feed. Unless a test says so, only requests change a home. */
 class ChangeFeedTest extends RecoveryFixture {
   private static final FeedFilter ALL_KEYS = FeedFilter.create(PartitionRange.ALL, null);
@@ -30,11 +31,16 @@ class ChangeFeedTest extends RecoveryFixture {
   private void startWithoutRepair() {
     startCluster(3);
     var holds = new FrameHolds(cluster);
-    cluster.getNodes().forEach(node -> holds.drop(node, FrameType.GET_DIGESTS, FrameType.FETCH_RECORDS));
+    cluster
+        .getNodes()
+        .forEach(node -> holds.drop(node, FrameType.GET_DIGESTS, FrameType.FETCH_RECORDS));
   }
 
   private CompletableFuture<ChangePage> startPage(FeedFilter filter, int count) {
-    return CompletableFuture.completedFuture(cursor).thenComposeAsync(text -> ChangeFeed.readPage(client.router(), text, filter, count), client.thread()::execute);
+    return CompletableFuture.completedFuture(cursor)
+        .thenComposeAsync(
+            text -> ChangeFeed.readPage(client.router(), text, filter, count),
+            client.thread()::execute);
   }
 
   /** Returns each record as KEY=VERSION. */
@@ -45,7 +51,10 @@ class ChangeFeedTest extends RecoveryFixture {
       page = cluster.join(startPage(filter, count));
       cursor = page.cursor();
       for (int index = 0; index < page.records().size(); index++) {
-        changes.add(new String(page.records().getKey(index), UTF_8) + "=" + page.records().getVersion(index));
+        changes.add(
+            new String(page.records().getKey(index), UTF_8)
+                + "="
+                + page.records().getVersion(index));
       }
     } while (!page.isRoundEnded());
     return changes;
@@ -65,9 +74,11 @@ class ChangeFeedTest extends RecoveryFixture {
 
     saveRecords(createRecords(KEYS, 1, "a"));
     saveRecords(createRecords(FIRST_KEY, 2, "b"));
-    saveRecords(createRecords(FIRST_KEY, 3, "c").addDeletion(KEYS.get(1), 1).addReset(KEYS.get(2), 1000));
+    saveRecords(
+        createRecords(FIRST_KEY, 3, "c").addDeletion(KEYS.get(1), 1).addReset(KEYS.get(2), 1000));
 
-    assertThat(readRound(ALL_KEYS, pageCount)).containsExactlyInAnyOrder("#0=0:3", "#1=0:1:deleted", "#2=1000:none");
+    assertThat(readRound(ALL_KEYS, pageCount))
+        .containsExactlyInAnyOrder("#0=0:3", "#1=0:1:deleted", "#2=1000:none");
   }
 
   @Test
@@ -91,10 +102,12 @@ class ChangeFeedTest extends RecoveryFixture {
     startCluster(3);
     saveRecords(createRecords(KEYS, 1, "a"));
 
-    assertThat(readRound(FeedFilter.create(PartitionRange.ALL, "#19?".getBytes(UTF_8)), 5)).hasSize(10);
+    assertThat(readRound(FeedFilter.create(PartitionRange.ALL, "#19?".getBytes(UTF_8)), 5))
+        .hasSize(10);
     assertThatThrownBy(this::readRound).hasMessageContaining("another pattern");
     cursor = cursor.substring(0, cursor.length() - 8);
-    assertThatThrownBy(this::readRound).hasMessageContaining("must be 0, or that of an earlier page");
+    assertThatThrownBy(this::readRound)
+        .hasMessageContaining("must be 0, or that of an earlier page");
   }
 
   @Test
@@ -184,6 +197,7 @@ class ChangeFeedTest extends RecoveryFixture {
   void feedIsRefusedBelowFeatureLevelFour() {
     startClusterAtLevel(3, 3);
 
-    assertThatThrownBy(this::readRound).hasMessageContaining("the change feed needs feature level 4");
+    assertThatThrownBy(this::readRound)
+        .hasMessageContaining("the change feed needs feature level 4");
   }
 }
