@@ -80,11 +80,11 @@ public final class NettyNetwork implements Network {
   }
 
   /**
-   * Creates the event loop of a node, on epoll. While {@code isSaturated}, {@code workers} read
-   * about {@code maxTurnBytes} for it in each turn.
+   * Creates the event loop of a node, on epoll. While {@code isSaturated}, {@code workers} read up
+   * to {@code maxTurnBytes} for it in each turn.
    */
   public static EventLoop startNodeEventLoop(
-      String threadName, WorkerThreads workers, BooleanSupplier isSaturated, long maxTurnBytes) {
+      String threadName, WorkerThreads workers, BooleanSupplier isSaturated, int maxTurnBytes) {
     if (workers.getWorkerCount() == 0) {
       return startEventLoop(threadName, NODE_SOCKETS_PER_TURN);
     }

@@ -1,5 +1,6 @@
 package io.lumen.network;
 
+import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.IoEvent;
 import io.netty.channel.IoHandle;
@@ -27,14 +28,14 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Invariants: no read runs while Netty handles an event, or after its channel has left epoll,
  * which precedes the close of the descriptor. A connection's input is delivered before Netty reads
- * more of it. The buffers of one turn exceed {@code maxTurnBytes} by at most one read.
+ * more of it. The reads of one turn take at most {@code maxTurnBytes}.
  */
 final class ReadAheadHandler extends ForwardingIoHandler {
   /** Bounds the time until the loop runs its tasks, while many senders each have little input. */
   private static final int MAX_READS_PER_TURN = 64;
 
-  /** One sender with a backlog leaves the rest of a turn to the others. */
-  private static final int MIN_READS_PER_TURN = 4;
+  /** A turn ends when less than this is free. */
+  private static final int MIN_FREE_BYTES = 2 * BulkTls.MAX_RECORD_BYTES;
 
   /** Less input than this does not repay the wake-up of another worker. */
   private static final int MIN_BYTES_PER_WORKER = 128 << 10;
@@ -42,7 +43,8 @@ final class ReadAheadHandler extends ForwardingIoHandler {
   private final Executor eventLoop;
   private final WorkerThreads workers;
   private final BooleanSupplier isSaturated;
-  private final long maxTurnBytes;
+  private final int maxTurnBytes;
+  private final ReadAheadBuffers buffers;
 
   /** The sockets with a read that {@link #job} runs, or that waits for delivery. */
   private List<Socket> readingSockets = new ArrayList<>();
@@ -51,7 +53,6 @@ final class ReadAheadHandler extends ForwardingIoHandler {
   private List<Socket> readableSockets = new ArrayList<>();
 
   private WorkerThreads.@Nullable Job job;
-  private long turnBytes;
   private boolean isEnabled;
 
   /** {@code isSaturated} is asked once in each turn. */
@@ -60,12 +61,13 @@ final class ReadAheadHandler extends ForwardingIoHandler {
       Executor eventLoop,
       WorkerThreads workers,
       BooleanSupplier isSaturated,
-      long maxTurnBytes) {
+      int maxTurnBytes) {
     super(delegate);
     this.eventLoop = eventLoop;
     this.workers = workers;
     this.isSaturated = isSaturated;
     this.maxTurnBytes = maxTurnBytes;
+    buffers = new ReadAheadBuffers(maxTurnBytes);
   }
 
   @Override
@@ -78,7 +80,7 @@ final class ReadAheadHandler extends ForwardingIoHandler {
   public int run(IoHandlerContext context) {
     isEnabled = isSaturated.getAsBoolean();
     joinReads();
-    turnBytes = 0;
+    buffers.startTurn();
     int eventCount = super.run(readingSockets.isEmpty() ? context : NON_BLOCKING);
     // A poll returns a limited number of sockets, and the next one continues with the others.
     for (int previousCount = 0;
@@ -102,8 +104,14 @@ final class ReadAheadHandler extends ForwardingIoHandler {
     return eventCount;
   }
 
+  @Override
+  public void destroy() {
+    buffers.releaseBuffers();
+    super.destroy();
+  }
+
   private boolean hasCapacity() {
-    return turnBytes < maxTurnBytes && readableSockets.size() < MAX_READS_PER_TURN;
+    return buffers.getFreeBytes() >= MIN_FREE_BYTES && readableSockets.size() < MAX_READS_PER_TURN;
   }
 
   private void deferReads() {
@@ -114,7 +122,7 @@ final class ReadAheadHandler extends ForwardingIoHandler {
       }
     }
     if (!reads.isEmpty()) {
-      int workerCount = (int) Math.min(reads.size(), 1 + turnBytes / MIN_BYTES_PER_WORKER);
+      int workerCount = Math.min(reads.size(), 1 + buffers.getUsedBytes() / MIN_BYTES_PER_WORKER);
       job = workers.deferTasks(reads.size(), workerCount, index -> reads.get(index).readSocket());
     }
   }
@@ -153,14 +161,17 @@ final class ReadAheadHandler extends ForwardingIoHandler {
 
     private boolean tryAddRead() {
       Channel channel = ((Channel.Unsafe) delegate).voidPromise().channel();
-      if (hasCapacity() && channel.pipeline().last() instanceof NettyConnection connection) {
-        nextRead = connection.prepareRead(fd(), maxTurnBytes / MIN_READS_PER_TURN);
+      if (!hasCapacity()
+          || !(channel.pipeline().last() instanceof NettyConnection connection)
+          || !connection.canReadAhead()) {
+        return false;
       }
-      if (nextRead != null) {
-        turnBytes += nextRead.getCapacity();
-        readableSockets.add(this);
-      }
-      return nextRead != null;
+      int byteCount = connection.getReadAheadBytes(maxTurnBytes) + BulkTls.MAX_RECORD_BYTES;
+      ByteBuf input =
+          buffers.allocateSlice(channel.alloc(), Math.min(byteCount, buffers.getFreeBytes()));
+      nextRead = new SocketRead(connection, fd(), channel.pipeline().get(BulkTls.class), input);
+      readableSockets.add(this);
+      return true;
     }
 
     void deliverInput() {

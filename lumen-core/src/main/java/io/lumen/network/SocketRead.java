@@ -38,10 +38,6 @@ final class SocketRead {
     target = input.nioBuffer(0, input.capacity());
   }
 
-  int getCapacity() {
-    return target.capacity();
-  }
-
   /** Reads until the socket is empty or the buffer full. It leaves the end of input to Netty. */
   void readSocket() {
     try {

@@ -306,21 +306,19 @@ final class Dispatcher {
 
   /**
    * Probes the connected homes of this node's idle sets that are not known to vote, so that its
-   * first forwarded request takes no extra round trip. It connects only to itself.
+   * first forwarded request takes no extra round trip. It opens no link.
    */
   private void confirmIdleOwnSets(Ring current) {
     for (ReplicaSet replicaSet : current.findReplicaSets(localDiskId)) {
       ReplicaSetQueues set = getOrCreateSet(replicaSet.index());
       if (!activeSets.contains(set)) {
-        set.state.homes.refresh(scheduler.getNanos(), 1 << replicaSet.findHome(localDiskId));
+        set.state.homes.refresh(scheduler.getNanos(), 0);
       }
     }
   }
 
   private void endPeriod() {
-    if (environment.isNode()
-        && updateRing()
-        && environment.links().openLink(localDiskId).isEstablished()) {
+    if (environment.isNode() && updateRing()) {
       confirmIdleOwnSets(Objects.requireNonNull(ring));
     }
     List<HomeGroup> groups = listSets().stream().map(set -> set.state.homes).toList();

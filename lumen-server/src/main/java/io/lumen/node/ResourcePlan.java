@@ -42,7 +42,7 @@ public final class ResourcePlan {
 
   private static final long MIN_TABLE_BYTES = 16 * MIB;
 
-  private static final long MAX_READ_AHEAD_BYTES = 8 * MIB;
+  private static final int MAX_READ_AHEAD_BYTES = 8 * MIB;
 
   /** With this many, the event loop's own steps take most of a turn. */
   private static final int MAX_WORKER_COUNT = 7;
@@ -145,8 +145,8 @@ public final class ResourcePlan {
   }
 
   /** Returns the input of one turn. Two turns are in flight, in place of those socket buffers. */
-  long getReadAheadBytes() {
-    return Math.min(getReserveBytes() / 8, MAX_READ_AHEAD_BYTES);
+  int getReadAheadBytes() {
+    return computeShare(getReserveBytes(), 8, MAX_READ_AHEAD_BYTES);
   }
 
   /** Returns the threads that help a saturated event loop. The small profile's JVM has one CPU. */

@@ -45,7 +45,7 @@ public final class ReplicaWriter {
   private final EpochFence epochFence;
   private final long maxWaitingBytes;
   private final BatchWrite singleRecords = new BatchWrite();
-  private final WriteGroup group = new WriteGroup();
+  private final WriteGroup group;
   private final ArrayDeque<WaitingWrite> waitingWrites = new ArrayDeque<>();
   private final BitSet sealedIndexes = new BitSet();
   private final BitSet futureIndexes = new BitSet();
@@ -60,6 +60,7 @@ public final class ReplicaWriter {
     this.voting = voting;
     this.epochFence = epochFence;
     this.maxWaitingBytes = maxWaitingBytes;
+    group = new WriteGroup(context.store.getWorkers());
   }
 
   /** Handles the frames for which {@link FrameType#isReplication} is true. */
@@ -80,7 +81,7 @@ public final class ReplicaWriter {
 
   private void drainGroup() {
     if (!group.isEmpty()) {
-      group.drainWrites(context.store.getWorkers(), this::applyGroup);
+      group.drainWrites(this::applyGroup);
     }
   }
 

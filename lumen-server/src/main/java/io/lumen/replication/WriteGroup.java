@@ -14,26 +14,56 @@ import java.util.function.Consumer;
 
 /**
  * The writes that one turn of a saturated event loop has received, in their order of arrival. It
- * retains their input buffers, so that workers can index and apply all of them in one fork.
+ * retains their input buffers, so that workers can index them while the loop decodes further
+ * frames, and then apply all of them in one fork.
  */
 final class WriteGroup {
   /** Each takes 20 KiB of heap for its index and its results, which later groups reuse. */
   private static final int MAX_WRITE_COUNT = 128;
 
-  /** Indexing less than this takes about as long as a thread's wake-up. */
-  private static final int MIN_INDEXED_BYTES_PER_THREAD = 256 << 10;
+  /** Indexing less than this takes about as long as a worker's wake-up. */
+  private static final int INDEXING_JOB_BYTES = 512 << 10;
 
-  private final List<Write> writes = new ArrayList<>();
-  private final List<Runnable> releaseActions = new ArrayList<>();
+  /** A retained write. The task that indexes it sets {@code isMalformed}. */
+  private static final class Entry {
+    final Write write;
+    final Runnable release;
+    boolean isMalformed;
+
+    Entry(Write write, Runnable release) {
+      this.write = write;
+      this.release = release;
+    }
+
+    void indexRecords() {
+      try {
+        write.indexRecords();
+      } catch (ProtocolException e) {
+        isMalformed = true;
+      }
+    }
+  }
+
+  private final WorkerThreads workers;
+  private final List<Entry> entries = new ArrayList<>();
+  private final List<WorkerThreads.Job> indexingJobs = new ArrayList<>();
   private final List<BatchWrite> reusedRecords = new ArrayList<>();
-  private int byteCount;
+
+  /** The entries from this index on, and their size, belong to no job yet. */
+  private int unindexedStart;
+
+  private int unindexedBytes;
+
+  WriteGroup(WorkerThreads workers) {
+    this.workers = workers;
+  }
 
   boolean isEmpty() {
-    return writes.isEmpty();
+    return entries.isEmpty();
   }
 
   boolean isFull() {
-    return writes.size() == MAX_WRITE_COUNT;
+    return entries.size() == MAX_WRITE_COUNT;
   }
 
   /** Adds the frame that is being delivered, unless its connection does not retain it. */
@@ -42,49 +72,48 @@ final class WriteGroup {
     if (release == null) {
       return false;
     }
-    if (reusedRecords.size() == writes.size()) {
+    if (reusedRecords.size() == entries.size()) {
       reusedRecords.add(new BatchWrite());
     }
-    writes.add(new Write(call, frame, acknowledgements, reusedRecords.get(writes.size())));
-    releaseActions.add(release);
-    byteCount += frame.getSize();
+    var write = new Write(call, frame, acknowledgements, reusedRecords.get(entries.size()));
+    entries.add(new Entry(write, release));
+    unindexedBytes += frame.getSize();
+    if (unindexedBytes >= INDEXING_JOB_BYTES) {
+      startIndexing(1);
+    }
     return true;
   }
 
+  private void startIndexing(int workerCount) {
+    List<Entry> batch = List.copyOf(entries.subList(unindexedStart, entries.size()));
+    indexingJobs.add(
+        workers.startTasks(batch.size(), workerCount, index -> batch.get(index).indexRecords()));
+    unindexedStart = entries.size();
+    unindexedBytes = 0;
+  }
+
   /**
-   * Indexes the writes, passes the valid ones to {@code handler}, and empties the group. A
-   * malformed write closes its connection, whose later writes are discarded.
+   * Passes the indexed writes to {@code handler}, and empties the group. A malformed write closes
+   * its connection, whose later writes are discarded.
    */
-  void drainWrites(WorkerThreads workers, Consumer<List<Write>> handler) {
-    var isMalformed = new boolean[writes.size()];
-    workers.runTasks(
-        writes.size(),
-        1 + byteCount / MIN_INDEXED_BYTES_PER_THREAD,
-        index -> isMalformed[index] = !tryIndexRecords(writes.get(index)));
+  void drainWrites(Consumer<List<Write>> handler) {
+    startIndexing(0);
+    indexingJobs.reversed().forEach(WorkerThreads.Job::join);
     Set<Connection> failedConnections = new HashSet<>();
     List<Write> validWrites = new ArrayList<>();
-    for (int index = 0; index < writes.size(); index++) {
-      Connection connection = writes.get(index).call().connection();
-      if (isMalformed[index]) {
+    for (Entry entry : entries) {
+      Connection connection = entry.write.call().connection();
+      if (entry.isMalformed) {
         failedConnections.add(connection);
         connection.close();
       } else if (!failedConnections.contains(connection)) {
-        validWrites.add(writes.get(index));
+        validWrites.add(entry.write);
       }
     }
     handler.accept(validWrites);
-    releaseActions.forEach(Runnable::run);
-    releaseActions.clear();
-    writes.clear();
-    byteCount = 0;
-  }
-
-  private static boolean tryIndexRecords(Write write) {
-    try {
-      write.indexRecords();
-      return true;
-    } catch (ProtocolException e) {
-      return false;
-    }
+    entries.forEach(entry -> entry.release.run());
+    entries.clear();
+    indexingJobs.clear();
+    unindexedStart = 0;
   }
 }

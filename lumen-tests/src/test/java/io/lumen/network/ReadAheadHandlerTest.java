@@ -303,7 +303,7 @@ class ReadAheadHandlerTest {
     sendFrames(openConnections(connectionCount), 100);
 
     await().atMost(TIMEOUT).until(() -> serverFrameCount.get() == 100 * connectionCount);
-    // Two turns, each with one read beyond the limit, and the frames that span two reads.
+    // Two turns, the reads of Netty beyond their limit, and the frames that span two reads.
     assertThat(maxAllocatedBytes.get())
         .isLessThan(3L * MAX_TURN_BYTES + 4L * connectionCount * MAX_BODY_BYTES);
   }
