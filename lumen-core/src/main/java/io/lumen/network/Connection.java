@@ -40,6 +40,9 @@ public interface Connection {
     return null;
   }
 
+  /** Stops or resumes reading the socket. It is a hint that saves wake-ups. */
+  default void setInputPaused(boolean isPaused) {}
+
   /** Returns whether input arrives faster than this end reads it. */
   default boolean hasInputBacklog() {
     return false;

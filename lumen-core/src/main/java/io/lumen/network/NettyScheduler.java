@@ -38,13 +38,6 @@ public record NettyScheduler(EventLoop eventLoop) implements Scheduler {
     }
   }
 
-  @Override
-  public void pollInputFor(long durationNanos, long pollIntervalNanos) {
-    if (eventLoop instanceof PollingEventLoop polling) {
-      polling.pollInputFor(durationNanos, pollIntervalNanos);
-    }
-  }
-
   /** Passes an unexpected exception to the current thread's uncaught exception handler. */
   public static void reportUncaught(Throwable failure) {
     Thread thread = Thread.currentThread();

@@ -50,7 +50,6 @@ final class PollingEventLoop extends SingleThreadIoEventLoop {
   private volatile @Nullable Thread parkedThread;
   private long periodStartNanos = System.nanoTime();
   private long pollingEndNanos = periodStartNanos;
-  private long pollIntervalNanos = POLL_INTERVAL_NANOS;
   private long periodEventCount;
   private boolean isInputFrequent;
 
@@ -69,9 +68,7 @@ final class PollingEventLoop extends SingleThreadIoEventLoop {
     }.next();
   }
 
-  /**
-   * See {@link Scheduler#pollInputFor(long)}. It polls if input was frequent in the last period.
-   */
+  /** See {@link Scheduler#pollInputFor}. It polls if input was frequent in the last period. */
   void pollInputFor(long durationNanos) {
     long nowNanos = System.nanoTime();
     double pollCount = (double) (nowNanos - periodStartNanos) / (double) POLL_INTERVAL_NANOS;
@@ -80,13 +77,7 @@ final class PollingEventLoop extends SingleThreadIoEventLoop {
       periodStartNanos = nowNanos;
       periodEventCount = 0;
     }
-    pollInputFor(isInputFrequent ? durationNanos : 0, POLL_INTERVAL_NANOS);
-  }
-
-  /** See {@link Scheduler#pollInputFor(long, long)}. */
-  void pollInputFor(long durationNanos, long newPollIntervalNanos) {
-    pollingEndNanos = System.nanoTime() + durationNanos;
-    pollIntervalNanos = newPollIntervalNanos;
+    pollingEndNanos = nowNanos + (isInputFrequent ? durationNanos : 0);
   }
 
   @Override
@@ -109,7 +100,8 @@ final class PollingEventLoop extends SingleThreadIoEventLoop {
     // Checked again, because the thread that added a task may not have seen parkedThread.
     if (!hasTasks()) {
       long timerDelayNanos = delayNanos(ticker().nanoTime());
-      LockSupport.parkNanos(Math.min(Math.min(pollIntervalNanos, remainingNanos), timerDelayNanos));
+      LockSupport.parkNanos(
+          Math.min(Math.min(POLL_INTERVAL_NANOS, remainingNanos), timerDelayNanos));
     }
     parkedThread = null;
     return ioHandler().run(NON_BLOCKING);

@@ -20,11 +20,6 @@ public interface Scheduler {
    */
   default void pollInputFor(long durationNanos) {}
 
-  /**
-   * The same, with a poll every {@code pollIntervalNanos}. The caller knows that input is frequent.
-   */
-  default void pollInputFor(long durationNanos, long pollIntervalNanos) {}
-
   /** Runs the task repeatedly, with {@code delayNanos} before each run. */
   default void repeat(long delayNanos, Runnable task) {
     schedule(

@@ -107,6 +107,9 @@ final class PeerSession implements ConnectionHandler {
       }
       call.caller().getAudit().observeRequest(frame);
       handlers.dispatch(call, frame, acknowledgements);
+      if (frame.type() == FrameType.WRITE_BACK) {
+        context.committer.recordWriteBack();
+      }
     }
   }
 

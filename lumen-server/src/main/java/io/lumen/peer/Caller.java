@@ -118,13 +118,13 @@ public final class Caller {
     long durableCommit = context.store.getPublishedCommit();
     int epoch = context.currentRing.getEpoch();
     // A co-replica's packets carry the requests of all its senders, which are paced already.
-    int intervalMicros =
+    long budgetNanos =
         diskId != 0 && links.getCoReplicaDiskIds().contains(diskId)
             ? 0
-            : Frame.encodeSendInterval(
-                Math.max(
-                    creditAccounts.getSendIntervalNanos(),
-                    context.committer.getSendIntervalNanos()));
+            : creditAccounts.getSendIntervalNanos();
+    int intervalMicros =
+        Frame.encodeSendInterval(
+            Math.max(budgetNanos, context.committer.getSendIntervalNanos(this)));
     var reply =
         new Frame(type, status, requestId, epoch, intervalMicros, durableCommit, allowance, body);
     audit.observeReply(reply);

@@ -27,6 +27,9 @@ public final class Acknowledgements {
   void add(Committer committer, Call call, long commit, @Nullable ByteBuffer exceptions) {
     Entry last = entries.peekLast();
     boolean isWaiting = last != null && last.commit() >= commit;
+    if (isWaiting) {
+      committer.recordStream(call.caller());
+    }
     int byteCount = call.byteCount();
     if (exceptions != null && last != null && last.commit() == commit && last.isPlainVote()) {
       byteCount += entries.removeLast().call().byteCount();
