@@ -21,8 +21,8 @@ import java.util.Base64;
 final class PlainRecordParser {
   private static final long QUOTES = SWARUtil.compilePattern((byte) '"');
 
-  /** Numbers of this length cannot overflow. */
-  private static final int MAX_DIGITS = 18;
+  /** A number of this length fits in 64 bits, so an overflow makes it negative. */
+  private static final int MAX_DIGITS = 19;
 
   private static final byte[] RECORDS = quote("records");
   private static final byte[] KEYS = quote("keys");
@@ -173,6 +173,7 @@ final class PlainRecordParser {
     }
     int digitCount = offset - start;
     require(digitCount == 1 || (digitCount > 1 && digitCount <= MAX_DIGITS && bytes[start] != '0'));
+    require(number >= 0);
     require(!isQuoted || (offset < size && bytes[offset++] == '"'));
     return number;
   }

@@ -88,7 +88,8 @@ class PlainRecordParserTest {
             .formatted(
                 random.nextBoolean() ? "value" : "value_base64",
                 Base64.getEncoder().encodeToString(value)));
-    fields.add(createNumberField(random, "sequence", random.nextLong(1L << random.nextInt(60))));
+    fields.add(
+        createNumberField(random, "sequence", random.nextLong() >>> (1 + random.nextInt(63))));
     if (random.nextBoolean()) {
       fields.add(createNumberField(random, "generation", random.nextInt(100)));
     }
