@@ -115,6 +115,7 @@ final class Pull {
   private final RecordReceiver receiver;
   private final Fetcher fetcher;
   private final DigestDescent descent;
+  private final StepQueue replies;
   private final List<Exchange> activeExchanges = new ArrayList<>();
 
   /** Null until the source has answered, and {@link Watermark#START} below feature level 4. */
@@ -135,6 +136,7 @@ final class Pull {
     this.store = context.store;
     this.link = link;
     this.replicaSet = replicaSet;
+    replies = new StepQueue(context.scheduler);
     epoch = context.currentRing.getEpoch();
     progressNanos = context.scheduler.getNanos();
     upperBound = owner.getUpperBound(link.getDiskId());
@@ -237,21 +239,32 @@ final class Pull {
   void step(Consumer<Step> callback) {
     while (!isCancelled
         && hasQueuedIntervals()
-        && activeExchanges.size() + yieldingCount < getMaxStepCount()
+        && hasFreeSlot()
         && link.isEstablished()
         && !receiver.isAwaitingCapacity()) {
       sendRequest(createExchange(), callback);
     }
   }
 
-  private int getMaxStepCount() {
+  /**
+   * Overlapping steps need not wait for this node's commit, which would send their requests in
+   * bursts. Work at the minimum rate does.
+   */
+  private boolean hasFreeSlot() {
+    int slotCount = Math.ceilDiv(getStepCount(), owner.countConcurrentPulls());
+    int uncommittedSlotCount = owner.getPriority() == Priority.MINIMUM ? 0 : slotCount - 1;
+    return activeExchanges.size() + Math.max(0, yieldingCount - uncommittedSlotCount) < slotCount;
+  }
+
+  /** Returns how many steps share the budget's window. */
+  private int getStepCount() {
     return start == null || !fetcher.allowsConcurrency() || receiver.isOutOfCapacity()
         ? 1
-        : Math.ceilDiv(owner.getBudget().getMaxStepCount(), owner.countConcurrentPulls());
+        : owner.getBudget().getOverlappingStepCount();
   }
 
   private Exchange createExchange() {
-    int stepBytes = owner.getBudget().getStepBytes();
+    int stepBytes = owner.getBudget().getStepBytes(getStepCount());
     if (start == null) {
       return new WatermarkExchange();
     } else if (descent.comparisons.isEmpty()
@@ -284,6 +297,9 @@ final class Pull {
                     new Step(hasSucceeded, exchange instanceof Fetcher.FetchExchange, scannedCount);
                 if (hasSucceeded && !isComplete()) {
                   yieldToLiveTraffic(startNanos, costBytes, () -> callback.accept(step));
+                  if (owner.getPriority() != Priority.MINIMUM) {
+                    step(callback);
+                  }
                 } else {
                   callback.accept(step);
                 }
@@ -308,11 +324,21 @@ final class Pull {
           }
           callback.accept(hasSucceeded);
         };
-    if (!isCancelled && reply != null && reply.status() == Status.OK) {
-      exchange.applyReply(new ByteSource(reply.body()), completion);
-    } else {
+    if (reply == null || reply.status() != Status.OK) {
       completion.accept(false);
+      return;
     }
+    replies.handleFrame(
+        reply,
+        frame -> {
+          if (!isCancelled) {
+            exchange.applyReply(new ByteSource(frame.body()), completion);
+          }
+        },
+        reason -> {
+          link.close(reason);
+          completion.accept(false);
+        });
   }
 
   /** After a ring change, fetched records may have been dropped. */
@@ -352,7 +378,7 @@ final class Pull {
           boolean isSlow = budget.exceedsTargetLatency(priority, latencyNanos, batchingNanos);
           slowStepCount = Math.max(0, slowStepCount + (isSlow ? 1 : -1));
           context.scheduler.schedule(
-              budget.finishStep(priority, costBytes, latencyNanos, batchingNanos),
+              budget.finishStep(priority, costBytes, latencyNanos, batchingNanos, getStepCount()),
               () -> resume(continuation));
         });
   }

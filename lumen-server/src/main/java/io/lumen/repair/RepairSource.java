@@ -36,6 +36,7 @@ public final class RepairSource {
   private final NodeContext context;
   private final VotingState voting;
   private final EpochFence epochFence;
+  private final StepQueue steps;
 
   /** The record bytes logged in this run as of the latest watermark request, or -1. */
   private long loggedRecordBytes = -1;
@@ -47,6 +48,7 @@ public final class RepairSource {
     this.context = context;
     this.voting = voting;
     this.epochFence = epochFence;
+    steps = new StepQueue(context.scheduler);
   }
 
   /** The request is pairs of positions; the reply has the digests of each interval's children. */
@@ -146,6 +148,10 @@ public final class RepairSource {
 
   /** The request is that of a {@link ChangeFetcher}, and the reply as for any fetch. */
   public void handleFetchChanges(Call call, Frame frame) {
+    steps.handleFrame(frame, it -> answerFetchChanges(call, it), _ -> call.connection().close());
+  }
+
+  private void answerFetchChanges(Call call, Frame frame) {
     var reply = new ByteSink().putInt(0).putLong(0);
     var source = new ByteSource(frame.body());
     var changes = new ChangeReply(context.store, source, reply);

@@ -35,7 +35,11 @@ public final class BackgroundBudget {
 
   static final int MIN_STEP_BYTES = 16 << 10;
   static final int MAX_STEP_BYTES = 1 << 20;
-  private static final int MAX_WINDOW_BYTES = 4 * MAX_STEP_BYTES;
+
+  /** Overlapping steps have at most this cost, which holds a source for about a millisecond. */
+  private static final int MAX_OVERLAPPING_STEP_BYTES = 256 << 10;
+
+  private static final int MAX_WINDOW_BYTES = 4 << 20;
 
   /** Above the latency of two commits of a loaded disk, and below the queue of a saturated one. */
   private static final long TARGET_LATENCY_NANOS = MILLISECONDS.toNanos(40);
@@ -97,14 +101,19 @@ public final class BackgroundBudget {
     lastLiveBytes = liveTraffic.getWrittenBytes();
   }
 
-  /** Returns the cost at which the next step should end. */
+  /** Returns the cost at which the next step should end, if steps do not overlap. */
   public int getStepBytes() {
-    return Math.min(windowBytes, MAX_STEP_BYTES);
+    return getStepBytes(1);
   }
 
-  /** Returns how many steps may be in flight. */
-  public int getMaxStepCount() {
-    return windowBytes / getStepBytes();
+  /** The same, if {@code stepCount} steps overlap. */
+  public int getStepBytes(int stepCount) {
+    return Math.min(windowBytes / stepCount, MAX_STEP_BYTES);
+  }
+
+  /** Returns how many steps should overlap, if the activity allows that. */
+  public int getOverlappingStepCount() {
+    return Math.ceilDiv(windowBytes, MAX_OVERLAPPING_STEP_BYTES);
   }
 
   /** Sets the record bytes that the node may have missed, for the minimum rate. */
@@ -129,12 +138,19 @@ public final class BackgroundBudget {
    * @param batchingNanos the part of {@code latencyNanos} that commit intervals may have caused
    */
   public long finishStep(Priority priority, long costBytes, long latencyNanos, long batchingNanos) {
+    return finishStep(priority, costBytes, latencyNanos, batchingNanos, 1);
+  }
+
+  /** The same, for one of {@code stepCount} overlapping steps. */
+  public long finishStep(
+      Priority priority, long costBytes, long latencyNanos, long batchingNanos, int stepCount) {
     double minBytesPerNano =
         measureMinRate(
             priority == Priority.CATCH_UP ? MIN_CATCH_UP_FRACTION : MIN_FRACTION_OF_LIVE_WRITES);
+    windowBytes = Math.min(windowBytes, stepCount * MAX_STEP_BYTES);
     boolean mustYield = mustYield(priority);
     long minRateDelayNanos =
-        Math.max(0, (long) (costBytes * getMaxStepCount() / minBytesPerNano) - latencyNanos);
+        Math.max(0, (long) (costBytes * stepCount / minBytesPerNano) - latencyNanos);
     double minRateWindowBytes =
         latencyNanos > MAX_LATENCY_NANOS
             ? windowBytes / 2.0
@@ -143,13 +159,16 @@ public final class BackgroundBudget {
       setWindowBytes(minRateWindowBytes);
       return minRateDelayNanos;
     }
-    int stepBytes = getStepBytes();
+    int stepBytes = getStepBytes(stepCount);
     if (exceedsTargetLatency(priority, latencyNanos, batchingNanos)) {
       setWindowBytes(
           Math.max(
               windowBytes - stepBytes / 2.0,
               Math.min(minRateWindowBytes, windowBytes + stepBytes)));
-      return mustYield ? Math.min(minRateDelayNanos, MAX_BACKOFF_FACTOR * latencyNanos) : 0;
+      // Overlapping steps mostly wait for each other, which a smaller window corrects.
+      return mustYield && stepCount == 1
+          ? Math.min(minRateDelayNanos, MAX_BACKOFF_FACTOR * latencyNanos)
+          : 0;
     }
     // A step that used little of its budget does not show that a larger one would fit.
     if (2 * costBytes >= stepBytes) {
