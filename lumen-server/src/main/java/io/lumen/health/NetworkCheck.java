@@ -7,6 +7,10 @@ import io.lumen.peer.Call;
 import io.lumen.peer.NodeContext;
 import io.lumen.peer.PeerLinks;
 import io.lumen.protocol.ByteSink;
+import io.lumen.protocol.ByteSource;
+import io.lumen.protocol.Frame;
+import io.lumen.protocol.ProtocolException;
+import java.nio.ByteBuffer;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -55,10 +59,14 @@ public final class NetworkCheck {
     udpSlot = new ProblemSlot(membership.getLocalProblems());
   }
 
-  /** Handles CHECK_PATH. */
-  public void handleCheckPath(Call call) {
+  /** Handles CHECK_PATH, whose body begins with the size of the padding for the reply. */
+  public void handleCheckPath(Call call, Frame frame) {
+    int paddingBytes = new ByteSource(frame.body()).getInt();
+    if (paddingBytes < 0 || paddingBytes > InboundProbe.MAX_PADDING_BYTES) {
+      throw new ProtocolException("Invalid path check: paddingBytes=" + paddingBytes);
+    }
     long datagramCount = membership.getUdpDatagramCount(call.caller().getDiskId());
-    call.reply(new ByteSink(Long.BYTES).putLong(datagramCount).toBuffer());
+    call.reply(new ByteSink(Long.BYTES + paddingBytes).putLong(datagramCount).put(ByteBuffer.allocate(paddingBytes)).toBuffer());
   }
 
   public List<Long> findUnreachableCoReplicas() {

@@ -6,6 +6,7 @@ import io.lumen.membership.Membership;
 import io.lumen.membership.Problem;
 import io.lumen.membership.Problem.Effect;
 import io.lumen.peer.NodeContext;
+import io.lumen.protocol.Versions;
 
 /**
  * Feeds the {@link SlownessDetector} on the heartbeat thread, because a starved event loop may run
@@ -21,7 +22,8 @@ final class SlownessCheck {
   private final CopySampler sampler;
   private final PauseDetector pauses;
   private final NetworkCheck networkCheck;
-  private volatile Tick latestTick = new Tick(false, false, 0, 0, 0, 0);
+  private final InboundProbe probe;
+  private volatile Tick latestTick = new Tick(false, false, 0, 0, 0, 0, 0);
   private Tick windowStartTick = latestTick;
 
   /**
@@ -37,15 +39,18 @@ final class SlownessCheck {
       long lagNanos,
       long droppedCount,
       long delayedSenderDroppedCount,
-      long receivedCount) {}
+      long receivedCount,
+      long passedProbeCount) {}
 
   SlownessCheck(
       NodeContext context,
       Membership membership,
       LocalHealth health,
       NetworkCheck networkCheck,
+      InboundProbe probe,
       long tickIntervalNanos) {
     this.networkCheck = networkCheck;
+    this.probe = probe;
     this.context = context;
     this.health = health;
     problems = membership.getLocalProblems();
@@ -64,8 +69,14 @@ final class SlownessCheck {
             context.committer.wasLastCommitSlow(),
             lagNanos,
             context.statistics.missedCopyCount,
-            context.statistics.missedCopyCountOfDelayedSenders,
-            context.statistics.replicaWriteCount);
+            canProbe() ? 0 : context.statistics.missedCopyCountOfDelayedSenders,
+            context.statistics.replicaWriteCount,
+            probe.getPassedCount());
+  }
+
+  /** Release 0.3.0 sends no padding. Beside it, only the senders' own reports excuse this link. */
+  private boolean canProbe() {
+    return context.currentRing.getFeatureLevel() >= Versions.GENERATION_LEVEL;
   }
 
   /** Called on the heartbeat thread. */
@@ -95,7 +106,17 @@ final class SlownessCheck {
       detector.recordDrops(
           tick.droppedCount() - windowStartTick.droppedCount(),
           tick.delayedSenderDroppedCount() - windowStartTick.delayedSenderDroppedCount());
+      detector.recordPassedProbes(tick.passedProbeCount() - windowStartTick.passedProbeCount());
       detector.recordWindow(window, hasReportedDrops(windowStartTick, tick), nowNanos);
+      double copiesPerNano = detector.getRateToProbe();
+      if (copiesPerNano > 0) {
+        context.scheduler.execute(
+            () -> {
+              if (canProbe()) {
+                probe.startTest(copiesPerNano);
+              }
+            });
+      }
     }
     windowStartTick = tick;
   }

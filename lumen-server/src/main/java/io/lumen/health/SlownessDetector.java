@@ -15,7 +15,7 @@ import io.lumen.membership.Problem;
  *
  * <p>A connected sender reports the copies that it drops. A deficit without such reports comes from
  * a sender's broken link, which is no evidence against this home. Nor is this home's network the
- * cause if most drops are those of senders whose paths to all their peers are delayed.
+ * cause if it passes an {@link InboundProbe}, or, below feature level 4, if most drops are those of senders whose paths to all their peers are delayed.
  */
 final class SlownessDetector {
   static final long WINDOW_NANOS = SECONDS.toNanos(3);
@@ -45,6 +45,12 @@ final class SlownessDetector {
   /** The confirmation by a window with reported drops. One that may have lost reports gives 1. */
   private static final int REPORT_WEIGHT = 2;
 
+  /** A brief stall starts no probe. */
+  private static final long MIN_PROBED_SCORE_NANOS = 3 * WINDOW_NANOS;
+
+  /** One probe can pass in a moment at which the coordinators send nothing. */
+  private static final int MIN_PASSED_PROBE_COUNT = 2;
+
   private final ProblemSlot slot;
   private boolean canReceiveReports;
   private Evidence evidence = new Evidence();
@@ -67,8 +73,14 @@ final class SlownessDetector {
     long commitAgeSumNanos;
     long droppedCount;
     long delayedSenderDroppedCount;
+    long passedProbeCount;
     int behindWindowCount;
     int confirmationWeight;
+
+    /** Returns whether neither the event loop nor the disk explains missed copies. */
+    boolean pointsToNetwork() {
+      return Math.max(lagSumNanos, commitAgeSumNanos) < MIN_CAUSE_NANOS * sampleCount;
+    }
 
     /** One window with reported drops is not enough: any brief stall causes that. */
     boolean isConfirmed() {
@@ -97,6 +109,21 @@ final class SlownessDetector {
   void recordDrops(long droppedCount, long delayedSenderDroppedCount) {
     evidence.droppedCount += droppedCount;
     evidence.delayedSenderDroppedCount += delayedSenderDroppedCount;
+  }
+
+  void recordPassedProbes(long probeCount) {
+    evidence.passedProbeCount += probeCount;
+  }
+
+  /** Returns the copies per nanosecond that the link must be shown to carry, or 0 for no probe. */
+  double getRateToProbe() {
+    boolean isUndecided =
+        slot.getProblem() == null
+            && evidence.scoreNanos >= MIN_PROBED_SCORE_NANOS
+            && evidence.passedProbeCount < MIN_PASSED_PROBE_COUNT
+            && evidence.pointsToNetwork();
+    // A window counts each copy once for each of its two other homes.
+    return isUndecided ? behindCopiesPerNano / 2 : 0;
   }
 
   /**
@@ -161,8 +188,8 @@ final class SlownessDetector {
     long lagNanos = evidence.lagSumNanos / evidence.sampleCount;
     long commitAgeNanos = evidence.commitAgeSumNanos / evidence.sampleCount;
     Problem cause;
-    if (Math.max(lagNanos, commitAgeNanos) < MIN_CAUSE_NANOS) {
-      if (2 * evidence.delayedSenderDroppedCount > evidence.droppedCount) {
+    if (evidence.pointsToNetwork()) {
+      if (evidence.passedProbeCount >= MIN_PASSED_PROBE_COUNT || 2 * evidence.delayedSenderDroppedCount > evidence.droppedCount) {
         return;
       }
       cause = Problem.SLOW_NETWORK;

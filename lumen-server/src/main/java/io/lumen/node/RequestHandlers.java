@@ -91,7 +91,7 @@ record RequestHandlers(
       case ABORT_CHANGE -> operatorHandlers.handleAbortChange(call, frame);
       case CHECK_COPY -> copyChecker.handleCheckCopy(call, frame);
       case GET_USAGE -> copyChecker.handleGetUsage(call, frame);
-      case CHECK_PATH -> healthChecks.getNetworkCheck().handleCheckPath(call);
+      case CHECK_PATH -> healthChecks.getNetworkCheck().handleCheckPath(call, frame);
       case GOSSIP -> healthChecks.getGossipTunnel().handleGossip(call, frame);
       case GET_STATUS -> statusRequests.handleGetStatus(call);
       case CHECK_STOP -> statusRequests.handleCheckStop(call, frame);

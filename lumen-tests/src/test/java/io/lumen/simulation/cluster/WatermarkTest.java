@@ -129,16 +129,20 @@ class WatermarkTest extends RawRecordFixture {
   void recordsOfTheSourcesOpenCommitStayAboveTheWatermark() {
     startCluster(3);
     SimulatedNode source = getNode(0);
-    source.getDisk().setFsyncLatency(MILLISECONDS.toNanos(2000), MILLISECONDS.toNanos(2001));
     NodeStatistics statistics = getNode(2).getContext().statistics;
-    client = getNode(1).getGateway();
-    int index = 0;
-    for (long roundCount = statistics.repairRoundCount;
-        statistics.repairRoundCount == roundCount; ) {
-      saveRecords(createRecords(++index, 1, 1));
+    assertWithinSeconds(ROUND_SECONDS, () -> statistics.repairRoundCount == 1);
+    runForSeconds(14);
+    source.getDisk().setHung(true);
+    // The first record's commit is in flight, and the second one's stays open.
+    for (int index = 1; index <= 2; index++) {
+      RecordList commonRecords = createRecords(index, 1, 1);
+      cluster.getNodes().forEach(node -> storeRecords(node, commonRecords));
     }
+    assertWithinSeconds(2, () -> statistics.repairRoundCount == 2);
+    runForSeconds(1);
     RecordList records = createRecords(0, 1, 1);
     storeRecords(source, records);
+    source.getDisk().setHung(false);
     // Only the source may offer the record.
     new FrameHolds(cluster).drop(getNode(1), FrameType.FETCH_RECORDS);
 

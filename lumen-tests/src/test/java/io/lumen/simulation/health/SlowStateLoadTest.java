@@ -223,11 +223,8 @@ class SlowStateLoadTest {
     monitored.assertWithin(45, "it is SLOW", () -> isImpaired(subject));
   }
 
-  /**
-   * An expected-to-fail test: it passes while this known issue exists. Only one path is limited.
-   */
   @Test
-  void congestedSenderMakesHealthyHomeSlow() {
+  void congestedPathFromTheOnlySenderMakesNoHomeSlow() {
     startCluster(Senders.NODES);
     monitored.stream.setWriteRate(0);
     Gateway sender = monitored.nodes.get(1).getGateway();
@@ -236,7 +233,7 @@ class SlowStateLoadTest {
 
     limitPath(sender, subject, 100_000);
 
-    monitored.assertWithin(RUN_SECONDS, "it is SLOW", () -> isImpaired(subject));
+    assertNoNodeIsImpairedFor(RUN_SECONDS);
   }
 
   /** The simulator shares a link equally, so two limits stand for unequal shares of one uplink. */
@@ -269,9 +266,8 @@ class SlowStateLoadTest {
     assertNoNodeIsImpairedFor(45);
   }
 
-  /** An expected-to-fail test: it passes while this known issue exists. */
   @Test
-  void delayedProbesHideSlowHome() {
+  void delayedProbesOfTheSenderDoNotHideSlowHome() {
     startCluster(Senders.NODES);
     monitored.stream.setWriteRate(0);
     Gateway sender = monitored.nodes.get(1).getGateway();
@@ -280,9 +276,7 @@ class SlowStateLoadTest {
     limitPath(sender, monitored.nodes.getLast(), 300_000);
     monitored.cluster.getNetwork().setLinkBandwidth(subject.getAddress(), 100_000);
 
-    assertNoNodeIsImpairedFor(RUN_SECONDS);
-    limitPath(sender, monitored.nodes.getLast(), Bandwidth.UNLIMITED);
-    monitored.assertWithin(RUN_SECONDS, "it is SLOW", () -> isImpaired(subject));
+    assertSubjectStaysImpaired();
   }
 
   @Test
