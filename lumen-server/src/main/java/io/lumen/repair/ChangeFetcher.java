@@ -136,7 +136,7 @@ final class ChangeFetcher extends Fetcher {
     public void applyReply(ByteSource reply, Consumer<Boolean> completion) {
       Progress progress = readProgress(reply);
       ByteBuffer records = reply.getRemainder();
-      updatePositionsPerByte(progress, records.remaining());
+      int recordBytes = records.remaining();
       LongArrayList received = new LongArrayList();
       if (isWithinOnePosition(progress)) {
         for (int offset = 0; offset < records.limit(); ) {
@@ -151,6 +151,9 @@ final class ChangeFetcher extends Fetcher {
           progress,
           true,
           hasSucceeded -> {
+            if (hasSucceeded) {
+              updatePositionsPerByte(progress, recordBytes);
+            }
             if (hasSucceeded && !received.isEmpty()) {
               receivedByPosition
                   .computeIfAbsent(progress.reachedPosition(), _ -> new LongArrayList())
@@ -161,6 +164,12 @@ final class ChangeFetcher extends Fetcher {
       long unusedBytes = records.limit() - (store.getAppliedBytes() - appliedBytes);
       listsAllRecords |=
           2 * unusedBytes > maxBytes && unusedBytes > LISTING_COST_BYTES * scan.getStoredCount();
+    }
+
+    /** The same request is repeated, or a full node would seem to advance between its records. */
+    @Override
+    public void requeueIntervals() {
+      intervals.reversed().forEach(queuedIntervals::addFirst);
     }
 
     private void updatePositionsPerByte(Progress progress, int recordBytes) {

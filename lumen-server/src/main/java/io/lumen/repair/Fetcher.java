@@ -86,10 +86,5 @@ abstract class Fetcher {
         queuedIntervals.addFirst(new Interval(from, interval.to()));
       }
     }
-
-    @Override
-    public void requeueIntervals() {
-      queuedIntervals.addAll(intervals);
-    }
   }
 }

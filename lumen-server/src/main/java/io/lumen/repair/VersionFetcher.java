@@ -136,6 +136,11 @@ final class VersionFetcher extends Fetcher {
     }
 
     @Override
+    public void requeueIntervals() {
+      queuedIntervals.addAll(intervals);
+    }
+
+    @Override
     void requeueRemainder(Progress progress) {
       int completedCount = progress.completedCount();
       if (completedCount < intervals.size() || completedCount == maxIntervalCount) {
