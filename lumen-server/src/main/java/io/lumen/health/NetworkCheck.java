@@ -66,7 +66,11 @@ public final class NetworkCheck {
       throw new ProtocolException("Invalid path check: paddingBytes=" + paddingBytes);
     }
     long datagramCount = membership.getUdpDatagramCount(call.caller().getDiskId());
-    call.reply(new ByteSink(Long.BYTES + paddingBytes).putLong(datagramCount).put(ByteBuffer.allocate(paddingBytes)).toBuffer());
+    call.reply(
+        new ByteSink(Long.BYTES + paddingBytes)
+            .putLong(datagramCount)
+            .put(ByteBuffer.allocate(paddingBytes))
+            .toBuffer());
   }
 
   public List<Long> findUnreachableCoReplicas() {

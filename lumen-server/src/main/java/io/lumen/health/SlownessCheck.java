@@ -100,7 +100,10 @@ final class SlownessCheck {
     boolean wasBlocked = isBlocked;
     isBlocked = window.hasMissedAllCopies() && (wasBlocked || hasBlockingFault(tick));
     if (!tick.isVoting()) {
-      detector.recordWindowWithoutVote(nowNanos);
+      // A starved event loop also costs a SLOW home its vote, which is no recovery.
+      if (!detector.isSlow() || !window.hasMissedCopies()) {
+        detector.recordWindowWithoutVote(nowNanos);
+      }
     } else if (!isBlocked && !wasBlocked) {
       detector.setCanReceiveReports(canReceiveReports(tick));
       detector.recordDrops(

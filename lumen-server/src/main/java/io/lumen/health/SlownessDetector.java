@@ -15,7 +15,8 @@ import io.lumen.membership.Problem;
  *
  * <p>A connected sender reports the copies that it drops. A deficit without such reports comes from
  * a sender's broken link, which is no evidence against this home. Nor is this home's network the
- * cause if it passes an {@link InboundProbe}, or, below feature level 4, if most drops are those of senders whose paths to all their peers are delayed.
+ * cause if it passes an {@link InboundProbe}, or, below feature level 4, if most drops are those of
+ * senders whose paths to all their peers are delayed.
  */
 final class SlownessDetector {
   static final long WINDOW_NANOS = SECONDS.toNanos(3);
@@ -111,6 +112,10 @@ final class SlownessDetector {
     evidence.delayedSenderDroppedCount += delayedSenderDroppedCount;
   }
 
+  boolean isSlow() {
+    return slot.getProblem() != null;
+  }
+
   void recordPassedProbes(long probeCount) {
     evidence.passedProbeCount += probeCount;
   }
@@ -118,7 +123,7 @@ final class SlownessDetector {
   /** Returns the copies per nanosecond that the link must be shown to carry, or 0 for no probe. */
   double getRateToProbe() {
     boolean isUndecided =
-        slot.getProblem() == null
+        !isSlow()
             && evidence.scoreNanos >= MIN_PROBED_SCORE_NANOS
             && evidence.passedProbeCount < MIN_PASSED_PROBE_COUNT
             && evidence.pointsToNetwork();
@@ -189,7 +194,8 @@ final class SlownessDetector {
     long commitAgeNanos = evidence.commitAgeSumNanos / evidence.sampleCount;
     Problem cause;
     if (evidence.pointsToNetwork()) {
-      if (evidence.passedProbeCount >= MIN_PASSED_PROBE_COUNT || 2 * evidence.delayedSenderDroppedCount > evidence.droppedCount) {
+      if (evidence.passedProbeCount >= MIN_PASSED_PROBE_COUNT
+          || 2 * evidence.delayedSenderDroppedCount > evidence.droppedCount) {
         return;
       }
       cause = Problem.SLOW_NETWORK;
