@@ -257,15 +257,22 @@ abstract class Batch extends Operation {
     final ByteBuffer gatherBody() {
       ByteBuffer body = destination.bodyBuffer().getBuffer(Batch.this.byteCount);
       int frameBytes = 0;
-      for (int frameIndex = 0; frameIndex < count; frameIndex++) {
+      for (int frameIndex = 0; frameIndex < count; ) {
+        // Records that are adjacent in one request take one copy.
         int slot = getSlot(frameIndex);
         Request request = Objects.requireNonNull(requests[slot]);
-        request.markSent(indexes[slot]);
         RecordList records = request.getRecords();
-        int offset = records.getOffset(indexes[slot]);
-        int size = Records.getSize(records.getBuffer(), offset);
-        body.put(frameBytes, records.getBuffer(), offset, size);
-        frameBytes += size;
+        int startOffset = records.getOffset(indexes[slot]);
+        int endOffset = startOffset;
+        do {
+          request.markSent(indexes[slot]);
+          endOffset += Records.getSize(records.getBuffer(), endOffset);
+          slot = ++frameIndex < count ? getSlot(frameIndex) : -1;
+        } while (slot >= 0
+            && request.equals(requests[slot])
+            && records.getOffset(indexes[slot]) == endOffset);
+        body.put(frameBytes, records.getBuffer(), startOffset, endOffset - startOffset);
+        frameBytes += endOffset - startOffset;
       }
       return body.limit(frameBytes);
     }

@@ -212,8 +212,11 @@ final class Dispatcher {
     return getSetIndex(request.getRecords(), index);
   }
 
+  /** A ring with one replica set needs no hash of the key. */
   int getSetIndex(RecordList records, int index) {
-    return getSetIndex(Records.computePartition(records.getBuffer(), records.getOffset(index)));
+    return sets.length == 1
+        ? 0
+        : getSetIndex(Records.computePartition(records.getBuffer(), records.getOffset(index)));
   }
 
   private int getSetIndex(int partition) {
