@@ -52,11 +52,11 @@ public final class ChangeFeed {
 
   /**
    * Reads about {@code count} changes. The future fails with {@link LumenException} or {@link
-   * RecoveredException}; after the former, the same cursor is still valid.
+   * RecoveredException}; after the former, the same cursor is still valid. Below feature level 4,
+   * it fails with {@link LifeCycleException}.
    *
    * @throws IllegalArgumentException if the cursor is invalid or belongs to another filter, or
    *     {@code count} is not positive
-   * @throws LifeCycleException below feature level 4
    */
   public static CompletableFuture<ChangePage> readPage(
       Router router, String cursor, FeedFilter filter, int count) {
@@ -67,7 +67,8 @@ public final class ChangeFeed {
       return CompletableFuture.failedFuture(new LumenException(Outcome.UNAVAILABLE));
     } else if (ring.getFeatureLevel() < Versions.GENERATION_LEVEL) {
       router.getEnvironment().directory().requestRefresh(null);
-      throw LifeCycleException.forFeatureLevel("the change feed", ring.getFeatureLevel());
+      return CompletableFuture.failedFuture(
+          LifeCycleException.forFeatureLevel("the change feed", ring.getFeatureLevel()));
     }
     return new ChangeFeed(router, filter, cursor, ring, count).listChanges();
   }

@@ -309,19 +309,21 @@ final class Dispatcher {
 
   /**
    * Probes the connected homes of this node's idle sets that are not known to vote, so that its
-   * first forwarded request takes no extra round trip. It opens no link.
+   * first forwarded request takes no extra round trip. It connects only to itself.
    */
   private void confirmIdleOwnSets(Ring current) {
     for (ReplicaSet replicaSet : current.findReplicaSets(localDiskId)) {
       ReplicaSetQueues set = getOrCreateSet(replicaSet.index());
       if (!activeSets.contains(set)) {
-        set.state.homes.refresh(scheduler.getNanos(), 0);
+        set.state.homes.refresh(scheduler.getNanos(), 1 << replicaSet.findHome(localDiskId));
       }
     }
   }
 
   private void endPeriod() {
-    if (environment.isNode() && updateRing()) {
+    if (environment.isNode()
+        && updateRing()
+        && environment.links().openLink(localDiskId).isEstablished()) {
       confirmIdleOwnSets(Objects.requireNonNull(ring));
     }
     List<HomeGroup> groups = listSets().stream().map(set -> set.state.homes).toList();

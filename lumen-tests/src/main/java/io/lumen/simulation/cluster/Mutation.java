@@ -75,6 +75,11 @@ public enum Mutation {
   COUNT_FROM_ONE_HOME("outage.SilentSummary", "haveSameDigest", 1),
   COUNT_FROM_AN_EARLIER_PASS("outage.SharedCounts", "isOlderThanTicket", 0),
   RETURN_BY_BACKFILL("outage.SilenceEvents", "isRecent", 1),
+  FEED_FROM_ONE_HOME("feed.ChangeListing$Attempt", "isQuorum", 1),
+  FEED_EMITS_UNCONFIRMED("feed.ChangeMerger", "isAgreed", 1),
+  FEED_PASSES_UNREAD_VERSION("feed.ChangeMerger", "keepCommit", null),
+  FEED_BEFORE_FSYNC("replication.ChangeLister$Reply", "requireCommit", null),
+  FEED_IGNORES_RECOVERY("feed.FeedCursor", "isRecovered", 0),
   SILENT_WITHOUT_FINAL_FILTER("routing.SilentScan", "isSilent", 1),
   SILENT_WITHOUT_TOMBSTONES("replication.SilentLister$Listing", "mayHideSilentVersion", 0),
   SILENT_BEFORE_FSYNC("replication.SilentLister$Listing", "requireCommit", null);

@@ -44,6 +44,9 @@ public final class SeedRun {
   /** Every seed with remainder 3 also runs an {@link OutageTraffic}. */
   private static final int OUTAGE_SEED_INTERVAL = 4;
 
+  /** Every seed with remainder 2 also runs a {@link FeedTraffic}. */
+  private static final int FEED_SEED_INTERVAL = 3;
+
   /** Every seed with remainder 2 begins at feature level 3, unless it begins with a recovery. */
   private static final int UPGRADE_SEED_INTERVAL = 4;
 
@@ -144,6 +147,11 @@ public final class SeedRun {
     if (simulation.getSeed() % OUTAGE_SEED_INTERVAL == 3) {
       new OutageTraffic(cluster, workload, counters).start();
     }
+    Optional<FeedTraffic> feed =
+        simulation.getSeed() % FEED_SEED_INTERVAL == 2
+            ? Optional.of(new FeedTraffic(cluster, workload, counters))
+            : Optional.empty();
+    feed.ifPresent(FeedTraffic::start);
     LastingFaults lastingFaults = injectFaults(EnumSet.allOf(Fault.class), random.nextInt(10, 40));
     simulation.runFor(random.nextLong(SECONDS.toNanos(1)));
     upgrade.ifPresent(RollingUpgrade::waitForUpgrades);
@@ -175,6 +183,7 @@ public final class SeedRun {
       counters.put("clients with no live address", orphanCount);
     }
     cutoffs.ifPresent(CutoffTraffic::checkCutoffsAndEnd);
+    feed.ifPresent(FeedTraffic::checkLastRounds);
     generations.checkReplay();
     workload.checkService();
     if (simulation.getSeed() % IDLE_SEED_INTERVAL == 1) {
