@@ -164,7 +164,12 @@ public enum FrameType {
    * An interval and a commit; the reply has the durable entries that have changed since. It needs
    * level 4.
    */
-  LIST_CHANGES(Role.READ);
+  LIST_CHANGES(Role.READ),
+  /**
+   * The type and body of a request for an interval, which the receiver sends to a quorum. Each
+   * voter's reply comes as a partial reply. It needs level 4.
+   */
+  QUERY(Role.READ);
 
   private final Role requiredRole;
 

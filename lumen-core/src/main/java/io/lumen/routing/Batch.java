@@ -3,9 +3,7 @@ package io.lumen.routing;
 import io.lumen.client.RecordList;
 import io.lumen.network.Link;
 import io.lumen.network.ReplyHandler;
-import io.lumen.protocol.Fence;
 import io.lumen.protocol.Frame;
-import io.lumen.protocol.FrameType;
 import io.lumen.protocol.Outcome;
 import io.lumen.protocol.RecordBatch;
 import io.lumen.protocol.Records;
@@ -278,12 +276,7 @@ abstract class Batch extends Operation {
     }
 
     final void forward(int homeIndex) {
-      Fence fence = destination.homes().getReplicaSet().fence();
-      FrameType type = kind.getFrameType(false);
-      destination
-          .homes()
-          .getLink(homeIndex)
-          .sendPaced(destination.pacer(), type, fence, getDeadlineNanos(), gatherBody(), this);
+      Batch.this.forward(homeIndex, gatherBody(), this);
     }
 
     /**

@@ -1,18 +1,23 @@
 package io.lumen.routing;
 
 import io.lumen.client.LumenException;
+import io.lumen.network.Link;
+import io.lumen.network.ReplyHandler;
 import io.lumen.network.Scheduler;
 import io.lumen.protocol.ByteSink;
 import io.lumen.protocol.ByteSource;
+import io.lumen.protocol.Frame;
 import io.lumen.protocol.Outcome;
 import io.lumen.protocol.Partitions;
 import io.lumen.protocol.Positions;
+import io.lumen.protocol.Status;
 import io.lumen.quorum.ListRound;
 import io.lumen.quorum.Round;
 import io.lumen.ring.PartitionRange;
 import java.nio.ByteBuffer;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** Collects the replies of a quorum of homes to an {@link IntervalQuery}. */
 final class KeyListing extends Operation {
@@ -81,18 +86,22 @@ final class KeyListing extends Operation {
             .orElseThrow();
     IntervalQuery<?> request = query.request();
     long end = Math.min(request.to(), range.getEndPosition());
-    var attempt = new ListAttempt<>(nowNanos, query, end);
+    var attempt = new ListAttempt<>(route, nowNanos, query, end);
+    var sink = new ByteSink();
+    if (!route.isDirect()) {
+      sink.putByte(request.type().ordinal());
+    }
     ByteBuffer body =
-        new ByteSink()
-            .putLong(request.from())
-            .putLong(end)
-            .put(request.parameters().duplicate())
-            .toBuffer();
-    attempt.round =
-        destination
-            .coordinator()
-            .listKeys(
-                destination.homes(), homeMask, request.type(), body, getDeadlineNanos(), attempt);
+        sink.putLong(request.from()).putLong(end).put(request.parameters().duplicate()).toBuffer();
+    if (route instanceof Route.Forwarded forwarded) {
+      forward(forwarded.homeIndex(), body, attempt);
+    } else {
+      attempt.round =
+          destination
+              .coordinator()
+              .listKeys(
+                  destination.homes(), homeMask, request.type(), body, getDeadlineNanos(), attempt);
+    }
     return attempt;
   }
 
@@ -108,18 +117,38 @@ final class KeyListing extends Operation {
   }
 
   private final class ListAttempt<C extends IntervalQuery.Collector> extends Attempt
-      implements ListRound.ListListener {
+      implements ListRound.ListListener, ReplyHandler {
     private final CompletableFuture<C> result;
     private final C collector;
 
-    ListAttempt(long sendNanos, Query<C> query, long end) {
-      super(Route.DIRECT, sendNanos);
+    ListAttempt(Route route, long sendNanos, Query<C> query, long end) {
+      super(route, sendNanos);
       result = query.result();
       collector = query.request().collectorFactory().apply(end);
     }
 
     @Override
+    public void onPartialReply(Frame reply, long nowNanos) {
+      collectReply(reply.body());
+    }
+
+    @Override
+    public void onReply(Link link, @Nullable Frame reply) {
+      Status status = reply == null ? Status.UNAVAILABLE : reply.status();
+      onEnd(
+          switch (status) {
+            case OK -> Round.Result.COMPLETE;
+            case OVERLOADED -> Round.Result.OVERLOADED;
+            default -> Round.Result.REJECTED;
+          });
+    }
+
+    @Override
     public void onList(int homeIndex, ByteBuffer reply) {
+      collectReply(reply);
+    }
+
+    private void collectReply(ByteBuffer reply) {
       var source = new ByteSource(reply);
       long listEnd = source.getLong();
       Positions.checkInterval(query.from(), listEnd);

@@ -2,9 +2,12 @@ package io.lumen.routing;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import io.lumen.network.ReplyHandler;
+import io.lumen.protocol.Fence;
 import io.lumen.protocol.Outcome;
 import io.lumen.quorum.HomeGroup;
 import io.lumen.quorum.Round;
+import java.nio.ByteBuffer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -101,6 +104,15 @@ abstract class Operation {
     } else {
       retryDelayNanos = Math.min(retryDelayNanos * 3 / 2, MAX_RETRY_DELAY_NANOS);
     }
+  }
+
+  final void forward(int homeIndex, ByteBuffer body, ReplyHandler handler) {
+    HomeGroup homes = destination.homes();
+    Fence fence = homes.getReplicaSet().fence();
+    homes
+        .getLink(homeIndex)
+        .sendPaced(
+            destination.pacer(), kind.getFrameType(false), fence, deadlineNanos, body, handler);
   }
 
   /** Returns about how many bytes an attempt moves, those of a read's result included. */

@@ -12,15 +12,15 @@ enum OperationKind {
   /** Records of other replica sets, which a home of this one passes on; see {@link RelayGrid}. */
   RELAYED_WRITE(null, FrameType.RELAY_WRITE),
   RELAYED_READ(null, FrameType.RELAY_READ),
-  LISTING(FrameType.LIST_VERSIONS, null);
+  LISTING(FrameType.LIST_VERSIONS, FrameType.QUERY);
 
   /** What a coordinator in this process sends to the homes, or null if it cannot serve this. */
-  final @Nullable FrameType directType;
+  private final @Nullable FrameType directType;
 
-  /** What asks one home to serve this, or null if none can. */
-  final @Nullable FrameType forwardedType;
+  /** What asks one home to serve this. */
+  private final FrameType forwardedType;
 
-  OperationKind(@Nullable FrameType directType, @Nullable FrameType forwardedType) {
+  OperationKind(@Nullable FrameType directType, FrameType forwardedType) {
     this.directType = directType;
     this.forwardedType = forwardedType;
   }

@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.lumen.network.LinkPool;
+import io.lumen.protocol.Versions;
 import io.lumen.quorum.HomeGroup;
 import io.lumen.quorum.PeerState;
 import io.lumen.ring.ReplicaSet;
@@ -29,6 +30,7 @@ final class ReplicaSetState {
 
   private final Directory directory;
   private final LinkPool links;
+  private final boolean isNode;
   private final int preferredIndex;
 
   /** From 1 to 2. It differs between senders, so a home that has recovered gets them gradually. */
@@ -51,6 +53,7 @@ final class ReplicaSetState {
     this.preferredIndex = homes.getLocalIndex() >= 0 ? homes.getLocalIndex() : preferredIndex;
     directory = environment.directory();
     links = environment.links();
+    isNode = environment.isNode();
     long nowNanos = environment.scheduler().getNanos();
     suspicionCheckNanos = nowNanos;
     saturationEndNanos = nowNanos;
@@ -116,7 +119,7 @@ final class ReplicaSetState {
   }
 
   private RoutePolicy.Mode selectMode(Operation operation, long nowNanos) {
-    if (isLocal() || operation.kind.forwardedType == null) {
+    if (isLocal() || (operation.kind == OperationKind.LISTING && !mayForwardListings())) {
       return RoutePolicy.Mode.DIRECT_ONLY;
     }
     boolean prefersDirect =
@@ -125,10 +128,16 @@ final class ReplicaSetState {
               isDirect
                   || (nowNanos - directWriteEndNanos < 0 && homes.isQuorum(homes.getVotingMask()));
           // Only a node may write back the result of a disputed read.
-          case READ, LISTING -> isDirect && !operation.isDisputed();
+          case READ -> isDirect && !operation.isDisputed();
+          case LISTING -> true;
           case RELAYED_WRITE, RELAYED_READ -> false;
         };
     return prefersDirect ? RoutePolicy.Mode.DIRECT_FIRST : RoutePolicy.Mode.FORWARDED;
+  }
+
+  /** A node forwards none, so a listing takes at most two hops. */
+  private boolean mayForwardListings() {
+    return !isNode && directory.getFeatureLevel() >= Versions.GENERATION_LEVEL;
   }
 
   /** Returns the time between two packets that the coordinator, or a quorum of homes, grants. */

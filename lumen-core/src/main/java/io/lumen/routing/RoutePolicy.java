@@ -52,7 +52,8 @@ record RoutePolicy(
         if (!hasQuorum) {
           yield isQuorumPending() ? Route.NONE : selectCoordinator(getUntriedMask());
         }
-        boolean mustForward = getUntriedMask() != 0 && isCutOffFromLiveHome();
+        boolean mustForward =
+            kind != OperationKind.LISTING && getUntriedMask() != 0 && isCutOffFromLiveHome();
         yield mustForward ? selectCoordinator(getUntriedMask()) : selectDirectRoute();
       }
     };

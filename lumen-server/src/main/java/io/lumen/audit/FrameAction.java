@@ -26,6 +26,9 @@ record FrameAction(FrameType type, String name, @Nullable String target, boolean
       return null;
     }
     var body = new ByteSource(request.body());
+    if (type == FrameType.QUERY) {
+      type = body.getEnum(FrameType.values());
+    }
     String name = getName(type);
     return switch (type) {
       case LIST_VERSIONS, LIST_SILENT -> {

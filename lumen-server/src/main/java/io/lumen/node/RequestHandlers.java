@@ -49,6 +49,7 @@ record RequestHandlers(
 
     switch (frame.type()) {
       case WRITE, RELAY_WRITE -> forwarded.handleWrite(call, frame);
+      case QUERY -> forwarded.handleQuery(call, frame);
       case READ, RELAY_READ -> forwarded.handleRead(call, frame);
       case REPLICATE, OVERWRITE, OVERWRITE_IN_PLACE, WRITE_BACK, REPLACE_VALUES ->
           replicaWriter.handleWrite(call, frame, acknowledgements);

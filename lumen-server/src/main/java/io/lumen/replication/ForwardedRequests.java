@@ -8,6 +8,7 @@ import io.lumen.protocol.Frame;
 import io.lumen.protocol.RecordBatch;
 import io.lumen.protocol.Status;
 import io.lumen.routing.ForwardedAnswer;
+import io.lumen.routing.IntervalQuery;
 import io.lumen.routing.Router;
 import io.lumen.storage.NativeRecordBatch;
 
@@ -61,6 +62,28 @@ public final class ForwardedRequests {
     } else if (lookup.tryLookUp(call)) {
       serve(call, frame, keyBatch, lookup.getByteCount());
     }
+  }
+
+  /** Asks a quorum for a client that cannot reach one. */
+  @SuppressWarnings("FutureReturnValueIgnored") // The last stage answers the call.
+  public void handleQuery(Call call, Frame frame) {
+    IntervalQuery<ForwardedQuery> query = ForwardedQuery.decode(frame);
+    if (readBytes + call.connection().getQueuedBytes() > maxQueuedBytes) {
+      call.replyPaced(Status.OVERLOADED);
+      return;
+    }
+    readBytes += Frame.MAX_BODY_BYTES;
+    router
+        .queryQuorum(query)
+        .whenComplete(
+            (replies, failure) -> {
+              readBytes -= Frame.MAX_BODY_BYTES;
+              if (failure == null) {
+                replies.answer(call);
+              } else {
+                call.replyPaced(Status.UNAVAILABLE);
+              }
+            });
   }
 
   private void serve(Call call, Frame frame, RecordBatch records, int expectedReadBytes) {

@@ -2,6 +2,7 @@ package io.lumen.simulation.cluster;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.lumen.client.RecordList;
 import io.lumen.network.ConnectionHandler;
@@ -9,6 +10,7 @@ import io.lumen.protocol.ByteSink;
 import io.lumen.protocol.Frame;
 import io.lumen.protocol.FrameType;
 import io.lumen.protocol.Hello;
+import io.lumen.protocol.ProtocolException;
 import io.lumen.protocol.Status;
 import io.lumen.status.StatusHistory;
 import java.nio.ByteBuffer;
@@ -29,6 +31,14 @@ class FaultyClientTest {
     session.onOpened(new StatusRecorder(statuses));
     sendRequest(FrameType.HELLO, Hello.forClient(0).encode());
     statuses.clear();
+  }
+
+  @Test
+  void queryWithInvalidParametersIsNotSentToTheOtherHomes() {
+    var query = new ByteSink().putByte(FrameType.LIST_SILENT.ordinal()).putLong(0).putLong(1);
+
+    assertThatThrownBy(() -> sendRequest(FrameType.QUERY, query.putInt(1).toBuffer()))
+        .isInstanceOf(ProtocolException.class);
   }
 
   @Test

@@ -9,7 +9,6 @@ import io.lumen.client.RecordList;
 import io.lumen.network.Address;
 import io.lumen.protocol.KeyVersion;
 import io.lumen.protocol.Outcome;
-import io.lumen.ring.PartitionRange;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -119,27 +118,6 @@ class OpenBugsTest extends RawRecordFixture {
           cluster.getNetwork().heal();
           runForSeconds(60);
           return readRecords(List.of(KEY)).getVersion(0).equals(new KeyVersion(0, 7, false));
-        });
-  }
-
-  /** The client cannot reach two homes, and in the control one. Its writes are forwarded. */
-  @Test
-  void scanFailsWithoutLinksToTwoHomes() {
-    assertBugShows(
-        isControl -> {
-          startSeededCluster(3);
-          List<Address> blockedAddresses =
-              cluster.getNodes().stream()
-                  .limit(isControl ? 1 : 2)
-                  .map(SimulatedNode::getAddress)
-                  .toList();
-          cluster.getNetwork().partition(List.of(client.getAddress()), blockedAddresses);
-          runForSeconds(5);
-          saveRecords(createRecord(1, 1));
-
-          var partitions = new PartitionRange(0, 0);
-          return callRouter(
-              () -> client.router().scan(0, partitions, 1).handle((_, failure) -> failure != null));
         });
   }
 

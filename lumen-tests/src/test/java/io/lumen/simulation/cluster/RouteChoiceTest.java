@@ -4,9 +4,15 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lumen.client.RecordList;
+import io.lumen.client.ScanPage;
+import io.lumen.network.Address;
 import io.lumen.protocol.Outcome;
+import io.lumen.protocol.SilenceFilter;
+import io.lumen.ring.PartitionRange;
+import io.lumen.routing.Router;
 import java.time.Duration;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -32,5 +38,26 @@ class RouteChoiceTest extends RawRecordFixture {
 
     assertThat(writeRecords(new RecordList().add(KEY, 2, new byte[1])))
         .containsExactly(Outcome.UNAVAILABLE);
+  }
+
+  @Test
+  void scanAndSilentListingNeedOnlyOneLink() {
+    startCluster(3);
+    saveRecords(new RecordList().add(KEY, 7, new byte[1]));
+    List<Address> blockedAddresses = List.of(getNode(0).getAddress(), getNode(1).getAddress());
+    cluster.getNetwork().partition(List.of(client.getAddress()), blockedAddresses);
+    runForSeconds(5);
+
+    Router router = client.router();
+    var filter = new SilenceFilter(1, null);
+    ScanPage page = callRouter(() -> router.scan(0, PartitionRange.ALL, 10));
+    ScanPage silentPage =
+        callRouter(() -> router.getLifeCycle().scanSilent(0, PartitionRange.ALL, 10, filter));
+
+    for (RecordList records : List.of(page.records(), silentPage.records())) {
+      assertThat(records.size()).isOne();
+      assertThat(records.getKey(0)).isEqualTo(KEY);
+      assertThat(records.getSequence(0)).isEqualTo(7);
+    }
   }
 }
