@@ -21,8 +21,9 @@ import org.jspecify.annotations.Nullable;
  * <ul>
  *   <li>Direct: if most traffic belongs to sets that have few homes together, those sets, unless
  *       the sender cannot afford three copies.
- *   <li>Relayed, only from {@link RouterConfig#minRelaySetCount} on: the other sets, if they outnumber the relays, and have too little traffic to fill
- *       the packets of a link each. A new sender has no traffic yet, so it starts here.
+ *   <li>Relayed, only from {@link RouterConfig#minRelaySetCount} on: the other sets, if they
+ *       outnumber the relays, and have too little traffic to fill the packets of a link each. A new
+ *       sender has no traffic yet, so it starts here.
  *   <li>Forwarded: the rest.
  * </ul>
  */
