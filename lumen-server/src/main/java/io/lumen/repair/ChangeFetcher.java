@@ -32,6 +32,12 @@ final class ChangeFetcher extends Fetcher {
 
   private static final int LISTING_COST_BYTES = Long.BYTES + BackgroundBudget.SCAN_COST_BYTES;
 
+  /**
+   * A list of 32 KiB costs about as much as the records that it saves: those which the two sides
+   * have logged on different sides of a watermark.
+   */
+  private static final int MAX_SHORT_LIST_COUNT = 4096;
+
   private final RecordStore store;
   private final Fingerprinter fingerprinter;
   private final Watermark after;
@@ -41,8 +47,8 @@ final class ChangeFetcher extends Fetcher {
   private final Map<Long, LongArrayList> receivedByPosition = new HashMap<>();
 
   /**
-   * Set once a reply has cost more than a list of all records would have. The source has then
-   * logged old records again, by cleaning or by its own repair.
+   * Set if the list of all records is short, or once a reply has cost more than it. The source has
+   * then logged old records again, by cleaning or by its own repair.
    */
   private boolean listsAllRecords;
 
@@ -54,12 +60,14 @@ final class ChangeFetcher extends Fetcher {
       RecordReceiver receiver,
       Fingerprinter fingerprinter,
       Watermark after,
-      Watermark through) {
+      Watermark through,
+      long storedCount) {
     super(receiver);
     this.store = store;
     this.fingerprinter = fingerprinter;
     this.after = after;
     this.through = through;
+    listsAllRecords = storedCount <= MAX_SHORT_LIST_COUNT;
   }
 
   @Override

@@ -145,7 +145,9 @@ final class Pull {
     isExact = fingerprinter.scope() != Scope.VERSION;
     KeyedHash digestHash = null;
     if (usesWatermarks(context)) {
-      fetcher = new ChangeFetcher(store, receiver, fingerprinter, findLowerBound(), upperBound);
+      long storedCount =
+          getSetIntervals().mapToLong(it -> store.countRecords(it.from(), it.to())).sum();
+      fetcher = new ChangeFetcher(store, receiver, fingerprinter, findLowerBound(), upperBound, storedCount);
     } else {
       start = Watermark.START;
       digestHash = fingerprinter.scope() == Scope.VALUE ? fingerprinter.keyedHash() : null;

@@ -90,8 +90,7 @@ class EqualHashTest extends RawRecordFixture {
     runForSeconds(540);
 
     assertHomesHold(records);
-    // The home gets them from each source, and then has them as changes of its own to offer.
-    assertThat(countRepairRecords() - sentCount).isEqualTo(4L * records.size());
+    assertThat(countRepairRecords() - sentCount).isEqualTo(records.size());
   }
 
   /** The values of the one position take several fetch replies, which the first homes discard. */
