@@ -147,7 +147,9 @@ final class Pull {
     if (usesWatermarks(context)) {
       long storedCount =
           getSetIntervals().mapToLong(it -> store.countRecords(it.from(), it.to())).sum();
-      fetcher = new ChangeFetcher(store, receiver, fingerprinter, findLowerBound(), upperBound, storedCount);
+      fetcher =
+          new ChangeFetcher(
+              store, receiver, fingerprinter, findLowerBound(), upperBound, storedCount);
     } else {
       start = Watermark.START;
       digestHash = fingerprinter.scope() == Scope.VALUE ? fingerprinter.keyedHash() : null;
