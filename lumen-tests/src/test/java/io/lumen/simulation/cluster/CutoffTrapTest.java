@@ -13,6 +13,7 @@ import io.lumen.ring.Cutoff;
 import io.lumen.ring.CutoffRequest.Kind;
 import io.lumen.simulation.FrameRule;
 import io.lumen.simulation.SimulatedDisk;
+import io.lumen.storage.StorageConfig;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
@@ -206,8 +207,12 @@ class CutoffTrapTest {
     }
     script.runPastTime();
     script.writeKeys(1000, 2, "y".repeat(500));
-    assertThat(script.request(Kind.CLOSE)).contains("is failed", "node-0 lacked the memory");
     script.writeKeys(1200, 3, "z".repeat(500));
+    for (SimulatedNode node : List.of(script.a, script.b)) {
+      node.restartWithMemoryLimit(StorageConfig.TINY.memoryLimitBytes());
+      script.cluster.waitUntilStable();
+    }
+    assertThat(script.request(Kind.CLOSE)).contains("is failed", "node-0 lacked the memory");
   }
 
   /**

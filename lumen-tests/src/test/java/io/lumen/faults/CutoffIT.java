@@ -1,0 +1,137 @@
+package io.lumen.faults;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
+
+import io.lumen.client.AdminClient;
+import io.lumen.client.CutoffInfo;
+import io.lumen.client.CutoffView;
+import io.lumen.client.LumenClient;
+import io.lumen.client.LumenException;
+import io.lumen.client.Reading;
+import io.lumen.client.RecordList;
+import io.lumen.protocol.Outcome;
+import io.lumen.ring.Cutoff;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.Collectors;
+import org.junit.jupiter.api.Test;
+
+/** A checker that knows every write finds a cut-off exact, after faults of real processes. */
+class CutoffIT extends ClusterTestBase {
+  private static final int METER_COUNT = 20_000;
+  private static final int BATCH_SIZE = 200;
+  private static final Set<Outcome> ACKNOWLEDGED = Set.of(Outcome.SAVED, Outcome.SUPERSEDED);
+
+  private final SplittableRandom random = new SplittableRandom(1);
+  private final AtomicBoolean isWriting = new AtomicBoolean(true);
+
+  /** Each meter's highest sequence up to the cut-off's time. Only the writer's thread changes it. */
+  private final Map<String, Long> expectedSequences = new HashMap<>();
+
+  @Test
+  void isExactAfterAKillAReplacedDiskAndACrashOfAllNodes() throws Exception {
+    startCluster(3);
+    AdminClient admin = closeAfterTest(new AdminClient(cluster.getClientOptions()));
+    Instant time = Instant.now().plusSeconds(17).truncatedTo(ChronoUnit.SECONDS);
+    waitUntil(() -> admin.requestCutoff(time, Duration.ofHours(1)).isEmpty());
+    CutoffView cutoff = client.getCutoff(time);
+    closeAfterTest(() -> isWriting.set(false));
+    CompletableFuture<Void> writer = CompletableFuture.runAsync(() -> writeReadings(time));
+
+    waitUntil(() -> Instant.now().isAfter(time));
+    cluster.killNodes("node-0");
+    waitUntil(() -> Instant.now().isAfter(time.plusSeconds(2)));
+    startAndWait("node-0");
+    assertThatThrownBy(() -> cutoff.get("meter-0"))
+        .isInstanceOf(AdminClient.RefusedException.class)
+        .hasMessageContaining("is open");
+    replaceDisk("node-1");
+    restartAllNodes();
+    isWriting.set(false);
+    writer.get();
+    waitUntil(() -> admin.requestCutoffClose(time).isEmpty());
+
+    assertExact(cutoff);
+    assertThat(admin.listCutoffs())
+        .containsExactly(
+            new CutoffInfo(
+                time, time.plusSeconds(3600), false, Cutoff.State.CLOSED, expectedSequences.size(), ""));
+    assertThat(client.put("meter-0", 0, Long.MAX_VALUE, time, toBytes("too late"))).isEqualTo(Outcome.SAVED);
+    restartAllNodes();
+    replaceDisk("node-2");
+    cluster.killNodes("node-0", "node-1");
+    assertExact(cutoff);
+  }
+
+  /**
+   * A reading's sequence is its time in milliseconds. One in ten is up to 30 s late, and low meter
+   * numbers report more often. A batch is repeated until all of it is acknowledged.
+   */
+  private void writeReadings(Instant cutoffTime) {
+    while (isWriting.get()) {
+      var records = new RecordList();
+      for (int index = 0; index < BATCH_SIZE; index++) {
+        String key = "meter-" + random.nextInt(1 + random.nextInt(METER_COUNT));
+        Instant time = Instant.now().minusMillis(random.nextInt(10) == 0 ? random.nextInt(30_000) : 0);
+        long sequence = time.toEpochMilli();
+        records.add(toBytes(key), 0, sequence, time, toBytes(key + "@" + sequence));
+        if (time.getEpochSecond() <= cutoffTime.getEpochSecond()) {
+          expectedSequences.merge(key, sequence, Math::max);
+        }
+      }
+      await()
+          .atMost(TIMEOUT)
+          .pollDelay(Duration.ofMillis(10))
+          .pollInSameThread()
+          .ignoreExceptions()
+          .until(() -> ACKNOWLEDGED.containsAll(client.putAll(records)));
+    }
+  }
+
+  private void replaceDisk(String name) {
+    long diskId = getDiskId(name);
+    cluster.killNodes(name);
+    cluster.eraseNode(name);
+    startAndWait(name);
+    waitUntil(() -> getRing().isStable() && getDiskId(name) != diskId);
+  }
+
+  private void restartAllNodes() {
+    cluster.killNodes();
+    startAndWait();
+  }
+
+  private void assertExact(CutoffView cutoff) {
+    Map<String, Long> scanned =
+        await()
+            .atMost(TIMEOUT)
+            .ignoreException(LumenException.class)
+            .until(() -> cutoff.scan().collect(Collectors.toMap(CutoffIT::checkReading, Reading::sequence)), _ -> true);
+    assertThat(scanned).hasSizeGreaterThan(METER_COUNT / 10).isEqualTo(expectedSequences);
+    assertThat(cutoff.scan("meter-?", LumenClient.ALL_PARTITIONS).map(CutoffIT::checkReading))
+        .containsExactlyInAnyOrderElementsOf(scanned.keySet().stream().filter(it -> it.length() == 7).toList());
+    List<String> keys = scanned.keySet().stream().limit(5000).toList();
+    assertThat(cutoff.getAll(keys.stream().map(ClusterTestBase::toBytes).toList()))
+        .map(reading -> reading.orElseThrow().sequence())
+        .isEqualTo(keys.stream().map(scanned::get).toList());
+    assertThat(cutoff.get("never written")).isEmpty();
+  }
+
+  /** Returns the key. */
+  private static String checkReading(Reading reading) {
+    String key = new String(reading.key(), UTF_8);
+    assertThat(reading.value()).isEqualTo(toBytes(key + "@" + reading.sequence()));
+    return key;
+  }
+}
