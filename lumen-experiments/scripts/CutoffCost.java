@@ -67,9 +67,9 @@ public class CutoffCost {
   private static void printWriteLatency(String file, String[] window) throws Exception {
     var sum = new Histogram(3);
     try (var reader = new HistogramLogReader(file)) {
-      for (Histogram interval; (interval = (Histogram) reader.nextIntervalHistogram()) != null; ) {
-        long seconds = interval.getStartTimeStamp() / 1000;
-        if ("write".equals(interval.getTag())
+      while (reader.nextAbsoluteIntervalHistogram(0, Double.MAX_VALUE) instanceof Histogram interval) {
+        long seconds = (interval.getStartTimeStamp() + interval.getEndTimeStamp()) / 2000;
+        if (interval.getTag().startsWith("measured/write/")
             && seconds >= Long.parseLong(window[1])
             && seconds < Long.parseLong(window[2])) {
           sum.add(interval);
