@@ -42,7 +42,7 @@ public record CutoffRequest(
     return schedule == null
         ? "schedule --end"
         : "schedule --daily %s --time-zone %s --keep %d"
-            .formatted(schedule.timeOfDay(), schedule.zone(), schedule.keepCount());
+            .formatted(schedule.timeOfDay(), schedule.zoneId(), schedule.keepCount());
   }
 
   @SuppressWarnings("EnumOrdinal") // Ordinals are the wire codes.

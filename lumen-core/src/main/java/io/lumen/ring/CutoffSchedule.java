@@ -13,11 +13,12 @@ import java.util.concurrent.TimeUnit;
  * One cut-off on each day of a time zone. A time of day that a clock change skips moves ahead by
  * the length of the gap, and of one that occurs twice, the first counts.
  *
+ * @param zoneId text, because a client must decode the ring also if its JDK lacks that zone
  * @param closeAfterSeconds from each cut-off's time to the start of its closing
  * @param keepCount how many closed cut-offs of the schedule stay
  */
 public record CutoffSchedule(
-    LocalTime timeOfDay, ZoneId zone, long closeAfterSeconds, int keepCount) {
+    LocalTime timeOfDay, String zoneId, long closeAfterSeconds, int keepCount) {
   private static final long DAY_SECONDS = TimeUnit.DAYS.toSeconds(1);
   private static final long MAX_CLOSE_AFTER_SECONDS = 30 * DAY_SECONDS;
 
@@ -28,6 +29,19 @@ public record CutoffSchedule(
     if (keepCount < 1 || keepCount > CutoffList.MAX_COUNT) {
       throw new IllegalArgumentException(
           "keep must be 1 to %d, but is %d".formatted(CutoffList.MAX_COUNT, keepCount));
+    }
+  }
+
+  public CutoffSchedule(LocalTime timeOfDay, ZoneId zone, long closeAfterSeconds, int keepCount) {
+    this(timeOfDay, zone.getId(), closeAfterSeconds, keepCount);
+  }
+
+  /** Returns whether this JDK can resolve the zone, as {@link #findTimeAfter} requires. */
+  public boolean hasKnownZone() {
+    try {
+      return !ZoneId.of(zoneId).getId().isEmpty();
+    } catch (DateTimeException e) {
+      return false;
     }
   }
 
@@ -42,6 +56,7 @@ public record CutoffSchedule(
 
   /** Returns the first cut-off time after {@code unixSeconds}. */
   public long findTimeAfter(long unixSeconds) {
+    ZoneId zone = ZoneId.of(zoneId);
     // A zone's date differs from that of UTC by a day at most.
     for (long day = Math.floorDiv(unixSeconds, DAY_SECONDS) - 2; ; day++) {
       long time = LocalDate.ofEpochDay(day).atTime(timeOfDay).atZone(zone).toEpochSecond();
@@ -52,7 +67,7 @@ public record CutoffSchedule(
   }
 
   public void encode(ByteSink sink) {
-    sink.putInt(timeOfDay.toSecondOfDay()).putString(zone.getId());
+    sink.putInt(timeOfDay.toSecondOfDay()).putString(zoneId);
     sink.putLong(closeAfterSeconds).putInt(keepCount);
   }
 
@@ -60,7 +75,7 @@ public record CutoffSchedule(
     try {
       return new CutoffSchedule(
           LocalTime.ofSecondOfDay(source.getInt()),
-          ZoneId.of(source.getString()),
+          source.getString(),
           source.getLong(),
           source.getInt());
     } catch (DateTimeException | IllegalArgumentException e) {

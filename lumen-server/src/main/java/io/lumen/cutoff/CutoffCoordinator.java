@@ -51,7 +51,7 @@ public final class CutoffCoordinator {
     // The first two steps may each list a cut-off, but an epoch identifies only one.
     CutoffList next = requests.planList(reports);
     CutoffSchedule schedule = list.schedule();
-    if (schedule != null && next.equals(list)) {
+    if (schedule != null && schedule.hasKnownZone() && next.equals(list)) {
       next = new SchedulePlanner(reports, schedule).planList(now);
     }
     if (next.equals(list)) {

@@ -81,10 +81,13 @@ public final class CutoffRequests {
 
   private String checkRequest(CutoffRequest request, Ring ring, boolean isNew) {
     Cutoff cutoff = ring.getCutoffs().findCutoff(request.time());
+    CutoffSchedule schedule = request.schedule();
     long nowMillis = scheduler.getUnixMillis();
     long leadSeconds = request.time() - nowMillis / 1000;
     if (ring.getFeatureLevel() < Versions.GENERATION_LEVEL) {
       return Cutoff.describeMissingLevel(ring.getFeatureLevel());
+    } else if (schedule != null && !schedule.hasKnownZone()) {
+      return "the node's JDK does not know the time zone '%s'".formatted(schedule.zoneId());
     } else if (request.kind() == CutoffRequest.Kind.CLOSE) {
       if (cutoff == null) {
         return Cutoff.describeAbsence(request.time());

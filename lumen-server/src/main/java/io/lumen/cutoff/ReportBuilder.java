@@ -93,9 +93,11 @@ final class ReportBuilder {
                 .mapToLong(this::countRecordBytes)
                 .sum();
     int diskCopyCount = 0;
-    while (diskCopyCount < 3 * CutoffList.MAX_COUNT
-        && store.computeMissingDiskBytes(retainedBytes + (diskCopyCount + 1) * liveBytes) == 0) {
-      diskCopyCount++;
+    // A binary search, because each check is a system call.
+    for (int step = Integer.highestOneBit(3 * CutoffList.MAX_COUNT); step > 0; step /= 2) {
+      if (store.computeMissingDiskBytes(retainedBytes + (diskCopyCount + step) * liveBytes) == 0) {
+        diskCopyCount += step;
+      }
     }
     return new CutoffReport.Capacity(
         estimateMemoryBytes(liveBytes),

@@ -36,7 +36,9 @@ class CutoffIT extends ClusterTestBase {
   private final SplittableRandom random = new SplittableRandom(1);
   private final AtomicBoolean isWriting = new AtomicBoolean(true);
 
-  /** Each meter's highest sequence up to the cut-off's time. Only the writer's thread changes it. */
+  /**
+   * Each meter's highest sequence up to the cut-off's time. Only the writer's thread changes it.
+   */
   private final Map<String, Long> expectedSequences = new HashMap<>();
 
   @Test
@@ -66,8 +68,14 @@ class CutoffIT extends ClusterTestBase {
     assertThat(admin.listCutoffs())
         .containsExactly(
             new CutoffInfo(
-                time, time.plusSeconds(3600), false, Cutoff.State.CLOSED, expectedSequences.size(), ""));
-    assertThat(client.put("meter-0", 0, Long.MAX_VALUE, time, toBytes("too late"))).isEqualTo(Outcome.SAVED);
+                time,
+                time.plusSeconds(3600),
+                false,
+                Cutoff.State.CLOSED,
+                expectedSequences.size(),
+                ""));
+    assertThat(client.put("meter-0", 0, Long.MAX_VALUE, time, toBytes("too late")))
+        .isEqualTo(Outcome.SAVED);
     restartAllNodes();
     replaceDisk("node-2");
     cluster.killNodes("node-0", "node-1");
@@ -83,7 +91,8 @@ class CutoffIT extends ClusterTestBase {
       var records = new RecordList();
       for (int index = 0; index < BATCH_SIZE; index++) {
         String key = "meter-" + random.nextInt(1 + random.nextInt(METER_COUNT));
-        Instant time = Instant.now().minusMillis(random.nextInt(10) == 0 ? random.nextInt(30_000) : 0);
+        Instant time =
+            Instant.now().minusMillis(random.nextInt(10) == 0 ? random.nextInt(30_000) : 0);
         long sequence = time.toEpochMilli();
         records.add(toBytes(key), 0, sequence, time, toBytes(key + "@" + sequence));
         if (time.getEpochSecond() <= cutoffTime.getEpochSecond()) {
@@ -117,10 +126,16 @@ class CutoffIT extends ClusterTestBase {
         await()
             .atMost(TIMEOUT)
             .ignoreException(LumenException.class)
-            .until(() -> cutoff.scan().collect(Collectors.toMap(CutoffIT::checkReading, Reading::sequence)), _ -> true);
+            .until(
+                () ->
+                    cutoff
+                        .scan()
+                        .collect(Collectors.toMap(CutoffIT::checkReading, Reading::sequence)),
+                _ -> true);
     assertThat(scanned).hasSizeGreaterThan(METER_COUNT / 10).isEqualTo(expectedSequences);
     assertThat(cutoff.scan("meter-?", LumenClient.ALL_PARTITIONS).map(CutoffIT::checkReading))
-        .containsExactlyInAnyOrderElementsOf(scanned.keySet().stream().filter(it -> it.length() == 7).toList());
+        .containsExactlyInAnyOrderElementsOf(
+            scanned.keySet().stream().filter(it -> it.length() == 7).toList());
     List<String> keys = scanned.keySet().stream().limit(5000).toList();
     assertThat(cutoff.getAll(keys.stream().map(ClusterTestBase::toBytes).toList()))
         .map(reading -> reading.orElseThrow().sequence())

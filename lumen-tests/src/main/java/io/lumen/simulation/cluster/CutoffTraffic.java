@@ -10,10 +10,14 @@ import io.lumen.protocol.Versions;
 import io.lumen.ring.Cutoff;
 import io.lumen.ring.CutoffRequest;
 import io.lumen.ring.CutoffRequest.Kind;
+import io.lumen.ring.CutoffSchedule;
 import io.lumen.ring.PartitionRange;
 import io.lumen.ring.Ring;
 import io.lumen.routing.LifeCycleException;
 import io.lumen.routing.Router;
+import java.time.Instant;
+import java.time.LocalTime;
+import java.time.ZoneOffset;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -56,7 +60,8 @@ final class CutoffTraffic {
   void start() {
     cluster.getListeners().add(checker);
     if (cluster.getRings().getLatest().getFeatureLevel() >= Versions.GENERATION_LEVEL) {
-      for (int remaining = random.nextInt(1, 3); remaining > 0; remaining--) {
+      cluster.join(random.nextInt(4) == 0 ? scheduleDailyCutoff() : createCutoff());
+      if (random.nextBoolean()) {
         cluster.join(createCutoff());
       }
       cluster.getSimulation().runFor(SECONDS.toNanos(random.nextInt(8, MIN_LEAD_SECONDS)));
@@ -73,10 +78,20 @@ final class CutoffTraffic {
     return cluster.getRings().getLatest().getCutoffs().cutoffs();
   }
 
-  private CompletableFuture<String> createCutoff() {
+  private long chooseTime() {
     lastTime = Math.max(lastTime, getNow() + MIN_LEAD_SECONDS) + random.nextInt(1, 6);
+    return lastTime;
+  }
+
+  private CompletableFuture<String> scheduleDailyCutoff() {
+    LocalTime timeOfDay = LocalTime.ofInstant(Instant.ofEpochSecond(chooseTime()), ZoneOffset.UTC);
+    var schedule = new CutoffSchedule(timeOfDay, ZoneOffset.UTC, random.nextInt(15), 1);
+    return cluster.getOperator().changeCutoffs(new CutoffRequest(Kind.SCHEDULE, 0, 0, schedule));
+  }
+
+  private CompletableFuture<String> createCutoff() {
     long closeAfterSeconds = random.nextInt(4) == 0 ? 3600 : random.nextInt(15);
-    return request(Kind.CREATE, lastTime, closeAfterSeconds);
+    return request(Kind.CREATE, chooseTime(), closeAfterSeconds);
   }
 
   private CompletableFuture<String> request(Kind kind, long time, long closeAfterSeconds) {

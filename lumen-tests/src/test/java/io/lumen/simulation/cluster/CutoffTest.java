@@ -128,6 +128,11 @@ class CutoffTest {
     script.time = script.getNow() + 10;
     assertThat(script.request(Kind.CREATE)).contains("at least 15 s ahead");
 
+    var schedule = new CutoffSchedule(LocalTime.MIDNIGHT, "Europe/Nowhere", 0, 1);
+    var request = new CutoffRequest(Kind.SCHEDULE, 0, 0, schedule);
+    assertThat(script.cluster.join(script.cluster.getOperator().changeCutoffs(request)))
+        .contains("does not know the time zone");
+
     script.time = script.getNow() + 600;
     script.writeKeys(2000, 1, "x".repeat(500));
     script.c.getDisk().setCapacityBytes(script.c.getDisk().getUsedBytes());

@@ -6,11 +6,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
+import io.lumen.allocation.RingChanges;
 import io.lumen.client.RecordList;
 import io.lumen.protocol.FrameType;
 import io.lumen.protocol.Outcome;
 import io.lumen.ring.Cutoff;
 import io.lumen.ring.CutoffRequest.Kind;
+import io.lumen.ring.Ring;
 import io.lumen.simulation.FrameRule;
 import io.lumen.simulation.SimulatedDisk;
 import io.lumen.storage.StorageConfig;
@@ -45,6 +47,7 @@ class CutoffTrapTest {
         createTrap(Mutation.CUTOFF_READ_WITHOUT_RESULT, CutoffTrapTest::readAtLaggingHome),
         createTrap(Mutation.CUTOFF_NO_REFRESH, CutoffTrapTest::rollBackWithoutWitness),
         createTrap(Mutation.CUTOFF_SURVIVES_RECOVERY, CutoffTrapTest::recoverLostQuorum),
+        createTrap(Mutation.CUTOFF_SURVIVES_RECOVERY, CutoffTrapTest::forceEpochWhileClosing),
         createTrap(Mutation.NO_ERASURE, CutoffTrapTest::dropDeletedValue));
   }
 
@@ -319,6 +322,21 @@ class CutoffTrapTest {
     script.cluster.getOperator().recover();
     script.cluster.waitUntilStable();
     assertThat(script.request(Kind.CLOSE)).contains("is failed: 'lumen recover' ran");
+  }
+
+  /** The ring that closed the cut-off may be on lost disks only, and clients have read it. */
+  private static void forceEpochWhileClosing(CutoffScript script) {
+    script.createCutoff();
+    script.runPastTime();
+    var _ = script.startRequest(Kind.CLOSE);
+    script.runUntil(() -> script.getCutoff().storedState() == Cutoff.State.CLOSING);
+    Ring closing = script.cluster.getRings().getLatest();
+    Ring recovery =
+        RingChanges.begin(
+            closing, closing.getEpoch() + 100, Ring.Kind.RECOVERY, List.of(), Map.of());
+    assertThat(RingChanges.markForced(recovery, closing.getEpoch()).getCutoffs().cutoffs())
+        .extracting(Cutoff::storedState)
+        .containsExactly(Cutoff.State.FAILED);
   }
 
   /** A delete leaves the value in the cut-off, whose drop then erases it. */
