@@ -32,11 +32,11 @@ public interface Connection {
   default void prioritize() {}
 
   /**
-   * Keeps the body of the frame that is being delivered valid until the returned action runs, at
+   * Keeps the body of the frame that is being delivered valid until its release, at
    * the latest in the next task. Returns null unless workers have read the frame, which shows that
    * the event loop is saturated.
    */
-  default @Nullable Runnable retainFrame() {
+  default @Nullable RetainedFrame retainFrame() {
     return null;
   }
 

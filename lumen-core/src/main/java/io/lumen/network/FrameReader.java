@@ -1,5 +1,6 @@
 package io.lumen.network;
 
+import io.lumen.protocol.ProtocolException;
 import io.lumen.protocol.Frame;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
@@ -59,7 +60,7 @@ final class FrameReader {
   private static int countMissingBytes(ByteBuf input) {
     int byteCount = input.readableBytes();
     int size = byteCount < Frame.HEADER_BYTES ? 0 : readFrameSize(toByteBuffer(input), 0);
-    return size > byteCount ? size - byteCount : Integer.MAX_VALUE;
+    return size > byteCount ? size - byteCount : FrameIndexer.UNKNOWN_OFFSET;
   }
 
   private boolean deliverFrames(ByteBuf input) {
@@ -82,13 +83,24 @@ final class FrameReader {
     return offset > 0;
   }
 
-  /** See {@link Connection#retainFrame}. */
+  /** See {@link Connection#retainFrame}. {@code indexer} has seen the input of the latest call. */
   @SuppressWarnings("ReferenceEquality") // Buffers with the same content are equal.
-  @Nullable Runnable retainFrame() {
+  @Nullable RetainedFrame retainFrame(FrameIndexer indexer) {
     // Undelivered input may still be moved to the start of the buffer.
-    return source == null || (source == buffered && source.isReadable())
-        ? null
-        : source.retain()::release;
+    if (source == null || (source == buffered && source.isReadable())) {
+      return null;
+    }
+    return new RetainedFrame(
+        source == buffered ? null : indexer.findBatch(source.readerIndex()), source.retain()::release);
+  }
+
+  /** Returns where a frame starts in the next input, or {@link FrameIndexer#UNKNOWN_OFFSET}. */
+  int findNextFrameOffset() {
+    try {
+      return buffered == null ? 0 : countMissingBytes(buffered);
+    } catch (ProtocolException e) {
+      return FrameIndexer.UNKNOWN_OFFSET; // The delivery of that frame reports it.
+    }
   }
 
   private static int readFrameSize(ByteBuffer bytes, int offset) {

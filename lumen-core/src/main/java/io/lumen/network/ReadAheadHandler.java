@@ -1,6 +1,5 @@
 package io.lumen.network;
 
-import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.IoEvent;
 import io.netty.channel.IoHandle;
@@ -18,7 +17,7 @@ import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Lets workers read and decrypt the input of {@link NettyConnection}s one turn ahead, while the
+ * Lets workers read, decrypt and index the input of {@link NettyConnection}s one turn ahead, while the
  * event loop is saturated. Otherwise Netty reads the sockets, and no other thread wakes. See
  * journal/decisions/node-threads.md.
  *
@@ -28,7 +27,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Invariants: no read runs while Netty handles an event, or after its channel has left epoll,
  * which precedes the close of the descriptor. A connection's input is delivered before Netty reads
- * more of it. The reads of one turn take at most {@code maxTurnBytes}.
+ * more of it.
  */
 final class ReadAheadHandler extends ForwardingIoHandler {
   /** Bounds the time until the loop runs its tasks, while many senders each have little input. */
@@ -43,7 +42,6 @@ final class ReadAheadHandler extends ForwardingIoHandler {
   private final Executor eventLoop;
   private final WorkerThreads workers;
   private final BooleanSupplier isSaturated;
-  private final int maxTurnBytes;
   private final ReadAheadBuffers buffers;
 
   /** The sockets with a read that {@link #job} runs, or that waits for delivery. */
@@ -61,13 +59,12 @@ final class ReadAheadHandler extends ForwardingIoHandler {
       Executor eventLoop,
       WorkerThreads workers,
       BooleanSupplier isSaturated,
-      int maxTurnBytes) {
+      ReadAheadBuffers buffers) {
     super(delegate);
     this.eventLoop = eventLoop;
     this.workers = workers;
     this.isSaturated = isSaturated;
-    this.maxTurnBytes = maxTurnBytes;
-    buffers = new ReadAheadBuffers(maxTurnBytes);
+    this.buffers = buffers;
   }
 
   @Override
@@ -92,21 +89,17 @@ final class ReadAheadHandler extends ForwardingIoHandler {
     List<Socket> joinedSockets = readingSockets;
     readingSockets = readableSockets;
     readableSockets = joinedSockets;
-    deferReads();
     eventCount += joinedSockets.size();
     joinedSockets.forEach(Socket::deliverInput);
     joinedSockets.clear();
     readingSockets.forEach(Socket::advanceRead);
-    if (!readingSockets.isEmpty()) {
-      // Follows the task that applies this turn's writes, which may start the reads sooner.
-      eventLoop.execute(workers::startDeferredJob);
-    }
+    deferReads();
     return eventCount;
   }
 
   @Override
   public void destroy() {
-    buffers.releaseBuffers();
+    buffers.releaseArenas();
     super.destroy();
   }
 
@@ -117,13 +110,16 @@ final class ReadAheadHandler extends ForwardingIoHandler {
   private void deferReads() {
     List<SocketRead> reads = new ArrayList<>();
     for (Socket socket : readingSockets) {
-      if (socket.nextRead != null) {
-        reads.add(socket.nextRead);
+      if (socket.currentRead != null) {
+        socket.currentRead.locateFirstFrame();
+        reads.add(socket.currentRead);
       }
     }
     if (!reads.isEmpty()) {
       int workerCount = Math.min(reads.size(), 1 + buffers.getUsedBytes() / MIN_BYTES_PER_WORKER);
       job = workers.deferTasks(reads.size(), workerCount, index -> reads.get(index).readSocket());
+      // Follows the task that applies this turn's writes, which may start the reads sooner.
+      eventLoop.execute(workers::startDeferredJob);
     }
   }
 
@@ -138,10 +134,10 @@ final class ReadAheadHandler extends ForwardingIoHandler {
   private final class Socket implements EpollIoHandle {
     private final EpollIoHandle delegate;
 
-    /** The read of the previous turn, until its delivery. */
+    /** The read that is in flight between two turns, until its delivery. */
     private @Nullable SocketRead currentRead;
 
-    /** The read of this turn, until the turn ends. */
+    /** The read that this turn has added, until the earlier input is delivered. */
     private @Nullable SocketRead nextRead;
 
     Socket(EpollIoHandle delegate) {
@@ -166,10 +162,10 @@ final class ReadAheadHandler extends ForwardingIoHandler {
           || !connection.canReadAhead()) {
         return false;
       }
-      int byteCount = connection.getReadAheadBytes(maxTurnBytes) + BulkTls.MAX_RECORD_BYTES;
-      ByteBuf input =
-          buffers.allocateSlice(channel.alloc(), Math.min(byteCount, buffers.getFreeBytes()));
-      nextRead = new SocketRead(connection, fd(), channel.pipeline().get(BulkTls.class), input);
+      int byteCount = connection.getReadAheadBytes(buffers.getTurnBytes()) + BulkTls.MAX_RECORD_BYTES;
+      ReadAheadBuffers.Allocation memory =
+          buffers.allocateRead(channel.alloc(), Math.min(byteCount, buffers.getFreeBytes()));
+      nextRead = new SocketRead(connection, fd(), channel.pipeline().get(BulkTls.class), memory);
       readableSockets.add(this);
       return true;
     }

@@ -1,5 +1,6 @@
 package io.lumen.network;
 
+import java.nio.ByteOrder;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.unix.FileDescriptor;
 import java.io.IOException;
@@ -13,10 +14,10 @@ import org.jspecify.annotations.Nullable;
  */
 final class SocketRead {
   /** Small enough for the L2 cache, and for the event loop to wait for the TLS engine's lock. */
-  private static final int CIPHERTEXT_BYTES = 64 << 10;
+  private static final int STEP_BYTES = 64 << 10;
 
   private static final ThreadLocal<ByteBuffer> CIPHERTEXT =
-      ThreadLocal.withInitial(() -> ByteBuffer.allocateDirect(CIPHERTEXT_BYTES));
+      ThreadLocal.withInitial(() -> ByteBuffer.allocateDirect(STEP_BYTES));
 
   private final NettyConnection connection;
   private final FileDescriptor socket;
@@ -24,49 +25,57 @@ final class SocketRead {
   private final int maxBytes;
   private final ByteBuf input;
   private final ByteBuffer target;
+  private final FrameIndexer indexer;
   private @Nullable Exception failure;
   private boolean isEndOfInput;
 
-  /** Takes ownership of {@code input}, of which {@link BulkTls#MAX_RECORD_BYTES} are a reserve. */
+  /** Takes ownership of the input, of which {@link BulkTls#MAX_RECORD_BYTES} are a reserve. */
   SocketRead(
-      NettyConnection connection, FileDescriptor socket, @Nullable BulkTls tls, ByteBuf input) {
+      NettyConnection connection, FileDescriptor socket, @Nullable BulkTls tls, ReadAheadBuffers.Allocation memory) {
     this.connection = connection;
     this.socket = socket;
     this.tls = tls;
-    this.input = input;
+    input = memory.input();
+    indexer = new FrameIndexer(memory.batches());
     maxBytes = input.capacity() - BulkTls.MAX_RECORD_BYTES;
-    target = input.nioBuffer(0, input.capacity());
+    target = input.nioBuffer(0, input.capacity()).order(ByteOrder.LITTLE_ENDIAN);
+  }
+
+  /** Call it after the connection's earlier input is delivered, and before the worker starts. */
+  void locateFirstFrame() {
+    indexer.setFirstFrameOffset(connection.findNextFrameOffset());
   }
 
   /** Reads until the socket is empty or the buffer full. It leaves the end of input to Netty. */
   void readSocket() {
     try {
-      if (tls == null) {
-        target.position(Math.max(0, socket.read(target, 0, maxBytes)));
-      } else {
-        readCiphertext(tls);
+      int byteCount = STEP_BYTES;
+      for (int remainingBytes = maxBytes;
+          byteCount == STEP_BYTES && remainingBytes > 0;
+          remainingBytes -= byteCount) {
+        byteCount = readStep(Math.min(STEP_BYTES, remainingBytes));
+        indexer.indexFrames(target);
       }
+      isEndOfInput = tls != null && tls.isInboundDone();
     } catch (IOException | RuntimeException e) {
       failure = e;
     }
   }
 
-  private void readCiphertext(BulkTls decrypter) throws IOException {
-    ByteBuffer ciphertext = CIPHERTEXT.get();
-    int byteCount = CIPHERTEXT_BYTES;
-    for (int remainingBytes = maxBytes;
-        byteCount == CIPHERTEXT_BYTES && remainingBytes > 0;
-        remainingBytes -= byteCount) {
-      byteCount = socket.read(ciphertext.clear(), 0, Math.min(CIPHERTEXT_BYTES, remainingBytes));
-      if (byteCount > 0) {
-        decrypter.decrypt(ciphertext.limit(byteCount), target);
-      }
+  /** Returns the number of bytes taken from the socket. */
+  private int readStep(int maxStepBytes) throws IOException {
+    ByteBuffer buffer = tls == null ? target : CIPHERTEXT.get().clear();
+    int start = buffer.position();
+    int byteCount = Math.max(0, socket.read(buffer, start, start + maxStepBytes));
+    buffer.position(start + byteCount);
+    if (tls != null && byteCount > 0) {
+      tls.decrypt(buffer.flip(), target);
     }
-    isEndOfInput = decrypter.isInboundDone();
+    return byteCount;
   }
 
   void deliverInput() {
-    connection.onReadAhead(input.writerIndex(target.position()), failure, isEndOfInput);
+    connection.onReadAhead(input.writerIndex(target.position()), indexer, failure, isEndOfInput);
   }
 
   void discardInput() {

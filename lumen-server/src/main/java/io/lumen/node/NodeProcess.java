@@ -1,5 +1,6 @@
 package io.lumen.node;
 
+import io.lumen.storage.NativeRecordBatch;
 import io.lumen.access.AccessControl;
 import io.lumen.access.CredentialsMonitor;
 import io.lumen.access.Port;
@@ -118,7 +119,7 @@ public final class NodeProcess implements AutoCloseable {
     ResourcePlan plan = planResources(config);
     EventLoop eventLoop =
         NettyNetwork.startNodeEventLoop(
-            "lumen-event-loop", workers, isSaturated, plan.getReadAheadBytes());
+            "lumen-event-loop", workers, isSaturated, plan.getReadAheadBytes(), NativeRecordBatch::new);
     var process = new NodeProcess(eventLoop, workers, isScratch);
     try {
       process.open(config, plan, listener, dataDirectory);

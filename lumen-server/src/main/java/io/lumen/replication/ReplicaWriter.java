@@ -45,7 +45,7 @@ public final class ReplicaWriter {
   private final EpochFence epochFence;
   private final long maxWaitingBytes;
   private final BatchWrite singleRecords = new BatchWrite();
-  private final WriteGroup group;
+  private final WriteGroup group = new WriteGroup();
   private final ArrayDeque<WaitingWrite> waitingWrites = new ArrayDeque<>();
   private final BitSet sealedIndexes = new BitSet();
   private final BitSet futureIndexes = new BitSet();
@@ -60,7 +60,6 @@ public final class ReplicaWriter {
     this.voting = voting;
     this.epochFence = epochFence;
     this.maxWaitingBytes = maxWaitingBytes;
-    group = new WriteGroup(context.store.getWorkers());
   }
 
   /** Handles the frames for which {@link FrameType#isReplication} is true. */
@@ -87,7 +86,6 @@ public final class ReplicaWriter {
 
   /** Applies each run of writes in parallel, or singly if it is short or has an unusual write. */
   private void applyGroup(List<Write> writes) {
-    writes.forEach(Write::auditRecords);
     for (int start = 0, end; start < writes.size(); start = end) {
       end = findRunEnd(writes, start);
       List<Write> run = writes.subList(start, end);

@@ -11,9 +11,8 @@ record Write(Call call, Frame frame, Acknowledgements acknowledgements, BatchWri
     return records.getBatch();
   }
 
-  /** Validates and hashes the records. Callable from any thread. */
   void indexRecords() {
-    getBatch().wrapRecords(frame.body());
+    records.wrapRecords(frame.body());
   }
 
   void auditRecords() {

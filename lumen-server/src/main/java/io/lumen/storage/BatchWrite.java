@@ -1,12 +1,24 @@
 package io.lumen.storage;
 
+import java.nio.ByteBuffer;
 import io.lumen.protocol.RecordBatch;
 
 /** One batch of {@link RecordStore#tryWriteInParallel}, and its results. It is reused. */
 public final class BatchWrite {
-  private final RecordBatch batch = new NativeRecordBatch();
+  private final RecordBatch ownBatch = new NativeRecordBatch();
+  private RecordBatch batch = ownBatch;
   private final WriteResult[] results = new WriteResult[RecordBatch.MAX_RECORDS];
   private int rejectedCount;
+
+  /** Validates and hashes the records of {@code body}. */
+  public void wrapRecords(ByteBuffer body) {
+    batch = ownBatch.wrapRecords(body);
+  }
+
+  /** Takes records that are indexed already. */
+  public void setBatch(RecordBatch newBatch) {
+    batch = newBatch;
+  }
 
   public RecordBatch getBatch() {
     return batch;

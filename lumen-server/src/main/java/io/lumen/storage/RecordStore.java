@@ -55,7 +55,6 @@ public final class RecordStore implements AutoCloseable {
   private final LogScrubber scrubber;
   private final LateMove lateMove;
   private final RecordApplier applier;
-  private final WorkerThreads workers;
   private final @Nullable ParallelApplier parallelApplier;
   private boolean isClosed;
 
@@ -102,7 +101,6 @@ public final class RecordStore implements AutoCloseable {
     spaces = new KeySpaces(tables, allocator, log, cleaner, eraser, reclaimer, memoryLimitBytes);
     highestTime = new HighestTime(intervals, metadata, log, eventLoop, getLossReason() == null);
     applier = new RecordApplier(table, log, this::recordDelete);
-    this.workers = workers;
     parallelApplier =
         workers.getWorkerCount() == 0
             ? null
@@ -378,10 +376,6 @@ public final class RecordStore implements AutoCloseable {
       liveTraffic.recordRequest(batch.getByteCount());
     }
     return rejectedCount;
-  }
-
-  public WorkerThreads getWorkers() {
-    return workers;
   }
 
   /**

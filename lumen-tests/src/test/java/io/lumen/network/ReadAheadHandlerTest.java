@@ -3,6 +3,9 @@ package io.lumen.network;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import io.lumen.protocol.Records;
+import io.lumen.protocol.RecordBatch;
+import io.lumen.client.RecordList;
 import io.lumen.access.AccessControl;
 import io.lumen.access.Port;
 import io.lumen.cluster.FreePorts;
@@ -23,7 +26,6 @@ import io.netty.channel.EventLoop;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.nio.ByteBuffer;
-import java.nio.ByteOrder;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -55,9 +57,6 @@ class ReadAheadHandlerTest {
   private static final int MAX_BODY_BYTES = 40_000;
   private static final Duration TIMEOUT = Duration.ofSeconds(60);
 
-  /** The body of a frame is a range of these bytes that its request ID determines. */
-  private static final byte[] CONTENT = new byte[2 * MAX_BODY_BYTES];
-
   @TempDir static Path credentialsDirectory;
 
   private volatile BooleanSupplier isSaturated = () -> true;
@@ -68,7 +67,7 @@ class ReadAheadHandlerTest {
 
   private final EventLoop serverLoop =
       NettyNetwork.startNodeEventLoop(
-          "server", new WorkerThreads(3), () -> isSaturated.getAsBoolean(), MAX_TURN_BYTES);
+          "server", new WorkerThreads(3), () -> isSaturated.getAsBoolean(), MAX_TURN_BYTES, RecordBatch::new);
   private final EventLoop handshakeLoop = NettyNetwork.startEventLoop("handshake");
   private final EventLoop clientLoop = NettyNetwork.startEventLoop("client");
   private final Address address = new Address("127.0.0.1", FreePorts.reserve(1));
@@ -77,6 +76,7 @@ class ReadAheadHandlerTest {
   private final Queue<Channel> serverChannels = new ConcurrentLinkedQueue<>();
   private final Queue<Channel> clientChannels = new ConcurrentLinkedQueue<>();
   private final AtomicInteger retainedCount = new AtomicInteger();
+  private final AtomicInteger indexedCount = new AtomicInteger();
   private final AtomicInteger serverFrameCount = new AtomicInteger();
   private final AtomicLong maxAllocatedBytes = new AtomicLong();
   private Network network;
@@ -113,13 +113,17 @@ class ReadAheadHandlerTest {
       serverFrameCount.incrementAndGet();
       maxAllocatedBytes.accumulateAndGet(allocator.metric().usedDirectMemory(), Math::max);
       Connection connection = opened.join();
-      Runnable release = connection.retainFrame();
-      if (release != null) {
+      RetainedFrame retained = connection.retainFrame();
+      if (retained != null) {
         retainedCount.incrementAndGet();
         serverLoop.execute(
             () -> {
               checkBody(frame);
-              release.run();
+              if (retained.records() != null) {
+                indexedCount.incrementAndGet();
+                checkIndex(frame, retained.records());
+              }
+              retained.release().run();
             });
       }
       if (isEchoing) {
@@ -136,7 +140,6 @@ class ReadAheadHandlerTest {
   @BeforeAll
   static void createCredentials() throws Exception {
     new CredentialsWriter(credentialsDirectory, List.of(), Duration.ofDays(1)).createCluster();
-    new SplittableRandom(1).nextBytes(CONTENT);
   }
 
   @AfterEach
@@ -148,16 +151,23 @@ class ReadAheadHandlerTest {
 
   private static Frame createFrame(long requestId) {
     var random = new SplittableRandom(requestId);
-    ByteBuffer body =
-        ByteBuffer.wrap(CONTENT)
-            .slice(random.nextInt(MAX_BODY_BYTES), random.nextInt(MAX_BODY_BYTES))
-            .order(ByteOrder.LITTLE_ENDIAN);
+    byte[] value = new byte[random.nextInt(MAX_BODY_BYTES)];
+    random.nextBytes(value);
+    RecordList records = new RecordList().add(new byte[] {1}, requestId, value);
+    ByteBuffer body = records.getBuffer().slice(0, records.getByteCount());
     return new Frame(FrameType.REPLICATE, Status.OK, requestId, 0, 0, 0, body);
   }
 
   private void checkBody(Frame frame) {
     if (!frame.body().equals(createFrame(frame.requestId()).body())) {
       violations.add("Corrupt body: requestId=" + frame.requestId());
+    }
+  }
+
+  private void checkIndex(Frame frame, RecordBatch records) {
+    if (records.getByteCount() != frame.body().remaining()
+        || Records.getSequence(records.getBuffer(), records.getOffset(0)) != frame.requestId()) {
+      violations.add("The index is of another frame: requestId=" + frame.requestId());
     }
   }
 
@@ -227,6 +237,7 @@ class ReadAheadHandlerTest {
 
     waitForEchoes(clients, 300);
     assertThat(retainedCount.get()).isBetween(1, serverFrameCount.get() - 1);
+    assertThat(indexedCount.get()).isPositive();
   }
 
   @Test
