@@ -32,9 +32,9 @@ public interface Connection {
   default void prioritize() {}
 
   /**
-   * Keeps the body of the frame that is being delivered valid until its release, at
-   * the latest in the next task. Returns null unless workers have read the frame, which shows that
-   * the event loop is saturated.
+   * Keeps the body of the frame that is being delivered valid until its release, at the latest in
+   * the next task. Returns null unless workers have read the frame, which shows that the event loop
+   * is saturated.
    */
   default @Nullable RetainedFrame retainFrame() {
     return null;

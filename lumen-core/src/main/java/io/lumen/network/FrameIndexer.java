@@ -11,9 +11,9 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Validates and hashes the {@code REPLICATE} frames of one {@link SocketRead}, while they are in the
- * cache of its worker. It only saves work: the event loop indexes the frames that it leaves out,
- * and so reports the malformed ones.
+ * Validates and hashes the {@code REPLICATE} frames of one {@link SocketRead}, while they are in
+ * the cache of its worker. It only saves work: the event loop indexes the frames that it leaves
+ * out, and so reports the malformed ones.
  */
 final class FrameIndexer {
   /** A frame offset that no input reaches. */

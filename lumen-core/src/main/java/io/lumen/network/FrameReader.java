@@ -1,7 +1,7 @@
 package io.lumen.network;
 
-import io.lumen.protocol.ProtocolException;
 import io.lumen.protocol.Frame;
+import io.lumen.protocol.ProtocolException;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import java.nio.ByteBuffer;
@@ -91,7 +91,8 @@ final class FrameReader {
       return null;
     }
     return new RetainedFrame(
-        source == buffered ? null : indexer.findBatch(source.readerIndex()), source.retain()::release);
+        source == buffered ? null : indexer.findBatch(source.readerIndex()),
+        source.retain()::release);
   }
 
   /** Returns where a frame starts in the next input, or {@link FrameIndexer#UNKNOWN_OFFSET}. */

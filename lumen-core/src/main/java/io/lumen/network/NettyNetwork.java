@@ -1,7 +1,6 @@
 package io.lumen.network;
 
 import io.lumen.protocol.RecordBatch;
-import java.util.function.Supplier;
 import io.lumen.security.Credentials;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.channel.Channel;
@@ -23,6 +22,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -83,10 +83,15 @@ public final class NettyNetwork implements Network {
 
   /**
    * Creates the event loop of a node, on epoll. While {@code isSaturated}, {@code workers} read up
-   * to {@code maxTurnBytes} for it in each turn, and index its writes in batches from {@code batchFactory}.
+   * to {@code maxTurnBytes} for it in each turn, and index its writes in batches from {@code
+   * batchFactory}.
    */
   public static EventLoop startNodeEventLoop(
-      String threadName, WorkerThreads workers, BooleanSupplier isSaturated, int maxTurnBytes, Supplier<RecordBatch> batchFactory) {
+      String threadName,
+      WorkerThreads workers,
+      BooleanSupplier isSaturated,
+      int maxTurnBytes,
+      Supplier<RecordBatch> batchFactory) {
     if (workers.getWorkerCount() == 0) {
       return startEventLoop(threadName, NODE_SOCKETS_PER_TURN);
     }
@@ -95,7 +100,11 @@ public final class NettyNetwork implements Network {
         new DefaultThreadFactory(threadName, true),
         executor ->
             new ReadAheadHandler(
-                epoll.newHandler(executor), executor, workers, isSaturated, new ReadAheadBuffers(maxTurnBytes, batchFactory)));
+                epoll.newHandler(executor),
+                executor,
+                workers,
+                isSaturated,
+                new ReadAheadBuffers(maxTurnBytes, batchFactory)));
   }
 
   /** Closes the loop's channels, and waits for its thread to end. */

@@ -89,7 +89,8 @@ final class ReadAheadBuffers {
       arena.usedBatchCount.set(0);
     }
     usedBytes += byteCount;
-    return new Allocation(arena.buffer.slice(usedBytes - byteCount, byteCount).retain().clear(), arena);
+    return new Allocation(
+        arena.buffer.slice(usedBytes - byteCount, byteCount).retain().clear(), arena);
   }
 
   void releaseArenas() {

@@ -17,8 +17,8 @@ import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Lets workers read, decrypt and index the input of {@link NettyConnection}s one turn ahead, while the
- * event loop is saturated. Otherwise Netty reads the sockets, and no other thread wakes. See
+ * Lets workers read, decrypt and index the input of {@link NettyConnection}s one turn ahead, while
+ * the event loop is saturated. Otherwise Netty reads the sockets, and no other thread wakes. See
  * journal/decisions/node-threads.md.
  *
  * <p>A turn joins the reads of the previous turn, polls, and delivers the joined input. The reads
@@ -162,7 +162,8 @@ final class ReadAheadHandler extends ForwardingIoHandler {
           || !connection.canReadAhead()) {
         return false;
       }
-      int byteCount = connection.getReadAheadBytes(buffers.getTurnBytes()) + BulkTls.MAX_RECORD_BYTES;
+      int byteCount =
+          connection.getReadAheadBytes(buffers.getTurnBytes()) + BulkTls.MAX_RECORD_BYTES;
       ReadAheadBuffers.Allocation memory =
           buffers.allocateRead(channel.alloc(), Math.min(byteCount, buffers.getFreeBytes()));
       nextRead = new SocketRead(connection, fd(), channel.pipeline().get(BulkTls.class), memory);

@@ -1,10 +1,10 @@
 package io.lumen.network;
 
-import java.nio.ByteOrder;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.unix.FileDescriptor;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,7 +31,10 @@ final class SocketRead {
 
   /** Takes ownership of the input, of which {@link BulkTls#MAX_RECORD_BYTES} are a reserve. */
   SocketRead(
-      NettyConnection connection, FileDescriptor socket, @Nullable BulkTls tls, ReadAheadBuffers.Allocation memory) {
+      NettyConnection connection,
+      FileDescriptor socket,
+      @Nullable BulkTls tls,
+      ReadAheadBuffers.Allocation memory) {
     this.connection = connection;
     this.socket = socket;
     this.tls = tls;

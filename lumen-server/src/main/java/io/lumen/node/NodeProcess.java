@@ -1,6 +1,5 @@
 package io.lumen.node;
 
-import io.lumen.storage.NativeRecordBatch;
 import io.lumen.access.AccessControl;
 import io.lumen.access.CredentialsMonitor;
 import io.lumen.access.Port;
@@ -19,6 +18,7 @@ import io.lumen.protocol.Versions;
 import io.lumen.resp.RespService;
 import io.lumen.routing.RouterConfig;
 import io.lumen.storage.FileDisk;
+import io.lumen.storage.NativeRecordBatch;
 import io.lumen.storage.RecordStore;
 import io.lumen.storage.StorageConfig;
 import io.lumen.transport.ConnectionAdmission;
@@ -119,7 +119,11 @@ public final class NodeProcess implements AutoCloseable {
     ResourcePlan plan = planResources(config);
     EventLoop eventLoop =
         NettyNetwork.startNodeEventLoop(
-            "lumen-event-loop", workers, isSaturated, plan.getReadAheadBytes(), NativeRecordBatch::new);
+            "lumen-event-loop",
+            workers,
+            isSaturated,
+            plan.getReadAheadBytes(),
+            NativeRecordBatch::new);
     var process = new NodeProcess(eventLoop, workers, isScratch);
     try {
       process.open(config, plan, listener, dataDirectory);

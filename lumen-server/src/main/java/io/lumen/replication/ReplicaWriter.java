@@ -16,6 +16,7 @@ import io.lumen.protocol.OutcomeCodes;
 import io.lumen.protocol.RecordBatch;
 import io.lumen.protocol.Status;
 import io.lumen.protocol.Versions;
+import io.lumen.protocol.WriterTimes;
 import io.lumen.ring.ReplicaSet;
 import io.lumen.storage.Admission;
 import io.lumen.storage.BatchWrite;
@@ -112,7 +113,7 @@ public final class ReplicaWriter {
     sealedIndexes.clear();
     for (Write write : run) {
       context.seals.markBlockedWrites(write.getBatch(), sealedIndexes);
-      if (checkWrite(write) != Status.OK) {
+      if (checkWrite(write) != Status.OK || !findFutureTimes(write.getBatch()).isEmpty()) {
         return false;
       }
     }
@@ -193,6 +194,9 @@ public final class ReplicaWriter {
     sealedIndexes.clear();
     context.seals.markBlockedWrites(batch, sealedIndexes);
     context.store.refuseAdmitted(sealedIndexes);
+    if (isClientWrite(type)) {
+      refuseFutureTimes(batch);
+    }
     updateGenerationLimit();
     int exceptionCount =
         context.store.writeAdmitted(batch, isClientWrite(type), write.records().getResults());
@@ -222,6 +226,30 @@ public final class ReplicaWriter {
         .acknowledgements()
         .add(context.committer, write.call(), context.store.getPendingCommit(), exceptions);
     context.committer.requestCommit();
+  }
+
+  /** Such a time, from a client whose clock is wrong, would block cut-offs until it has passed. */
+  private void refuseFutureTimes(RecordBatch batch) {
+    BitSet indexes = findFutureTimes(batch);
+    for (int index = -1; (index = indexes.nextSetBit(index + 1)) >= 0; ) {
+      generationLog.logRefusedTime(
+          batch.getBuffer(), batch.getOffset(index), context.clocks.getUnixMillis());
+    }
+    context.store.refuseAdmitted(indexes);
+  }
+
+  /** Returns the indexes of the records whose time is ahead. They are valid until the next call. */
+  private BitSet findFutureTimes(RecordBatch batch) {
+    futureIndexes.clear();
+    if (batch.hasTrailer()) {
+      long unixMillis = context.clocks.getUnixMillis();
+      for (int index = 0; index < batch.getCount(); index++) {
+        if (WriterTimes.isAheadOfHome(batch.getBuffer(), batch.getOffset(index), unixMillis)) {
+          futureIndexes.set(index);
+        }
+      }
+    }
+    return futureIndexes;
   }
 
   private void updateGenerationLimit() {

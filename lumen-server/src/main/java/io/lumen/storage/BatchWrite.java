@@ -1,7 +1,7 @@
 package io.lumen.storage;
 
-import java.nio.ByteBuffer;
 import io.lumen.protocol.RecordBatch;
+import java.nio.ByteBuffer;
 
 /** One batch of {@link RecordStore#tryWriteInParallel}, and its results. It is reused. */
 public final class BatchWrite {

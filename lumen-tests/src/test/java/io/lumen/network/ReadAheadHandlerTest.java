@@ -3,15 +3,15 @@ package io.lumen.network;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
-import io.lumen.protocol.Records;
-import io.lumen.protocol.RecordBatch;
-import io.lumen.client.RecordList;
 import io.lumen.access.AccessControl;
 import io.lumen.access.Port;
+import io.lumen.client.RecordList;
 import io.lumen.cluster.FreePorts;
 import io.lumen.credentials.CredentialsWriter;
 import io.lumen.protocol.Frame;
 import io.lumen.protocol.FrameType;
+import io.lumen.protocol.RecordBatch;
+import io.lumen.protocol.Records;
 import io.lumen.protocol.Role;
 import io.lumen.protocol.Status;
 import io.lumen.security.CredentialFiles;
@@ -67,7 +67,11 @@ class ReadAheadHandlerTest {
 
   private final EventLoop serverLoop =
       NettyNetwork.startNodeEventLoop(
-          "server", new WorkerThreads(3), () -> isSaturated.getAsBoolean(), MAX_TURN_BYTES, RecordBatch::new);
+          "server",
+          new WorkerThreads(3),
+          () -> isSaturated.getAsBoolean(),
+          MAX_TURN_BYTES,
+          RecordBatch::new);
   private final EventLoop handshakeLoop = NettyNetwork.startEventLoop("handshake");
   private final EventLoop clientLoop = NettyNetwork.startEventLoop("client");
   private final Address address = new Address("127.0.0.1", FreePorts.reserve(1));

@@ -2,6 +2,7 @@ package io.lumen.node;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.tuple;
 import static org.awaitility.Awaitility.await;
 
 import io.lumen.client.AdminClient;
@@ -24,6 +25,7 @@ import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -155,29 +157,39 @@ class ThreadedNodeTest {
 
   @Test
   void answersEachWriteOfAGroupAsItWouldSingly() throws Exception {
-    List<Frame> replies = new ArrayList<>();
-    try (Socket socket =
-        sendFrames(
-            addresses.getFirst(),
+    List<Frame> lateReplies =
+        findRepliesWithExceptions(
             createWrite(2, epoch, 1),
             createWrite(3, epoch, 3),
             createWrite(4, epoch, 2),
-            createWrite(5, epoch, 4))) {
+            createWrite(5, epoch, 4));
+    var future =
+        new RecordList()
+            .add(new byte[1], 0, 1, Instant.now().plus(Duration.ofDays(1)), new byte[1]);
+    List<Frame> futureReplies =
+        findRepliesWithExceptions(
+            createWrite(2, epoch, 5), createWrite(3, epoch, future), createWrite(4, epoch, 6));
+
+    // An exception takes three bytes.
+    assertThat(lateReplies)
+        .extracting(Frame::requestId, reply -> reply.body().remaining())
+        .containsExactly(tuple(4L, 3 * 600));
+    assertThat(futureReplies)
+        .extracting(Frame::requestId, reply -> reply.body().remaining())
+        .containsExactly(tuple(3L, 3));
+  }
+
+  private List<Frame> findRepliesWithExceptions(Frame... writes) throws IOException {
+    List<Frame> replies = new ArrayList<>();
+    try (Socket socket = sendFrames(addresses.getFirst(), writes)) {
       do {
         replies.add(readFrame(socket));
-      } while (replies.getLast().requestId() != 5);
+      } while (replies.getLast().requestId() != writes[writes.length - 1].requestId());
     }
-
-    // Only the late write has exceptions, of three bytes for each record.
-    assertThat(replies)
-        .filteredOn(reply -> reply.type() == FrameType.ACKNOWLEDGE && reply.body().hasRemaining())
-        .singleElement()
-        .satisfies(
-            reply -> {
-              assertThat(reply.requestId()).isEqualTo(4);
-              assertThat(reply.body().remaining()).isEqualTo(3 * 600);
-            });
     assertThat(replies).allMatch(reply -> reply.status() == Status.OK);
+    replies.removeIf(
+        reply -> reply.type() != FrameType.ACKNOWLEDGE || !reply.body().hasRemaining());
+    return replies;
   }
 
   @Test
@@ -205,6 +217,10 @@ class ThreadedNodeTest {
     for (int keyNumber = 0; keyNumber < 600; keyNumber++) {
       records.add(("key-" + keyNumber).getBytes(UTF_8), sequence, new byte[1]);
     }
+    return createWrite(requestId, epoch, records);
+  }
+
+  private static Frame createWrite(int requestId, int epoch, RecordList records) {
     ByteBuffer body = records.getBuffer().slice(0, records.getByteCount());
     return new Frame(FrameType.REPLICATE, Status.OK, requestId, epoch, epoch, 0, body);
   }
