@@ -7,6 +7,7 @@ import java.nio.channels.FileChannel;
 import java.nio.file.DirectoryIteratorException;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.OpenOption;
 import java.nio.file.Path;
 import java.nio.file.attribute.BasicFileAttributes;
@@ -81,6 +82,20 @@ abstract class DirectoryFiles implements ReadableDisk {
             throw e.getCause();
           }
           return sizes;
+        });
+  }
+
+  @Override
+  public long getFileSize(String fileName) {
+    return run(
+        "read the size of",
+        directory.resolve(fileName),
+        path -> {
+          try {
+            return Files.size(path);
+          } catch (NoSuchFileException e) {
+            return 0L;
+          }
         });
   }
 

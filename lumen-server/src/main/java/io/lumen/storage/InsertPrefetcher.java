@@ -18,8 +18,7 @@ final class InsertPrefetcher {
   void loadObjects(RecordBatch batch, int[] indexes, int count) {
     int sum = 0;
     for (int next = 0; next < count; next++) {
-      int partition = batch.getPartition(indexes[next]);
-      sum += table.getIndex(partition).loadFields() + (int) table.getLastChangeCommit(partition);
+      sum += table.getIndex(batch.getPartition(indexes[next])).loadFields();
     }
     for (int next = 0; next < count; next++) {
       sum += table.getIndex(batch.getPartition(indexes[next])).getDirectoryLength();

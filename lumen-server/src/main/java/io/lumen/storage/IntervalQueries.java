@@ -125,6 +125,7 @@ final class IntervalQueries {
       long from,
       long to,
       ChangeFilter filter,
+      long pendingCommit,
       long maxRecords,
       long maxBytes,
       RecordVisitor visitor) {
@@ -133,7 +134,7 @@ final class IntervalQueries {
     long position = table.skipEmptyPartitions(from);
     for (long slotCount = 0; position < part.end && slotCount < MAX_CHANGE_SCAN_SLOTS; ) {
       int partition = Positions.getPartition(position);
-      if (table.getLastChangeCommit(partition) <= filter.afterCommit()) {
+      if (table.pollLastChangeCommit(partition, pendingCommit) <= filter.afterCommit()) {
         position = table.skipEmptyPartitions(Positions.getStart(partition + 1));
         continue;
       }

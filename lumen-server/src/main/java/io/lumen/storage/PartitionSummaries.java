@@ -2,6 +2,7 @@ package io.lumen.storage;
 
 import io.lumen.protocol.Partitions;
 import io.lumen.protocol.Positions;
+import io.lumen.protocol.RecordBatch;
 import java.util.Arrays;
 
 /**
@@ -15,10 +16,14 @@ import java.util.Arrays;
  */
 final class PartitionSummaries {
   private static final int SLOT_BITS_SHIFT = 56;
+
+  /** In a partition's slots word: a record was stored since {@link #pollLastChangeCommit}. */
+  private static final long CHANGED_FLAG = 1;
+
   private static final long ADDRESS_MASK = (1L << SLOT_BITS_SHIFT) - 1;
   private static final long[] NO_DIRECTORY = {};
 
-  /** The slots word of a partition with a directory is the negated number of prefix bits. */
+  /** The slots word of a partition with a directory is -2 times the number of prefix bits. */
   private final long[] words = new long[2 * Partitions.COUNT];
 
   private final long[][] directories = new long[Partitions.COUNT][];
@@ -28,10 +33,21 @@ final class PartitionSummaries {
     Arrays.fill(directories, NO_DIRECTORY);
   }
 
+  /** Loads the pairs of the records {@code [start, end)} into the cache, in a loop of its own. */
+  void prefetchPairs(RecordBatch batch, int start, int end) {
+    long sum = 0;
+    for (int index = start; index < end; index++) {
+      sum += words[2 * batch.getPartition(index)];
+    }
+    Prefetcher.consume((int) sum);
+  }
+
   /** Returns the slots' native address and size in one word, or 0 if they have no address. */
   long getSlots(int partition, long keyHash) {
     long slots = words[2 * partition];
-    return slots >= 0 ? slots : directories[partition][getPairIndex(slots, keyHash)];
+    return slots >= 0
+        ? slots & ~CHANGED_FLAG
+        : directories[partition][getPairIndex(slots, keyHash)];
   }
 
   /** Returns the native address of the cache line {@code distance} after the key's home line. */
@@ -42,27 +58,33 @@ final class PartitionSummaries {
     return (slots & ADDRESS_MASK) + slot * SubTable.SLOT_BYTES;
   }
 
+  /** Reports each stored record, also if {@code change} is 0. */
   void changeDigest(int partition, long keyHash, long change) {
     words[2 * partition + 1] ^= change;
     long slots = words[2 * partition];
+    words[2 * partition] = slots | CHANGED_FLAG;
     if (slots < 0) {
       directories[partition][getPairIndex(slots, keyHash) + 1] ^= change;
     }
   }
 
-  long getLastChangeCommit(int partition) {
+  /**
+   * Returns an upper bound of the last commit that stored a record of the partition, which {@code
+   * pendingCommit} also is. An exact number would cost each write another cache miss.
+   */
+  long pollLastChangeCommit(int partition, long pendingCommit) {
+    if ((words[2 * partition] & CHANGED_FLAG) != 0) {
+      words[2 * partition] &= ~CHANGED_FLAG;
+      lastChangeCommits[partition] = pendingCommit;
+    }
     return lastChangeCommits[partition];
-  }
-
-  void setLastChangeCommit(int partition, long commit) {
-    lastChangeCommits[partition] = commit;
   }
 
   void setSlots(long start, long end, long nativeAddress, int slotBits) {
     long slots = nativeAddress == 0 ? 0 : nativeAddress | (long) slotBits << SLOT_BITS_SHIFT;
     int partition = Positions.getPartition(start);
     if (words[2 * partition] >= 0) {
-      words[2 * partition] = slots;
+      words[2 * partition] = slots | CHANGED_FLAG;
       return;
     }
     for (int index = findPair(start), last = findPair(end - 1); index <= last; index += 2) {
@@ -102,12 +124,12 @@ final class PartitionSummaries {
             : Arrays.copyOfRange(words, 2 * partition, 2 * partition + 2);
     long[] doubled = new long[2 * pairs.length];
     for (int index = 0; index < pairs.length; index += 2) {
-      doubled[2 * index] = pairs[index];
+      doubled[2 * index] = pairs[index] & ~CHANGED_FLAG;
       doubled[2 * index + 1] = pairs[index + 1];
-      doubled[2 * index + 2] = pairs[index];
+      doubled[2 * index + 2] = doubled[2 * index];
     }
     directories[partition] = doubled;
-    words[2 * partition] = -Integer.numberOfTrailingZeros(pairs.length);
+    words[2 * partition] = -2L * Integer.numberOfTrailingZeros(pairs.length) | CHANGED_FLAG;
   }
 
   void clear(int partition) {
@@ -121,7 +143,7 @@ final class PartitionSummaries {
     return getPairIndex(words[2 * Positions.getPartition(position)], keyHash);
   }
 
-  private static int getPairIndex(long negatedPrefixBits, long keyHash) {
-    return 2 * (int) (keyHash >>> (Long.SIZE + negatedPrefixBits));
+  private static int getPairIndex(long slotsWord, long keyHash) {
+    return 2 * (int) (keyHash >>> (Long.SIZE + (slotsWord >> 1)));
   }
 }

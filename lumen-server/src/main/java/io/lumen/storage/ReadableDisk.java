@@ -14,6 +14,11 @@ public interface ReadableDisk {
    */
   SortedMap<String, Long> listFiles();
 
+  /** Returns the size of one of the files of {@link #listFiles}, or 0 if it is absent. */
+  default long getFileSize(String fileName) {
+    return listFiles().getOrDefault(fileName, 0L);
+  }
+
   /** Returns the whole content of a small file, from the device. */
   byte[] readFile(String fileName);
 

@@ -481,7 +481,8 @@ public final class RecordStore implements AutoCloseable {
   public long visitChanges(
       long from, long to, long afterCommit, int maxRecords, int maxBytes, RecordVisitor visitor) {
     var filter = new ChangeFilter(log.getOpenCommit(), afterCommit, cleaner.getLastCopiedCommit());
-    return intervals.visitChanges(from, to, filter, maxRecords, maxBytes, visitor);
+    return intervals.visitChanges(
+        from, to, filter, getPendingCommit(), maxRecords, maxBytes, visitor);
   }
 
   /**

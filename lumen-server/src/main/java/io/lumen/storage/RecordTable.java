@@ -132,9 +132,9 @@ final class RecordTable {
     return index == null ? 0 : index.getRecordCount() - index.getTombstoneCount();
   }
 
-  /** Returns the last commit that stored a record of the partition. Cleaning does not count. */
-  long getLastChangeCommit(int partition) {
-    return summaries.getLastChangeCommit(partition);
+  /** See {@link PartitionSummaries#pollLastChangeCommit}. Cleaning is no change. */
+  long pollLastChangeCommit(int partition, long pendingCommit) {
+    return summaries.pollLastChangeCommit(partition, pendingCommit);
   }
 
   long getDigest(int partition) {
@@ -331,7 +331,6 @@ final class RecordTable {
       Records.stampArrival(getBuffer(address), getOffset(address), receiveTime);
     }
     summaries.changeDigest(partition, keyHash, digestChange);
-    summaries.setLastChangeCommit(partition, commit);
     index.addRecordBytes(subTable, size - oldSize);
     recordBytes += size - oldSize;
     if (subTable.isOverloaded()) { // Last, because a split may read the records and the digests.

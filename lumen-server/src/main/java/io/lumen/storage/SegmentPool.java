@@ -252,7 +252,7 @@ final class SegmentPool {
    * Runs on the background thread. Returns false if the file is not whole, or cannot be renamed.
    */
   private boolean tryRecycle(Segment oldest, Segment next, boolean isDamaged) {
-    if (!oldest.isWholeIn(disk.listFiles())) {
+    if (disk.getFileSize(oldest.getFileName()) < oldest.getSize()) {
       return false;
     }
     if (isDamaged) {

@@ -50,6 +50,24 @@ class FastPathTest {
   }
 
   @Test
+  void listsAnOverwriteOfAPartitionThatAnEarlierListingSkipped() {
+    try (RecordStore store = open("fast", StorageConfig.SMALL)) {
+      write(store, createTimedBatch(1), false);
+      store.startCommit();
+      long afterCommit = store.getPendingCommit();
+      List<Long> sequences = new ArrayList<>();
+      RecordVisitor visitor =
+          (buffer, offset, _) -> sequences.add(Records.getSequence(buffer, offset));
+      store.visitChanges(0, Positions.END, afterCommit, 10, 1000, visitor);
+
+      write(store, createTimedBatch(2), false);
+      store.visitChanges(0, Positions.END, afterCommit, 10, 1000, visitor);
+
+      assertThat(sequences).containsExactly(2L);
+    }
+  }
+
+  @Test
   void showsTheHookBothVersionsIfItSeparatesTheirTimes() {
     List<String> calls = new ArrayList<>();
     try (RecordStore store = open("fast", StorageConfig.SMALL)) {
