@@ -3,14 +3,17 @@ package io.lumen.resp;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import com.sun.management.ThreadMXBean;
+import io.lumen.client.ChangePage;
 import io.lumen.client.Location;
 import io.lumen.client.RecordList;
 import io.lumen.client.ScanPage;
+import io.lumen.feed.FeedFilter;
 import io.lumen.gateway.Backend;
 import io.lumen.gateway.GatewayLimits;
 import io.lumen.gateway.RecordGateway;
 import io.lumen.network.NettyScheduler;
 import io.lumen.outage.PrefixCounts;
+import io.lumen.outage.SharedWatches;
 import io.lumen.outage.SilentQuery;
 import io.lumen.protocol.Outcome;
 import io.lumen.protocol.SilenceFilter;
@@ -126,6 +129,16 @@ public final class RespCostExperiment implements Backend {
 
   @Override
   public void checkWritable(long generation, long writerTime) {}
+
+  @Override
+  public SharedWatches.Viewer watchSilent(SilenceFilter filter) {
+    throw new UnsupportedOperationException();
+  }
+
+  @Override
+  public CompletableFuture<ChangePage> readChanges(String cursor, FeedFilter filter, int count) {
+    throw new UnsupportedOperationException();
+  }
 
   @Override
   public CompletableFuture<PrefixCounts> countSilent(SilentQuery query) {

@@ -2,11 +2,14 @@ package io.lumen.gateway;
 
 import io.lumen.audit.AuditLog.PendingRequest;
 import io.lumen.audit.ConnectionAudit;
+import io.lumen.client.ChangePage;
 import io.lumen.client.Location;
 import io.lumen.client.LumenException;
 import io.lumen.client.RecordList;
 import io.lumen.client.ScanPage;
+import io.lumen.feed.FeedFilter;
 import io.lumen.outage.PrefixCounts;
+import io.lumen.outage.SharedWatches;
 import io.lumen.outage.SilentQuery;
 import io.lumen.protocol.KeyVersion;
 import io.lumen.protocol.Outcome;
@@ -97,6 +100,28 @@ record AuditedBackend(Backend backend, ConnectionAudit audit) implements Backend
                     failure == null ? ConnectionAudit.OK : describeFailure(failure),
                     null,
                     false));
+  }
+
+  @Override
+  public SharedWatches.Viewer watchSilent(SilenceFilter filter) {
+    SharedWatches.Viewer viewer = backend.watchSilent(filter);
+    audit.logRequest("watch", ConnectionAudit.OK, null, true);
+    return viewer;
+  }
+
+  @Override
+  public CompletableFuture<ChangePage> readChanges(String cursor, FeedFilter filter, int count) {
+    return backend
+        .readChanges(cursor, filter, count)
+        .whenComplete(
+            (page, failure) -> {
+              audit.countReads(failure == null ? page.records().size() : 0);
+              audit.logRequest(
+                  "watch",
+                  failure == null ? ConnectionAudit.OK : describeFailure(failure),
+                  null,
+                  cursor.equals(ChangePage.FIRST_CURSOR));
+            });
   }
 
   private CompletableFuture<ScanPage> auditPage(

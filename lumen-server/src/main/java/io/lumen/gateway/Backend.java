@@ -1,11 +1,15 @@
 package io.lumen.gateway;
 
+import io.lumen.client.ChangePage;
 import io.lumen.client.Location;
 import io.lumen.client.LumenException;
 import io.lumen.client.RecordList;
 import io.lumen.client.ScanPage;
+import io.lumen.feed.ChangeFeed;
+import io.lumen.feed.FeedFilter;
 import io.lumen.outage.CountRequest;
 import io.lumen.outage.PrefixCounts;
+import io.lumen.outage.SharedWatches;
 import io.lumen.outage.SilentQuery;
 import io.lumen.protocol.KeyVersion;
 import io.lumen.protocol.Outcome;
@@ -123,12 +127,44 @@ public interface Backend {
   /** See {@link CountRequest#countKeys}. */
   CompletableFuture<PrefixCounts> countSilent(SilentQuery query);
 
+  /** See {@link SharedWatches#openViewer}. */
+  SharedWatches.Viewer watchSilent(SilenceFilter filter);
+
+  /** See {@link ChangeFeed#readPage}. */
+  CompletableFuture<ChangePage> readChanges(String cursor, FeedFilter filter, int count);
+
   /** Counts the keys of the whole cluster. */
   CompletableFuture<Long> countKeys();
 
   /** The production backend. */
-  record Routed(Router router, Directory directory, Supplier<CompletableFuture<Long>> keyCounter)
+  record Routed(
+      Router router,
+      Directory directory,
+      Supplier<CompletableFuture<Long>> keyCounter,
+      SharedWatches watches)
       implements Backend {
+    /** The watches take at most this part of the heap. */
+    private static final int WATCH_HEAP_DIVISOR = 4;
+
+    public Routed(
+        Router router, Directory directory, Supplier<CompletableFuture<Long>> keyCounter) {
+      this(
+          router,
+          directory,
+          keyCounter,
+          new SharedWatches(router, Runtime.getRuntime().maxMemory() / WATCH_HEAP_DIVISOR));
+    }
+
+    @Override
+    public SharedWatches.Viewer watchSilent(SilenceFilter filter) {
+      return watches.openViewer(filter);
+    }
+
+    @Override
+    public CompletableFuture<ChangePage> readChanges(String cursor, FeedFilter filter, int count) {
+      return ChangeFeed.readPage(router, cursor, filter, count);
+    }
+
     @Override
     public CompletableFuture<Long> countKeys() {
       return keyCounter.get();

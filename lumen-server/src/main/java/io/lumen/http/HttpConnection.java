@@ -59,6 +59,8 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   /** An ordinary head is not charged, so that a health check never waits for the input quota. */
   private static final int MAX_UNCHARGED_HEAD_BYTES = 4 << 10;
 
+  private static final long MAX_CHUNK_GAP_NANOS = SECONDS.toNanos(600);
+
   private enum State {
     IDLE(60),
     RECEIVING(10),
@@ -114,6 +116,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   private long writtenByteCount;
   private boolean isProcessing;
   private boolean isStopping;
+  private boolean isStreaming;
 
   /** {@code routeSelector} takes a request and its path, and throws to refuse it. */
   HttpConnection(
@@ -146,7 +149,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   }
 
   private void closeUnlessBusy() {
-    if (state == State.IDLE || state == State.DRAINING) {
+    if (state == State.IDLE || state == State.DRAINING || isStreaming) {
       channel.close();
     } else if (channel.isOpen()) {
       scheduler.schedule(STOP_LINGER_NANOS, this::closeUnlessBusy);
@@ -291,6 +294,14 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
 
   private void sendResponse(ResponseFormat format, Response response) {
     FullHttpResponse message = response.getMessage();
+    StreamedBody body = response.getStreamedBody();
+    if (body != null) {
+      isStreaming = true;
+      releaseRequest();
+      new StreamSender(channel, body, new StreamOwner(body.getRequest()))
+          .start(message, format.hasBody());
+      return;
+    }
     boolean isKeepAlive = format.isKeepAlive() && !isStopping;
     HttpUtil.setKeepAlive(message.headers(), format.version(), isKeepAlive);
     if (!format.hasBody()) {
@@ -317,6 +328,36 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
           }
           processInput();
         });
+  }
+
+  private final class StreamOwner implements StreamSender.Owner {
+    private final HttpRequest head;
+
+    StreamOwner(HttpRequest head) {
+      this.head = head;
+    }
+
+    @Override
+    public boolean isAuthorized() {
+      try {
+        var unused = routeSelector.apply(head, new QueryStringDecoder(head.uri()).rawPath());
+        return true;
+      } catch (HttpException e) {
+        return false;
+      }
+    }
+
+    @Override
+    public void trackWrite(int byteCount, ChannelFuture write) {
+      enterState(State.RESPONDING);
+      account.setOutputBytes(writtenByteCount + byteCount, writtenByteCount);
+      writtenByteCount += byteCount;
+      write.addListener(
+          _ -> {
+            account.setOutputBytes(writtenByteCount, writtenByteCount);
+            deadlineNanos = scheduler.getNanos() + MAX_CHUNK_GAP_NANOS;
+          });
+    }
   }
 
   private void releaseRequest() {

@@ -73,9 +73,11 @@ public final class HttpService {
           new ThreadPoolExecutor(
               0, 1, 1, TimeUnit.MINUTES, new LinkedBlockingQueue<>(), threadFactory);
       routes =
-          Stream.concat(
-                  new RecordApi(gateway, scheduler::execute, worker).createRoutes().stream(),
-                  new OperatorApi(node, history, worker).createRoutes().stream())
+          Stream.of(
+                  new RecordApi(gateway, scheduler::execute, worker).createRoutes(),
+                  new WatchApi(gateway, worker).createRoutes(),
+                  new OperatorApi(node, history, worker).createRoutes())
+              .flatMap(List::stream)
               .toList();
     }
     return routes;

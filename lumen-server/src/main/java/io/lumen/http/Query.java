@@ -2,6 +2,9 @@ package io.lumen.http;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
+import io.lumen.protocol.Partitions;
+import io.lumen.protocol.SilenceFilter;
+import io.lumen.ring.PartitionRange;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.QueryStringDecoder;
 import java.util.HashMap;
@@ -37,6 +40,23 @@ final class Query {
       throw new IllegalArgumentException("the query parameter %s is given twice".formatted(name));
     }
     return values == null ? null : values.getFirst().getBytes(ISO_8859_1);
+  }
+
+  int takeInteger(String name, int defaultValue) {
+    return Math.clamp(takeNumber(name, defaultValue), 0, Integer.MAX_VALUE);
+  }
+
+  PartitionRange takePartitions() {
+    return new PartitionRange(
+        takeInteger("first_partition", 0), takeInteger("last_partition", Partitions.COUNT - 1));
+  }
+
+  SilenceFilter takeSilenceFilter() {
+    long seconds = takeNumber("seconds", -1);
+    if (seconds < 0) {
+      throw new IllegalArgumentException("the query parameter seconds is required");
+    }
+    return new SilenceFilter(seconds, takeBytes("match"));
   }
 
   void checkAllTaken() {

@@ -275,13 +275,13 @@ final class RecordApi {
 
   private CompletableFuture<Response> scanSilent(Request request) {
     var query = new Query(request.head());
-    return scanPage(request, query, takeSilenceFilter(query));
+    return scanPage(request, query, query.takeSilenceFilter());
   }
 
   private CompletableFuture<Response> countSilent(Request request) {
     var query = new Query(request.head());
     var silentQuery =
-        new SilentQuery(takeSilenceFilter(query), toInt(query.takeNumber("prefix_length", 0)));
+        new SilentQuery(query.takeSilenceFilter(), query.takeInteger("prefix_length", 0));
     query.checkAllTaken();
     return reserveResult(request, 1, Quota.MIXED_SETS)
         .thenCompose(_ -> request.account().backend.countSilent(silentQuery))
@@ -291,23 +291,12 @@ final class RecordApi {
                     JsonWriter.encodeObject(json -> RecordJson.writeCounts(json, counts))));
   }
 
-  private static SilenceFilter takeSilenceFilter(Query query) {
-    long seconds = query.takeNumber("seconds", -1);
-    if (seconds < 0) {
-      throw new IllegalArgumentException("the query parameter seconds is required");
-    }
-    return new SilenceFilter(seconds, query.takeBytes("match"));
-  }
-
   /** Returns a page of records, or with a {@code filter} one of silent keys. */
   private CompletableFuture<Response> scanPage(
       Request request, Query query, @Nullable SilenceFilter filter) {
     long cursor = query.takeNumber("cursor", 0);
-    int count = toInt(query.takeNumber("count", DEFAULT_SCAN_COUNT));
-    var partitions =
-        new PartitionRange(
-            toInt(query.takeNumber("first_partition", 0)),
-            toInt(query.takeNumber("last_partition", Partitions.COUNT - 1)));
+    int count = query.takeInteger("count", DEFAULT_SCAN_COUNT);
+    PartitionRange partitions = query.takePartitions();
     query.checkAllTaken();
     return reserveResult(request, Limits.MAX_REQUEST_RECORDS, Quota.MIXED_SETS)
         .thenCompose(
@@ -322,10 +311,6 @@ final class RecordApi {
                     page.records(),
                     filter == null,
                     json -> json.writeStringField("cursor", Long.toString(page.cursor()))));
-  }
-
-  private static int toInt(long number) {
-    return Math.clamp(number, 0, Integer.MAX_VALUE);
   }
 
   /** Percent-decodes to bytes: ISO 8859-1 maps each byte to one character and back. */

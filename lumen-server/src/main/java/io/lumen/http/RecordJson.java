@@ -261,7 +261,7 @@ final class RecordJson {
         continue;
       }
       json.writeStartObject();
-      writeBytes(json, KEY, KEY_BASE64, records.getKey(index));
+      writeKey(json, records.getKey(index));
       writeGeneration(json, records.getGeneration(index));
       json.writeFieldName(SEQUENCE);
       json.writeString(Long.toString(sequence));
@@ -273,6 +273,31 @@ final class RecordJson {
       json.writeEndObject();
     }
     json.writeEndArray();
+  }
+
+  /** Writes the field {@code records} of a page of the feed. A tombstone has no value field. */
+  static void writeChanges(JsonGenerator json, RecordList records) throws IOException {
+    json.writeArrayFieldStart("records");
+    for (int index = 0; index < records.size(); index++) {
+      json.writeStartObject();
+      writeVersionFields(json, records, index);
+      if (records.getSequence(index) != Records.ABSENT) {
+        writeBase64(json, VALUE_BASE64, sliceValue(records, index));
+      }
+      json.writeEndObject();
+    }
+    json.writeEndArray();
+  }
+
+  static void writeVersionFields(JsonGenerator json, RecordList records, int index)
+      throws IOException {
+    writeKey(json, records.getKey(index));
+    json.writeStringField("version", records.getVersion(index).toString());
+    json.writeNumberField("time", records.getReceiveTime(index));
+  }
+
+  static void writeKey(JsonGenerator json, byte[] key) throws IOException {
+    writeBytes(json, KEY, KEY_BASE64, key);
   }
 
   static void writeCounts(JsonGenerator json, PrefixCounts counts) throws IOException {

@@ -20,6 +20,7 @@ import io.netty.handler.codec.http.HttpHeaderValues;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpVersion;
 import io.netty.util.AsciiString;
+import org.jspecify.annotations.Nullable;
 
 /** One HTTP response, and the mapping from outcomes and failures to status codes. */
 final class Response {
@@ -32,6 +33,7 @@ final class Response {
   private static final byte[] SAVED_BODY = "{\"outcome\":\"SAVED\"}".getBytes(UTF_8);
 
   private final FullHttpResponse message;
+  private @Nullable StreamedBody streamedBody;
 
   Response(HttpResponseStatus status, CharSequence contentType, byte[] body) {
     this(status, contentType, Unpooled.wrappedBuffer(body));
@@ -53,6 +55,18 @@ final class Response {
     ByteBuf content = ByteBufAllocator.DEFAULT.ioBuffer(expectedBytes);
     JsonWriter.writeObject(new ByteBufOutputStream(content), body);
     return new Response(HttpResponseStatus.OK, HttpHeaderValues.APPLICATION_JSON, content);
+  }
+
+  /** The end of the connection delimits the body. */
+  static Response createStream(CharSequence contentType, StreamedBody body) {
+    var response = new Response(HttpResponseStatus.OK, contentType, Unpooled.EMPTY_BUFFER);
+    response.message.headers().remove(HttpHeaderNames.CONTENT_LENGTH);
+    response.streamedBody = body;
+    return response;
+  }
+
+  @Nullable StreamedBody getStreamedBody() {
+    return streamedBody;
   }
 
   static Response createJson(byte[] body) {

@@ -24,6 +24,7 @@ enum Command {
   METER_SCAN(Role.READ, Layout.OPTIONS, 1, 7),
   METER_SILENT(Role.READ, Layout.OPTIONS, 2, 10),
   METER_SILENTCOUNT(Role.READ, Layout.OPTIONS, 1, 5),
+  METER_CHANGES(Role.READ, Layout.OPTIONS, 1, 8),
   METER_DELETE(Role.WRITE, Layout.KEY_AND_VERSION, 2, 2),
   METER_VERSION(Role.READ, Layout.KEYS, 1, 1),
   METER_RESET(Role.WRITE, Layout.KEY_AND_VERSION, 2, 2),
@@ -138,12 +139,15 @@ enum Command {
    * listing declares its first argument, because redis-py refuses an unknown command without a key.
    */
   int getRoutingPosition() {
-    return layout != Layout.OPTIONS
-            || this == METER_SCAN
-            || this == METER_SILENT
-            || this == METER_SILENTCOUNT
-        ? 1
-        : 0;
+    return layout != Layout.OPTIONS || isListing() ? 1 : 0;
+  }
+
+  /** Returns whether the command is a page or a count of the keys of many replica sets. */
+  boolean isListing() {
+    return this == METER_SCAN
+        || this == METER_SILENT
+        || this == METER_SILENTCOUNT
+        || this == METER_CHANGES;
   }
 
   /** Throws {@link IllegalArgumentException} unless this many arguments may follow the name. */

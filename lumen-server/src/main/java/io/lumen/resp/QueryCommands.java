@@ -36,6 +36,7 @@ final class QueryCommands {
     return switch (command) {
       case METER_LOCATE -> startLocate(arguments, backend);
       case METER_SILENTCOUNT -> startSilentCount(arguments, backend);
+      case METER_CHANGES -> ChangesCommand.start(arguments, backend);
       case DBSIZE -> backend.countKeys().thenApply(count -> writer -> writer.writeInteger(count));
       default -> startScan(command, arguments, backend, maxResultBytes);
     };
@@ -86,7 +87,7 @@ final class QueryCommands {
         (prefix, count) -> writer.writeArrayHeader(2).writeBulk(prefix).writeInteger(count));
   }
 
-  private static IllegalArgumentException refuseOption(Arguments arguments, int index) {
+  static IllegalArgumentException refuseOption(Arguments arguments, int index) {
     return new IllegalArgumentException(
         "syntax error: unknown option '%s'".formatted(arguments.abbreviate(index)));
   }

@@ -346,10 +346,7 @@ final class RespConnection extends ChannelInboundHandlerAdapter {
     try {
       if (command == Command.METER_LOCATE || command == Command.DBSIZE) {
         return startQuery(command, 1);
-      } else if (command == Command.SCAN
-          || command == Command.METER_SCAN
-          || command == Command.METER_SILENT
-          || command == Command.METER_SILENTCOUNT) {
+      } else if (command == Command.SCAN || command.isListing()) {
         return startQuery(command, Limits.MAX_REQUEST_RECORDS);
       }
       session.execute(command, parser.getArguments());

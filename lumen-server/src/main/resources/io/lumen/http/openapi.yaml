@@ -86,6 +86,70 @@ paths:
         "200": {$ref: "#/components/responses/Acknowledged"}
         "409": {$ref: "#/components/responses/Conflict"}
         default: {$ref: "#/components/responses/Failure"}
+  /v1/meters:changes:
+    post:
+      operationId: readChanges
+      summary: Read one page of the change feed
+      description: A cursor is valid on any node, with the same match and partitions.
+      parameters:
+        - {name: match, in: query, description: A glob for the keys., schema: {type: string, default: "*"}}
+        - {name: count, in: query, schema: {type: integer, minimum: 1, default: 1000}}
+        - {name: first_partition, in: query, schema: {type: integer, default: 0}}
+        - {name: last_partition, in: query, schema: {type: integer, default: 16383}}
+      requestBody:
+        description: The cursor of the previous page, or 0.
+        required: true
+        content:
+          text/plain:
+            schema: {type: string}
+      responses:
+        "200":
+          description: A page. A deleted or reset key has no value.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [cursor, round_ended, records]
+                properties:
+                  cursor: {type: string}
+                  round_ended: {type: boolean}
+                  records:
+                    type: array
+                    items:
+                      type: object
+                      required: [version, time]
+                      properties:
+                        key: {type: string}
+                        key_base64: {type: string, format: byte}
+                        version: {$ref: "#/components/schemas/Version"}
+                        time: {$ref: "#/components/schemas/ReceiveTime"}
+                        value_base64: {type: string, format: byte}
+        "410":
+          description: The cursor is older than a recovery. Continue from the new one.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [error, cursor]
+                properties:
+                  error: {type: string}
+                  cursor: {type: string}
+        default: {$ref: "#/components/responses/Failure"}
+  /v1/meters:watchSilent:
+    get:
+      operationId: watchSilentMeters
+      summary: Stream events when meters go silent or return
+      description: Each connection begins with an event for every meter that is silent.
+      parameters:
+        - {name: seconds, in: query, required: true, schema: {type: integer, format: int64, minimum: 0}}
+        - {name: match, in: query, description: A glob for the keys., schema: {type: string, default: "*"}}
+      responses:
+        "200":
+          description: Server-sent events named silent, returned, removed, unknown, and error, which is the last.
+          content:
+            text/event-stream:
+              schema: {type: string}
+        default: {$ref: "#/components/responses/Failure"}
   /v1/meters:silentCount:
     get:
       operationId: countSilentMeters

@@ -4,12 +4,16 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
+import io.lumen.client.ChangePage;
 import io.lumen.client.Location;
 import io.lumen.client.LumenException;
 import io.lumen.client.Reading;
 import io.lumen.client.RecordList;
+import io.lumen.client.RecoveredException;
 import io.lumen.client.ScanPage;
+import io.lumen.feed.FeedFilter;
 import io.lumen.outage.PrefixCounts;
+import io.lumen.outage.SharedWatches;
 import io.lumen.outage.SilentQuery;
 import io.lumen.protocol.KeyVersion;
 import io.lumen.protocol.Outcome;
@@ -130,6 +134,18 @@ public final class FakeBackend implements Backend {
   @Override
   public CompletableFuture<Long> countKeys() {
     return defer(() -> (long) readingsByKey.size());
+  }
+
+  @Override
+  public SharedWatches.Viewer watchSilent(SilenceFilter filter) {
+    throw new UnsupportedOperationException();
+  }
+
+  /** Every cursor is older than a recovery. */
+  @Override
+  public CompletableFuture<ChangePage> readChanges(String cursor, FeedFilter filter, int count) {
+    return CompletableFuture.failedFuture(
+        new RecoveredException("after-" + cursor, List.of(filter.partitions())));
   }
 
   /** Every reading is silent. */
