@@ -35,6 +35,7 @@ final class SimulatedConnection implements Connection {
   private final SimulatedHost remoteHost;
   private final ArrayDeque<Segment> segments = new ArrayDeque<>();
   private final List<ByteBuffer> unflushedFrames = new ArrayList<>();
+  private final ArrayDeque<Runnable> pausedInput = new ArrayDeque<>();
   private @Nullable SimulatedConnection peer;
   private @Nullable ConnectionHandler handler;
   private long connectNanos;
@@ -50,6 +51,7 @@ final class SimulatedConnection implements Connection {
   /** The bytes of the frames that wait for this end's thread. */
   private long unreadBytes;
 
+  private boolean isInputPaused;
   private boolean isAwaitingFlush;
   private boolean isTransmissionScheduled;
   private boolean isOutputShutDown;
@@ -106,6 +108,28 @@ final class SimulatedConnection implements Connection {
     }
     unflushedFrames.clear();
     unflushedBytes = 0;
+  }
+
+  @Override
+  public void setInputPaused(boolean isPaused) {
+    isInputPaused = isPaused;
+    if (!isPaused && !pausedInput.isEmpty()) {
+      simulation.schedule(0, this::dispatchPausedInput);
+    }
+  }
+
+  private void dispatchPausedInput() {
+    while (!isInputPaused && !pausedInput.isEmpty()) {
+      thread.dispatchInput(this, pausedInput.remove());
+    }
+  }
+
+  private void deliverInput(Runnable input) {
+    if (isInputPaused || !pausedInput.isEmpty()) {
+      pausedInput.add(input);
+    } else {
+      thread.dispatchInput(this, input);
+    }
   }
 
   @Override
@@ -244,7 +268,7 @@ final class SimulatedConnection implements Connection {
       }
     } else if (bytes == null) {
       segments.remove();
-      receiver.thread.dispatchInput(receiver, () -> receiver.closeWithReason("Closed by the peer"));
+      receiver.deliverInput(() -> receiver.closeWithReason("Closed by the peer"));
     } else if (reserveSlice(segment.streamOffset() + bytes.capacity())) {
       receiver.lastInputNanos = simulation.getNanos();
       return false;
@@ -287,8 +311,7 @@ final class SimulatedConnection implements Connection {
         rule == null ? bytes : encodeFrame(rule.rewriteFrame(Frame.decode(bytes, 0)));
     receiver.unreadBytes += bytes.capacity();
     receiver.lastInputNanos = simulation.getNanos();
-    receiver.thread.dispatchInput(
-        receiver,
+    receiver.deliverInput(
         () -> {
           receiver.thread.consumeCpu(packetNanos + bytes.capacity() * CpuCosts.RECEIVED_BYTE_NANOS);
           receiver.unreadBytes -= bytes.capacity();

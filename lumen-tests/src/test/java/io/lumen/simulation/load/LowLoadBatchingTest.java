@@ -1,0 +1,58 @@
+package io.lumen.simulation.load;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.lumen.simulation.cluster.Gateway;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** At the fleet's load, nodes batch their commits within the latency limits. Times are virtual. */
+class LowLoadBatchingTest {
+  private static final double WRITE_RATE = 27_000;
+  private static final int RECORDS_PER_CALL = 27;
+
+  private final LoadScenario scenario = new LoadScenario(1, 3, RECORDS_PER_CALL);
+  private final LoadKeys keys = new LoadKeys(400_000, _ -> true);
+
+  private LoadStream startWriter(Gateway client) {
+    LoadStream writer = scenario.addStream("Writer", List.of(client), keys);
+    writer.setWriteRate(WRITE_RATE);
+    scenario.runUntilSecond(4);
+    return writer;
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void commitsAboutEveryTenMilliseconds(boolean isForwarded) {
+    LoadStream writer =
+        startWriter(
+            isForwarded
+                ? scenario.getCluster().addForwardingClient()
+                : scenario.addClients(1).getFirst());
+    long firstCommit = getCommit();
+
+    scenario.runUntilSecond(8);
+
+    assertThat((getCommit() - firstCommit) / 4).as("commits per second").isBetween(90L, 150L);
+    assertThat(writer.getStatistics(4, 8).getFailureCount()).isZero();
+    assertThat(writer.getStatistics(4, 8).getWriteLatencyMillis(99)).isLessThanOrEqualTo(20);
+  }
+
+  private long getCommit() {
+    return scenario.getNodes().getFirst().getContext().committer.getDurableCommit();
+  }
+
+  @Test
+  void answersReaderOnAnotherConnectionWithoutWaitingForCommit() {
+    LoadStream reader = scenario.addStream("Reader", scenario.addClients(1), keys, 1);
+    reader.setReadRate(200);
+    startWriter(scenario.addClients(1).getFirst());
+
+    scenario.runUntilSecond(8);
+
+    assertThat(reader.getStatistics(4, 8).getReadCount()).isPositive();
+    assertThat(reader.getStatistics(4, 8).getReadLatencyMillis(75)).isLessThan(3);
+  }
+}
