@@ -2,12 +2,7 @@ package io.lumen.backup;
 
 import java.io.IOException;
 import java.io.OutputStream;
-import java.nio.channels.Channels;
-import java.nio.channels.FileChannel;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
-import java.nio.file.StandardOpenOption;
 import org.jspecify.annotations.Nullable;
 
 /** Writes one export to a file or a stream. */
@@ -32,22 +27,7 @@ public final class Exporter {
    * replaced, only once the export is complete and durable.
    */
   public void exportToFile(Path file) throws IOException {
-    Path target = Files.exists(file) ? file.toRealPath() : file.toAbsolutePath();
-    Path directory = target.resolveSibling(".").toRealPath();
-    Path partial = Files.createTempFile(directory, target.getFileName() + ".", ".partial");
-    partial.toFile().deleteOnExit();
-    try {
-      try (FileChannel channel = FileChannel.open(partial, StandardOpenOption.WRITE)) {
-        exportTo(Channels.newOutputStream(channel));
-        channel.force(true);
-      }
-      Files.move(partial, target, StandardCopyOption.ATOMIC_MOVE);
-      try (FileChannel channel = FileChannel.open(directory)) {
-        channel.force(true);
-      }
-    } finally {
-      Files.deleteIfExists(partial);
-    }
+    AtomicFiles.replaceFile(file, this::exportTo);
   }
 
   /** Exports to a stream, and does not close it. */

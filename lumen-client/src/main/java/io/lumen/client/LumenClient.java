@@ -95,6 +95,16 @@ public final class LumenClient implements AutoCloseable {
   }
 
   /**
+   * Returns the newest ring that this client knows.
+   *
+   * @hidden
+   */
+  @SuppressWarnings("InvalidBlockTag") // Error Prone does not know the standard hidden tag.
+  public Ring getRing() {
+    return submitter.getRing();
+  }
+
+  /**
    * Returns the ID of the cluster, which never changes for one client.
    *
    * @hidden

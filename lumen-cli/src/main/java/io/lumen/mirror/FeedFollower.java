@@ -1,0 +1,154 @@
+package io.lumen.mirror;
+
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import io.lumen.client.ChangePage;
+import io.lumen.client.LumenClient;
+import io.lumen.client.LumenException;
+import io.lumen.client.RecordList;
+import io.lumen.client.RecoveredException;
+import io.lumen.feed.ChangeRequest;
+import io.lumen.ring.PartitionRange;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorCompletionService;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicReferenceArray;
+import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Follows the whole change feed, with a thread for each range of partitions, until the consumer or
+ * the cluster refuses. It retries while partitions are unavailable.
+ *
+ * <p>Invariant: a cursor is stored only after the consumer has processed every page before it.
+ */
+public final class FeedFollower {
+  private static final int PAGE_COUNT = ChangeRequest.MAX_COUNT;
+  private static final Duration SAVE_INTERVAL = Duration.ofSeconds(1);
+  private static final Duration RETRY_DELAY = Duration.ofMillis(500);
+
+  /** It is called from several threads, but for one key from only one. */
+  @FunctionalInterface
+  public interface PageConsumer {
+    /** Returns when the records are processed. An exception ends the follower. */
+    void processRecords(RecordList records) throws InterruptedException;
+  }
+
+  /** {@code interval} is the shortest time between the starts of two rounds. */
+  public record Settings(String pattern, Duration interval, @Nullable Path cursorFile) {}
+
+  private final LumenClient source;
+  private final Settings settings;
+  private final FeedProgress.@Nullable Target target;
+  private final AtomicReferenceArray<FeedProgress.Part> parts;
+  private final Warnings warnings;
+
+  public FeedFollower(
+      LumenClient source, Settings settings, FeedProgress start, Warnings warnings) {
+    this.source = source;
+    this.settings = settings;
+    this.warnings = warnings;
+    target = start.target();
+    parts = new AtomicReferenceArray<>(start.parts().toArray(FeedProgress.Part[]::new));
+  }
+
+  /** Callable from any thread. */
+  public FeedProgress getProgress() {
+    return new FeedProgress(
+        IntStream.range(0, parts.length()).mapToObj(parts::get).toList(), target);
+  }
+
+  /** Returns when {@code isEnded} is true, which it checks every second. */
+  @SuppressWarnings("FutureReturnValueIgnored") // The completion service has the futures.
+  public void followFeed(PageConsumer consumer, BooleanSupplier isEnded)
+      throws IOException, InterruptedException {
+    FeedProgress saved = saveProgress(null);
+    try (ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
+      var endedParts = new ExecutorCompletionService<Void>(threads);
+      try {
+        IntStream.range(0, parts.length())
+            .forEach(index -> endedParts.submit(() -> followPart(index, consumer)));
+        while (!isEnded.getAsBoolean()) {
+          Future<Void> failed = endedParts.poll(SAVE_INTERVAL.toNanos(), NANOSECONDS);
+          saved = saveProgress(saved);
+          if (failed != null) {
+            throw new CompletionException(failed.exceptionNow());
+          }
+        }
+      } finally {
+        threads.shutdownNow();
+      }
+    }
+  }
+
+  private FeedProgress saveProgress(@Nullable FeedProgress saved) throws IOException {
+    FeedProgress progress = getProgress();
+    if (settings.cursorFile() != null && !progress.equals(saved)) {
+      progress.writeFile(settings.cursorFile());
+    }
+    return progress;
+  }
+
+  private Void followPart(int index, PageConsumer consumer) throws InterruptedException {
+    int size = LumenClient.PARTITION_COUNT / parts.length();
+    var partitions = new PartitionRange(index * size, (index + 1) * size - 1);
+    while (true) {
+      long startNanos = System.nanoTime();
+      try {
+        followRound(index, partitions, consumer);
+        Thread.sleep(settings.interval().minusNanos(System.nanoTime() - startNanos));
+      } catch (RecoveredException e) {
+        warnings.warn(
+            "A recovery may have lowered versions in the source; listing its partitions again");
+        parts.set(index, new FeedProgress.Part(e.getCursor(), 0, parts.get(index).coveredMillis()));
+      } catch (LumenException e) {
+        warnings.warn("Retrying a page of the feed: " + e.getOutcome());
+        Thread.sleep(RETRY_DELAY);
+      }
+    }
+  }
+
+  /** The next page is read while the consumer processes one. */
+  private void followRound(int index, PartitionRange partitions, PageConsumer consumer)
+      throws InterruptedException {
+    FeedProgress.Part first = parts.get(index);
+    long startMillis =
+        first.roundStartMillis() != 0 ? first.roundStartMillis() : System.currentTimeMillis();
+    CompletableFuture<ChangePage> next = requestPage(first.cursor(), partitions);
+    while (true) {
+      ChangePage page = awaitPage(next);
+      if (!page.isRoundEnded()) {
+        next = requestPage(page.cursor(), partitions);
+      }
+      if (page.records().size() > 0) {
+        consumer.processRecords(page.records());
+      }
+      if (page.isRoundEnded()) {
+        parts.set(index, new FeedProgress.Part(page.cursor(), 0, startMillis));
+        return;
+      }
+      parts.set(index, new FeedProgress.Part(page.cursor(), startMillis, first.coveredMillis()));
+    }
+  }
+
+  private CompletableFuture<ChangePage> requestPage(String cursor, PartitionRange partitions) {
+    return source.pollChangesAsync(cursor, partitions, settings.pattern(), PAGE_COUNT);
+  }
+
+  private static ChangePage awaitPage(CompletableFuture<ChangePage> page)
+      throws InterruptedException {
+    try {
+      return page.get();
+    } catch (ExecutionException e) {
+      throw e.getCause() instanceof RuntimeException cause ? cause : new CompletionException(e);
+    }
+  }
+}

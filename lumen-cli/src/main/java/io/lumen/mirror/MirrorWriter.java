@@ -1,0 +1,127 @@
+package io.lumen.mirror;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
+import io.lumen.client.LumenClient;
+import io.lumen.client.LumenException;
+import io.lumen.client.RecordList;
+import io.lumen.protocol.Generations;
+import io.lumen.protocol.KeyVersion;
+import io.lumen.protocol.Outcome;
+import io.lumen.protocol.Records;
+import java.net.URLEncoder;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
+
+/**
+ * Merges pages of the feed into another cluster, with their versions and times. Thread-safe.
+ *
+ * <p>Invariant: it returns only when the target holds each version or a higher one, or another
+ * value of that version.
+ */
+final class MirrorWriter implements FeedFollower.PageConsumer {
+  private static final Duration RETRY_DELAY = Duration.ofMillis(500);
+
+  private final LumenClient target;
+  private final boolean trustsGenerations;
+  private final Warnings warnings;
+  private final LongAdder recordCount;
+  private final LongAdder conflictCount;
+
+  MirrorWriter(
+      LumenClient target,
+      boolean trustsGenerations,
+      Warnings warnings,
+      LongAdder recordCount,
+      LongAdder conflictCount) {
+    this.target = target;
+    this.trustsGenerations = trustsGenerations;
+    this.warnings = warnings;
+    this.recordCount = recordCount;
+    this.conflictCount = conflictCount;
+  }
+
+  @Override
+  public void processRecords(RecordList records) throws InterruptedException {
+    for (int index = 0; index < records.size(); index++) {
+      if (records.getReceiveTime(index) == 0) {
+        Records.setRestoredReceiveTime(records.getBuffer(), records.getOffset(index), 0);
+      }
+    }
+    RecordList remaining = records;
+    while (true) {
+      try {
+        remaining = writeRecords(remaining);
+      } catch (LumenException | IllegalArgumentException e) {
+        // The latter is a time or a generation that is ahead of this clock.
+        warnings.warn("Retrying writes to the target: " + e.getMessage());
+      }
+      if (remaining.size() == 0) {
+        recordCount.add(records.size());
+        return;
+      }
+      Thread.sleep(RETRY_DELAY);
+    }
+  }
+
+  /** Returns the records to write again. */
+  private RecordList writeRecords(RecordList records) {
+    checkOrder(records, index -> Generations.isCount(records.getGeneration(index)));
+    List<Outcome> outcomes = target.putVersions(records);
+    checkOrder(records, index -> outcomes.get(index) == Outcome.STALE_GENERATION);
+    var failed = new RecordList(0, 0);
+    for (int index = 0; index < records.size(); index++) {
+      switch (outcomes.get(index)) {
+        case SAVED, SUPERSEDED, STALE_GENERATION -> {}
+        case CONFLICT -> {
+          conflictCount.increment();
+          warnings.warn(
+              "CONFLICT: the target keeps another value: " + describeRecord(records, index));
+        }
+        case UNAVAILABLE, OVERLOADED, TIMEOUT -> {
+          if (failed.size() == 0) {
+            warnings.warn("Retrying writes to the target: " + outcomes.get(index));
+          }
+          failed.addRecord(records.getBuffer(), records.getOffset(index));
+        }
+      }
+    }
+    return failed;
+  }
+
+  /** Generations 1 to 31 count one cluster's resets, so they order no versions of two clusters. */
+  private void checkOrder(RecordList records, IntPredicate needsCheck) {
+    int[] indexes =
+        trustsGenerations
+            ? new int[0]
+            : IntStream.range(0, records.size()).filter(needsCheck).toArray();
+    if (indexes.length == 0) {
+      return;
+    }
+    var keys = new RecordList();
+    Arrays.stream(indexes).forEach(index -> keys.addKey(records.getKey(index)));
+    RecordList stored = target.getAll(keys);
+    for (int keyIndex = 0; keyIndex < indexes.length; keyIndex++) {
+      KeyVersion version = records.getVersion(indexes[keyIndex]);
+      KeyVersion storedVersion = stored.getVersion(keyIndex);
+      if (!storedVersion.equals(KeyVersion.NEVER_WRITTEN)
+          && !storedVersion.equals(version)
+          && Generations.isCount(Math.max(version.generation(), storedVersion.generation()))) {
+        throw new IllegalStateException(
+            "the order of two versions is unknown, because a generation from 1 to 31 counts one cluster's resets: %s, targetVersion=%s. Give the meter a time as its generation, or use --trust-generations if the target is a copy of the source"
+                .formatted(describeRecord(records, indexes[keyIndex]), storedVersion));
+      }
+    }
+  }
+
+  private static String describeRecord(RecordList records, int index) {
+    return "key=%s, version=%s"
+        .formatted(
+            URLEncoder.encode(new String(records.getKey(index), ISO_8859_1), ISO_8859_1),
+            records.getVersion(index));
+  }
+}
