@@ -11,10 +11,23 @@ public final class GlobPattern {
 
   private final byte[] pattern;
 
+  /** The index after the last star, or 0, and the number of key bytes that match from there. */
+  private final int suffixIndex;
+
+  private final int suffixLength;
+
   /** Throws {@link IllegalArgumentException} if {@code pattern} is longer than the longest key. */
   public GlobPattern(byte[] pattern) {
     checkLength(pattern);
     this.pattern = pattern;
+    int start = 0;
+    int length = 0;
+    for (int index = 0; index < pattern.length; index = Math.abs(matchByte(index, (byte) 0))) {
+      start = pattern[index] == '*' ? index + 1 : start;
+      length = pattern[index] == '*' ? 0 : length + 1;
+    }
+    suffixIndex = start;
+    suffixLength = length;
   }
 
   /** Throws as the constructor does. */
@@ -34,18 +47,21 @@ public final class GlobPattern {
   public boolean matches(byte[] key) {
     int patternIndex = 0;
     int keyIndex = 0;
-    // Only the last star is ever retried, with one more byte of the key.
+    // Only the latest star is ever retried, with one more byte of the key.
     int retryPatternIndex = MISMATCH;
     int retryKeyIndex = 0;
     while (keyIndex < key.length || patternIndex < pattern.length) {
       if (patternIndex < pattern.length && pattern[patternIndex] == '*') {
         retryPatternIndex = ++patternIndex;
+        if (patternIndex == suffixIndex) {
+          return key.length - keyIndex >= suffixLength && matchesSuffix(key);
+        }
         retryKeyIndex = keyIndex;
         continue;
       }
       boolean hasBoth = patternIndex < pattern.length && keyIndex < key.length;
       patternIndex = hasBoth ? matchByte(patternIndex, key[keyIndex++]) : MISMATCH;
-      if (patternIndex == MISMATCH) {
+      if (patternIndex < 0) {
         if (retryPatternIndex == MISMATCH || retryKeyIndex == key.length) {
           return false;
         }
@@ -56,13 +72,21 @@ public final class GlobPattern {
     return true;
   }
 
-  /** Returns the index after the pattern element at {@code index}, or {@link #MISMATCH}. */
+  private boolean matchesSuffix(byte[] key) {
+    int index = suffixIndex;
+    for (int keyIndex = key.length - suffixLength; keyIndex < key.length && index > 0; keyIndex++) {
+      index = matchByte(index, key[keyIndex]);
+    }
+    return index > 0;
+  }
+
+  /** Returns the index after the pattern element at {@code index}, negated on a mismatch. */
   private int matchByte(int index, byte actual) {
     if (pattern[index] == '[') {
       return matchClass(index + 1, Byte.toUnsignedInt(actual));
     }
     int literalIndex = skipEscape(index);
-    return pattern[index] == '?' || pattern[literalIndex] == actual ? literalIndex + 1 : MISMATCH;
+    return (pattern[index] == '?' || pattern[literalIndex] == actual ? 1 : -1) * (literalIndex + 1);
   }
 
   private int matchClass(int start, int actual) {
@@ -79,7 +103,7 @@ public final class GlobPattern {
       }
       isMember |= actual >= Math.min(first, last) && actual <= Math.max(first, last);
     }
-    return isMember == isNegated ? MISMATCH : Math.min(index + 1, pattern.length);
+    return (isMember == isNegated ? -1 : 1) * Math.min(index + 1, pattern.length);
   }
 
   private int skipEscape(int index) {

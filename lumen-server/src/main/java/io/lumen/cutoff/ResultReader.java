@@ -18,7 +18,6 @@ import io.lumen.storage.LookupVisitor;
 import io.lumen.storage.NativeRecordBatch;
 import io.lumen.storage.RecordVisitor;
 import java.nio.ByteBuffer;
-import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,8 +32,6 @@ final class ResultReader {
 
   /** Bounds the time for which a page with few matching keys holds the event loop. */
   private static final int MAX_SCANNED_RECORDS = 16_384;
-
-  private static final byte[] ANY_KEY = {'*'};
 
   private final NodeContext context;
   private final LocalCutoffs cutoffs;
@@ -140,13 +137,13 @@ final class ResultReader {
 
   private final class ScanFilter implements RecordVisitor {
     final CutoffScan scan;
-    final @Nullable GlobPattern pattern;
+    final GlobPattern pattern;
     int scannedCount;
     int matchCount;
 
     ScanFilter(CutoffScan scan) {
       this.scan = scan;
-      pattern = Arrays.equals(scan.pattern(), ANY_KEY) ? null : new GlobPattern(scan.pattern());
+      pattern = new GlobPattern(scan.pattern());
     }
 
     boolean isPageFull() {
@@ -165,7 +162,7 @@ final class ResultReader {
     public void visit(ByteBuffer buffer, int offset, long commit) {
       scannedCount++;
       if ((scan.isExport() || !Records.isTombstone(buffer, offset))
-          && (pattern == null || pattern.matches(Records.copyKey(buffer, offset)))) {
+          && pattern.matchesRecord(buffer, offset)) {
         Records.appendCopy(output, buffer, offset);
         matchCount++;
       }
