@@ -1,6 +1,6 @@
 # A busy Java client: more threads, or forwarding
 
-Status: current.
+Status: current, except for the thresholds and the division of writes, which [write-order](write-order.md) replaces.
 
 A direct client sends three copies through one I/O thread. Sharded clients failed 10.7 M requests at three times the
 fleet's load, and 64 KiB values were a third as fast as in 0.1.0. Both remedies were built. Each starts when the thread is

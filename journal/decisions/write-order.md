@@ -45,4 +45,36 @@ Each I/O thread owns a range of key hashes, and a client with one thread looks a
 
 ## Measurements
 
-MEASUREMENTS
+1 M writes/s on 3 M meters with TLS and rotating pauses, for 15 s after 40 or 45 s. Three nodes and three clients shared 8 CPUs of a Zen 4 VM, with the log in memory.
+Other jobs used the other 24 CPUs and the same cache, so **one build's figures vary by up to a factor of two**; the commit time shows how busy the machine was. The rows are in the order of the runs.
+
+    lumen-experiments/scripts/with_ram_disk lumen-experiments/scripts/compare_builds 2 \
+        standard:1000000:--meters=3000000:--warmup=45:--duration=15 BASELINE BUILD
+
+| Build | Commit, ms | Client cores | Write p50, ms | Write and read p99 in the pauses, ms | Thousands of writes per server CPU-second |
+|---|--:|--:|--:|---|--:|
+| 358eb0c | 2.8 | 3.67 | 24.6 | 169; 140 | 471 |
+| Order, table and threads | 1.4 | 2.63 | 10.5 | 22; 22 | 456 |
+| The commit before the new order | 3.3 | 3.76 | 26.1 | 138; 173 | 410 |
+| Order and table only | 3.6 | 3.93 | 28.2 | 65; 42 | 351 |
+| Order, table and threads | 2.6 | 2.76 | 16.6 | 58; 32 | 401 |
+| 358eb0c | 3.2 | 4.02 | 33.0 | 43; 34 | 431 |
+| 358eb0c | 2.3 | 4.02 | 25.2 | 37; 30 | 460 |
+| Final | 1.1 | 2.42 | 8.8 | 18; 11 | 509 |
+| 358eb0c | 1.2 | 3.25 | 14.9 | 22; 13 | 507 |
+| Final | 2.1 | 2.81 | 14.1 | 28; 15 | 430 |
+
+Adjacent runs give 0.72, 0.69, 0.60 and 0.86 times the client CPU, and 0.43, 0.50, 0.35 and 0.94 times the p50. The goals were 0.6 and 0.55. Runs with similar commit times give 0.70 to 0.74, and 0.56 to 0.59.
+The builds also have other changes of the nodes. The final one adds one copy for adjacent records, and no partition hash in a ring with one replica set; their own gain is not resolved.
+
+- **Order and table alone showed no gain** in their one run, in which the processes used 6.8 of the 8 CPUs. The threads without the new order were not run.
+- **The guess that fewer threads and packets would lower the servers' CPU was not confirmed.** The ratio is 0.85 to 1.11.
+
+A profile before the last two changes, in ns per write, with one I/O thread for each client:
+
+| Load generator and its calls | TLS output; kernel send | Waiting and receiving | Routing and batches | Ordering | Copies into frames | Reads | JIT; the rest | Total |
+|--:|--:|--:|--:|--:|--:|--:|--:|--:|
+| 880 | 300; 350 | 170 | 180 | 240 | 160 | 130 | 80; 220 | 2,710 |
+
+The first three columns, 1,700 ns, do not depend on the router, and the goal allows about 2,100. Next would be routing whole runs of records, and encrypting from the request's buffer.
+In an earlier profile, ordering took about 370. The steps between were a queue instead of a hash set for changed chains, a direct `KeyVersion.compareTo`, vectorized value comparisons and a prefetch loop in the table; they were not measured apart.
