@@ -55,12 +55,6 @@ public final class Link {
 
   private static final long MIN_PACED_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(25);
 
-  /** With a check each second, a dead link is replaced before its requests are UNAVAILABLE. */
-  private static final long MIN_EXPECTED_SILENCE_NANOS = TimeUnit.MILLISECONDS.toNanos(1500);
-
-  private static final int SILENCE_PER_HANDSHAKE_TIME = 4;
-  private static final int SILENCE_PER_SEND_INTERVAL = 16;
-
   private static final long MAX_SILENCE_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
 
   private final Scheduler scheduler;
@@ -161,38 +155,6 @@ public final class Link {
   /** Returns whether the node's send interval shows that it lacks CPU for its senders. */
   boolean isPaced() {
     return getSendIntervalNanos() >= MIN_PACED_INTERVAL_NANOS;
-  }
-
-  /**
-   * Returns whether the node is answering, but had a queue of handshakes and still lacks CPU. Its
-   * co-replicas then probably do too, and further links to them would make that worse.
-   */
-  public boolean isNodeShortOfCpu(long nowNanos) {
-    return isPaced()
-        && handshakeNanos >= LATE_HANDSHAKE_NANOS / 2
-        && getSilenceNanos(nowNanos) < getExpectedSilenceNanos();
-  }
-
-  /**
-   * Returns the silence that a working connection may have. A node whose handshake was slow, or
-   * that grants a long send interval, is distant or CPU-bound.
-   */
-  long getExpectedSilenceNanos() {
-    return Math.max(
-        MIN_EXPECTED_SILENCE_NANOS,
-        Math.max(
-            SILENCE_PER_HANDSHAKE_TIME * handshakeNanos,
-            SILENCE_PER_SEND_INTERVAL * getSendIntervalNanos()));
-  }
-
-  /**
-   * Ends an attempt to connect that no call waits for, without counting it as a failure. The node
-   * skips it if it is still in its backlog.
-   */
-  public void cancelHandshake() {
-    if (!isEstablished() && !hasDeferredCalls()) {
-      closeSessions();
-    }
   }
 
   /** Leaves out the requests that a relay has answered in part. */

@@ -49,17 +49,14 @@ public final class LinkPool {
     return links.computeIfAbsent(diskId, unused -> new Link(scheduler, network, owner, diskId));
   }
 
-  /** Returns the link to a disk if it is established, or else null. */
-  public @Nullable Link findEstablishedLink(long diskId) {
+  /** Returns the link to a disk if a request on it needs no further handshake, or else null. */
+  public @Nullable Link findOpenLink(long diskId) {
     Link link = links.get(diskId);
-    return link != null && link.isEstablished() ? link : null;
-  }
-
-  /** Returns whether no link is established, and one is in its first attempt to connect. */
-  public boolean isAwaitingFirstLink(long nowNanos) {
-    return links.values().stream().noneMatch(Link::isEstablished)
-        && links.values().stream()
-            .anyMatch(it -> !it.hasFailed() && it.getConnectingNanos(nowNanos) >= 0);
+    return link != null
+            && (link.isEstablished()
+                || (!link.hasFailed() && link.getConnectingNanos(scheduler.getNanos()) >= 0))
+        ? link
+        : null;
   }
 
   /** See {@link LinkOwner#areAllPathsDelayed}. */

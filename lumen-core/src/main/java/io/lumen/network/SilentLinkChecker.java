@@ -24,6 +24,15 @@ import java.util.Set;
  * link; it then has at most one for each link.
  */
 final class SilentLinkChecker {
+  /** With a call each second, a link is replaced before its requests are refused as UNAVAILABLE. */
+  private static final long MIN_SILENCE_NANOS = MILLISECONDS.toNanos(1500);
+
+  /** A node whose handshake was slow is distant or CPU-bound, and may be silent for longer. */
+  private static final int SILENCE_PER_HANDSHAKE_TIME = 4;
+
+  /** So may a node that grants a long send interval, which shows that it lacks CPU. */
+  private static final int SILENCE_PER_SEND_INTERVAL = 16;
+
   private static final long PERIOD_NANOS = SECONDS.toNanos(30);
   private static final long CHECK_TIMEOUT_NANOS = SECONDS.toNanos(1);
   private static final long MIN_GRACE_NANOS = MILLISECONDS.toNanos(50);
@@ -66,8 +75,12 @@ final class SilentLinkChecker {
   }
 
   private static boolean isSilent(Link link, LinkSession session, long nowNanos) {
+    long expectedNanos =
+        Math.max(
+            SILENCE_PER_HANDSHAKE_TIME * link.getHandshakeNanos(),
+            SILENCE_PER_SEND_INTERVAL * link.getSendIntervalNanos());
     return Math.min(link.getSilenceNanos(nowNanos), getInputIdleNanos(session))
-        > link.getExpectedSilenceNanos();
+        > Math.max(MIN_SILENCE_NANOS, expectedNanos);
   }
 
   /** Sends the request of the link's unanswered keepalive on a second connection. */

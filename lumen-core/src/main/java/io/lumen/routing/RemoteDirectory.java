@@ -243,15 +243,7 @@ public final class RemoteDirectory implements Directory, LinkOwner {
     }
     scheduleHedgeTick();
     pendingSources.forEach(source -> source.link().expire(nowNanos));
-    if (nowNanos - hedgeNanos < 0) {
-      return;
-    } else if (!pendingSources.isEmpty()
-        && routerLinks != null
-        && routerLinks.isAwaitingFirstLink(nowNanos)) {
-      // That link will carry the hedge sooner than a connection that queues behind it.
-      hedgeNanos = nowNanos + HEDGE_DELAY_NANOS;
-      scheduleHedgeTick();
-    } else {
+    if (nowNanos - hedgeNanos >= 0) {
       pollNextAddress();
     }
   }
@@ -295,7 +287,7 @@ public final class RemoteDirectory implements Directory, LinkOwner {
     Map<Address, Link> linksByAddress = new HashMap<>();
     endpoints.forEach(
         (diskId, endpoint) -> {
-          Link link = routerLinks == null ? null : routerLinks.findEstablishedLink(diskId);
+          Link link = routerLinks == null ? null : routerLinks.findOpenLink(diskId);
           if (link != null) {
             linksByAddress.put(endpoint.address(), link);
           }

@@ -3,6 +3,7 @@ package io.lumen.transport;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.lumen.access.Port;
+import io.lumen.network.Link;
 import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.channel.epoll.EpollTcpInfo;
 
@@ -31,6 +32,9 @@ final class BacklogFilter {
 
   private static final long WINDOW_NANOS = MILLISECONDS.toNanos(500);
 
+  /** The timeout of a link is known. */
+  private static final long MAX_PEER_WAIT_NANOS = Link.REQUEST_TIMEOUT_NANOS / 10 * 9;
+
   private long windowEndNanos = Long.MIN_VALUE;
   private int abandonedCount;
 
@@ -41,10 +45,11 @@ final class BacklogFilter {
   boolean shouldSkip(Port port, EpollSocketChannel channel, long nowNanos) {
     EpollTcpInfo info = channel.tcpInfo();
     boolean isAbandoned = info.state() != TCP_ESTABLISHED;
+    long waitNanos = MILLISECONDS.toNanos(info.lastDataRecv());
     // On the peer port, the kernel probes during a pause would look like clients that timed out.
     return port == Port.PEER
-        ? isAbandoned
-        : shouldSkip(isAbandoned, MILLISECONDS.toNanos(info.lastDataRecv()), nowNanos);
+        ? isAbandoned || waitNanos > MAX_PEER_WAIT_NANOS
+        : shouldSkip(isAbandoned, waitNanos, nowNanos);
   }
 
   boolean shouldSkip(boolean isAbandoned, long waitNanos, long nowNanos) {

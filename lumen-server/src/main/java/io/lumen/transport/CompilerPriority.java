@@ -7,7 +7,9 @@ import java.io.IOException;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.List;
 import java.util.concurrent.Executors;
 import org.slf4j.LoggerFactory;
 
@@ -25,88 +27,88 @@ public final class CompilerPriority {
 
   private static final int NICE_VALUE = 10;
   private static final double MIN_BUSY_UTILIZATION = 0.1;
-  private static final Path TASK_DIRECTORY = Path.of("/proc/self/task");
 
-  private final int compilerThreadId;
+  private final ThreadLoadSampler sampler;
   private double compilerUtilization;
-  private boolean isConfined;
 
-  private CompilerPriority(int compilerThreadId) {
-    this.compilerThreadId = compilerThreadId;
+  /** The directories of the threads that the last update has confined to one CPU. */
+  private List<Path> confinedThreads = List.of();
+
+  /** The JVM adds and ends further compiler threads, but keeps the first. */
+  private CompilerPriority(Path firstCompilerThread) {
+    sampler =
+        new ThreadLoadSampler(
+            firstCompilerThread.resolve("schedstat"),
+            (utilization, _) -> compilerUtilization = utilization);
   }
 
   /** Does nothing in a JVM without C2. */
   @SuppressWarnings("FutureReturnValueIgnored") // The task runs until the process ends.
   public static void startMonitoring() {
-    int threadId;
     try {
-      threadId = findCompilerThread();
+      for (Path thread : listOtherThreads()) {
+        if (isCompiler(thread)) {
+          if (Runtime.getRuntime().availableProcessors() == 1) {
+            Libc.setNiceValue(parseThreadId(thread), NICE_VALUE);
+          }
+          Executors.newSingleThreadScheduledExecutor(
+                  Thread.ofPlatform().name("lumen-compiler-priority").daemon().factory())
+              .scheduleWithFixedDelay(new CompilerPriority(thread)::updateAffinity, 0, 1, SECONDS);
+          return;
+        }
+      }
     } catch (IOException e) {
       LoggerFactory.getLogger(CompilerPriority.class)
           .warn("Cannot lower the compiler's priority, so the start is slower: {}", e.toString());
-      return;
     }
-    if (threadId == 0) {
-      return;
-    }
-    var priority = new CompilerPriority(threadId);
-    if (Runtime.getRuntime().availableProcessors() == 1) {
-      priority.lowerPriority();
-    }
-    var sampler =
-        new ThreadLoadSampler(
-            TASK_DIRECTORY.resolve(threadId + "/schedstat"),
-            (utilization, _) -> priority.compilerUtilization = utilization);
-    Executors.newSingleThreadScheduledExecutor(
-            Thread.ofPlatform().name("lumen-compiler-priority").daemon().factory())
-        .scheduleWithFixedDelay(() -> priority.updateAffinity(sampler), 0, 1, SECONDS);
   }
 
-  private void lowerPriority() {
-    Libc.setNiceValue(compilerThreadId, NICE_VALUE);
-  }
-
-  private void updateAffinity(ThreadLoadSampler sampler) {
+  private void updateAffinity() {
     compilerUtilization = 0;
     sampler.sampleLoad(System.nanoTime());
     try {
-      boolean mustConfine =
-          compilerUtilization >= MIN_BUSY_UTILIZATION && CpuQuota.readCpuCount(Path.of("/")) < 1;
-      if (mustConfine) {
-        lowerPriority();
-        var cpus = new BitSet();
-        cpus.set(Libc.getCurrentCpu());
-        setAffinityOfOtherThreads(cpus);
-      } else if (isConfined) {
-        setAffinityOfOtherThreads(Libc.getOwnAffinity());
+      if (compilerUtilization >= MIN_BUSY_UTILIZATION && CpuQuota.readCpuCount(Path.of("/")) < 1) {
+        confineThreads();
+      } else if (!confinedThreads.isEmpty()) {
+        setAffinity(listOtherThreads(), Libc.getOwnAffinity());
+        confinedThreads = List.of();
       }
-      isConfined = mustConfine;
-    } catch (IOException noFreeDescriptor) {
+    } catch (IOException endedThreadOrNoFreeDescriptor) {
       // The next update repeats it.
     }
   }
 
-  private static void setAffinityOfOtherThreads(BitSet cpus) throws IOException {
-    Path ownName = Files.readSymbolicLink(Path.of("/proc/thread-self")).getFileName();
-    try (DirectoryStream<Path> threads = Files.newDirectoryStream(TASK_DIRECTORY)) {
-      for (Path thread : threads) {
-        if (!thread.getFileName().equals(ownName)) {
-          Libc.setAffinity(parseThreadId(thread), cpus);
-        }
+  private void confineThreads() throws IOException {
+    List<Path> threads = listOtherThreads();
+    for (Path thread : threads) {
+      if (!confinedThreads.contains(thread) && isCompiler(thread)) {
+        Libc.setNiceValue(parseThreadId(thread), NICE_VALUE);
       }
     }
+    var cpus = new BitSet();
+    cpus.set(Libc.getCurrentCpu());
+    setAffinity(threads, cpus);
+    confinedThreads = threads;
   }
 
-  /** Returns the first C2 thread, or 0. With one CPU, the JVM starts no other. */
-  private static int findCompilerThread() throws IOException {
-    try (DirectoryStream<Path> threads = Files.newDirectoryStream(TASK_DIRECTORY)) {
-      for (Path thread : threads) {
-        if (Files.readString(thread.resolve("comm")).startsWith(C2_THREAD_NAME_PREFIX)) {
-          return parseThreadId(thread);
-        }
-      }
+  private static void setAffinity(List<Path> threads, BitSet cpus) {
+    threads.forEach(thread -> Libc.setAffinity(parseThreadId(thread), cpus));
+  }
+
+  /** Returns the directories of all threads but the calling one, the oldest first. */
+  private static List<Path> listOtherThreads() throws IOException {
+    Path ownName = Files.readSymbolicLink(Path.of("/proc/thread-self")).getFileName();
+    List<Path> threads = new ArrayList<>();
+    try (DirectoryStream<Path> entries =
+        Files.newDirectoryStream(
+            Path.of("/proc/self/task"), it -> !it.getFileName().equals(ownName))) {
+      entries.forEach(threads::add);
     }
-    return 0;
+    return threads;
+  }
+
+  private static boolean isCompiler(Path thread) throws IOException {
+    return Files.readString(thread.resolve("comm")).startsWith(C2_THREAD_NAME_PREFIX);
   }
 
   private static int parseThreadId(Path thread) {

@@ -15,7 +15,6 @@ import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
-import io.netty.channel.ServerChannelRecvByteBufAllocator;
 import io.netty.channel.epoll.EpollServerSocketChannel;
 import io.netty.channel.epoll.EpollSocketChannel;
 import java.io.IOException;
@@ -28,12 +27,6 @@ import java.util.function.Consumer;
  */
 @SuppressWarnings("FutureReturnValueIgnored") // A failed write or close ends the connection.
 public final class TcpListeners {
-  /**
-   * The handshakes in progress take a step between so many new ones. The rest wait in the kernel's
-   * backlog, where their clients can still abandon them at no cost to the node.
-   */
-  private static final int ACCEPTS_PER_TURN = 2;
-
   private final EventLoop eventLoop;
   private final EventLoop handshakeLoop;
   private final Scheduler handshakeScheduler;
@@ -74,9 +67,6 @@ public final class TcpListeners {
             .group(handshakeLoop)
             .channelFactory(() -> listener)
             .option(ChannelOption.SO_REUSEADDR, true)
-            .option(
-                ChannelOption.RECVBUF_ALLOCATOR,
-                new ServerChannelRecvByteBufAllocator().maxMessagesPerRead(ACCEPTS_PER_TURN))
             // A client that closes its sending side, as netcat does, still gets its replies.
             .childOption(ChannelOption.ALLOW_HALF_CLOSURE, port != Port.PEER)
             .childHandler(
