@@ -35,6 +35,11 @@ class VersionCommandsTest {
   }
 
   @Test
+  void cursorBeforeARecoveryGetsTheNextCursor() {
+    assertThat(client.call("METER.CHANGES", "old")).isEqualTo("-RECOVERED after-old\r\n");
+  }
+
+  @Test
   void passesTheTimeOfEachReading() {
     assertThat(client.call("METER.PUTAT", "k", "7:1", "1700000000", "v")).isEqualTo("+SAVED\r\n");
     assertThat(
