@@ -7,11 +7,11 @@ import java.util.List;
 
 /**
  * Combines the progress of several pulls of one replica set into one fraction that grows evenly
- * with time. Only the first pull to reach a key transfers its record; the others list its version.
+ * with time. Only the first pull to reach a key transfers its record; the others only list it.
  */
 final class PassWeights {
-  /** The budget's cost of listing one record: its scan, and an entry with a typical key. */
-  private static final int LISTING_COST_BYTES = BackgroundBudget.SCAN_COST_BYTES + 32;
+  /** The budget's cost of listing one record: its scan, and its fingerprint. */
+  private static final int LISTING_COST_BYTES = BackgroundBudget.SCAN_COST_BYTES + Long.BYTES;
 
   private PassWeights() {}
 
