@@ -58,13 +58,12 @@ final class ChangeScan {
             from,
             to,
             afterCommit,
+            throughCommit,
             (int) Math.max(MIN_PAGE_RECORDS, maxRecords),
             maxPageBytes,
             (buffer, offset, commit) -> {
               costBytes += BackgroundBudget.SCAN_COST_BYTES;
-              if (commit <= throughCommit) {
-                visitor.visit(buffer, offset, commit);
-              }
+              visitor.visit(buffer, offset, commit);
             });
     long recordCount = store.countRecords(from, end);
     storedCount += recordCount;

@@ -30,16 +30,20 @@ final class Entries {
   }
 
   /**
-   * Accepts the records that a commit above {@code afterCommit} may have changed.
+   * Accepts the records whose last change may be above {@code afterCommit}, and at or below {@code
+   * throughCommit}, which must not exceed {@code openCommit}.
    *
    * @param lastCopiedCommit no copied record was changed by a later commit
    */
-  record ChangeFilter(long openCommit, long afterCommit, long lastCopiedCommit) {
+  record ChangeFilter(
+      long openCommit, long afterCommit, long throughCommit, long lastCopiedCommit) {
     /** Returns 1 to accept the entry, and otherwise 0. A branch would often be mispredicted. */
     int countMatch(long entry) {
       long skippedFlag = afterCommit >= lastCopiedCommit ? COPIED_FLAG : 0;
+      long age = getAge(entry, openCommit);
       long isMatch =
-          (getAge(entry, openCommit) - (openCommit - afterCommit))
+          (age - (openCommit - afterCommit))
+              & ((openCommit - throughCommit - age - 1) | -(entry & COPIED_FLAG))
               & (entry | -entry)
               & ((entry & skippedFlag) - 1);
       return (int) (isMatch >>> (Long.SIZE - 1));

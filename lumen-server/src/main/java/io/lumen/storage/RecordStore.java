@@ -480,7 +480,25 @@ public final class RecordStore implements AutoCloseable {
    */
   public long visitChanges(
       long from, long to, long afterCommit, int maxRecords, int maxBytes, RecordVisitor visitor) {
-    var filter = new ChangeFilter(log.getOpenCommit(), afterCommit, cleaner.getLastCopiedCommit());
+    return visitChanges(from, to, afterCommit, Long.MAX_VALUE, maxRecords, maxBytes, visitor);
+  }
+
+  /** The same without the records that a commit above {@code throughCommit} has changed again. */
+  public long visitChanges(
+      long from,
+      long to,
+      long afterCommit,
+      long throughCommit,
+      int maxRecords,
+      int maxBytes,
+      RecordVisitor visitor) {
+    long openCommit = log.getOpenCommit();
+    var filter =
+        new ChangeFilter(
+            openCommit,
+            afterCommit,
+            Math.min(throughCommit, openCommit),
+            cleaner.getLastCopiedCommit());
     return intervals.visitChanges(
         from, to, filter, getPendingCommit(), maxRecords, maxBytes, visitor);
   }

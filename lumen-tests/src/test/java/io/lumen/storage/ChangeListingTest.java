@@ -57,14 +57,25 @@ class ChangeListingTest {
   @Test
   void comparesCommitNumbersAcrossTheWrapAround() {
     long wrapCommit = 3L << 28;
-    var filter = new ChangeFilter(wrapCommit + 5, wrapCommit - 2, 0);
+    var filter = new ChangeFilter(wrapCommit + 5, wrapCommit - 2, wrapCommit + 5, 0);
 
     assertThat(filter.countMatch(Entries.create(1, wrapCommit - 2))).isZero();
     assertThat(filter.countMatch(Entries.create(1, wrapCommit - 1))).isOne();
     assertThat(filter.countMatch(Entries.create(1, wrapCommit + 5))).isOne();
     assertThat(filter.countMatch(Entries.NONE)).isZero();
-    assertThat(new ChangeFilter(wrapCommit, 7, 0).countMatch(Entries.create(1, wrapCommit - 9)))
+    assertThat(
+            new ChangeFilter(wrapCommit, 7, wrapCommit, 0)
+                .countMatch(Entries.create(1, wrapCommit - 9)))
         .isOne();
+  }
+
+  @Test
+  void upperBoundExcludesLaterChangesButNoCopiedRecord() {
+    var filter = new ChangeFilter(20, 5, 10, 8);
+
+    assertThat(filter.countMatch(Entries.create(1, 10))).isOne();
+    assertThat(filter.countMatch(Entries.create(1, 11))).isZero();
+    assertThat(filter.countMatch(Entries.markCopied(Entries.create(1, 7), 15))).isOne();
   }
 
   private static void assertListed(List<Version> expected, List<Version> listed) {
