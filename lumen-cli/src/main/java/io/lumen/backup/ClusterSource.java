@@ -7,6 +7,15 @@ import io.lumen.client.RecordList;
 import io.lumen.client.ScanPage;
 import io.lumen.protocol.Partitions;
 import io.lumen.ring.PartitionRange;
+import io.lumen.protocol.Positions;
+import io.lumen.protocol.Records;
+import io.lumen.routing.Router;
+import java.io.InterruptedIOException;
+import java.time.Instant;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.UnaryOperator;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
@@ -21,6 +30,8 @@ import java.util.stream.IntStream;
 public final class ClusterSource extends ExportSource implements AutoCloseable {
   private static final int RANGE_BITS = 7;
   private static final int RANGE_COUNT = 1 << RANGE_BITS;
+  private static final int RANGE_SIZE = Partitions.COUNT / RANGE_COUNT;
+  private static final long RANGE_END = -1;
   private static final int PAGE_RECORDS = 2000;
 
   /** One client's I/O thread handles about a million scanned records a second. */
@@ -28,12 +39,14 @@ public final class ClusterSource extends ExportSource implements AutoCloseable {
 
   private final List<LumenClient> clients = new ArrayList<>();
   private final Supplier<LumenClient> connector;
+  private final Selection selection;
   private final int parallelism;
   private final TransferWindow window;
   private final AtomicInteger finishedRangeCount = new AtomicInteger();
 
   /** A page that keeps failing for {@code retryTimeout} ends the export. */
-  public ClusterSource(Supplier<LumenClient> connector, int parallelism, Duration retryTimeout) {
+  public ClusterSource(Supplier<LumenClient> connector, Selection selection, int parallelism, Duration retryTimeout) {
+    this.selection = selection;
     this.connector = connector;
     this.parallelism = parallelism;
     window = new TransferWindow(parallelism, PAGE_RECORDS, retryTimeout);
@@ -50,17 +63,22 @@ public final class ClusterSource extends ExportSource implements AutoCloseable {
       clients.add(connector.get());
     }
     try (var workers = new Workers(parallelism)) {
-      int rangeSize = Partitions.COUNT / RANGE_COUNT;
       for (int index = 0; index < RANGE_COUNT; index++) {
         // Bit reversal puts concurrent ranges far apart on the ring, and so on different nodes.
-        int first = (Integer.reverse(index) >>> (Integer.SIZE - RANGE_BITS)) * rangeSize;
-        var range = new PartitionRange(first, first + rangeSize - 1);
+        int first = (Integer.reverse(index) >>> (Integer.SIZE - RANGE_BITS)) * RANGE_SIZE;
+        var range = new PartitionRange(first, first + RANGE_SIZE - 1);
         LumenClient client = clients.get(index % clients.size());
-        workers.submit(() -> exportRange(client, range, writer));
+        long cursor = exportMarkedRows(client, range, writer);
+        if (cursor != RANGE_END) {
+          workers.submit(() -> exportRange(client, range, cursor, writer));
+        }
       }
       workers.awaitAll();
     } catch (UncheckedIOException e) {
       throw e.getCause();
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw new InterruptedIOException();
     }
   }
 
@@ -69,46 +87,75 @@ public final class ClusterSource extends ExportSource implements AutoCloseable {
     clients.forEach(LumenClient::close);
   }
 
-  private void exportRange(LumenClient client, PartitionRange range, ExportWriter writer)
+  /**
+   * The first two records carry the export's marks. For a cut-off they are always the same ones, so
+   * that two exports have the same lines. Returns the cursor from which the range continues.
+   */
+  private long exportMarkedRows(LumenClient client, PartitionRange range, ExportWriter writer)
       throws IOException, InterruptedException {
     long cursor = 0;
-    do {
-      long pageCursor = cursor;
-      ScanPage page =
-          scanPage(
-              range,
-              count -> client.callRouter(router -> router.scanVersions(pageCursor, range, count)));
-      RecordList records = page.records();
-      writer.writePage(
-          IntStream.range(0, records.size())
-              .mapToObj(
-                  index ->
-                      BackupRecord.decodeRecord(
-                          records.getBuffer(), records.getOffset(index), Ambiguity.NONE))
-              .toList());
-      cursor = page.cursor();
-    } while (cursor != 0);
+    while (selection.cutoffTime != null && writer.getRecordCount() < 2 && cursor != RANGE_END) {
+      cursor = exportPage(client, range, cursor, ClusterSource::sortRecords, writer);
+    }
+    return cursor;
+  }
+
+  private static RecordList sortRecords(RecordList records) {
+    return records.copyRecords(
+        IntStream.range(0, records.size())
+            .boxed()
+            .sorted(
+                Comparator.comparingLong((Integer index) -> computePosition(records, index))
+                    .thenComparing(records::getKey, Arrays::compare))
+            .mapToInt(Integer::intValue)
+            .toArray());
+  }
+
+  private static long computePosition(RecordList records, int index) {
+    int offset = records.getOffset(index);
+    return Positions.compute(
+        Records.computePartition(records.getBuffer(), offset), Records.hashKey(records.getBuffer(), offset));
+  }
+
+  private void exportRange(LumenClient client, PartitionRange range, long start, ExportWriter writer)
+      throws IOException, InterruptedException {
+    for (long cursor = start; cursor != RANGE_END; ) {
+      cursor = exportPage(client, range, cursor, UnaryOperator.identity(), writer);
+    }
+  }
+
+  /** Returns the next cursor, or {@link #RANGE_END}. */
+  private long exportPage(
+      LumenClient client,
+      PartitionRange range,
+      long cursor,
+      UnaryOperator<RecordList> order,
+      ExportWriter writer)
+      throws IOException, InterruptedException {
+    ScanPage page =
+        scanPage(range, count -> client.callRouter(router -> requestPage(router, cursor, range, count)));
+    writeRecordList(order.apply(page.records()), selection, writer);
+    if (page.cursor() != 0) {
+      return page.cursor();
+    }
     finishedRangeCount.incrementAndGet();
+    return RANGE_END;
+  }
+
+  private CompletableFuture<ScanPage> requestPage(
+      Router router, long cursor, PartitionRange range, int count) {
+    Instant time = selection.cutoffTime;
+    return time == null
+        ? router.scanVersions(cursor, range, count, selection.pattern)
+        : router
+            .getCutoffs()
+            .scan(time.getEpochSecond(), cursor, range, count, selection.pattern, true);
   }
 
   /** Calls {@code scanner} with the record count of each attempt, until one succeeds. */
   ScanPage scanPage(PartitionRange range, IntFunction<ScanPage> scanner)
       throws InterruptedException {
-    try (var request = window.openRequest()) {
-      while (true) {
-        int pageRecords = request.awaitAttempt();
-        try {
-          ScanPage page = scanner.apply(pageRecords);
-          request.recordSuccess();
-          return page;
-        } catch (LumenException e) {
-          request.awaitRetry(
-              new BackupException(
-                  "The export is incomplete: cannot scan partitions %d to %d: %s"
-                      .formatted(range.first(), range.last(), e.getMessage()),
-                  e));
-        }
-      }
-    }
+    return window.runRequest(
+        "scan partitions %d to %d".formatted(range.first(), range.last()), scanner);
   }
 }

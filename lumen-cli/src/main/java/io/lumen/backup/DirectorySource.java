@@ -18,10 +18,12 @@ public final class DirectorySource extends ExportSource {
   }
 
   private final PartitionReader reader;
+  private final Selection selection;
   private final Ambiguity ambiguity;
   private final AtomicInteger finishedPartitionCount = new AtomicInteger();
 
-  public DirectorySource(PartitionReader reader, boolean isConverted) {
+  public DirectorySource(PartitionReader reader, Selection selection, boolean isConverted) {
+    this.selection = selection;
     this.reader = reader;
     ambiguity = isConverted ? Ambiguity.NONE : Ambiguity.UNCONVERTED_DIRECTORY;
   }
@@ -32,7 +34,7 @@ public final class DirectorySource extends ExportSource {
       List<BackupRecord> records = new ArrayList<>();
       reader.visitPartition(
           partition,
-          (buffer, offset) -> records.add(BackupRecord.decodeRecord(buffer, offset, ambiguity)));
+          (buffer, offset) -> { if (selection.includesRecord(buffer, offset)) { records.add(BackupRecord.decodeRecord(buffer, offset, ambiguity)); } });
       writer.writePage(records);
       finishedPartitionCount.incrementAndGet();
     }

@@ -32,7 +32,7 @@ public record ReadingParser(
    * Replaces undecodable bytes. No valid text has an unpaired surrogate, so the cell is rejected,
    * with its line; the decoder itself runs ahead of the parser and cannot name the line.
    */
-  private static final String UNDECODABLE = "\uDC80";
+  static final String UNDECODABLE = "\uDC80";
 
   /** Jackson's advice to enable one of its features, which no option of the import does. */
   private static final Pattern PARSER_ADVICE =
@@ -69,7 +69,7 @@ public record ReadingParser(
    */
   boolean parse(InputStream input, Consumer<String> notices, ObjLongConsumer<BackupRecord> consumer)
       throws IOException {
-    var source = new LineEndReader(openReader(input));
+    var source = new LineEndReader(openReader(input, charset));
     RowParser rows = createRowParser(new BufferedReader(source), notices);
     var truncationCheck = new TruncationCheck(rows.hasHeaderColumn(Column.LUMEN_EXPORT));
     var totalsFilter = new TotalsRowFilter();
@@ -146,7 +146,8 @@ public record ReadingParser(
     };
   }
 
-  private Reader openReader(InputStream input) throws IOException {
+  /** {@code charset} applies unless the input has a byte order mark. */
+  static Reader openReader(InputStream input, Charset charset) throws IOException {
     BOMInputStream unmarked =
         BOMInputStream.builder()
             .setInputStream(input)

@@ -1,5 +1,7 @@
 package io.lumen.backup;
 
+import io.lumen.client.LumenException;
+import java.util.function.IntFunction;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -38,6 +40,27 @@ final class TransferWindow {
     var request = new Request();
     requests.add(request);
     return request;
+  }
+
+  /**
+   * Calls {@code attempt} with the record count of each attempt of an export's request, until one
+   * succeeds. {@code action} describes the request in an error.
+   */
+  <T> T runRequest(String action, IntFunction<T> attempt) throws InterruptedException {
+    try (var request = openRequest()) {
+      while (true) {
+        int recordCount = request.awaitAttempt();
+        try {
+          T result = attempt.apply(recordCount);
+          request.recordSuccess();
+          return result;
+        } catch (LumenException e) {
+          request.awaitRetry(
+              new BackupException(
+                  "The export is incomplete: cannot %s: %s".formatted(action, e.getMessage()), e));
+        }
+      }
+    }
   }
 
   private int getRequestRecords() {

@@ -6,6 +6,11 @@ import io.lumen.protocol.KeyVersion;
 import io.lumen.protocol.Limits;
 import io.lumen.protocol.Records;
 import io.lumen.routing.RecordLifeCycle.Deletion;
+import io.lumen.protocol.Outcome;
+import io.lumen.ring.Cutoff;
+import java.time.Instant;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -15,7 +20,7 @@ import picocli.CommandLine.Parameters;
     name = "delete",
     description = {
       "Remove a key's readings up to a version, and print the outcome.",
-      "The value leaves all disks within 10 minutes. A higher version brings the key back."
+      "The value leaves all disks within 10 minutes, except from the cut-offs that it names. A higher version brings the key back."
     },
     footer = {"%nExample:", "  lumen delete meter-1"})
 final class DeleteCommand implements Runnable {
@@ -38,24 +43,40 @@ final class DeleteCommand implements Runnable {
     KeyVersion version =
         versionText == null ? null : KeyVersion.parseWritten("VERSION", versionText);
     try (LumenClient client = connection.connectClient()) {
-      if (version == null) {
-        deleteCurrent(client);
-      } else {
-        WriteReport.printOutcome(
-            output, client, key, client.delete(key, version.generation(), version.sequence()));
+      ObjectNode details = Output.createObject();
+      Outcome outcome =
+          version == null
+              ? deleteCurrent(client, details)
+              : client.delete(key, version.generation(), version.sequence());
+      if (outcome.isAcknowledged()) {
+        reportCutoffs(client, details);
+      }
+      WriteReport.printOutcome(output, client, key, outcome, details, outcome.name());
+    }
+  }
+
+  private void reportCutoffs(LumenClient client, ObjectNode details) {
+    long nowUnixMillis = System.currentTimeMillis();
+    List<Cutoff> cutoffs =
+        client.callRouter(router -> CompletableFuture.completedFuture(router.getCutoffs().listCutoffs()));
+    for (Cutoff cutoff : cutoffs) {
+      Cutoff.State state = cutoff.getState(nowUnixMillis);
+      if (state != Cutoff.State.SCHEDULED && (cutoff.isUnclosed() || !cutoff.attempts().isEmpty())) {
+        details.withArrayProperty("cutoffs").add(cutoff.time());
+        output.printProgress(
+            "The cut-off at %s may hold a value of this key, until 'lumen cutoff drop'."
+                .formatted(Instant.ofEpochSecond(cutoff.time())));
       }
     }
   }
 
-  private void deleteCurrent(LumenClient client) {
+  private Outcome deleteCurrent(LumenClient client, ObjectNode details) {
     Deletion deletion = client.deleteCurrent(Limits.encodeText("key", key));
-    ObjectNode details = Output.createObject();
     if (deletion.version().sequence() != Records.ABSENT) {
       String version = deletion.version().generation() + ":" + deletion.version().sequence();
       details.put("version", version);
       output.printProgress("Deleting up to version " + version);
     }
-    WriteReport.printOutcome(
-        output, client, key, deletion.outcome(), details, deletion.outcome().name());
+    return deletion.outcome();
   }
 }

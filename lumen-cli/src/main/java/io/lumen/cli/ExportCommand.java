@@ -8,6 +8,14 @@ import io.lumen.backup.RecordEncoder;
 import io.lumen.storage.DirectoryReader;
 import java.io.FileDescriptor;
 import java.io.FileOutputStream;
+import io.lumen.backup.KeyFile;
+import io.lumen.backup.KeyListSource;
+import io.lumen.backup.Selection;
+import io.lumen.client.LumenClient;
+import java.io.InputStream;
+import java.time.Instant;
+import java.util.List;
+import java.util.SequencedSet;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Files;
@@ -30,6 +38,7 @@ import picocli.CommandLine.Parameters;
     footer = {
       "%nExamples:",
       "  lumen export readings.csv",
+      "  lumen export --cutoff 2027-01-10T00:00+01:00 --match 'north-*' bills.csv",
       "  lumen export --directory /var/lib/lumen node.jsonl",
       "  lumen export --format jsonl | zstd > readings.jsonl.zst"
     })
@@ -75,6 +84,25 @@ final class ExportCommand implements Callable<Integer> {
           "Export the data directory of a stopped node instead of a cluster. It stays unchanged.")
   @Nullable Path directory;
 
+  @Option(
+      names = "--cutoff",
+      paramLabel = "TIME",
+      description = "Export the readings of this closed cut-off, such as 2027-01-10T00:00+01:00.")
+  @Nullable Instant cutoffTime;
+
+  @Option(
+      names = "--match",
+      paramLabel = "GLOB",
+      description = "Export only the keys that match, with *, ? and [a-z]. The nodes select them.")
+  @Nullable String pattern;
+
+  @Option(
+      names = "--keys",
+      paramLabel = "KEY_FILE",
+      description =
+          "Export only the keys in this file, or in standard input for -: one on each line, in double quotes if it begins or ends with a space.")
+  @Nullable Path keyFile;
+
   @Override
   public Integer call() throws IOException {
     if (parallelism < 1 || parallelism > MAX_PARALLELISM) {
@@ -85,32 +113,64 @@ final class ExportCommand implements Callable<Integer> {
       throw new CommandException("--json needs a FILE; for JSON records, use --format jsonl");
     }
     var encoder = new RecordEncoder(transfer.chooseFormat(file), isForSpreadsheet);
-    if (directory == null) {
-      exportCluster(encoder);
+    if (directory != null && cutoffTime != null) {
+      throw new CommandException("--cutoff needs a running cluster, so it excludes --directory");
+    }
+    var selection = new Selection(cutoffTime, pattern, keyFile == null ? null : readKeys(keyFile));
+    if (directory != null) {
+      exportDirectory(directory, selection, encoder);
+    } else if (selection.hasKeyList()) {
+      exportKeys(selection, encoder);
     } else {
-      exportDirectory(directory, encoder);
+      exportCluster(selection, encoder);
     }
     return ExitCode.OK;
   }
 
-  private void exportCluster(RecordEncoder encoder) throws IOException {
+  private SequencedSet<String> readKeys(Path path) throws IOException {
+    if (path.equals(TransferOptions.STANDARD_STREAM)) {
+      return KeyFile.readKeys(System.in, "standard input");
+    } else if (Files.isDirectory(path)) {
+      throw new CommandException(path + " is a directory, but --keys must be a file");
+    } else if (Files.isRegularFile(file) && Files.isSameFile(path, file)) {
+      throw new CommandException("the export would replace its key file " + path);
+    }
+    try (InputStream input = Files.newInputStream(path)) {
+      return KeyFile.readKeys(input, path.toString());
+    }
+  }
+
+  private void exportKeys(Selection selection, RecordEncoder encoder) throws IOException {
+    try (LumenClient client = connection.connectClient()) {
+      var source = new KeyListSource(client, selection, transfer.retryTimeout);
+      exportRecords(source, encoder);
+      List<String> absentKeys = source.getAbsentKeys();
+      if (!absentKeys.isEmpty()) {
+        output.printProgress(
+            "Listed keys without a reading: %,d, such as '%s'."
+                .formatted(absentKeys.size(), Output.escapeText(absentKeys.getFirst())));
+      }
+    }
+  }
+
+  private void exportCluster(Selection selection, RecordEncoder encoder) throws IOException {
     int scanCount =
         Math.clamp(Runtime.getRuntime().maxMemory() / HEAP_BYTES_PER_SCAN, 1, parallelism);
     try (var source =
-        new ClusterSource(connection::connectClient, scanCount, transfer.retryTimeout)) {
+        new ClusterSource(connection::connectClient, selection, scanCount, transfer.retryTimeout)) {
       exportRecords(source, encoder);
     }
   }
 
   /** A damaged directory may hold a key's last copy, so its readable records are exported. */
-  private void exportDirectory(Path path, RecordEncoder encoder) throws IOException {
+  private void exportDirectory(Path path, Selection selection, RecordEncoder encoder) throws IOException {
     output.printProgress("Reading the log of %s".formatted(path));
     try (var reader = DirectoryReader.open(path, DirectoryReader.DEFAULT_MEMORY_LIMIT_BYTES)) {
       DirectorySource.PartitionReader partitions =
           (partition, visitor) ->
               reader.visitPartition(
                   partition, (buffer, offset, _) -> visitor.accept(buffer, offset));
-      exportRecords(new DirectorySource(partitions, reader.isConverted()), encoder);
+      exportRecords(new DirectorySource(partitions, selection, reader.isConverted()), encoder);
 
       String damage = reader.findDamage();
       if (damage != null) {

@@ -7,7 +7,10 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.lumen.client.LumenClient;
 import io.lumen.client.Reading;
 import io.lumen.client.RecordList;
+import java.time.Instant;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
 import java.util.StringJoiner;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -27,13 +30,19 @@ final class GetCommand implements Runnable {
   @Parameters(arity = "1..*", paramLabel = "KEY", description = "Up to 10,000 keys.")
   List<String> keys;
 
+  @Option(
+      names = "--cutoff",
+      paramLabel = "TIME",
+      description = "Read this closed cut-off, such as 2027-01-10T00:00+01:00.")
+  @Nullable Instant cutoffTime;
+
   @Override
   public void run() {
     var keyList = new RecordList();
     keys.forEach(key -> keyList.addKey(key.getBytes(UTF_8)));
     RecordList readings;
     try (LumenClient client = connection.connectClient()) {
-      readings = client.getAll(keyList);
+      readings = cutoffTime == null ? client.getAll(keyList) : client.getCutoff(cutoffTime).getAll(keyList);
     }
     ObjectNode json = Output.createObject();
     ArrayNode records = json.putArray("records");

@@ -9,6 +9,7 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.Objects;
 import java.util.concurrent.CompletionException;
 import java.util.function.Function;
@@ -54,6 +55,7 @@ import picocli.CommandLine.UnmatchedArgumentException;
       WatchCommand.class,
       DeleteCommand.class,
       ResetCommand.class,
+      CutoffCommand.class,
       ImportCommand.class,
       ExportCommand.class,
       MirrorCommand.class,
@@ -146,6 +148,7 @@ public final class LumenCommand {
         .registerConverter(Address.class, toConverter(Address::parse))
         .registerConverter(Path.class, toConverter(LumenCommand::parsePath))
         .registerConverter(Duration.class, toConverter(Quantities::parseDuration))
+        .registerConverter(Instant.class, toConverter(Quantities::parseTime))
         .setParameterExceptionHandler(LumenCommand::reportUsageError)
         .setExecutionExceptionHandler(LumenCommand::reportFailure);
   }

@@ -2,13 +2,16 @@ package io.lumen.cli;
 
 import java.math.BigDecimal;
 import java.time.Duration;
+import java.time.Instant;
+import java.time.OffsetDateTime;
+import java.time.format.DateTimeParseException;
 import java.util.Locale;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
-/** Parses the durations and sizes of options. */
+/** Parses the times, durations and sizes of options. */
 final class Quantities {
   private static final Pattern QUANTITY = Pattern.compile("(\\d{1,15}(?:\\.\\d{1,9})?) ?([a-z]*)");
   private static final Map<String, Long> NANOS_BY_UNIT =
@@ -28,6 +31,23 @@ final class Quantities {
     String expected = "seconds, or a number with the unit ms, s, m, h or d";
     return Duration.ofNanos(
         parseQuantity(text, NANOS_BY_UNIT).orElseThrow(() -> createError(expected, text)));
+  }
+
+  /** Takes Unix seconds too, because JSON shows those. */
+  static Instant parseTime(String text) {
+    String expected = "a time in whole seconds with an offset, such as 2027-01-10T00:00+01:00";
+    try {
+      Instant time =
+          text.matches("\\d{10}")
+              ? Instant.ofEpochSecond(Long.parseLong(text))
+              : OffsetDateTime.parse(text).toInstant();
+      if (time.getNano() == 0) {
+        return time;
+      }
+    } catch (DateTimeParseException e) {
+      throw createError(expected, text);
+    }
+    throw createError(expected, text);
   }
 
   static long parseByteCount(String text) {

@@ -3,6 +3,8 @@ package io.lumen.ring;
 import io.lumen.protocol.ByteSink;
 import io.lumen.protocol.ByteSource;
 import io.lumen.protocol.Versions;
+import java.time.LocalDateTime;
+import java.time.ZoneOffset;
 import java.util.List;
 import java.util.Locale;
 import java.util.stream.Stream;
@@ -108,9 +110,9 @@ public record Cutoff(
 
   /** Returns a sentence that names the state, and the cause of a failure. */
   public String describeState(long nowUnixMillis) {
-    return "the cut-off at %d is %s%s"
+    return "the cut-off at %s is %s%s"
         .formatted(
-            time, getState(nowUnixMillis).getLabel(), failure.isEmpty() ? "" : ": " + failure);
+            formatTime(time), getState(nowUnixMillis).getLabel(), failure.isEmpty() ? "" : ": " + failure);
   }
 
   public static String describeMissingLevel(int featureLevel) {
@@ -119,7 +121,14 @@ public record Cutoff(
   }
 
   public static String describeAbsence(long time) {
-    return "there is no cut-off at %d; it was dropped, or never scheduled".formatted(time);
+    return "there is no cut-off at %s; it was dropped, or never scheduled".formatted(formatTime(time));
+  }
+
+  /** Commands name a cut-off in one form, and RESP and HTTP in the other. */
+  private static String formatTime(long time) {
+    return time < 0 || time > CutoffRequest.MAX_TIME
+        ? Long.toString(time)
+        : "%sZ (%d)".formatted(LocalDateTime.ofEpochSecond(time, 0, ZoneOffset.UTC), time);
   }
 
   @SuppressWarnings("EnumOrdinal") // Ordinals are the stored codes.

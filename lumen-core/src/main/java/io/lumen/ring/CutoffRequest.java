@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  */
 public record CutoffRequest(
     Kind kind, long time, long closeAfterSeconds, @Nullable CutoffSchedule schedule) {
-  private static final long MAX_TIME = 0xFFFF_FFFEL;
+  static final long MAX_TIME = 0xFFFF_FFFEL;
 
   /** Ordinals are wire codes: append only. */
   public enum Kind {

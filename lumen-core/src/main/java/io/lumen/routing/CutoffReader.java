@@ -20,7 +20,9 @@ import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -38,6 +40,12 @@ public final class CutoffReader {
     this.config = config;
   }
 
+  /** Returns the cut-offs of the newest known ring. */
+  public List<Cutoff> listCutoffs() {
+    Ring ring = environment.directory().getRing();
+    return ring == null ? List.of() : ring.getCutoffs().cutoffs();
+  }
+
   /** As {@link Router#readEach}. {@code keys} must stay unchanged until the future completes. */
   public CompletableFuture<ReadResult> readEach(long time, RecordList keys) {
     Ring ring = environment.directory().getRing();
@@ -47,7 +55,7 @@ public final class CutoffReader {
   }
 
   /**
-   * As {@link Router#scan}, for the keys that match the {@link GlobPattern}. A page can be empty.
+   * As {@link Router#scan}, for the keys that match the {@link GlobPattern}, if any. A page can be empty.
    *
    * @param isExport whether the page has tombstones, as for {@link Router#scanVersions}
    * @throws IllegalArgumentException if an argument is out of range
@@ -57,9 +65,10 @@ public final class CutoffReader {
       long cursor,
       PartitionRange partitions,
       int count,
-      byte[] pattern,
+      byte @Nullable [] glob,
       boolean isExport) {
     KeyListing.checkScanArguments(cursor, partitions, count);
+    byte[] pattern = glob == null ? new byte[] {'*'} : glob;
     GlobPattern.checkLength(pattern);
     if (environment.getFeatureLevel() < Versions.GENERATION_LEVEL) {
       return failWithoutCutoffs();

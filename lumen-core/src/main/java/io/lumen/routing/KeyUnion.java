@@ -52,6 +52,7 @@ final class KeyUnion implements IntervalQuery.Collector {
    * Creates the query for about {@code count} keys of the positions {@code [from, to)}.
    *
    * @param filter null to list every key
+   * @param pattern null, or the glob of an export
    * @param isExport whether the homes' audit logs show an export instead of a scan
    * @param isStart whether it begins a scan, which the homes' audit logs always show
    */
@@ -60,6 +61,7 @@ final class KeyUnion implements IntervalQuery.Collector {
       long to,
       int count,
       @Nullable SilenceFilter filter,
+      byte @Nullable [] pattern,
       boolean isExport,
       boolean isStart) {
     ByteSink parameters = new ByteSink().putInt(count);
@@ -69,6 +71,9 @@ final class KeyUnion implements IntervalQuery.Collector {
     if (isExport || isStart) {
       // A home of release 0.3.0 ignores them.
       parameters.putBoolean(isExport).putBoolean(isStart);
+      if (pattern != null) {
+        parameters.putBytes(pattern);
+      }
     }
     return new IntervalQuery<>(
         filter == null ? FrameType.LIST_VERSIONS : FrameType.LIST_SILENT,

@@ -195,7 +195,7 @@ public final class Router {
    * @throws IllegalArgumentException if an argument is out of range
    */
   public CompletableFuture<ScanPage> scan(long cursor, PartitionRange partitions, int count) {
-    return scanPage(cursor, partitions, count, false)
+    return scanPage(cursor, partitions, count, false, null)
         .thenApply(
             page -> {
               page.records().removeAbsent();
@@ -203,14 +203,18 @@ public final class Router {
             });
   }
 
-  /** As {@link #scan}, with the tombstones. The audit log shows it as an export. */
+  /**
+   * As {@link #scan}, with the tombstones. The audit log shows it as an export.
+   *
+   * @param pattern if not null, homes omit the keys that do not match; those of release 0.3.0 do not
+   */
   public CompletableFuture<ScanPage> scanVersions(
-      long cursor, PartitionRange partitions, int count) {
-    return scanPage(cursor, partitions, count, true);
+      long cursor, PartitionRange partitions, int count, byte @Nullable [] pattern) {
+    return scanPage(cursor, partitions, count, true, pattern);
   }
 
   private CompletableFuture<ScanPage> scanPage(
-      long cursor, PartitionRange partitions, int count, boolean isExport) {
+      long cursor, PartitionRange partitions, int count, boolean isExport, byte @Nullable [] pattern) {
     KeyListing.checkScanArguments(cursor, partitions, count);
     var query =
         KeyUnion.createQuery(
@@ -218,6 +222,7 @@ public final class Router {
             partitions.getEndPosition(),
             Math.min(count, MAX_SCAN_COUNT),
             null,
+            pattern,
             isExport,
             cursor == 0 && !isExport); // One export has many ranges, the first at position 0.
     return queryQuorum(query).thenCompose(union -> readPage(union, query.to()));

@@ -54,7 +54,7 @@ final class SilentScan {
 
     return operations
         .queryQuorum(
-            KeyUnion.createQuery(from, scanEnd, listingCount, filter, false, isStart),
+            KeyUnion.createQuery(from, scanEnd, listingCount, filter, null, false, isStart),
             deadlineNanos)
         .thenCompose(
             union ->

@@ -20,7 +20,7 @@ class KeyUnionTest {
   void returnsEachListedKeyBeforeTheLowestEndOnce(@ForAll long seed) {
     var random = new Random(seed);
     var union =
-        KeyUnion.createQuery(0, Positions.END, 1, null, false, false)
+        KeyUnion.createQuery(0, Positions.END, 1, null, null, false, false)
             .collectorFactory()
             .apply(Positions.END);
     Map<String, Long> positionsByKey = new HashMap<>();

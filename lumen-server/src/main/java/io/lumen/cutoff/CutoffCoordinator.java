@@ -21,7 +21,7 @@ public final class CutoffCoordinator {
   public CutoffCoordinator(NodeContext context, PeerLinks links) {
     this.context = context;
     this.links = links;
-    requests = new CutoffRequests(context.scheduler);
+    requests = new CutoffRequests(context.scheduler, context.store.getSpaces());
   }
 
   public CutoffRequests getRequests() {

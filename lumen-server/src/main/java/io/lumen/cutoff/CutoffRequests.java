@@ -7,6 +7,8 @@ import io.lumen.ring.CutoffList;
 import io.lumen.ring.CutoffRequest;
 import io.lumen.ring.CutoffSchedule;
 import io.lumen.ring.Ring;
+import io.lumen.storage.KeySpace;
+import io.lumen.storage.KeySpaces;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Objects;
@@ -32,9 +34,11 @@ public final class CutoffRequests {
   }
 
   private final Scheduler scheduler;
+  private final KeySpaces spaces;
   private final Map<CutoffRequest, Pending> requests = new LinkedHashMap<>();
 
-  CutoffRequests(Scheduler scheduler) {
+  CutoffRequests(Scheduler scheduler, KeySpaces spaces) {
+    this.spaces = spaces;
     this.scheduler = scheduler;
   }
 
@@ -53,15 +57,22 @@ public final class CutoffRequests {
   }
 
   /** Returns what a registered request is waiting for. */
-  public static String describeWait(CutoffRequest request, Ring ring) {
+  public String describeWait(CutoffRequest request, Ring ring) {
     if (!ring.isStable()) {
       return "waiting for the end of the ring change of epoch " + ring.getEpoch();
     }
     return switch (request.kind()) {
       case CREATE, SCHEDULE -> "checking the capacity of two homes of each partition";
-      case CLOSE -> "storing the result on two homes of each partition";
+      case CLOSE ->
+          "storing the result on two homes of each partition; the seed has %d records"
+              .formatted(countResultRecords(ring.getCutoffs().findCutoff(request.time())));
       case DROP -> "agreeing on the next epoch";
     };
+  }
+
+  private long countResultRecords(@Nullable Cutoff cutoff) {
+    KeySpace space = cutoff == null ? null : spaces.findSpace(new LocalCutoff(cutoff).getResultSpaceId());
+    return space == null ? 0 : space.getRecordCount();
   }
 
   /** Registers or renews a request that is not applied. Returns why it is refused, or empty. */

@@ -26,7 +26,6 @@ import java.util.BitSet;
  */
 public final class ReplicaReader {
   private static final int MAX_LISTED_RECORDS = 4096;
-  private static final int MAX_LISTED_BYTES = 2 << 20;
 
   private final NodeContext context;
   private final VotingState voting;
@@ -145,10 +144,9 @@ public final class ReplicaReader {
       call.replyPaced(status);
       return;
     }
-    long end = context.store.limitInterval(from, to, count, MAX_LISTED_BYTES);
-    output.clear().putLong(end);
-    context.store.visit(
-        from, end, (buffer, offset, commit) -> encoder.appendVersion(output, buffer, offset));
+    output.clear().putLong(0);
+    long end = new VersionListing(encoder, source, output).listVersions(context.store, from, to, count);
+    output.getBuffer().putLong(0, end);
     call.replyPaced(Status.OK, output.toBuffer());
   }
 

@@ -214,7 +214,7 @@ public final class OperatorHandlers {
       } else if (quorum.isBlocked()) {
         call.reply(Frame.encodeText(quorum.waitReason()));
       } else {
-        call.reply(Frame.encodeText(CutoffRequests.describeWait(request, ring)));
+        call.reply(Frame.encodeText(cutoffRequests.describeWait(request, ring)));
       }
     }
   }

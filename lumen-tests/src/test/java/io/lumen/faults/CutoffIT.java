@@ -14,6 +14,11 @@ import io.lumen.client.Reading;
 import io.lumen.client.RecordList;
 import io.lumen.protocol.Outcome;
 import io.lumen.ring.Cutoff;
+import static java.nio.charset.StandardCharsets.UTF_16LE;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.stream.Stream;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
@@ -45,8 +50,8 @@ class CutoffIT extends ClusterTestBase {
   void isExactAfterAKillAReplacedDiskAndACrashOfAllNodes() throws Exception {
     startCluster(3);
     AdminClient admin = closeAfterTest(new AdminClient(cluster.getClientOptions()));
-    Instant time = Instant.now().plusSeconds(17).truncatedTo(ChronoUnit.SECONDS);
-    waitUntil(() -> admin.requestCutoff(time, Duration.ofHours(1)).isEmpty());
+    Instant time = Instant.now().plusSeconds(18).truncatedTo(ChronoUnit.SECONDS);
+    runCommand("cutoff", "create", "--at", time).assertSuccess();
     CutoffView cutoff = client.getCutoff(time);
     closeAfterTest(() -> isWriting.set(false));
     CompletableFuture<Void> writer = CompletableFuture.runAsync(() -> writeReadings(time));
@@ -58,11 +63,12 @@ class CutoffIT extends ClusterTestBase {
     assertThatThrownBy(() -> cutoff.get("meter-0"))
         .isInstanceOf(AdminClient.RefusedException.class)
         .hasMessageContaining("is open");
+    runCommand("export", "--cutoff", time, directory.resolve("open.csv")).assertFailure("is open");
     replaceDisk("node-1");
     restartAllNodes();
     isWriting.set(false);
     writer.get();
-    waitUntil(() -> admin.requestCutoffClose(time).isEmpty());
+    runCommand("cutoff", "close", time).assertSuccess();
 
     assertExact(cutoff);
     assertThat(admin.listCutoffs())
@@ -76,10 +82,50 @@ class CutoffIT extends ClusterTestBase {
                 ""));
     assertThat(client.put("meter-0", 0, Long.MAX_VALUE, time, toBytes("too late")))
         .isEqualTo(Outcome.SAVED);
+    checkCommands(time);
     restartAllNodes();
     replaceDisk("node-2");
     cluster.killNodes("node-0", "node-1");
     assertExact(cutoff);
+    startAndWait();
+    runCommand("cutoff", "drop", time).assertSuccess();
+    runCommand("get", "--cutoff", time, "meter-0").assertFailure("there is no cut-off");
+  }
+
+  private void checkCommands(Instant time) throws IOException {
+    assertThat(runCommand("cutoff", "list", "--json").assertSuccess().output())
+        .contains("\"time\":%d,\"state\":\"closed\",\"record_count\":%d".formatted(time.getEpochSecond(), expectedSequences.size()));
+    assertThat(runCommand("delete", "meter-1").assertSuccess().errors()).contains("cut-off at " + time);
+    assertThat(runCommand("get", "--cutoff", time, "meter-1").assertSuccess().output())
+        .contains("meter-1@" + expectedSequences.get("meter-1"));
+
+    List<String> lines = exportLines("--cutoff", time);
+    assertThat(parseSequences(lines)).isEqualTo(expectedSequences);
+    assertThat(exportLines("--cutoff", time)).hasSameElementsAs(lines);
+    assertThat(parseSequences(exportLines("--cutoff", time, "--match", "*7")).keySet())
+        .isEqualTo(expectedSequences.keySet().stream().filter(it -> it.endsWith("7")).collect(Collectors.toSet()));
+    assertThat(parseSequences(exportLines("--match", "meter-[2-4]")))
+        .containsOnlyKeys("meter-2", "meter-3", "meter-4");
+
+    Path keyFile = directory.resolve("keys.txt");
+    Files.writeString(keyFile, "\uFEFFmeter-1\r\n\r\n\"meter-2\"\r\nmeter-1 \r\nunknown", UTF_16LE);
+    assertThat(parseSequences(exportLines("--cutoff", time, "--keys", keyFile)))
+        .isEqualTo(Map.of("meter-1", expectedSequences.get("meter-1"), "meter-2", expectedSequences.get("meter-2")));
+    Files.write(keyFile, new byte[] {'a', '\n', (byte) 0xE4});
+    runCommand("export", "--keys", keyFile).assertFailure("line 2: the key is not valid UTF-8");
+  }
+
+  private List<String> exportLines(Object... options) throws IOException {
+    Path file = directory.resolve("export.csv");
+    runCommand(Stream.concat(Stream.of("export", file), Stream.of(options)).toArray()).assertSuccess();
+    return Files.readAllLines(file);
+  }
+
+  private static Map<String, Long> parseSequences(List<String> lines) {
+    return lines.stream()
+        .skip(1)
+        .map(line -> line.split(",", -1))
+        .collect(Collectors.toMap(cells -> cells[0], cells -> Long.parseLong(cells[1])));
   }
 
   /**

@@ -1,0 +1,52 @@
+package io.lumen.backup;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.lumen.protocol.Limits;
+import java.io.BufferedReader;
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.LinkedHashSet;
+import java.util.SequencedSet;
+
+/** Reads a list of keys, one on each line, as an editor or a spreadsheet saves it. */
+public final class KeyFile {
+  private KeyFile() {}
+
+  /**
+   * Returns the distinct keys in order. It takes UTF-8, or UTF-16 with a byte order mark, and any
+   * line ends. It skips blank lines, and strips white space, unless a key is in double quotes.
+   *
+   * @param name for errors
+   */
+  public static SequencedSet<String> readKeys(InputStream input, String name) throws IOException {
+    SequencedSet<String> keys = new LinkedHashSet<>();
+    var reader = new BufferedReader(ReadingParser.openReader(input, UTF_8));
+    int lineNumber = 1;
+    for (String line; (line = reader.readLine()) != null; lineNumber++) {
+      if (!line.isBlank()) {
+        String key = unquoteKey(line.strip());
+        try {
+          checkKey(key);
+        } catch (IllegalArgumentException e) {
+          throw new BackupException("%s, line %d: %s".formatted(name, lineNumber, e.getMessage()), e);
+        }
+        keys.add(key);
+      }
+    }
+    return keys;
+  }
+
+  private static String unquoteKey(String text) {
+    return text.length() > 1 && text.startsWith("\"") && text.endsWith("\"")
+        ? text.substring(1, text.length() - 1).replace("\"\"", "\"")
+        : text;
+  }
+
+  private static void checkKey(String key) {
+    if (key.contains(ReadingParser.UNDECODABLE)) {
+      throw new IllegalArgumentException("the key is not valid UTF-8; save the file as UTF-8");
+    }
+    Limits.checkKeyLength(Limits.encodeText("key", key).length);
+  }
+}

@@ -1,0 +1,80 @@
+package io.lumen.backup;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.lumen.client.LumenClient;
+import io.lumen.client.RecordList;
+import io.lumen.protocol.Records;
+import java.io.IOException;
+import java.io.InterruptedIOException;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+
+/** The records of the listed keys of a {@link Selection}, which it reads from a running cluster. */
+public final class KeyListSource extends ExportSource {
+  private static final int BATCH_KEYS = 5000;
+
+  private final LumenClient client;
+  private final Selection selection;
+  private final List<String> keys;
+  private final TransferWindow window;
+  private final List<String> absentKeys = new ArrayList<>();
+  private volatile int finishedCount;
+
+  /** A batch that keeps failing for {@code retryTimeout} ends the export. */
+  public KeyListSource(LumenClient client, Selection selection, Duration retryTimeout) {
+    this.client = client;
+    this.selection = selection;
+    keys = selection.findListedKeys();
+    window = new TransferWindow(1, BATCH_KEYS, retryTimeout);
+  }
+
+  @Override
+  public double getFinishedFraction() {
+    return (double) finishedCount / Math.max(1, keys.size());
+  }
+
+  /** Returns the listed keys that have no reading, once the export has ended. */
+  public List<String> getAbsentKeys() {
+    return absentKeys;
+  }
+
+  @Override
+  void writeRecords(ExportWriter writer) throws IOException {
+    if (keys.isEmpty()) {
+      readKeys(List.of("-")); // A cut-off that is not closed is an error also without keys.
+    }
+    for (int start = 0; start < keys.size(); finishedCount = start) {
+      List<String> remaining = keys.subList(start, keys.size());
+      RecordList records = readBatch(remaining);
+      start += records.size();
+      for (int index = 0; index < records.size(); index++) {
+        if (records.getSequence(index) == Records.ABSENT) {
+          absentKeys.add(remaining.get(index));
+        }
+      }
+      records.removeUnstored();
+      writeRecordList(records, selection, writer);
+    }
+  }
+
+  private RecordList readBatch(List<String> remaining) throws InterruptedIOException {
+    try {
+      return window.runRequest(
+          "read the keys from " + Row.quote(remaining.getFirst()) + " on",
+          count -> readKeys(remaining.subList(0, Math.min(count, remaining.size()))));
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw new InterruptedIOException();
+    }
+  }
+
+  private RecordList readKeys(List<String> batch) {
+    var list = new RecordList();
+    batch.forEach(key -> list.addKey(key.getBytes(UTF_8)));
+    Instant time = selection.cutoffTime;
+    return time == null ? client.getAll(list) : client.getCutoff(time).getAll(list);
+  }
+}
