@@ -1,29 +1,27 @@
 package io.lumen.backup;
 
-import io.lumen.backup.BackupRecord.Ambiguity;
 import io.lumen.client.LumenClient;
-import io.lumen.client.LumenException;
 import io.lumen.client.RecordList;
 import io.lumen.client.ScanPage;
 import io.lumen.protocol.Partitions;
-import io.lumen.ring.PartitionRange;
 import io.lumen.protocol.Positions;
 import io.lumen.protocol.Records;
+import io.lumen.ring.PartitionRange;
 import io.lumen.routing.Router;
-import java.io.InterruptedIOException;
-import java.time.Instant;
-import java.util.Arrays;
-import java.util.Comparator;
-import java.util.concurrent.CompletableFuture;
-import java.util.function.UnaryOperator;
 import java.io.IOException;
+import java.io.InterruptedIOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 
 /** The records of a running cluster, whose ranges of partitions it scans in parallel. */
@@ -45,7 +43,11 @@ public final class ClusterSource extends ExportSource implements AutoCloseable {
   private final AtomicInteger finishedRangeCount = new AtomicInteger();
 
   /** A page that keeps failing for {@code retryTimeout} ends the export. */
-  public ClusterSource(Supplier<LumenClient> connector, Selection selection, int parallelism, Duration retryTimeout) {
+  public ClusterSource(
+      Supplier<LumenClient> connector,
+      Selection selection,
+      int parallelism,
+      Duration retryTimeout) {
     this.selection = selection;
     this.connector = connector;
     this.parallelism = parallelism;
@@ -114,10 +116,12 @@ public final class ClusterSource extends ExportSource implements AutoCloseable {
   private static long computePosition(RecordList records, int index) {
     int offset = records.getOffset(index);
     return Positions.compute(
-        Records.computePartition(records.getBuffer(), offset), Records.hashKey(records.getBuffer(), offset));
+        Records.computePartition(records.getBuffer(), offset),
+        Records.hashKey(records.getBuffer(), offset));
   }
 
-  private void exportRange(LumenClient client, PartitionRange range, long start, ExportWriter writer)
+  private void exportRange(
+      LumenClient client, PartitionRange range, long start, ExportWriter writer)
       throws IOException, InterruptedException {
     for (long cursor = start; cursor != RANGE_END; ) {
       cursor = exportPage(client, range, cursor, UnaryOperator.identity(), writer);
@@ -133,7 +137,8 @@ public final class ClusterSource extends ExportSource implements AutoCloseable {
       ExportWriter writer)
       throws IOException, InterruptedException {
     ScanPage page =
-        scanPage(range, count -> client.callRouter(router -> requestPage(router, cursor, range, count)));
+        scanPage(
+            range, count -> client.callRouter(router -> requestPage(router, cursor, range, count)));
     writeRecordList(order.apply(page.records()), selection, writer);
     if (page.cursor() != 0) {
       return page.cursor();

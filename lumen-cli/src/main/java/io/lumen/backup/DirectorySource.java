@@ -34,7 +34,11 @@ public final class DirectorySource extends ExportSource {
       List<BackupRecord> records = new ArrayList<>();
       reader.visitPartition(
           partition,
-          (buffer, offset) -> { if (selection.includesRecord(buffer, offset)) { records.add(BackupRecord.decodeRecord(buffer, offset, ambiguity)); } });
+          (buffer, offset) -> {
+            if (selection.includesRecord(buffer, offset)) {
+              records.add(BackupRecord.decodeRecord(buffer, offset, ambiguity));
+            }
+          });
       writer.writePage(records);
       finishedPartitionCount.incrementAndGet();
     }

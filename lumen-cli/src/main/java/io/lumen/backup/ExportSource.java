@@ -11,8 +11,8 @@ public abstract sealed class ExportSource permits ClusterSource, DirectorySource
   abstract void writeRecords(ExportWriter writer) throws IOException;
 
   /**
-   * Writes the selected ones of a cluster's records. A cut-off's export is a bill, and no backup, so
-   * it has no rows for deleted keys.
+   * Writes the selected ones of a cluster's records. A cut-off's export is a bill, and no backup,
+   * so it has no rows for deleted keys.
    */
   static void writeRecordList(RecordList records, Selection selection, ExportWriter writer)
       throws IOException {
@@ -23,7 +23,8 @@ public abstract sealed class ExportSource permits ClusterSource, DirectorySource
         IntStream.range(0, records.size())
             .map(records::getOffset)
             .filter(offset -> selection.includesRecord(records.getBuffer(), offset))
-            .mapToObj(offset -> BackupRecord.decodeRecord(records.getBuffer(), offset, Ambiguity.NONE))
+            .mapToObj(
+                offset -> BackupRecord.decodeRecord(records.getBuffer(), offset, Ambiguity.NONE))
             .toList());
   }
 

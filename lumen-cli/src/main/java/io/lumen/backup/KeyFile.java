@@ -29,7 +29,8 @@ public final class KeyFile {
         try {
           checkKey(key);
         } catch (IllegalArgumentException e) {
-          throw new BackupException("%s, line %d: %s".formatted(name, lineNumber, e.getMessage()), e);
+          throw new BackupException(
+              "%s, line %d: %s".formatted(name, lineNumber, e.getMessage()), e);
         }
         keys.add(key);
       }

@@ -1,10 +1,10 @@
 package io.lumen.backup;
 
 import io.lumen.client.LumenException;
-import java.util.function.IntFunction;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -203,7 +203,9 @@ final class CutoffCommand {
       CutoffInfo cutoff = getCutoff(admin, time);
       output.printResult(
           encodeCutoff(cutoff),
-          () -> "The cut-off at %s is closed, with %,d records.".formatted(time, cutoff.recordCount()));
+          () ->
+              "The cut-off at %s is closed, with %,d records."
+                  .formatted(time, cutoff.recordCount()));
     }
   }
 
@@ -262,7 +264,11 @@ final class CutoffCommand {
             it ->
                 "Daily at %s %s, next at %s; each closes after %d s, and %d are kept."
                     .formatted(
-                        it.timeOfDay(), it.zoneId(), findNextTime(it), it.closeAfterSeconds(), it.keepCount()))
+                        it.timeOfDay(),
+                        it.zoneId(),
+                        findNextTime(it),
+                        it.closeAfterSeconds(),
+                        it.keepCount()))
         .orElse("There is no daily schedule.");
   }
 

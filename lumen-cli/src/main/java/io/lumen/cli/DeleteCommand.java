@@ -4,10 +4,10 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.lumen.client.LumenClient;
 import io.lumen.protocol.KeyVersion;
 import io.lumen.protocol.Limits;
-import io.lumen.protocol.Records;
-import io.lumen.routing.RecordLifeCycle.Deletion;
 import io.lumen.protocol.Outcome;
+import io.lumen.protocol.Records;
 import io.lumen.ring.Cutoff;
+import io.lumen.routing.RecordLifeCycle.Deletion;
 import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -58,10 +58,12 @@ final class DeleteCommand implements Runnable {
   private void reportCutoffs(LumenClient client, ObjectNode details) {
     long nowUnixMillis = System.currentTimeMillis();
     List<Cutoff> cutoffs =
-        client.callRouter(router -> CompletableFuture.completedFuture(router.getCutoffs().listCutoffs()));
+        client.callRouter(
+            router -> CompletableFuture.completedFuture(router.getCutoffs().listCutoffs()));
     for (Cutoff cutoff : cutoffs) {
       Cutoff.State state = cutoff.getState(nowUnixMillis);
-      if (state != Cutoff.State.SCHEDULED && (cutoff.isUnclosed() || !cutoff.attempts().isEmpty())) {
+      if (state != Cutoff.State.SCHEDULED
+          && (cutoff.isUnclosed() || !cutoff.attempts().isEmpty())) {
         details.withArrayProperty("cutoffs").add(cutoff.time());
         output.printProgress(
             "The cut-off at %s may hold a value of this key, until 'lumen cutoff drop'."

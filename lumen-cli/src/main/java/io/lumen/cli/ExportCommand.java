@@ -4,22 +4,22 @@ import io.lumen.backup.ClusterSource;
 import io.lumen.backup.DirectorySource;
 import io.lumen.backup.ExportSource;
 import io.lumen.backup.Exporter;
+import io.lumen.backup.KeyFile;
+import io.lumen.backup.KeyListSource;
 import io.lumen.backup.RecordEncoder;
+import io.lumen.backup.Selection;
+import io.lumen.client.LumenClient;
 import io.lumen.storage.DirectoryReader;
 import java.io.FileDescriptor;
 import java.io.FileOutputStream;
-import io.lumen.backup.KeyFile;
-import io.lumen.backup.KeyListSource;
-import io.lumen.backup.Selection;
-import io.lumen.client.LumenClient;
-import java.io.InputStream;
-import java.time.Instant;
-import java.util.List;
-import java.util.SequencedSet;
 import java.io.IOException;
+import java.io.InputStream;
 import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
+import java.util.List;
+import java.util.SequencedSet;
 import java.util.Set;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
@@ -163,7 +163,8 @@ final class ExportCommand implements Callable<Integer> {
   }
 
   /** A damaged directory may hold a key's last copy, so its readable records are exported. */
-  private void exportDirectory(Path path, Selection selection, RecordEncoder encoder) throws IOException {
+  private void exportDirectory(Path path, Selection selection, RecordEncoder encoder)
+      throws IOException {
     output.printProgress("Reading the log of %s".formatted(path));
     try (var reader = DirectoryReader.open(path, DirectoryReader.DEFAULT_MEMORY_LIMIT_BYTES)) {
       DirectorySource.PartitionReader partitions =

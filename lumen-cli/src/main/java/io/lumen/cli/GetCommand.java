@@ -9,11 +9,11 @@ import io.lumen.client.Reading;
 import io.lumen.client.RecordList;
 import java.time.Instant;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
-import picocli.CommandLine.Option;
 import java.util.StringJoiner;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 @Command(
@@ -42,7 +42,10 @@ final class GetCommand implements Runnable {
     keys.forEach(key -> keyList.addKey(key.getBytes(UTF_8)));
     RecordList readings;
     try (LumenClient client = connection.connectClient()) {
-      readings = cutoffTime == null ? client.getAll(keyList) : client.getCutoff(cutoffTime).getAll(keyList);
+      readings =
+          cutoffTime == null
+              ? client.getAll(keyList)
+              : client.getCutoff(cutoffTime).getAll(keyList);
     }
     ObjectNode json = Output.createObject();
     ArrayNode records = json.putArray("records");

@@ -29,7 +29,8 @@ class ClusterSourceTest {
         };
 
     try (var source =
-        new ClusterSource(() -> fail("scanPage needs no client"), Selection.ALL, 1, Duration.ofMinutes(1))) {
+        new ClusterSource(
+            () -> fail("scanPage needs no client"), Selection.ALL, 1, Duration.ofMinutes(1))) {
       source.scanPage(PartitionRange.ALL, scanner);
       source.scanPage(PartitionRange.ALL, scanner);
     }

@@ -112,7 +112,9 @@ public record Cutoff(
   public String describeState(long nowUnixMillis) {
     return "the cut-off at %s is %s%s"
         .formatted(
-            formatTime(time), getState(nowUnixMillis).getLabel(), failure.isEmpty() ? "" : ": " + failure);
+            formatTime(time),
+            getState(nowUnixMillis).getLabel(),
+            failure.isEmpty() ? "" : ": " + failure);
   }
 
   public static String describeMissingLevel(int featureLevel) {
@@ -121,7 +123,8 @@ public record Cutoff(
   }
 
   public static String describeAbsence(long time) {
-    return "there is no cut-off at %s; it was dropped, or never scheduled".formatted(formatTime(time));
+    return "there is no cut-off at %s; it was dropped, or never scheduled"
+        .formatted(formatTime(time));
   }
 
   /** Commands name a cut-off in one form, and RESP and HTTP in the other. */

@@ -22,8 +22,8 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Reads closed cut-offs. They are immutable, so one home's answer needs no quorum.
@@ -55,7 +55,8 @@ public final class CutoffReader {
   }
 
   /**
-   * As {@link Router#scan}, for the keys that match the {@link GlobPattern}, if any. A page can be empty.
+   * As {@link Router#scan}, for the keys that match the {@link GlobPattern}, if any. A page can be
+   * empty.
    *
    * @param isExport whether the page has tombstones, as for {@link Router#scanVersions}
    * @throws IllegalArgumentException if an argument is out of range

@@ -206,7 +206,8 @@ public final class Router {
   /**
    * As {@link #scan}, with the tombstones. The audit log shows it as an export.
    *
-   * @param pattern if not null, homes omit the keys that do not match; those of release 0.3.0 do not
+   * @param pattern if not null, homes omit the keys that do not match; those of release 0.3.0 do
+   *     not
    */
   public CompletableFuture<ScanPage> scanVersions(
       long cursor, PartitionRange partitions, int count, byte @Nullable [] pattern) {
@@ -214,7 +215,11 @@ public final class Router {
   }
 
   private CompletableFuture<ScanPage> scanPage(
-      long cursor, PartitionRange partitions, int count, boolean isExport, byte @Nullable [] pattern) {
+      long cursor,
+      PartitionRange partitions,
+      int count,
+      boolean isExport,
+      byte @Nullable [] pattern) {
     KeyListing.checkScanArguments(cursor, partitions, count);
     var query =
         KeyUnion.createQuery(

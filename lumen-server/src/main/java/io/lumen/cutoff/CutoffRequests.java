@@ -71,7 +71,8 @@ public final class CutoffRequests {
   }
 
   private long countResultRecords(@Nullable Cutoff cutoff) {
-    KeySpace space = cutoff == null ? null : spaces.findSpace(new LocalCutoff(cutoff).getResultSpaceId());
+    KeySpace space =
+        cutoff == null ? null : spaces.findSpace(new LocalCutoff(cutoff).getResultSpaceId());
     return space == null ? 0 : space.getRecordCount();
   }
 

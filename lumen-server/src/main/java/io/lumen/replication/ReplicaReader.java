@@ -145,7 +145,8 @@ public final class ReplicaReader {
       return;
     }
     output.clear().putLong(0);
-    long end = new VersionListing(encoder, source, output).listVersions(context.store, from, to, count);
+    long end =
+        new VersionListing(encoder, source, output).listVersions(context.store, from, to, count);
     output.getBuffer().putLong(0, end);
     call.replyPaced(Status.OK, output.toBuffer());
   }

@@ -44,7 +44,8 @@ final class VersionListing implements RecordVisitor {
   long listVersions(RecordStore store, long from, long to, int count) {
     long position = from;
     do {
-      long end = store.limitInterval(position, to, count - listedCount, MAX_RECORD_BYTES - recordBytes);
+      long end =
+          store.limitInterval(position, to, count - listedCount, MAX_RECORD_BYTES - recordBytes);
       store.visit(position, end, this);
       position = end;
     } while (pattern != null

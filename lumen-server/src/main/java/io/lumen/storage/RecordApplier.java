@@ -85,7 +85,9 @@ final class RecordApplier {
       if (i == count) {
         break;
       }
-      if (!applyRecord(batch, i, receiveTime, rule, results)) {
+      if (hook != null && table.tryOverwriteWithHook(batch, i, commit, receiveTime, hook)) {
+        results[i] = WriteResult.APPLIED;
+      } else if (!applyRecord(batch, i, receiveTime, rule, results)) {
         appendRun(batch, runStart, i, receiveTime);
         runStart = i + 1;
       }

@@ -209,6 +209,12 @@ final class RecordTable {
     return fastPath == null ? start : fastPath.overwrite(batch, start, commit, receiveTime, hook);
   }
 
+  /** See {@link FastPath#tryOverwriteWithHook}. */
+  boolean tryOverwriteWithHook(
+      RecordBatch batch, int i, long commit, int receiveTime, ApplyHook hook) {
+    return fastPath != null && fastPath.tryOverwriteWithHook(batch, i, commit, receiveTime, hook);
+  }
+
   /** Returns the entry for the key of record {@code i}, or {@link Entries#NONE}. */
   long findEntry(RecordBatch batch, int i) {
     PartitionIndex index = indexes[batch.getPartition(i)];

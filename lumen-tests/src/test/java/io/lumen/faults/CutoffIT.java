@@ -1,5 +1,6 @@
 package io.lumen.faults;
 
+import static java.nio.charset.StandardCharsets.UTF_16LE;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -14,11 +15,9 @@ import io.lumen.client.Reading;
 import io.lumen.client.RecordList;
 import io.lumen.protocol.Outcome;
 import io.lumen.ring.Cutoff;
-import static java.nio.charset.StandardCharsets.UTF_16LE;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.stream.Stream;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
@@ -30,6 +29,7 @@ import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** A checker that knows every write finds a cut-off exact, after faults of real processes. */
@@ -94,8 +94,11 @@ class CutoffIT extends ClusterTestBase {
 
   private void checkCommands(Instant time) throws IOException {
     assertThat(runCommand("cutoff", "list", "--json").assertSuccess().output())
-        .contains("\"time\":%d,\"state\":\"closed\",\"record_count\":%d".formatted(time.getEpochSecond(), expectedSequences.size()));
-    assertThat(runCommand("delete", "meter-1").assertSuccess().errors()).contains("cut-off at " + time);
+        .contains(
+            "\"time\":%d,\"state\":\"closed\",\"record_count\":%d"
+                .formatted(time.getEpochSecond(), expectedSequences.size()));
+    assertThat(runCommand("delete", "meter-1").assertSuccess().errors())
+        .contains("cut-off at " + time);
     assertThat(runCommand("get", "--cutoff", time, "meter-1").assertSuccess().output())
         .contains("meter-1@" + expectedSequences.get("meter-1"));
 
@@ -103,21 +106,30 @@ class CutoffIT extends ClusterTestBase {
     assertThat(parseSequences(lines)).isEqualTo(expectedSequences);
     assertThat(exportLines("--cutoff", time)).hasSameElementsAs(lines);
     assertThat(parseSequences(exportLines("--cutoff", time, "--match", "*7")).keySet())
-        .isEqualTo(expectedSequences.keySet().stream().filter(it -> it.endsWith("7")).collect(Collectors.toSet()));
+        .isEqualTo(
+            expectedSequences.keySet().stream()
+                .filter(it -> it.endsWith("7"))
+                .collect(Collectors.toSet()));
     assertThat(parseSequences(exportLines("--match", "meter-[2-4]")))
         .containsOnlyKeys("meter-2", "meter-3", "meter-4");
 
     Path keyFile = directory.resolve("keys.txt");
     Files.writeString(keyFile, "\uFEFFmeter-1\r\n\r\n\"meter-2\"\r\nmeter-1 \r\nunknown", UTF_16LE);
     assertThat(parseSequences(exportLines("--cutoff", time, "--keys", keyFile)))
-        .isEqualTo(Map.of("meter-1", expectedSequences.get("meter-1"), "meter-2", expectedSequences.get("meter-2")));
+        .isEqualTo(
+            Map.of(
+                "meter-1",
+                expectedSequences.get("meter-1"),
+                "meter-2",
+                expectedSequences.get("meter-2")));
     Files.write(keyFile, new byte[] {'a', '\n', (byte) 0xE4});
     runCommand("export", "--keys", keyFile).assertFailure("line 2: the key is not valid UTF-8");
   }
 
   private List<String> exportLines(Object... options) throws IOException {
     Path file = directory.resolve("export.csv");
-    runCommand(Stream.concat(Stream.of("export", file), Stream.of(options)).toArray()).assertSuccess();
+    runCommand(Stream.concat(Stream.of("export", file), Stream.of(options)).toArray())
+        .assertSuccess();
     return Files.readAllLines(file);
   }
 

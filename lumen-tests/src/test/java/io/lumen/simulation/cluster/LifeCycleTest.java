@@ -238,7 +238,9 @@ class LifeCycleTest {
     holds.drop(a, FrameType.READ_RECORDS);
 
     assertThat(
-            callRouter(router -> router.scanVersions(0, PartitionRange.ALL, 10, null)).records().size())
+            callRouter(router -> router.scanVersions(0, PartitionRange.ALL, 10, null))
+                .records()
+                .size())
         .isZero();
   }
 
