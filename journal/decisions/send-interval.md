@@ -30,7 +30,8 @@ nodes' work per CPU-second varied by a factor of 2,** so only large differences 
 | The new router, with reads paced beside a standing queue of writes; three links | 41% |
 | The same with one link, and never another (a prototype) | **72%**, and 320 other failures |
 | `HandshakeOrder` with a head start of 250 ms | 27%, and 100% from second 30; 0% in a run in which 4 clients got only 66% |
-| Side by side at a load average of 240: **without it, as shipped**; with up to 1.5 s; with up to 9 s | **29%**; 9%; 30% |
+| Side by side at a load average of 240: without it; with up to 1.5 s; with up to 9 s | 29%; 9%; 30% |
+| **As shipped:** the full script, from second 20 | **50%**, and 526 failures other than `OVERLOADED` |
 
 No single step gains anything, because each cause alone sustains the collapse. The goal of 90% from second 10 is **not met**.
 
@@ -46,8 +47,8 @@ A measured cost of a packet was rejected on paper: repair on the same loop would
 Raising the credit to two intervals failed reads in `OverloadTest`, and the credit's floor covers 500 ms anyway.
 
 **The compiler.** C1 alone under a small quota would halve the capacity for good, and cannot follow a later quota. A compiler directive marks
-methods as not compilable for good too. So the threads share one CPU while C2 is busy. If other processes saturate that CPU, the node may use
-less than its quota: beside a load average of 60, one run of `overload-refuses-one-client` saved almost nothing for 18 s, with an unknown cause.
+methods as not compilable for good too. So the threads share one CPU while C2 is busy. With three clients that overload the nodes, it changes nothing:
+82,900 writes/s both with and without it, side by side.
 
 **Handshakes.** A node skips the connections in its backlog that were abandoned or have waited for 9 s, and optional links open at
 one for every 20 granted intervals. Neither was measured alone.
@@ -59,7 +60,10 @@ Idle links get none: 1,000 clients with 100 links would send more keepalives tha
 
 ## Not reproduced, and not fixed
 
-- One client of three that gets every refusal did not reproduce. Shares were within 4% in the simulator at 1.1 and 1.2 times the capacity, and within
-  1% in four of five runs of `overload-refuses-one-client`, two of them before this work. The fifth was the disturbed run above.
+- One client of three that gets every refusal did not reproduce, and the division of the credit is unchanged. Shares were within 4% in the simulator at 1.1 and
+  1.2 times the capacity, and in six of nine runs of `overload-refuses-one-client`. The others had lowest shares of 0.58 before this work, and 0.67 and 0.77 after it,
+  on CPUs so busy that the clients may have been the limit.
+- In that script, three pairs of runs saved 146,000, 120,000 and 60,000 writes/s on 258f264f, and 105,000, 84,000 and 45,000 on later builds, which also had
+  the new router and other changes. The cause is unknown; the send interval was not ruled out.
 - `cold-cluster-fails-requests` had 496 failures before and none in one run after, but its first writes still wait for about 3 s.
 - `new-clients-collapse` still fails, at 14% goodput, and the clients' JVM ran out of its 20,000 descriptors.
