@@ -2,6 +2,8 @@
 
 Status: current.
 
+[low-load-batching.md](low-load-batching.md) replaces the rule for rates below 150 MB/s.
+
 ## Problem
 
 At 1 M writes/s, commit 8fcc7be made about 400,000 writes per server CPU-second. It committed every
