@@ -191,7 +191,7 @@ final class RecordTable {
   /** Loads what storing the first {@link FastPath#KEY_COUNT} records accesses into the cache. */
   void prefetchEntries(RecordBatch batch) {
     if (fastPath != null) {
-      fastPath.prefetch(batch, 0);
+      fastPath.prefetch(batch, 0, FastPath.KEY_COUNT);
     }
   }
 
