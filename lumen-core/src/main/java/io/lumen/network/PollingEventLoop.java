@@ -5,7 +5,6 @@ import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import io.netty.channel.EventLoop;
 import io.netty.channel.IoEventLoop;
 import io.netty.channel.IoEventLoopGroup;
-import io.netty.channel.IoHandlerContext;
 import io.netty.channel.IoHandlerFactory;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.SingleThreadIoEventLoop;
@@ -28,24 +27,6 @@ final class PollingEventLoop extends SingleThreadIoEventLoop {
 
   /** Events are counted for at least this many poll intervals. */
   private static final int MIN_POLLS_PER_PERIOD = 2;
-
-  private static final IoHandlerContext NON_BLOCKING =
-      new IoHandlerContext() {
-        @Override
-        public boolean canBlock() {
-          return false;
-        }
-
-        @Override
-        public long delayNanos(long nowNanos) {
-          return 0;
-        }
-
-        @Override
-        public long deadlineNanos() {
-          return -1;
-        }
-      };
 
   private volatile @Nullable Thread parkedThread;
   private long periodStartNanos = System.nanoTime();
@@ -92,7 +73,7 @@ final class PollingEventLoop extends SingleThreadIoEventLoop {
     if (remainingNanos <= 0) {
       return super.runIo();
     }
-    int eventCount = ioHandler().run(NON_BLOCKING);
+    int eventCount = ioHandler().run(ForwardingIoHandler.NON_BLOCKING);
     if (eventCount > 0 || hasTasks()) {
       return eventCount;
     }
@@ -104,7 +85,7 @@ final class PollingEventLoop extends SingleThreadIoEventLoop {
           Math.min(Math.min(POLL_INTERVAL_NANOS, remainingNanos), timerDelayNanos));
     }
     parkedThread = null;
-    return ioHandler().run(NON_BLOCKING);
+    return ioHandler().run(ForwardingIoHandler.NON_BLOCKING);
   }
 
   @Override
