@@ -32,12 +32,10 @@ final class NodeLauncher {
     javaCommand.addAll(readJvmOptions("common"));
     javaCommand.addAll(readJvmOptions("node-" + options.profile()));
     javaCommand.add("-Djava.library.path=" + System.getProperty("java.library.path"));
-    // Nodes share this JVM's class path, and so its AOT cache; bin/lumen has the same exception.
-    if (!options.profile().equals(ClusterOptions.SMALL_PROFILE)) {
-      ManagementFactory.getRuntimeMXBean().getInputArguments().stream()
-          .filter(option -> option.matches("(-XX:AOTCache|--add-modules)=.*"))
-          .forEach(javaCommand::add);
-    }
+    // Nodes share this JVM's class path, and so its AOT cache.
+    ManagementFactory.getRuntimeMXBean().getInputArguments().stream()
+        .filter(option -> option.matches("(-XX:AOTCache|--add-modules)=.*"))
+        .forEach(javaCommand::add);
     Pattern.compile("\\s+")
         .splitAsStream(System.getenv().getOrDefault("LUMEN_JAVA_OPTIONS", ""))
         .filter(option -> !option.isEmpty())

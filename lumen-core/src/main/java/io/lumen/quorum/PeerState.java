@@ -115,13 +115,17 @@ public final class PeerState {
     return isSuspected ? Long.MAX_VALUE : Math.max(0, avoidanceEndNanos - nowNanos);
   }
 
-  /** Returns whether a handshake or a probe that began within {@code maxAgeNanos} may add room. */
+  /**
+   * Returns whether a handshake or a probe may be about to show that it accepts new keys. After a
+   * failed attempt to connect, only a group that was idle or has just changed waits for the next.
+   */
   boolean isCapacityPending(long maxAgeNanos, boolean isGroupNew, long nowNanos) {
     if (link.isEstablished()) {
       return isGroupNew && isProbing && (!isVoting() || isFull());
     }
     long connectingNanos = link.getConnectingNanos(nowNanos);
-    return (connectingNanos < 0 ? getOutageNanos(nowNanos) : connectingNanos) < maxAgeNanos;
+    return (status == Status.PENDING || (isGroupNew && connectingNanos >= 0))
+        && connectingNanos < maxAgeNanos;
   }
 
   boolean isFull() {

@@ -35,6 +35,9 @@ final class OperationQueue implements Operation.Listener, Backlog.Queue {
   /** A burst waits for less, while the credit of homes with spare capacity grows. */
   private static final long MIN_REPORTED_WAIT_NANOS = MILLISECONDS.toNanos(100);
 
+  private static final long UNPACED_LATENCY_NANOS = MILLISECONDS.toNanos(100);
+  private static final int TIMEOUT_PER_MAX_SEND_INTERVAL = 10;
+
   private final OperationKind kind;
   private final Destination destination;
   private final HomeGroup homes;
@@ -50,6 +53,12 @@ final class OperationQueue implements Operation.Listener, Backlog.Queue {
   private long lastProcessNanos;
   private long lastSendNanos;
   private long lastCreditWaitNanos;
+
+  /** The latest send time of an attempt that has succeeded. */
+  private long answeredSendNanos;
+
+  /** The age of the oldest later attempt. An earlier one is late for a cause of its own. */
+  private long oldestWaitNanos;
 
   /** When a batch was last refused because it had waited too long for credit. */
   private long lastExpiryNanos;
@@ -76,6 +85,7 @@ final class OperationQueue implements Operation.Listener, Backlog.Queue {
     lastSendNanos = lastProcessNanos - environment.config().timeoutNanos();
     lastCreditWaitNanos = lastSendNanos - environment.config().timeoutNanos();
     lastExpiryNanos = lastCreditWaitNanos;
+    answeredSendNanos = lastSendNanos;
   }
 
   /** Adds or refuses one record, and returns whether that has filled a batch. */
@@ -116,9 +126,18 @@ final class OperationQueue implements Operation.Listener, Backlog.Queue {
     return lastSendNanos;
   }
 
-  /** Returns the time between two packets that the present route grants. */
+  /**
+   * Returns the time between two small packets: what the present route grants, or half of the
+   * excess latency. A node that is short of CPU spends it on frames, however few senders it has.
+   */
   long getSendIntervalNanos() {
-    return state.getSendIntervalNanos(lastRoute);
+    long intervalNanos = state.getSendIntervalNanos(lastRoute);
+    if (oldestWaitNanos <= UNPACED_LATENCY_NANOS) {
+      return intervalNanos;
+    }
+    long excessNanos = oldestWaitNanos - Math.max(UNPACED_LATENCY_NANOS, getMinLateNanos());
+    long maxNanos = environment.config().timeoutNanos() / TIMEOUT_PER_MAX_SEND_INTERVAL;
+    return Math.max(intervalNanos, Math.min(excessNanos / 2, maxNanos));
   }
 
   long getSustainedLatencyNanos() {
@@ -132,12 +151,17 @@ final class OperationQueue implements Operation.Listener, Backlog.Queue {
   boolean processOperations(boolean maySend, long flushNanos, long nowNanos) {
     lastProcessNanos = nowNanos;
     hasDueOperation = false;
+    oldestWaitNanos = 0;
     if (hasStandingQueue()) {
       state.recordSaturation(nowNanos);
     }
     for (int remaining = startedOperations.size(); remaining > 0; remaining--) {
       Operation operation = startedOperations.remove();
       if (!operation.isDone()) {
+        Operation.Attempt attempt = operation.getLastAttempt();
+        if (attempt != null && attempt.sendNanos - answeredSendNanos > 0) {
+          oldestWaitNanos = Math.max(oldestWaitNanos, nowNanos - attempt.sendNanos);
+        }
         resendIfDue(operation, nowNanos);
         startedOperations.add(operation);
       }
@@ -480,6 +504,7 @@ final class OperationQueue implements Operation.Listener, Backlog.Queue {
   }
 
   private void recordSuccess(Operation.Attempt attempt, long nowNanos) {
+    answeredSendNanos += Math.max(0, attempt.sendNanos - answeredSendNanos);
     answeredBytes.addAndGet(attempt.byteCount, nowNanos, Backlog.RECENT_NANOS);
     environment.budget().recordSuccess(attempt.costBytes);
     latencies.addSample(

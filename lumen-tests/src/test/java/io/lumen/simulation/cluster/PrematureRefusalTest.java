@@ -28,6 +28,35 @@ class PrematureRefusalTest extends RingChangeFixture {
     assertNewKeyIsSaved();
   }
 
+  /** The wait for a third home's capacity ends when that home refuses the connection. */
+  @Test
+  void deathOfAHomeBesideAFullOneDelaysNoOverwrite() {
+    startCluster(3);
+    client = cluster.addDirectClient();
+    Meter meter = cluster.getMeters().add("overwritten");
+    assertThat(writeMeter(meter)).isEqualTo(Outcome.SAVED);
+    runForSeconds(1);
+    getNode(0).restartWithMemoryLimit(1);
+    cluster.waitUntilStable();
+    assertThat(writeMeter(meter)).isEqualTo(Outcome.SAVED);
+    runForSeconds(1);
+    long maxLatencyNanos = 0;
+
+    for (int index = 0; index < 300; index++) {
+      if (index == 100) {
+        getNode(1).kill();
+      }
+      long startNanos = cluster.getSimulation().getNanos();
+      assertThat(writeMeter(meter)).isEqualTo(Outcome.SAVED);
+      maxLatencyNanos =
+          index < 100
+              ? 0
+              : Math.max(maxLatencyNanos, cluster.getSimulation().getNanos() - startNanos);
+    }
+
+    assertThat(maxLatencyNanos).isLessThan(MILLISECONDS.toNanos(100));
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {0, 1, 2})
   void newKeyIsOverloadedWhenOneHomeIsFullAndOneIsDead(int fullIndex) {
