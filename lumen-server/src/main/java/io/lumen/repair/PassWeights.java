@@ -10,8 +10,8 @@ import java.util.List;
  * with time. Only the first pull to reach a key transfers its record; the others only list it.
  */
 final class PassWeights {
-  /** The budget's cost of listing one record: its scan, and its fingerprint. */
-  private static final int LISTING_COST_BYTES = BackgroundBudget.SCAN_COST_BYTES + Long.BYTES;
+  /** The cost of listing one record: its scan on both sides. */
+  private static final int LISTING_COST_BYTES = 2 * BackgroundBudget.SCAN_COST_BYTES;
 
   private PassWeights() {}
 
