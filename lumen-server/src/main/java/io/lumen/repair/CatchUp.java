@@ -29,6 +29,7 @@ import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.random.RandomGenerator;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -373,6 +374,21 @@ public final class CatchUp {
     @Override
     public boolean trustsWatermark() {
       return !isCopy;
+    }
+
+    /** Two pulls that advanced together would both fetch each record. */
+    @Override
+    public List<Interval> orderIntervals(List<Interval> intervals) {
+      if (pulls.stream().allMatch(Pull::isComplete)) {
+        return intervals;
+      }
+      List<Interval> parts =
+          intervals.stream()
+              .flatMap(Interval::getChildren)
+              .flatMap(Interval::getChildren)
+              .collect(Collectors.toCollection(ArrayList::new));
+      Collections.shuffle(parts, hashKeySource);
+      return parts;
     }
 
     @Override

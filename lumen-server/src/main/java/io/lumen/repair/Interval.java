@@ -1,6 +1,7 @@
 package io.lumen.repair;
 
 import io.lumen.protocol.Positions;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** A node of the hash tree: the positions in {@code [from, to)}, which may be none. */
@@ -17,6 +18,13 @@ record Interval(long from, long to) {
 
   long countPositions() {
     return to - from;
+  }
+
+  /** Returns the children that are not empty. */
+  Stream<Interval> getChildren() {
+    return IntStream.range(0, Positions.FANOUT)
+        .mapToObj(childIndex -> getChild(from, to, childIndex))
+        .filter(child -> child.from < child.to);
   }
 
   /** Returns whether it spans several partitions, and some child spans only one. */

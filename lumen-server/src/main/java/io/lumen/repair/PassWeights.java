@@ -10,8 +10,8 @@ import java.util.List;
  * with time. Only the first pull to reach a key transfers its record; the others only list it.
  */
 final class PassWeights {
-  /** The cost of listing one record: its scan on both sides. */
-  private static final int LISTING_COST_BYTES = 2 * BackgroundBudget.SCAN_COST_BYTES;
+  /** The budget's cost of listing one record: its scan, and its fingerprint. */
+  private static final int LISTING_COST_BYTES = BackgroundBudget.SCAN_COST_BYTES + Long.BYTES;
 
   private PassWeights() {}
 
@@ -25,7 +25,12 @@ final class PassWeights {
     }
     double meanRecordBytes = (double) store.getRecordBytes() / Math.max(1, store.getRecordCount());
     double listedFractionSum = fractions.stream().mapToDouble(it -> it).sum();
-    return (meanRecordBytes * fractions.getFirst() + LISTING_COST_BYTES * listedFractionSum)
+    // Concurrent pulls take their intervals in independent orders.
+    double untransferredFraction =
+        completedFractions.stream()
+            .mapToDouble(it -> 1 - it)
+            .reduce(1, (left, right) -> left * right);
+    return (meanRecordBytes * (1 - untransferredFraction) + LISTING_COST_BYTES * listedFractionSum)
         / (meanRecordBytes + (double) LISTING_COST_BYTES * passCount);
   }
 }

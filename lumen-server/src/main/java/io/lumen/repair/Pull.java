@@ -56,6 +56,11 @@ final class Pull {
       return 1;
     }
 
+    /** Returns the same positions, in the order in which the pull takes them. */
+    default List<Interval> orderIntervals(List<Interval> intervals) {
+      return intervals;
+    }
+
     /** Returns what the pull compares. Only {@link Scope#VERSION} trusts the stored digests. */
     Fingerprinter createFingerprinter();
 
@@ -157,7 +162,7 @@ final class Pull {
       fetcher = new VersionFetcher(store, receiver, digestHash, isSourceHome);
     }
     descent = new DigestDescent(store, fetcher, digestHash);
-    for (Interval interval : getSetIntervals().toList()) {
+    for (Interval interval : owner.orderIntervals(getSetIntervals().toList())) {
       if (!isExact || digestHash != null) {
         descent.comparisons.add(new Comparison(interval));
       } else {
