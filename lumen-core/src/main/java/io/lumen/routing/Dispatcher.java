@@ -73,7 +73,7 @@ final class Dispatcher {
             environment.metrics(),
             config,
             new ResendBudget(lastFlushNanos),
-            relays,
+            index -> relays.tryBypass(index, scheduler.getNanos()),
             () -> mayCoordinate(config),
             new Backlog(config.maxPendingBytes(), config.timeoutNanos(), lastFlushNanos),
             new Backlog(config.maxPendingBytes(), config.timeoutNanos(), lastFlushNanos),

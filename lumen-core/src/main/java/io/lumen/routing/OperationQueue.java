@@ -256,7 +256,7 @@ final class OperationQueue implements Operation.Listener, Backlog.Queue {
       // Open attempts are awaited for a while, so that a refusal stays certain.
       if (operation.hasOpenAttempt() && !hasRelayTimedOut(operation, nowNanos)) {
         return;
-      } else if (environment.relays().tryBypass(homes.getReplicaSet().index(), nowNanos)) {
+      } else if (environment.relayBypass().test(homes.getReplicaSet().index())) {
         leaveRelayPath(operation);
       } else {
         operation.transitionTo(OperationState.SENT);
@@ -467,7 +467,7 @@ final class OperationQueue implements Operation.Listener, Backlog.Queue {
         && (operation.hasRelayedRecords()
             || (mayBypass
                 && kind.isRelayed()
-                && environment.relays().tryBypass(homes.getReplicaSet().index(), nowNanos)));
+                && environment.relayBypass().test(homes.getReplicaSet().index())));
   }
 
   private static boolean hasRelayTimedOut(Operation operation, long nowNanos) {
